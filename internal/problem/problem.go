@@ -1,0 +1,35 @@
+// Package problem holds the errors that a client may be told, with the contract's stable codes.
+package problem
+
+import "fmt"
+
+// Code is the same over HTTP and MCP. Clients branch on it, never on the text.
+type Code string
+
+const (
+	BadRequest      Code = "bad_request"
+	Unauthenticated Code = "unauthenticated"
+	Forbidden       Code = "forbidden"
+	NoSuchDocument  Code = "no_such_document"
+	IDReused        Code = "id_reused"
+	VersionTooOld   Code = "version_too_old"
+	TooLarge        Code = "too_large"
+	OutOfRange      Code = "out_of_range"
+	NoHeadroom      Code = "no_headroom"
+	CutOff          Code = "cut_off"
+	Behind          Code = "behind"
+	Recovering      Code = "recovering"
+	Overloaded      Code = "overloaded"
+)
+
+// Error refuses a request. Its detail says what to do next.
+type Error struct {
+	Code   Code
+	Detail string
+}
+
+func New(code Code, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
