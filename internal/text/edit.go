@@ -1,0 +1,47 @@
+package text
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// Patch replaces Delete code points at offset At with Insert.
+type Patch struct {
+	At     int    `json:"at"`
+	Delete int    `json:"delete,omitempty"`
+	Insert string `json:"insert,omitempty"`
+}
+
+// Author is who wrote an edit.
+type Author struct {
+	Name  string
+	Agent bool
+}
+
+// Edit is one logged copy of a client's request. Copies logged at several
+// sites share Key, Base and Patches, and act as one operation.
+type Edit struct {
+	Site mesh.Site
+	// Base is the version that the offsets refer to. Some site really held it.
+	Base mesh.Vector
+	// Seen is what Site had applied when it logged this copy. Its own earlier edits are implied.
+	Seen mesh.Vector
+	// Key is a hash of the request. It orders rival inserts and identifies copies.
+	Key    uint64
+	Author Author
+	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
+	Patches []Patch
+}
+
+// Change is what an edit did to the newest text.
+type Change struct {
+	// Patches are sorted, do not overlap, and all refer to the text before the edit.
+	Patches []Patch
+	// Overlap means that the edit rewrote words that a concurrent edit had rewritten too.
+	Overlap bool
+}
+
+// Passage is a range of code points with one author.
+type Passage struct {
+	From, To int
+	Author   Author
+	// Overlap marks one of several concurrent rewrites of the same words.
+	Overlap bool
+}
