@@ -1,13 +1,17 @@
 package node
 
-import "time"
+import (
+	"time"
 
-// Patch replaces Delete code points at offset At with Insert.
-type Patch struct {
-	At     int
-	Delete int
-	Insert string
-}
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// The text's own words, for callers that need nothing else from it.
+type (
+	Patch   = text.Patch
+	Author  = text.Author
+	Passage = text.Passage
+)
 
 // Edit is a client's request to change a document. The caller has checked its form:
 // the document's name, the ID, valid UTF-8, and patches that are sorted and do not overlap.
@@ -17,7 +21,7 @@ type Edit struct {
 	Base    string // the version that the patches' offsets refer to
 	Tokens  int64
 	Hold    string // the reservation that this edit settles, if any
-	Author  string
+	Author  Author
 	Patches []Patch // kept by the node: the caller must not reuse them
 }
 
@@ -60,13 +64,6 @@ type Text struct {
 
 // StaleAfter is the staleness beyond which an answer is called stale.
 const StaleAfter = time.Second
-
-// Passage is a run of text by one author.
-type Passage struct {
-	From, To int
-	Author   string
-	Overlap  bool // it is one of several concurrent rewrites of the same words
-}
 
 // Listed is one document in a list.
 type Listed struct {

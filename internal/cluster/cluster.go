@@ -1,0 +1,105 @@
+// Package cluster describes a cluster to one of its nodes: who the others are,
+// and the settings on which all must agree. It reads flags and the cluster file.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Cluster is the content of a cluster file.
+type Cluster struct {
+	PoolLimit  int64         `toml:"pool_limit"` // at the founding
+	PoolPeriod time.Duration `toml:"pool_period"`
+	Nodes      []Node        `toml:"node"`
+}
+
+// Node is one process of a cluster.
+type Node struct {
+	Site string `toml:"site"`
+	Name string `toml:"name"`
+	// Peer is the address that other nodes dial, and URL the one that clients use.
+	Peer string `toml:"peer"`
+	URL  string `toml:"url,omitempty"`
+	// Listen and PeerListen are what the node binds, if not the ports of URL and Peer on every interface.
+	Listen     string `toml:"listen,omitempty"`
+	PeerListen string `toml:"peer_listen,omitempty"`
+}
+
+func (n Node) String() string { return n.Site + "/" + n.Name }
+
+// MaxLimit leaves room to add up every shard's counters without overflow.
+const MaxLimit = 1 << 60
+
+// MinPeriod is the shortest pool day.
+const MinPeriod = 100 * time.Millisecond
+
+var name = regexp.MustCompile(`^[^/=\pC]{1,100}$`)
+
+// ParsePeer reads a --peer flag, SITE/NODE=HOST:PORT.
+func ParsePeer(flag string) (Node, error) {
+	id, addr, _ := strings.Cut(flag, "=")
+	site, node, _ := strings.Cut(id, "/")
+	if _, _, err := net.SplitHostPort(addr); err != nil || !name.MatchString(site) || !name.MatchString(node) {
+		return Node{}, fmt.Errorf("--peer %q: want SITE/NODE=HOST:PORT", flag)
+	}
+	return Node{Site: site, Name: node, Peer: addr}, nil
+}
+
+// Check rejects a description that no cluster could have.
+func (c Cluster) Check() error {
+	if c.PoolLimit < 0 || c.PoolLimit > MaxLimit {
+		return fmt.Errorf("the pool limit is %d: it must be from 0 to %d", c.PoolLimit, int64(MaxLimit))
+	}
+	if c.PoolPeriod < MinPeriod {
+		return fmt.Errorf("the pool period is %v: it must be at least %v", c.PoolPeriod, MinPeriod)
+	}
+	seen := map[string]bool{}
+	for _, n := range c.Nodes {
+		if !name.MatchString(n.Site) || !name.MatchString(n.Name) {
+			return fmt.Errorf("node %q: a site's or node's name is 1 to 100 characters, without '/' or '='", n)
+		}
+		if seen[n.String()] {
+			return fmt.Errorf("node %s is named twice", n)
+		}
+		seen[n.String()] = true
+	}
+	if sites := c.Sites(); len(sites) != mesh.Sites {
+		return fmt.Errorf("a cluster has three sites, but the nodes given are at %d %q: name every other node with --peer SITE/NODE=ADDR", len(sites), sites)
+	}
+	return nil
+}
+
+// Sites lists the sites' names in order, so that a mesh.Site indexes it.
+func (c Cluster) Sites() []string {
+	var sites []string
+	for _, n := range c.Nodes {
+		sites = append(sites, n.Site)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// Find returns the node of that name. The site may be left out if the name alone is enough.
+func (c Cluster) Find(site, name string) (Node, error) {
+	var found []Node
+	for _, n := range c.Nodes {
+		if n.Name == name && n.Site == cmp.Or(site, n.Site) {
+			found = append(found, n)
+		}
+	}
+	switch len(found) {
+	case 0:
+		return Node{}, fmt.Errorf("no node is called %q among %v: check --site and --node", name, c.Nodes)
+	case 1:
+		return found[0], nil
+	}
+	return Node{}, fmt.Errorf("%v share a name: choose one with --site", found)
+}
