@@ -1,0 +1,87 @@
+// Package roster holds the rules by which a shard's replicas meet and begin an
+// epoch. It decides who may meet and what they start from; it sends and stores
+// nothing. Rule numbers are those of docs/architecture.md.
+package roster
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// Ballot orders meetings, and names the epoch that one makes. The zero ballot means none.
+type Ballot struct {
+	Round  uint64
+	Caller uint64 // a process ID, to break ties
+}
+
+func (b Ballot) IsZero() bool { return b.Round == 0 }
+
+func (b Ballot) Less(c Ballot) bool {
+	return b.Round < c.Round || b.Round == c.Round && b.Caller < c.Caller
+}
+
+// Seat says which process speaks for a site, from which disk, and since when.
+type Seat struct {
+	Process, Disk uint64
+	Since         Ballot
+}
+
+// Voters are the sites that may meet whatever their seats say: all three,
+// or the two that retired the third.
+type Voters struct {
+	Sites mesh.Roster
+	Since Ballot
+}
+
+// Record is the part of a card that is kept on disk.
+type Record struct {
+	Disk     uint64 // random, to tell this copy of the shard from others at its site
+	Whole    bool   // this disk founded the shard or has installed an epoch
+	Promised Ballot
+	Pledge   mesh.Roster // the only pair that this replica may meet as; empty if free
+	Voters   Voters
+	Seats    [mesh.Sites]Seat
+}
+
+// Card is what one run of one replica, a process, tells the caller of a meeting (rule 1).
+type Card struct {
+	Record
+	Process  uint64
+	Epoch    Ballot // of the log on its disk
+	Met      Ballot // the last epoch that this process installed; never on disk
+	MayFound bool   // its node knows of no earlier life of this shard
+}
+
+// Live reports whether the process may write and witness (rule 2).
+func (c *Card) Live() bool { return !c.Met.IsZero() && c.Met == c.Promised && c.Met == c.Epoch }
+
+// Stamp is the part of a card that must not change between the look and the promise.
+type Stamp struct {
+	Process               uint64
+	Promised, Met, Voters Ballot
+	Pledge                mesh.Roster
+}
+
+func (c *Card) Stamp() Stamp { return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge} }
+
+// Promise joins meeting m if it names this process and the card is as its
+// caller saw it (rule 7). The record must be synced before anyone is told.
+func (c *Card) Promise(site mesh.Site, m *Meeting) bool {
+	if !m.Roster.Has(site) || m.Stamps[site] != c.Stamp() || !c.Promised.Less(m.Ballot) {
+		return false
+	}
+	c.Promised, c.Seats, c.Voters = m.Ballot, m.Seats, m.Voters
+	c.Whole = c.Whole || m.Founding
+	return true
+}
+
+// Install makes the process live in the epoch of m, to which it is still promised (rules 8 and 9).
+func (c *Card) Install(m *Meeting) {
+	c.Epoch, c.Met, c.Whole = m.Ballot, m.Ballot, true
+	if m.Roster == mesh.Everyone {
+		c.Pledge = 0
+	} else if m.Voters.Sites == m.Roster {
+		c.Pledge = m.Roster
+	}
+}
+
+// Retire records that the pair needs no third. Call it only while live and
+// pledged, on hearing the partner's pledge for this epoch (rule 9).
+func (c *Card) Retire() { c.Voters = Voters{c.Pledge, c.Epoch} }

@@ -1,0 +1,133 @@
+package roster
+
+import "quillmesh.dev/quillmesh/internal/wire"
+
+func (b Ballot) Write(w *wire.Writer) {
+	w.Uint(b.Round)
+	w.Uint(b.Caller)
+}
+
+func ReadBallot(r *wire.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }
+
+func writeSeats(w *wire.Writer, seats []Seat, voters Voters) {
+	for _, seat := range seats {
+		w.Uint(seat.Process)
+		w.Uint(seat.Disk)
+		seat.Since.Write(w)
+	}
+	w.Byte(byte(voters.Sites))
+	voters.Since.Write(w)
+}
+
+func readSeats(r *wire.Reader, seats []Seat) Voters {
+	for s := range seats {
+		seats[s] = Seat{r.Uint(), r.Uint(), ReadBallot(r)}
+	}
+	return Voters{r.Roster(), ReadBallot(r)}
+}
+
+func (c *Record) Write(w *wire.Writer) {
+	w.Uint(c.Disk)
+	w.Bool(c.Whole)
+	c.Promised.Write(w)
+	w.Byte(byte(c.Pledge))
+	writeSeats(w, c.Seats[:], c.Voters)
+}
+
+func ReadRecord(r *wire.Reader) Record {
+	c := Record{Disk: r.Uint(), Whole: r.Bool(), Promised: ReadBallot(r), Pledge: r.Roster()}
+	c.Voters = readSeats(r, c.Seats[:])
+	return c
+}
+
+func (c *Card) Write(w *wire.Writer) {
+	c.Record.Write(w)
+	w.Uint(c.Process)
+	c.Epoch.Write(w)
+	c.Met.Write(w)
+	w.Bool(c.MayFound)
+}
+
+func ReadCard(r *wire.Reader) Card {
+	return Card{ReadRecord(r), r.Uint(), ReadBallot(r), ReadBallot(r), r.Bool()}
+}
+
+func (s Secret) write(w *wire.Writer) {
+	w.Fixed64(s[0])
+	w.Fixed64(s[1])
+}
+
+func readSecret(r *wire.Reader) Secret { return Secret{r.Fixed64(), r.Fixed64()} }
+
+func (m *Meeting) Write(w *wire.Writer) {
+	m.Ballot.Write(w)
+	w.Byte(byte(m.Roster))
+	for _, stamp := range m.Stamps {
+		w.Uint(stamp.Process)
+		stamp.Promised.Write(w)
+		stamp.Met.Write(w)
+		stamp.Voters.Write(w)
+		w.Byte(byte(stamp.Pledge))
+	}
+	writeSeats(w, m.Seats[:], m.Voters)
+	w.Bool(m.Founding)
+	m.Secret.write(w)
+	w.Bool(m.Forced)
+}
+
+func ReadMeeting(r *wire.Reader) *Meeting {
+	m := &Meeting{Ballot: ReadBallot(r), Roster: r.Roster()}
+	for s := range m.Stamps {
+		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster()}
+	}
+	m.Voters = readSeats(r, m.Seats[:])
+	m.Founding, m.Secret, m.Forced = r.Bool(), readSecret(r), r.Bool()
+	if m.Roster.Len() < 2 {
+		r.Fail()
+	}
+	return m
+}
+
+func (p *Promise) Write(w *wire.Writer) {
+	p.Epoch.Write(w)
+	w.Vector(p.Held)
+	w.Vector(p.Witnessed)
+	for _, sent := range p.Sent {
+		w.Vector(sent)
+	}
+}
+
+func ReadPromise(r *wire.Reader) Promise {
+	p := Promise{Epoch: ReadBallot(r), Held: r.Vector(), Witnessed: r.Vector()}
+	for s := range p.Sent {
+		p.Sent[s] = r.Vector()
+	}
+	return p
+}
+
+func (e *Epoch) Write(w *wire.Writer) {
+	e.Ballot.Write(w)
+	w.Uint(e.Number)
+	w.Byte(byte(e.Roster))
+	e.Base.Write(w)
+	w.Vector(e.Start)
+	e.Secret.write(w)
+	e.Forced.Write(w)
+	w.Vector(e.ForcedStart)
+	w.Count(len(e.Voided))
+	for _, dot := range e.Voided {
+		w.Byte(byte(dot.Site))
+		w.Uint(dot.Seq)
+	}
+}
+
+func ReadEpoch(r *wire.Reader) Epoch {
+	e := Epoch{
+		Ballot: ReadBallot(r), Number: r.Uint(), Roster: r.Roster(), Base: ReadBallot(r), Start: r.Vector(),
+		Secret: readSecret(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
+	}
+	for range r.Count() {
+		e.Voided = append(e.Voided, Dot{r.Site(), r.Uint()})
+	}
+	return e
+}

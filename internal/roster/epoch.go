@@ -1,0 +1,98 @@
+package roster
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// Dot names one entry of a shard.
+type Dot struct {
+	Site mesh.Site
+	Seq  uint64
+}
+
+// Epoch is what a meeting decided. Two replicas in the same epoch hold
+// prefixes of the same three logs, each at least as long as Start.
+type Epoch struct {
+	Ballot Ballot
+	Number uint64 // counts the epochs that this one descends from
+	Roster mesh.Roster
+	Base   Ballot // the epoch whose logs it carries on
+	Start  mesh.Vector
+	Voided []Dot // entries of Base that lost a clash over an ID
+	Secret Secret
+	// The last override may have cut committed entries. A disk from before it
+	// that holds more than ForcedStart belongs to a history that was given up.
+	Forced      Ballot
+	ForcedStart mesh.Vector
+}
+
+// Promise is one participant's account of its log, at the moment that it stopped witnessing.
+type Promise struct {
+	Epoch     Ballot
+	Held      mesh.Vector
+	Witnessed mesh.Vector             // in the epoch that it last installed
+	Sent      [mesh.Sites]mesh.Vector // the most that this process ever sent to each site
+}
+
+// Promises gathers a meeting's promises.
+type Promises struct {
+	Meeting *Meeting
+	From    mesh.Roster
+	Of      [mesh.Sites]Promise
+}
+
+func (p *Promises) Complete() bool { return p.From == p.Meeting.Roster }
+
+// Start takes the longest prefixes among the participants with the highest epoch (rule 8).
+func (p *Promises) Start() (base Ballot, start mesh.Vector) {
+	for s := range p.From.All() {
+		switch promise := &p.Of[s]; {
+		case base.Less(promise.Epoch):
+			base, start = promise.Epoch, promise.Held
+		case base == promise.Epoch:
+			start = start.Join(promise.Held)
+		}
+	}
+	return base, start
+}
+
+// Next is the epoch that follows base, before any entry is voided.
+func (p *Promises) Next(base *Epoch) Epoch {
+	m, next := p.Meeting, *base
+	next.Ballot, next.Number, next.Roster, next.Voided = m.Ballot, base.Number+1, m.Roster, nil
+	next.Base, next.Start = p.Start()
+	if m.Founding {
+		next.Secret = m.Secret
+	}
+	if m.Forced {
+		next.Forced, next.ForcedStart = m.Ballot, next.Start
+	}
+	return next
+}
+
+// MayBeCommitted reports whether two sites can have witnessed an entry of base.
+// If not, nobody has shown it, and the meeting is free to void it.
+func (p *Promises) MayBeCommitted(base *Epoch, dot Dot) bool {
+	witnesses := 0
+	for s := range base.Roster.All() {
+		if p.mayHaveWitnessed(s, base.Ballot, dot) {
+			witnesses++
+		}
+	}
+	return witnesses >= 2 || dot.Seq <= base.Start[dot.Site]
+}
+
+func (p *Promises) mayHaveWitnessed(site mesh.Site, base Ballot, dot Dot) bool {
+	if p.remembers(site) {
+		return p.Meeting.Stamps[site].Met == base && dot.Seq <= p.Of[site].Witnessed[dot.Site]
+	}
+	for other := range mesh.Everyone.Without(site).All() {
+		if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {
+			return true
+		}
+	}
+	return site == dot.Site
+}
+
+// remembers is false for a site that is absent or has restarted.
+func (p *Promises) remembers(site mesh.Site) bool {
+	return p.From.Has(site) && !p.Meeting.Stamps[site].Met.IsZero()
+}

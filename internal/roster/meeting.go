@@ -1,0 +1,118 @@
+package roster
+
+import (
+	"errors"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Secret is drawn when a shard is founded. It keys versions and edits, and
+// tells this cluster's disks from another's.
+type Secret [2]uint64
+
+// Meeting is a proposal for a new epoch.
+type Meeting struct {
+	Ballot   Ballot
+	Roster   mesh.Roster
+	Stamps   [mesh.Sites]Stamp
+	Seats    [mesh.Sites]Seat
+	Voters   Voters
+	Founding bool
+	Secret   Secret // when founding
+	Forced   bool   // an operator overrode the rules
+}
+
+// Why a meeting cannot be called. Each says what the operator can do.
+var (
+	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits to meet both other sites: " +
+		"start any node at the missing site, even an empty one, or run `quillmesh override` if that site is gone for good")
+	ErrLostDisks = errors.New("two or more sites have lost their disks, so acknowledged edits may be missing: " +
+		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
+	ErrFounded = errors.New("all three replicas are blank, and not every node agrees that this shard is new: " +
+		"start the missing nodes, or bring back one that held the data")
+)
+
+// FencedError says that a site's process was replaced, and must stop (rule 4).
+type FencedError struct{ Site mesh.Site }
+
+func (e FencedError) Error() string { return "another process has taken this replica's seat" }
+
+// Call is what a caller knows when it plans a meeting.
+type Call struct {
+	Caller mesh.Site
+	Roster mesh.Roster
+	Cards  [mesh.Sites]Card // the others' fetched after the caller's own last changed (rule 3)
+	WallMS uint64           // helps only liveness
+	Secret Secret           // used if the shard is being founded
+	Force  bool
+}
+
+// Plan decides whether the sites may meet, and on what ballot (rules 3 to 6, and 10).
+func Plan(call *Call) (*Meeting, error) {
+	m := &Meeting{Roster: call.Roster, Founding: true}
+	round := call.WallMS
+	for s := range m.Roster.All() {
+		card := &call.Cards[s]
+		m.merge(s, card)
+		round = max(round, card.Promised.Round+1, card.Epoch.Round+1)
+	}
+	for s := range m.Roster.All() {
+		if card := &call.Cards[s]; !card.Met.IsZero() && m.Seats[s].Process != card.Process {
+			return nil, FencedError{s}
+		}
+	}
+	if err := m.check(call); err != nil {
+		if !call.Force || m.Founding && m.Roster != mesh.Everyone {
+			return nil, err
+		}
+		m.Forced = true
+	}
+
+	m.Ballot = Ballot{round, call.Cards[call.Caller].Process}
+	for s := range m.Roster.All() {
+		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
+			m.Seats[s] = Seat{card.Process, card.Disk, m.Ballot}
+		}
+	}
+	if m.Roster == mesh.Everyone || m.Forced {
+		m.Voters = Voters{m.Roster, m.Ballot}
+	}
+	if m.Founding {
+		m.Secret = call.Secret
+	}
+	return m, nil
+}
+
+func (m *Meeting) merge(site mesh.Site, card *Card) {
+	m.Stamps[site] = card.Stamp()
+	m.Founding = m.Founding && card.Epoch.IsZero()
+	if m.Voters.Since.Less(card.Voters.Since) {
+		m.Voters = card.Voters
+	}
+	for s, seat := range card.Seats {
+		if m.Seats[s].Since.Less(seat.Since) {
+			m.Seats[s] = seat
+		}
+	}
+}
+
+func (m *Meeting) check(call *Call) error {
+	seated, mayFound, lost := true, true, 0
+	for s := range m.Roster.All() {
+		card, seat := &call.Cards[s], m.Seats[s]
+		seated = seated && !card.Met.IsZero() && !card.Met.Less(seat.Since) && (card.Pledge == 0 || card.Pledge == m.Roster)
+		mayFound = mayFound && card.MayFound
+		if !card.Whole || card.Disk != seat.Disk {
+			lost++
+		}
+	}
+	switch {
+	case m.Roster != mesh.Everyone && m.Roster != m.Voters.Sites && !seated:
+		return ErrNoQuorum
+	case m.Founding && !mayFound:
+		return ErrFounded
+	case !m.Founding && lost >= 2:
+		return ErrLostDisks
+	}
+	return nil
+}
