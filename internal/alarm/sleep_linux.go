@@ -1,0 +1,44 @@
+package alarm
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A timer is a kernel timer that Go's poller watches like a socket, so a sleeper holds no thread.
+type timer struct {
+	fd   int
+	file *os.File
+}
+
+var idle sync.Pool
+
+func sleep(d time.Duration) {
+	t, _ := idle.Get().(*timer)
+	if t == nil {
+		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+		if err != nil { // Out of descriptors: late is better than never.
+			time.Sleep(d)
+			return
+		}
+		t = &timer{fd, os.NewFile(uintptr(fd), "timer")}
+	}
+	if err := t.wait(d); err != nil {
+		t.file.Close()
+		time.Sleep(d)
+		return
+	}
+	idle.Put(t)
+}
+
+func (t *timer) wait(d time.Duration) error {
+	if err := unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil); err != nil {
+		return err
+	}
+	var expirations [8]byte
+	_, err := t.file.Read(expirations[:])
+	return err
+}

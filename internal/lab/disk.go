@@ -1,0 +1,100 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+)
+
+// Wipe kills the node, if it runs, and empties its disk.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.Data)
+}
+
+// SaveDisk keeps a copy of the node's disk under a label. A running node is frozen meanwhile,
+// so that the copy is what a crash would have left.
+func (n *Node) SaveDisk(label string) error {
+	if n.State() == Running {
+		n.Pause()
+		defer n.Resume()
+		waitFrozen(n.PID())
+	}
+	return replaceDir(n.savedDisk(label), n.Data)
+}
+
+// RestoreDisk kills the node, if it runs, and puts back the copy that SaveDisk made.
+func (n *Node) RestoreDisk(label string) error {
+	n.Kill()
+	return replaceDir(n.Data, n.savedDisk(label))
+}
+
+func (n *Node) savedDisk(label string) string { return n.Data + "@" + label }
+
+func replaceDir(to, from string) error {
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// Corrupt flips one byte in the files whose names match pattern, such as "*.sst" or "*", and
+// returns the file's path. The seed picks the byte, each being as likely as any other.
+func (n *Node) Corrupt(pattern string, seed uint64) (string, error) {
+	files, total, err := matchingFiles(n.Data, pattern)
+	if err != nil {
+		return "", err
+	}
+	if total == 0 {
+		return "", fmt.Errorf("%s has no data in files that match %q", n, pattern)
+	}
+	offset := rand.New(rand.NewPCG(seed, 0)).Int64N(total)
+	for offset >= files[0].size {
+		offset -= files[0].size
+		files = files[1:]
+	}
+	return files[0].path, flipByte(files[0].path, offset)
+}
+
+// DiskBytes is the total size of the node's files.
+func (n *Node) DiskBytes() (int64, error) {
+	_, total, err := matchingFiles(n.Data, "*")
+	return total, err
+}
+
+type file struct {
+	path string
+	size int64
+}
+
+func matchingFiles(dir, pattern string) (files []file, total int64, err error) {
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		if matches, err := filepath.Match(pattern, entry.Name()); !matches {
+			return err
+		}
+		if info, err := entry.Info(); err == nil { // A running node may just have removed it.
+			files = append(files, file{path, info.Size()})
+			total += info.Size()
+		}
+		return nil
+	})
+	return files, total, err
+}
+
+func flipByte(path string, offset int64) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	var b [1]byte
+	if _, err = f.ReadAt(b[:], offset); err == nil {
+		_, err = f.WriteAt([]byte{^b[0]}, offset)
+	}
+	return errors.Join(err, f.Close())
+}
