@@ -1,0 +1,62 @@
+//go:build faults
+
+package store
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// withFaults obeys the file named by QUILLMESH_DISK_FAULTS, which may change at any time:
+//
+//	slow 200ms   every sync takes that much longer
+//	full         creating or writing a file fails with ENOSPC
+//	failing      so does every sync, and all with EIO
+//
+// An empty or missing file means a sound disk.
+func withFaults(fs vfs.FS) vfs.FS {
+	control := os.Getenv("QUILLMESH_DISK_FAULTS")
+	if control == "" {
+		return fs
+	}
+	return errorfs.Wrap(fs, errorfs.InjectorFunc((&faultyDisk{control: control}).inject))
+}
+
+type faultyDisk struct {
+	control string
+
+	mu     sync.Mutex
+	readAt time.Time
+	orders string
+}
+
+func (d *faultyDisk) currentOrders() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.readAt) > 20*time.Millisecond {
+		content, _ := os.ReadFile(d.control)
+		d.orders, d.readAt = strings.TrimSpace(string(content)), time.Now()
+	}
+	return d.orders
+}
+
+func (d *faultyDisk) inject(op errorfs.Op) error {
+	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+	grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+	switch fault, argument, _ := strings.Cut(d.currentOrders(), " "); {
+	case fault == "slow" && syncs:
+		delay, _ := time.ParseDuration(argument)
+		time.Sleep(delay)
+	case fault == "full" && grows:
+		return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+	case fault == "failing" && (grows || syncs):
+		return &os.PathError{Op: "write", Path: op.Path, Err: syscall.EIO}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// fileID is random, and never 0.
+type fileID uint64
+
+func (id fileID) name() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id fileID) key() []byte  { return binary.BigEndian.AppendUint64([]byte{fileSpace}, uint64(id)) }
+
+// fileRef stands in Pebble for a large value.
+type fileRef struct {
+	id   fileID
+	size uint64
+	sum  uint32
+}
+
+// claim says that a key referred to a file when it was committed. No other key ever does.
+type claim struct {
+	key string
+	id  fileID
+}
+
+func (c claim) compareKey(key string) int { return strings.Compare(c.key, key) }
+
+// files holds the large values, and notices which of them a commit may have orphaned.
+type files struct {
+	fs  vfs.FS
+	dir string
+
+	mu       sync.Mutex
+	claims   []claim // sorted by key
+	suspects map[claim]bool
+}
+
+func newFiles(fs vfs.FS, dir string) *files {
+	return &files{fs: fs, dir: dir, suspects: map[claim]bool{}}
+}
+
+func (f *files) path(id fileID) string { return filepath.Join(f.dir, id.name()) }
+
+// load reads the claims, and removes the files of commits that a crash cut short.
+func (f *files) load(db *pebble.DB) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{fileSpace}, UpperBound: []byte{fileSpace + 1}})
+	if err != nil {
+		return err
+	}
+	claimed := map[string]bool{}
+	for it.First(); it.Valid(); it.Next() {
+		c := claim{string(it.Value()), fileID(binary.BigEndian.Uint64(it.Key()[1:]))}
+		f.claims, f.suspects[c], claimed[c.id.name()] = append(f.claims, c), true, true
+	}
+	if err := it.Close(); err != nil {
+		return err
+	}
+	slices.SortFunc(f.claims, func(a, b claim) int { return a.compareKey(b.key) })
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if !claimed[name] {
+			err = errors.Join(err, f.fs.Remove(filepath.Join(f.dir, name)))
+		}
+		delete(claimed, name)
+	}
+	if err == nil && len(claimed) > 0 {
+		return fmt.Errorf("%w: %d files are missing from %s", ErrDamaged, len(claimed), f.dir)
+	}
+	return err
+}
+
+// writeLarge makes a batch's large values durable, and returns their files by the op's index.
+func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
+	for i, op := range batch {
+		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue {
+			continue
+		}
+		if refs == nil {
+			refs = map[int]fileRef{}
+		}
+		refs[i] = fileRef{fileID(rand.Uint64() | 1), uint64(len(op.Value)), crc32.Checksum(op.Value, castagnoli)}
+		if err = writeFile(f.fs, f.path(refs[i].id), bytes.NewReader(op.Value)); err != nil {
+			break
+		}
+	}
+	if err == nil && refs != nil {
+		err = syncDir(f.fs, f.dir)
+	}
+	if err != nil {
+		for _, ref := range refs {
+			f.fs.Remove(f.path(ref.id)) // else the next Open does
+		}
+	}
+	return refs, err
+}
+
+// read appends a file's content to dst.
+func (f *files) read(dst []byte, ref fileRef) ([]byte, error) {
+	file, err := f.fs.Open(f.path(ref.id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if uint64(info.Size()) != ref.size {
+		return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, f.path(ref.id), info.Size(), ref.size)
+	}
+	start := len(dst)
+	dst = slices.Grow(dst, int(ref.size))[:start+int(ref.size)]
+	if _, err := io.ReadFull(file, dst[start:]); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(dst[start:], castagnoli) != ref.sum {
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, f.path(ref.id))
+	}
+	return dst, nil
+}
+
+// committed records a batch's claims, and suspects those whose keys it set or deleted.
+func (f *files) committed(batch kv.Batch, refs map[int]fileRef) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, ref := range refs {
+		c := claim{string(batch[i].Key), ref.id}
+		f.claims = slices.Insert(f.claims, f.search(c.key), c)
+		f.suspects[c] = true // a concurrent commit may have replaced it already
+	}
+	for _, op := range batch {
+		for _, c := range f.claims[f.search(string(op.Key)):] {
+			if c.key != string(op.Key) && (op.Verb != kv.DeleteRange || c.key >= string(op.Value)) {
+				break
+			}
+			f.suspects[c] = true
+		}
+	}
+}
+
+func (f *files) search(key string) int {
+	i, _ := slices.BinarySearchFunc(f.claims, key, claim.compareKey)
+	return i
+}
+
+func (f *files) takeSuspects() map[claim]bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	suspects := f.suspects
+	f.suspects = map[claim]bool{}
+	return suspects
+}
+
+func (f *files) forget(unused map[claim]bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.claims = slices.DeleteFunc(f.claims, func(c claim) bool { return unused[c] })
+}

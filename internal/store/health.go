@@ -1,0 +1,149 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged means that the disk does not hold what was written to it.
+// The other sites do: call [SetAside], and start empty.
+var ErrDamaged = errors.New("the data on disk is damaged")
+
+// SetAside renames the closed store in dir, so that the next Open starts empty,
+// and returns its new path. Nothing is deleted.
+func SetAside(dir string) (string, error) {
+	aside := filepath.Join(dir, "damaged-"+time.Now().UTC().Format("20060102T150405.000"))
+	if err := os.Rename(rootIn(dir), aside); err != nil {
+		return "", err
+	}
+	return aside, syncDir(vfs.Default, dir)
+}
+
+// health turns Pebble's many ways to fail into an error, ErrDamaged or a clear exit.
+type health struct {
+	fs     vfs.FS
+	marker string
+	die    func(error)
+
+	noticing   sync.Once
+	damage     error // set before damaged is closed
+	damaged    chan struct{}
+	flushError atomic.Pointer[error]
+	lastLogged atomic.Int64
+}
+
+func newHealth(fs vfs.FS, root string, die func(error)) *health {
+	return &health{fs: fs, marker: filepath.Join(root, "DAMAGED"), die: die, damaged: make(chan struct{})}
+}
+
+// exit is for a failed write to the WAL or the manifest, after which Pebble cannot go on.
+func exit(err error) {
+	slog.Error("the disk is full or failing, so this node stops; nothing acknowledged is lost: free space or replace the disk, then start it again", "error", err)
+	os.Exit(1)
+}
+
+func (h *health) earlierDamage() error {
+	if _, err := h.fs.Stat(h.marker); err == nil {
+		return fmt.Errorf("%w: an earlier run wrote why in %s", ErrDamaged, h.marker)
+	}
+	return nil
+}
+
+// judge passes an error on, as ErrDamaged if it shows damage.
+func (h *health) judge(err error) error {
+	if err == nil {
+		return nil
+	}
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("%w: %v", ErrDamaged, err)
+	}
+	if errors.Is(err, ErrDamaged) {
+		h.noticing.Do(func() {
+			slog.Error("found damage on disk", "error", err)
+			writeFile(h.fs, h.marker, strings.NewReader(err.Error()+"\n")) // else it is found again
+			h.damage = err
+			close(h.damaged)
+		})
+	}
+	return err
+}
+
+// judgeOpen blames the data for whatever the operating system is not to blame for:
+// Pebble does not mark every malformed or missing file as corruption.
+func (h *health) judgeOpen(err error) error {
+	var errno syscall.Errno
+	system := errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
+	if system || strings.Contains(err.Error(), "lock held") || strings.Contains(err.Error(), "format major version") {
+		return err
+	}
+	return fmt.Errorf("%w: %v", ErrDamaged, err)
+}
+
+// writable refuses a commit that would otherwise stall behind a failing flush.
+func (h *health) writable() error {
+	select {
+	case <-h.damaged:
+		return h.damage
+	default:
+	}
+	if err := h.flushError.Load(); err != nil {
+		return fmt.Errorf("the disk is full or failing: %w", *err)
+	}
+	return nil
+}
+
+// catch is deferred around Pebble's writes, which panic when they cannot begin a new WAL.
+func (h *health) catch(result *error) {
+	r := recover()
+	if r == nil {
+		return
+	}
+	err, isError := r.(error)
+	if _, bug := r.(runtime.Error); bug || !isError {
+		panic(r)
+	}
+	*result = err
+	h.die(err)
+}
+
+func (h *health) listener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: func(err error) { h.Errorf("%v", h.judge(err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			h.judge(fmt.Errorf("%w: %s: %v", ErrDamaged, info.Path, info.Details))
+		},
+		FlushEnd: func(info pebble.FlushInfo) {
+			if errno := syscall.Errno(0); errors.As(info.Err, &errno) {
+				h.flushError.Store(&info.Err)
+			} else {
+				h.flushError.Store(nil)
+			}
+		},
+	}
+}
+
+// Infof, Errorf and Fatalf are Pebble's logger.
+
+func (h *health) Infof(string, ...any) {}
+
+// Errorf logs once a second at most, because Pebble retries a failed flush without pause.
+func (h *health) Errorf(format string, args ...any) {
+	if now := time.Now().Unix(); h.lastLogged.Swap(now) != now {
+		slog.Error("disk error", "error", fmt.Sprintf(format, args...))
+	}
+}
+
+func (h *health) Fatalf(format string, args ...any) { h.die(fmt.Errorf(format, args...)) }

@@ -1,0 +1,27 @@
+//go:build nosync
+
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// withSyncs removes the syncs of files. Such a build survives a killed process but not a
+// power loss, and exists to prove that a test of power loss can fail.
+func withSyncs(fs vfs.FS) vfs.FS { return unsyncedFS{fs} }
+
+type unsyncedFS struct{ vfs.FS }
+
+func (fs unsyncedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	return unsyncedFile{f}, err
+}
+
+func (fs unsyncedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.ReuseForWrite(old, name, category)
+	return unsyncedFile{f}, err
+}
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error                { return nil }
+func (unsyncedFile) SyncData() error            { return nil }
+func (unsyncedFile) SyncTo(int64) (bool, error) { return false, nil }

@@ -1,0 +1,151 @@
+// Package store is a node's disk: a [kv.Disk] on Pebble that keeps large values
+// in files of their own, so that they never hold up a small commit.
+//
+//	DIR/store/db/      Pebble: 'k'+key -> parts, and 'f'+file ID -> the key that refers to it
+//	DIR/store/files/   one file for each large value
+//	DIR/store/DAMAGED  left by a run that found damage
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+// ErrClosed answers any use of a Store after Close.
+var ErrClosed = errors.New("the store is closed")
+
+// Store is safe for concurrent use. Commits that overlap share one sync.
+type Store struct {
+	fs     vfs.FS
+	root   string
+	db     *pebble.DB
+	files  *files
+	health *health
+	users  users
+
+	stop    chan struct{}
+	swept   chan struct{}
+	closing sync.Once
+}
+
+var _ kv.Disk = (*Store)(nil)
+
+// Open opens the store in dir, or makes an empty one. If the error is
+// [ErrDamaged], call [SetAside] and open again.
+func Open(dir string) (*Store, error) { return open(withFaults(withSyncs(vfs.Default)), dir, exit) }
+
+func rootIn(dir string) string { return filepath.Join(dir, "store") }
+
+// open takes die, which must not return, for the failures that Pebble cannot survive.
+func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
+	s := &Store{fs: fs, root: rootIn(dir), stop: make(chan struct{}), swept: make(chan struct{})}
+	s.health = newHealth(fs, s.root, die)
+	s.files = newFiles(fs, filepath.Join(s.root, "files"))
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("open %s: %w", s.root, err)
+	}
+	go s.sweepUntilClosed()
+	return s, nil
+}
+
+func (s *Store) load() (err error) {
+	if err := s.health.earlierDamage(); err != nil {
+		return err
+	}
+	if err := makeDir(s.fs, s.files.dir); err != nil {
+		return err
+	}
+	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), s.options()); err != nil {
+		return s.health.judgeOpen(err)
+	}
+	if err := errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch())); err != nil {
+		s.db.Close()
+		return s.health.judge(err)
+	}
+	return nil
+}
+
+func (s *Store) options() *pebble.Options {
+	o := &pebble.Options{
+		FS: s.fs,
+		// From this format on, the WAL tells damage in its middle from a torn tail.
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		CacheSize:                   8 << 20,
+		MemTableSize:                4 << 20,
+		MemTableStopWritesThreshold: 8,
+		// Logs are written once and seldom read: a deep level 0 is better than a stalled commit.
+		L0StopWritesThreshold:      200,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     s.health,
+		EventListener:              s.health.listener(),
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the deeper levels inherit it
+	return o
+}
+
+// Close waits for the calls in progress and for every View to be closed.
+func (s *Store) Close() (err error) {
+	s.closing.Do(func() {
+		close(s.stop)
+		<-s.swept
+		s.users.drain()
+		defer s.health.catch(&err)
+		err = s.db.Close()
+	})
+	return err
+}
+
+// Damaged is closed once a read or a compaction has found damage. From then on
+// commits fail, and so does the next Open, with [ErrDamaged].
+func (s *Store) Damaged() <-chan struct{} { return s.health.damaged }
+
+// makeDir syncs every ancestor that it may have changed, or a power loss could take the whole store.
+func makeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); err == nil {
+		return nil
+	}
+	parent := filepath.Dir(dir)
+	if parent != dir {
+		if err := makeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// writeFile syncs as it goes: one huge sync at the end would hold up the WAL's.
+func writeFile(fs vfs.FS, path string, content io.Reader) error {
+	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for err == nil {
+		if _, err = io.CopyN(f, content, 2<<20); err == nil {
+			err = f.SyncData()
+		}
+	}
+	if err == io.EOF {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}

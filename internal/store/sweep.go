@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// unusedFile waits for the readers that may still see it.
+type unusedFile struct {
+	id    fileID
+	since era
+}
+
+func (s *Store) sweepUntilClosed() {
+	defer close(s.swept)
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	var waiting []unusedFile
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-tick.C:
+		}
+		found, err := s.findUnused()
+		if waiting = append(waiting, found...); err != nil {
+			slog.Warn("unused files stay until the next start", "error", s.health.judge(err))
+		}
+		waiting = s.removeUnread(waiting)
+	}
+}
+
+// findUnused durably drops the claims that their keys no longer bear out.
+func (s *Store) findUnused() (found []unusedFile, err error) {
+	defer s.health.catch(&err)
+	unused := s.files.takeSuspects()
+	b := s.db.NewBatch()
+	for c := range unused {
+		if holds, err := s.holds(c); err != nil {
+			return nil, err
+		} else if holds {
+			delete(unused, c)
+		} else {
+			b.Delete(c.id.key(), nil)
+		}
+	}
+	if len(unused) == 0 {
+		return nil, b.Close()
+	}
+	// This sync also covers the commits that replaced the values, which may have been visible before theirs.
+	if err := b.Commit(pebble.Sync); err != nil {
+		return nil, err
+	}
+	s.files.forget(unused)
+	since := s.users.endEra()
+	for c := range unused {
+		found = append(found, unusedFile{c.id, since})
+	}
+	return found, b.Close()
+}
+
+func (s *Store) holds(c claim) (holds bool, err error) {
+	stored, closer, err := s.db.Get(dataKey([]byte(c.key)))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	err = eachPart(stored, func(p part) error {
+		holds = holds || p.file.id == c.id
+		return nil
+	})
+	return holds, err
+}
+
+// removeUnread returns the files that must wait longer.
+func (s *Store) removeUnread(waiting []unusedFile) []unusedFile {
+	for oldest := s.users.oldest(); len(waiting) > 0 && waiting[0].since < oldest; waiting = waiting[1:] {
+		s.fs.Remove(s.files.path(waiting[0].id)) // else the next Open does
+	}
+	return waiting
+}
