@@ -1,0 +1,99 @@
+// Package client is the Go client of Quillmesh. It numbers edits, sends a request again until its
+// outcome is known, moves to another site when one fails, and lets a program read its own writes
+// wherever it ends up.
+//
+//	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7401", "http://127.0.0.1:7402"}})
+//	doc, err := c.Read(ctx, "contract", client.ReadOptions{Range: &client.Range{To: 1000}})
+//	ack, err := c.Edit(ctx, "contract", client.Edit{
+//		Base:    doc.Version,
+//		Patches: []client.Patch{{At: 120, Delete: 3, Insert: "shall"}},
+//		Tokens:  180,
+//	})
+//
+// A call keeps trying until its context ends, so give the context a deadline.
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// URLs lists nodes, nearest first. To survive the loss of a site, name nodes at two or more.
+	URLs []string
+	// Credential is the bearer credential. A cluster run with --insecure needs none.
+	Credential string
+	// CA is the PEM certificate that signed the nodes' own. The system's roots are used without it.
+	CA []byte
+	// Writer starts the IDs of this client's edits: "<Writer>:1", "<Writer>:2" and so on. No other client,
+	// and no earlier run of this one, may have used it. If empty, a random one is made.
+	Writer string
+	// Patience is how long to wait for one node's answer before trying the next.
+	// The default is just over the 5 seconds within which a node answers everything.
+	Patience time.Duration
+	// HTTP replaces the default HTTP client, and then CA is not used.
+	HTTP *http.Client
+}
+
+// Client talks to one cluster. It is safe for concurrent use.
+type Client struct {
+	http       *http.Client
+	credential string
+	patience   time.Duration
+
+	mu     sync.Mutex
+	nodes  []node
+	writer string
+	count  uint64
+	marks  map[string]mark // by document
+}
+
+// New checks the configuration. It does not connect yet.
+func New(config Config) (*Client, error) {
+	c := &Client{http: config.HTTP, credential: config.Credential, patience: config.Patience,
+		writer: config.Writer, marks: map[string]mark{}}
+	if c.patience == 0 {
+		c.patience = 6 * time.Second
+	}
+	if len(config.URLs) == 0 {
+		return nil, errors.New("give the URL of at least one node")
+	}
+	for _, raw := range config.URLs {
+		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a node's URL: it should look like https://host:7401", raw)
+		}
+		c.nodes = append(c.nodes, node{url: strings.TrimRight(raw, "/")})
+	}
+	if c.http == nil {
+		transport, err := newTransport(config.CA)
+		if err != nil {
+			return nil, err
+		}
+		c.http = &http.Client{Transport: transport}
+	}
+	return c, nil
+}
+
+func newTransport(ca []byte) (*http.Transport, error) {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}
+	if len(ca) > 0 {
+		roots := x509.NewCertPool()
+		if !roots.AppendCertsFromPEM(ca) {
+			return nil, errors.New("the CA holds no PEM certificate")
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	}
+	return transport, nil
+}
+
+// Close drops idle connections. Calls in progress go on.
+func (c *Client) Close() { c.http.CloseIdleConnections() }

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// Patch replaces Delete characters at an offset. Offsets and lengths count Unicode code points.
+type Patch struct {
+	At     int    `json:"at"`
+	Delete int    `json:"delete,omitempty"`
+	Insert string `json:"insert,omitempty"`
+}
+
+// Edit is patches that apply together or not at all.
+type Edit struct {
+	// ID makes a retry harmless. The client numbers an edit that has none.
+	ID string `json:"id"`
+	// Base is the version whose text the patches refer to.
+	Base string `json:"base"`
+	// Patches are sorted by offset, and do not overlap.
+	Patches []Patch `json:"patches"`
+	// Tokens is what the edit costs the pool: 0 for a person's.
+	Tokens int64 `json:"tokens,omitempty"`
+}
+
+// Ack says that an edit is charged, and on the disks of two sites.
+type Ack struct {
+	ID        string `json:"id"`
+	Version   string `json:"version"` // includes the edit
+	Tokens    int64  `json:"tokens"`
+	Day       string `json:"day"`       // the pool day that was charged
+	Duplicate bool   `json:"duplicate"` // the site already knew the ID; Tokens and Day may then be missing
+	Overlap   bool   `json:"overlap"`   // someone else rewrote the same words at the same time
+}
+
+// Create makes an empty document unless it exists, and returns a version of it.
+func (c *Client) Create(ctx context.Context, doc string) (version string, err error) {
+	var answer struct{ Version string }
+	err = c.call(ctx, request{method: http.MethodPut, path: docPath(doc)}, &answer)
+	return answer.Version, err
+}
+
+// Edit applies an edit exactly once, however often it must be sent. Even with an error the Ack
+// holds the edit's ID, so that an edit whose outcome is unknown can be sent again later.
+func (c *Client) Edit(ctx context.Context, doc string, edit Edit) (ack Ack, err error) {
+	if edit.ID == "" {
+		if edit.ID, err = c.NextID(ctx); err != nil {
+			return Ack{}, err
+		}
+	}
+	ack, err = c.write(ctx, doc, edit.Base, request{method: http.MethodPost, path: docPath(doc) + "/edits", body: edit})
+	ack.ID = edit.ID
+	return ack, err
+}
+
+// write gets a change to a document acknowledged, and remembers it for later reads.
+func (c *Client) write(ctx context.Context, doc, base string, r request) (ack Ack, err error) {
+	err = c.retry(ctx, func(node string) error {
+		err := c.callAt(ctx, node, r, &ack)
+		if err == nil {
+			c.wrote(doc, node, base, ack.Version)
+		}
+		return err
+	})
+	return ack, err
+}
+
+// NextID returns an ID that no other edit has.
+func (c *Client) NextID(ctx context.Context) (string, error) {
+	if err := c.chooseWriter(ctx); err != nil {
+		return "", err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count++
+	return c.writer + ":" + strconv.FormatUint(c.count, 10), nil
+}
+
+func (c *Client) chooseWriter(ctx context.Context) error {
+	c.mu.Lock()
+	chosen := c.writer != ""
+	c.mu.Unlock()
+	if chosen {
+		return nil
+	}
+	me := struct{ Name string }{"go"}
+	if c.credential != "" { // IDs must then start with the credential's name.
+		if err := c.call(ctx, request{method: http.MethodGet, path: "/v1/me"}, &me); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writer == "" {
+		c.writer = me.Name + "/" + strings.ToLower(rand.Text()[:13])
+	}
+	return nil
+}
+
+// Apply returns text with one edit's patches applied. It reports false if they do not fit it.
+func Apply(text string, patches []Patch) (string, bool) {
+	var result strings.Builder
+	result.Grow(len(text))
+	offset := 0
+	for _, p := range patches {
+		kept, rest, ok := cutRunes(text, p.At-offset)
+		if !ok {
+			return "", false
+		}
+		if _, text, ok = cutRunes(rest, p.Delete); !ok {
+			return "", false
+		}
+		result.WriteString(kept)
+		result.WriteString(p.Insert)
+		offset = p.At + p.Delete
+	}
+	result.WriteString(text)
+	return result.String(), true
+}
+
+func cutRunes(s string, n int) (before, after string, ok bool) {
+	for i := range s {
+		if n == 0 {
+			return s[:i], s[i:], true
+		}
+		n--
+	}
+	return s, "", n == 0
+}

@@ -1,0 +1,48 @@
+package client
+
+import "net/url"
+
+// A mark is what the next read of a document must include. Versions are opaque, so the client knows
+// that one includes another only when it built the one on the other, or a node told it so.
+type mark struct {
+	version string
+	covers  bool   // version includes all our writes
+	node    string // this node holds all our writes; "" if we know of none that does
+	writes  int
+}
+
+func (c *Client) wrote(doc, node, base, version string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.marks[doc]
+	m := mark{version: version, writes: old.writes + 1}
+	m.covers = old.writes == 0 || old.covers && old.version == base
+	if m.covers || old.node == node {
+		m.node = node
+	}
+	c.marks[doc] = m
+}
+
+// includeWrites adds to a read at node what it takes to include our writes. Call the
+// result with the version that the read gave, which makes the next one cheaper.
+func (c *Client) includeWrites(doc, node string, query url.Values) (read func(version string)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.marks[doc]
+	switch {
+	case m.writes == 0 || query.Has("at"):
+		return func(string) {}
+	case query.Has("fresh"):
+	case (m.covers || m.node == node) && !query.Has("after"):
+		query.Set("after", m.version)
+	case m.node != node:
+		query.Set("fresh", "true")
+	}
+	return func(version string) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.marks[doc].writes == m.writes {
+			c.marks[doc] = mark{version, true, node, m.writes}
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+)
+
+// Pool is one day of the token pool, as one site knows it.
+type Pool struct {
+	Day   string `json:"day"`
+	Limit int64  `json:"limit"`
+	Spent int64  `json:"spent"`
+	Held  int64  `json:"held"`
+	Stale bool   `json:"stale"`
+}
+
+// Charge is one row of the ledger.
+type Charge struct {
+	Doc    string `json:"doc"`
+	ID     string `json:"id"`
+	Tokens int64  `json:"tokens"`
+}
+
+// Pool returns the pool for a day, such as an Ack's, or for today if day is "".
+func (c *Client) Pool(ctx context.Context, day string) (p Pool, err error) {
+	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/pool", query: setIfAny(url.Values{}, "day", day)}, &p)
+	return p, err
+}
+
+// Charges returns a day's whole ledger, or today's if day is "".
+func (c *Client) Charges(ctx context.Context, day string) (charges []Charge, err error) {
+	r := request{method: http.MethodGet, path: "/v1/pool/charges", query: setIfAny(url.Values{}, "day", day)}
+	err = c.retry(ctx, func(node string) error {
+		response, err := c.open(ctx, node, r)
+		if err != nil {
+			return err
+		}
+		defer response.Close()
+		charges, err = readCharges(response)
+		return err
+	})
+	return charges, err
+}
+
+func readCharges(ledger io.Reader) (charges []Charge, err error) {
+	for rows := json.NewDecoder(ledger); ; {
+		var charge Charge
+		if err := rows.Decode(&charge); err == io.EOF {
+			return charges, nil
+		} else if err != nil {
+			return nil, err
+		}
+		charges = append(charges, charge)
+	}
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// Range is the characters from From up to To.
+type Range struct{ From, To int }
+
+// ReadOptions narrows a read. Set at most one of At, After and Fresh.
+type ReadOptions struct {
+	Range *Range // only this part; &Range{} asks for the version and length alone
+	At    string // exactly this version
+	After string // a version that includes this one
+	Fresh bool   // a version that includes every edit acknowledged anywhere so far
+}
+
+// Document is a text at one version.
+type Document struct {
+	Text    string `json:"text"`
+	Length  int    `json:"length"` // of the whole document
+	Version string `json:"version"`
+	Site    string `json:"site"`
+	Stale   bool   `json:"stale"`
+	// StalenessMS bounds the age of any acknowledged edit that the site lacks.
+	StalenessMS int64 `json:"staleness_ms"`
+}
+
+// Read returns a document's text. Unless At is set it includes every edit acknowledged to this client.
+func (c *Client) Read(ctx context.Context, doc string, options ReadOptions) (d Document, err error) {
+	err = c.retry(ctx, func(node string) error {
+		query := options.query()
+		read := c.includeWrites(doc, node, query)
+		err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc), query: query}, &d)
+		if err == nil {
+			read(d.Version)
+		}
+		return err
+	})
+	return d, err
+}
+
+func (o ReadOptions) query() url.Values {
+	query := url.Values{}
+	if o.Range != nil {
+		query.Set("from", strconv.Itoa(o.Range.From))
+		query.Set("to", strconv.Itoa(o.Range.To))
+	}
+	setIfAny(query, "at", o.At)
+	setIfAny(query, "after", o.After)
+	if o.Fresh {
+		query.Set("fresh", "true")
+	}
+	return query
+}
+
+func setIfAny(query url.Values, key, value string) url.Values {
+	if value != "" {
+		query.Set(key, value)
+	}
+	return query
+}

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// shun is how long a node that failed is passed over, if another works.
+const shun = 10 * time.Second
+
+type node struct {
+	url    string
+	failed time.Time
+}
+
+// pick returns the nearest node that has not failed lately, or else the one that failed longest ago.
+func (c *Client) pick() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	best := c.nodes[0]
+	for _, n := range c.nodes {
+		if time.Since(n.failed) > shun {
+			return n.url
+		}
+		if n.failed.Before(best.failed) {
+			best = n
+		}
+	}
+	return best.url
+}
+
+// report notes how an attempt at a node went.
+func (c *Client) report(url string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.nodes {
+		if n := &c.nodes[i]; n.url == url {
+			n.failed = time.Time{}
+			if err != nil {
+				n.failed = time.Now()
+			}
+		}
+	}
+}
+
+// retry makes attempts, each at the best node just then, until one succeeds or is refused for good.
+func (c *Client) retry(ctx context.Context, attempt func(node string) error) error {
+	var last error
+	for tries := 1; ; tries++ {
+		node := c.pick()
+		err := attempt(node)
+		if refusal := final(err); refusal != nil {
+			refusal.Uncertain = last != nil
+			return err
+		}
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted && tries >= len(c.nodes) {
+			return err
+		}
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(err, last)
+		}
+		c.report(node, err)
+		if err == nil {
+			return nil
+		}
+		last = err
+		if tries%len(c.nodes) == 0 && !pause(ctx, tries/len(c.nodes), err) {
+			return errors.Join(ctx.Err(), last)
+		}
+	}
+}
+
+// pause waits after every node has failed once more, and reports whether to go on.
+func pause(ctx context.Context, rounds int, cause error) bool {
+	wait := 25 * time.Millisecond << min(rounds, 5)
+	if e, ok := errors.AsType[*Error](cause); ok {
+		wait = max(wait, e.RetryAfter)
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(wait + rand.N(wait/2)):
+		return true
+	}
+}
+
+// A request must be safe to repeat.
+type request struct {
+	method, path string
+	query        url.Values
+	body         any // sent as JSON unless nil
+}
+
+// call gets a request answered by some node, and decodes the answer unless that is nil.
+func (c *Client) call(ctx context.Context, r request, answer any) error {
+	return c.retry(ctx, func(node string) error { return c.callAt(ctx, node, r, answer) })
+}
+
+// callAt makes one attempt.
+func (c *Client) callAt(ctx context.Context, node string, r request, answer any) error {
+	response, err := c.open(ctx, node, r)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	if answer == nil {
+		return nil
+	}
+	return json.NewDecoder(response).Decode(answer)
+}
+
+// open sends a request and returns the body of a successful answer.
+func (c *Client) open(ctx context.Context, node string, r request) (*body, error) {
+	b := newBody(ctx, c.patience)
+	request, err := c.build(b.ctx, node, r)
+	if err != nil {
+		b.Close()
+		return nil, &Error{Status: http.StatusBadRequest, Code: "bad_request", Detail: err.Error()}
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		b.Close()
+		return nil, err
+	}
+	b.stream = response.Body
+	if response.StatusCode >= 300 {
+		defer b.Close()
+		return nil, fmt.Errorf("%s: %w", node, readError(response))
+	}
+	return b, nil
+}
+
+func (c *Client) build(ctx context.Context, node string, r request) (*http.Request, error) {
+	var content bytes.Buffer
+	if r.body != nil {
+		encoder := json.NewEncoder(&content)
+		encoder.SetEscapeHTML(false)
+		if err := encoder.Encode(r.body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, r.method, node+r.path, &content)
+	if err != nil {
+		return nil, err
+	}
+	request.URL.RawQuery = r.query.Encode()
+	if r.body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.credential != "" {
+		request.Header.Set("Authorization", "Bearer "+c.credential)
+	}
+	return request, nil
+}
+
+func docPath(doc string) string { return "/v1/docs/" + url.PathEscape(doc) }
