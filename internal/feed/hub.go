@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"context"
+	"sync"
+)
+
+// Hub keeps one feed for each document that is being watched at this node.
+type Hub struct {
+	ctx  context.Context
+	open func(doc string) Source
+
+	mu    sync.Mutex
+	feeds map[string]*Feed
+}
+
+// NewHub returns a hub whose feeds and watchers end with ctx. Open must not block.
+func NewHub(ctx context.Context, open func(doc string) Source) *Hub {
+	return &Hub{ctx: ctx, open: open, feeds: map[string]*Feed{}}
+}
+
+// Watch returns a watcher whose first event leads from since, or from nothing, to a
+// version that includes whatever the source had when Watch was called.
+func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
+	f := h.join(doc)
+	first := f.catchUp(ctx, since)
+	if first.err != nil {
+		f.count(-1)
+		return nil, first.err
+	}
+	w := &Watcher{feed: f, statusDue: true, catching: make(chan bridge, 1)}
+	w.life, w.end = context.WithCancel(h.ctx)
+	w.catching <- first
+	return w, nil
+}
+
+// Pull lets another node's feed use this node's as its source.
+func (h *Hub) Pull(ctx context.Context, doc string, from Mark) (Update, error) {
+	f := h.join(doc)
+	defer f.count(-1)
+	return f.pull(ctx, from)
+}
+
+// Audience counts the feeds and their readers.
+func (h *Hub) Audience() (feeds, readers int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, f := range h.feeds {
+		f.mu.RLock()
+		readers += f.audience
+		f.mu.RUnlock()
+	}
+	return len(h.feeds), readers
+}
+
+func (h *Hub) join(doc string) *Feed {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f := h.feeds[doc]
+	if f == nil {
+		f = &Feed{source: h.open(doc), changed: make(chan struct{})}
+		h.feeds[doc] = f
+		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
+	}
+	f.count(+1)
+	return f
+}
+
+// keep forgets a feed that nobody reads.
+func (h *Hub) keep(doc string, f *Feed) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if f.deserted() {
+		delete(h.feeds, doc)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// catchUpWithin bounds one attempt to catch a watcher up.
+const catchUpWithin = 4 * time.Second
+
+var errStopping = problem.New(problem.Recovering, "this node is stopping: watch again at another, with the last version as since")
+
+// Watcher is one client's place in a feed. It is for one goroutine.
+type Watcher struct {
+	feed *Feed
+	life context.Context
+	end  context.CancelFunc
+
+	at        Mark      // where the events returned so far lead
+	asOf      time.Time // every edit acknowledged before this is in at
+	beats     uint64
+	statusDue bool
+	catching  chan bridge // set while a catch-up is being made
+	chunks    [][]byte
+	status    []byte
+}
+
+// bridge is the outcome of a catch-up.
+type bridge struct {
+	event []byte
+	to    Mark
+	err   error
+}
+
+// Next waits for events, and returns them as server-sent events ready to write: reset,
+// change and status, as in the contract. The chunks are shared, and valid until the next call.
+// Call it again only when they are written: a status speaks of what was returned before it.
+// It returns within a second, and after an error the stream should end.
+func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
+	clear(w.chunks)
+	for {
+		g := w.feed.look(w.at, w.chunks[:0])
+		if g.beats != w.beats {
+			w.beats, w.statusDue = g.beats, true
+		}
+		following := !g.gap && w.catching == nil
+		if following && len(g.events) == 0 {
+			w.asOf = later(w.asOf, g.asOf)
+		}
+		// A status goes alone, so that it cannot grow old behind a long write.
+		// The first waits until there is something true to say.
+		if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.events) == 0) {
+			w.statusDue = false
+			w.status = appendStatus(w.status[:0], w.at.Version, w.asOf)
+			return w.only(w.status), nil
+		}
+		if following && len(g.events) > 0 {
+			w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), g.events
+			return w.chunks, nil
+		}
+		if g.gap && w.catching == nil {
+			w.startCatchUp()
+		}
+		select {
+		case <-g.changed:
+		case b := <-w.catching:
+			if w.catching = nil; b.err == nil {
+				if w.at = b.to; len(b.event) > 0 {
+					return w.only(b.event), nil
+				}
+			}
+		case <-w.life.Done():
+			return nil, errStopping
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Close leaves the feed.
+func (w *Watcher) Close() {
+	w.end()
+	w.feed.count(-1)
+}
+
+func (w *Watcher) only(event []byte) [][]byte {
+	w.chunks = append(w.chunks[:0], event)
+	return w.chunks
+}
+
+// startCatchUp works in the background, so that statuses go on while the source is away.
+func (w *Watcher) startCatchUp() {
+	done, since := make(chan bridge, 1), w.at.Version
+	w.catching = done
+	go func() {
+		ctx, cancel := context.WithTimeout(w.life, catchUpWithin)
+		defer cancel()
+		b := w.feed.catchUp(ctx, since)
+		if b.err != nil {
+			time.Sleep(4 * retryAfter)
+		}
+		done <- b
+	}()
+}
+
+// catchUp leads from since to a place in the backlog that is no older than the source is now.
+func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
+	newest, err := f.source.Newest(ctx, since)
+	if err != nil {
+		return bridge{err: err}
+	}
+	if since == "" {
+		return f.resets.including(ctx, f, newest)
+	}
+	if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil && b.to.Version != since {
+		b.event, b.err = f.source.Bridge(ctx, since, b.to)
+	}
+	return b
+}
+
+// resets makes one reset at a time, and shares it among all who asked while the last was being made.
+type resets struct {
+	mu      sync.Mutex
+	last    bridge
+	waiting int
+}
+
+func (r *resets) including(ctx context.Context, f *Feed, newest Mark) bridge {
+	f.mu.Lock()
+	r.waiting++
+	f.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.last
+	if b.event == nil || !b.to.Vector.Includes(newest.Vector) {
+		if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil {
+			b.event, b.err = f.source.Bridge(ctx, "", b.to)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.waiting--; r.waiting > 0 && b.err == nil {
+		r.last = b
+	} else {
+		r.last = bridge{}
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
