@@ -1,0 +1,142 @@
+package pool
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Request is something that a client wants of the pool.
+type Request struct {
+	Kind   RequestKind
+	Tokens int64         // Charge: the cost. Reserve: how many to hold. SetLimit: the new limit.
+	Hold   string        // The hold's ID, unique in the shard: the caller puts the document and the client in it.
+	TTL    time.Duration // Reserve: how long until the hold expires.
+}
+
+// RequestKind says what a Request wants.
+type RequestKind uint8
+
+const (
+	// Charge pays for an edit. If it names an open hold, the hold pays first and
+	// is closed. Otherwise, and for any excess, the edit pays like any other.
+	Charge RequestKind = iota
+	// Reserve holds tokens until they are charged or released, the hold expires,
+	// or the day ends. A repeat does nothing. Once its entry is applied, [Account.Hold] has the answer.
+	Reserve
+	// Release closes a hold unspent. It succeeds even if there is none.
+	Release
+	// SetLimit sets the limit for today and all later days. Only LimitShard's accounts take it.
+	SetLimit
+)
+
+// Verdict is an account's answer to a Request.
+type Verdict uint8
+
+const (
+	// Paid: log the op, even if it is the zero Op, and answer once it is applied.
+	Paid Verdict = iota
+	// Wait: pass the request to Steer, and try again after each Steer.
+	Wait
+	// Empty: the charges and holds applied at this site prove that the pool cannot
+	// cover the request. For SetLimit, that they come to more than the new limit.
+	Empty
+	// Invalid: the request makes no sense, and never will.
+	Invalid
+)
+
+// Admit decides a request. The common edit is paid from this account's quota, and takes no lock.
+func (a *Account) Admit(v View, req Request) (Op, Verdict) {
+	if !a.valid(req) {
+		return Op{}, Invalid
+	}
+	day := a.day(v)
+	p := a.price(v, day, req)
+	switch {
+	case day == 0: // No two clocks have been heard yet.
+	case !p.elsewhere && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
+		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
+		if req.Kind != SetLimit {
+			a.demand.count(p.needs[today])
+		}
+		return p.op, Paid
+	case a.hopeless(v, day, req, p):
+		return Op{}, Empty
+	}
+	return Op{}, Wait
+}
+
+func (a *Account) valid(req Request) bool {
+	switch req.Kind {
+	case Charge:
+		return req.Tokens >= 0
+	case Reserve:
+		return req.Hold != "" && req.Tokens > 0 && req.TTL > 0
+	case Release:
+		return req.Hold != ""
+	}
+	return req.Kind == SetLimit && a.self.Shard == LimitShard && req.Tokens >= 0 && req.Tokens <= MaxLimit
+}
+
+// A price is what it takes to grant a request.
+type price struct {
+	op        Op
+	needs     [spans]int64
+	elsewhere bool // Another site's log must first pass the hold, or the right to change the limit.
+}
+
+func (a *Account) price(v View, day Day, req Request) (p price) {
+	b := a.ahead
+	switch req.Kind {
+	case Charge:
+		p.op = Op{kind: opCharge, Day: day, Tokens: req.Tokens}
+		p.needs[today] = req.Tokens
+	case Release:
+		p.op = Op{kind: opRelease, Day: day}
+	case Reserve:
+		if _, _, open := b.findHold(req.Hold, day); !open && !b.holds.isClosed(req.Hold) {
+			p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: v.Wall.Add(req.TTL).UnixMilli()}
+			p.needs[today] = req.Tokens
+		}
+		return p
+	case SetLimit:
+		delta := req.Tokens - b.history.limit(day)
+		return price{Op{kind: opAdjust, Day: day, Tokens: delta}, [spans]int64{max(-delta, 0), max(-delta, 0)}, !a.keeps(b.steward)}
+	}
+	if req.Hold != "" {
+		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
+	}
+	if key, c, open := b.findHold(req.Hold, day); open {
+		p.op.copy, p.op.uses = key.maker, true
+		p.needs[today] = max(p.needs[today]-c.tokens, 0)
+		p.elsewhere = !a.keeps(c.keeper)
+	}
+	return p
+}
+
+// hopeless reports whether what this site has applied rules the request out.
+// An edit that another site has applied and this one has not is never ruled
+// out, since its own cost is among the tokens that still look free from here.
+func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
+	t := v.Board.totalsWith(day, a.self.Shard, a.applied.totals(day))
+	if req.Kind == SetLimit {
+		return p.needs[today] > 0 && req.Tokens < t.Spent+t.Held
+	}
+	if a.self.Shard == LimitShard {
+		t.Limit = max(t.Limit, a.applied.history.limit(day))
+	}
+	return p.needs[today] > max(t.Limit-t.Spent-t.Held, 0)
+}
+
+// Encode is for a node that forwards the request to the shard's host.
+func (req Request) Encode(w *wire.Writer) {
+	w.Byte(byte(req.Kind))
+	w.Int(req.Tokens)
+	w.Text(req.Hold)
+	w.Int(int64(req.TTL))
+}
+
+// DecodeRequest reads what Encode wrote. The caller checks r.Err.
+func DecodeRequest(r *wire.Reader) Request {
+	return Request{RequestKind(r.Below(uint64(SetLimit) + 1)), r.Int(), r.Text(), time.Duration(r.Int())}
+}

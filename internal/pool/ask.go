@@ -1,0 +1,133 @@
+package pool
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Ask is one account's plea to another. The node delivers it to To's Asked, by
+// way of the third site if need be. It may be lost or repeated. Asks compare with ==.
+type Ask struct {
+	From, To Address
+
+	day    Day
+	span   span
+	tokens int64 // 0 asks for the hold to be passed, or without one, the right to change the limit.
+	ticket int64 // If requests wait for these tokens: since when, in Unix ms.
+	hold   string
+}
+
+// Encode appends the ask.
+func (k Ask) Encode(w *wire.Writer) {
+	k.From.encode(w)
+	k.To.encode(w)
+	w.Uint(uint64(k.day))
+	w.Byte(byte(k.span))
+	w.Uint(uint64(k.tokens))
+	w.Int(k.ticket)
+	w.Text(k.hold)
+}
+
+// DecodeAsk reads what Encode wrote. The caller checks r.Err.
+func DecodeAsk(r *wire.Reader) Ask {
+	return Ask{decodeAddress(r), decodeAddress(r), Day(decodeAmount(r)), span(r.Below(uint64(spans))), decodeAmount(r), r.Int(), r.Text()}
+}
+
+const (
+	// askLife is how long an ask stands: the longest round trip, and the ticks and reports on the way.
+	askLife = 400 * time.Millisecond
+	// maxPending bounds the asks kept while the replica may not write.
+	maxPending = 4096
+)
+
+type pendingAsk struct {
+	Ask
+	until mesh.Instant
+}
+
+// Asked takes an ask, which the next Steer answers: call that at once if the replica may write.
+func (a *Account) Asked(now mesh.Instant, ask Ask) {
+	a.pending = slices.DeleteFunc(a.pending, func(p pendingAsk) bool { return p.until <= now })
+	if ask.To == a.self && ask.From != a.self && len(a.pending) < maxPending {
+		a.pending = append(a.pending, pendingAsk{ask, now.Add(askLife)})
+	}
+}
+
+// answer gives what it can, to the longest waiting first. An ask for waiting
+// requests stands until it is met, so that tokens on their way here are sent on.
+func (a *Account) answer(t *turn) {
+	slices.SortStableFunc(a.pending, func(p, q pendingAsk) int { return p.rank().compare(q.rank()) })
+	kept := a.pending[:0]
+	for _, p := range a.pending {
+		switch {
+		case p.until <= t.Now || p.day < t.day:
+		case p.day > t.day: // This node's gate is about to open too.
+			kept = append(kept, p)
+		case p.tokens == 0:
+			a.pass(t, p.Ask)
+		default:
+			if p.tokens -= a.give(t, p.Ask); p.tokens > 0 && p.ticket != 0 {
+				kept = append(kept, p)
+			}
+		}
+	}
+	a.pending = kept
+}
+
+// give keeps its target from an account that only looks ahead, and nothing
+// from one whose requests wait, unless its own have waited longer.
+func (a *Account) give(t *turn, ask Ask) int64 {
+	var keep int64
+	if ask.ticket == 0 {
+		keep = t.outlook.target(ask.span, a.demand.rate)
+	}
+	if (rank{a.ticket, a.self}).compare(ask.rank()) < 0 {
+		keep = addCapped(keep, t.needs[ask.span])
+	}
+	tokens := min(ask.tokens, t.quota[ask.span]-keep)
+	if tokens <= 0 {
+		return 0
+	}
+	t.quota[ask.span] -= tokens
+	t.ops = append(t.ops, Op{kind: opGive, Day: t.day, span: ask.span, peer: ask.From, Tokens: tokens})
+	return tokens
+}
+
+// pass lets another site close a hold or change the limit, unless this one is about to.
+func (a *Account) pass(t *turn, ask Ask) {
+	key, keeper, ok := a.keeper(ask.hold, t.day)
+	if ok && keeper == a.self.Site && ask.From.Shard == a.self.Shard && !slices.Contains(t.closing, key) {
+		t.ops = append(t.ops, Op{kind: opPass, Day: t.day, peer: ask.From, hold: key.id, copy: key.maker})
+		t.closing = append(t.closing, key)
+	}
+}
+
+// keeper is the site whose log may close a hold or, for no hold, change the limit.
+func (a *Account) keeper(hold string, day Day) (holdKey, mesh.Site, bool) {
+	if hold == "" {
+		return holdKey{}, a.ahead.agent(a.ahead.steward), true
+	}
+	key, c, ok := a.ahead.findHold(hold, day)
+	return key, a.ahead.agent(c.keeper), ok
+}
+
+// A rank orders rivals for the last tokens. All accounts agree on the order,
+// so the first of them gathers what it needs, and none waits for ever on another.
+type rank struct {
+	ticket int64
+	who    Address
+}
+
+func (k Ask) rank() rank { return rank{k.ticket, k.From} }
+
+func (r rank) compare(o rank) int {
+	// Less one, and unsigned, puts those without a ticket last.
+	return cmp.Or(cmp.Compare(uint64(r.ticket-1), uint64(o.ticket-1)), cmp.Compare(r.who.index(), o.who.index()))
+}
+
+func addCapped(a, b int64) int64 { return a + min(b, math.MaxInt64-a) }

@@ -1,0 +1,150 @@
+package pool
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Board holds the newest report of every account, as one node has heard them.
+// It is safe for concurrent use.
+type Board struct {
+	site     mesh.Site
+	founding int64
+	day      atomic.Int64
+	arrivals [mesh.Shards]atomic.Uint64 // Counts the changes to each shard's part of inbox.
+
+	mu      sync.Mutex
+	reports [accounts]Report
+	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like purse.taken.
+	outlook outlook
+	fresh   bool // outlook is of these reports.
+}
+
+// NewBoard returns an empty board for a node at the given site. limit is the founding limit.
+func NewBoard(site mesh.Site, limit int64) *Board { return &Board{site: site, founding: limit} }
+
+// Merge posts a report, from this node or any other, in any order. It returns
+// whether the report was news. Post this node's own as soon as they change.
+func (b *Board) Merge(r Report) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r.Day > b.Day() {
+		b.day.Store(int64(r.Day))
+		b.inbox[today] = [mesh.Shards][accounts]int64{}
+	}
+	b.count(later, r)
+	if r.Day == b.Day() {
+		b.count(today, r)
+	}
+	old := &b.reports[r.From.index()]
+	if !r.newer(old) {
+		return false
+	}
+	*old, b.fresh = r, false
+	return true
+}
+
+// count believes any site's report, however old: applied gives never vanish.
+func (b *Board) count(s span, r Report) {
+	for _, c := range r.given[s] {
+		total := &b.inbox[s][c.peer.Shard][Address{r.From.Shard, c.peer.Site}.index()]
+		if c.total > *total {
+			*total = c.total
+			b.arrivals[c.peer.Shard].Add(1)
+		}
+	}
+}
+
+// Day is the newest day that any account is known to have used.
+func (b *Board) Day() Day { return Day(b.day.Load()) }
+
+// Reports returns the newest report of each account that has been heard from.
+func (b *Board) Reports() (reports []Report) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range b.reports {
+		if b.reports[i].seq > 0 {
+			reports = append(reports, b.reports[i])
+		}
+	}
+	return reports
+}
+
+// Totals sums a day over this site's replicas. It is false if one of them has
+// not reported or has moved on to a later day: then sum [Account.Totals] instead.
+func (b *Board) Totals(day Day) (t Totals, complete bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t, complete = b.totals(day)
+	// Shards are heard at different moments: a charge may be seen before the release that paid for it.
+	t.Held = min(t.Held, max(t.Limit-t.Spent, 0))
+	return t, complete
+}
+
+func (b *Board) totals(day Day) (t Totals, complete bool) {
+	t.Limit, complete = b.limit(), true
+	for shard := range mesh.Shard(mesh.Shards) {
+		r := &b.reports[Address{shard, b.site}.index()]
+		complete = complete && r.seq > 0 && r.Day <= day
+		t.Add(r.totals(day))
+	}
+	return t, complete
+}
+
+func (r *Report) totals(day Day) Totals {
+	if r.Day != day {
+		return Totals{}
+	}
+	return Totals{Spent: sum(r.spent), Held: r.held, BySite: r.spent}
+}
+
+// limit is the latest that any site has reported.
+func (b *Board) limit() int64 {
+	limit, changes := b.founding, uint64(0)
+	for site := range mesh.Everyone.All() {
+		if r := &b.reports[Address{LimitShard, site}.index()]; r.changes > changes {
+			limit, changes = r.limit, r.changes
+		}
+	}
+	return limit
+}
+
+// totalsWith is totals, with one shard's part given first-hand.
+func (b *Board) totalsWith(day Day, shard mesh.Shard, part Totals) Totals {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t := b.survey(day).totals
+	posted := b.reports[Address{shard, b.site}.index()].totals(day)
+	return Totals{Limit: t.Limit, Spent: t.Spent - posted.Spent + part.Spent, Held: t.Held - posted.Held + part.Held}
+}
+
+// counters returns the totals given to a shard. It is false if the board has
+// moved past the day: tokens given for the days after that must not be taken for this one's.
+func (b *Board) counters(shard mesh.Shard, day Day) (totals [spans][accounts]int64, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	totals[later] = b.inbox[later][shard]
+	if day == b.Day() {
+		totals[today] = b.inbox[today][shard]
+	}
+	return totals, day >= b.Day()
+}
+
+// reachable reports whether an account can be expected to answer an ask. This
+// site's replica of its shard is the judge, and the other two judge that one.
+func (b *Board) reachable(at Address) bool {
+	if !b.reports[at.index()].live {
+		return false
+	}
+	if own := &b.reports[Address{at.Shard, b.site}.index()]; at.Site != b.site {
+		return own.seq == 0 || own.present.Has(at.Site)
+	}
+	for site := range mesh.Everyone.Without(b.site).All() {
+		if r := &b.reports[Address{at.Shard, site}.index()]; r.seq == 0 || r.present.Has(at.Site) {
+			return true
+		}
+	}
+	return false
+}

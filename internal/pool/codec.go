@@ -1,0 +1,157 @@
+package pool
+
+import (
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Encode writes the applied book, with its epoch and roster, for a checkpoint
+// or a snapshot. Sites that have applied the same entries write the same bytes.
+func (a *Account) Encode(w *wire.Writer) {
+	b := a.applied
+	w.Uint(b.epoch)
+	w.Byte(byte(b.roster))
+	w.Uint(uint64(b.day))
+	w.Byte(byte(b.steward))
+	for s := range b.purses {
+		p := &b.purses[s]
+		encodeBySite(w, p.quota)
+		encodeCounters(w, listCounters(&p.given))
+		encodeCounters(w, listCounters(&p.taken))
+	}
+	b.holds.encode(w)
+	b.history.encode(w)
+}
+
+// Decode replaces the applied book with one that any site's Encode wrote, and
+// forgets the logged ops. If it returns an error, the account is as it was.
+func (a *Account) Decode(r *wire.Reader) error {
+	b := &book{epoch: r.Uint(), roster: r.Roster(), day: Day(decodeAmount(r)), steward: r.Site()}
+	for s := range b.purses {
+		p := &b.purses[s]
+		p.quota = decodeBySite(r)
+		for _, totals := range []*[accounts]int64{&p.given, &p.taken} {
+			for _, c := range decodeCounters(r) {
+				totals[c.peer.index()] = c.total
+			}
+		}
+	}
+	b.holds, b.history = decodeHolds(r), decodeHistory(r)
+	if b.roster == 0 {
+		r.Fail()
+	}
+	if err := r.Err(); err != nil {
+		return err
+	}
+	a.live = a.live && b.epoch == a.applied.epoch
+	a.applied = b
+	a.ForgetLogged()
+	return nil
+}
+
+func encodeBySite(w *wire.Writer, bySite [mesh.Sites]int64) {
+	for _, n := range bySite {
+		w.Int(n)
+	}
+}
+
+func decodeBySite(r *wire.Reader) [mesh.Sites]int64 {
+	return [mesh.Sites]int64{r.Int(), r.Int(), r.Int()}
+}
+
+// A counter is the total that a shard has given to an account, or taken for one.
+type counter struct {
+	peer  Address
+	total int64
+}
+
+func listCounters(totals *[accounts]int64) (list []counter) {
+	for i, total := range totals {
+		if total != 0 {
+			list = append(list, counter{addressAt(i), total})
+		}
+	}
+	return list
+}
+
+func encodeCounters(w *wire.Writer, list []counter) {
+	w.Count(len(list))
+	for _, c := range list {
+		c.peer.encode(w)
+		w.Uint(uint64(c.total))
+	}
+}
+
+func decodeCounters(r *wire.Reader) (list []counter) {
+	for range r.Below(accounts + 1) {
+		list = append(list, counter{decodeAddress(r), decodeAmount(r)})
+	}
+	return list
+}
+
+func (h *holds) encode(w *wire.Writer) {
+	w.Count(len(h.open))
+	for _, key := range sortHoldKeys(slices.Collect(maps.Keys(h.open))) {
+		c := h.open[key]
+		w.Text(key.id)
+		w.Byte(byte(key.maker))
+		w.Uint(uint64(c.tokens))
+		w.Int(c.expires)
+		w.Byte(byte(c.keeper))
+	}
+	w.Int(h.clock)
+	w.Count(len(h.closed))
+	for _, id := range slices.Sorted(maps.Keys(h.closed)) {
+		w.Text(id)
+		w.Int(h.clock - h.closed[id])
+	}
+}
+
+func decodeHolds(r *wire.Reader) holds {
+	h := newHolds()
+	for range r.Count() {
+		key := holdKey{r.Text(), r.Site()}
+		c := holdCopy{decodeAmount(r), r.Int(), r.Site()}
+		h.total += c.tokens - h.open[key].tokens
+		h.open[key] = c
+	}
+	h.clock = r.Int()
+	for range r.Count() {
+		id := r.Text()
+		h.closed[id] = h.clock - r.Int()
+	}
+	return h
+}
+
+func (h *history) encode(w *wire.Writer) {
+	w.Int(h.founding)
+	w.Uint(h.changes)
+	w.Count(len(h.limits))
+	for _, l := range h.limits {
+		w.Uint(uint64(l.day))
+		w.Int(l.limit)
+	}
+	w.Count(len(h.days))
+	var previous Day
+	for _, d := range h.days {
+		w.Int(int64(d.day - previous))
+		encodeBySite(w, d.bySite)
+		previous = d.day
+	}
+}
+
+func decodeHistory(r *wire.Reader) history {
+	h := history{founding: r.Int(), changes: r.Uint()}
+	for range r.Below(keptDays + 1) {
+		h.limits = append(h.limits, dayLimit{Day(decodeAmount(r)), r.Int()})
+	}
+	var day Day
+	for range r.Below(keptDays + 1) {
+		day += Day(r.Int())
+		h.days = append(h.days, daySpent{day, decodeBySite(r)})
+	}
+	return h
+}

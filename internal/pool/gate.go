@@ -1,0 +1,66 @@
+package pool
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// readingLife is how long a gate trusts a reading. A clock that was fast and
+// has been put right must not team up with the next clock to run fast.
+const readingLife = 2 * time.Second
+
+// Gate says which day is open: the newest that two sites' clocks agree has
+// begun. So one fast clock opens nothing, and one slow clock delays nothing.
+// A node has one gate, which is safe for concurrent use.
+type Gate struct {
+	site   mesh.Site
+	period time.Duration
+
+	mu       sync.Mutex
+	readings [mesh.Sites]reading
+	day      Day
+}
+
+type reading struct {
+	wall time.Time
+	at   mesh.Instant
+}
+
+// NewGate returns a gate at the given site, for days of the given length.
+func NewGate(site mesh.Site, period time.Duration) *Gate { return &Gate{site: site, period: period} }
+
+// Heard records a wall clock's reading that has just come from a node of
+// another site. Each site should be heard at least once a second.
+func (g *Gate) Heard(now mesh.Instant, site mesh.Site, wall time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.readings[site] = reading{wall, now}
+}
+
+// Opened records that a day was opened before or elsewhere. Pass it
+// [Board.Day], and no day that was ever spent on reopens, even after a restart.
+func (g *Gate) Opened(day Day) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.day = max(g.day, day)
+}
+
+// Today returns the open day, given this node's clocks. It never goes back.
+// It is 0 until the gate knows of any day, and then accounts make requests wait.
+func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.readings[g.site] = reading{wall, now}
+	var days [mesh.Sites]Day
+	for site, r := range g.readings {
+		if age := now.Sub(r.at); !r.wall.IsZero() && age <= readingLife {
+			days[site] = DayAt(r.wall.Add(age), g.period)
+		}
+	}
+	slices.Sort(days[:])
+	g.day = max(g.day, days[mesh.Sites-2])
+	return g.day
+}

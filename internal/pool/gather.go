@@ -1,0 +1,133 @@
+package pool
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// requests are an account's asks for one span that may still be answered.
+type requests struct {
+	day  Day
+	sent []sentAsk
+}
+
+type sentAsk struct {
+	to     Address
+	tokens int64
+	due    int64 // The part that has not come.
+	urgent bool
+	until  mesh.Instant
+}
+
+func (r *requests) expire(now mesh.Instant, day Day) {
+	r.sent = slices.DeleteFunc(r.sent, func(s sentAsk) bool { return s.until <= now || r.day != day })
+	r.day = day
+}
+
+func (r *requests) received(from mesh.Shard, tokens int64) {
+	for i := range r.sent {
+		if s := &r.sent[i]; s.to.Shard == from {
+			part := min(s.due, tokens)
+			s.due -= part
+			tokens -= part
+		}
+	}
+}
+
+// due is what is on its way: in all, and of that, what no giver may refuse.
+func (r *requests) due() (all, urgent int64) {
+	for _, s := range r.sent {
+		all = addCapped(all, s.due)
+		if s.urgent {
+			urgent = addCapped(urgent, s.due)
+		}
+	}
+	return all, urgent
+}
+
+// gather asks first for what waiting requests lack, and then for what the next seconds will need.
+func (a *Account) gather(t *turn, s span) {
+	r := &a.requests[s]
+	r.expire(t.Now, t.day)
+	all, urgent := r.due()
+	lack := t.needs[s] - addCapped(t.quota[s], urgent)
+	// Requests that wait are demand too, though they have not been counted yet.
+	rate := a.demand.rate + float64(t.needs[today])/memory.Seconds()
+	coming := addCapped(t.quota[s], all)
+	if lack <= 0 && coming >= t.outlook.floor(s, rate) {
+		return
+	}
+	givers := t.Board.givers(t.outlook, s)
+	for _, sent := range r.sent {
+		g := &givers[sent.to.index()]
+		g.spare, g.quota = g.spare-sent.tokens, g.quota-sent.tokens
+	}
+	start := firstGiver(&givers, a.self)
+	if lack > 0 {
+		got := a.askAround(t, s, &givers, start, lack, a.ticket, func(g giver) int64 { return g.spare })
+		got += a.askAround(t, s, &givers, start, lack-got, a.ticket, func(g giver) int64 { return g.quota })
+		coming = addCapped(coming, got)
+	}
+	if coming < t.outlook.floor(s, rate) {
+		a.askAround(t, s, &givers, start, t.outlook.target(s, rate)-coming, 0, func(g giver) int64 { return g.spare })
+	}
+}
+
+// askAround asks one account after another for what it offers, and returns how much it asked for.
+func (a *Account) askAround(t *turn, s span, givers *[accounts]giver, start int, want, ticket int64, offer func(giver) int64) (asked int64) {
+	for n := 0; n < accounts && asked < want; n++ {
+		i := (start + n) % accounts
+		g := &givers[i]
+		tokens := min(offer(*g), want-asked)
+		if tokens <= 0 || i == a.self.index() {
+			continue
+		}
+		g.spare, g.quota, asked = g.spare-tokens, g.quota-tokens, asked+tokens
+		t.asks = append(t.asks, Ask{From: a.self, To: addressAt(i), day: t.day, span: s, tokens: tokens, ticket: ticket})
+		a.requests[s].sent = append(a.requests[s].sent, sentAsk{addressAt(i), tokens, tokens, ticket != 0, t.Now.Add(askLife)})
+	}
+	return asked
+}
+
+// A giver is what the board says that an account could part with.
+type giver struct {
+	spare int64 // Above its target. Negative if it is below.
+	quota int64 // If pressed.
+}
+
+func (b *Board) givers(o outlook, s span) (givers [accounts]giver) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range givers {
+		if r := &b.reports[i]; b.reachable(addressAt(i)) {
+			quota := r.quota(s, o.day)
+			givers[i] = giver{quota - o.target(s, float64(r.Rate)), quota}
+		}
+	}
+	return givers
+}
+
+// firstGiver keeps askers from all turning to the same accounts. It lays the
+// shortfalls end to end, and the spare tokens beside them at the same length,
+// and returns the account that lies beside the start of the asker's shortfall.
+func firstGiver(givers *[accounts]giver, asker Address) int {
+	var before, short, spare float64
+	for i, g := range givers {
+		if i == asker.index() {
+			before = short
+		}
+		short += float64(max(-g.spare, 0))
+		spare += float64(max(g.spare, 0))
+	}
+	if givers[asker.index()].spare >= 0 { // The board has not heard of this shortfall, nor perhaps of its rivals'.
+		return int(asker.Shard)*mesh.Sites + int(asker.Site)*accounts/mesh.Sites
+	}
+	skip := before / short * spare
+	for i, g := range givers {
+		if skip -= float64(max(g.spare, 0)); skip < 0 {
+			return i
+		}
+	}
+	return 0
+}

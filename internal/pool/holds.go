@@ -1,0 +1,157 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Hold is a reservation: tokens set aside for one edit.
+type Hold struct {
+	Day     Day
+	Tokens  int64
+	Expires time.Time
+}
+
+// A closed ID is remembered for one to two of these, in ms, so that a late
+// retry of its reservation does not hold the tokens again.
+const closedFor = 30_000
+
+// holds are a book's reservations for its open day. A request that is retried
+// at several sites may make a copy at each; all but one are then discarded.
+type holds struct {
+	open   map[holdKey]holdCopy
+	total  int64
+	closed map[string]int64 // When each ID was last closed, in units of closedFor.
+	clock  int64            // The latest of those.
+}
+
+type holdKey struct {
+	id    string
+	maker mesh.Site
+}
+
+type holdCopy struct {
+	tokens  int64
+	expires int64     // Unix ms.
+	keeper  mesh.Site // Only its agent's log may close or pass this copy.
+}
+
+func newHolds() holds { return holds{open: map[holdKey]holdCopy{}, closed: map[string]int64{}} }
+
+func (h holds) clone() holds {
+	h.open, h.closed = maps.Clone(h.open), maps.Clone(h.closed)
+	return h
+}
+
+func (h *holds) add(site mesh.Site, op Op) {
+	h.open[holdKey{op.hold, site}] = holdCopy{op.Tokens, op.at, site}
+	h.total += op.Tokens
+}
+
+func (h *holds) pass(op Op) {
+	key := holdKey{op.hold, op.copy}
+	if c, ok := h.open[key]; ok {
+		c.keeper = op.peer.Site
+		h.open[key] = c
+	}
+}
+
+// close returns the tokens that the op frees. If its day is over, they have lapsed already.
+func (h *holds) close(op Op, dayIsOpen bool) int64 {
+	if op.hold != "" && op.kind != opDiscard {
+		h.remember(op.hold, op.at/closedFor)
+	}
+	if !op.uses || !dayIsOpen {
+		return 0
+	}
+	key := holdKey{op.hold, op.copy}
+	tokens := h.open[key].tokens
+	delete(h.open, key)
+	h.total -= tokens
+	return tokens
+}
+
+func (h *holds) remember(id string, when int64) {
+	if when > h.clock {
+		h.clock = when
+		maps.DeleteFunc(h.closed, func(_ string, then int64) bool { return then < when-1 })
+	}
+	if when >= h.clock-1 {
+		h.closed[id] = max(h.closed[id], when)
+	}
+}
+
+func (h *holds) isClosed(id string) bool {
+	_, closed := h.closed[id]
+	return closed
+}
+
+func (h *holds) lapse() {
+	clear(h.open)
+	h.total = 0
+}
+
+// find returns the copy that counts: the lowest site's, unless the ID is closed.
+func (h *holds) find(id string) (holdKey, holdCopy, bool) {
+	if !h.isClosed(id) {
+		for site := range mesh.Everyone.All() {
+			if c, ok := h.open[holdKey{id, site}]; ok {
+				return holdKey{id, site}, c, true
+			}
+		}
+	}
+	return holdKey{}, holdCopy{}, false
+}
+
+func sortHoldKeys(keys []holdKey) []holdKey {
+	slices.SortFunc(keys, func(a, b holdKey) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.maker, b.maker)) })
+	return keys
+}
+
+// findHold is holds.find, as of a day that is not before the book's.
+func (b *book) findHold(id string, day Day) (holdKey, holdCopy, bool) {
+	if id == "" || day > b.day {
+		return holdKey{}, holdCopy{}, false
+	}
+	return b.holds.find(id)
+}
+
+// Hold returns a reservation as the applied entries have it. It is false for
+// one that is unknown, settled, released or expired, or whose day is over.
+func (a *Account) Hold(id string) (Hold, bool) {
+	_, c, ok := a.applied.holds.find(id)
+	if !ok {
+		return Hold{}, false
+	}
+	return Hold{a.applied.day, c.tokens, time.UnixMilli(c.expires).UTC()}, true
+}
+
+// tidyEvery is how often an account looks for holds to close.
+const tidyEvery = 100 * time.Millisecond
+
+// tidyHolds frees this log's copies that have expired or no longer count.
+func (a *Account) tidyHolds(t *turn) {
+	h := &a.ahead.holds
+	if len(h.open) == 0 || t.day > a.ahead.day || t.Now < a.tidyAt {
+		return
+	}
+	a.tidyAt = t.Now.Add(tidyEvery)
+	var done []holdKey
+	for key, c := range h.open {
+		if counts, _, _ := h.find(key.id); a.keeps(c.keeper) && (counts != key || c.expires <= t.Wall.UnixMilli()) {
+			done = append(done, key)
+		}
+	}
+	for _, key := range sortHoldKeys(done) {
+		op := Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, uses: true}
+		if counts, _, _ := h.find(key.id); counts == key {
+			op.kind, op.at = opRelease, t.Wall.UnixMilli()
+		}
+		t.ops = append(t.ops, op)
+		t.closing = append(t.closing, key)
+	}
+}

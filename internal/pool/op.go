@@ -1,0 +1,86 @@
+package pool
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Op is what one entry does to the pool. The zero Op does nothing. Ops compare with ==.
+type Op struct {
+	Day    Day
+	Tokens int64 // For a charge, the edit's cost.
+
+	kind opKind
+	span span      // give, take
+	peer Address   // give: the beneficiary. take: the giving shard, and the site it named. pass: the new keeper.
+	hold string    // The hold's ID. A pass without one passes the right to change the limit.
+	copy mesh.Site // The site that made the copy of the hold that is meant.
+	uses bool      // charge, release: that copy is this log's, and its tokens return to this site's quota.
+	at   int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
+}
+
+type opKind uint8
+
+const (
+	opNone    opKind = iota
+	opCharge         // Spend Tokens, closing the hold if one is named.
+	opGive           // Move Tokens from this site's quota into a counter.
+	opTake           // Take what a counter has gained, up to a total of Tokens.
+	opHold           // Set Tokens aside.
+	opRelease        // Close a hold unspent.
+	opDiscard        // Undo a second copy of a hold, leaving its ID open.
+	opPass           // Let another site's log close a hold, or change the limit.
+	opAdjust         // Add Tokens, which may be negative, to the limit from Day on.
+	opKinds
+)
+
+// A span says which days a token is good for.
+type span uint8
+
+const (
+	today span = iota // The op's day.
+	later             // Each day after it. These move only when the limit changes.
+	spans
+)
+
+// IsCharge reports whether the op belongs in the ledger.
+func (op Op) IsCharge() bool { return op.kind == opCharge }
+
+// Encode takes one byte for the zero Op, and about eight for a charge.
+func (op Op) Encode(w *wire.Writer) {
+	w.Byte(byte(op.kind))
+	if op.kind == opNone {
+		return
+	}
+	w.Uint(uint64(op.Day))
+	w.Int(op.Tokens)
+	if op.kind == opGive || op.kind == opTake || op.kind == opPass {
+		w.Byte(byte(op.span))
+		op.peer.encode(w)
+	}
+	w.Text(op.hold)
+	if op.hold != "" {
+		w.Byte(byte(op.copy))
+		w.Bool(op.uses)
+		w.Int(op.at)
+	}
+}
+
+// DecodeOp reads what Encode wrote. The caller checks r.Err.
+func DecodeOp(r *wire.Reader) (op Op) {
+	op.kind = opKind(r.Below(uint64(opKinds)))
+	if op.kind == opNone {
+		return op
+	}
+	op.Day, op.Tokens = Day(decodeAmount(r)), r.Int()
+	if op.kind == opGive || op.kind == opTake || op.kind == opPass {
+		op.span, op.peer = span(r.Below(uint64(spans))), decodeAddress(r)
+	}
+	if op.hold = r.Text(); op.hold != "" {
+		op.copy, op.uses, op.at = r.Site(), r.Bool(), r.Int()
+	}
+	if op.Tokens < 0 && op.kind != opAdjust {
+		r.Fail()
+	}
+	return op
+}

@@ -1,0 +1,76 @@
+package pool
+
+import "math"
+
+const (
+	// horizon is the most seconds of its own spending that an account gathers or defends.
+	horizon = 20.0
+	// lowWater is the part of its target at which an account asks for more.
+	lowWater = 0.7
+	// lastSeconds is the runway below which idle accounts keep nothing.
+	lastSeconds = 3.0
+	// reserveShare is the part of the free tokens that is spread evenly, for first edits.
+	reserveShare = 0.125
+)
+
+// An outlook sums up the board for one day. Its sums are floats because they
+// only steer, and because reports of different ages can add up to more than any limit.
+type outlook struct {
+	day      Day
+	totals   Totals
+	free     float64 // The quota of the accounts that can be reached.
+	rate     float64 // Their spending, in tokens a second.
+	starving bool    // Requests wait at one of them.
+}
+
+// survey needs the lock.
+func (b *Board) survey(day Day) outlook {
+	if b.fresh && b.outlook.day == day {
+		return b.outlook
+	}
+	o := outlook{day: day}
+	o.totals, _ = b.totals(day)
+	for i := range b.reports {
+		if r := &b.reports[i]; b.reachable(addressAt(i)) {
+			o.free += float64(r.quota(today, day))
+			o.rate += float64(r.Rate)
+			o.starving = o.starving || r.ticket != 0
+		}
+	}
+	b.outlook, b.fresh = o, true
+	return o
+}
+
+func (b *Board) look(day Day) outlook {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.survey(day)
+}
+
+// runway is how many seconds the free tokens will last.
+func (o *outlook) runway() float64 { return o.free / max(o.rate, 1e-9) }
+
+// reserve is what every account keeps, so that a cold document's first edit does not wait.
+func (o *outlook) reserve() float64 {
+	return max(o.free-o.rate*lastSeconds, 0) * reserveShare / accounts
+}
+
+// target is the quota that an account spending at the given rate should have.
+// When tokens are scarce, targets are such that all accounts run dry together.
+func (o *outlook) target(s span, rate float64) int64 {
+	if s == later {
+		return o.totals.Limit / accounts
+	}
+	reserve := o.reserve()
+	seconds := min((o.free-reserve*accounts)/max(o.rate, rate, 1e-9), horizon)
+	return whole(reserve + rate*seconds)
+}
+
+// floor is the quota below which an account asks to be filled to its target.
+func (o *outlook) floor(s span, rate float64) int64 {
+	// An idle account is topped up only when it is far below, since its target moves with the pool.
+	idle := o.target(s, 0)
+	return idle/4 + whole(float64(o.target(s, rate)-idle)*lowWater)
+}
+
+func whole(tokens float64) int64 { return int64(min(tokens, math.MaxInt64/2)) }

@@ -1,0 +1,111 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Report is what an account tells every node's board. It is never changed once made.
+type Report struct {
+	figures
+	seq   uint64
+	given [spans][]counter // Applied gives, and so committed.
+}
+
+type figures struct {
+	From  Address
+	Day   Day   // The newest day that the account has used.
+	Quota int64 // What it may still spend on that day.
+	Rate  int64 // The tokens a second that it has spent lately.
+
+	epoch   uint64
+	live    bool
+	present mesh.Roster // The sites in the roster that it hears.
+	later   int64       // Its quota for each later day.
+	ticket  int64       // Not 0 while requests wait.
+	spent   [mesh.Sites]int64
+	held    int64
+	limit   int64
+	changes uint64
+}
+
+// Report returns the account's state, and whether that has changed since the
+// last call. An idle account's does not change, even from day to day.
+func (a *Account) Report() (r Report, changed bool) {
+	b, day := a.applied, a.ahead.day
+	t := b.totals(day)
+	f := figures{
+		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
+		epoch: b.epoch, live: a.live, present: a.present & b.roster,
+		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
+		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes,
+	}
+	if a.report.seq > 0 && f == a.report.figures && !a.gave {
+		return a.report, false
+	}
+	r = Report{figures: f, seq: a.report.seq + 1, given: a.report.given}
+	if a.gave || day != a.report.Day {
+		r.given = [spans][]counter{later: listCounters(&b.purses[later].given)}
+		if b.day == day {
+			r.given[today] = listCounters(&b.purses[today].given)
+		}
+	}
+	a.report, a.gave = r, false
+	return r, true
+}
+
+// Equal reports whether two reports are the same.
+func (r Report) Equal(o Report) bool {
+	return r.figures == o.figures && r.seq == o.seq &&
+		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later])
+}
+
+// newer orders the reports of one account. A process that restarts, or takes
+// over from another, writes only in a new epoch, and only one writes in each.
+func (r *Report) newer(o *Report) bool {
+	if r.epoch == o.epoch && r.live != o.live {
+		return r.live
+	}
+	return cmp.Or(cmp.Compare(r.epoch, o.epoch), cmp.Compare(r.seq, o.seq)) > 0
+}
+
+// quota is what the account has of a span, as of a day.
+func (r *Report) quota(s span, day Day) int64 {
+	if s == later || day > r.Day {
+		return r.later
+	}
+	return r.Quota
+}
+
+// Encode takes about 45 bytes, and 5 for each account that the shard has given to today.
+func (r Report) Encode(w *wire.Writer) {
+	r.From.encode(w)
+	w.Uint(uint64(r.Day))
+	w.Int(r.Quota)
+	w.Uint(uint64(r.Rate))
+	w.Uint(r.epoch)
+	w.Bool(r.live)
+	w.Byte(byte(r.present))
+	w.Int(r.later)
+	w.Int(r.ticket)
+	encodeBySite(w, r.spent)
+	w.Int(r.held)
+	w.Int(r.limit)
+	w.Uint(r.changes)
+	w.Uint(r.seq)
+	encodeCounters(w, r.given[today])
+	encodeCounters(w, r.given[later])
+}
+
+// DecodeReport reads what Encode wrote. The caller checks r.Err.
+func DecodeReport(r *wire.Reader) Report {
+	f := figures{
+		From: decodeAddress(r), Day: Day(decodeAmount(r)), Quota: r.Int(), Rate: decodeAmount(r),
+		epoch: r.Uint(), live: r.Bool(), present: r.Roster(), later: r.Int(), ticket: r.Int(),
+		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(),
+	}
+	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}}
+}

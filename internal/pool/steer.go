@@ -1,0 +1,116 @@
+package pool
+
+import (
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A turn is one call of Steer. Its ops are not logged until it ends, so it keeps its own count of the quota.
+type turn struct {
+	View
+	day     Day
+	outlook outlook
+	quota   [spans]int64
+	needs   [spans]int64 // Of the waiting requests.
+	closing []holdKey    // What this log is closing or passing. The zero key is the right to change the limit.
+	ops     []Op
+	asks    []Ask
+}
+
+// Steer moves quota towards demand. Call it on every tick, when a request
+// starts to wait and after Asked, with all the requests that wait. Log the ops
+// as entries of their own, send the asks, and then try the requests again.
+// When nothing is spent it returns nothing.
+func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
+	a.live, a.present = true, v.Present.With(a.self.Site)
+	a.demand.update(v.Now)
+	t := turn{View: v, day: a.day(v)}
+	if t.day == 0 {
+		return nil, nil
+	}
+	t.outlook = v.Board.look(t.day)
+	for s := range spans {
+		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
+	}
+	a.take(&t)
+	a.tidyHolds(&t)
+	a.weigh(&t, waiting)
+	a.answer(&t)
+	for s := range spans {
+		a.gather(&t, s)
+	}
+	return t.ops, t.asks
+}
+
+// inboxMark remembers which state of the board's counters has been taken.
+type inboxMark struct {
+	arrivals uint64
+	day      Day
+}
+
+// take takes what the counters in this site's charge have gained.
+func (a *Account) take(t *turn) {
+	mark := inboxMark{t.Board.arrivals[a.self.Shard].Load(), t.day}
+	if mark == a.inbox {
+		return
+	}
+	totals, ok := t.Board.counters(a.self.Shard, t.day)
+	if !ok {
+		return
+	}
+	a.inbox = mark
+	for s := range spans {
+		if s == later || a.applied.day == t.day { // The shard's own gives need not wait for a report.
+			own := Address{Shard: a.self.Shard}.index()
+			copy(totals[s][own:own+mesh.Sites], a.applied.purses[s].given[own:])
+		}
+		for i, total := range totals[s] {
+			from := addressAt(i)
+			if gain := total - a.ahead.taken(from, s, t.day); gain > 0 && a.keeps(from.Site) {
+				t.ops = append(t.ops, Op{kind: opTake, Day: t.day, span: s, peer: from, Tokens: total})
+				t.quota[s] += gain
+				a.requests[s].received(from.Shard, gain)
+			}
+		}
+	}
+}
+
+// weigh adds up what the waiting requests need, and asks for the holds that they wait for.
+func (a *Account) weigh(t *turn, waiting []Request) {
+	maps.DeleteFunc(a.passAt, func(_ string, at mesh.Instant) bool { return t.Now.Sub(at) >= askLife })
+	for _, req := range waiting {
+		p := a.price(t.View, t.day, req)
+		if p.elsewhere {
+			a.askToPass(t, p.op.hold)
+			continue
+		}
+		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.uses || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
+			t.closing = append(t.closing, key)
+		}
+		for s, tokens := range p.needs {
+			t.needs[s] = addCapped(t.needs[s], tokens)
+		}
+	}
+	if t.needs == [spans]int64{} {
+		a.ticket = 0
+	} else if a.ticket == 0 {
+		a.ticket = max(t.Wall.UnixMilli(), 1)
+	}
+}
+
+func (a *Account) askToPass(t *turn, hold string) {
+	if _, asked := a.passAt[hold]; !asked {
+		_, keeper, _ := a.keeper(hold, t.day)
+		a.passAt[hold] = t.Now
+		t.asks = append(t.asks, Ask{From: a.self, To: Address{a.self.Shard, keeper}, day: t.day, hold: hold})
+	}
+}
+
+// Short reports whether tokens are wanted soon, in this shard or any other. If
+// so, a replica should drop an absent site after a second rather than wait for it.
+func (a *Account) Short(v View) bool {
+	o := v.Board.look(a.day(v))
+	return a.ticket != 0 || len(a.passAt) > 0 || o.starving || o.rate > 0 && o.runway() < horizon
+}
