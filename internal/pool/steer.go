@@ -114,3 +114,9 @@ func (a *Account) Short(v View) bool {
 	o := v.Board.look(a.day(v))
 	return a.ticket != 0 || len(a.passAt) > 0 || o.starving || o.rate > 0 && o.runway() < horizon
 }
+
+// Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.
+func (a *Account) Busy() bool {
+	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 ||
+		len(a.requests[today].sent) > 0 || len(a.requests[later].sent) > 0
+}
