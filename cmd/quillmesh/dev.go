@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/internal/dev"
+	"quillmesh.dev/quillmesh/internal/lab"
+)
+
+type devOptions struct {
+	lab.Config
+	agents, size int
+	json         bool
+}
+
+func init() {
+	var o devOptions
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run three sites on this machine, with a contract to edit",
+		Long: `Runs three sites on loopback, each node its own process, behind links of 40, 80 and 120 ms,
+with a generated document named "contract". Ctrl-C stops them all.`,
+		Example: "  quillmesh dev --agents 20\n  quillmesh dev cut northmoor    # in another terminal",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	cmd.PersistentFlags().IntVar(&o.Port, "port", 7401, "the first client port; the one before it is for control; 0 picks free ones")
+	cmd.PersistentFlags().BoolVar(&o.json, "json", false, "print the cluster's state as one line of JSON")
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "data", "", "keep disks and logs in this `folder` (default: a temporary one)")
+	flags.IntVar(&o.Nodes, "nodes", 1, "nodes a site")
+	flags.IntVar(&o.agents, "agents", 0, "scripted agents that keep editing the contract")
+	flags.IntVar(&o.size, "size", 3_000_000, "the contract's length in characters")
+	flags.Int64Var(&o.PoolLimit, "pool-limit", 15_000_000, "tokens a day")
+	flags.DurationVar(&o.PoolPeriod, "pool-period", 24*time.Hour, "the length of a pool day")
+	for _, action := range dev.Actions {
+		cmd.AddCommand(o.command(action))
+	}
+	root.AddCommand(cmd)
+}
+
+func (o *devOptions) run(cmd *cobra.Command) (err error) {
+	if o.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if o.Dir == "" {
+		if o.Dir, err = os.MkdirTemp("", "quillmesh-dev-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(o.Dir)
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "Starting three sites, with disks and logs in", o.Dir)
+	playground, err := dev.Start(cmd.Context(), o.Config, o.size)
+	if err != nil {
+		return err
+	}
+	defer playground.Close()
+	o.print(cmd.OutOrStdout(), playground.State())
+	if !o.json {
+		url := playground.Cluster.Nodes[0].URL
+		fmt.Fprintf(cmd.OutOrStdout(), devHints, url, url, dev.Doc, o.portFlag(playground))
+	}
+	playground.RunAgents(cmd.Context(), o.agents)
+	<-cmd.Context().Done()
+	return nil
+}
+
+const devHints = `
+Edit it      %s
+Read it      curl '%s/v1/docs/%s?to=300'
+Break it     quillmesh dev cut northmoor%s    (or heal, kill, restart, pause, resume, wipe)
+Stop it      Ctrl-C
+`
+
+// portFlag is what another command must be given to find this playground.
+func (o *devOptions) portFlag(p *dev.Playground) string {
+	if o.Port == 7401 {
+		return ""
+	}
+	var control int
+	fmt.Sscanf(p.Control, "http://127.0.0.1:%d", &control)
+	return fmt.Sprintf(" --port %d", control+1)
+}
+
+func (o *devOptions) command(action dev.Action) *cobra.Command {
+	cmd := &cobra.Command{Use: action.Name + " SITE|NODE", Short: action.Summary, Args: cobra.ExactArgs(1)}
+	if action.Links {
+		cmd.Use, cmd.Args = cmd.Use+" [OTHER]", cobra.MaximumNArgs(2)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		args = append(args, "", "")
+		url := fmt.Sprintf("http://127.0.0.1:%d", dev.ControlPort(o.Port))
+		state, err := dev.Send(cmd.Context(), url, action.Name, dev.Order{Target: args[0], Other: args[1]})
+		if err == nil {
+			o.print(cmd.OutOrStdout(), state)
+		}
+		return err
+	}
+	return cmd
+}
+
+func (o *devOptions) print(out io.Writer, state dev.State) {
+	if o.json {
+		json.NewEncoder(out).Encode(state)
+		return
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, site := range state.Sites {
+		for _, n := range site.Nodes {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", site.Name, n.Name, n.URL, n.State)
+		}
+	}
+	table.Flush()
+	for _, cut := range state.Cuts {
+		fmt.Fprintf(out, "The link between %s and %s is cut.\n", cut[0], cut[1])
+	}
+}

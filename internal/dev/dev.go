@@ -1,0 +1,100 @@
+// Package dev is the playground behind "quillmesh dev": a local cluster with a contract in it,
+// agents that edit it, and a control endpoint that breaks things on request.
+package dev
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/prose"
+)
+
+// Doc is the name of the generated document.
+const Doc = "contract"
+
+// ControlVariable names the environment variable that tells each node, and so its cluster page, the control URL.
+const ControlVariable = "QUILLMESH_DEV_CONTROL"
+
+// Playground is a running cluster and its control endpoint.
+type Playground struct {
+	Cluster *lab.Cluster
+	Control string // the control endpoint's URL
+
+	server *http.Server
+}
+
+// ControlPort is the control endpoint's port for a cluster whose clients' ports start at port.
+func ControlPort(port int) int { return max(0, port-1) }
+
+// Start starts the cluster, and writes a contract of about size characters unless it has one.
+func Start(ctx context.Context, config lab.Config, size int) (*Playground, error) {
+	l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", ControlPort(config.Port)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another --port", err)
+	}
+	p := &Playground{Control: "http://" + l.Addr().String()}
+	config.Env = append(config.Env, ControlVariable+"="+p.Control)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	if p.Cluster, err = lab.Start(ctx, config); err != nil {
+		l.Close()
+		return nil, err
+	}
+	p.server = &http.Server{Handler: control{p.Cluster, p.Control}, ReadHeaderTimeout: 5 * time.Second}
+	go p.server.Serve(l)
+	if err := p.writeContract(ctx, size); err != nil {
+		p.Close()
+		return nil, fmt.Errorf("writing the contract: %w", err)
+	}
+	return p, nil
+}
+
+func (p *Playground) writeContract(ctx context.Context, size int) error {
+	c, err := client.New(client.Config{URLs: p.Cluster.Nodes.URLs()})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if _, err := c.Create(ctx, Doc); err != nil {
+		return err
+	}
+	doc, err := c.Read(ctx, Doc, client.ReadOptions{Range: &client.Range{}, Fresh: true})
+	if err != nil || doc.Length > 0 {
+		return err
+	}
+	ack, err := c.Edit(ctx, Doc, client.Edit{ID: fmt.Sprintf("first-draft:%d", time.Now().Unix()), Base: doc.Version,
+		Patches: []client.Patch{{Insert: prose.New(1).Contract(size)}}})
+	if err != nil {
+		return err
+	}
+	for _, site := range lab.Sites { // So that it is there at whichever URL is opened first.
+		if _, err := p.clientAt(site, "").Read(ctx, Doc, client.ReadOptions{Range: &client.Range{}, After: ack.Version}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// clientAt returns a client that stays at one site.
+func (p *Playground) clientAt(site, writer string) *client.Client {
+	c, err := client.New(client.Config{URLs: p.Cluster.Site(site).URLs(), Writer: writer})
+	if err != nil {
+		panic(err) // The lab's own URLs are well formed.
+	}
+	return c
+}
+
+// State describes the cluster as it is now.
+func (p *Playground) State() State { return control{p.Cluster, p.Control}.state() }
+
+// Close stops everything. The nodes are killed together rather than stopped in turn,
+// since a node that is told to stop retires any site that is absent.
+func (p *Playground) Close() {
+	p.server.Close()
+	p.Cluster.Close()
+}
