@@ -1,0 +1,81 @@
+package peer
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxAssembling bounds the memory of all unfinished parcels.
+	maxAssembling = 2 * MaxBulk
+	// keepParcel is how long a parcel is remembered after its last chunk: unfinished, in case
+	// more come; finished, so that a late second copy of a chunk does not begin it anew.
+	keepParcel = 20 * time.Second
+)
+
+// assembly puts parcels together again.
+type assembly struct {
+	mu        sync.Mutex
+	parcels   map[parcel]*partial
+	bytes     int
+	nextSweep time.Duration
+}
+
+type partial struct {
+	payload []byte // nil once delivered or refused
+	have    []bool
+	missing int
+	lastAt  time.Duration
+}
+
+// add returns the payload if this chunk completes it.
+func (a *assembly) add(k chunk, now time.Duration) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := a.parcels[k.parcel]
+	if p == nil {
+		p = a.begin(k.parcel)
+	}
+	if p.lastAt = now; p.payload == nil || p.have[k.index] {
+		return nil
+	}
+	copy(p.payload[k.index*chunkSize:], k.data)
+	p.have[k.index] = true
+	if p.missing--; p.missing > 0 {
+		return nil
+	}
+	payload := p.payload
+	p.payload, p.have, a.bytes = nil, nil, a.bytes-len(payload)
+	return payload
+}
+
+func (a *assembly) begin(what parcel) *partial {
+	p := &partial{}
+	if a.bytes+what.size <= maxAssembling {
+		p = &partial{payload: make([]byte, what.size), have: make([]bool, what.chunks()), missing: what.chunks()}
+		a.bytes += what.size
+	}
+	if a.parcels == nil {
+		a.parcels = map[parcel]*partial{}
+	}
+	a.parcels[what] = p
+	return p
+}
+
+// expire frees the parcels of senders that died.
+func (a *assembly) expire(now time.Duration) {
+	if !a.mu.TryLock() { // heartbeats must not wait while a huge payload is allocated
+		return
+	}
+	defer a.mu.Unlock()
+	if now < a.nextSweep {
+		return
+	}
+	a.nextSweep = now + time.Second
+	for what, p := range a.parcels {
+		if now-p.lastAt > keepParcel {
+			a.bytes -= len(p.payload)
+			delete(a.parcels, what)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package peer
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+const (
+	// minBulk is the size up to which a lane would be slower than the trunk, and help nobody.
+	minBulk = 8 << 10
+	// abandonAfter is how long chunks wait on a link that takes none.
+	abandonAfter = 6 * time.Second
+)
+
+// bulk is a link's queue of chunks, and the lanes that carry them.
+type bulk struct {
+	queue      chunkQueue
+	progressAt time.Duration // when a chunk was last taken, or none was waiting
+
+	lanes      []*conn
+	dialling   int
+	dialsFail  bool // our last lane got no answer
+	nextLaneAt time.Duration
+	nextAskAt  time.Duration
+}
+
+// SendBulk queues a large message and never blocks. The payload must not change afterwards.
+// It travels beside the small messages, and in no order with them or with other large ones.
+// It survives broken lanes and a change of route, and is dropped after some seconds without one,
+// or if it would make more than [MaxBulk] bytes wait for one link.
+func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
+	if len(payload) <= minBulk {
+		m.Send(to, topic, payload)
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l, now := m.links[to], m.now()
+	if l == nil {
+		return
+	}
+	if l = l.carrier(now); l.queue.bytes+len(payload) > MaxBulk {
+		m.config.Log.Warn("dropped a large message: too much is waiting", "peer", to, "bytes", len(payload))
+		return
+	}
+	p := parcel{m.config.Self, to, rand.Uint64(), topic, len(payload)}
+	for i := range p.chunks() {
+		l.queue.push(chunk{p, i, payload[i*chunkSize : min((i+1)*chunkSize, p.size)]})
+	}
+	l.dispatch(now)
+}
+
+// Warm dials lanes to a node ahead of need, which saves a large message one round trip, or
+// two with TLS. Lanes carry both ways, so either end may call it. Unused, they close in 15 s.
+func (m *Mesh) Warm(to string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l, now := m.links[to], m.now()
+	if l == nil {
+		return
+	}
+	if l.via != nil {
+		l.via.askForLanes(to, maxLanes)
+		l = l.via
+	}
+	for _, c := range l.lanes {
+		if c.inFlight == 0 {
+			c.movedAt = now
+		}
+	}
+	l.provide(maxLanes, now)
+}
+
+// carrier is the link that takes this node's chunks for l. Lanes may come up before the trunk.
+func (l *link) carrier(now time.Duration) *link {
+	for _, c := range l.lanes {
+		if c.hearing(now) && !c.stalled {
+			return l
+		}
+	}
+	if l.via != nil {
+		return l.via
+	}
+	return l
+}
+
+// handleChunk delivers a chunk, or relays it without waiting for the rest of its parcel.
+func (c *conn) handleChunk(r *wire.Reader) {
+	m, k := c.link.mesh, readChunk(r)
+	if r.Err() != nil {
+		return
+	}
+	c.enqueue([]byte{kindChunkTaken}, nil)
+	if k.to != m.config.Self {
+		m.relayChunk(c.link, k)
+	} else if m.knows(k.from) {
+		if payload := m.assembly.add(k, m.now()); payload != nil {
+			m.config.Receive(k.from, k.topic, payload)
+		}
+	}
+}
+
+func (m *Mesh) relayChunk(from *link, k chunk) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.links[k.to]; l != nil && k.from == from.name && l.queue.bytes+len(k.data) <= MaxBulk {
+		l.queue.push(k)
+		l.dispatch(m.now())
+	}
+}
+
+// tendBulk runs on each tick.
+func (l *link) tendBulk(now time.Duration) {
+	l.tendLanes(now)
+	if l.queue.bytes == 0 {
+		if l.queue = (chunkQueue{}); l.inFlight() == 0 {
+			l.progressAt = now
+		}
+		return
+	}
+	if !l.direct {
+		l.reroute(now)
+	}
+	if l.progressAt > 0 && now-l.progressAt > max(abandonAfter, 3*l.patience()) {
+		l.mesh.config.Log.Warn("dropped large messages: the link takes none", "peer", l.name, "bytes", l.queue.bytes)
+		l.queue = chunkQueue{}
+	}
+	l.progressAt = cmp.Or(l.progressAt, now)
+	l.dispatch(now)
+}
+
+// reroute moves this node's own chunks to whichever link should now carry them.
+func (l *link) reroute(now time.Duration) {
+	m, waiting := l.mesh, l.queue.chunks
+	l.queue = chunkQueue{}
+	for _, k := range waiting {
+		if to := m.links[k.to]; to != nil && k.from == m.config.Self {
+			to.carrier(now).queue.push(k)
+		} else if to != nil {
+			l.queue.push(k)
+		}
+	}
+}

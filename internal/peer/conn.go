@@ -1,0 +1,123 @@
+package peer
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxSmall is the largest payload that travels on a trunk.
+	maxSmall = 256 << 10
+	// maxRecord leaves room for a header, and for the advert of a thousand nodes.
+	maxRecord = maxSmall + 4<<10
+	// maxQueued bounds the bytes waiting for one connection.
+	maxQueued = 8 << 20
+	// maxWrite is how much is framed at a time, and how large a buffer an idle connection keeps.
+	maxWrite = 64 << 10
+)
+
+// conn is a trunk or a lane: a socket with a queue, one goroutine that writes, and one that reads.
+type conn struct {
+	link    *link
+	socket  socket
+	purpose purpose
+	dialled bool   // by this node
+	number  uint64 // from the dialler's hello
+	opened  time.Duration
+	heard   atomic.Int64 // when the last frame came, or 0
+
+	peerBorn int64
+	greeted  bool // the other end's hello has been accepted
+	pulse
+	flight
+
+	wake    chan struct{}
+	mu      sync.Mutex // guards the rest
+	queue   []byte
+	spoke   bool // since the last tick
+	closing bool
+}
+
+func (l *link) newConn(s socket, p purpose, dialled bool, number uint64) *conn {
+	now := l.mesh.now()
+	return &conn{
+		link: l, socket: s, purpose: p, dialled: dialled, number: number, opened: now,
+		pulse: pulse{chosenAt: now}, flight: flight{movedAt: now, window: firstWindow},
+		wake: make(chan struct{}, 1),
+	}
+}
+
+// enqueue adds a record made of two parts, and reports whether there was room.
+func (c *conn) enqueue(head, payload []byte) bool {
+	c.mu.Lock()
+	fits := !c.closing && len(c.queue)+len(payload) <= maxQueued
+	if fits {
+		c.queue = binary.AppendUvarint(c.queue, uint64(len(head)+len(payload)))
+		c.queue = append(append(c.queue, head...), payload...)
+		c.spoke = true
+	}
+	c.mu.Unlock()
+	nudge(c.wake)
+	return fits
+}
+
+// finish closes the connection once its queue is written, or shortly in any case.
+func (c *conn) finish() {
+	c.mu.Lock()
+	c.closing = true
+	c.mu.Unlock()
+	c.socket.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+	nudge(c.wake)
+}
+
+// writeAll sends the hello, and from then on whatever gathered during the previous write.
+func (c *conn) writeAll(h hello) {
+	defer c.socket.Close()
+	var f framer
+	var batch []byte
+	for out := h.seal(&f); ; <-c.wake {
+		c.mu.Lock()
+		batch, c.queue = c.queue, batch[:0]
+		closing := c.closing
+		c.mu.Unlock()
+		for rest := batch; len(rest) > 0 || len(out) > 0; out = out[:0] {
+			n := min(len(rest), maxWrite)
+			out, rest = f.seal(out, rest[:n]), rest[n:]
+			if _, err := c.socket.Write(out); err != nil {
+				return
+			}
+		}
+		if closing {
+			return
+		}
+		if cap(batch) > maxWrite {
+			batch = nil
+		}
+	}
+}
+
+// readAll returns when the connection has failed or been closed.
+func (c *conn) readAll(in *unframer) error {
+	in.onFrame = c.noteFrame
+	for {
+		record, err := in.record(maxRecord)
+		if err != nil {
+			return err
+		}
+		if err := c.handle(record); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) noteFrame() { c.heard.Store(int64(c.link.mesh.now())) }
+
+// hearing reports whether a frame came lately.
+func (c *conn) hearing(now time.Duration) bool {
+	return now-time.Duration(c.heard.Load()) < suspectAfter
+}
+
+// lastSign is when the connection last looked alive.
+func (c *conn) lastSign() time.Duration { return max(c.opened, time.Duration(c.heard.Load())) }

@@ -1,0 +1,150 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Attempts overlap, because a SYN or a hello sent into a cut is not repeated soon enough.
+// Most are given up quickly, and one at a time waits long enough for a very slow link.
+const (
+	dialEvery    = 250 * time.Millisecond
+	quickDial    = 2 * time.Second
+	patientDial  = 8 * time.Second
+	refusedPause = time.Second
+)
+
+// redial is a link's timer for new trunks.
+type redial struct {
+	attempts    uint64
+	nextAt      time.Duration
+	nextPatient time.Duration
+}
+
+func (l *link) dialIfDue(now time.Duration) {
+	if l.direct || l.addr == "" || now < l.nextAt {
+		return
+	}
+	limit := quickDial
+	if now >= l.nextPatient {
+		limit, l.nextPatient = patientDial, now+patientDial
+	}
+	l.attempts++
+	l.nextAt = now + dialEvery - tick/2
+	addr, number := l.addr, l.attempts
+	l.mesh.running.Go(func() { l.dial(addr, forTrunk, number, limit) })
+}
+
+// dial makes one connection, and serves it until it ends. limit is for the handshake.
+func (l *link) dial(addr string, p purpose, number uint64, limit time.Duration) {
+	m := l.mesh
+	ctx, cancel := context.WithTimeout(m.ctx, limit)
+	defer cancel()
+	s, err := m.connect(ctx, l.name, addr)
+	c := l.connected(s, p, number, err)
+	if c == nil {
+		return
+	}
+	keep := context.AfterFunc(ctx, func() { s.Close() })
+	h, in, err := readHello(s)
+	if keep(); err == nil && l.answered(c, h) {
+		err = c.readAll(in)
+	}
+	l.ended(c, err)
+}
+
+// connect returns a socket whose other end, with TLS, has proved its name.
+func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil || m.config.TLS == nil {
+		return socket{tcp, tcp}, err
+	}
+	secure := tls.Client(tcp, m.config.TLS)
+	s := socket{secure, tcp}
+	if err = secure.HandshakeContext(ctx); err == nil {
+		err = s.proves(name)
+	}
+	if err != nil {
+		tcp.Close()
+	}
+	return s, err
+}
+
+// connected returns nil if the attempt is over.
+func (l *link) connected(s socket, p purpose, number uint64, err error) *conn {
+	l.mesh.mu.Lock()
+	defer l.mesh.mu.Unlock()
+	if p == forLane {
+		l.dialling--
+	}
+	if err != nil {
+		if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad || errors.Is(err, errImpostor) {
+			l.refuse(err)
+		}
+		if p == forLane {
+			l.laneFailed(l.mesh.now())
+		}
+		return nil
+	}
+	if l.removed {
+		s.Close()
+		return nil
+	}
+	c := l.newConn(s, p, true, number)
+	l.attach(c)
+	return c
+}
+
+// answered reports whether the other end's hello is acceptable.
+func (l *link) answered(c *conn, h hello) bool {
+	l.mesh.mu.Lock()
+	defer l.mesh.mu.Unlock()
+	if err := l.mesh.checkAnswer(h, l.name); err != nil {
+		l.refuse(err)
+		return false
+	}
+	c.greet(h)
+	c.heardBack = true
+	if c.purpose == forTrunk {
+		l.mesh.review()
+	} else {
+		l.dialsFail = false
+		l.dispatch(l.mesh.now())
+	}
+	return true
+}
+
+func (c *conn) greet(h hello) {
+	c.greeted, c.peerBorn = true, h.born
+	c.noteFrame()
+	if c.link.refusal != nil {
+		c.link.refusal = nil
+		nudge(c.link.mesh.changed)
+	}
+}
+
+// refuse records a failure that dialling again will not mend.
+func (l *link) refuse(err error) {
+	l.refusal, l.nextAt = err, l.mesh.now()+refusedPause
+	nudge(l.mesh.changed)
+}
+
+func (l *link) ended(c *conn, err error) {
+	m := l.mesh
+	if errors.Is(err, errBadFrame) || errors.Is(err, wire.ErrMalformed) {
+		m.config.Log.Warn("closed a connection", "peer", l.name, "error", err)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.drop(c)
+	if c.purpose == forTrunk {
+		m.review()
+	} else if !c.greeted {
+		l.laneFailed(m.now())
+	}
+}

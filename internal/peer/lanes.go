@@ -1,0 +1,183 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+const (
+	// Between sites, every lane is one more slow start in parallel. Within one, few are needed.
+	maxLanes   = 32
+	localLanes = 2
+	// A lane's window bounds its unanswered chunks, and grows as they are taken.
+	firstWindow = 256 << 10
+	maxWindow   = 1 << 20
+	// trunkWindow is for when no lane can be had: slow, but acknowledgements barely wait.
+	trunkWindow = 2 * chunkSize
+	idleLane    = 15 * time.Second
+)
+
+// flight is the chunks that a connection has been given and the other end has not yet taken.
+type flight struct {
+	chunks   []chunk
+	inFlight int
+	window   int
+	movedAt  time.Duration
+	// A stalled connection's chunks went back to the queue. It gets no more until it has
+	// delivered those too, and the receiver ignores the second copies.
+	stalled bool
+}
+
+func (c *conn) carry(k chunk, now time.Duration) {
+	if c.inFlight == 0 {
+		c.movedAt = now
+	}
+	c.chunks, c.inFlight = append(c.chunks, k), c.inFlight+len(k.data)
+	c.enqueue(k.head(), k.data)
+}
+
+func (c *conn) chunkTaken(now time.Duration) {
+	if len(c.chunks) == 0 {
+		return
+	}
+	size := len(c.chunks[0].data)
+	c.chunks[0], c.chunks = chunk{}, c.chunks[1:]
+	c.inFlight, c.window = c.inFlight-size, min(c.window+size, maxWindow)
+	c.stalled = c.stalled && c.inFlight > 0
+	c.movedAt, c.link.progressAt = now, now
+	c.link.dispatch(now)
+}
+
+// recall offers the connection's chunks to the others.
+func (c *conn) recall() {
+	if !c.stalled {
+		for _, k := range c.chunks {
+			c.link.queue.push(k)
+		}
+	}
+	c.stalled = true
+}
+
+func (l *link) inFlight() (bytes int) {
+	for _, c := range l.lanes {
+		if !c.stalled {
+			bytes += c.inFlight
+		}
+	}
+	return bytes
+}
+
+// patience is how long a lane may take to answer.
+func (l *link) patience() time.Duration { return max(time.Second, 4*l.roundTrip) }
+
+// dispatch hands out the waiting chunks evenly, and sees to it that there are enough lanes.
+func (l *link) dispatch(now time.Duration) {
+	if l.queue.bytes == 0 || l.removed {
+		return
+	}
+	load := l.queue.bytes + l.inFlight()
+	if l.trunk != nil && l.trunk.hearing(now) {
+		l.provide((load+chunkSize-1)/chunkSize, now)
+	}
+	// A socket's buffer would swallow far more than its share before the other lanes connect.
+	share := load
+	if l.dialling > 0 && !l.dialsFail {
+		share = max(1, load/(l.dialling+l.openCount()))
+	}
+	for l.queue.bytes > 0 {
+		c := l.emptiestLane()
+		if c == nil || c.inFlight >= share {
+			break
+		}
+		c.carry(l.queue.pop(), now)
+	}
+	if l.direct && l.dialsFail && !slices.ContainsFunc(l.lanes, l.trusts) {
+		for l.queue.bytes > 0 && !l.trunk.stalled && l.trunk.inFlight < trunkWindow {
+			l.trunk.carry(l.queue.pop(), now)
+		}
+	}
+}
+
+// trusts lets chunks leave with a lane's hello, unless our dials are known to fail.
+func (l *link) trusts(c *conn) bool { return !c.stalled && (c.greeted || !l.dialsFail) }
+
+func (l *link) emptiestLane() (best *conn) {
+	for _, c := range l.lanes {
+		if l.trusts(c) && c.inFlight < c.window && (best == nil || c.inFlight < best.inFlight) {
+			best = c
+		}
+	}
+	return best
+}
+
+func (l *link) openCount() (n int) {
+	for _, c := range l.lanes {
+		if !c.stalled {
+			n++
+		}
+	}
+	return n
+}
+
+// provide gets a number of lanes: by dialling, and by asking the other end to if that fails.
+func (l *link) provide(count int, now time.Duration) {
+	count = min(count, maxLanes)
+	l.openLanes(count, now)
+	if (l.addr == "" || l.dialsFail) && now >= l.nextAskAt {
+		l.nextAskAt = now + l.patience()
+		l.askForLanes(l.mesh.config.Self, count)
+	}
+}
+
+// askForLanes has this link's node dial lanes to the named one.
+func (l *link) askForLanes(to string, count int) {
+	if l.trunk != nil {
+		w := wire.Writer{kindOpenLanes}
+		w.Text(to)
+		w.Count(count)
+		l.trunk.enqueue(w, nil)
+	}
+}
+
+func (l *link) openLanes(count int, now time.Duration) {
+	if l.addr == "" || now < l.nextLaneAt {
+		return
+	}
+	if siteOf(l.name) == siteOf(l.mesh.config.Self) {
+		count = min(count, localLanes)
+	}
+	addr, limit := l.addr, 2*l.patience()
+	for open := l.openCount(); open+l.dialling < count && len(l.lanes)+l.dialling < 2*maxLanes; l.dialling++ {
+		l.mesh.running.Go(func() { l.dial(addr, forLane, 0, limit) })
+	}
+}
+
+func (l *link) laneFailed(now time.Duration) { l.dialsFail, l.nextLaneAt = true, now+dialEvery }
+
+// tendLanes recalls the chunks of lanes that have stalled, and closes the dead and the idle.
+func (l *link) tendLanes(now time.Duration) {
+	for _, c := range l.trunks {
+		if c.inFlight > 0 && !c.works(now) {
+			c.recall()
+		}
+	}
+	if !l.direct {
+		l.dialsFail = false // what failed during a cut says nothing about afterwards
+	}
+	for i := len(l.lanes) - 1; i >= 0; i-- {
+		c := l.lanes[i]
+		quiet := now - max(c.movedAt, c.lastSign())
+		lostWithTrunk := !l.direct && c.opened <= l.directAt && !c.hearing(now)
+		switch {
+		case !c.greeted && now-c.opened > l.patience():
+			l.laneFailed(now)
+			l.drop(c)
+		case lostWithTrunk || quiet > idleLane:
+			l.drop(c)
+		case c.inFlight > 0 && now-c.movedAt > l.patience():
+			c.recall()
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package peer carries messages between nodes, as a full mesh on a best-effort basis.
+//
+// A link is this node's relation to one other. It has one trunk, a TCP connection for small
+// messages that either end may dial, and on demand some lanes, over which large messages are
+// striped. When a link has no working trunk, both kinds go through a node that reaches both ends.
+//
+// Messages arrive whole and unaltered or not at all, and in order while the route stays the same.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Topic tells the receiver what a message or a stream is about. It means nothing here.
+type Topic uint32
+
+// Config describes one node. Every name has the form SITE/NODE.
+type Config struct {
+	Self string
+	// Listener is the peer port. The Mesh closes it.
+	Listener net.Listener
+	// Peers maps the other nodes' names to their addresses.
+	Peers map[string]string
+	// TLS serves both ends of a connection, and must verify both. A node's name is its
+	// certificate's common name. Nil means no encryption, and names taken on trust.
+	TLS *tls.Config
+	// Settings must be equal at two nodes, or they refuse each other with a [MismatchError].
+	Settings map[string]string
+	// Admit says whether to accept a node that dials in and is not a peer yet. Nil admits none.
+	// It must not call the Mesh.
+	Admit func(name string) bool
+	// Receive is called from many goroutines, and may keep the payload. It must be quick:
+	// while it runs its connection is not read, and after 700 ms that looks like a cut.
+	Receive func(from string, topic Topic, payload []byte)
+	// Changed, if set, hears of every change to a peer's Reachable, Via or Err, from one goroutine.
+	Changed func(Status)
+	// Log defaults to slog's.
+	Log *slog.Logger
+}
+
+// Mesh is one node's links. It is safe for concurrent use.
+type Mesh struct {
+	config   Config
+	born     time.Time
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	changed  chan struct{}
+	arrivals arrivals
+	assembly assembly
+
+	byName sync.Map // links again, so that Send need not take mu
+
+	// mu guards the fields below, and those of links and conns that name no other guard.
+	mu        sync.Mutex
+	links     map[string]*link
+	advert    advert
+	listeners map[Topic]*listener
+	closed    bool
+}
+
+// New starts to accept and to dial.
+func New(config Config) (*Mesh, error) {
+	if config.Listener == nil || config.Receive == nil {
+		return nil, errors.New("a mesh needs a Listener and a Receive function")
+	}
+	for name := range config.Peers {
+		if !validName(name) {
+			return nil, fmt.Errorf("the peer %q is not named SITE/NODE", name)
+		}
+	}
+	if !validName(config.Self) {
+		return nil, fmt.Errorf("this node, %q, is not named SITE/NODE", config.Self)
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	settings := map[string]string{"link protocol": protocol}
+	maps.Copy(settings, config.Settings)
+	config.Settings = settings
+
+	m := &Mesh{
+		config: config, born: time.Now(), changed: make(chan struct{}, 1),
+		links: map[string]*link{}, listeners: map[Topic]*listener{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for name, addr := range config.Peers {
+		m.Add(name, addr)
+	}
+	m.running.Go(m.acceptAll)
+	m.running.Go(m.keepTime)
+	m.running.Go(m.reportChanges)
+	return m, nil
+}
+
+func validName(name string) bool {
+	site, node, _ := strings.Cut(name, "/")
+	return site != "" && node != "" && len(name) <= 256
+}
+
+func siteOf(name string) string {
+	site, _, _ := strings.Cut(name, "/")
+	return site
+}
+
+// now is never zero, so that zero can mean "never".
+func (m *Mesh) now() time.Duration { return time.Since(m.born) + time.Hour }
+
+// Add makes a node a peer, or changes its address. Without an address, that node must do the dialling.
+func (m *Mesh) Add(name, addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if name == m.config.Self || m.closed {
+		return
+	}
+	l := m.links[name]
+	if l == nil {
+		l = m.newLink(name)
+	}
+	l.addr, l.learned = addr, false
+	m.review()
+}
+
+// Remove closes the link to a node. It may dial in again, if Admit lets it.
+func (m *Mesh) Remove(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.links[name]; l != nil {
+		l.remove()
+		m.review()
+	}
+}
+
+// Send queues a message and never blocks. It drops the message if the queue is full or the
+// name is no peer's. With no route yet the message waits up to a second, and leaves together
+// with the hello: do not ask Reachable first. A payload is copied, unless it is over 256 KB,
+// when Send is SendBulk.
+func (m *Mesh) Send(to string, topic Topic, payload []byte) {
+	if len(payload) > maxSmall {
+		m.SendBulk(to, topic, payload)
+	} else if l := m.find(to); l != nil {
+		l.send(topic, payload)
+	}
+}
+
+func (m *Mesh) find(name string) *link {
+	found, _ := m.byName.Load(name)
+	l, _ := found.(*link)
+	return l
+}
+
+// Close gives queued messages a moment to leave, and returns once Receive is no longer running.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	m.closed = true
+	for _, l := range m.links {
+		l.remove()
+	}
+	m.mu.Unlock()
+	m.cancel()
+	err := m.config.Listener.Close()
+	m.running.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// tick is the grain of every timer here. One timer for all lets heartbeats share a wake-up.
+const tick = 50 * time.Millisecond
+
+func (m *Mesh) keepTime() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		m.mu.Lock()
+		m.review()
+		for _, l := range m.links {
+			l.tendBulk(m.now())
+		}
+		m.mu.Unlock()
+		m.assembly.expire(m.now())
+	}
+}
+
+func nudge(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,94 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// After the hello, every record begins with its kind.
+const (
+	kindMessage    byte = iota // topic, payload
+	kindForward                // to, topic, payload: asks a relay
+	kindForwarded              // from, topic, payload: comes from a relay
+	kindBeat                   // see pulse
+	kindAdvert                 // the names that the sender reaches directly
+	kindGoodbye                // the sender has given up on this connection
+	kindChunk                  // see chunk
+	kindChunkTaken             // answers each chunk, in order
+	kindOpenLanes              // to, count: asks the receiver to dial lanes
+)
+
+var errGoodbye = errors.New("closed by the other end")
+
+// sendMessage leaves name out of a kindMessage.
+func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) {
+	var room [64]byte
+	head := append(room[:0], kind)
+	if kind != kindMessage {
+		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
+	}
+	c.enqueue(binary.AppendUvarint(head, uint64(topic)), payload)
+}
+
+func readTopic(r *wire.Reader) Topic { return Topic(r.Below(math.MaxUint32 + 1)) }
+
+// handle acts on one record. An error ends the connection.
+func (c *conn) handle(record []byte) error {
+	r := wire.NewReader(record)
+	switch kind := r.Byte(); kind {
+	case kindMessage, kindForward, kindForwarded:
+		c.handleMessage(kind, r)
+	case kindChunk:
+		c.handleChunk(r)
+	case kindGoodbye:
+		return errGoodbye
+	default:
+		c.handleControl(kind, r)
+	}
+	return r.Err()
+}
+
+func (c *conn) handleMessage(kind byte, r *wire.Reader) {
+	m, name := c.link.mesh, c.link.name
+	if kind != kindMessage {
+		name = r.Text()
+	}
+	topic := readTopic(r)
+	switch {
+	case r.Err() != nil:
+	case kind == kindForward:
+		if l := m.find(name); l != nil {
+			l.forward(c.link.name, topic, r.Rest())
+		}
+	case kind == kindMessage || m.knows(name):
+		m.config.Receive(name, topic, r.Rest())
+	}
+}
+
+func (c *conn) handleControl(kind byte, r *wire.Reader) {
+	m := c.link.mesh
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch kind {
+	case kindBeat:
+		c.takeBeat(beat{r.Bool(), time.Duration(r.Int()), time.Duration(r.Int())})
+	case kindAdvert:
+		c.reaches = map[string]bool{}
+		for range r.Count() {
+			c.reaches[r.Text()] = true
+		}
+		m.review()
+	case kindChunkTaken:
+		c.chunkTaken(m.now())
+	case kindOpenLanes:
+		if l, count := m.links[r.Text()], int(r.Below(maxLanes+1)); l != nil {
+			l.openLanes(count, m.now())
+		}
+	default:
+		r.Fail()
+	}
+}
