@@ -22,6 +22,18 @@ const (
 	Overloaded      Code = "overloaded"
 )
 
+// Codes beyond the contract's.
+const (
+	NotFound         Code = "not_found"
+	NoSuchVersion    Code = "no_such_version"
+	MethodNotAllowed Code = "method_not_allowed"
+	NameTaken        Code = "name_taken"
+	LimitTooLow      Code = "limit_too_low"
+	NoMatch          Code = "no_match"
+	Ambiguous        Code = "ambiguous"
+	Internal         Code = "internal"
+)
+
 // Error refuses a request. Its detail says what to do next.
 type Error struct {
 	Code   Code

@@ -1,0 +1,124 @@
+// Package api turns HTTP requests into calls on a node: it checks their form and their
+// credentials, and writes the answers. docs/api.md describes it from outside.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+// Node is what the API needs of a *node.Node.
+type Node interface {
+	Site() string
+	Name() string
+	Ready() bool
+
+	Create(ctx context.Context, doc string) (node.Created, error)
+	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
+	Read(ctx context.Context, read node.Read) (node.Text, error)
+	Watch(ctx context.Context, doc, since string) (Watcher, error)
+	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
+
+	Pool(ctx context.Context, day time.Time) (node.Pool, error)
+	Charges(ctx context.Context, day time.Time, visit func(node.Charge) error) error
+	Period() time.Duration
+	Reserve(ctx context.Context, r node.Reservation) (node.Hold, error)
+	Release(ctx context.Context, doc, hold, owner string) error
+	SetLimit(ctx context.Context, limit int64) error
+
+	Broadcast(message []byte)
+	Listen(hear func(message []byte))
+
+	Status(ctx context.Context) node.Status
+	Owner(doc string) node.Owner
+	Retire(ctx context.Context, site string) error
+	Override(ctx context.Context, site string) error
+	Drain(ctx context.Context, drain bool) error
+}
+
+// Watcher is what the API needs of a *node.Watcher.
+type Watcher interface {
+	Next(ctx context.Context) ([][]byte, error)
+	Close()
+}
+
+type realNode struct{ *node.Node }
+
+func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error) {
+	return n.Node.Watch(ctx, doc, since)
+}
+
+// Options configure the API.
+type Options struct {
+	// Origins are web origins to trust besides the cluster's own nodes.
+	Origins []string
+}
+
+// answerWithin leaves half a second of the contract's five for the way back.
+const answerWithin = 4500 * time.Millisecond
+
+type server struct {
+	Options
+	node Node
+	life context.Context // ends the streams and the background work
+	mux  *http.ServeMux
+
+	description func() object
+
+	guard   *guard
+	bodies  *budget
+	members *recent[[]member]
+	agents  *agentTotals
+	copies  *copies
+	cursors *rooms
+}
+
+// New serves a node's API. When ctx ends, so do its streams.
+func New(ctx context.Context, n *node.Node, options Options) http.Handler {
+	return newServer(ctx, realNode{n}, options)
+}
+
+func newServer(ctx context.Context, n Node, options Options) *server {
+	s := &server{
+		Options: options,
+		node:    n,
+		life:    ctx,
+		guard:   &guard{},
+		bodies:  newBudget(bodyBudget),
+		agents:  &agentTotals{},
+		copies:  newCopies(),
+		cursors: &rooms{byDoc: map[string]*room{}},
+	}
+	s.members = &recent[[]member]{find: s.findMembers}
+	s.description = sync.OnceValue(s.describe)
+	s.mux = s.newMux()
+	n.Listen(s.cursors.hear)
+	return s
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		// Here rather than where the body is read, because net/http drains a refused one too.
+		setReadDeadline(w, bodyWithin)
+	}
+	if s.admitBrowser(w, r) {
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// Server returns an http.Server with the limits that keep slow clients from holding a node's memory.
+func Server(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 30 * time.Second, // also how long a client may keep a spare connection unused
+		WriteTimeout:      time.Minute,      // streams extend it as they go
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+}

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"archive/zip"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+const ledgerDays = 400
+
+// manifest ends a backup.
+type manifest struct {
+	Site  string            `json:"site"`
+	Began time.Time         `json:"began"`
+	Limit int64             `json:"limit"`
+	Docs  map[string]string `json:"docs"` // the version of each
+}
+
+// backup holds every edit that this site had when it began. Each document is at one version,
+// but different documents and the ledger are read at different moments.
+func (s *server) backup(c *call) error {
+	ctx := c.r.Context()
+	pool, err := s.node.Pool(ctx, time.Time{})
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", "application/zip")
+	c.w.Header().Set("Cache-Control", "no-store")
+	if http.NewResponseController(c.w).Flush() != nil {
+		return nil
+	}
+	b := &backupWriter{s, zip.NewWriter(&patientWriter{w: c.w}), manifest{s.node.Site(), time.Now().UTC(), pool.Limit, map[string]string{}}}
+	if err := b.write(ctx, pool.Day); err != nil {
+		breakOff("a backup", err)
+	}
+	return nil
+}
+
+type backupWriter struct {
+	*server
+	archive  *zip.Writer
+	manifest manifest
+}
+
+func (b *backupWriter) write(ctx context.Context, today time.Time) error {
+	for doc, err := range b.eachDoc(ctx, "", "") {
+		if err == nil {
+			err = b.addDoc(ctx, doc)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for age := range time.Duration(ledgerDays) {
+		if err := b.addLedger(ctx, today.Add(-age*b.node.Period())); err != nil {
+			return err
+		}
+	}
+	manifest, err := json.Marshal(b.manifest, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	if err := b.add("manifest.json", string(manifest)); err != nil {
+		return err
+	}
+	return b.archive.Close()
+}
+
+func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
+	for version, err := range b.eachVersion(ctx, doc, true) {
+		if err == nil {
+			err = b.add("versions/"+doc+"/"+version.Name, version.Text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	text, err := b.node.Read(ctx, node.Read{Doc: doc})
+	if err != nil {
+		return err
+	}
+	b.manifest.Docs[doc] = text.Version
+	return b.add("docs/"+doc, text.Text)
+}
+
+func (b *backupWriter) addLedger(ctx context.Context, day time.Time) error {
+	pool, err := b.node.Pool(ctx, day)
+	if err != nil || pool.Spent == 0 {
+		return err
+	}
+	file, err := b.create("ledger/" + day.UTC().Format("20060102T150405.999Z") + ".ndjson")
+	if err != nil {
+		return err
+	}
+	return b.writeLedger(ctx, day, file)
+}
+
+func (b *backupWriter) add(name, text string) error {
+	file, err := b.create(name)
+	if err == nil {
+		_, err = io.WriteString(file, text)
+	}
+	return err
+}
+
+func (b *backupWriter) create(name string) (io.Writer, error) {
+	return b.archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: b.manifest.Began})
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxEditBody  = 16 << 20
+	maxOtherBody = 16 << 10
+	// smallBody is the size of the pooled buffers. Anything larger is counted against bodyBudget.
+	smallBody  = 16 << 10
+	bodyBudget = 256 << 20
+	// A body has bodyWithin to arrive, and that long again after each bodyProgress bytes.
+	bodyWithin   = 4 * time.Second
+	bodyProgress = 256 << 10
+)
+
+var (
+	errNoRoom   = problem.New(problem.Overloaded, "too many large requests at once: send this one again in a moment")
+	errSlowBody = problem.New(problem.BadRequest, "the body did not arrive within %v: send it again, all at once", bodyWithin)
+)
+
+// budget is the memory left for large bodies. It is taken as their bytes arrive,
+// so that declaring a large body and sending nothing takes none of it.
+type budget struct{ left atomic.Int64 }
+
+func newBudget(bytes int64) *budget {
+	b := new(budget)
+	b.left.Store(bytes)
+	return b
+}
+
+func (b *budget) take(n int) bool {
+	if b.left.Add(-int64(n)) < 0 {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int) { b.left.Add(int64(n)) }
+
+// body is a request's bytes, in a pooled buffer or on the budget.
+type body struct {
+	bytes []byte
+	small *[smallBody]byte
+	taken int
+}
+
+var smallBuffers = sync.Pool{New: func() any { return new([smallBody]byte) }}
+
+// recycle gives up the bytes but not the budget, which then stands for what was parsed from them.
+func (b *body) recycle() {
+	if b.small != nil {
+		smallBuffers.Put(b.small)
+	}
+	b.bytes, b.small = nil, nil
+}
+
+func (s *server) release(b *body) {
+	b.recycle()
+	if b.taken > 0 {
+		s.bodies.give(b.taken)
+	}
+}
+
+// readBody fills b, which the caller must release whatever the outcome.
+func (s *server) readBody(c *call, b *body, limit int) error {
+	if c.r.ContentLength > int64(limit) {
+		if !strings.EqualFold(c.r.Header.Get("Expect"), "100-continue") {
+			drain(c)
+		}
+		return tooLarge(limit)
+	}
+	b.small = smallBuffers.Get().(*[smallBody]byte)
+	b.bytes = b.small[:0]
+	for progress := bodyProgress; ; {
+		if len(b.bytes) == cap(b.bytes) && !s.grow(b, c.r.ContentLength, limit) {
+			drain(c)
+			return errNoRoom
+		}
+		n, err := c.r.Body.Read(b.bytes[len(b.bytes):cap(b.bytes)])
+		b.bytes = b.bytes[:len(b.bytes)+n]
+		switch {
+		case len(b.bytes) > limit:
+			drain(c)
+			return tooLarge(limit)
+		case err == io.EOF:
+			return nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return errSlowBody
+		case err != nil:
+			return problem.New(problem.BadRequest, "the body was cut short (%v): send it again", err)
+		case len(b.bytes) >= progress:
+			progress = len(b.bytes) + bodyProgress
+			setReadDeadline(c.w, bodyWithin)
+		}
+	}
+}
+
+// grow leaves a byte beyond the end, in which to find the end or the excess.
+func (s *server) grow(b *body, declared int64, limit int) bool {
+	if declared >= 0 {
+		limit = int(declared)
+	}
+	size := min(4*cap(b.bytes), limit+1)
+	if !s.bodies.take(size - b.taken) {
+		return false
+	}
+	larger := append(make([]byte, 0, size), b.bytes...)
+	b.recycle()
+	b.bytes, b.taken = larger, size
+	return true
+}
+
+// drain reads on, because many clients look at no answer until they have sent everything.
+func drain(c *call) { _, _ = io.CopyN(io.Discard, c.r.Body, 4*maxEditBody) }
+
+func tooLarge(limit int) error {
+	return problem.New(problem.TooLarge, "this request may be up to %d bytes: split it into several", limit)
+}
+
+// decode reads a small JSON body, as strictly as an edit's.
+func (s *server) decode(c *call, into any) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxOtherBody); err != nil {
+		return err
+	}
+	return unmarshal(b.bytes, into)
+}
+
+func unmarshal(bytes []byte, into any) error {
+	if err := json.Unmarshal(bytes, into); err != nil {
+		return malformed(err)
+	}
+	return nil
+}
+
+func malformed(err error) error {
+	return problem.New(problem.BadRequest, "mend the request's JSON: %.300s", err.Error())
+}

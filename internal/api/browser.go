@@ -1,0 +1,80 @@
+package api
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// admitBrowser keeps other people's web pages out, with or without credentials, and lets the
+// cluster's own pages call any node. If it returns false, it has answered the request.
+func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
+	origin, site := first(r.Header["Origin"]), first(r.Header["Sec-Fetch-Site"])
+	// Over plain HTTP a browser's GET to its page's own origin has neither header.
+	if origin == "" && site == "" && !strings.HasPrefix(first(r.Header["User-Agent"]), "Mozilla/") {
+		return true
+	}
+	h := w.Header()
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Add("Vary", "Origin")
+
+	switch {
+	case !s.guard.secure() && !s.isOurHost(r.Host):
+		refuse(w, problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, or by its advertised name"))
+	case origin == "" && (site == "cross-site" || site == "same-site") && !isVisit(r):
+		refuse(w, errOtherPage)
+	case origin == "" || origin == "http://"+r.Host && r.TLS == nil || origin == "https://"+r.Host:
+		return true
+	case !s.isOurOrigin(origin):
+		refuse(w, errOtherPage)
+	case r.Method == http.MethodOptions:
+		h.Set("Access-Control-Allow-Origin", origin)
+		h.Set("Access-Control-Allow-Methods", "GET, PUT, POST, DELETE")
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cache-Control, Last-Event-ID")
+		h.Set("Access-Control-Max-Age", "7200")
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		h.Set("Access-Control-Allow-Origin", origin)
+		h.Set("Access-Control-Expose-Headers", "Retry-After")
+		return true
+	}
+	return false
+}
+
+var errOtherPage = problem.New(problem.Forbidden, "only the cluster's own pages may call it from a browser")
+
+func first(values []string) string {
+	if len(values) == 0 {
+		return ""
+	}
+	return values[0]
+}
+
+// isVisit reports whether a person followed a link to one of the pages, which hold no data.
+func isVisit(r *http.Request) bool {
+	path := r.URL.Path
+	return r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Mode") == "navigate" &&
+		!strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/debug/")
+}
+
+// isOurHost refuses the names that an attacker's DNS could point at this node: public ones that are not ours.
+func (s *server) isOurHost(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	if _, err := netip.ParseAddr(host); err == nil || !strings.Contains(host, ".") || strings.HasSuffix(host, ".localhost") {
+		return true
+	}
+	return slices.ContainsFunc(s.origins(), func(origin string) bool {
+		u, err := url.Parse(origin)
+		return err == nil && strings.EqualFold(u.Hostname(), host)
+	})
+}
+
+// isOurOrigin takes localhost and 127.0.0.1 as one, since people type the one and nodes advertise the other.
+func (s *server) isOurOrigin(origin string) bool {
+	loopback := strings.Replace(origin, "://localhost:", "://127.0.0.1:", 1)
+	return slices.ContainsFunc(s.origins(), func(ours string) bool { return ours == origin || ours == loopback })
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// call is one request on its way through a handler.
+type call struct {
+	w   http.ResponseWriter
+	r   *http.Request
+	who *caller
+	doc string // checked, if the route has one
+}
+
+// deadline bounds a handler that calls the node more than once.
+func (c *call) deadline() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.r.Context(), answerWithin)
+}
+
+// Header values are shared between responses, to spare the edit's path an allocation each.
+var (
+	jsonType    = []string{"application/json"}
+	problemType = []string{"application/problem+json"}
+	noStore     = []string{"no-store"}
+)
+
+// begin sets the headers of a JSON answer.
+func (c *call) begin() {
+	h := c.w.Header()
+	h["Content-Type"], h["Cache-Control"] = jsonType, noStore
+}
+
+// reply answers 200. A failed write means that the client has gone, which is nobody's error.
+func (c *call) reply(answer any) error {
+	c.begin()
+	writeJSON(c.w, answer)
+	return nil
+}
+
+func (c *call) replyNothing() error {
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	// An error's detail may quote a client's bytes.
+	if json.MarshalWrite(w, v, jsontext.AllowInvalidUTF8(true), json.Deterministic(true)) == nil {
+		w.Write([]byte{'\n'})
+	}
+}
+
+// Deadlines fail only on a writer with no connection under it, which cannot be slow.
+func setReadDeadline(w http.ResponseWriter, within time.Duration) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(within))
+}
+
+func setWriteDeadline(w http.ResponseWriter, within time.Duration) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(within))
+}
+
+// query reads a request's parameters. It keeps the first error, so a handler checks once.
+type query struct {
+	url.Values
+	err error
+}
+
+func (c *call) query() *query {
+	values, err := url.ParseQuery(c.r.URL.RawQuery)
+	q := &query{Values: values}
+	if err != nil {
+		q.refuse("the query is malformed: %v", err)
+	}
+	return q
+}
+
+func (q *query) refuse(format string, args ...any) {
+	if q.err == nil {
+		q.err = problem.New(problem.BadRequest, format, args...)
+	}
+}
+
+func (q *query) number(name string, absent, least, most int) int {
+	if !q.Has(name) {
+		return absent
+	}
+	n, err := strconv.Atoi(q.Get(name))
+	if err != nil || n < least || n > most {
+		q.refuse("%s must be a whole number from %d to %d", name, least, most)
+		return absent
+	}
+	return n
+}
+
+func (q *query) flag(name string) bool {
+	if !q.Has(name) {
+		return false
+	}
+	b, err := strconv.ParseBool(q.Get(name))
+	if err != nil {
+		q.refuse("%s must be true or false", name)
+	}
+	return b
+}
+
+// version refuses an empty one: ignoring it would quietly give a weaker read than was asked for.
+func (q *query) version(name string) string {
+	if q.Has(name) && q.Get(name) == "" {
+		q.refuse("%s is empty: give a version, or leave it out", name)
+	}
+	return q.Get(name)
+}

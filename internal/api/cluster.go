@@ -1,0 +1,202 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+func (s *server) healthz(c *call) error {
+	io.WriteString(c.w, "ok\n")
+	return nil
+}
+
+func (s *server) readyz(c *call) error {
+	if !s.node.Ready() || !s.guard.ready() {
+		return problem.New(problem.Recovering, "this node is catching up: ask another, or see GET /v1/status for what it waits for")
+	}
+	return s.healthz(c)
+}
+
+func (s *server) status(c *call) error { return c.reply(s.node.Status(c.r.Context())) }
+
+type member struct {
+	Site string `json:"site"`
+	Node string `json:"node"`
+	URL  string `json:"url,omitzero"`
+}
+
+type nodesAnswer struct {
+	Nodes []member `json:"nodes"`
+}
+
+func (s *server) nodes(c *call) error { return c.reply(nodesAnswer{s.members.get()}) }
+
+// findMembers lists the nodes whose addresses for clients are known, this one first.
+func (s *server) findMembers() (members []member) {
+	ctx, cancel := context.WithTimeout(s.life, time.Second)
+	defer cancel()
+	for _, n := range s.node.Status(ctx).Nodes {
+		switch m := (member{n.Site, n.Node, n.URL}); {
+		case m.URL == "":
+		case m.Site == s.node.Site() && m.Node == s.node.Name():
+			members = slices.Insert(members, 0, m)
+		default:
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// recent keeps a value that is slow to find. After the first, no caller waits for it.
+type recent[T any] struct {
+	find func() T
+
+	mu      sync.Mutex
+	value   T
+	found   time.Time
+	finding bool
+}
+
+const recentFor = time.Second
+
+func (r *recent[T]) get() T {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.found.IsZero():
+		r.value, r.found = r.find(), time.Now()
+	case !r.finding && time.Since(r.found) > recentFor:
+		r.finding = true
+		go func() {
+			value := r.find()
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.value, r.found, r.finding = value, time.Now(), false
+		}()
+	}
+	return r.value
+}
+
+func (s *server) owner(c *call) error {
+	owner := s.node.Owner(c.doc)
+	return c.reply(member{s.node.Site(), owner.Node, owner.URL})
+}
+
+// clusterAnswer is the status by site, without the shards.
+type clusterAnswer struct {
+	Site    string        `json:"site"`
+	Node    string        `json:"node"`
+	Ready   bool          `json:"ready"`
+	Waiting []string      `json:"waiting,omitempty"`
+	Sites   []siteSummary `json:"sites"`
+}
+
+type siteSummary struct {
+	Name    string        `json:"name"`
+	Up      bool          `json:"up"`
+	Relayed bool          `json:"relayed,omitzero" jsonschema:"reached only through the third site"`
+	RTTMS   float64       `json:"rtt_ms"`
+	LagMS   int64         `json:"lag_ms" jsonschema:"for this node's own site, its staleness; for another, the one-way delay"`
+	Behind  int64         `json:"behind" jsonschema:"entries that it lacks"`
+	Nodes   []nodeSummary `json:"nodes"`
+}
+
+type nodeSummary struct {
+	Name string `json:"name"`
+	URL  string `json:"url,omitzero"`
+	Up   bool   `json:"up"`
+}
+
+func (s *server) cluster(c *call) error {
+	status := s.node.Status(c.r.Context())
+	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Waiting: status.Waiting}
+	for _, site := range status.Sites {
+		answer.Sites = append(answer.Sites, summarise(status, site))
+	}
+	return c.reply(answer)
+}
+
+func summarise(status node.Status, site string) siteSummary {
+	summary, direct := siteSummary{Name: site}, false
+	for _, n := range status.Nodes {
+		if n.Site != site {
+			continue
+		}
+		summary.Nodes = append(summary.Nodes, nodeSummary{n.Node, n.URL, n.Up})
+		if n.Up {
+			summary.Up, direct = true, direct || !n.Relayed
+			summary.RTTMS = max(summary.RTTMS, n.RoundTripMS)
+		}
+	}
+	summary.Relayed, summary.LagMS = summary.Up && !direct, int64(summary.RTTMS/2)
+	for _, shard := range status.Shards {
+		summary.Behind += shard.Lag[site]
+		if site == status.Site {
+			summary.LagMS = max(summary.LagMS, shard.StalenessMS)
+		}
+	}
+	return summary
+}
+
+type siteRequest struct {
+	Site string `json:"site"`
+}
+
+// aboutSite serves an operator's command that names a site.
+func (s *server) aboutSite(command func(ctx context.Context, site string) error) func(*call) error {
+	return func(c *call) error {
+		var request siteRequest
+		if err := s.decode(c, &request); err != nil {
+			return err
+		}
+		if request.Site == "" {
+			return problem.New(problem.BadRequest, "site is required: name the one that is away")
+		}
+		if err := command(c.r.Context(), request.Site); err != nil {
+			return err
+		}
+		return c.replyNothing()
+	}
+}
+
+type drainRequest struct {
+	Drain bool `json:"drain" jsonschema:"false lets the node host shards again"`
+}
+
+func (s *server) drainNode(c *call) error {
+	request := drainRequest{Drain: true}
+	if c.r.ContentLength != 0 {
+		if err := s.decode(c, &request); err != nil {
+			return err
+		}
+	}
+	if err := s.node.Drain(c.r.Context(), request.Drain); err != nil {
+		return err
+	}
+	return c.replyNothing()
+}
+
+// plain serves another package's handler.
+func plain(h http.Handler) func(*call) error {
+	return func(c *call) error {
+		h.ServeHTTP(c.w, c.r)
+		return nil
+	}
+}
+
+// origins are those from which a page may call this node, and which its pages may call.
+func (s *server) origins() []string {
+	origins := slices.Clone(s.Origins)
+	for _, m := range s.members.get() {
+		origins = append(origins, strings.TrimSuffix(m.URL, "/"))
+	}
+	return origins
+}

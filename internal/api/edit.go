@@ -1,0 +1,126 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// editTerms is what an edit and a replace have in common.
+type editTerms struct {
+	ID          string `json:"id" jsonschema:"1 to 128 printable ASCII characters, best <writer>:<n>"`
+	Base        string `json:"base" jsonschema:"the version that the author read"`
+	Tokens      int64  `json:"tokens,omitzero" jsonschema:"the edit's cost"`
+	Reservation string `json:"reservation,omitzero" jsonschema:"the hold that this edit settles"`
+	Author      string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+type editRequest struct {
+	editTerms
+	Patches []node.Patch `json:"patches"`
+}
+
+type ackAnswer struct {
+	ID        string `json:"id"`
+	Version   string `json:"version"`
+	Tokens    *int64 `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
+	Day       string `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
+	Duplicate bool   `json:"duplicate"`
+	Overlap   bool   `json:"overlap,omitzero" jsonschema:"a concurrent edit rewrote the same words, and both were kept"`
+}
+
+// edit is the main job.
+func (s *server) edit(c *call) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	request, err := parseEdit(b.bytes)
+	b.recycle()
+	if err != nil {
+		return err
+	}
+	edit, err := c.newEdit(request.editTerms)
+	if err != nil {
+		return err
+	}
+	if err := checkPatches(request.Patches); err != nil {
+		return err
+	}
+	edit.Patches = request.Patches
+	ack, err := s.node.Edit(c.r.Context(), edit)
+	if err != nil {
+		return err
+	}
+	return c.acknowledge(edit.ID, ack)
+}
+
+// newEdit checks the terms' form and the caller's right to them.
+func (c *call) newEdit(t editTerms) (node.Edit, error) {
+	if err := checkID(t.ID); err != nil {
+		return node.Edit{}, err
+	}
+	if t.Base == "" {
+		return node.Edit{}, problem.New(problem.BadRequest, "base is required: give the version that you read")
+	}
+	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
+		return node.Edit{}, err
+	}
+	author, err := c.who.author(t.ID, t.Author, t.Tokens)
+	if err != nil {
+		return node.Edit{}, err
+	}
+	return node.Edit{Doc: c.doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author}, nil
+}
+
+var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
+
+// acknowledge writes an ackAnswer by hand, which allocates nothing.
+func (c *call) acknowledge(id string, ack node.Ack) error {
+	buffer := ackBuffers.Get().(*[512]byte)
+	defer ackBuffers.Put(buffer)
+	b := appendQuoted(append(buffer[:0], `{"id":`...), id)
+	b = appendQuoted(append(b, `,"version":`...), ack.Version)
+	if !ack.Duplicate || !ack.Day.IsZero() {
+		b = strconv.AppendInt(append(b, `,"tokens":`...), ack.Tokens, 10)
+		b = ack.Day.UTC().AppendFormat(append(b, `,"day":"`...), time.RFC3339Nano)
+		b = append(b, '"')
+	}
+	b = strconv.AppendBool(append(b, `,"duplicate":`...), ack.Duplicate)
+	if ack.Overlap {
+		b = append(b, `,"overlap":true`...)
+	}
+	c.w.Header()["Content-Type"] = jsonType
+	c.w.Write(append(b, "}\n"...))
+	return nil
+}
+
+// appendQuoted is for strings known to be valid UTF-8.
+func appendQuoted(b []byte, s string) []byte {
+	b, _ = jsontext.AppendQuote(b, s)
+	return b
+}
+
+type createAnswer struct {
+	Version string `json:"version"`
+}
+
+func (s *server) create(c *call) error {
+	created, err := s.node.Create(c.r.Context(), c.doc)
+	if err != nil {
+		return err
+	}
+	c.begin()
+	if created.New {
+		c.w.WriteHeader(http.StatusCreated)
+	}
+	writeJSON(c.w, createAnswer{created.Version})
+	return nil
+}

@@ -1,0 +1,149 @@
+package api
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/jsonschema-go/jsonschema"
+)
+
+// parameter is one key of a query.
+type parameter struct{ name, kind, about string }
+
+var (
+	listParameters = []parameter{
+		{"after", "string", "the next of the page before"},
+		{"limit", "integer", "at most 1,000; 100 if absent"},
+	}
+	readParameters = []parameter{
+		{"from", "integer", "the start of a range, in code points"},
+		{"to", "integer", "the end of a range, in code points"},
+		{"after", "string", "a version that the text must include"},
+		{"at", "string", "the exact version wanted"},
+		{"fresh", "boolean", "include every edit acknowledged anywhere before now"},
+	}
+	watchParameters = []parameter{
+		{"since", "string", "the version to start from; without it a reset comes first"},
+		{"cursors", "boolean", "also send cursor events"},
+		{"access_token", "string", "the credential, for a client that cannot set headers"},
+	}
+	outlineParameters = slices.Concat(readParameters, []parameter{
+		{"depth", "integer", "the deepest level to list"},
+		{"limit", "integer", "at most 10,000; 100 if absent"},
+	})
+	searchParameters = slices.Concat(readParameters, []parameter{
+		{"q", "string", "the words to find; required"},
+		{"case", "boolean", "match case"},
+		{"limit", "integer", "at most 1,000; 10 if absent"},
+		contextParameter,
+	})
+	redlineParameters = []parameter{
+		{"from", "string", "@name or a version; required"},
+		{"to", "string", "@name or a version; the newest text if absent"},
+		contextParameter,
+	}
+	dayParameters    = []parameter{{"day", "string", "the start of a pool day, in RFC 3339; today if absent"}}
+	contextParameter = parameter{"context", "integer", "characters to give on each side, at most 1,000; 60 if absent"}
+)
+
+const ledgerMedia media = "application/x-ndjson"
+
+type object = map[string]any
+
+func (s *server) openAPI(c *call) error { return c.reply(s.description()) }
+
+// describe builds the OpenAPI document from the routes, and the types that their handlers use.
+func (s *server) describe() object {
+	paths := map[string]object{}
+	for _, r := range s.routes() {
+		method, path, _ := strings.Cut(r.pattern, " ")
+		if paths[path] == nil {
+			paths[path] = object{}
+		}
+		paths[path][strings.ToLower(method)] = r.operation()
+	}
+	return object{
+		"openapi":  "3.1.0",
+		"info":     object{"title": "Quillmesh", "version": "1", "summary": "One text and one token pool across three sites"},
+		"paths":    paths,
+		"security": []object{{"credential": []string{}}},
+		"components": object{
+			"securitySchemes": object{"credential": object{"type": "http", "scheme": "bearer"}},
+			"responses": object{"problem": object{
+				"description": "After a 4xx nothing was applied or charged. After a 5xx send the same request again, to any site.",
+				"content":     object{problemType[0]: object{"schema": schemaOf(problemAnswer{})}},
+			}},
+		},
+	}
+}
+
+var pathParameter = regexp.MustCompile(`\{(\w+)\}`)
+
+func (r route) operation() object {
+	var parameters []object
+	for _, match := range pathParameter.FindAllStringSubmatch(r.pattern, -1) {
+		parameters = append(parameters, object{"in": "path", "name": match[1], "required": true, "schema": object{"type": "string"}})
+	}
+	for _, p := range r.query {
+		parameters = append(parameters, object{"in": "query", "name": p.name, "description": p.about, "schema": object{"type": p.kind}})
+	}
+	responses := object{"default": object{"$ref": "#/components/responses/problem"}}
+	switch r.answer.(type) {
+	case nil:
+		responses["204"] = object{"description": "Done"}
+	case createAnswer:
+		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
+		responses["200"] = object{"description": "It existed", "content": contentOf(r.answer)}
+	default:
+		responses["200"] = object{"description": "OK", "content": contentOf(r.answer)}
+	}
+
+	operation := object{"operationId": r.id, "summary": r.summary, "parameters": parameters, "responses": responses}
+	if r.request != nil {
+		operation["requestBody"] = object{"required": true, "content": contentOf(r.request)}
+	}
+	if r.needs == toNothing {
+		operation["security"] = []object{}
+	}
+	return operation
+}
+
+func contentOf(example any) object {
+	switch m, isMedia := example.(media); {
+	case m == ledgerMedia:
+		return object{string(m): object{"schema": schemaOf(chargeAnswer{})}} // of each line
+	case isMedia:
+		return object{string(m): object{}}
+	}
+	return object{jsonType[0]: object{"schema": schemaOf(example)}}
+}
+
+func schemaOf(example any) *jsonschema.Schema {
+	schema, err := jsonschema.ForType(reflect.TypeOf(example), &jsonschema.ForOptions{
+		TypeSchemas: map[reflect.Type]*jsonschema.Schema{reflect.TypeFor[time.Time](): {Type: "string", Format: "date-time"}},
+	})
+	if err != nil {
+		panic(err) // a type of our own that JSON cannot hold
+	}
+	loosen(schema)
+	return schema
+}
+
+// loosen allows unknown fields, which both sides must ignore, and drops the null that we never send.
+func loosen(schema *jsonschema.Schema) {
+	if len(schema.Types) == 2 && schema.Types[0] == "null" {
+		schema.Type, schema.Types = schema.Types[1], nil
+	}
+	if schema.Properties != nil {
+		schema.AdditionalProperties = nil
+	}
+	for _, property := range schema.Properties {
+		loosen(property)
+	}
+	if schema.Items != nil {
+		loosen(schema.Items)
+	}
+}

@@ -1,0 +1,157 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+// parser reads an edit token by token, without reflection. The tokenizer refuses bad
+// syntax, bad UTF-8, lone surrogates and repeated names. After the first error every
+// read gives zero and every loop ends, so parseEdit checks once.
+type parser struct {
+	input  bytes.Buffer // the tokenizer reads a bytes.Buffer in place
+	tokens jsontext.Decoder
+	err    error
+}
+
+var parsers = sync.Pool{New: func() any { return new(parser) }}
+
+// parseEdit checks only the JSON and its types. The edit shares no memory with body.
+func parseEdit(body []byte) (edit editRequest, err error) {
+	p := parsers.Get().(*parser)
+	p.input, p.err = *bytes.NewBuffer(body), nil
+	p.tokens.Reset(&p.input)
+
+	for p.open('{', "the body must be an object"); p.more('}'); {
+		switch string(p.name()) {
+		case "id":
+			edit.ID = p.text("id")
+		case "base":
+			edit.Base = p.text("base")
+		case "tokens":
+			edit.Tokens, _ = p.number("tokens")
+		case "reservation":
+			edit.Reservation = p.text("reservation")
+		case "author":
+			edit.Author = p.text("author")
+		case "patches":
+			for p.open('[', "patches must be an array"); p.more(']'); {
+				edit.Patches = append(edit.Patches, p.patch())
+			}
+		default:
+			p.value()
+		}
+	}
+	if _, err := p.tokens.ReadToken(); err != io.EOF {
+		p.fail(errors.New("something follows the object"))
+	}
+
+	if p.err != nil {
+		return editRequest{}, malformed(p.err)
+	}
+	if len(body) <= smallBody { // or the pool would keep a large one alive
+		parsers.Put(p)
+	}
+	return edit, nil
+}
+
+func (p *parser) patch() node.Patch {
+	var (
+		at, deleted int64
+		placed      bool
+		inserted    string
+	)
+	for p.open('{', "a patch must be an object"); p.more('}'); {
+		switch string(p.name()) {
+		case "at":
+			at, placed = p.number("at")
+		case "delete":
+			deleted, _ = p.number("delete")
+		case "insert":
+			inserted = p.text("insert")
+		default:
+			p.value()
+		}
+	}
+	if !placed {
+		p.fail(errors.New("a patch needs at"))
+	}
+	return node.Patch{At: int(at), Delete: int(deleted), Insert: inserted}
+}
+
+func (p *parser) fail(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+func (p *parser) open(want jsontext.Kind, otherwise string) {
+	token, err := p.tokens.ReadToken()
+	if err != nil {
+		p.fail(err)
+	} else if token.Kind() != want {
+		p.fail(errors.New(otherwise))
+	}
+}
+
+// more reports whether an object or array goes on, and reads its end if not.
+func (p *parser) more(end jsontext.Kind) bool {
+	if p.err != nil {
+		return false
+	}
+	if p.tokens.PeekKind() != end {
+		return true
+	}
+	_, err := p.tokens.ReadToken()
+	p.fail(err)
+	return false
+}
+
+// value returns the next value's JSON, or nil for null or an error.
+func (p *parser) value() jsontext.Value {
+	v, err := p.tokens.ReadValue()
+	p.fail(err)
+	if p.err != nil || v.Kind() == 'n' {
+		return nil
+	}
+	return v
+}
+
+func (p *parser) name() []byte { return p.unquote(p.value(), "a name") }
+
+func (p *parser) text(field string) string { return string(p.unquote(p.value(), field)) }
+
+func (p *parser) unquote(v jsontext.Value, field string) []byte {
+	switch {
+	case v == nil:
+		return nil
+	case v.Kind() != '"':
+		p.fail(fmt.Errorf("%s must be a string", field))
+		return nil
+	case bytes.IndexByte(v, '\\') < 0:
+		return v[1 : len(v)-1]
+	}
+	plain, err := jsontext.AppendUnquote(make([]byte, 0, len(v)), v)
+	p.fail(err)
+	return plain
+}
+
+func (p *parser) number(field string) (n int64, present bool) {
+	v := p.value()
+	if v == nil {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(v), 10, 64)
+	if err != nil {
+		p.fail(fmt.Errorf("%s must be a whole number that fits in 63 bits", field))
+	}
+	return n, true
+}

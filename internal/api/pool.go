@@ -1,0 +1,161 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+type poolAnswer struct {
+	Day   time.Time `json:"day"`
+	Limit int64     `json:"limit"`
+	Spent int64     `json:"spent"`
+	Held  int64     `json:"held"`
+	Stale bool      `json:"stale"`
+}
+
+func poolOf(p node.Pool) poolAnswer {
+	return poolAnswer{p.Day.UTC(), p.Limit, p.Spent, p.Held, p.Stale}
+}
+
+// day gives the zero time for today.
+func (c *call) day() (time.Time, error) {
+	q := c.query()
+	if q.err != nil || !q.Has("day") {
+		return time.Time{}, q.err
+	}
+	// A '+' that the client did not escape arrives as a space.
+	day, err := time.Parse(time.RFC3339, strings.ReplaceAll(q.Get("day"), " ", "+"))
+	if err != nil || day.Unix() < 0 || day.Year() > 2200 {
+		return day, problem.New(problem.BadRequest, "day must be the start of a pool day in RFC 3339, as an acknowledgement gives it")
+	}
+	return day, nil
+}
+
+func (s *server) pool(c *call) error {
+	day, err := c.day()
+	if err != nil {
+		return err
+	}
+	pool, err := s.node.Pool(c.r.Context(), day)
+	if err != nil {
+		return err
+	}
+	return c.reply(poolOf(pool))
+}
+
+type chargeAnswer struct {
+	Doc    string `json:"doc"`
+	ID     string `json:"id"`
+	Tokens int64  `json:"tokens"`
+}
+
+func (s *server) charges(c *call) error {
+	day, err := c.day()
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", string(ledgerMedia))
+	c.w.Header().Set("Cache-Control", "no-store")
+	out := &patientWriter{w: c.w}
+	if err = s.writeLedger(c.r.Context(), day, out); err != nil && out.begun {
+		breakOff("the ledger", err)
+	}
+	return err
+}
+
+// writeLedger writes a chargeAnswer a line.
+func (s *server) writeLedger(ctx context.Context, day time.Time, to io.Writer) error {
+	w := bufio.NewWriterSize(to, textPiece)
+	err := s.node.Charges(ctx, day, func(charge node.Charge) error {
+		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
+		b = appendQuoted(append(b, `,"id":`...), charge.ID)
+		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)
+		_, err := w.Write(append(b, "}\n"...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+type limitRequest struct {
+	Limit *int64 `json:"limit"`
+}
+
+func (s *server) setLimit(c *call) error {
+	var request limitRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if request.Limit == nil {
+		return problem.New(problem.BadRequest, "limit is required")
+	}
+	if err := checkTokens("limit", *request.Limit, 0); err != nil {
+		return err
+	}
+	if err := s.node.SetLimit(c.r.Context(), *request.Limit); err != nil {
+		return err
+	}
+	return c.reply(request)
+}
+
+const (
+	usualHold   = time.Minute
+	longestHold = 10 * time.Minute
+)
+
+type reserveRequest struct {
+	ID     string `json:"id" jsonschema:"asking the same site again under this ID holds nothing more"`
+	Tokens int64  `json:"tokens"`
+	TTLMS  int64  `json:"ttl_ms,omitzero" jsonschema:"after which an abandoned hold lapses; 60,000 if absent, at most 600,000"`
+}
+
+type reserveAnswer struct {
+	ID          string    `json:"id"`
+	Reservation string    `json:"reservation" jsonschema:"the handle by which to settle or release it"`
+	Tokens      int64     `json:"tokens"`
+	Day         time.Time `json:"day"`
+	Expires     time.Time `json:"expires"`
+	Site        string    `json:"site"`
+}
+
+func (s *server) reserve(c *call) error {
+	request := reserveRequest{TTLMS: usualHold.Milliseconds()}
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if err := checkID(request.ID); err != nil {
+		return err
+	}
+	if err := checkTokens("tokens", request.Tokens, 1); err != nil {
+		return err
+	}
+	if request.TTLMS < 1 || request.TTLMS > longestHold.Milliseconds() {
+		return problem.New(problem.BadRequest, "ttl_ms must be from 1 to %d", longestHold.Milliseconds())
+	}
+	if _, err := c.who.sign(request.ID, ""); err != nil {
+		return err
+	}
+	hold, err := s.node.Reserve(c.r.Context(), node.Reservation{
+		Doc: c.doc, ID: request.ID, Owner: c.who.name(), Tokens: request.Tokens, For: time.Duration(request.TTLMS) * time.Millisecond,
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply(reserveAnswer{request.ID, hold.ID, hold.Tokens, hold.Day.UTC(), hold.Expires.UTC(), s.node.Site()})
+}
+
+func (s *server) releaseHold(c *call) error {
+	if err := s.node.Release(c.r.Context(), c.doc, c.r.PathValue("reservation"), c.who.name()); err != nil {
+		return err
+	}
+	return c.replyNothing()
+}

@@ -1,0 +1,162 @@
+package api
+
+import (
+	"math"
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+// state says which text an answer speaks of, and how old that may be.
+type state struct {
+	Version     string `json:"version"`
+	Length      int    `json:"length" jsonschema:"of the whole document, in code points"`
+	Stale       bool   `json:"stale"`
+	StalenessMS int64  `json:"staleness_ms"`
+}
+
+func stateOf(t node.Text, since time.Duration) state {
+	ms := millisecondsUp(min(t.Staleness, math.MaxInt64/2) + since)
+	return state{t.Version, t.Length, ms > node.StaleAfter.Milliseconds(), ms}
+}
+
+// millisecondsUp rounds up, because a bound must stay a bound.
+func millisecondsUp(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }
+
+type readAnswer struct {
+	Text string `json:"text"`
+	Site string `json:"site"`
+	state
+}
+
+// read takes the parameters that choose a version and a range.
+func (q *query) read(doc string) node.Read {
+	read := node.Read{Doc: doc, After: q.version("after"), At: q.version("at"), Fresh: q.flag("fresh")}
+	if q.Has("from") || q.Has("to") {
+		from := min(q.number("from", 0, 0, math.MaxInt), maxOffset)
+		to := min(q.number("to", maxOffset, 0, math.MaxInt), maxOffset)
+		if to < from {
+			q.refuse("from must not be beyond to")
+		}
+		read.Range = &node.Range{From: from, To: to}
+	}
+	return read
+}
+
+// read streams a readAnswer, so that many readers of one text share it. The
+// staleness comes last, and counts the time that the text took to send.
+func (s *server) read(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	if q.err != nil {
+		return q.err
+	}
+	text, err := s.node.Read(c.r.Context(), read)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	buffer := textBuffers.Get().(*[]byte)
+	defer textBuffers.Put(buffer)
+	c.begin()
+
+	b := append((*buffer)[:0], `{"text":"`...)
+	for rest := text.Text; rest != ""; {
+		b, rest = appendPiece(b, rest)
+		if rest != "" {
+			if _, err := c.w.Write(b); err != nil {
+				return nil
+			}
+			b = b[:0]
+		}
+	}
+	state := stateOf(text, time.Since(began))
+	b = strconv.AppendInt(append(b, `","length":`...), int64(state.Length), 10)
+	b = appendQuoted(append(b, `,"version":`...), state.Version)
+	b = appendQuoted(append(b, `,"site":`...), s.node.Site())
+	b = strconv.AppendBool(append(b, `,"stale":`...), state.Stale)
+	b = strconv.AppendInt(append(b, `,"staleness_ms":`...), state.StalenessMS, 10)
+	*buffer = append(b, "}\n"...)
+	c.w.Write(*buffer)
+	return nil
+}
+
+const textPiece = 64 << 10
+
+var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// appendPiece escapes the start of text, without quotes, and returns what is left.
+func appendPiece(b []byte, text string) (_ []byte, rest string) {
+	n := min(len(text), textPiece)
+	for n < len(text) && !utf8.RuneStart(text[n]) {
+		n++
+	}
+	start := len(b)
+	b = appendQuoted(b, text[:n])
+	return append(b[:start], b[start+1:len(b)-1]...), text[n:]
+}
+
+type passagesAnswer struct {
+	state
+	Passages []passage `json:"passages"`
+}
+
+type passage struct {
+	From    int    `json:"from"`
+	To      int    `json:"to"`
+	Author  string `json:"author"`
+	Agent   bool   `json:"agent,omitzero"`
+	Overlap bool   `json:"overlap,omitzero" jsonschema:"kept beside a concurrent rewrite of the same words"`
+}
+
+func (s *server) passages(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	if q.err != nil {
+		return q.err
+	}
+	read.Passages = true
+	text, err := s.node.Read(c.r.Context(), read)
+	if err != nil {
+		return err
+	}
+	answer := passagesAnswer{stateOf(text, 0), make([]passage, len(text.Passages))}
+	for i, p := range text.Passages {
+		answer.Passages[i] = passage{p.From, p.To, p.Author.Name, p.Author.Agent, p.Overlap}
+	}
+	return c.reply(answer)
+}
+
+type listAnswer struct {
+	Docs []listed `json:"docs"`
+	Next string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+}
+
+type listed struct {
+	Name string `json:"name"`
+}
+
+func (s *server) list(c *call) error {
+	q := c.query()
+	limit := q.number("limit", 100, 1, 1000)
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	docs, err := s.listFor(ctx, c.who, q.Get("after"), limit+1)
+	if err != nil {
+		return err
+	}
+	var answer listAnswer
+	for _, doc := range docs[:min(limit, len(docs))] {
+		answer.Docs = append(answer.Docs, listed{doc})
+	}
+	if len(docs) > limit {
+		answer.Next = docs[limit-1]
+	}
+	return c.reply(answer)
+}

@@ -1,0 +1,138 @@
+package api
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/web"
+)
+
+// A route is served, guarded and described from this one record, so the three cannot drift apart.
+type route struct {
+	pattern string // as for http.ServeMux
+	needs   right
+	serve   func(*call) error
+	id      string // in OpenAPI
+	summary string
+	query   []parameter
+	request any // an example of the body's type
+	answer  any // the same, or a media; nil for 204
+}
+
+// media is the type of an answer that is not JSON.
+type media string
+
+func (s *server) routes() []route {
+	return []route{
+		{"GET /v1/docs", toRead, s.list, "listDocuments", "List documents, in pages", listParameters, nil, listAnswer{}},
+		{"PUT /v1/docs/{doc}", toCreate, s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
+		{"GET /v1/docs/{doc}", toRead, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
+		{"POST /v1/docs/{doc}/edits", toEdit, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
+		{"GET /v1/docs/{doc}/watch", toRead, s.watch, "watch", "Follow a document", watchParameters, nil, media("text/event-stream")},
+		{"POST /v1/docs/{doc}/cursors", toRead, s.showCursor, "showCursor", "Show watchers where you are", nil, cursorRequest{}, nil},
+		{"GET /v1/docs/{doc}/passages", toRead, s.passages, "passages", "Say who wrote each passage", readParameters, nil, passagesAnswer{}},
+		{"GET /v1/docs/{doc}/owner", toRead, s.owner, "owner", "Name the node of this site that hosts a document", nil, nil, member{}},
+
+		{"GET /v1/docs/{doc}/outline", toRead, s.outline, "outline", "List headings", outlineParameters, nil, outlineAnswer{}},
+		{"GET /v1/docs/{doc}/search", toRead, s.search, "search", "Find words", searchParameters, nil, searchAnswer{}},
+		{"POST /v1/docs/{doc}/replace", toEdit, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
+		{"POST /v1/docs/{doc}/reservations", toReserve, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
+		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
+
+		{"GET /v1/docs/{doc}/versions", toRead, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
+		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
+		{"GET /v1/docs/{doc}/versions/{name}", toRead, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},
+		{"GET /v1/docs/{doc}/redline", toRead, s.redline, "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
+
+		{"GET /v1/pool", toRead, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
+		{"GET /v1/pool/charges", toReadAll, s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
+		{"GET /v1/pool/usage", toReadAll, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
+		{"PUT /v1/pool/limit", toAdminister, s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
+
+		{"GET /v1/me", toRead, s.me, "me", "Say whom the node takes the caller for", nil, nil, meAnswer{}},
+		{"GET /v1/nodes", toRead, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
+		{"GET /v1/cluster", toObserve, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
+		{"GET /v1/status", toObserve, s.status, "status", "Show every node and shard", nil, nil, node.Status{}},
+
+		{"POST /v1/admin/retire", toRepair, s.aboutSite(s.node.Retire), "retire", "Retire an absent site now", nil, siteRequest{}, nil},
+		{"POST /v1/admin/override", toRepair, s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
+		{"POST /v1/admin/drain", toAdminister, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
+		{"GET /v1/admin/backup", toAdminister, s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
+
+		{"GET /healthz", toNothing, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
+		{"GET /readyz", toNothing, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
+		{"GET /metrics", toNothing, plain(promhttp.Handler()), "metrics", "Metrics for Prometheus", nil, nil, media("text/plain")},
+		{"GET /openapi.json", toNothing, s.openAPI, "openapi", "This description", nil, nil, media("application/json")},
+	}
+}
+
+// mounts are other packages' handlers, which OpenAPI leaves out.
+func (s *server) mounts() []route {
+	mounts := []route{
+		{pattern: "GET /debug/pprof/", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Index))},
+		{pattern: "GET /debug/pprof/profile", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Profile))},
+		{pattern: "GET /debug/pprof/trace", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Trace))},
+	}
+	pages := plain(web.Handler(s.origins))
+	for _, pattern := range web.Patterns {
+		mounts = append(mounts, route{pattern: pattern, needs: toNothing, serve: pages})
+	}
+	return mounts
+}
+
+func (s *server) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, r := range append(s.routes(), s.mounts()...) {
+		mux.Handle(r.pattern, s.handler(r))
+	}
+	mux.HandleFunc("/", s.unrouted)
+	return mux
+}
+
+func (s *server) handler(route route) http.HandlerFunc {
+	hasDoc := strings.Contains(route.pattern, "{doc}")
+	serve := func(c *call) error {
+		if route.needs != toNothing {
+			if err := s.guard.enter(c); err != nil {
+				return err
+			}
+			defer s.guard.leave(c)
+		}
+		if hasDoc {
+			c.doc = c.r.PathValue("doc")
+			if err := checkName("document", c.doc); err != nil {
+				return err
+			}
+		}
+		if err := s.guard.permit(c, route.needs); err != nil {
+			return err
+		}
+		return route.serve(c)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := serve(&call{w: w, r: r}); err != nil {
+			refuse(w, err)
+		}
+	}
+}
+
+// unrouted gives the mux's 404 and 405 the form of every other error.
+func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		refuse(w, problem.New(problem.NotFound, "no such path: /openapi.json lists them"))
+		return
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	refuse(w, problem.New(problem.MethodNotAllowed, "use %s for this path", strings.Join(allowed, " or ")))
+}

@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"math"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/clause"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxWords     = 1000 // bytes of a search
+	maxContext   = 1000
+	usualContext = 60
+)
+
+func bounds(r *node.Range) (from, to int) {
+	if r == nil {
+		return 0, maxOffset
+	}
+	return r.From, r.To
+}
+
+type outlineAnswer struct {
+	state
+	Headings []clause.Heading `json:"headings"`
+	Next     int              `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
+}
+
+func (s *server) outline(c *call) (err error) {
+	q := c.query()
+	read, depth, limit := q.read(c.doc), q.number("depth", math.MaxInt, 1, 100), q.number("limit", 100, 1, 10_000)
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	var answer outlineAnswer
+	from, to := bounds(read.Range)
+	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) {
+		answer.Headings, answer.Next = text.Outline(from, to, depth, limit)
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply(answer)
+}
+
+type searchAnswer struct {
+	state
+	clause.Found
+}
+
+func (s *server) search(c *call) (err error) {
+	q := c.query()
+	read := q.read(c.doc)
+	query := clause.Query{
+		Words: q.Get("q"), MatchCase: q.flag("case"),
+		Limit: q.number("limit", 10, 1, 1000), Context: q.number("context", usualContext, 0, maxContext),
+	}
+	query.From, query.To = bounds(read.Range)
+	if query.Words == "" || len(query.Words) > maxWords || !utf8.ValidString(query.Words) {
+		q.refuse("q must be the words to find, in 1 to %d bytes of UTF-8", maxWords)
+	}
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	var answer searchAnswer
+	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) { answer.Found = text.Search(query) })
+	if err != nil {
+		return err
+	}
+	return c.reply(answer)
+}
+
+type replaceRequest struct {
+	editTerms
+	Old  string  `json:"old" jsonschema:"the exact words to replace"`
+	New  *string `json:"new"`
+	From int     `json:"from,omitzero" jsonschema:"look for old only from here"`
+	To   int     `json:"to,omitzero" jsonschema:"look for old only up to here"`
+}
+
+// replace finds the quotation in the text at base, never in the newest text. So every
+// copy of the request, at any site, becomes the same edit, which is applied once.
+func (s *server) replace(c *call) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	request := replaceRequest{To: maxOffset}
+	if err := unmarshal(b.bytes, &request); err != nil {
+		return err
+	}
+	if request.Old == "" || request.New == nil || request.From < 0 || request.To < request.From {
+		return problem.New(problem.BadRequest, "a replace needs old, which is not empty, and new; from must be from 0 to to")
+	}
+	edit, err := c.newEdit(request.editTerms)
+	if err != nil {
+		return err
+	}
+
+	ctx, cancel := c.deadline()
+	defer cancel()
+	var ack node.Ack
+	at, err := s.locate(ctx, c.doc, request)
+	switch {
+	case err == nil:
+		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+		ack, err = s.node.Edit(ctx, edit)
+	case hasCode(err, problem.VersionTooOld):
+		ack, err = s.recall(ctx, edit, err)
+	}
+	if err != nil {
+		return err
+	}
+	return c.acknowledge(edit.ID, ack)
+}
+
+func (s *server) locate(ctx context.Context, doc string, r replaceRequest) (int, error) {
+	read := node.Read{Doc: doc, At: r.Base, Range: &node.Range{From: min(r.From, maxOffset), To: min(r.To, maxOffset)}}
+	if r.To-r.From <= textPiece {
+		text, err := s.node.Read(ctx, read)
+		if err != nil {
+			return 0, err
+		}
+		return clause.Locate(r.Old, text.Text, r.From)
+	}
+	// Wait for the version first, so as not to wait while others need the turn.
+	if _, err := s.node.Read(ctx, node.Read{Doc: doc, At: r.Base, Range: &node.Range{}}); err != nil {
+		return 0, err
+	}
+	text, err := s.excerpt(ctx, read)
+	if err != nil {
+		return 0, err
+	}
+	var at int
+	if late := s.copies.inTurn(ctx, func() { at, err = clause.Locate(r.Old, text.Text, r.From) }); late != nil {
+		return 0, late
+	}
+	return at, err
+}
+
+// recall answers a replace whose base is too old to read: with its acknowledgement if it was
+// applied, else with tooOld. It asks by an edit that lies beyond any text, and so can only be
+// refused; the node looks at the ID first.
+func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node.Ack, error) {
+	edit.Tokens, edit.Hold, edit.Patches = 0, "", []node.Patch{{At: maxOffset, Delete: 1}}
+	ack, err := s.node.Edit(ctx, edit)
+	switch {
+	case hasCode(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
+		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
+		return node.Ack{Version: text.Version, Duplicate: true}, err
+	case hasCode(err, problem.OutOfRange):
+		return node.Ack{}, tooOld
+	}
+	return ack, err
+}

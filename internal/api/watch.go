@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// unreadFor is how long a stream may go unread before it is dropped.
+const unreadFor = 10 * time.Second
+
+func (s *server) watch(c *call) error {
+	q := c.query()
+	since, withCursors := q.version("since"), q.flag("cursors")
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := context.WithCancel(c.r.Context())
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+
+	watcher, err := s.node.Watch(ctx, c.doc, since)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+
+	h := c.w.Header()
+	h.Set("Content-Type", "text/event-stream")
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Accel-Buffering", "no")
+	out := &stream{w: c.w}
+	if out.send() != nil || c.r.Method == http.MethodHead {
+		return nil
+	}
+	var relay sync.WaitGroup
+	if withCursors {
+		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
+	}
+	for s.guard.stillValid(c.who) {
+		events, err := watcher.Next(ctx)
+		if err != nil || out.send(events...) != nil {
+			break
+		}
+	}
+	cancel()
+	relay.Wait()
+	return nil
+}
+
+// stream is a response that is flushed as it goes, and that two goroutines may write.
+type stream struct {
+	mu sync.Mutex
+	w  http.ResponseWriter
+}
+
+func (s *stream) send(chunks ...[]byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	patient := patientWriter{w: s.w}
+	patient.extend()
+	for _, chunk := range chunks {
+		if _, err := patient.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return http.NewResponseController(s.w).Flush()
+}
+
+// patientWriter waits as long as the client keeps reading, however large the response.
+type patientWriter struct {
+	w     http.ResponseWriter
+	left  int // bytes before the deadline next moves
+	begun bool
+}
+
+func (p *patientWriter) extend() {
+	setWriteDeadline(p.w, unreadFor)
+	p.left = textPiece
+}
+
+func (p *patientWriter) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		if p.left == 0 {
+			p.extend()
+		}
+		p.begun = true
+		var n int
+		n, err = p.w.Write(b[written:min(len(b), written+p.left)])
+		written, p.left = written+n, p.left-n
+	}
+	return written, err
+}
