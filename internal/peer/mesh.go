@@ -61,11 +61,12 @@ type Mesh struct {
 	byName sync.Map // links again, so that Send need not take mu
 
 	// mu guards the fields below, and those of links and conns that name no other guard.
-	mu        sync.Mutex
-	links     map[string]*link
-	advert    advert
-	listeners map[Topic]*listener
-	closed    bool
+	mu                   sync.Mutex
+	links                map[string]*link
+	advert               advert
+	listeners            map[Topic]*listener
+	closed               bool
+	reviewedAt, thawedAt time.Duration
 }
 
 // New starts to accept and to dial.

@@ -3,6 +3,7 @@ package peer
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -215,4 +216,24 @@ func TestCloseSendsWhatIsQueued(t *testing.T) {
 	a.Send(b.name, 1, []byte("last words"))
 	a.Close()
 	b.expect(t, a, 1, []byte("last words"))
+}
+
+// A frozen machine once made a node close its only trunk, as a spare that nobody had chosen lately.
+func TestFreezeClosesNothing(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0, "a/1", "b/1")
+	a, b := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	a.mu.Lock()
+	b.mu.Lock()
+	trunk := a.links[b.name].trunk
+	time.Sleep(closeAfter + tick) // the freeze itself
+	a.review()
+	b.review()
+	if !slices.Contains(a.links[b.name].trunks, trunk) || len(b.links[a.name].trunks) == 0 {
+		t.Error("the trunk was closed")
+	}
+	a.mu.Unlock()
+	b.mu.Unlock()
+	exchange(t, a, b)
 }

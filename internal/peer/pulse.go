@@ -85,6 +85,7 @@ func (c *conn) takeBeat(b beat) {
 
 // spent reports whether a trunk should be closed. One never answered is its dial's business.
 func (c *conn) spent(now time.Duration) bool {
-	silent := c.greeted && now-c.lastSign() > closeAfter
-	return silent || c.dialled && c.link.direct && now-c.chosenAt > spareFor
+	l := c.link
+	silent := c.greeted && now-max(c.lastSign(), l.mesh.thawedAt) > closeAfter
+	return silent || c.dialled && l.direct && c != l.trunk && now-max(c.chosenAt, l.mesh.thawedAt) > spareFor
 }

@@ -18,6 +18,10 @@ type advert struct {
 // and derives everything from the state of the trunks.
 func (m *Mesh) review() {
 	now := m.now()
+	if now-m.reviewedAt > suspectAfter {
+		m.thawedAt = now // this process was frozen, so the silence was its own
+	}
+	m.reviewedAt = now
 	changed := false
 	for _, l := range m.links {
 		if l.learned && now-l.reachedAt > forgetAfter {
