@@ -22,6 +22,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,6 +49,7 @@ type Client struct {
 	http       *http.Client
 	credential string
 	patience   time.Duration
+	name       atomic.Pointer[string] // the credential's, once known
 
 	mu     sync.Mutex
 	nodes  []node

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -25,6 +26,8 @@ type Edit struct {
 	Patches []Patch `json:"patches"`
 	// Tokens is what the edit costs the pool: 0 for a person's.
 	Tokens int64 `json:"tokens,omitempty"`
+	// Reservation is the Hold that the edit settles, if any.
+	Reservation string `json:"reservation,omitempty"`
 }
 
 // Ack says that an edit is charged, and on the disks of two sites.
@@ -87,18 +90,37 @@ func (c *Client) chooseWriter(ctx context.Context) error {
 	if chosen {
 		return nil
 	}
-	me := struct{ Name string }{"go"}
-	if c.credential != "" { // IDs must then start with the credential's name.
-		if err := c.call(ctx, request{method: http.MethodGet, path: "/v1/me"}, &me); err != nil {
-			return err
-		}
+	writer, err := c.newName(ctx)
+	if err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.writer == "" {
-		c.writer = me.Name + "/" + strings.ToLower(rand.Text()[:13])
+		c.writer = writer
 	}
 	return nil
+}
+
+// newName makes a random name of the form that our credential allows in IDs.
+func (c *Client) newName(ctx context.Context) (string, error) {
+	name, err := c.Name(ctx)
+	return cmp.Or(name, "go") + "/" + strings.ToLower(rand.Text()[:13]), err
+}
+
+// Name returns the credential's name, with which IDs must start, or "" if the cluster asks for none.
+func (c *Client) Name(ctx context.Context) (string, error) {
+	if name := c.name.Load(); name != nil {
+		return *name, nil
+	}
+	var me struct{ Name string }
+	if c.credential != "" {
+		if err := c.call(ctx, request{method: http.MethodGet, path: "/v1/me"}, &me); err != nil {
+			return "", err
+		}
+	}
+	c.name.Store(&me.Name)
+	return me.Name, nil
 }
 
 // Apply returns text with one edit's patches applied. It reports false if they do not fit it.

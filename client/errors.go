@@ -17,6 +17,8 @@ const (
 	VersionTooOld  = "version_too_old"
 	OutOfRange     = "out_of_range"
 	NoHeadroom     = "no_headroom"
+	NoMatch        = "no_match"
+	Ambiguous      = "ambiguous"
 )
 
 // Error is a node's refusal.
@@ -24,6 +26,7 @@ type Error struct {
 	Status     int           `json:"status"`
 	Code       string        `json:"code"`
 	Detail     string        `json:"detail"`
+	Matches    []Match       `json:"matches"` // the first places that an Ambiguous quotation matches
 	RetryAfter time.Duration `json:"-"`
 	// Uncertain is true when an earlier attempt at this request got no clear answer, and so may yet
 	// take effect. Send it again under the same ID, rather than redoing it under a new one.

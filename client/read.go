@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -31,16 +32,22 @@ type Document struct {
 
 // Read returns a document's text. Unless At is set it includes every edit acknowledged to this client.
 func (c *Client) Read(ctx context.Context, doc string, options ReadOptions) (d Document, err error) {
-	err = c.retry(ctx, func(node string) error {
+	err = c.look(ctx, doc, "", options, nil, &d, &d.Version)
+	return d, err
+}
+
+// look makes any kind of read include our writes. version points into answer.
+func (c *Client) look(ctx context.Context, doc, kind string, options ReadOptions, more url.Values, answer any, version *string) error {
+	return c.retry(ctx, func(node string) error {
 		query := options.query()
+		maps.Copy(query, more)
 		read := c.includeWrites(doc, node, query)
-		err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc), query: query}, &d)
+		err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc) + kind, query: query}, answer)
 		if err == nil {
-			read(d.Version)
+			read(*version)
 		}
 		return err
 	})
-	return d, err
 }
 
 func (o ReadOptions) query() url.Values {

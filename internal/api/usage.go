@@ -86,7 +86,10 @@ func (s *server) sumAgents(day time.Time) {
 	began, spent := time.Now(), map[string]int64{}
 	err := s.node.Charges(s.life, day, func(charge node.Charge) error {
 		// A client adds "/<run>" to its name, to count afresh each time it starts.
-		name, _, _ := strings.Cut(writerOf(charge.ID), "/")
+		name, _, hasRun := strings.Cut(charge.ID, "/")
+		if !hasRun {
+			name = writerOf(charge.ID)
+		}
 		if _, known := spent[name]; !known && len(spent) >= countedAgents {
 			name = ""
 		}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+)
+
+// SetLimit changes the pool's limit. It needs an administrator, as does the rest of this file.
+func (c *Client) SetLimit(ctx context.Context, limit int64) error {
+	return c.call(ctx, request{method: http.MethodPut, path: "/v1/pool/limit", body: map[string]int64{"limit": limit}}, nil)
+}
+
+// Revocation names one credential by its ID, or all that were issued to a name until now.
+type Revocation struct {
+	ID   string `json:"id,omitempty"`
+	Name string `json:"name,omitempty"`
+}
+
+// Revoke has every site refuse some credentials from now on.
+func (c *Client) Revoke(ctx context.Context, r Revocation) error {
+	return c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, nil)
+}
+
+// Backup writes a zip archive of every text, named version and ledger. After an error, discard what was written.
+func (c *Client) Backup(ctx context.Context, to io.Writer) error {
+	var archive *body
+	err := c.retry(ctx, func(node string) (err error) {
+		archive, err = c.open(ctx, node, request{method: http.MethodGet, path: "/v1/admin/backup"})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	_, err = io.Copy(to, archive)
+	return err
+}

@@ -1,0 +1,161 @@
+package mcp
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"time"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+// The defaults are small, because a model pays for every byte of an answer.
+const (
+	usualHeadings = 30
+	usualMatches  = 5
+	longestRead   = 20_000
+)
+
+func (s server) addTools() {
+	tool := func(name, description string, hints sdk.ToolAnnotations) *sdk.Tool {
+		hints.OpenWorldHint = new(false)
+		return &sdk.Tool{Name: name, Description: description, Annotations: &hints}
+	}
+	reads := sdk.ToolAnnotations{ReadOnlyHint: true}
+	add(s, tool("list_documents", "List the names of the documents.", reads), list)
+	add(s, tool("outline", "List a document's headings and numbered clauses, with the range of each. Start with depth 1, then narrow with from and to.", reads), outline)
+	add(s, tool("search", "Find literal words in a document. Gives each place with its surroundings and its heading.", reads), search)
+	add(s, tool("read", "Read a range of a document, of at most 20,000 characters.", reads), read)
+	add(s, tool("pool", "Show today's token limit, and how much is spent and held.", reads), pool)
+	add(s, tool("reserve", "Hold tokens before costly work, so that the edit which follows cannot be refused for lack of them.",
+		sdk.ToolAnnotations{DestructiveHint: new(false)}), reserve)
+	add(s, tool("release", "Return a reservation that you will not use.",
+		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), release)
+	add(s, tool("replace", "Replace quoted words with new ones, and pay for it. Repeating the very same call is safe: it is applied and charged once.",
+		sdk.ToolAnnotations{IdempotentHint: true}), replace)
+}
+
+type listInput struct {
+	After string `json:"after,omitempty" jsonschema:"the next of the page before"`
+}
+
+type listOutput struct {
+	Docs []string `json:"docs"`
+	Next string   `json:"next,omitempty"`
+}
+
+func list(ctx context.Context, c *client.Client, in listInput) (out listOutput, err error) {
+	out.Docs, out.Next, err = c.List(ctx, in.After, 0)
+	return out, err
+}
+
+// place is a document, or a range of it.
+type place struct {
+	Doc  string `json:"doc"`
+	From int    `json:"from,omitempty" jsonschema:"the start of the range"`
+	To   int    `json:"to,omitempty" jsonschema:"the end of the range"`
+}
+
+func (p place) options() client.ReadOptions {
+	return client.ReadOptions{Range: &client.Range{From: p.From, To: cmp.Or(p.To, math.MaxInt)}}
+}
+
+type outlineInput struct {
+	place
+	Depth int `json:"depth,omitempty" jsonschema:"the deepest level to list"`
+	Limit int `json:"limit,omitempty" jsonschema:"30 if absent"`
+}
+
+func outline(ctx context.Context, c *client.Client, in outlineInput) (client.Outline, error) {
+	return c.Outline(ctx, in.Doc, client.OutlineOptions{ReadOptions: in.options(), Depth: in.Depth, Limit: cmp.Or(in.Limit, usualHeadings)})
+}
+
+type searchInput struct {
+	place
+	Q       string `json:"q" jsonschema:"the words to find"`
+	Case    bool   `json:"case,omitempty" jsonschema:"match case"`
+	Limit   int    `json:"limit,omitempty" jsonschema:"5 if absent"`
+	Context int    `json:"context,omitempty" jsonschema:"characters on each side; 60 if absent"`
+}
+
+func search(ctx context.Context, c *client.Client, in searchInput) (client.Found, error) {
+	return c.Search(ctx, in.Doc, in.Q, client.SearchOptions{
+		ReadOptions: in.options(), MatchCase: in.Case, Limit: cmp.Or(in.Limit, usualMatches), Context: in.Context,
+	})
+}
+
+type readInput struct {
+	Doc  string `json:"doc"`
+	From int    `json:"from"`
+	To   int    `json:"to"`
+	At   string `json:"at,omitempty" jsonschema:"the version that from and to came from; without it, others' edits may have moved the range"`
+}
+
+type readOutput struct {
+	Text    string `json:"text"`
+	Version string `json:"version"`
+	Length  int    `json:"length" jsonschema:"of the whole document"`
+	Stale   bool   `json:"stale"`
+	Next    int    `json:"next,omitempty" jsonschema:"where the text stops, if the range was too long"`
+}
+
+func read(ctx context.Context, c *client.Client, in readInput) (readOutput, error) {
+	to := in.From + min(in.To-in.From, longestRead)
+	d, err := c.Read(ctx, in.Doc, client.ReadOptions{At: in.At, Range: &client.Range{From: in.From, To: to}})
+	out := readOutput{Text: d.Text, Version: d.Version, Length: d.Length, Stale: d.Stale}
+	if to < min(in.To, d.Length) {
+		out.Next = to
+	}
+	return out, err
+}
+
+func pool(ctx context.Context, c *client.Client, _ struct{}) (client.Pool, error) {
+	return c.Pool(ctx, "")
+}
+
+type reserveInput struct {
+	Doc    string `json:"doc"`
+	Tokens int64  `json:"tokens" jsonschema:"the most that the work may cost"`
+	TTL    int32  `json:"ttl_ms,omitempty" jsonschema:"after which the hold lapses; 60,000 if absent, at most 600,000"`
+}
+
+func reserve(ctx context.Context, c *client.Client, in reserveInput) (client.Hold, error) {
+	return c.Reserve(ctx, in.Doc, in.Tokens, time.Duration(in.TTL)*time.Millisecond)
+}
+
+type releaseInput struct {
+	Doc         string `json:"doc"`
+	Reservation string `json:"reservation"`
+}
+
+func release(ctx context.Context, c *client.Client, in releaseInput) (struct{}, error) {
+	return struct{}{}, c.Release(ctx, in.Doc, in.Reservation)
+}
+
+type replaceInput struct {
+	place
+	Base        string `json:"base" jsonschema:"the version of the search or read that old came from"`
+	Old         string `json:"old" jsonschema:"the exact words to replace; they must occur once in the range"`
+	New         string `json:"new"`
+	Tokens      int64  `json:"tokens" jsonschema:"what the work truly cost"`
+	Reservation string `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
+}
+
+// replace takes its ID from its content, because a model cannot be trusted to count, or to
+// keep an ID when it repeats a call. The content holds the base, so a later edit differs.
+func replace(ctx context.Context, c *client.Client, in replaceInput) (client.Ack, error) {
+	name, err := c.Name(ctx)
+	if err != nil {
+		return client.Ack{}, err
+	}
+	name = cmp.Or(name, "mcp")
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %q %q", in.Base, in.From, in.To, in.Old, in.New))
+	return c.Replace(ctx, in.Doc, client.Replacement{
+		ID: fmt.Sprintf("%s/%x", name, sum[:16]), Author: name,
+		Base: in.Base, Old: in.Old, New: in.New, From: in.From, To: in.To, Tokens: in.Tokens, Reservation: in.Reservation,
+	})
+}
