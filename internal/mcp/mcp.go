@@ -36,7 +36,7 @@ func Handler(api http.Handler, patience time.Duration) http.Handler {
 		_, credential, _ := strings.Cut(r.Extra.Header.Get("Authorization"), " ")
 		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credential, HTTP: inProcess})
 	}, patience)
-	return sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server }, &sdk.StreamableHTTPOptions{
+	return sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
 		Stateless: true, JSONResponse: true, MaxRequestBodyBytes: 1 << 20,
 		DisableLocalhostProtection: true, // the API has its own, which also works behind a proxy
 	})

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+// devURLs are those of "quillmesh dev".
+const devURLs = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403"
+
+// connection holds the flags of a command that is a client of a cluster.
+type connection struct {
+	urls                   []string
+	credentialFile, caFile string
+}
+
+func (c *connection) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVar(&c.urls, "url", strings.Split(cmp.Or(os.Getenv("QUILLMESH_URL"), devURLs), ","),
+		"a node's URL, nearest first; repeat it to fail over ($QUILLMESH_URL)")
+	// The credential itself is never a flag, because other users can see a command line.
+	flags.StringVar(&c.credentialFile, "credential-file", "", "a file that holds your credential (or put it in $QUILLMESH_CREDENTIAL)")
+	flags.StringVar(&c.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate ($QUILLMESH_CA)")
+}
+
+func (c *connection) config() (config client.Config, err error) {
+	config = client.Config{URLs: c.urls, Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
+	if c.credentialFile != "" {
+		credential, err := os.ReadFile(c.credentialFile)
+		if err != nil {
+			return config, err
+		}
+		config.Credential = strings.TrimSpace(string(credential))
+	}
+	if c.caFile != "" {
+		config.CA, err = os.ReadFile(c.caFile)
+	}
+	return config, err
+}
+
+// usualTimeout is how long a command that makes a few requests goes on trying the nodes.
+const usualTimeout = 20 * time.Second
+
+// addClientCommand adds a command that runs with a client. A timeout of 0 is none.
+func addClientCommand(command *cobra.Command, timeout time.Duration, run func(context.Context, *client.Client, []string) error) *cobra.Command {
+	var connection connection
+	connection.addFlags(command)
+	command.Flags().DurationVar(&timeout, "timeout", timeout, "give up after this long; 0 for never")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		config, err := connection.config()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx := command.Context()
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		return run(ctx, c, args)
+	}
+	root.AddCommand(command)
+	return command
+}

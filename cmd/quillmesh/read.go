@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	addClientCommand(&cobra.Command{Use: "list", Short: "List the documents", Args: cobra.NoArgs}, usualTimeout, listDocs)
+}
+
+func listDocs(ctx context.Context, c *client.Client, _ []string) error {
+	for after := ""; ; {
+		docs, next, err := c.List(ctx, after, 1000)
+		for _, doc := range docs {
+			fmt.Println(doc)
+		}
+		if after = next; err != nil || next == "" {
+			return err
+		}
+	}
+}
+
+func init() {
+	options, asJSON := client.ReadOptions{Range: &client.Range{}}, false
+	command := &cobra.Command{Use: "read DOC", Short: "Print a document, or a range of it", Args: cobra.ExactArgs(1)}
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		if !command.Flags().Changed("to") {
+			options.Range.To = math.MaxInt
+		}
+		doc, err := c.Read(ctx, args[0], options)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printJSONLine(doc)
+		}
+		if doc.Stale {
+			fmt.Fprintf(os.Stderr, "quillmesh: %s is stale, and may lack the last %d ms of edits\n", doc.Site, doc.StalenessMS)
+		}
+		_, err = fmt.Print(doc.Text)
+		return err
+	}).Flags()
+	flags.IntVar(&options.Range.From, "from", 0, "start at this character")
+	flags.IntVar(&options.Range.To, "to", 0, "stop before this character")
+	flags.StringVar(&options.At, "at", "", "read exactly this version")
+	flags.BoolVar(&options.Fresh, "fresh", false, "include every edit acknowledged anywhere so far")
+	flags.BoolVar(&asJSON, "json", false, "print the version and staleness too, as JSON")
+}
+
+func init() {
+	var name string
+	command := &cobra.Command{
+		Use: "export DOC FILE", Short: "Write a document to a file, with every edit acknowledged so far", Args: cobra.ExactArgs(2),
+	}
+	addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var doc client.Document
+		if name != "" {
+			doc.Text, err = c.ReadNamed(ctx, args[0], name)
+		} else {
+			doc, err = c.Read(ctx, args[0], client.ReadOptions{Fresh: true})
+		}
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(args[1], []byte(doc.Text), 0o600)
+	}).Flags().StringVar(&name, "named", "", "export this named version instead")
+}
+
+func init() {
+	var since string
+	command := &cobra.Command{Use: "watch DOC", Short: "Print a document's changes as they happen, a line of JSON each", Args: cobra.ExactArgs(1)}
+	addClientCommand(command, 0, func(ctx context.Context, c *client.Client, args []string) error {
+		if err := printChanges(ctx, c, args[0], since); ctx.Err() == nil {
+			return err
+		}
+		return nil // Ctrl-C is how a watch ends.
+	}).Flags().StringVar(&since, "since", "", "start from this version rather than from now")
+}
+
+func printChanges(ctx context.Context, c *client.Client, doc, since string) error {
+	if since == "" {
+		now, err := c.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}})
+		if err != nil {
+			return err
+		}
+		since = now.Version
+	}
+	for event, err := range c.Watch(ctx, doc, since) {
+		switch line := map[string]any{"event": event.Kind, "version": event.Version}; {
+		case err != nil:
+		case event.Kind == client.Change:
+			line["edits"] = event.Edits
+			err = printJSONLine(line)
+		case event.Kind == client.Reset:
+			line["text"] = event.Text
+			err = printJSONLine(line)
+		case event.Stale:
+			line["stale"], line["staleness_ms"] = true, event.StalenessMS
+			err = printJSONLine(line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printJSONLine(v any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
