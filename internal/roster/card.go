@@ -52,6 +52,12 @@ type Card struct {
 // Live reports whether the process may write and witness (rule 2).
 func (c *Card) Live() bool { return !c.Met.IsZero() && c.Met == c.Promised && c.Met == c.Epoch }
 
+// Unseated reports whether another card shows that this process was replaced (rule 4).
+func (c *Card) Unseated(site mesh.Site, other *Card) bool {
+	seat := other.Seats[site]
+	return !c.Met.IsZero() && c.Seats[site].Since.Less(seat.Since) && seat.Process != c.Process
+}
+
 // Stamp is the part of a card that must not change between the look and the promise.
 type Stamp struct {
 	Process               uint64

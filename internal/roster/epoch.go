@@ -59,7 +59,7 @@ func (p *Promises) Next(base *Epoch) Epoch {
 	m, next := p.Meeting, *base
 	next.Ballot, next.Number, next.Roster, next.Voided = m.Ballot, base.Number+1, m.Roster, nil
 	next.Base, next.Start = p.Start()
-	if m.Founding {
+	if base.Ballot.IsZero() {
 		next.Secret = m.Secret
 	}
 	if m.Forced {

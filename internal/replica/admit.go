@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// maxDocument is in code points. It keeps one client from exhausting every site's memory.
+const maxDocument = 256 << 20
+
+var (
+	errNoDocument = problem.New(problem.NoSuchDocument, "there is no such document: create it with PUT")
+	errForged     = problem.New(problem.BadRequest, "that is not a version of this document: use one from a read, an acknowledgement or a watch")
+	errTooOld     = problem.New(problem.VersionTooOld, "that version is too old: read again, and redo the edit on the newer text")
+	errReused     = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
+	errTooLarge   = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
+)
+
+// try admits an edit. The order matters: a retry is recognised before anything can refuse it.
+func (edit *Edit) try(r *Replica, c *call) *problem.Error {
+	d := r.doc(edit.Doc)
+	if d == nil {
+		return r.refuseOnceFresh(c, errNoDocument)
+	}
+	base, ok := r.seal.parse(edit.Doc, edit.Base)
+	if !ok {
+		return r.refuse(c, errForged)
+	}
+	if c.key == 0 {
+		c.key = r.seal.key(edit, base)
+	}
+	if known, why := r.recognise(c, d, edit.ID, contentOf(c.key, edit.Tokens)); known {
+		return why
+	}
+	if why, wait := r.unwritable(); why != nil {
+		return r.awaitWritable(c, why, wait)
+	}
+	switch {
+	case !d.text.Version().Includes(base):
+		return errBehind
+	case !d.admits(base):
+		return r.refuseOnceFresh(c, errTooOld) // another site may just have applied it
+	}
+	if why := checkRange(d.text.Len(base), d.text.Len(d.text.Version()), edit.Patches); why != nil {
+		return r.refuse(c, why)
+	}
+
+	e := &entry{kind: kindEdit, doc: d.name, id: edit.ID, call: c, edit: text.Edit{
+		Site: r.config.Site, Base: base, Seen: d.text.Version(), Key: c.key, Author: edit.Author, Patches: edit.Patches,
+	}}
+	if edit.Tokens == 0 && edit.Hold == "" {
+		r.append(e)
+		return nil
+	}
+	return r.pay(e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold})
+}
+
+// recognise answers a call whose ID is in use, or has it wait until that can be told.
+func (r *Replica) recognise(c *call, d *document, id string, content uint32) (known bool, why *problem.Error) {
+	key, applied, same := claim{d.name, id}, false, false
+	for held := r.claims[key]; held != nil; held = held.next {
+		if !held.applied && held.content == content {
+			// It may yet be cut or voided. A 409 now could be followed by this very edit's being applied.
+			why = errUncommitted
+		}
+		known, applied, same = true, applied || held.applied, same || held.applied && held.content == content
+	}
+	if !applied && !d.writers.surelyNew(id) || applied && !same {
+		if !r.backfilled() {
+			return true, errBackfilling
+		}
+		inArchive, sameInArchive := r.archivedID(key, content)
+		applied, same = applied || inArchive, same || sameInArchive
+	}
+	switch {
+	case same:
+		ack := acknowledgement(r.claims.payer(key), true)
+		ack.Version = r.version(d)
+		return true, r.answer(c, ack)
+	case applied && why == nil:
+		return true, r.refuse(c, errReused)
+	case known && r.hears == 0:
+		return true, r.refuse(c, errUncommitted)
+	case known:
+		return true, errUncommitted
+	}
+	return false, nil
+}
+
+// acknowledgement tells what was charged, if that is still in memory.
+func acknowledgement(payer *receipt, duplicate bool) Answer {
+	if payer == nil {
+		return Answer{Duplicate: duplicate}
+	}
+	return Answer{Duplicate: duplicate, Tokens: payer.op.Tokens, Day: payer.op.Day, DayKnown: payer.op.IsCharge()}
+}
+
+func checkRange(length, newest int, patches []text.Patch) *problem.Error {
+	growth := 0
+	for _, p := range patches {
+		if p.At > length || p.Delete > length-p.At {
+			return problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: "+
+				"count offsets in code points of that version", length)
+		}
+		growth += len(p.Insert)
+	}
+	if growth > 0 && newest+growth > maxDocument {
+		return errTooLarge
+	}
+	return nil
+}
+
+func (create *Create) try(r *Replica, c *call) *problem.Error {
+	if d := r.doc(create.Doc); d != nil {
+		return r.answer(c, Answer{Version: r.version(d), Duplicate: true})
+	}
+	if why, wait := r.unwritable(); why != nil {
+		return r.awaitWritable(c, why, wait)
+	}
+	r.append(&entry{kind: kindCreate, doc: create.Doc, call: c})
+	return nil
+}

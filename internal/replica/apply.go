@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"errors"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// apply takes committed entries in causal order, a batch at a time so that requests are not kept waiting.
+func (r *Replica) apply() {
+	if r.installing {
+		return
+	}
+	budget := r.config.Tuning.ApplyBatch
+	for before := -1; before != budget; {
+		before = budget
+		for s := range mesh.Everyone.All() {
+			for budget > 0 && r.out.Err == nil && r.applyNext(s) {
+				budget--
+			}
+		}
+	}
+	if budget == 0 {
+		r.out.Wake = 0
+	}
+	r.announce()
+}
+
+func (r *Replica) applyNext(site mesh.Site) bool {
+	seq := r.state.applied[site] + 1
+	if seq > r.committed[site] {
+		return false
+	}
+	slot := r.logs[site].at(seq)
+	e := slot.entry
+	if !r.state.applied.Includes(e.seen) {
+		return false
+	}
+	if e.epoch > r.state.epoch {
+		r.state.begin(e.epoch, e.roster)
+	}
+	slot.entry, r.stirred = nil, true
+	r.state.applied[site], r.state.seen[site] = seq, e.seen
+	r.state.account.Apply(site, e.op)
+
+	switch e.kind {
+	case kindNote:
+		r.answerPool(e.call)
+	case kindCreate:
+		r.applyCreate(e)
+	default:
+		d := r.doc(e.doc)
+		if d == nil || !d.text.Version().Includes(e.edit.Base) || e.kind == kindEdit && !e.edit.Base.Includes(d.text.Horizon()) {
+			r.fail(damaged("entry", errors.New("its document or its base is not here")))
+			return false
+		}
+		if r.touch(d); e.kind == kindHorizon {
+			d.applyPromise(site, e.edit.Base, e.roster)
+		} else {
+			r.applyEdit(d, e)
+		}
+	}
+	return true
+}
+
+func (r *Replica) applyCreate(e *entry) {
+	d := r.doc(e.doc)
+	existed := d != nil
+	if !existed {
+		d = r.keep(&document{name: e.doc, text: text.New(), writers: writers{highest: map[string]uint64{}}})
+		r.touch(d)
+	}
+	r.answer(e.call, Answer{Version: r.version(d), Duplicate: existed})
+}
+
+func (r *Replica) applyEdit(d *document, e *entry) {
+	change := d.text.Apply(&e.edit)
+	d.writers.note(e.id, r.config.Tuning.MaxWriters)
+	d.mark(r.clock.Now, &r.config.Tuning)
+	payer, duplicate := r.settle(e.receipt)
+	if e.edit.Site != r.config.Site {
+		r.unseen++
+	}
+
+	if !d.changed {
+		d.changed, r.docs.changed = true, append(r.docs.changed, d)
+	}
+	if !duplicate || len(change.Patches) > 0 {
+		d.edits = append(d.edits, Edited{e.id, e.edit.Author, change.Patches, change.Overlap})
+	}
+	if e.call != nil {
+		ack := acknowledgement(payer, duplicate)
+		ack.Overlap = change.Overlap
+		r.docs.acks = append(r.docs.acks, pendingAck{e.call, d, ack})
+	}
+}
+
+// pendingAck waits for the end of the batch, so that one version string serves all its edits.
+type pendingAck struct {
+	call   *call
+	doc    *document
+	answer Answer
+}
+
+func (r *Replica) announce() {
+	for _, d := range r.docs.changed {
+		r.out.Changes = append(r.out.Changes, Change{d.name, r.version(d), d.edits})
+		d.changed, d.edits = false, nil
+	}
+	for _, ack := range r.docs.acks {
+		ack.answer.Version = r.version(ack.doc)
+		r.answer(ack.call, ack.answer)
+	}
+	clear(r.docs.changed)
+	clear(r.docs.acks)
+	r.docs.changed, r.docs.acks = r.docs.changed[:0], r.docs.acks[:0]
+}

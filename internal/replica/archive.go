@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// archiving moves final receipts from memory to the disk, where they are the
+// ledger and the memory of IDs. They are the only thing that grows with age.
+type archiving struct {
+	archived      mesh.Vector // the disk has the receipts of all entries up to here
+	archiveBusy   bool
+	archiveWanted bool
+	unseen        int // others' edits applied since this site last logged anything
+	backfilling   errand
+}
+
+// backfilled is false from the install of a snapshot until the receipts behind it have come.
+func (r *Replica) backfilled() bool { return r.archived.Includes(r.state.filed) }
+
+// noteSeen logs an empty entry when a quiet site would otherwise keep others' receipts from becoming final.
+func (r *Replica) noteSeen() {
+	if r.unseen > r.config.Tuning.ArchiveReceipts/4 && r.writable() {
+		r.append(&entry{kind: kindNote})
+	}
+}
+
+func (r *Replica) archive() {
+	if r.archiveBusy || r.installing || !r.backfilled() {
+		return
+	}
+	stable := r.state.stable()
+	if stable.Sum() < r.state.filed.Sum()+uint64(r.config.Tuning.ArchiveReceipts) && !r.archiveWanted {
+		return
+	}
+	var chunks [mesh.Sites][]*receipt
+	for s, receipts := range r.state.receipts {
+		chunks[s] = slices.Clone(between(receipts, r.archived[s], stable[s]))
+	}
+	r.archiveWanted = false
+	r.fileInBackground(r.archived.Join(stable), func() ([mesh.Sites][]*receipt, error) { return chunks, nil }, func() {
+		r.dropFiled(stable)
+	})
+}
+
+// between returns the receipts in (after, through].
+func between(receipts []*receipt, after, through uint64) []*receipt {
+	beyond := func(seq uint64) int {
+		i, _ := slices.BinarySearchFunc(receipts, seq+1, func(c *receipt, seq uint64) int { return int(int64(c.dot.Seq - seq)) })
+		return i
+	}
+	return receipts[beyond(after):beyond(max(after, through))]
+}
+
+func (r *Replica) dropFiled(through mesh.Vector) {
+	for s, receipts := range r.state.receipts {
+		filed := between(receipts, 0, through[s])
+		for _, c := range filed {
+			r.claims.remove(c)
+		}
+		r.state.receipts[s] = slices.Clone(receipts[len(filed):])
+	}
+	r.state.filed = r.state.filed.Join(through)
+}
+
+// fileInBackground extends the archive to through, with the receipts that gather returns.
+func (r *Replica) fileInBackground(through mesh.Vector, gather func() ([mesh.Sites][]*receipt, error), then func()) {
+	r.archiveBusy = true
+	disk, keys := r.config.Disk, r.keys
+	r.out.Jobs = append(r.out.Jobs, func() Result {
+		chunks, err := gather()
+		if err != nil {
+			return Result{err: err}
+		}
+		var batch kv.Batch
+		for _, receipts := range chunks {
+			keys.file(&batch, receipts)
+		}
+		batch.Set(keys.of(tableArchived), encode(func(w *wire.Writer) { w.Vector(through) }))
+		return Result{disk.Commit(batch), func() {
+			r.archived, r.archiveBusy, r.stirred = through, false, true
+			then()
+		}}
+	})
+}
+
+// file adds one chunk of a site's receipts, and indexes it by day and by ID.
+func (k keys) file(batch *kv.Batch, receipts []*receipt) {
+	if len(receipts) == 0 {
+		return
+	}
+	last := receipts[len(receipts)-1].dot
+	chunk := encode(func(w *wire.Writer) { writeReceipts(w, receipts) })
+	batch.Set(k.of(tableReceipts, uint64(last.Site), last.Seq), s2.Encode(nil, chunk))
+
+	var days []pool.Day
+	rows := map[string]int{} // where in the batch each row of IDs is
+	for _, c := range receipts {
+		if c.charged() && !slices.Contains(days, c.op.Day) {
+			days = append(days, c.op.Day)
+			batch.Set(k.of(tableLedger, uint64(c.op.Day), uint64(last.Site), last.Seq), []byte{1})
+		}
+		key, low := k.idRow(c.claim)
+		at, ok := rows[string(key)]
+		if !ok {
+			at = len(*batch)
+			rows[string(key)] = at
+			batch.Append(key, nil)
+		}
+		op := &(*batch)[at]
+		op.Value = binary.BigEndian.AppendUint32(append(op.Value, low), c.content)
+	}
+}
+
+func (c *receipt) charged() bool { return c.pays && c.op.IsCharge() && c.op.Tokens > 0 }
+
+func decodeChunk(site mesh.Site, chunk []byte) ([]*receipt, error) {
+	const largest = 1 << 28
+	if size, err := s2.DecodedLen(chunk); err != nil || size > largest {
+		return nil, damaged("receipts", errMalformed)
+	}
+	data, err := s2.Decode(nil, chunk)
+	if err != nil {
+		return nil, damaged("receipts", err)
+	}
+	r := wire.NewReader(data)
+	receipts := readReceiptList(r, site)
+	if err := r.End(); err != nil {
+		return nil, damaged("receipts", err)
+	}
+	return receipts, nil
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// catchingUp is the asking side of replication: for entries that were lost on
+// the way, that only a third site can relay, or that were missed in an absence.
+type catchingUp struct {
+	ahead    *roster.Epoch // a later epoch, not yet adopted
+	lacking  bool
+	lacked   goal
+	fetching errand
+	snapshotting
+
+	chased   goal
+	reached  moment // when the peers had committed no more than is here now
+	caughtUp bool
+}
+
+// goal is entries that a peer was known to have at some moment.
+type goal struct {
+	entries mesh.Vector
+	known   moment
+}
+
+// errand is a request to a peer that has not been answered.
+type errand struct {
+	donor mesh.Roster
+	sent  moment
+}
+
+// pending reports whether an errand is still worth waiting for.
+func (r *Replica) pending(e errand, patience time.Duration) bool {
+	return e.donor&r.hears != 0 && r.since(e.sent) < patience
+}
+
+func (r *Replica) catchUp() {
+	epoch, sites := r.newestEpoch()
+	have := r.logs.held()
+	if epoch != r.epoch.Ballot {
+		if have = r.committed; r.ahead != nil && r.ahead.Ballot == epoch {
+			have = r.keptIn(r.ahead)
+		}
+	}
+	have = r.inbox.reach(epoch, have)
+
+	var donors, withTail mesh.Roster
+	var held, committed mesh.Vector
+	for s := range sites.All() {
+		p := &r.peers[s]
+		held, committed = held.Join(p.Held), committed.Join(p.Committed)
+		if epoch != r.epoch.Ballot || !have.Includes(p.Held) {
+			if donors = donors.With(s); have.Includes(p.Trimmed) {
+				withTail = withTail.With(s)
+			}
+		}
+	}
+	r.lacking = donors != 0
+	r.chase(committed, epoch == r.epoch.Ballot && donors == withTail)
+	if have.Includes(r.lacked.entries) || !r.lacking || !held.Includes(r.lacked.entries) {
+		r.lacked = goal{held, r.now()}
+	}
+
+	// While all goes well, what is lacking is on its way from its own site.
+	patient := r.caughtUp && !r.gathered() && r.since(r.lacked.known) < r.config.Tuning.FetchAfter
+	switch {
+	case !r.lacking || patient || r.installing:
+	case withTail == 0:
+		r.wantSnapshot(donors)
+	case !r.pending(r.fetching, r.config.Tuning.Retry):
+		donor := r.nearest(withTail, r.fetching.donor)
+		r.fetching = errand{mesh.RosterOf(donor), r.now()}
+		r.send(Address{Site: donor}, encodeMessage(&fetch{epoch, have}))
+	}
+}
+
+// newestEpoch is the latest epoch within hearing, and the other sites that are in it.
+func (r *Replica) newestEpoch() (epoch roster.Ballot, sites mesh.Roster) {
+	epoch = r.epoch.Ballot
+	for s := range r.hears.All() {
+		if p := &r.peers[s]; epoch.Less(p.Epoch) {
+			epoch, sites = p.Epoch, mesh.RosterOf(s)
+		} else if epoch == p.Epoch {
+			sites = sites.With(s)
+		}
+	}
+	return epoch, sites
+}
+
+// chase decides whether this replica keeps up, with its disk too, with what the others commit.
+func (r *Replica) chase(committed mesh.Vector, withinReach bool) {
+	here := r.durable.Meet(r.state.applied)
+	if here.Includes(committed) {
+		r.chased = goal{committed, r.now()}
+	}
+	if here.Includes(r.chased.entries) {
+		r.reached, r.chased = r.chased.known, goal{committed, r.now()}
+	}
+	if r.hears == 0 {
+		r.reached, r.chased = moment{}, goal{}
+	}
+	keepsUp := r.since(r.reached) < r.config.Tuning.Silence && !r.installing
+	r.caughtUp = keepsUp && (withinReach || r.caughtUp && r.inMeeting())
+}
+
+// fetch asks for the entries beyond those that its sender has.
+type fetch struct {
+	epoch roster.Ballot
+	have  mesh.Vector
+}
+
+func (f *fetch) write(w *wire.Writer) {
+	w.Byte(isFetch)
+	f.epoch.Write(w)
+	w.Vector(f.have)
+}
+
+func readFetch(r *wire.Reader) *fetch { return &fetch{roster.ReadBallot(r), r.Vector()} }
+
+func (f *fetch) deliver(r *Replica, from Address) {
+	p := &r.peers[from.Site]
+	if r.clock.Now < p.busyUntil && !f.have.Includes(p.bulk) {
+		return // it lacks what is already on its way
+	}
+	u := update{progress: r.progress(), epoch: &r.epoch, fetched: true}
+	if f.epoch == r.epoch.Ballot {
+		u.runs = r.logs.runs(f.have, u.progress.Held, r.config.Tuning.FetchBytes)
+	}
+	r.sendUpdate(from, &u)
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// checkpointing saves the applied state, so that the log before it can go.
+type checkpointing struct {
+	checkpointed     mesh.Vector
+	checkpointBusy   bool
+	checkpointWanted bool
+	logBytes         int // written since the last one began
+	horizonsChecked  moment
+}
+
+// checkpoint freezes the state now, and leaves the slow part to a job.
+func (r *Replica) checkpoint(tick bool) {
+	for len(r.records) > 0 && r.state.applied.Includes(r.records[0].held) {
+		r.obsolete, r.records = r.records[0].n, r.records[1:]
+	}
+	if r.checkpointBusy || r.installing || len(r.orders) == 0 && !(tick && r.checkpointDue()) {
+		return
+	}
+	r.checkpointBusy, r.checkpointWanted, r.logBytes = true, false, 0
+
+	var batch kv.Batch
+	batch.Set(r.keys.of(tableState), encode(r.state.write))
+	batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, r.obsolete+1))
+	docs, texts := r.docs.dirty, make([]*text.Frozen, len(r.docs.dirty))
+	for i, d := range docs {
+		batch.Set(r.keys.named(tableDocs, d.name), encode(func(w *wire.Writer) { d.writeRow(w, r.clock.Now) }))
+		d.dirty, d.saving, texts[i] = false, true, d.text.Freeze()
+	}
+	r.docs.dirty = nil
+
+	disk, keys, applied, fill := r.config.Disk, r.keys, r.state.applied, r.takeOrders()
+	job := func() Result {
+		size := 0
+		for i, d := range docs {
+			image := texts[i].Encode()
+			batch.Set(keys.named(tableTexts, d.name), image)
+			size += len(image)
+		}
+		if err := disk.Commit(batch); err != nil {
+			return Result{err: err}
+		}
+		deliver, err := fill()
+		return Result{err, func() {
+			for _, d := range docs {
+				d.saving = false
+			}
+			r.checkpointed, r.checkpointBusy, r.counters.LastCheckpointBytes = applied, false, size
+			r.counters.Checkpoints++
+			deliver()
+		}}
+	}
+	// A checkpoint that got ahead of its epoch's record would sit beside another epoch's log.
+	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })
+}
+
+// checkpointDue weighs the log, which a restart replays, against the documents, which a checkpoint rewrites.
+func (r *Replica) checkpointDue() bool {
+	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes {
+		return r.checkpointWanted
+	}
+	size := 0
+	for _, d := range r.docs.dirty {
+		size += d.text.Size()
+	}
+	return r.logBytes >= size/2
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// settleClashes picks the edits that the meeting voids, so that an ID keeps one content.
+// A copy that may be committed stays, since it may have been shown. Of the others, a
+// copy stays only if no different one does. Every participant comes to the same list.
+func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
+	mayBeCommitted := func(c *receipt) bool { return r.promises.MayBeCommitted(&r.epoch, c.dot) }
+	kept := map[*receipt]bool{}
+	for s := range mesh.Everyone.All() {
+		for _, slot := range r.unapplied(s) {
+			mine := slot.entry.receipt
+			if mine == nil || mine.dot.Seq > start[s] || mayBeCommitted(mine) {
+				continue
+			}
+			loses := false
+			for rival := r.claims[mine.claim]; rival != nil; rival = rival.next {
+				stays := rival.dot.Seq <= start[rival.dot.Site] && (mayBeCommitted(rival) || kept[rival])
+				loses = loses || stays && rival.content != mine.content
+			}
+			if loses {
+				voided = append(voided, mine.dot)
+			} else {
+				kept[mine] = true
+			}
+		}
+	}
+	return voided
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// meetings is this process's part in meetings. Every participant sends its
+// promise to every other and works out the same epoch by itself, so writes
+// pause for one round trip, however far away the caller is.
+type meetings struct {
+	promises  *roster.Promises // of the meeting that the card is promised to
+	joined    moment
+	refused   bool
+	ownSent   moment
+	early     []earlyPromise // that came while a snapshot was being installed
+	calling
+	retirement
+}
+
+type earlyPromise struct {
+	*promise
+	from Address
+}
+
+// promise joins its sender to a meeting. The caller's is the invitation.
+type promise struct {
+	meeting *roster.Meeting
+	roster.Promise
+}
+
+func (p *promise) write(w *wire.Writer) {
+	w.Byte(isPromise)
+	p.meeting.Write(w)
+	p.Promise.Write(w)
+}
+
+func readPromise(r *wire.Reader) *promise {
+	return &promise{roster.ReadMeeting(r), roster.ReadPromise(r)}
+}
+
+func (p *promise) deliver(r *Replica, from Address) {
+	m := p.meeting
+	switch {
+	case r.config.Learner || !m.Roster.Has(from.Site):
+	case r.installing:
+		r.early = append(r.early, earlyPromise{p, from})
+	case r.promises != nil && r.promises.Meeting.Ballot == m.Ballot || r.join(m):
+		r.promises.From, r.promises.Of[from.Site] = r.promises.From.With(from.Site), p.Promise
+	default:
+		r.tell(m.Roster, &refusal{m.Ballot})
+	}
+}
+
+// refusal lets a meeting that cannot succeed be given up early.
+type refusal struct{ ballot roster.Ballot }
+
+func (f *refusal) write(w *wire.Writer) {
+	w.Byte(isRefusal)
+	f.ballot.Write(w)
+}
+
+func readRefusal(r *wire.Reader) *refusal { return &refusal{roster.ReadBallot(r)} }
+
+func (f *refusal) deliver(r *Replica, _ Address) {
+	r.refused = r.refused || f.ballot == r.card.Promised
+}
+
+func (r *Replica) tell(sites mesh.Roster, m message) {
+	data := encodeMessage(m)
+	for s := range sites.Without(r.config.Site).All() {
+		r.send(Address{Site: s}, data)
+	}
+}
+
+// join promises, which stops this process witnessing. Its promise counts, and is sent, once it is on disk.
+func (r *Replica) join(m *roster.Meeting) bool {
+	if !r.card.Promise(r.config.Site, m) {
+		return false
+	}
+	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Witnessed: r.witnessed}
+	for s := range r.others().All() {
+		own.Sent[s] = r.peers[s].sent
+	}
+	promises := &roster.Promises{Meeting: m}
+	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}
+	r.saveCard(func() {
+		promises.From, promises.Of[r.config.Site] = promises.From.With(r.config.Site), own
+	})
+	return true
+}
+
+// inMeeting reports whether a meeting is under way that may yet succeed.
+func (r *Replica) inMeeting() bool {
+	return !r.refused && r.since(r.joined) < r.config.Tuning.MeetingTime &&
+		(r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open)
+}
+
+// gathered reports whether all have promised, and only the install remains.
+func (r *Replica) gathered() bool {
+	return r.promises != nil && r.promises.Complete() && r.epoch.Ballot.Less(r.promises.Meeting.Ballot)
+}
+
+func (r *Replica) meet() {
+	if r.installing || r.config.Learner {
+		return
+	}
+	for _, early := range r.early {
+		early.deliver(r, early.from)
+	}
+	r.early = nil
+
+	site := r.config.Site
+	if p := r.promises; r.inMeeting() && p.From.Has(site) && r.since(r.ownSent) >= r.config.Tuning.Retry {
+		r.ownSent = r.now()
+		r.tell(p.Meeting.Roster, &promise{p.Meeting, p.Of[site]})
+	}
+	if r.gathered() {
+		if base, start := r.promises.Start(); base == r.epoch.Ballot && r.logs.held().Includes(start) {
+			next := r.promises.Next(&r.epoch)
+			next.Voided = r.settleClashes(next.Start)
+			r.adopt(next)
+		}
+	}
+	r.retire()
+	r.call()
+}
+
+// takeSeat installs the epoch just entered, if it is the one that this process is promised to.
+func (r *Replica) takeSeat() {
+	if r.promises == nil || r.promises.Meeting.Ballot != r.epoch.Ballot || r.card.Met == r.epoch.Ballot {
+		return
+	}
+	r.card.Install(r.promises.Meeting)
+	r.witnessed, r.overriding = r.epoch.Start, moment{}
+	r.counters.Meetings++
+	r.saveCard(nil)
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+var errMalformed = wire.ErrMalformed
+
+// message is what one replica sends another. Each kind lives beside the code that acts on it.
+type message interface {
+	write(w *wire.Writer)
+	deliver(r *Replica, from Address)
+}
+
+// A message's first byte.
+const (
+	isUpdate byte = iota
+	isFetch
+	isPromise
+	isRefusal
+	isSnapshotWanted
+	isSnapshot
+	isReceiptsWanted
+	isReceipts
+	messageKinds
+)
+
+func decodeMessage(data []byte) (message, error) {
+	var m message
+	r := wire.NewReader(data)
+	switch byte(r.Below(uint64(messageKinds))) {
+	case isUpdate:
+		m = readUpdate(r)
+	case isFetch:
+		m = readFetch(r)
+	case isPromise:
+		m = readPromise(r)
+	case isRefusal:
+		m = readRefusal(r)
+	case isSnapshotWanted:
+		m = readSnapshotWanted(r)
+	case isSnapshot:
+		m = readSnapshot(r)
+	case isReceiptsWanted:
+		m = readReceiptsWanted(r)
+	case isReceipts:
+		m = readReceipts(r)
+	}
+	return m, r.End()
+}
+
+func encodeMessage(m message) []byte {
+	var w wire.Writer
+	m.write(&w)
+	return w
+}
+
+// bulkBytes is the size from which a message would hold up acknowledgements.
+const bulkBytes = 256 << 10
+
+func (r *Replica) send(to Address, data []byte) {
+	r.out.Messages = append(r.out.Messages, Envelope{To: to, Bulk: len(data) >= bulkBytes, Data: data})
+}

@@ -1,0 +1,220 @@
+// Package replica is one site's copy of one shard: its three logs, the rule
+// that commits their entries, and the documents and tokens that they add up to.
+//
+// A Replica has no clock, socket or goroutine. Its caller hands it inputs (Step,
+// Submit, Probed, Synced, Finish), then calls Ready and does what that says.
+// It reads its disk directly, but writes only through Ready. It is for one goroutine.
+//
+// An edit goes: admit.go, persist.go, replicate.go, commit.go, apply.go.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// Why a replica stops, besides the errors of its disk.
+var (
+	ErrFenced    = errors.New("another process has taken this replica's seat")
+	ErrDamaged   = errors.New("this replica's data is damaged")
+	ErrAbandoned = errors.New("this disk holds edits that were given up by an operator's override: " +
+		"keep a copy of it, and start the node on an empty one")
+)
+
+// Config is what a replica is opened with.
+type Config struct {
+	Site  mesh.Site
+	Shard mesh.Shard
+	Disk  kv.Disk
+	Board *pool.Board
+	Limit int64       // of the whole pool, at the cluster's founding
+	Rand  rand.Source // unguessable: the process ID and the shard's secret come from it
+	// A Learner copies the shard and disturbs nobody until it is promoted.
+	// Probe the other sites for it, but do not tell them its Status.
+	Learner bool
+	Tuning  Tuning
+}
+
+// Replica is one process, in the sense of package roster.
+type Replica struct {
+	config Config
+	keys   keys
+	clock  Clock
+	inputs []func()
+	out    Ready
+	tickAt mesh.Instant
+
+	card       roster.Card
+	syncedCard roster.Card
+	epoch      roster.Epoch
+	seal       seal
+	lineage    uint64
+	meetings
+
+	logs  logs
+	inbox inbox
+	persistence
+	commitment
+	peers [mesh.Sites]peer
+	hears mesh.Roster
+	started moment
+	latest Progress
+	replication
+	catchingUp
+	freshness
+
+	state  state
+	docs   documents
+	claims claims
+	checkpointing
+	archiving
+	calls
+
+	serving  bool
+	counters Counters
+}
+
+// Open starts a new process on whatever the disk holds.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{config: config, keys: keys(config.Shard)}
+	r.card.Process = r.random()
+	if err := r.loadCard(); err != nil {
+		return nil, err
+	}
+	if err := r.load(); err != nil {
+		return nil, err
+	}
+	r.syncedCard = r.card
+	return r, nil
+}
+
+// Step hands over a message from another site. The replica keeps data.
+// The error is for a message that cannot be read, which is ignored.
+func (r *Replica) Step(from Address, data []byte) error {
+	m, err := decodeMessage(data)
+	if err != nil || from.Site == r.config.Site || from.Site >= mesh.Sites {
+		return fmt.Errorf("message from site %d: %w", from.Site, errors.Join(err, errMalformed))
+	}
+	r.inputs = append(r.inputs, func() { m.deliver(r, from) })
+	return nil
+}
+
+// Probed hands over another site's Status, which it read after a probe that was sent at sentAt.
+// The caller probes each site several times a second.
+func (r *Replica) Probed(site mesh.Site, status Status, sentAt mesh.Instant) {
+	r.inputs = append(r.inputs, func() { r.probed(site, &status, sentAt) })
+}
+
+// Synced says that the Writes up to n are on disk.
+func (r *Replica) Synced(n uint64) { r.inputs = append(r.inputs, func() { r.synced(n) }) }
+
+// Finish hands over the result of a Job.
+func (r *Replica) Finish(result Result) {
+	r.inputs = append(r.inputs, func() {
+		if r.fail(result.err); result.err == nil && result.then != nil {
+			result.then()
+		}
+	})
+}
+
+// Submit hands over a request, which the replica keeps. Its Answer will carry tag.
+func (r *Replica) Submit(request Request, tag any) {
+	r.submitted = append(r.submitted, &call{request: request, tag: tag})
+}
+
+// MayFound says whether the node is sure that this shard has never existed (rule 10).
+func (r *Replica) MayFound(may bool) { r.card.MayFound, r.syncedCard.MayFound = may, may }
+
+// Promote lets a learner take its site's seat.
+func (r *Replica) Promote() { r.config.Learner = false }
+
+// Ready processes the inputs and the time, and returns what is to be done.
+func (r *Replica) Ready(clock Clock) *Ready {
+	r.begin(clock)
+	for i := 0; i < len(r.inputs) && r.out.Err == nil; i++ {
+		r.inputs[i]()
+	}
+	clear(r.inputs)
+	r.inputs = r.inputs[:0]
+
+	tick := clock.Now >= r.tickAt
+	if tick {
+		r.tickAt = clock.Now.Add(r.config.Tuning.Tick)
+	}
+	if r.out.Err == nil {
+		r.advance(tick)
+	}
+	if r.out.Err != nil {
+		r.out = Ready{Err: r.out.Err}
+	}
+	return &r.out
+}
+
+func (r *Replica) begin(clock Clock) {
+	if r.tickAt == 0 {
+		r.startClocks(clock.Now)
+	}
+	clear(r.out.Messages)
+	clear(r.out.Changes)
+	clear(r.out.Answers)
+	r.clock = clock
+	r.out = Ready{
+		Err: r.out.Err, Wake: r.config.Tuning.IdleTick,
+		Messages: r.out.Messages[:0], Changes: r.out.Changes[:0], Answers: r.out.Answers[:0],
+	}
+}
+
+func (r *Replica) advance(tick bool) {
+	r.listen()
+	r.follow()
+	r.meet()
+	r.commit()
+	r.apply()
+	r.freshen(tick)
+	r.serve(tick)
+	if tick {
+		r.promiseHorizons()
+		r.noteSeen()
+		r.archive()
+		r.backfill()
+		r.evict()
+	}
+	r.catchUp()
+	r.persist()
+	r.replicate()
+	r.install()
+	r.checkpoint(tick)
+	r.trim()
+	r.tidy()
+	r.report()
+
+	r.out.Status, r.out.FreshAt = Status{r.progress(), r.syncedCard}, r.freshAt
+	if r.busy() {
+		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick)
+	}
+}
+
+// busy reports whether a timer may soon have something to do.
+func (r *Replica) busy() bool {
+	return len(r.waiting)+len(r.logged) > 0 || r.lacking || !r.wantSince.isZero() || r.inMeeting() ||
+		r.state.account.Busy() || !r.backfilled()
+}
+
+func (r *Replica) fail(err error) {
+	if r.out.Err == nil {
+		r.out.Err = err
+	}
+}
+
+func damaged(what string, err error) error { return fmt.Errorf("%w: %s: %w", ErrDamaged, what, err) }
+
+func (r *Replica) random() uint64 { return r.config.Rand.Uint64() | 1 }
+
+// others is the two other sites.
+func (r *Replica) others() mesh.Roster { return mesh.Everyone.Without(r.config.Site) }

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+const unlimited = math.MaxInt
+
+// replication is the sending side. Entries are pushed once; whoever misses some fetches them.
+type replication struct {
+	pushed uint64               // this site's entries
+	told   [mesh.Sites]Progress // what each peer was last sent
+}
+
+// update carries a replica's progress, and entries as they are in its epoch.
+type update struct {
+	progress Progress
+	epoch    *roster.Epoch // when the receiver may not know it
+	runs     []run
+	fetched  bool // it answers a fetch
+}
+
+func (u *update) write(w *wire.Writer) {
+	*w = make(wire.Writer, 0, 160+runsSize(u.runs))
+	w.Byte(isUpdate)
+	u.progress.write(w)
+	w.Bool(u.fetched)
+	writeRuns(w, u.runs)
+	if w.Bool(u.epoch != nil); u.epoch != nil {
+		u.epoch.Write(w)
+	}
+}
+
+func readUpdate(r *wire.Reader) *update {
+	u := &update{progress: readProgress(r), fetched: r.Bool(), runs: readRuns(r)}
+	if r.Bool() {
+		u.epoch = new(roster.ReadEpoch(r))
+	}
+	return u
+}
+
+func (u *update) deliver(r *Replica, from Address) {
+	if !r.hear(from.Site, &u.progress) {
+		return
+	}
+	if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {
+		r.ahead = u.epoch
+	}
+	for _, run := range u.runs {
+		r.inbox.add(u.progress.Epoch, run)
+	}
+	if u.fetched {
+		r.fetching = errand{}
+	}
+}
+
+// sendable leaves out this site's newest entries until they are on its own disk.
+func (r *Replica) sendable() mesh.Vector {
+	held, site := r.logs.held(), r.config.Site
+	held[site] = max(r.durable[site], r.epoch.Start[site])
+	return held
+}
+
+// replicate pushes this site's new entries, and any news that a peer is waiting for.
+func (r *Replica) replicate() {
+	if r.config.Learner {
+		return
+	}
+	progress, site := r.progress(), r.config.Site
+	var runs []run
+	if r.pushed = max(r.pushed, r.logs[site].trimmed); r.pushed < progress.Held[site] {
+		runs = []run{r.logs[site].run(site, r.pushed, progress.Held[site], unlimited)}
+		r.pushed = progress.Held[site]
+	}
+	for s := range r.hears.All() {
+		if told := &r.told[s]; runs != nil || isNews(&progress, told, s) {
+			u := update{progress: progress, runs: runs}
+			if told.Epoch != progress.Epoch {
+				u.epoch = &r.epoch
+			}
+			*told = progress
+			r.sendUpdate(Address{Site: s}, &u)
+		}
+	}
+}
+
+// isNews reports whether a site should hear of a change now. The rest can wait for a probe.
+func isNews(now, told *Progress, to mesh.Site) bool {
+	return now.Epoch != told.Epoch || now.Installed != told.Installed || now.Pledged != told.Pledged ||
+		now.Retired != told.Retired || now.Witnessed[to] != told.Witnessed[to]
+}
+
+func (r *Replica) sendUpdate(to Address, u *update) {
+	data := encodeMessage(u)
+	r.send(to, data)
+	r.noteSent(to.Site, u.runs, len(data))
+}
+
+func (r *Replica) noteSent(to mesh.Site, runs []run, size int) {
+	p := &r.peers[to]
+	for _, run := range runs {
+		p.sent[run.site] = max(p.sent[run.site], run.end())
+	}
+	if size >= bulkBytes {
+		p.bulk = mesh.Vector{}
+		for _, run := range runs {
+			p.bulk[run.site] = run.end()
+		}
+		const pessimisticBytesPerSecond = 8 << 20
+		p.busyUntil = r.clock.Now.Add(r.config.Tuning.Retry + time.Duration(size)*time.Second/pessimisticBytesPerSecond)
+	}
+}
+
+// trim forgets applied entries, but keeps a tail for any site that may ask for it.
+// A site that is further behind than the tail is cheaper to serve with a snapshot.
+func (r *Replica) trim() {
+	tail := r.config.Tuning.TailBytes
+	for s := range mesh.Everyone.All() {
+		l := &r.logs[s]
+		for l.bytes > tail/16 && l.trimmed < min(r.state.applied[s], r.written[s]) {
+			needers := r.mayNeed(s, l.trimmed+1)
+			if needers != 0 && l.bytes <= tail/2 || needers&r.hears != 0 && l.bytes <= 32*tail {
+				break
+			}
+			l.trim(l.trimmed + 1)
+		}
+	}
+}
+
+func (r *Replica) mayNeed(site mesh.Site, seq uint64) (needers mesh.Roster) {
+	for s := range r.others().All() {
+		if r.peers[s].Committed[site] < seq {
+			needers = needers.With(s)
+		}
+	}
+	return needers
+}

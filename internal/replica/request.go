@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals and *PoolRequest.
+// Each gets exactly one Answer, within Tuning.Patience, unless the replica is thrown away.
+type Request interface {
+	// try answers the request or logs an entry for it, and returns nil;
+	// or returns the error to give if the request's patience ends first.
+	try(r *Replica, c *call) *problem.Error
+}
+
+// Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
+type Edit struct {
+	Doc, ID string
+	Base    string
+	Tokens  int64
+	Hold    string // the ID of the pool.Hold that it settles, if any
+	Author  text.Author
+	Patches []text.Patch
+}
+
+// Create makes an empty document, unless it exists.
+type Create struct{ Doc string }
+
+// Read asks for a View of a document. A watcher that starts at a version sets Since.
+type Read struct {
+	Doc              string
+	After, At, Since string
+	Fresh            bool
+}
+
+// List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
+type List struct {
+	Prefix, After string
+	Limit         int
+	System        bool // include names that hold a '~'
+}
+
+// Ledger asks for this shard's charges of one day.
+type Ledger struct{ Day pool.Day }
+
+// Totals asks for this shard's part of one day's totals.
+type Totals struct{ Day pool.Day }
+
+// PoolRequest reserves or releases tokens, or changes the limit.
+type PoolRequest struct{ pool.Request }
+
+// Answer ends a request. Which fields are set depends on the request.
+type Answer struct {
+	Tag any // as given to Submit
+	Err *problem.Error
+
+	Version   string
+	Tokens    int64
+	Day       pool.Day
+	DayKnown  bool
+	Duplicate bool // an edit's ID was known, or a document existed
+	Overlap   bool
+
+	View    *View
+	Docs    []string
+	Charges *Charges
+	Totals pool.Totals
+	Hold *pool.Hold // after a reservation, unless it is already closed
+}
+
+// View is a document at one moment. It may be used on any goroutine.
+type View struct {
+	Text  *text.Frozen
+	At    mesh.Vector // the version to show, which Answer.Version names
+	Since mesh.Vector // of Read.Since
+}
+
+// call is a request on its way to an answer.
+type call struct {
+	request Request
+	tag     any
+	arrived mesh.Instant
+	probed  bool           // a probe was sent for its sake
+	logged bool // an entry stands for it
+	unpaid bool // it has had to wait for tokens
+	key uint64 // of an edit, once worked out
+	done    bool
+}

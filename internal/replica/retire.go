@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// retirement frees a pair from the third site, so that either may restart without it (rule 9).
+type retirement struct {
+	retiring   bool
+	overriding moment
+	pledging   roster.Ballot // the epoch in which this process pledged
+	pledged    roster.Ballot // the same, once that is on disk
+}
+
+// Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
+func (r *Replica) Retire() { r.retiring = true }
+
+// Override is an operator's word that whatever is missing now is gone for good: the sites
+// within hearing meet though the rules forbid it, and edits that only the missing disks held are lost.
+func (r *Replica) Override() {
+	r.retiring = true
+	r.inputs = append(r.inputs, func() {
+		if why, _ := r.unwritable(); why != nil {
+			r.overriding = r.now()
+		}
+	})
+}
+
+// forcing lapses, so that a forgotten override cannot act on a later fault.
+func (r *Replica) forcing() bool { return r.since(r.overriding) < r.config.Tuning.DropAfter }
+
+func (r *Replica) retired() bool {
+	return r.epoch.Roster != mesh.Everyone && r.syncedCard.Voters.Sites == r.epoch.Roster
+}
+
+func (r *Replica) retire() {
+	if r.hears.Len() != 1 {
+		r.retiring = false // nobody to retire, or nobody to do it with
+	}
+	pair := r.epoch.Roster
+	if !r.live() || !r.open || pair == mesh.Everyone {
+		return
+	}
+	partner, third := &r.peers[pair.Without(r.config.Site).First()], &r.peers[(mesh.Everyone &^ pair).First()]
+	together := partner.Epoch == r.epoch.Ballot
+	longGone := min(r.since(third.heard), r.since(r.started)) >= r.config.Tuning.RetireAfter
+
+	if r.pledging != r.epoch.Ballot && (r.retiring || longGone || together && partner.Pledged) {
+		ballot := r.epoch.Ballot
+		r.card.Pledge, r.pledging = pair, ballot
+		r.saveCard(func() { r.pledged = ballot })
+	}
+	if r.card.Pledge == pair && r.card.Voters.Sites != pair && together && partner.Pledged {
+		r.card.Retire()
+		r.saveCard(nil)
+	}
+	if r.retired() && together && partner.Retired {
+		r.retiring = false
+	}
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+
+	"github.com/dchest/siphash"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// seal signs versions and hashes edits with the shard's secret.
+type seal struct {
+	secret  roster.Secret
+	scratch wire.Writer
+}
+
+// Each use of the secret begins with its own byte, so that none can pass for another.
+const (
+	sealsLineage byte = iota
+	sealsVersion
+	sealsEdit
+)
+
+var versionEncoding = base64.RawURLEncoding.Strict()
+
+const (
+	signatureBytes = 8
+	versionBytes   = mesh.Sites*binary.MaxVarintLen64 + signatureBytes
+)
+
+func (s *seal) begin(use byte) *wire.Writer {
+	if cap(s.scratch) > 1<<16 {
+		s.scratch = nil // after a paste
+	}
+	s.scratch = append(s.scratch[:0], use)
+	return &s.scratch
+}
+
+func (s *seal) sum() uint64 { return siphash.Hash(s.secret[0], s.secret[1], s.scratch) }
+
+func (s *seal) lineage() uint64 {
+	s.begin(sealsLineage)
+	return s.sum() | 1
+}
+
+func (s *seal) sign(doc string, v mesh.Vector) uint64 {
+	w := s.begin(sealsVersion)
+	w.Text(doc)
+	w.Vector(v)
+	return s.sum()
+}
+
+// version names a state of a document. It is signed because a vector that no
+// site ever held would corrupt the text's index.
+func (s *seal) version(doc string, v mesh.Vector) string {
+	signature := s.sign(doc, v)
+	s.scratch = s.scratch[:0]
+	s.scratch.Vector(v)
+	s.scratch.Fixed64(signature)
+	return versionEncoding.EncodeToString(s.scratch)
+}
+
+func (s *seal) parse(doc, version string) (v mesh.Vector, ok bool) {
+	if len(version) > versionEncoding.EncodedLen(versionBytes) {
+		return v, false
+	}
+	var buffer [versionBytes]byte
+	n, err := versionEncoding.Decode(buffer[:], []byte(version))
+	r := wire.NewReader(buffer[:n])
+	v, signature := r.Vector(), r.Fixed64()
+	return v, err == nil && r.End() == nil && signature == s.sign(doc, v)
+}
+
+// key is the same for every copy of a request, wherever it was logged.
+func (s *seal) key(e *Edit, base mesh.Vector) uint64 {
+	w := s.begin(sealsEdit)
+	w.Text(e.ID)
+	w.Vector(base)
+	writePatches(w, e.Patches)
+	return s.sum()
+}
+
+// contentOf tells a retry from a different edit under the same ID.
+func contentOf(key uint64, tokens int64) uint32 {
+	return uint32((key + uint64(tokens)*0x9e3779b97f4a7c15) >> 32)
+}

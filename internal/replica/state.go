@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// state is what the applied entries add up to, apart from the documents.
+type state struct {
+	applied mesh.Vector
+	epoch   uint64 // the Number of the newest epoch begun
+	roster  mesh.Roster
+	seen    [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
+	account *pool.Account
+
+	// Each site's receipts beyond filed, in order. The earlier ones are in the archive.
+	filed    mesh.Vector
+	receipts [mesh.Sites][]*receipt
+}
+
+func (r *Replica) blankState() state {
+	return state{account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit)}
+}
+
+// begin starts an epoch, when the applied entries are exactly its starting state.
+func (s *state) begin(epoch uint64, roster mesh.Roster) {
+	s.epoch, s.roster = epoch, roster
+	for site := range s.seen {
+		s.seen[site] = s.applied
+	}
+	s.account.Begin(epoch, roster)
+}
+
+// stable is the applied entries to which no entry still to come is concurrent.
+// No further copy of such an edit can turn up, so its receipt is final.
+func (s *state) stable() mesh.Vector {
+	stable := s.applied
+	for site := range s.roster.All() {
+		seen := s.seen[site]
+		seen[site] = s.applied[site]
+		stable = stable.Meet(seen)
+	}
+	return stable
+}
+
+func (s *state) write(w *wire.Writer) {
+	w.Vector(s.applied)
+	w.Uint(s.epoch)
+	w.Byte(byte(s.roster))
+	w.Vector(s.filed)
+	for site := range mesh.Sites {
+		w.Vector(s.seen[site])
+		writeReceipts(w, s.receipts[site])
+	}
+	s.account.Encode(w)
+}
+
+func (s *state) read(r *wire.Reader) {
+	s.applied, s.epoch, s.roster, s.filed = r.Vector(), r.Uint(), r.Roster(), r.Vector()
+	for site := range mesh.Everyone.All() {
+		s.seen[site], s.receipts[site] = r.Vector(), readReceiptList(r, site)
+	}
+	if s.account.Decode(r) != nil {
+		r.Fail()
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var (
+	errEmpty = problem.New(problem.NoHeadroom, "today's pool does not cover this: "+
+		"spend fewer tokens, wait for the next day, or have an administrator raise the limit")
+	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
+	errInvalid    = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
+)
+
+// Asked hands over another account's plea for tokens.
+func (r *Replica) Asked(ask pool.Ask) {
+	r.inputs = append(r.inputs, func() {
+		r.state.account.Asked(r.clock.Now, ask)
+		r.steerSoon = true
+	})
+}
+
+func (r *Replica) poolView() pool.View {
+	return pool.View{Now: r.clock.Now, Wall: r.clock.Wall, Today: r.clock.Today, Present: r.hears.With(r.config.Site), Board: r.config.Board}
+}
+
+// pay logs an entry together with its debit, or has its call wait for tokens.
+func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
+	c := e.call
+	op, verdict := r.state.account.Admit(r.poolView(), request)
+	switch verdict {
+	case pool.Paid:
+		e.op = op
+		r.append(e)
+		return nil
+	case pool.Empty:
+		return r.refuse(c, errEmpty)
+	case pool.Invalid:
+		return r.refuse(c, errInvalid)
+	}
+	r.steerSoon = r.steerSoon || len(r.unpaid) == 0 && !c.unpaid
+	r.unpaid, c.unpaid = append(r.unpaid, request), true
+	if r.freshAt <= c.arrived {
+		return errUnsure // another site may have applied this very edit
+	}
+	return errNoHeadroom
+}
+
+// steer moves quota towards demand, and reports whether it logged anything.
+func (r *Replica) steer() bool {
+	ops, asks := r.state.account.Steer(r.poolView(), r.unpaid)
+	for _, op := range ops {
+		r.append(&entry{kind: kindNote, op: op})
+	}
+	r.out.Asks, r.steerSoon = append(r.out.Asks, asks...), false
+	return len(ops) > 0
+}
+
+// report is silent until the replica serves: a learner's or an old disk's figures would mislead the others.
+func (r *Replica) report() {
+	if !r.serving {
+		return
+	}
+	if report, changed := r.state.account.Report(); changed {
+		r.config.Board.Merge(report)
+		r.out.Report = &report
+	}
+}
+
+func (request *PoolRequest) try(r *Replica, c *call) *problem.Error {
+	if why, wait := r.unwritable(); why != nil {
+		return r.awaitWritable(c, why, wait)
+	}
+	return r.pay(&entry{kind: kindNote, call: c}, request.Request)
+}
+
+func (r *Replica) answerPool(c *call) {
+	if c == nil {
+		return
+	}
+	var answer Answer
+	if hold, ok := r.state.account.Hold(c.request.(*PoolRequest).Hold); ok {
+		answer.Hold = &hold
+	}
+	r.answer(c, answer)
+}
+
+func (t *Totals) try(r *Replica, c *call) *problem.Error {
+	return r.answer(c, Answer{Totals: r.state.account.Totals(t.Day)})
+}

@@ -1,0 +1,48 @@
+package replica
+
+import "time"
+
+// Tuning holds a replica's timeouts and sizes. None bears on safety, though the
+// window's are promised by the contract. The simulator shrinks them to reach rare states.
+type Tuning struct {
+	Tick     time.Duration // between timer checks, while anything is under way
+	IdleTick time.Duration
+	Patience time.Duration // of a request
+
+	Silence     time.Duration // after which a site is not heard
+	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
+	Retry       time.Duration // of a message that had no answer
+	BulkRetry   time.Duration
+	MeetingTime time.Duration // after which a meeting is given up
+	DropAfter   time.Duration // of absence, unless a site's tokens are wanted sooner
+	RetireAfter time.Duration
+	IdleAfter   time.Duration // until an unused document leaves memory
+
+	// A version is usable for WindowTime after it is superseded, and then
+	// until it is WindowEdits behind or WindowLimit old.
+	WindowTime, WindowLimit time.Duration
+	WindowEdits             uint64
+	MarkEdits               uint64 // between two steps of the horizon
+
+	TailBytes       int // of applied entries, kept for a site that lags
+	FetchBytes      int
+	CheckpointBytes int // of log, at least, between checkpoints
+	ArchiveReceipts int // in one chunk
+	MaxWriters      int // whose highest ID a document keeps in memory
+	MaxUnapplied    int // of this site's entries, before edits are shed
+	ApplyBatch      int
+}
+
+// Standard is the tuning of every real node.
+var Standard = Tuning{
+	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3500 * time.Millisecond,
+
+	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
+	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 1500 * time.Millisecond,
+	DropAfter: 10 * time.Second, RetireAfter: 5 * time.Minute, IdleAfter: time.Minute,
+
+	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,
+
+	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveReceipts: 4096,
+	MaxWriters: 16384, MaxUnapplied: 50_000, ApplyBatch: 256,
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// writable reports whether this site may add to its log. It must have applied the epoch's
+// starting state: only then does it know its quota, the IDs in use and the horizon.
+func (r *Replica) writable() bool {
+	return r.live() && r.open && r.state.epoch == r.epoch.Number && !r.clash && !r.installing && r.hears != 0
+}
+
+func (r *Replica) prepareToWrite() bool {
+	if r.live() && r.open && r.state.epoch < r.epoch.Number && r.state.applied == r.epoch.Start {
+		r.state.begin(r.epoch.Number, r.epoch.Roster)
+	}
+	for s := range r.hears.All() {
+		if p := &r.peers[s]; p.Live && p.Epoch == r.epoch.Ballot || r.inMeeting() {
+			r.partnered = r.now()
+		}
+	}
+	writable := r.writable()
+	r.serving = r.serving || writable && r.everFresh
+	return writable
+}
+
+// unwritable says why an edit cannot be logged now, and whether it is worth its while to wait.
+func (r *Replica) unwritable() (why *problem.Error, wait bool) {
+	switch {
+	case !r.serving && r.obstacle != nil:
+		return problem.New(problem.Recovering, "%v", r.obstacle), false
+	case !r.serving && r.hears == 0:
+		return errAlone, false
+	case !r.serving:
+		return errRecovering, false
+	case r.hears == 0:
+		return errCutOff, false
+	case r.obstacle != nil && !r.writable():
+		return problem.New(problem.CutOff, "%v", r.obstacle), false
+	case !r.writable():
+		return errRejoining, true
+	case r.since(r.partnered) > 2*r.config.Tuning.Silence:
+		return errCutOff, false
+	case r.logs[r.config.Site].held()-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
+		r.logs[r.config.Site].bytes >= maxLogBytes:
+		return errOverloaded, false
+	}
+	return nil, false
+}
+
+const maxLogBytes = 256 << 20
+
+var errAlone = problem.New(problem.Recovering, "this node has started and hears no other site, and it answers only once it has met them: "+
+	"start them, or check the --peer addresses and the links")
+
+// awaitWritable is the try of a call that met unwritable.
+func (r *Replica) awaitWritable(c *call, why *problem.Error, wait bool) *problem.Error {
+	if wait {
+		return why
+	}
+	return r.refuse(c, why)
+}
+
+// append adds an entry to this site's log, and debits it in the same step.
+func (r *Replica) append(e *entry) {
+	e.epoch, e.roster, e.seen = r.epoch.Number, r.epoch.Roster, r.state.applied
+	r.hold(r.config.Site, slot{e.encode(), e})
+	r.state.account.Logged(e.op)
+	r.unseen = 0
+	if e.call != nil {
+		e.call.logged, r.logged = true, append(r.logged, e.call)
+	}
+}
+
+// relog rebuilds what this site's unapplied entries have committed it to, after its log changed under it.
+func (r *Replica) relog() {
+	r.state.account.ForgetLogged()
+	for _, slot := range r.unapplied(r.config.Site) {
+		e := slot.entry
+		r.state.account.Logged(e.op)
+		if e.kind == kindHorizon && e.epoch == r.epoch.Number && r.card.Met == r.epoch.Ballot {
+			if d := r.doc(e.doc); d != nil {
+				d.logged = d.logged.Join(e.edit.Base)
+			}
+		}
+	}
+}
