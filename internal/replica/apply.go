@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
@@ -46,6 +47,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 
 	switch e.kind {
 	case kindNote:
+		r.steerSoon = r.steerSoon || e.op != pool.Op{} // a give may be ours to take
 		r.answerPool(e.call)
 	case kindCreate:
 		r.applyCreate(e)

@@ -13,7 +13,7 @@ import (
 // all of their promises lies the horizon, behind which the text is purged.
 type window struct {
 	promised [mesh.Sites]mesh.Vector // as applied
-	logged  mesh.Vector             // by this site, as logged
+	logged   mesh.Vector             // by this site, as logged
 	marks    []mark                  // candidates for this site's next promises, oldest first
 }
 
@@ -29,7 +29,9 @@ func (w *window) admits(base mesh.Vector) bool {
 }
 
 // promising means that a promise is logged and not applied, so that only memory knows of it.
-func (w *window) promising() bool { return !w.promised[0].Join(w.promised[1]).Join(w.promised[2]).Includes(w.logged) }
+func (w *window) promising() bool {
+	return !w.promised[0].Join(w.promised[1]).Join(w.promised[2]).Includes(w.logged)
+}
 
 func (d *document) applyPromise(site mesh.Site, version mesh.Vector, roster mesh.Roster) {
 	d.promised[site] = d.promised[site].Join(version)

@@ -10,11 +10,11 @@ import (
 // promise to every other and works out the same epoch by itself, so writes
 // pause for one round trip, however far away the caller is.
 type meetings struct {
-	promises  *roster.Promises // of the meeting that the card is promised to
-	joined    moment
-	refused   bool
-	ownSent   moment
-	early     []earlyPromise // that came while a snapshot was being installed
+	promises *roster.Promises // of the meeting that the card is promised to
+	joined   moment
+	refused  bool
+	ownSent  moment
+	early    []earlyPromise // that came while a snapshot was being installed
 	calling
 	retirement
 }

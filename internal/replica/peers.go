@@ -17,8 +17,8 @@ type peer struct {
 	card      roster.Card
 	cardAsked moment
 	sent      mesh.Vector
-	ordered uint64 // the nonce of its last snapshot
-	bulk mesh.Vector // the end of the last large message to it
+	ordered   uint64       // the nonce of its last snapshot
+	bulk      mesh.Vector  // the end of the last large message to it
 	busyUntil mesh.Instant // until when that may be on its way
 }
 

@@ -61,10 +61,10 @@ type Replica struct {
 	inbox inbox
 	persistence
 	commitment
-	peers [mesh.Sites]peer
-	hears mesh.Roster
+	peers   [mesh.Sites]peer
+	hears   mesh.Roster
 	started moment
-	latest Progress
+	latest  Progress
 	replication
 	catchingUp
 	freshness

@@ -66,8 +66,8 @@ type Answer struct {
 	View    *View
 	Docs    []string
 	Charges *Charges
-	Totals pool.Totals
-	Hold *pool.Hold // after a reservation, unless it is already closed
+	Totals  pool.Totals
+	Hold    *pool.Hold // after a reservation, unless it is already closed
 }
 
 // View is a document at one moment. It may be used on any goroutine.
@@ -82,9 +82,9 @@ type call struct {
 	request Request
 	tag     any
 	arrived mesh.Instant
-	probed  bool           // a probe was sent for its sake
-	logged bool // an entry stands for it
-	unpaid bool // it has had to wait for tokens
-	key uint64 // of an edit, once worked out
+	probed  bool   // a probe was sent for its sake
+	logged  bool   // an entry stands for it
+	unpaid  bool   // it has had to wait for tokens
+	key     uint64 // of an edit, once worked out
 	done    bool
 }

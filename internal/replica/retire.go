@@ -42,7 +42,7 @@ func (r *Replica) retire() {
 	if !r.live() || !r.open || pair == mesh.Everyone {
 		return
 	}
-	partner, third := &r.peers[pair.Without(r.config.Site).First()], &r.peers[(mesh.Everyone &^ pair).First()]
+	partner, third := &r.peers[pair.Without(r.config.Site).First()], &r.peers[(mesh.Everyone&^pair).First()]
 	together := partner.Epoch == r.epoch.Ballot
 	longGone := min(r.since(third.heard), r.since(r.started)) >= r.config.Tuning.RetireAfter
 

@@ -7,14 +7,14 @@ import (
 
 // calls are the requests that have no answer yet.
 type calls struct {
-	submitted []*call
-	waiting   []*call // to be tried again, oldest first
-	logged    []*call // waiting for their entries, oldest first
-	stirred   bool    // something changed that a waiting call may have waited for
+	submitted  []*call
+	waiting    []*call // to be tried again, oldest first
+	logged     []*call // waiting for their entries, oldest first
+	stirred    bool    // something changed that a waiting call may have waited for
 	couldWrite bool
-	unpaid    []pool.Request // of the waiting calls
-	steerSoon bool
-	partnered moment // when another site was last live in this epoch, or meeting with this one
+	unpaid     []pool.Request // of the waiting calls
+	steerSoon  bool
+	partnered  moment // when another site was last live in this epoch, or meeting with this one
 }
 
 var (

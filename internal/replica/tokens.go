@@ -8,8 +8,9 @@ import (
 var (
 	errEmpty = problem.New(problem.NoHeadroom, "today's pool does not cover this: "+
 		"spend fewer tokens, wait for the next day, or have an administrator raise the limit")
-	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
-	errInvalid    = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
+	errNoHeadroom  = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
+	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
+	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
 )
 
 // Asked hands over another account's plea for tokens.
@@ -34,6 +35,9 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 		r.append(e)
 		return nil
 	case pool.Empty:
+		if request.Kind == pool.SetLimit {
+			return r.refuse(c, errLimitTooLow)
+		}
 		return r.refuse(c, errEmpty)
 	case pool.Invalid:
 		return r.refuse(c, errInvalid)
