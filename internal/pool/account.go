@@ -101,7 +101,7 @@ func (a *Account) Refund(site mesh.Site, op Op) {
 // Totals is this shard's part of any day's totals, from the applied entries.
 // The sum over all shards is the pool's.
 func (a *Account) Totals(day Day) Totals {
-	t := a.applied.totals(day)
+	t := a.applied.history.totals(day)
 	if a.self.Shard == LimitShard {
 		t.Limit = a.applied.history.limit(day)
 	}

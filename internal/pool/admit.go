@@ -107,7 +107,7 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
 	}
 	if key, c, open := b.findHold(req.Hold, day); open {
-		p.op.copy, p.op.uses = key.maker, true
+		p.op.copy, p.op.frees = key.maker, c.tokens
 		p.needs[today] = max(p.needs[today]-c.tokens, 0)
 		p.elsewhere = !a.keeps(c.keeper)
 	}
@@ -118,7 +118,7 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 // An edit that another site has applied and this one has not is never ruled
 // out, since its own cost is among the tokens that still look free from here.
 func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
-	t := v.Board.totalsWith(day, a.self.Shard, a.applied.totals(day))
+	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day))
 	if req.Kind == SetLimit {
 		return p.needs[today] > 0 && req.Tokens < t.Spent+t.Held
 	}

@@ -10,7 +10,7 @@ import (
 // to it and of the epochs' starts, whatever causal order the ops came in.
 //
 // Only the newest day that an op has named is open. Nobody who has seen that op
-// spends on an earlier day again, so of those the book keeps only what was spent.
+// spends on an earlier day again, so of those the book keeps only the totals.
 type book struct {
 	epoch   uint64
 	roster  mesh.Roster
@@ -89,15 +89,16 @@ func (b *book) apply(site mesh.Site, op Op) {
 	b.open(op.Day)
 	switch op.kind {
 	case opCharge:
-		b.history.spend(op.Day, site, op.Tokens)
-		b.credit(site, today, op.Day, b.holds.close(op, op.Day == b.day)-op.Tokens)
+		b.holds.close(op, op.Day == b.day)
+		b.debit(site, op.Day, op.Tokens, -op.frees)
 	case opRelease, opDiscard:
-		b.credit(site, today, op.Day, b.holds.close(op, op.Day == b.day))
+		b.holds.close(op, op.Day == b.day)
+		b.debit(site, op.Day, 0, -op.frees)
 	case opHold:
 		if op.Day == b.day {
-			b.holds.add(site, op)
-			b.credit(site, today, op.Day, -op.Tokens)
+			b.holds.open[holdKey{op.hold, site}] = holdCopy{op.Tokens, op.at, site}
 		}
+		b.debit(site, op.Day, 0, op.Tokens)
 	case opPass:
 		if op.hold == "" {
 			b.steward = op.peer.Site
@@ -117,7 +118,7 @@ func (b *book) open(day Day) {
 	if day > b.day {
 		b.day = day
 		b.purses[today] = purse{quota: b.purses[later].quota}
-		b.holds.lapse()
+		clear(b.holds.open)
 	}
 }
 
@@ -135,6 +136,11 @@ func (b *book) move(site mesh.Site, op Op) {
 	}
 }
 
+func (b *book) debit(site mesh.Site, day Day, spent, held int64) {
+	b.history.add(day, site, spent, held)
+	b.credit(site, today, day, -spent-held)
+}
+
 // credit changes a site's quota for a day, or for each day after it.
 func (b *book) credit(site mesh.Site, s span, day Day, tokens int64) {
 	if s == later {
@@ -146,15 +152,6 @@ func (b *book) credit(site mesh.Site, s span, day Day, tokens int64) {
 }
 
 func (b *book) refund(site mesh.Site, op Op) {
-	b.history.spend(op.Day, site, -op.Tokens)
+	b.history.add(op.Day, site, -op.Tokens, 0)
 	b.credit(b.agent(site), today, op.Day, op.Tokens)
-}
-
-func (b *book) totals(day Day) Totals {
-	t := Totals{BySite: b.history.spent(day)}
-	t.Spent = sum(t.BySite)
-	if day == b.day {
-		t.Held = b.holds.total
-	}
-	return t
 }

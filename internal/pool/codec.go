@@ -114,9 +114,7 @@ func decodeHolds(r *wire.Reader) holds {
 	h := newHolds()
 	for range r.Count() {
 		key := holdKey{r.Text(), r.Site()}
-		c := holdCopy{decodeAmount(r), r.Int(), r.Site()}
-		h.total += c.tokens - h.open[key].tokens
-		h.open[key] = c
+		h.open[key] = holdCopy{decodeAmount(r), r.Int(), r.Site()}
 	}
 	h.clock = r.Int()
 	for range r.Count() {
@@ -139,6 +137,7 @@ func (h *history) encode(w *wire.Writer) {
 	for _, d := range h.days {
 		w.Int(int64(d.day - previous))
 		encodeBySite(w, d.bySite)
+		w.Int(d.held)
 		previous = d.day
 	}
 }
@@ -151,7 +150,7 @@ func decodeHistory(r *wire.Reader) history {
 	var day Day
 	for range r.Below(keptDays + 1) {
 		day += Day(r.Int())
-		h.days = append(h.days, daySpent{day, decodeBySite(r)})
+		h.days = append(h.days, dayTotals{day, decodeBySite(r), r.Int()})
 	}
 	return h
 }

@@ -58,7 +58,7 @@ func (a *Account) gather(t *turn, s span) {
 	if lack <= 0 && coming >= t.outlook.floor(s, rate) {
 		return
 	}
-	givers := t.Board.givers(t.outlook, s)
+	givers := t.Board.givers(t.outlook, s, rank{a.ticket, a.self})
 	for _, sent := range r.sent {
 		g := &givers[sent.to.index()]
 		g.spare, g.quota = g.spare-sent.tokens, g.quota-sent.tokens
@@ -96,12 +96,15 @@ type giver struct {
 	quota int64 // If pressed.
 }
 
-func (b *Board) givers(o outlook, s span) (givers [accounts]giver) {
+func (b *Board) givers(o outlook, s span, asker rank) (givers [accounts]giver) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range givers {
 		if r := &b.reports[i]; b.reachable(addressAt(i)) {
 			quota := r.quota(s, o.day)
+			if r.ticket != 0 && (rank{r.ticket, r.From}).compare(asker) < 0 {
+				quota = 0
+			}
 			givers[i] = giver{quota - o.target(s, float64(r.Rate)), quota}
 		}
 	}

@@ -11,18 +11,19 @@ import (
 // test with days of a second can still look back an hour.
 const keptDays = 4096
 
-// history is what each day spent and what its limit was. Days on which
+// history is what each day spent and held, and what its limit was. Days on which
 // nothing happened take no room.
 type history struct {
-	days     []daySpent // In order.
-	limits   []dayLimit // In order. Each holds until the next.
-	founding int64      // The limit before those.
-	changes  uint64     // How many times the limit has changed.
+	days     []dayTotals // In order.
+	limits   []dayLimit  // In order. Each holds until the next.
+	founding int64       // The limit before those.
+	changes  uint64      // How many times the limit has changed.
 }
 
-type daySpent struct {
+type dayTotals struct {
 	day    Day
 	bySite [mesh.Sites]int64
+	held   int64
 }
 
 type dayLimit struct {
@@ -34,25 +35,28 @@ func (h *history) find(day Day) (int, bool) {
 	if last := len(h.days) - 1; last >= 0 && h.days[last].day == day {
 		return last, true
 	}
-	return slices.BinarySearchFunc(h.days, day, func(d daySpent, day Day) int { return cmp.Compare(d.day, day) })
+	return slices.BinarySearchFunc(h.days, day, func(d dayTotals, day Day) int { return cmp.Compare(d.day, day) })
 }
 
-func (h *history) spend(day Day, site mesh.Site, tokens int64) {
+func (h *history) add(day Day, site mesh.Site, spent, held int64) {
 	i, found := h.find(day)
 	if !found {
-		h.days = slices.Insert(h.days, i, daySpent{day: day})
+		h.days = slices.Insert(h.days, i, dayTotals{day: day})
 	}
-	h.days[i].bySite[site] += tokens
+	h.days[i].bySite[site] += spent
+	h.days[i].held += held
 	if len(h.days) > keptDays {
 		h.days = h.days[1:]
 	}
 }
 
-func (h *history) spent(day Day) (bySite [mesh.Sites]int64) {
-	if i, found := h.find(day); found {
-		return h.days[i].bySite
+func (h *history) totals(day Day) Totals {
+	i, found := h.find(day)
+	if !found {
+		return Totals{}
 	}
-	return bySite
+	d := h.days[i]
+	return Totals{Spent: sum(d.bySite), Held: d.held, BySite: d.bySite}
 }
 
 // adjust relies on changes coming in one order, which the steward sees to.

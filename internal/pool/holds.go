@@ -24,7 +24,6 @@ const closedFor = 30_000
 // at several sites may make a copy at each; all but one are then discarded.
 type holds struct {
 	open   map[holdKey]holdCopy
-	total  int64
 	closed map[string]int64 // When each ID was last closed, in units of closedFor.
 	clock  int64            // The latest of those.
 }
@@ -47,11 +46,6 @@ func (h holds) clone() holds {
 	return h
 }
 
-func (h *holds) add(site mesh.Site, op Op) {
-	h.open[holdKey{op.hold, site}] = holdCopy{op.Tokens, op.at, site}
-	h.total += op.Tokens
-}
-
 func (h *holds) pass(op Op) {
 	key := holdKey{op.hold, op.copy}
 	if c, ok := h.open[key]; ok {
@@ -60,19 +54,14 @@ func (h *holds) pass(op Op) {
 	}
 }
 
-// close returns the tokens that the op frees. If its day is over, they have lapsed already.
-func (h *holds) close(op Op, dayIsOpen bool) int64 {
+// close forgets the copy that the op frees. If its day is over, it has lapsed already.
+func (h *holds) close(op Op, dayIsOpen bool) {
 	if op.hold != "" && op.kind != opDiscard {
 		h.remember(op.hold, op.at/closedFor)
 	}
-	if !op.uses || !dayIsOpen {
-		return 0
+	if op.frees > 0 && dayIsOpen {
+		delete(h.open, holdKey{op.hold, op.copy})
 	}
-	key := holdKey{op.hold, op.copy}
-	tokens := h.open[key].tokens
-	delete(h.open, key)
-	h.total -= tokens
-	return tokens
 }
 
 func (h *holds) remember(id string, when int64) {
@@ -88,11 +77,6 @@ func (h *holds) remember(id string, when int64) {
 func (h *holds) isClosed(id string) bool {
 	_, closed := h.closed[id]
 	return closed
-}
-
-func (h *holds) lapse() {
-	clear(h.open)
-	h.total = 0
 }
 
 // find returns the copy that counts: the lowest site's, unless the ID is closed.
@@ -147,7 +131,7 @@ func (a *Account) tidyHolds(t *turn) {
 		}
 	}
 	for _, key := range sortHoldKeys(done) {
-		op := Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, uses: true}
+		op := Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, frees: h.open[key].tokens}
 		if counts, _, _ := h.find(key.id); counts == key {
 			op.kind, op.at = opRelease, t.Wall.UnixMilli()
 		}

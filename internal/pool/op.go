@@ -10,13 +10,13 @@ type Op struct {
 	Day    Day
 	Tokens int64 // For a charge, the edit's cost.
 
-	kind opKind
-	span span      // give, take
-	peer Address   // give: the beneficiary. take: the giving shard, and the site it named. pass: the new keeper.
-	hold string    // The hold's ID. A pass without one passes the right to change the limit.
-	copy mesh.Site // The site that made the copy of the hold that is meant.
-	uses bool      // charge, release: that copy is this log's, and its tokens return to this site's quota.
-	at   int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
+	kind  opKind
+	span  span      // give, take
+	peer  Address   // give: the beneficiary. take: the giving shard, and the site it named. pass: the new keeper.
+	hold  string    // The hold's ID. A pass without one passes the right to change the limit.
+	copy  mesh.Site // The site that made the copy of the hold that is meant.
+	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
+	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
 }
 
 type opKind uint8
@@ -61,7 +61,7 @@ func (op Op) Encode(w *wire.Writer) {
 	w.Text(op.hold)
 	if op.hold != "" {
 		w.Byte(byte(op.copy))
-		w.Bool(op.uses)
+		w.Uint(uint64(op.frees))
 		w.Int(op.at)
 	}
 }
@@ -77,7 +77,7 @@ func DecodeOp(r *wire.Reader) (op Op) {
 		op.span, op.peer = span(r.Below(uint64(spans))), decodeAddress(r)
 	}
 	if op.hold = r.Text(); op.hold != "" {
-		op.copy, op.uses, op.at = r.Site(), r.Bool(), r.Int()
+		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()
 	}
 	if op.Tokens < 0 && op.kind != opAdjust {
 		r.Fail()

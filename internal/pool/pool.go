@@ -67,7 +67,7 @@ type View struct {
 type Totals struct {
 	Limit  int64             // Of the whole pool. Among accounts, only LimitShard's give it.
 	Spent  int64             // The sum of BySite.
-	Held   int64             // Holds lapse with their day.
+	Held   int64             // For a past day, what was still held when it ended.
 	BySite [mesh.Sites]int64 // Spent, by the site that took the edit.
 }
 

@@ -36,7 +36,7 @@ type figures struct {
 // last call. An idle account's does not change, even from day to day.
 func (a *Account) Report() (r Report, changed bool) {
 	b, day := a.applied, a.ahead.day
-	t := b.totals(day)
+	t := b.history.totals(day)
 	f := figures{
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
 		epoch: b.epoch, live: a.live, present: a.present & b.roster,

@@ -86,7 +86,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 			a.askToPass(t, p.op.hold)
 			continue
 		}
-		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.uses || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
+		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.frees > 0 || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
 			t.closing = append(t.closing, key)
 		}
 		for s, tokens := range p.needs {

@@ -1,0 +1,96 @@
+package pool
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// An audit counts every entry when the first replica applies it, without the
+// accounts' help, and fails the test as soon as a day is overspent.
+type audit struct {
+	w       *world
+	seen    [mesh.Shards]mesh.Vector
+	spent   map[Day]int64
+	held    map[Day]int64
+	holds   map[auditedHold]int64
+	limits  []dayLimit // As the administrators asked.
+	paid    map[int]entry
+	clashes map[int]bool // Edit IDs that were sent with different costs.
+	newest  Day
+}
+
+type auditedHold struct {
+	day Day
+	holdKey
+}
+
+func newAudit(w *world, limit int64) audit {
+	return audit{
+		w: w, spent: map[Day]int64{}, held: map[Day]int64{}, holds: map[auditedHold]int64{},
+		limits: []dayLimit{{0, limit}}, paid: map[int]entry{}, clashes: map[int]bool{},
+	}
+}
+
+func (a *audit) limit(day Day) (limit int64) {
+	for _, l := range a.limits {
+		if l.day <= day {
+			limit = l.limit
+		}
+	}
+	return limit
+}
+
+func (a *audit) free(day Day) int64 { return a.limit(day) - a.spent[day] - a.held[day] }
+
+func (a *audit) applied(r *replica, e entry) {
+	for s, p := range &r.account.applied.purses {
+		if min(p.quota[0], p.quota[1], p.quota[2]) < 0 {
+			a.w.fatalf("%v: quota of span %d is %v after %+v", r.at, s, p.quota, e.op)
+		}
+	}
+	seen := &a.seen[r.at.Shard][e.site]
+	if r.applied[e.site] <= *seen {
+		return
+	}
+	*seen++
+	a.count(e)
+	a.newest = max(a.newest, e.op.Day)
+	for day := max(e.op.Day, a.newest-10); day <= a.newest; day++ {
+		if a.free(day) < 0 {
+			a.w.fatalf("day %d: %d spent and %d held of %d, after %+v", day, a.spent[day], a.held[day], a.limit(day), e.op)
+		}
+	}
+}
+
+func (a *audit) count(e entry) {
+	op := e.op
+	if op.frees > 0 {
+		key := auditedHold{op.Day, holdKey{op.hold, op.copy}}
+		if a.holds[key] == 0 {
+			a.w.fatalf("%+v was closed twice", key)
+		}
+		a.held[op.Day] -= a.holds[key]
+		delete(a.holds, key)
+	}
+	switch op.kind {
+	case opHold:
+		a.holds[auditedHold{op.Day, holdKey{op.hold, e.site}}] = e.call.Tokens
+		a.held[op.Day] += e.call.Tokens
+	case opAdjust:
+		a.limits = append(a.limits, dayLimit{op.Day, e.call.Tokens})
+	case opCharge:
+		rival, duplicate := a.paid[e.call.id]
+		if duplicate && rival.beats(e) {
+			return
+		}
+		a.spent[rival.op.Day] -= rival.op.Tokens
+		a.spent[op.Day] += e.call.Tokens
+		if e.call.id != 0 {
+			a.paid[e.call.id] = e
+		}
+	}
+}
+
+// refused fails the test if an edit was refused on the very day that another site's copy paid for it.
+func (a *audit) refused(c *call) {
+	if e, ok := a.paid[c.id]; ok && !a.clashes[c.id] && len(a.limits) == 1 && e.op.Day >= a.newest && len(a.held) == 0 {
+		a.w.fatalf("edit %d was applied, and its retry refused", c.id)
+	}
+}

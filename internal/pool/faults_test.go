@@ -1,0 +1,158 @@
+package pool
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+var seeds = flag.Int("seeds", 24, "how many seeds of random faults to run")
+
+// TestRandomFaults leans on the audit for safety. Then it heals everything, and
+// requires that every token that is neither spent nor held can still be had.
+func TestRandomFaults(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			limit := []int64{1, 100, 5000, 1_000_000}[seed%4]
+			period := []time.Duration{longDay, 2 * time.Second, longDay}[seed%3]
+			w := newWorld(t, seed, limit, period)
+			s := storm{world: w, limit: limit, holds: seed%5 > 0, limits: seed%5 > 2}
+			w.drive(15*time.Second, s.blow)
+
+			w.heal()
+			w.loss, w.jitter = 0, 0
+			for _, site := range w.sites {
+				site.skew = 0
+			}
+			w.run(patience + 2*time.Second)
+			w.checkTotals()
+			w.checkNothingStranded()
+		})
+	}
+}
+
+// A storm is random requests and random faults.
+type storm struct {
+	*world
+	limit         int64
+	holds, limits bool
+	edits         int
+}
+
+func (s *storm) blow() {
+	if s.rand.IntN(150) == 0 {
+		s.fault()
+	}
+	if s.rand.IntN(10) == 0 {
+		s.request()
+	}
+}
+
+func (s *storm) site() mesh.Site { return mesh.Site(s.rand.IntN(mesh.Sites)) }
+
+func (s *storm) fault() {
+	a, b := s.site(), s.site()
+	switch s.rand.IntN(7) {
+	case 0:
+		s.heal()
+		s.isolate(a)
+	case 1:
+		s.cut[a][b] = a != b
+	case 2:
+		s.heal()
+	case 3:
+		s.loss, s.jitter = s.rand.Float64()*0.2, time.Duration(s.rand.IntN(60))*step
+	case 4:
+		s.sites[1].skew = time.Duration(s.rand.IntN(180)-90) * time.Second
+	default: // Whoever is left out goes on writing, in vain, until it is added again.
+		for shard := range mesh.Shard(4) {
+			s.meet(shard, []mesh.Roster{mesh.Everyone, mesh.Everyone.Without(a)}[s.rand.IntN(2)])
+		}
+	}
+}
+
+func (s *storm) request() {
+	shard := mesh.Shard(s.rand.IntN(4))
+	req := Request{Tokens: 1 + s.rand.Int64N(1+s.limit/[]int64{200, 200, 200, 30, 30, 3}[s.rand.IntN(6)])}
+	hold := fmt.Sprint(shard, "/", s.edits/12-s.rand.IntN(3))
+	switch n := s.rand.IntN(20); {
+	case n < 5 && s.holds:
+		req.Kind, req.Hold, req.TTL = Reserve, hold, time.Duration(1+s.rand.IntN(2000))*ms
+	case n < 6 && s.holds:
+		req.Kind, req.Hold = Release, hold
+	case n < 9 && s.holds:
+		req.Hold = hold
+	case n == 9 && s.limits:
+		shard, req = LimitShard, Request{Kind: SetLimit, Tokens: s.rand.Int64N(3 * s.limit)}
+	}
+	s.edits++
+	for site := range (mesh.RosterOf(s.site(), s.site()) & mesh.Roster(1+s.rand.IntN(7))).All() {
+		c := &call{Request: req}
+		if req.Kind == Charge {
+			c.id = s.edits
+			if s.rand.IntN(20) == 0 {
+				c.Tokens++
+				s.audit.clashes[c.id] = true
+			}
+		}
+		at := s.now.Add(step * time.Duration(1+s.rand.IntN(40)))
+		s.events[at] = append(s.events[at], func() { s.submit(shard, site, c) })
+	}
+}
+
+// checkTotals requires every site's accounts and board to agree with the audit.
+func (w *world) checkTotals() {
+	for shard := range mesh.Shard(mesh.Shards) {
+		w.meet(shard, mesh.Everyone)
+	}
+	w.run(1500 * ms)
+	for day := w.today() - 15; day <= w.today(); day++ {
+		want := [3]int64{w.audit.limit(day), w.audit.spent[day], w.audit.held[day]}
+		for s := range mesh.Everyone.All() {
+			var t Totals
+			for shard := range mesh.Shard(mesh.Shards) {
+				t.Add(w.replica(shard, s).account.Totals(day))
+			}
+			if got := [3]int64{t.Limit, t.Spent, t.Held}; got != want {
+				w.fatalf("site %d, day %d: limit, spent and held are %v, want %v", s, day, got, want)
+			}
+			if posted, complete := w.sites[s].board.Totals(day); complete && posted != t || !complete && day == w.today() {
+				w.fatalf("site %d, day %d: the board says %+v (%v), the accounts %+v", s, day, posted, complete, t)
+			}
+		}
+	}
+}
+
+func (w *world) checkNothingStranded() {
+	for day := w.today(); w.period != longDay && w.today() == day; {
+		w.run(step)
+	}
+	w.run(50 * ms)
+	shard, site := mesh.Shard(w.rand.IntN(mesh.Shards)), mesh.Site(w.rand.IntN(mesh.Sites))
+	free := w.audit.free(w.today())
+	if c := w.call(shard, site, Request{Tokens: free + 1}); c.outcome != refused || c.waited > 0 {
+		w.fatalf("an edit for one more than the %d free tokens %s after %v", free, c.outcome, c.waited)
+	}
+	if c := w.call(shard, site, Request{Tokens: free}); c.outcome != acknowledged {
+		w.fatalf("an edit for all %d free tokens %s after %v", free, c.outcome, c.waited)
+	}
+}
+
+// call submits a request and waits for its outcome.
+func (w *world) call(shard mesh.Shard, site mesh.Site, req Request) *call {
+	c := w.submit(shard, site, &call{Request: req})
+	w.await(c)
+	return c
+}
+
+func (w *world) await(calls ...*call) {
+	for _, c := range calls {
+		for c.outcome == unanswered && w.now.Sub(c.sent) < 2*patience {
+			w.run(step)
+		}
+	}
+}
