@@ -79,10 +79,10 @@ func (a *Account) answer(t *turn) {
 	a.pending = kept
 }
 
-// give keeps its target from an account that only looks ahead, and nothing
-// from one whose requests wait, unless its own have waited longer.
+// give keeps its target from an account that only looks ahead, and next to
+// nothing from one whose requests wait, unless its own have waited longer.
 func (a *Account) give(t *turn, ask Ask) int64 {
-	var keep int64
+	keep := a.demand.imminent()
 	if ask.ticket == 0 {
 		keep = t.outlook.target(ask.span, a.demand.rate)
 	}
