@@ -13,7 +13,7 @@ type turn struct {
 	day     Day
 	outlook outlook
 	quota   [spans]int64
-	needs   [spans]int64 // Of the waiting requests.
+	needs   [spans]int64 // Of the requests that must go on waiting.
 	closing []holdKey    // What this log is closing or passing. The zero key is the right to change the limit.
 	ops     []Op
 	asks    []Ask
@@ -89,8 +89,14 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.frees > 0 || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
 			t.closing = append(t.closing, key)
 		}
+		// What can be paid now is not sent on, even to an older rival: that only delays both.
+		payable := p.needs[today] <= t.quota[today] && p.needs[later] <= t.quota[later]
 		for s, tokens := range p.needs {
-			t.needs[s] = addCapped(t.needs[s], tokens)
+			if payable {
+				t.quota[s] -= tokens
+			} else {
+				t.needs[s] = addCapped(t.needs[s], tokens)
+			}
 		}
 	}
 	if t.needs == [spans]int64{} {
