@@ -84,7 +84,7 @@ func (a *Account) answer(t *turn) {
 func (a *Account) give(t *turn, ask Ask) int64 {
 	keep := a.demand.imminent()
 	if ask.ticket == 0 {
-		keep = t.outlook.target(ask.span, a.demand.rate)
+		keep = max(keep, t.outlook.target(ask.span, a.demand.rate))
 	}
 	if (rank{a.ticket, a.self}).compare(ask.rank()) < 0 {
 		keep = addCapped(keep, t.needs[ask.span])

@@ -66,7 +66,7 @@ func (a *Account) gather(t *turn, s span) {
 	start := firstGiver(&givers, a.self)
 	if lack > 0 {
 		got := a.askAround(t, s, &givers, start, lack, a.ticket, func(g giver) int64 { return g.spare })
-		got += a.askAround(t, s, &givers, start, lack-got, a.ticket, func(g giver) int64 { return g.quota })
+		got += a.askAround(t, s, &givers, a.self.index(), lack-got, a.ticket, func(g giver) int64 { return g.quota })
 		coming = addCapped(coming, got)
 	}
 	if coming < t.outlook.floor(s, rate) {
