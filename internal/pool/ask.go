@@ -82,7 +82,10 @@ func (a *Account) answer(t *turn) {
 // give keeps its target from an account that only looks ahead, and next to
 // nothing from one whose requests wait, unless its own have waited longer.
 func (a *Account) give(t *turn, ask Ask) int64 {
-	keep := a.demand.imminent()
+	var keep int64
+	if ask.span == today {
+		keep = a.demand.imminent()
+	}
 	if ask.ticket == 0 {
 		keep = max(keep, t.outlook.target(ask.span, a.demand.rate))
 	}

@@ -8,8 +8,9 @@ import (
 
 // requests are an account's asks for one span that may still be answered.
 type requests struct {
-	day  Day
-	sent []sentAsk
+	day    Day
+	sent   []sentAsk
+	misses int // Asks that came to nothing. Each moves the next round on, past an account that may be dead.
 }
 
 type sentAsk struct {
@@ -21,7 +22,12 @@ type sentAsk struct {
 }
 
 func (r *requests) expire(now mesh.Instant, day Day) {
-	r.sent = slices.DeleteFunc(r.sent, func(s sentAsk) bool { return s.until <= now || r.day != day })
+	r.sent = slices.DeleteFunc(r.sent, func(s sentAsk) bool {
+		if s.until <= now && s.due == s.tokens {
+			r.misses = (r.misses + 1) % accounts
+		}
+		return s.until <= now || r.day != day
+	})
 	r.day = day
 }
 
@@ -63,10 +69,10 @@ func (a *Account) gather(t *turn, s span) {
 		g := &givers[sent.to.index()]
 		g.spare, g.quota = g.spare-sent.tokens, g.quota-sent.tokens
 	}
-	start := firstGiver(&givers, a.self)
+	start := firstGiver(&givers, a.self) + r.misses
 	if lack > 0 {
 		got := a.askAround(t, s, &givers, start, lack, a.ticket, func(g giver) int64 { return g.spare })
-		got += a.askAround(t, s, &givers, a.self.index(), lack-got, a.ticket, func(g giver) int64 { return g.quota })
+		got += a.askAround(t, s, &givers, a.self.index()+r.misses, lack-got, a.ticket, func(g giver) int64 { return g.quota })
 		coming = addCapped(coming, got)
 	}
 	if coming < t.outlook.floor(s, rate) {

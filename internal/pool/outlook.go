@@ -5,6 +5,9 @@ import "math"
 const (
 	// horizon is the most seconds of its own spending that an account gathers or defends.
 	horizon = 20.0
+	// margin is added to the runway. Reports are about this old, so at the very end it is
+	// better to keep tokens than to chase differences that have gone.
+	margin = 0.25
 	// lowWater is the part of its target at which an account asks for more.
 	lowWater = 0.7
 	// lastSeconds is the runway below which idle accounts keep nothing.
@@ -62,7 +65,7 @@ func (o *outlook) target(s span, rate float64) int64 {
 		return o.totals.Limit / accounts
 	}
 	reserve := o.reserve()
-	seconds := min((o.free-reserve*accounts)/max(o.rate, rate, 1e-9), horizon)
+	seconds := min((o.free-reserve*accounts)/max(o.rate, rate, 1e-9)+margin, horizon)
 	return whole(reserve + rate*seconds)
 }
 

@@ -181,11 +181,6 @@ func recode[T interface{ Encode(*wire.Writer) }](t testing.TB, value T, decode f
 	return value
 }
 
-func encoded(a *Account) (w wire.Writer) {
-	a.Encode(&w)
-	return w
-}
-
 // meet starts an epoch from the longest logs among the participants of the
 // newest epoch. The others lose their tails, and get a snapshot.
 func (w *world) meet(shard mesh.Shard, roster mesh.Roster) {
@@ -202,7 +197,7 @@ func (w *world) meet(shard mesh.Shard, roster mesh.Roster) {
 	}
 	w.epochs++
 	logs, epoch := newest.logs, newest.epoch
-	snapshot, paid := encoded(newest.account), maps.Clone(newest.paid)
+	snapshot, paid := bytesOf(newest.account), maps.Clone(newest.paid)
 	for s := range roster.All() {
 		r := w.replica(shard, s)
 		if r.epoch == epoch {
@@ -224,7 +219,7 @@ func (w *world) meet(shard mesh.Shard, roster mesh.Roster) {
 func (w *world) checkAlike(shard mesh.Shard, roster mesh.Roster) {
 	first := w.replica(shard, roster.First()).account
 	for s := range roster.All() {
-		if other := w.replica(shard, s).account; !slices.Equal(encoded(first), encoded(other)) {
+		if other := w.replica(shard, s).account; !slices.Equal(bytesOf(first), bytesOf(other)) {
 			w.fatalf("shard %d: books differ:\n%+v\n%+v", shard, *first.applied, *other.applied)
 		}
 	}

@@ -1,0 +1,52 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func TestGate(t *testing.T) {
+	g := NewGate(0, 10*time.Second)
+	var now mesh.Instant
+	clock := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
+	expect := func(why string, wall int64, want Day) {
+		t.Helper()
+		if got := g.Today(now, clock(wall)); got != want {
+			t.Errorf("%s: day %d, want %d", why, got, want)
+		}
+	}
+	expect("one clock opens nothing", 1009, 0)
+	g.Heard(now, 1, clock(1009))
+	expect("two agree", 1009, 100)
+	expect("this one runs fast", 5000, 100)
+
+	now = now.Add(time.Second)
+	expect("a reading keeps time", 1010, 101)
+	g.Heard(now, 2, clock(9000))
+	expect("another runs fast", 1010, 101)
+
+	now = now.Add(3 * time.Second)
+	g.Heard(now, 1, clock(1013))
+	expect("this one runs fast after the other's reading has aged", 9003, 101)
+
+	g.Heard(now, 1, clock(1020))
+	g.Heard(now, 2, clock(1020))
+	expect("this one is slow", 10, 102)
+	g.Heard(now, 1, clock(10))
+	expect("a day does not reopen", 10, 102)
+	g.Opened(200)
+	expect("a day was opened elsewhere", 10, 200)
+}
+
+func TestADayDoesNotReopenAfterARestart(t *testing.T) {
+	before, after := NewAccount(0, 0, 192_000), NewAccount(0, 0, 192_000)
+	before.Apply(1, Op{kind: opCharge, Day: 7, Tokens: 1})
+	if err := after.Decode(readerOf(before)); err != nil {
+		t.Fatal(err)
+	}
+	if op, verdict := after.Admit(View{Today: 6, Board: NewBoard(0, 192_000)}, charge(1)); verdict != Paid || op.Day != 7 {
+		t.Errorf("got %+v, verdict %d, want a charge to day 7", op, verdict)
+	}
+}
