@@ -3,10 +3,12 @@
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
-test: lint
+test: lint test-web
 	go test -race ./...
 
 lint:
-	test -z "$$(gofmt -l client cmd internal)"
+	test -z "$$(gofmt -l client cmd internal web/*.go)"
 	go vet ./...
 	go tool staticcheck ./...
+
+include web/web.mk

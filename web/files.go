@@ -18,7 +18,6 @@ import (
 var dist embed.FS
 
 var contentTypes = map[string]string{
-	".html":  "text/html; charset=utf-8",
 	".js":    "text/javascript; charset=utf-8",
 	".css":   "text/css; charset=utf-8",
 	".txt":   "text/plain; charset=utf-8",
@@ -42,7 +41,7 @@ var embedded = sync.OnceValue(func() map[string]*file {
 			return err
 		}
 		plain, err := dist.ReadFile(name)
-		files[strings.TrimPrefix(name, "dist/")] = newFile(path.Ext(name), plain)
+		files[strings.TrimPrefix(name, "dist")] = newFile(path.Ext(name), plain)
 		return err
 	})
 	if err != nil {

@@ -6,8 +6,11 @@
 package web
 
 import (
+	"crypto/rand"
+	"html"
 	"net/http"
 	"net/url"
+	"os"
 	"regexp"
 	"strings"
 )
@@ -19,7 +22,8 @@ var Patterns = []string{"GET /{$}", "GET /d/{doc}", "GET /cluster", "GET /offlin
 // Handler serves the pages. origins, which may be nil, gives the URLs beyond this node's
 // own that a page may call: the other nodes, for when this one fails.
 func Handler(origins func() []string) http.Handler {
-	files := embedded()
+	// "quillmesh dev" tells its nodes where the cluster page can cut and heal sites.
+	devControl := os.Getenv("QUILLMESH_DEV_CONTROL")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("X-Content-Type-Options", "nosniff")
@@ -27,51 +31,52 @@ func Handler(origins func() []string) http.Handler {
 		h.Set("Cross-Origin-Opener-Policy", "same-origin")
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
-		name, immutable := locate(r.URL.Path)
-		f, ok := files[name]
-		if !ok {
-			http.NotFound(w, r)
-			return
-		}
-		if immutable {
-			h.Set("Cache-Control", "public, max-age=31536000, immutable")
-		} else {
+		switch f := embedded()[r.URL.Path]; {
+		case pagePath.MatchString(r.URL.Path):
+			reachable := []string{devControl}
+			if origins != nil {
+				reachable = append(reachable, origins()...)
+			}
+			servePage(w, reachable, devControl)
+		case f != nil && r.URL.Path == "/offline.js":
 			h.Set("Cache-Control", "no-cache")
-			h.Set("Content-Security-Policy", policy(origins))
+			h.Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'")
+			f.serve(w, r)
+		case f != nil && strings.HasPrefix(r.URL.Path, "/assets/"):
+			h.Set("Cache-Control", "public, max-age=31536000, immutable") // The name has a hash of the content.
+			f.serve(w, r)
+		default:
+			http.NotFound(w, r)
 		}
-		f.serve(w, r)
 	})
 }
 
-var editorPath = regexp.MustCompile(`^/d/[a-z0-9][a-z0-9._-]{0,127}$`)
+var (
+	pagePath  = regexp.MustCompile(`^/(|cluster|d/[a-z0-9][a-z0-9._-]{0,127})$`)
+	plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
+)
 
-// locate names the file behind a path. Assets carry a hash of their content in their names.
-func locate(path string) (name string, immutable bool) {
-	switch {
-	case path == "/", path == "/cluster", editorPath.MatchString(path):
-		return "index.html", false
-	case path == "/offline.js":
-		return "offline.js", false
-	case strings.HasPrefix(path, "/assets/"):
-		return path[1:], true
-	}
-	return "", false
+// servePage sends the one HTML file, whose script tells the pages apart by their paths.
+// It cannot be cached, because CodeMirror's style sheet needs a new nonce each time.
+func servePage(w http.ResponseWriter, origins []string, devControl string) {
+	nonce := rand.Text()
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Security-Policy", policy(origins, nonce))
+	fill := strings.NewReplacer("{{.Nonce}}", nonce, "{{.DevControl}}", html.EscapeString(devControl))
+	fill.WriteString(w, string(embedded()["/index.html"].plain))
 }
 
-var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
-
-// policy allows nothing inline, and no string to become markup or script.
-func policy(origins func() []string) string {
+// policy allows no inline script, and no string to become markup or script.
+func policy(origins []string, nonce string) string {
 	connect := "'self'"
-	if origins != nil {
-		for _, origin := range origins() {
-			u, err := url.Parse(origin)
-			if err == nil && (u.Scheme == "http" || u.Scheme == "https") && plainHost.MatchString(u.Host) {
-				connect += " " + u.Scheme + "://" + u.Host
-			}
+	for _, origin := range origins {
+		u, err := url.Parse(origin)
+		if err == nil && (u.Scheme == "http" || u.Scheme == "https") && plainHost.MatchString(u.Host) {
+			connect += " " + u.Scheme + "://" + u.Host
 		}
 	}
-	return "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; img-src 'self' data:; " +
-		"connect-src " + connect + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-		"require-trusted-types-for 'script'; trusted-types offline"
+	return "default-src 'none'; script-src 'self'; style-src 'self' 'nonce-" + nonce + "'; font-src 'self'; " +
+		"img-src 'self' data:; connect-src " + connect + "; base-uri 'none'; form-action 'none'; " +
+		"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types offline"
 }

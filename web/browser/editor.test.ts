@@ -1,0 +1,218 @@
+// The editor in Chromium, against three real nodes.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import { type Cluster, createDocument, type Site, startCluster } from "./cluster";
+import { eventually, launch, Person } from "./person";
+
+let browser: Browser;
+let cluster: Cluster;
+
+before(async () => ([browser, cluster] = await Promise.all([launch(), startCluster("--size=20000")])));
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+async function arrive(t: TestContext, name: string, site: Site, doc: string): Promise<Person> {
+  const person = await Person.arrive(browser, name);
+  t.after(async () => {
+    await person.computer.close();
+    assert.deepEqual(person.troubles, []);
+  });
+  return person.open(`${site.url}/d/${doc}`);
+}
+
+/** Waits until everything is saved, and every screen and site has one text. */
+function agreed(doc: string, people: Person[]): Promise<string> {
+  return eventually(async () => {
+    for (const person of people) await person.indicates("saved");
+    const texts = await Promise.all(people.map((person) => person.text()));
+    for (const site of cluster.sites) texts.push((await site.client.read(doc, { fresh: true })).text);
+    for (const text of texts) assert.equal(text, texts[0]);
+    return texts[0];
+  });
+}
+
+test("three people type in one sentence through a cut, a reload and a killed site", async (t) => {
+  const sentence = "The 🏠 Seller shall [] deliver 𝔸 goods.";
+  await createDocument(cluster, "sentence", sentence);
+  const [varnholm, kestrelBay, northmoor] = cluster.sites;
+  const people = await Promise.all(["Ada", "Bo", "Cy"].map((name, i) => arrive(t, name, cluster.sites[i], "sentence")));
+  const [ada, bo, cy] = people;
+
+  // Each types from an alphabet of their own, so the final text can be sorted back into each one's keystrokes.
+  const alphabets = [[..."αβγδεζη😀😁"], [..."0123456🙂🙃"], [..."QWXYZJK🚀🚁"]];
+  const typed: string[][] = [[], [], []];
+  let strokes = 0;
+  async function type(person: Person, count: number): Promise<void> {
+    const i = people.indexOf(person);
+    for (let n = 1; n <= count; n++) {
+      typed[i].push(alphabets[i][(strokes++ * 7 + typed[i].length) % alphabets[i].length]);
+      await person.type(typed[i].at(-1)!);
+      if (n % 5 === 0) (typed[i].pop(), await person.page.keyboard.press("Backspace"));
+    }
+  }
+  /** Everyone keeps typing until some time after the fault has had its effect. */
+  async function during(fault: () => Promise<unknown>): Promise<void> {
+    let over = false;
+    const typing = people.map(async (person) => {
+      for (let bursts = 0; !over && bursts < 12; bursts++) await type(person, 6);
+      await type(person, 12);
+    });
+    await fault().finally(() => (over = true));
+    await Promise.all(typing);
+  }
+  const own = (text: string, i: number) => [...text].filter((character) => alphabets[i].includes(character)).join("");
+
+  for (const person of people) await person.select("[");
+  await during(async () => {});
+
+  await during(async () => {
+    await cluster.order("cut", northmoor);
+    await cy.page.waitForSelector(".indicator .detail:text-matches('Varnholm|Kestrel Bay')", { state: "attached" });
+  });
+  await during(() => cluster.order("heal"));
+
+  // Bo's last keystrokes cannot leave his computer before he reloads, and he carries on where his cursor was.
+  for (const site of cluster.sites) await bo.computer.route(`${site.url}/v1/docs/sentence/edits`, (route) => route.abort());
+  await Promise.all([type(ada, 12), type(cy, 12), type(bo, 12).then(() => bo.reload())]);
+  assert.equal(own(await bo.text(), 1), typed[1].join(""));
+  await during(() => bo.computer.unrouteAll());
+  await agreed("sentence", people);
+
+  await during(() => cluster.order("kill", varnholm));
+  await ada.indicates("saved");
+  await ada.reload(); // Her page came from the dead site.
+  assert.equal(own(await ada.text(), 0), typed[0].join(""));
+  await cluster.order("restart", varnholm);
+
+  const text = await agreed("sentence", people);
+  for (const i of [0, 1, 2]) assert.equal(own(text, i), typed[i].join(""));
+  assert.equal([...text].filter((character) => !alphabets.flat().includes(character)).join(""), sentence);
+  assert.equal((await kestrelBay.client.read("sentence")).length, [...sentence].length + typed.flat().length);
+});
+
+test("someone who can reach only a cut-off site is told so, and loses nothing", async (t) => {
+  await createDocument(cluster, "island", "One. Two.");
+  const [varnholm, kestrelBay, northmoor] = cluster.sites;
+  const [ada, cy] = await Promise.all([arrive(t, "Ada", varnholm, "island"), arrive(t, "Cy", northmoor, "island")]);
+  for (const site of [varnholm, kestrelBay]) await cy.computer.route(`${site.url}/**`, (route) => route.abort());
+  await cluster.order("cut", northmoor);
+  await cy.indicates("stale");
+  await Promise.all([cy.select("One").then(() => cy.type(" for Cy")), ada.select("Two").then(() => ada.type(" for Ada"))]);
+  await ada.indicates("saved");
+  assert.notEqual(await cy.page.getAttribute(".indicator", "data-state"), "saved");
+  await cluster.order("heal");
+  assert.equal(await agreed("island", [ada, cy]), "One for Cy. Two for Ada.");
+});
+
+test("an edit whose answer is lost is applied once, and a closed tab's text is saved by the tab that is left", async (t) => {
+  await createDocument(cluster, "tabs", "One. Two.");
+  const first = await arrive(t, "Ada", cluster.sites[0], "tabs");
+  const second = await (await first.newTab()).open(first.page.url());
+  await second.page.route("**/edits", async (route) => (await route.fetch().catch(() => {}), route.abort().catch(() => {})));
+  await second.select("Two");
+  await second.type(" in the second tab");
+  await first.select("One");
+  await first.type(" in the first tab");
+  await second.page.close();
+  await eventually(async () => assert.equal(await agreed("tabs", [first]), "One in the first tab. Two in the second tab."));
+  assert.deepEqual(await first.page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("draft"))), []);
+});
+
+test("after a long absence the text is merged, and the overlap is shown", async (t) => {
+  await createDocument(cluster, "absence", "The Buyer may end this lease.\nRent is due monthly.");
+  const [ada, bo] = await Promise.all([arrive(t, "Ada", cluster.sites[0], "absence"), arrive(t, "Bo", cluster.sites[1], "absence")]);
+  await ada.page.route("**/edits", (route) => route.abort());
+  await ada.select("due monthly");
+  await ada.type(" in advance");
+  await ada.select("Buyer ", "may");
+  await ada.type("shall");
+  await ada.page.goto("about:blank");
+  await ada.page.unrouteAll();
+
+  // A version is usable for 250,000 edits or 7 days, so the 410s here are the test's own.
+  const { version } = await cluster.sites[0].client.read("absence");
+  await ada.page.route(
+    (url) => url.pathname.startsWith("/v1/docs/absence"),
+    (route, request) => {
+      const { searchParams } = new URL(request.url());
+      const old = [searchParams.get("at"), searchParams.get("since"), request.postDataJSON()?.base].includes(version);
+      return old ? route.fulfill({ status: 410, json: { code: "version_too_old" } }) : route.fallback();
+    },
+  );
+  await bo.select("Buyer ", "may");
+  await bo.type("must");
+  await bo.select("", "Rent");
+  await bo.type("The rent");
+  await bo.indicates("saved");
+  await cluster.sites[0].client.read("absence", { fresh: true });
+
+  await ada.open(`${cluster.sites[0].url}/d/absence`);
+  assert.equal(await agreed("absence", [ada, bo]), "The Buyer shallmust end this lease.\nThe rent is due monthly in advance.");
+  assert.deepEqual(await ada.page.locator(".review dd").allTextContents(), ["may", "shall", "must"]);
+});
+
+test("markup in a document or a name stays text, in the editor, the outline, the cursors, the authors and the redline", async (t) => {
+  const markup = `<img src=x onerror="alert(1)"><script>alert(2)</script>`;
+  const name = `"><img src=x onerror=alert(3)>`;
+  await createDocument(cluster, "markup", `# ${markup}\nEnd.`);
+  const [ada, eve] = await Promise.all([arrive(t, "Ada", cluster.sites[0], "markup"), arrive(t, name, cluster.sites[1], "markup")]);
+  const { page } = ada;
+  await page.click("text=Versions");
+  await page.fill(".panel input", "Before <b>");
+  await page.click(".panel button.primary");
+  await page.waitForSelector(".versions >> text=before-b");
+
+  await eve.select("End.");
+  await eve.page.keyboard.insertText(markup);
+  assert.equal(await agreed("markup", [ada, eve]), `# ${markup}\nEnd.${markup}`);
+  assert.equal(await page.textContent(".outline button"), markup);
+  assert.equal(await page.getAttribute(".their-caret", "data-name"), name);
+  await page.click("text=Authors");
+  await eventually(async () =>
+    assert.ok((await page.$$eval("[data-authors]", (all) => all.map((e) => e.dataset.authors))).some((a) => a!.includes(name))),
+  );
+  await page.click("text=Changes since");
+  await page.waitForSelector(".redline ins");
+  assert.equal((await page.locator(".redline ins").allTextContents()).join(""), markup);
+  assert.equal(await page.locator("body :is(img[src], script)").count(), 0);
+});
+
+test("undo takes back only one's own typing, and separators that others wrote stay as they are", async (t) => {
+  await createDocument(cluster, "undo", "One\r\nTwo\rThree\u2028Four.");
+  const [ada, bo] = await Promise.all([arrive(t, "Ada", cluster.sites[0], "undo"), arrive(t, "Bo", cluster.sites[1], "undo")]);
+  const holds = (text: string) => eventually(async () => assert.equal((await cluster.sites[2].client.read("undo")).text, text));
+  await ada.page.keyboard.press("Control+End");
+  await ada.page.keyboard.insertText(" Ada's.");
+  await bo.select(" Ada");
+  await bo.type(" and Bo");
+  await holds("One\r\nTwo\rThree\u2028Four. Ada and Bo's.");
+  await ada.page.waitForSelector("text=and Bo");
+  await ada.page.keyboard.press("Control+z");
+  await holds("One\r\nTwo\rThree\u2028Four. and Bo");
+});
+
+test("concurrent rewrites of the same words are marked", async (t) => {
+  await createDocument(cluster, "rivals", "The Buyer may end it.");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "rivals");
+  const { version: base } = await cluster.sites[0].client.read("rivals");
+  await cluster.sites[1].client.edit("rivals", { base, patches: [{ at: 10, delete: 3, insert: "shall" }], tokens: 700 });
+  await cluster.sites[2].client.edit("rivals", { base, patches: [{ at: 10, delete: 3, insert: "must" }], tokens: 300 });
+  await eventually(async () => assert.match((await ada.page.locator(".overlap").allTextContents()).join(""), /^(shall|must)+$/));
+});
+
+test("the list creates a document, and the cluster page cuts and heals a site", async (t) => {
+  const { page } = await arrive(t, "Ada", cluster.sites[0], "contract");
+  await page.click(".brand");
+  await page.waitForSelector(".documents >> text=contract");
+  await page.fill("input", "Déjà Vu Lease");
+  await page.click("text=Create");
+  await page.waitForURL("**/d/deja-vu-lease");
+
+  await page.goto(`${cluster.sites[0].url}/cluster`);
+  await page.waitForSelector(".total >> text=of 15,000,000 spent");
+  await page.click("text=Cut off Northmoor");
+  await page.waitForSelector(".site.down[data-site=northmoor]");
+  await page.click("text=Heal Northmoor");
+  await eventually(async () => assert.deepEqual([await page.locator(".site").count(), await page.locator(".sites .down").count()], [3, 0]));
+});

@@ -1,0 +1,87 @@
+import { execFileSync } from "node:child_process";
+import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
+import { pause } from "../src/client/client";
+
+/** No test depends on speed: this only ends one that is stuck. */
+const patienceMs = 90_000;
+
+export function launch(): Promise<Browser> {
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({ executablePath, args: ["--disable-quic"] });
+}
+
+/** Repeats a check until it stops throwing. */
+export async function eventually<T>(check: () => Promise<T>): Promise<T> {
+  for (const deadline = Date.now() + patienceMs; ; await pause(50)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+/** Someone at a computer of their own, with one tab open. */
+export class Person {
+  private constructor(
+    readonly computer: BrowserContext,
+    readonly page: Page,
+    /** Uncaught errors, dialogs and breaches of the content security policy, in any tab. */
+    readonly troubles: string[],
+  ) {}
+
+  static async arrive(browser: Browser, name: string): Promise<Person> {
+    const computer = await browser.newContext({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
+    const troubles: string[] = [];
+    computer.setDefaultTimeout(patienceMs);
+    computer.on("weberror", (error) => troubles.push(String(error.error().stack)));
+    computer.on("dialog", (dialog) => (troubles.push(`dialog: ${dialog.message()}`), dialog.accept()));
+    computer.on("console", (message) => /Content Security|Trusted|CodeMirror/.test(message.text()) && troubles.push(message.text()));
+    await computer.addInitScript((chosen) => location.protocol.startsWith("http") && localStorage.setItem("name", chosen), name);
+    return new Person(computer, await computer.newPage(), troubles);
+  }
+
+  async newTab(): Promise<Person> {
+    return new Person(this.computer, await this.computer.newPage(), this.troubles);
+  }
+
+  async open(url: string): Promise<this> {
+    await this.page.goto(url);
+    await this.page.waitForSelector(".cm-line");
+    return this;
+  }
+
+  async reload(): Promise<void> {
+    await this.page.reload();
+    await this.page.waitForSelector(".cm-line");
+  }
+
+  /** The text on screen, which for a short document is all of it. */
+  text(): Promise<string> {
+    return this.page.$$eval(".cm-line", (lines) => lines.map((line) => line.textContent).join("\n"));
+  }
+
+  /** Selects the first `old` that follows `after`, as a drag of the mouse would. */
+  async select(after: string, old = ""): Promise<void> {
+    const selected = ([before, chosen]: string[]) => {
+      const line = [...document.querySelectorAll(".cm-line")].find((l) => l.textContent!.includes(before + chosen))!;
+      const place = (offset: number): [Node, number] => {
+        const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
+        while (offset > (walker.nextNode() as Text).length) offset -= (walker.currentNode as Text).length;
+        return [walker.currentNode, offset];
+      };
+      const start = line.textContent!.indexOf(before + chosen) + before.length;
+      getSelection()!.setBaseAndExtent(...place(start), ...place(start + chosen.length));
+      document.dispatchEvent(new Event("selectionchange"));
+    };
+    await eventually(() => this.page.evaluate(selected, [after, old]));
+  }
+
+  type(text: string): Promise<void> {
+    return this.page.keyboard.type(text, { delay: 25 });
+  }
+
+  async indicates(state: string): Promise<void> {
+    await this.page.waitForSelector(`.indicator[data-state="${state}"]`);
+  }
+}

@@ -1,0 +1,172 @@
+import { EventParser } from "./events";
+import { type Call, Link } from "./link";
+import { type Ack, type Edit, isRefusal, type Node, type Reading, type WatchEvent } from "./protocol";
+
+export interface Options {
+  /** Nodes to try, the preferred one first. `discover` adds the rest. */
+  urls: string[];
+  credential?: string;
+  /** Begins the IDs of this client's edits. With security on, it must be the credential's name. */
+  name?: string;
+}
+
+export interface ReadOptions {
+  from?: number;
+  to?: number;
+  at?: string;
+  fresh?: boolean;
+  /** Versions that the text must include. By default, those of this client's edits. */
+  after?: string[];
+  signal?: AbortSignal;
+}
+
+/** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
+const mostVersions = 4;
+
+/** A writer that nobody has used before. */
+export function newWriter(name: string): string {
+  const random = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => (byte % 36).toString(36));
+  return `${name}/${random.join("")}`;
+}
+
+/**
+ * A client of a Quillmesh cluster, for browsers and Node.js. It numbers edits, repeats a request at
+ * another site until it has a definite answer, and reads its own writes wherever it ends up.
+ */
+export class Client {
+  nodes: Node[];
+  credential?: string;
+  /** Requests that have gone unanswered since one was last answered. */
+  failures = 0;
+
+  private current = 0;
+  private leave = new AbortController();
+  private writer: string;
+  private count = 0;
+  private written = new Map<string, string[]>();
+
+  constructor(options: Options) {
+    this.nodes = options.urls.map((url) => ({ url, site: "" }));
+    this.credential = options.credential;
+    this.writer = newWriter(options.name ?? "client");
+  }
+
+  /** The node in use. Moving to another aborts whatever was asked through this link. */
+  get link(): Link {
+    return new Link(this.nodes[this.current], this.credential, this.leave.signal);
+  }
+
+  /** Learns the cluster's other nodes. */
+  async discover(signal?: AbortSignal): Promise<void> {
+    await this.persist(async (link) => {
+      const [self, ...others] = (await link.json<{ nodes: Node[] }>("/v1/nodes")).nodes;
+      link.node.site = self.site;
+      // The address that has just worked beats the one that the node gives for itself.
+      if (link.node !== this.nodes[this.current]) return;
+      this.nodes = [link.node, ...others.filter((node) => node.url)];
+      this.current = 0;
+    }, signal);
+  }
+
+  /** Makes a request that is safe to repeat. It fails only on a refusal, or on `signal`. */
+  call<T>(path: string, call?: Call, signal?: AbortSignal): Promise<T> {
+    return this.persist((link) => link.json<T>(path, call), signal);
+  }
+
+  create(doc: string): Promise<{ version: string }> {
+    return this.call(`/v1/docs/${doc}`, { method: "PUT" });
+  }
+
+  /** Makes an edit under the next ID. It is applied and charged once, however often it has to be sent. */
+  async edit(doc: string, edit: Omit<Edit, "id">, signal?: AbortSignal): Promise<Ack> {
+    const ack = await this.call<Ack>(`/v1/docs/${doc}/edits`, { body: { ...edit, id: `${this.writer}:${++this.count}` } }, signal);
+    // A list that is too long means "read afresh", which covers any versions left out of it.
+    const known = this.written.get(doc) ?? [];
+    this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((version) => version !== edit.base), ack.version]);
+    return ack;
+  }
+
+  async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {
+    const path = `/v1/docs/${doc}`;
+    if (query.at) return this.call(path, { query }, signal);
+
+    const written = this.written.get(doc);
+    const versions = after ?? written ?? [];
+    const reading = await this.persist(async (link) => {
+      if (query.fresh || versions.length > mostVersions) return link.json<Reading>(path, { query: { ...query, fresh: true } });
+      // A node's text never goes backwards, so it is enough that it has had each version in turn.
+      for (const version of versions.slice(0, -1)) await link.json(path, { query: { after: version, to: 0 } });
+      return link.json<Reading>(path, { query: { ...query, after: versions.at(-1) } });
+    }, signal);
+    if (!after && this.written.get(doc) === written) this.written.set(doc, [reading.version]);
+    return reading;
+  }
+
+  /**
+   * Follows a document from `since()`, which is asked again for each new connection. Events come in
+   * the batches in which they arrived. It ends only on a refusal, or on `signal`.
+   */
+  watch(doc: string, since: () => string | undefined, receive: (events: WatchEvent[]) => void, signal?: AbortSignal): Promise<never> {
+    return this.persist(async (link) => {
+      const parser = new EventParser();
+      // A node sends its status every second, so a longer silence is a dead connection.
+      const call = { query: { since: since(), cursors: true }, patienceMs: 4000 };
+      for await (const text of link.stream(`/v1/docs/${doc}/watch`, call, signal)) {
+        this.failures = 0;
+        receive(parser.feed(text));
+      }
+      throw new Error("the node ended the stream");
+    }, signal);
+  }
+
+  /** Moves to a site whose copy of the document is not stale, if there is one. */
+  async seekFresh(doc: string): Promise<void> {
+    const here = this.nodes[this.current];
+    const probes = this.nodes
+      .filter((node, i) => node.site !== here.site && i === this.nodes.findIndex((first) => first.site === node.site))
+      .map(async (node) => {
+        const reading = await new Link(node, this.credential).json<Reading>(`/v1/docs/${doc}`, { query: { to: 0 } });
+        if (reading.stale) throw new Error("stale");
+        return node;
+      });
+    const fresh = await Promise.any(probes).catch(() => undefined);
+    if (fresh && here === this.nodes[this.current]) this.moveTo(this.nodes.indexOf(fresh));
+  }
+
+  private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    for (;;) {
+      signal?.throwIfAborted();
+      const { link, leave } = this;
+      try {
+        const result = await attempt(link);
+        this.failures = 0;
+        return result;
+      } catch (error) {
+        if (isRefusal(error)) throw error;
+        signal?.throwIfAborted();
+        if (leave.signal.aborted) continue; // Another request has already moved on.
+        this.failures++;
+        this.moveTo(this.next());
+        if (this.failures >= Math.min(3, this.nodes.length)) await pause(Math.min(50 * this.failures, 1000) * (0.5 + Math.random()));
+      }
+    }
+  }
+
+  /** Any node of the next site: when a site fails, its other nodes are likely to fail too. */
+  private next(): number {
+    const sites = [...new Set(this.nodes.map((node) => node.site || node.url))];
+    const here = this.nodes[this.current];
+    const site = sites[(sites.indexOf(here.site || here.url) + 1) % sites.length];
+    const choices = this.nodes.filter((node) => (node.site || node.url) === site);
+    return this.nodes.indexOf(choices[Math.floor(Math.random() * choices.length)]);
+  }
+
+  private moveTo(index: number): void {
+    if (index < 0 || index === this.current) return;
+    this.current = index;
+    this.leave.abort();
+    this.leave = new AbortController();
+  }
+}
+
+export const pause = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));

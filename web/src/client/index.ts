@@ -1,0 +1,5 @@
+// The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
+export { Client, newWriter } from "./client";
+export * from "./protocol";
+export { type Host, Session } from "./session";
+export { type Draft, Sync } from "../sync/sync";

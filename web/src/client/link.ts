@@ -1,0 +1,81 @@
+import { isRefusal, type Node, Problem } from "./protocol";
+
+export type Query = Record<string, string | number | boolean | undefined>;
+
+export interface Call {
+  method?: string;
+  query?: Query;
+  body?: unknown;
+  /** How long the node may stay silent. */
+  patienceMs?: number;
+  keepalive?: boolean;
+}
+
+/** A node answers every request within 5 seconds. */
+const answerMs = 6000;
+
+/** The way to one node, for as long as it is the one in use. */
+export class Link {
+  constructor(
+    readonly node: Node,
+    private credential: string | undefined,
+    private signal?: AbortSignal,
+  ) {}
+
+  /** Makes one request. It throws a Problem for any answer but success. */
+  async json<T>(path: string, call: Call = {}): Promise<T> {
+    let text = "";
+    for await (const part of this.stream(path, call)) text += part;
+    return text === "" ? (undefined as T) : JSON.parse(text);
+  }
+
+  /** Yields the answer as it arrives. Patience runs out only on silence, so a slow line can still fetch 3 MB. */
+  async *stream(path: string, call: Call = {}, signal?: AbortSignal): AsyncGenerator<string> {
+    const stop = new AbortController();
+    const body = call.body === undefined ? undefined : JSON.stringify(call.body);
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const allow = (ms: number) => {
+      clearTimeout(timer);
+      timer = setTimeout(() => stop.abort(new Error(`${this.node.url} does not answer`)), ms);
+    };
+    try {
+      allow(answerMs);
+      const response = await fetch(this.url(path, call.query), {
+        method: call.method ?? (body ? "POST" : "GET"),
+        headers: {
+          ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
+          ...(body && { "Content-Type": "application/json" }),
+        },
+        body,
+        cache: "no-store",
+        keepalive: call.keepalive,
+        signal: AbortSignal.any([stop.signal, this.signal, signal].filter((s) => s !== undefined)),
+      });
+      if (!response.ok) throw await toProblem(response);
+      const reader = response.body?.getReader();
+      const decoder = new TextDecoder();
+      while (reader) {
+        allow(call.patienceMs ?? answerMs);
+        const { done, value } = await reader.read();
+        if (done) return;
+        yield decoder.decode(value, { stream: true });
+      }
+    } catch (error) {
+      throw isRefusal(error) ? error : (stop.signal.reason ?? error);
+    } finally {
+      clearTimeout(timer);
+      stop.abort();
+    }
+  }
+
+  private url(path: string, query: Query = {}): URL {
+    const url = new URL(path, this.node.url);
+    for (const [name, value] of Object.entries(query)) if (value !== undefined) url.searchParams.set(name, String(value));
+    return url;
+  }
+}
+
+async function toProblem(response: Response): Promise<Problem> {
+  const body = await response.json().catch(() => ({}));
+  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`);
+}

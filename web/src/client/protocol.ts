@@ -1,0 +1,121 @@
+// The shapes of the HTTP API (docs/api.md). Every offset here counts code points.
+
+export interface Patch {
+  at: number;
+  delete?: number;
+  insert?: string;
+}
+
+export interface Edit {
+  id: string;
+  base: string;
+  patches: Patch[];
+  tokens?: number;
+  reservation?: string;
+}
+
+export interface Ack {
+  id: string;
+  version: string;
+  duplicate: boolean;
+  overlap?: boolean;
+  tokens?: number;
+  day?: string;
+}
+
+export interface Snapshot {
+  version: string;
+  text: string;
+}
+
+export interface Status {
+  version: string;
+  stale: boolean;
+  staleness_ms: number;
+}
+
+export interface Reading extends Snapshot, Status {
+  length: number;
+  site: string;
+}
+
+export interface ChangeEvent {
+  version: string;
+  /** An edit without an ID is a catch-up: the sum of any number of edits. */
+  edits: { id?: string; patches: Patch[] | null }[];
+}
+
+export interface Cursor {
+  id: string;
+  name: string;
+  version: string;
+  anchor: number;
+  head: number;
+  site?: string;
+  gone?: boolean;
+}
+
+export type WatchEvent =
+  | { type: "reset"; data: Snapshot }
+  | { type: "change"; data: ChangeEvent }
+  | { type: "status"; data: Status }
+  | { type: "cursor"; data: Cursor };
+
+export interface Passage {
+  from: number;
+  to: number;
+  author: string;
+  agent?: boolean;
+  overlap?: boolean;
+}
+
+export interface NamedVersion {
+  name: string;
+  version: string;
+  author: string;
+}
+
+export interface Redline {
+  changes: { at: number; deleted?: string; inserted?: string }[] | null;
+}
+
+export interface Me {
+  name: string;
+  role: "reader" | "editor" | "agent" | "administrator";
+  secure: boolean;
+}
+
+export interface Node {
+  site: string;
+  url: string;
+}
+
+export interface ClusterView {
+  site: string;
+  ready: boolean;
+  sites: { name: string; up: boolean; rtt_ms: number; lag_ms: number; nodes: { name: string; up: boolean }[] | null }[];
+}
+
+export interface Usage {
+  day: string;
+  limit: number;
+  spent: number;
+  held: number;
+  stale: boolean;
+  sites: { name: string; spent: number }[] | null;
+  agents: { name: string; spent: number }[] | null;
+}
+
+/** An answer other than success. After a 4xx nothing was applied or charged. */
+export class Problem extends Error {
+  constructor(
+    readonly status: number,
+    readonly code: string,
+    detail: string,
+  ) {
+    super(detail);
+  }
+}
+
+/** Whether asking again, here or elsewhere, would get the same answer. */
+export const isRefusal = (error: unknown): error is Problem => error instanceof Problem && error.status < 500;

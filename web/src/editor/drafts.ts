@@ -1,0 +1,45 @@
+// Each tab stores its unsaved changes under its own key, and holds a lock on that key while it lives.
+// Whoever gets the lock next finishes the draft, under the same edit IDs, so nothing is sent by two tabs or as two edits.
+
+import type { Draft, Me } from "../client";
+
+const prefix = (doc: string, me: Me) => `draft ${JSON.stringify(me.secure ? me.name : "")} ${doc} `;
+
+export const draftKey = (doc: string, me: Me, writer: string) => prefix(doc, me) + writer;
+
+export const draftKeys = (doc: string, me: Me) => Object.keys(localStorage).filter((key) => key.startsWith(prefix(doc, me)));
+
+export function loadDraft(key: string): Draft | undefined {
+  return JSON.parse(localStorage.getItem(key) ?? "null") ?? undefined;
+}
+
+/** Reports whether the browser had room. If not, no older draft is left to be mistaken for this one. */
+export function storeDraft(key: string, draft: Draft | undefined): boolean {
+  try {
+    if (draft) localStorage.setItem(key, JSON.stringify(draft));
+    else localStorage.removeItem(key);
+    return true;
+  } catch {
+    localStorage.removeItem(key);
+    return false;
+  }
+}
+
+/** Takes a key for the life of this page. It waits for the tab that has it, until `signal`. */
+export function claim(key: string, signal?: AbortSignal): Promise<boolean> {
+  if (!navigator.locks) return Promise.resolve(claimWithoutLocks(key));
+  return new Promise((resolve) => {
+    navigator.locks.request(key, { signal }, () => (resolve(true), new Promise(() => {}))).catch(() => resolve(false));
+  });
+}
+
+/** Plain HTTP beyond loopback has no locks. There a tab signs its key, and is given up for dead a day after its last sign of life. */
+function claimWithoutLocks(key: string): boolean {
+  const held = `held ${key}`;
+  if (Date.now() - Number(localStorage.getItem(held)) < 86_400_000) return false;
+  const sign = () => localStorage.setItem(held, String(Date.now()));
+  sign();
+  setInterval(sign, 60_000);
+  addEventListener("pagehide", () => localStorage.removeItem(held));
+  return true;
+}

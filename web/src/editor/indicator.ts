@@ -1,0 +1,34 @@
+import type { Session } from "../client";
+import { h, setText } from "../pages/dom";
+import { duration, siteName } from "../pages/words";
+
+type State = "saved" | "saving" | "stale" | "offline" | "refused";
+
+/** Says in plain words whether what the person typed is safe, and whether what they see is current. */
+export class Indicator {
+  private headline = h("span", { class: "headline" });
+  private detail = h("span", { class: "detail" });
+  readonly dom = h("div", { class: "indicator", role: "status" }, this.headline, this.detail);
+
+  /** Whether the browser had room for the unsaved text. */
+  stored = true;
+
+  constructor(private session: Session) {}
+
+  refresh(): void {
+    const [state, headline, detail] = this.describe();
+    this.dom.dataset.state = state;
+    setText(this.headline, headline);
+    setText(this.detail, detail);
+  }
+
+  private describe(): [State, string, string] {
+    const { client, sync, refusal, stalenessMs, silentMs } = this.session;
+    const kept = this.stored ? "Your changes are kept on this computer" : "Keep this page open: your changes are too large to store";
+    const site = siteName(client.link.node.site);
+    if (refusal) return ["refused", sync.unsaved ? "Not saved" : "Disconnected", refusal.message];
+    if (silentMs > 2500) return ["offline", "Offline", sync.unsaved ? kept : "You can keep typing"];
+    if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, sync.unsaved ? kept : `${site} cannot hear the other sites`];
+    return sync.unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];
+  }
+}

@@ -1,0 +1,60 @@
+import { type Draft, isRefusal, newWriter, Session, Sync } from "../client";
+import type { Visit } from "../pages/connect";
+import type { Overlap } from "../sync/overlap";
+import { claim, draftKey, draftKeys, loadDraft, storeDraft } from "./drafts";
+
+/** How long the page before a reload may take to let go of its draft. */
+const handoverMs = 300;
+
+export interface Opened {
+  sync: Sync;
+  /** Where its draft is stored. */
+  key: string;
+  /** The draft that it carries on from. */
+  draft?: Draft;
+}
+
+/** Opens a document: where an earlier page left off, if it left something unsaved. */
+export async function open({ client, me }: Visit, doc: string): Promise<Opened> {
+  const signal = AbortSignal.timeout(handoverMs);
+  for (const key of draftKeys(doc, me)) {
+    const draft = (await claim(key, signal)) && loadDraft(key);
+    if (draft) return { sync: await Session.resume(client, doc, draft), key, draft };
+  }
+
+  // A reload shows what this tab has saved, even at a site that is behind, unless no such site can be found.
+  const latest = sessionStorage.getItem(`latest ${doc}`);
+  const caughtUp = latest ? await client.read(doc, { after: [latest], signal: AbortSignal.timeout(8000) }).catch(() => {}) : undefined;
+  const writer = newWriter(me.secure ? me.name : "editor");
+  const key = draftKey(doc, me, writer);
+  const [snapshot] = await Promise.all([caughtUp ?? client.read(doc), claim(key)]);
+  return { sync: new Sync(writer, snapshot), key };
+}
+
+/** Finishes other tabs' drafts of the document as those tabs close. Their text arrives like anyone else's. */
+export function finishDrafts({ client, me }: Visit, doc: string, own: string, author: string, report: (overlaps: Overlap[]) => void): void {
+  const seen = new Set([own]);
+  async function finish(key: string): Promise<void> {
+    const draft = (await claim(key)) && loadDraft(key);
+    if (!draft) return;
+    const host = {
+      show: (_: unknown, overlaps: Overlap[]) => report(overlaps),
+      keep: (next?: Draft) => void storeDraft(key, next),
+      schedule: (flush: () => void) => void setTimeout(flush),
+    };
+    const session = new Session(client, doc, await Session.resume(client, doc, draft), host, author);
+    void session.run();
+    await session.saved();
+    session.close();
+    storeDraft(key, undefined);
+  }
+  function look(): void {
+    for (const key of draftKeys(doc, me).filter((key) => !seen.has(key))) {
+      seen.add(key);
+      // A draft that the cluster refuses stays where it is, for a later visit.
+      finish(key).catch((error) => isRefusal(error) || reportError(error));
+    }
+  }
+  look();
+  addEventListener("storage", look);
+}

@@ -1,0 +1,174 @@
+import type { Range } from "@codemirror/state";
+import { Decoration, EditorView, type ViewUpdate, WidgetType } from "@codemirror/view";
+import type { Cursor, Reading, Session } from "../client";
+import { h } from "../pages/dom";
+import { hue, siteName } from "../pages/words";
+import { countPoints, countUnits } from "../sync/change";
+import { isTyping } from "./binding";
+import { marks } from "./marks";
+
+export const cursorMarks = marks();
+
+const repeatMs = 5000;
+const forgetMs = 15_000;
+const mostFaces = 5;
+/** How far a cursor may have drifted from its offset, and how much text identifies its place. */
+const driftUnits = 20_000;
+const contextPoints = 48;
+
+interface Person {
+  cursor: Cursor;
+  heard: number;
+  /** Whether `place` is of this cursor, and not of an earlier one. */
+  current: boolean;
+  place?: { anchor: number; head: number };
+  /** The text before and after the cursor at its own version. */
+  context?: [string, string] | "asked";
+}
+
+/** Tells the others where this person is, and shows where they are. */
+export class Presence {
+  readonly dom = h("div", { class: "faces" });
+
+  private people = new Map<string, Person>();
+  private moved = true;
+  private told = 0;
+  private faces = "";
+
+  constructor(
+    private view: EditorView,
+    private session: Session,
+  ) {
+    addEventListener("pagehide", () => this.tell(true));
+  }
+
+  update(update: ViewUpdate): void {
+    if (update.selectionSet || isTyping(update)) this.moved = true;
+    if (!update.docChanged) return;
+    for (const { place } of this.people.values()) {
+      // Text that arrives at someone's cursor is most likely theirs, so the cursor goes after it.
+      if (place) [place.anchor, place.head] = [update.changes.mapPos(place.anchor, 1), update.changes.mapPos(place.head, 1)];
+    }
+  }
+
+  hear(cursor: Cursor): void {
+    if (cursor.id === this.session.sync.writer) return;
+    if (!this.people.has(cursor.id) && this.people.size < mostFaces) this.moved = true; // Greet a newcomer, unless it is crowded.
+    if (cursor.gone) return void this.people.delete(cursor.id);
+    const person = { cursor, heard: Date.now(), current: false, place: this.people.get(cursor.id)?.place };
+    this.people.set(cursor.id, person);
+    this.placeByVersion(person);
+  }
+
+  refresh(): void {
+    if (this.moved || Date.now() - this.told > repeatMs) this.tell(false);
+    const ranges: Range<Decoration>[] = [];
+    for (const [id, person] of this.people) {
+      if (Date.now() - person.heard > forgetMs) this.people.delete(id);
+      else if (!person.current && !this.placeByVersion(person)) this.placeByContext(person);
+      if (person.place) ranges.push(...decorate(person.cursor.name, person.place));
+    }
+    cursorMarks.set(this.view, ranges);
+    this.drawFaces();
+  }
+
+  private tell(gone: boolean): void {
+    const { client, doc, sync, author } = this.session;
+    const { anchor, head } = this.view.state.selection.main;
+    // Unsaved text has no offsets yet, so this is repeated once it has.
+    this.moved = (sync.unsaved || !!sync.awaited) && client.failures === 0;
+    this.told = Date.now();
+    const body = { id: sync.writer, name: author, version: sync.version, anchor: sync.toOffset(anchor), head: sync.toOffset(head), gone };
+    client.link.json(`/v1/docs/${doc}/cursors`, { body, keepalive: gone }).catch(() => {});
+  }
+
+  private placeByVersion(person: Person): boolean {
+    const position = this.session.sync.positionsAt(person.cursor.version);
+    if (position) person.place = { anchor: position(person.cursor.anchor), head: position(person.cursor.head) };
+    return (person.current = !!position);
+  }
+
+  /** Sites apply concurrent edits in different orders, so under load this stream never passes through another site's versions. */
+  private placeByContext(person: Person): void {
+    const { state, viewport } = this.view;
+    const rough = this.roughly(person);
+    if (rough < viewport.from - driftUnits || rough > viewport.to + driftUnits) return void (person.place = undefined);
+    if (!person.context) void this.fetchContext(person);
+    if (!Array.isArray(person.context)) return;
+
+    const [before, after] = person.context;
+    const start = Math.max(0, rough - driftUnits);
+    const text = state.sliceDoc(start, rough + driftUnits);
+    const found = nearest(text, before, before.length, rough - start) ?? nearest(text, after, 0, rough - start);
+    if (found === undefined) return;
+    const anchor = start + found + person.cursor.anchor - person.cursor.head;
+    person.place = { anchor: Math.min(Math.max(anchor, 0), state.doc.length), head: start + found };
+    person.current = true;
+  }
+
+  private async fetchContext(person: Person): Promise<void> {
+    const { head, version } = person.cursor;
+    const query = { at: version, from: Math.max(0, head - contextPoints), to: head + contextPoints };
+    person.context = "asked";
+    const reading = await this.session.client.link.json<Reading>(`/v1/docs/${this.session.doc}`, { query }).catch(() => {});
+    if (!reading) return;
+    const middle = countUnits(reading.text, Math.min(head - query.from, countPoints(reading.text)));
+    person.context = [reading.text.slice(0, middle), reading.text.slice(middle)];
+  }
+
+  private roughly(person: Person): number {
+    const { sync } = this.session;
+    return sync.positionsAt(sync.version)!(person.cursor.head);
+  }
+
+  private drawFaces(): void {
+    const cursors = [...this.people.values()].map((person) => person.cursor);
+    const key = JSON.stringify([cursors.length, cursors.slice(0, mostFaces).map(({ id, name, site }) => [id, name, site])]);
+    if (key === this.faces) return;
+    this.faces = key;
+    this.dom.replaceChildren(
+      ...cursors.slice(0, mostFaces).map((c) => face(c.name, `${c.name}, at ${siteName(c.site ?? "")}`, () => this.visit(c.id))),
+    );
+    if (cursors.length > mostFaces) this.dom.append(h("span", { class: "face more" }, `+${cursors.length - mostFaces}`));
+  }
+
+  private visit(id: string): void {
+    const person = this.people.get(id);
+    if (person) this.view.dispatch({ effects: EditorView.scrollIntoView(person.place?.head ?? this.roughly(person), { y: "center" }) });
+  }
+}
+
+export function face(name: string, title: string, onclick: () => void): HTMLElement {
+  const initials = name.split(/\s+/, 2).map((part) => [...part][0] ?? "");
+  return h("button", { class: "face", style: `--hue: ${hue(name)}`, title, "aria-label": title, onclick }, initials.join("").toUpperCase());
+}
+
+/** The position `shift` into the occurrence of `sought` that is nearest to `near`. */
+function nearest(text: string, sought: string, shift: number, near: number): number | undefined {
+  if (sought === "") return undefined;
+  const found = [text.lastIndexOf(sought, near - shift), text.indexOf(sought, near - shift)]
+    .filter((at) => at >= 0)
+    .map((at) => at + shift);
+  return found.sort((a, b) => Math.abs(a - near) - Math.abs(b - near))[0];
+}
+
+function decorate(name: string, { anchor, head }: { anchor: number; head: number }): Range<Decoration>[] {
+  const caret = Decoration.widget({ widget: new Caret(name), side: 1 }).range(head);
+  if (anchor === head) return [caret];
+  const selection = Decoration.mark({ class: "their-selection", attributes: { style: `--hue: ${hue(name)}` } });
+  return [caret, selection.range(Math.min(anchor, head), Math.max(anchor, head))];
+}
+
+class Caret extends WidgetType {
+  constructor(private name: string) {
+    super();
+  }
+
+  eq(other: Caret): boolean {
+    return other.name === this.name;
+  }
+
+  toDOM(): HTMLElement {
+    return h("span", { class: "their-caret", style: `--hue: ${hue(this.name)}`, "data-name": this.name, "aria-hidden": "true" });
+  }
+}

@@ -1,0 +1,76 @@
+import { Decoration, EditorView, type ViewUpdate } from "@codemirror/view";
+import { h } from "../pages/dom";
+import { plural } from "../pages/words";
+import type { Overlap } from "../sync/overlap";
+import { marks } from "./marks";
+
+export const reviewMarks = marks();
+
+const longest = 400;
+
+/** Shows the person where their unsaved changes met someone else's, until they have looked at each. */
+export class Review {
+  readonly dom = h("aside", { class: "panel review", hidden: true, "aria-label": "Overlaps" });
+
+  private overlaps: Overlap[] = [];
+  private notice?: string;
+
+  constructor(private view: EditorView) {}
+
+  add(overlaps: Overlap[]): void {
+    if (overlaps.length === 0) return;
+    const clamp = (position: number) => Math.min(position, this.view.state.doc.length);
+    this.overlaps.push(...overlaps.map((overlap) => ({ ...overlap, from: clamp(overlap.from), to: clamp(overlap.to) })));
+    this.draw();
+  }
+
+  note(notice: string | undefined): void {
+    this.notice = notice;
+    this.draw();
+  }
+
+  update({ changes }: ViewUpdate): void {
+    for (const overlap of this.overlaps) [overlap.from, overlap.to] = [changes.mapPos(overlap.from, -1), changes.mapPos(overlap.to, 1)];
+  }
+
+  private draw(): void {
+    const { overlaps, notice } = this;
+    this.dom.hidden = overlaps.length === 0 && !notice;
+    this.dom.replaceChildren(h("h2", {}, "While you were away"));
+    if (notice) this.dom.append(h("p", {}, `${notice} `, h("button", { class: "link", onclick: () => this.note(undefined) }, "Dismiss")));
+    if (overlaps.length > 0) {
+      const summary = `Someone else changed the same words in ${plural(overlaps.length, "place")}. Their text and yours are both in the document.`;
+      this.dom.append(h("p", {}, summary), ...overlaps.slice(0, 50).map((overlap) => this.card(overlap)));
+    }
+    const mark = Decoration.mark({ class: "overlap" });
+    reviewMarks.set(
+      this.view,
+      overlaps.filter((o) => o.from < o.to).map((o) => mark.range(o.from, o.to)),
+    );
+  }
+
+  private card(overlap: Overlap): HTMLElement {
+    const row = (label: string, text: string) => [
+      h("dt", {}, label),
+      h("dd", {}, text === "" ? h("i", {}, "nothing") : text.length > longest ? `${text.slice(0, longest)}…` : text),
+    ];
+    const show = () => {
+      this.view.dispatch({
+        selection: { anchor: overlap.from, head: overlap.to },
+        effects: EditorView.scrollIntoView(overlap.from, { y: "center" }),
+      });
+      this.view.focus();
+    };
+    const done = () => {
+      this.overlaps = this.overlaps.filter((other) => other !== overlap);
+      this.draw();
+    };
+    const texts = h("dl", {}, ...row("It said", overlap.was), ...row("You wrote", overlap.mine), ...row("They wrote", overlap.theirs));
+    return h(
+      "div",
+      { class: "card" },
+      texts,
+      h("div", { class: "row" }, h("button", { onclick: show }, "Show"), h("button", { onclick: done }, "Done")),
+    );
+  }
+}

@@ -1,0 +1,25 @@
+import { showCluster } from "./pages/cluster";
+import { connect } from "./pages/connect";
+import { showDocuments } from "./pages/documents";
+import { h } from "./pages/dom";
+import { showEditor } from "./pages/editor";
+import { showPage } from "./pages/frame";
+
+async function start(): Promise<void> {
+  const visit = await connect();
+  const doc = location.pathname.match(/^\/d\/(.+)/)?.[1];
+  if (doc) await showEditor(visit, doc);
+  else if (location.pathname === "/cluster") showCluster(visit);
+  else await showDocuments(visit);
+}
+
+function keepForOffline(): void {
+  type Policies = { createPolicy(name: string, rules: object): { createScriptURL(url: string): string } };
+  const policy = (window as { trustedTypes?: Policies }).trustedTypes?.createPolicy("offline", { createScriptURL: () => "/offline.js" });
+  // Browsers offer service workers only over TLS or on loopback. Without one, everything else still works.
+  navigator.serviceWorker?.register(policy?.createScriptURL("") ?? "/offline.js").catch(() => {});
+}
+
+start().then(keepForOffline, (error) =>
+  showPage("Quillmesh", h("h1", {}, "This page cannot be shown"), h("p", { class: "lede" }, error.message)),
+);

@@ -1,0 +1,148 @@
+import { openSearchPanel } from "@codemirror/search";
+import { EditorView } from "@codemirror/view";
+import { type Host, Session } from "../client";
+import { Authors } from "../editor/authors";
+import { onNextRedraw, remoteTransaction } from "../editor/binding";
+import { storeDraft } from "../editor/drafts";
+import { Indicator } from "../editor/indicator";
+import { finishDrafts, open, type Opened } from "../editor/open";
+import { Outline } from "../editor/outline";
+import { face, Presence } from "../editor/presence";
+import { Review } from "../editor/review";
+import { Versions } from "../editor/versions";
+import { createView } from "../editor/view";
+import type { Change } from "../sync/change";
+import type { Overlap } from "../sync/overlap";
+import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect";
+import { h } from "./dom";
+import { brand } from "./frame";
+
+export async function showEditor(visit: Visit, doc: string): Promise<void> {
+  new EditorPage(visit, doc, await open(visit, doc)).start();
+}
+
+/** Puts the editor's parts together, and hosts their session. */
+class EditorPage implements Host {
+  private session: Session;
+  private view: EditorView;
+  private indicator: Indicator;
+  private outline: Outline;
+  private presence: Presence;
+  private authors: Authors;
+  private review: Review;
+  private versions: Versions;
+  private signingIn = false;
+
+  constructor(
+    private visit: Visit,
+    private doc: string,
+    private opened: Opened,
+  ) {
+    const follow = EditorView.updateListener.of((update) => {
+      this.presence.update(update);
+      this.review.update(update);
+    });
+    this.session = new Session(visit.client, doc, opened.sync, this, displayName(visit.me));
+    this.view = createView(opened.sync.view(), mayEdit(visit.me), (changes) => this.session.type(changes), follow);
+    this.indicator = new Indicator(this.session);
+    this.outline = new Outline(this.view);
+    this.presence = new Presence(this.view, this.session);
+    this.authors = new Authors(this.view, this.session);
+    this.review = new Review(this.view);
+    this.versions = new Versions(this.session, mayEdit(visit.me));
+  }
+
+  start(): void {
+    const { session, view, doc } = this;
+    document.title = `${doc} · Quillmesh`;
+    const panels = h("div", { class: "panels" }, this.review.dom, this.versions.dom);
+    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, view.dom, panels));
+    view.focus();
+    this.resumeDraft();
+    this.indicator.refresh();
+    this.outline.refresh();
+
+    // Each part has its own period, so that they seldom fall in one frame.
+    setInterval(() => this.watchSession(), 230);
+    setInterval(() => this.presence.refresh(), 190);
+    setInterval(() => document.hidden || this.outline.refresh(), 410);
+    setInterval(() => document.hidden || this.authors.refresh(), 530);
+    addEventListener("pagehide", () => sessionStorage.setItem(`latest ${doc}`, session.sync.latest));
+    addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
+    addEventListener("beforeunload", (event) => this.indicator.stored || event.preventDefault());
+    finishDrafts(this.visit, doc, this.opened.key, session.author!, (overlaps) => this.review.add(overlaps));
+    session.run().catch((error) => {
+      session.refusal = new Error("The editor has failed. Reload the page: what you typed is kept.");
+      reportError(error);
+    });
+  }
+
+  show(changes: Change[], overlaps: Overlap[]): void {
+    if (changes.length > 0) this.view.dispatch(remoteTransaction(this.view.state, changes));
+    this.review.add(overlaps);
+  }
+
+  keep: Host["keep"] = (draft) => {
+    this.indicator.stored = storeDraft(this.opened.key, draft);
+    this.indicator.refresh();
+  };
+
+  schedule = onNextRedraw;
+
+  cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
+
+  private resumeDraft(): void {
+    const { draft, sync } = this.opened;
+    if (!draft) return;
+    const anchor = sync.lastChange;
+    this.view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y: "center" }) });
+    if (sync.guessed)
+      this.review.note("Your unsaved changes were put back by the words around them. Please check that they are where you meant.");
+  }
+
+  private watchSession(): void {
+    this.indicator.refresh();
+    if (!this.session.signedOut || this.signingIn) return;
+    this.signingIn = true;
+    void signIn(this.visit.client, this.visit.me).then(() => {
+      this.session.refusal = undefined;
+      this.signingIn = false;
+    });
+  }
+
+  private bar(): HTMLElement {
+    const toggle = (label: string, flip: () => boolean) => {
+      const button: HTMLElement = h(
+        "button",
+        { class: "tab", "aria-pressed": "false", onclick: () => button.setAttribute("aria-pressed", String(flip())) },
+        label,
+      );
+      return button;
+    };
+    const flipAuthors = () => {
+      this.authors.shown = !this.authors.shown;
+      void this.authors.refresh();
+      return this.view.dom.parentElement!.classList.toggle("with-authors", this.authors.shown);
+    };
+    const tools = h(
+      "nav",
+      {},
+      h("button", { class: "tab", onclick: () => openSearchPanel(this.view) }, "Find"),
+      toggle("Authors", flipAuthors),
+      toggle("Versions", () => this.versions.toggle()),
+      h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"),
+    );
+    return h("header", { class: "bar" }, brand(), h("h1", {}, this.doc), this.indicator.dom, this.presence.dom, tools, this.ownFace());
+  }
+
+  private ownFace(): HTMLElement {
+    const { me } = this.visit;
+    const name = displayName(me);
+    const button = face(name, me.secure ? `Signed in as ${name}` : `${name} (you): change your name`, async () => {
+      if (me.secure) return;
+      this.session.author = await chooseName(me);
+      button.replaceWith(this.ownFace());
+    });
+    return button;
+  }
+}

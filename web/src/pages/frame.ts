@@ -1,0 +1,47 @@
+import { type Child, h } from "./dom";
+
+export const brand = () =>
+  h("a", { class: "brand", href: "/", "aria-label": "All documents" }, h("span", { class: "logo" }), h("span", {}, "Quillmesh"));
+
+/** Replaces the page with a plain one. */
+export function showPage(title: string, ...content: Child[]): HTMLElement {
+  const link = (href: string, text: string) => h("a", { class: "tab", href, "aria-current": location.pathname === href && "page" }, text);
+  const main = h("main", { class: "page" }, ...content);
+  document.title = title;
+  document.body.replaceChildren(
+    h("header", { class: "bar" }, brand(), h("nav", {}, link("/", "Documents"), link("/cluster", "Cluster"))),
+    main,
+  );
+  return main;
+}
+
+interface Question {
+  title: string;
+  detail: string;
+  label: string;
+  action: string;
+  secret?: boolean;
+  value?: string;
+}
+
+/** Asks for one line of text until `accept` takes it, and shows what `accept` throws. */
+export function ask<T>(question: Question, accept: (answer: string) => T | Promise<T>): Promise<T> {
+  return new Promise((resolve) => {
+    const input = h("input", { type: question.secret ? "password" : "text", value: question.value, required: true, autocomplete: "off" });
+    const complaint = h("p", { class: "complaint", role: "alert" });
+    const onsubmit = async (event: Event) => {
+      event.preventDefault();
+      try {
+        resolve(await accept(input.value.trim()));
+        dialog.remove();
+      } catch (error) {
+        complaint.textContent = (error as Error).message;
+      }
+    };
+    const fields = [h("label", {}, question.label, input), complaint, h("button", { class: "primary" }, question.action)];
+    const form = h("form", { onsubmit }, h("h2", {}, question.title), h("p", {}, question.detail), ...fields);
+    const dialog: HTMLDialogElement = h("dialog", { class: "question", onclose: () => dialog.isConnected && dialog.showModal() }, form);
+    document.body.append(dialog);
+    dialog.showModal();
+  });
+}

@@ -1,0 +1,35 @@
+/** "kestrel-bay" as a person would write it. */
+export const siteName = (site: string) => site.replace(/-/g, " ").replace(/\b\w/g, (letter) => letter.toUpperCase());
+
+/** Without security the author defaults to the edit's writer, which ends in a random part. */
+export const authorName = (author: string) => author.replace(/\/[^/]*$/, "") || "Unknown";
+
+export const number = (n: number) => Math.round(n).toLocaleString("en");
+
+export const compact = (n: number) => n.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const plural = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export function duration(ms: number): string {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 120_000) return `${Math.round(ms / 1000)} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}
+
+/** Turns a title into a name that the API accepts. */
+export function slug(title: string): string {
+  const plain = title.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+  return plain
+    .replace(/[^a-z0-9._]+/g, "-")
+    .replace(/^[._-]+|-+$/g, "")
+    .slice(0, 128);
+}
+
+const hues = [25, 70, 130, 165, 200, 245, 345];
+
+/** A person has the same hue for everyone. Violet is left for agents. */
+export function hue(name: string): number {
+  return hues[[...name].reduce((sum, character) => (sum * 31 + character.codePointAt(0)!) % 9973, 0) % hues.length];
+}
+
+export const agentHue = 295;

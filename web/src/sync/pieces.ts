@@ -1,0 +1,64 @@
+/** How far a change of the person's has got: in the one edit that is on its way, or waiting behind it. */
+export type Stage = "sent" | "typed";
+
+/**
+ * A run of characters with one history. A piece without `added` is the cluster's: in order, such
+ * pieces make up the shared text. The pieces without `removed` make up what the person sees.
+ */
+export interface Piece {
+  length: number;
+  added?: Stage;
+  removed?: Stage;
+  /** Present with `added`. */
+  text?: string;
+}
+
+export type Measure = (piece: Piece) => number;
+
+export const shared: Measure = (piece) => (piece.added ? 0 : piece.length);
+export const visible: Measure = (piece) => (piece.removed ? 0 : piece.length);
+export const sent: Measure = (piece) => (piece.added === "sent" ? piece.length : 0);
+
+export const isPlain = (piece: Piece) => !piece.added && !piece.removed;
+
+/** Cuts the pieces at a position, and returns the first index that has so much before it. */
+export function split(pieces: Piece[], measure: Measure, position: number): number {
+  let i = 0;
+  for (; position > 0; i++) {
+    const piece = pieces[i];
+    if (position < measure(piece)) {
+      const { length, text } = piece;
+      pieces.splice(
+        i,
+        1,
+        { ...piece, length: position, text: text?.slice(0, position) },
+        { ...piece, length: length - position, text: text?.slice(position) },
+      );
+    }
+    position -= measure(pieces[i]);
+  }
+  return i;
+}
+
+/** The measure of the pieces before an index. */
+export function sum(pieces: readonly Piece[], measure: Measure, end = pieces.length): number {
+  let total = 0;
+  for (let i = 0; i < end; i++) total += measure(pieces[i]);
+  return total;
+}
+
+/** Joins like neighbours, and drops what has no length or was deleted before anyone else saw it. */
+export function tidy(pieces: readonly Piece[]): Piece[] {
+  const result: Piece[] = [];
+  for (const piece of pieces) {
+    if (piece.length === 0 || (piece.added === "typed" && piece.removed)) continue;
+    const last = result.at(-1);
+    if (last && last.added === piece.added && last.removed === piece.removed) {
+      last.length += piece.length;
+      if (last.added) last.text += piece.text!;
+    } else {
+      result.push({ ...piece });
+    }
+  }
+  return result;
+}

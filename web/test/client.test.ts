@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { Client } from "../src/client";
+
+type Reply = [status: number, body: object] | "hang up";
+
+/** A node that gives these replies in turn, and records what it was asked. */
+async function node(t: TestContext, ...replies: Reply[]) {
+  const asked: string[] = [];
+  const server = createServer(async (request, response) => {
+    asked.push(`${request.url} ${await text(request)}`.trim());
+    const reply = replies.shift()!;
+    if (reply === "hang up") response.destroy();
+    else response.writeHead(reply[0], { Connection: "close" }).end(JSON.stringify(reply[1]));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  return { asked, url: `http://127.0.0.1:${(server.address() as AddressInfo).port}` };
+}
+
+const edit = { base: "v0", patches: [{ at: 0, insert: "x" }], tokens: 5 };
+
+test("an edit with no definite answer goes unchanged to the next site", async (t) => {
+  const nodes = [await node(t, "hang up"), await node(t, [503, { code: "cut_off" }]), await node(t, [200, { version: "v1" }], [200, {}])];
+  const client = new Client({ urls: nodes.map((n) => n.url), name: "ada" });
+  assert.equal((await client.edit("d", edit)).version, "v1");
+  await client.edit("d", edit);
+  assert.match(nodes[0].asked[0], /"id":"ada\/\w{12}:1"/);
+  for (const { asked } of nodes) assert.equal(asked[0], nodes[0].asked[0]);
+  assert.match(nodes[2].asked[1], /:2"/);
+});
+
+test("a refusal is final", async (t) => {
+  const nodes = [await node(t, [429, { code: "no_headroom", detail: "wait" }]), await node(t)];
+  await assert.rejects(new Client({ urls: nodes.map((n) => n.url) }).edit("d", edit), {
+    status: 429,
+    code: "no_headroom",
+    message: "wait",
+  });
+  assert.deepEqual(nodes[1].asked, []);
+});
+
+test("a read at another site includes every edit of the client's, and the next read includes that one", async (t) => {
+  const first = await node(t, [200, { version: "v1" }], [200, { version: "v2" }], "hang up");
+  const second = await node(t, [200, {}], [200, { version: "v3" }], [200, {}]);
+  const client = new Client({ urls: [first.url, second.url] });
+  await client.edit("d", edit);
+  await client.edit("d", edit);
+  await client.read("d");
+  await client.read("d");
+  assert.deepEqual(second.asked, ["/v1/docs/d?after=v1&to=0", "/v1/docs/d?after=v2", "/v1/docs/d?after=v3"]);
+});
+
+test("after many unrelated edits one fresh read stands for them all", async (t) => {
+  const only = await node(t, ...Array.from({ length: 8 }, (_, i): Reply => [200, { version: `v${i + 1}` }]));
+  const client = new Client({ urls: [only.url] });
+  for (let i = 0; i < 7; i++) await client.edit("d", edit);
+  await client.read("d");
+  assert.equal(only.asked[7], "/v1/docs/d?fresh=true");
+});

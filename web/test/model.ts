@@ -1,0 +1,115 @@
+// A cluster reduced to what the contract promises, and no kinder: concurrent inserts at one place fall in any order.
+
+import assert from "node:assert/strict";
+import type { ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
+
+export class Random {
+  constructor(private state: number) {}
+
+  /** Mulberry32. */
+  below(n: number): number {
+    let t = (this.state += 0x6d2b79f5);
+    t = Math.imul(t ^ (t >>> 15), t | 1);
+    t ^= t + Math.imul(t ^ (t >>> 7), t | 61);
+    return Math.floor((((t ^ (t >>> 14)) >>> 0) / 2 ** 32) * n);
+  }
+
+  oneIn(n: number): boolean {
+    return this.below(n) === 0;
+  }
+}
+
+interface Item {
+  character: string;
+  born: number;
+  died: number;
+}
+
+export type Answer = { version: string } | { code: string };
+
+/** Version n is the text after n edits. */
+export class Cluster {
+  /** Versions before this are too old. */
+  horizon = 0;
+  private items: Item[];
+  private log: Edit[] = [];
+
+  constructor(
+    text: string,
+    private random: Random,
+  ) {
+    this.items = [...text].map((character) => ({ character, born: 0, died: Infinity }));
+  }
+
+  get newest(): number {
+    return this.log.length;
+  }
+
+  read(version = this.newest): Snapshot {
+    return {
+      version: String(version),
+      text: this.at(version)
+        .map((item) => item.character)
+        .join(""),
+    };
+  }
+
+  /** `admitted` is a copy that some site took in before its base grew too old. */
+  post(edit: Edit, admitted = false): Answer {
+    const known = this.log.findIndex((other) => other.id === edit.id);
+    if (known >= 0) return JSON.stringify(this.log[known]) === JSON.stringify(edit) ? this.ack(known + 1) : { code: "id_reused" };
+    const base = Number(edit.base);
+    if (base < this.horizon && !admitted) return { code: "version_too_old" };
+
+    const seen = this.at(base);
+    const now = this.log.push(edit);
+    assert.ok(edit.patches.length > 0);
+    let done = 0;
+    for (const { at, delete: count = 0, insert = "" } of edit.patches) {
+      assert.ok(at >= done && at + count <= seen.length && insert.isWellFormed(), `bad patch in ${JSON.stringify(edit)}`);
+      done = at + count;
+      for (const item of seen.slice(at, done)) item.died = Math.min(item.died, now);
+      const low = this.items.indexOf(seen[at - 1]) + 1;
+      const high = done < seen.length ? this.items.indexOf(seen[done]) : this.items.length;
+      const added = [...insert].map((character) => ({ character, born: now, died: Infinity }));
+      this.items.splice(low + this.random.below(high - low + 1), 0, ...added);
+    }
+    return this.ack(now);
+  }
+
+  /** The edits between two versions, each by ID. */
+  changes(from: number, to: number): ChangeEvent {
+    return {
+      version: String(to),
+      edits: this.log.slice(from, to).map(({ id }, i) => ({ id, patches: this.patches(from + i, from + i + 1) })),
+    };
+  }
+
+  catchUp(from: number, to: number): ChangeEvent {
+    return { version: String(to), edits: [{ patches: this.patches(from, to) }] };
+  }
+
+  private ack(version: number): Answer {
+    return { version: String(version + this.random.below(this.newest - version + 1)) };
+  }
+
+  private at(version: number): Item[] {
+    return this.items.filter((item) => item.born <= version && version < item.died);
+  }
+
+  private patches(from: number, to: number): Patch[] {
+    const patches: Required<Patch>[] = [];
+    let at = 0;
+    for (const { character, born, died } of this.items) {
+      const [was, is] = [from, to].map((version) => born <= version && version < died);
+      if (was !== is) {
+        const last = patches.at(-1);
+        if (!last || last.at + last.delete !== at) patches.push({ at, delete: 0, insert: "" });
+        if (was) patches.at(-1)!.delete++;
+        else patches.at(-1)!.insert += character;
+      }
+      if (was) at++;
+    }
+    return patches;
+  }
+}

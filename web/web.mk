@@ -1,0 +1,22 @@
+# The browser's side. Only these targets need Node.js; the binary embeds what "make web" built.
+.PHONY: web test-web test-browser bench-editor chromium
+
+web: web/node_modules/.package-lock.json
+	cd web && npm run -s build
+
+test-web: web/node_modules/.package-lock.json
+	cd web && npm run -s test
+
+test-browser: build chromium web/node_modules/.package-lock.json
+	cd web && npm run -s test-browser
+
+bench-editor: build chromium web/node_modules/.package-lock.json
+	cd web && npm run -s bench
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	cd web && npm ci --ignore-scripts --no-audit --no-fund
+
+# Installs Debian's Chromium, unless there is one on the PATH or in $CHROMIUM.
+chromium:
+	@test -n "$$CHROMIUM" || command -v chromium >/dev/null || \
+		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq chromium fonts-noto-color-emoji >/dev/null; }
