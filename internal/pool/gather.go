@@ -66,40 +66,54 @@ func (a *Account) gather(t *turn, s span) {
 	}
 	givers := t.Board.givers(t.outlook, s, rank{a.ticket, a.self})
 	for _, sent := range r.sent {
-		g := &givers[sent.to.index()]
-		g.spare, g.quota = g.spare-sent.tokens, g.quota-sent.tokens
+		givers[sent.to.index()].lose(sent.tokens)
 	}
 	start := firstGiver(&givers, a.self) + r.misses
 	if lack > 0 {
-		got := a.askAround(t, s, &givers, start, lack, a.ticket, func(g giver) int64 { return g.spare })
-		got += a.askAround(t, s, &givers, a.self.index()+r.misses, lack-got, a.ticket, func(g giver) int64 { return g.quota })
+		got := a.askAround(t, s, &givers, start, lack, a.ticket, spare)
+		for _, hard := range []pressure{firm, utmost} {
+			got += a.askAround(t, s, &givers, a.self.index()+r.misses, lack-got, a.ticket, hard)
+		}
 		coming = addCapped(coming, got)
 	}
 	if coming < t.outlook.floor(s, rate) {
-		a.askAround(t, s, &givers, start, t.outlook.target(s, rate)-coming, 0, func(g giver) int64 { return g.spare })
+		a.askAround(t, s, &givers, start, t.outlook.target(s, rate)-coming, 0, spare)
 	}
 }
 
 // askAround asks one account after another for what it offers, and returns how much it asked for.
-func (a *Account) askAround(t *turn, s span, givers *[accounts]giver, start int, want, ticket int64, offer func(giver) int64) (asked int64) {
+func (a *Account) askAround(t *turn, s span, givers *[accounts]giver, start int, want, ticket int64, p pressure) (asked int64) {
 	for n := 0; n < accounts && asked < want; n++ {
 		i := (start + n) % accounts
 		g := &givers[i]
-		tokens := min(offer(*g), want-asked)
+		tokens := min(g[p], want-asked)
 		if tokens <= 0 || i == a.self.index() {
 			continue
 		}
-		g.spare, g.quota, asked = g.spare-tokens, g.quota-tokens, asked+tokens
+		g.lose(tokens)
+		asked += tokens
 		t.asks = append(t.asks, Ask{From: a.self, To: addressAt(i), day: t.day, span: s, tokens: tokens, ticket: ticket})
 		a.requests[s].sent = append(a.requests[s].sent, sentAsk{addressAt(i), tokens, tokens, ticket != 0, t.Now.Add(askLife)})
 	}
 	return asked
 }
 
-// A giver is what the board says that an account could part with.
-type giver struct {
-	spare int64 // Above its target. Negative if it is below.
-	quota int64 // If pressed.
+// A giver is what the board says that an account could part with, under each pressure.
+type giver [pressures]int64
+
+type pressure int
+
+const (
+	spare  pressure = iota // What is above its target. Negative if it is below.
+	firm                   // All but what it will spend in the next seconds.
+	utmost                 // All.
+	pressures
+)
+
+func (g *giver) lose(tokens int64) {
+	for p := range g {
+		g[p] -= tokens
+	}
 }
 
 func (b *Board) givers(o outlook, s span, asker rank) (givers [accounts]giver) {
@@ -111,7 +125,7 @@ func (b *Board) givers(o outlook, s span, asker rank) (givers [accounts]giver) {
 			if r.ticket != 0 && (rank{r.ticket, r.From}).compare(asker) < 0 {
 				quota = 0
 			}
-			givers[i] = giver{quota - o.target(s, float64(r.Rate)), quota}
+			givers[i] = giver{quota - o.target(s, float64(r.Rate)), quota - whole(float64(r.Rate)*lastSeconds), quota}
 		}
 	}
 	return givers
@@ -121,20 +135,20 @@ func (b *Board) givers(o outlook, s span, asker rank) (givers [accounts]giver) {
 // shortfalls end to end, and the spare tokens beside them at the same length,
 // and returns the account that lies beside the start of the asker's shortfall.
 func firstGiver(givers *[accounts]giver, asker Address) int {
-	var before, short, spare float64
+	var before, short, plenty float64
 	for i, g := range givers {
 		if i == asker.index() {
 			before = short
 		}
-		short += float64(max(-g.spare, 0))
-		spare += float64(max(g.spare, 0))
+		short += float64(max(-g[spare], 0))
+		plenty += float64(max(g[spare], 0))
 	}
-	if givers[asker.index()].spare >= 0 { // The board has not heard of this shortfall, nor perhaps of its rivals'.
+	if givers[asker.index()][spare] >= 0 { // The board has not heard of this shortfall, nor perhaps of its rivals'.
 		return int(asker.Shard)*mesh.Sites + int(asker.Site)*accounts/mesh.Sites
 	}
-	skip := before / short * spare
+	skip := before / short * plenty
 	for i, g := range givers {
-		if skip -= float64(max(g.spare, 0)); skip < 0 {
+		if skip -= float64(max(g[spare], 0)); skip < 0 {
 			return i
 		}
 	}
