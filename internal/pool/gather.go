@@ -2,9 +2,13 @@ package pool
 
 import (
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
+
+// reportLag is how long the board may still show tokens at the account that they came from.
+const reportLag = 80 * time.Millisecond
 
 // requests are an account's asks for one span that may still be answered.
 type requests struct {
@@ -21,22 +25,25 @@ type sentAsk struct {
 	until  mesh.Instant
 }
 
-func (r *requests) expire(now mesh.Instant, day Day) {
+func (r *requests) expire(t *turn) {
 	r.sent = slices.DeleteFunc(r.sent, func(s sentAsk) bool {
-		if s.until <= now && s.due == s.tokens {
+		if s.until <= t.Now && s.due == s.tokens {
 			r.misses = (r.misses + 1) % accounts
 		}
-		return s.until <= now || r.day != day
+		return s.until <= t.Now || r.day != t.day || !t.outlook.reaches(s.to)
 	})
-	r.day = day
+	r.day = t.day
 }
 
-func (r *requests) received(from mesh.Shard, tokens int64) {
+func (r *requests) received(now mesh.Instant, from mesh.Shard, tokens int64) {
 	for i := range r.sent {
 		if s := &r.sent[i]; s.to.Shard == from {
 			part := min(s.due, tokens)
 			s.due -= part
 			tokens -= part
+			if s.due == 0 {
+				s.until = min(s.until, now.Add(reportLag))
+			}
 		}
 	}
 }
@@ -55,7 +62,7 @@ func (r *requests) due() (all, urgent int64) {
 // gather asks first for what waiting requests lack, and then for what the next seconds will need.
 func (a *Account) gather(t *turn, s span) {
 	r := &a.requests[s]
-	r.expire(t.Now, t.day)
+	r.expire(t)
 	all, urgent := r.due()
 	lack := t.needs[s] - addCapped(t.quota[s], urgent)
 	// Requests that wait are demand too, though they have not been counted yet.
@@ -120,7 +127,7 @@ func (b *Board) givers(o outlook, s span, asker rank) (givers [accounts]giver) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range givers {
-		if r := &b.reports[i]; b.reachable(addressAt(i)) {
+		if r := &b.reports[i]; o.reaches(addressAt(i)) {
 			quota := r.quota(s, o.day)
 			if r.ticket != 0 && (rank{r.ticket, r.From}).compare(asker) < 0 {
 				quota = 0

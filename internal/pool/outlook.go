@@ -1,6 +1,10 @@
 package pool
 
-import "math"
+import (
+	"math"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 const (
 	// horizon is the most seconds of its own spending that an account gathers or defends.
@@ -19,11 +23,12 @@ const (
 // An outlook sums up the board for one day. Its sums are floats because they
 // only steer, and because reports of different ages can add up to more than any limit.
 type outlook struct {
-	day      Day
-	totals   Totals
-	free     float64 // The quota of the accounts that can be reached.
-	rate     float64 // Their spending, in tokens a second.
-	starving bool    // Requests wait at one of them.
+	day       Day
+	totals    Totals
+	reachable [mesh.Shards]mesh.Roster // The accounts that can be expected to answer.
+	free      float64                  // Their quota.
+	rate      float64                  // Their spending, in tokens a second.
+	starving  bool                     // Requests wait at one of them.
 }
 
 // survey needs the lock.
@@ -34,7 +39,8 @@ func (b *Board) survey(day Day) outlook {
 	o := outlook{day: day}
 	o.totals, _ = b.totals(day)
 	for i := range b.reports {
-		if r := &b.reports[i]; b.reachable(addressAt(i)) {
+		if r, at := &b.reports[i], addressAt(i); b.reachable(at) {
+			o.reachable[at.Shard] = o.reachable[at.Shard].With(at.Site)
 			o.free += float64(r.quota(today, day))
 			o.rate += float64(r.Rate)
 			o.starving = o.starving || r.ticket != 0
@@ -49,6 +55,8 @@ func (b *Board) look(day Day) outlook {
 	defer b.mu.Unlock()
 	return b.survey(day)
 }
+
+func (o *outlook) reaches(at Address) bool { return o.reachable[at.Shard].Has(at.Site) }
 
 // runway is how many seconds the free tokens will last.
 func (o *outlook) runway() float64 { return o.free / max(o.rate, 1e-9) }

@@ -71,7 +71,7 @@ func (a *Account) take(t *turn) {
 			if gain := total - a.ahead.taken(from, s, t.day); gain > 0 && a.keeps(from.Site) {
 				t.ops = append(t.ops, Op{kind: opTake, Day: t.day, span: s, peer: from, Tokens: total})
 				t.quota[s] += gain
-				a.requests[s].received(from.Shard, gain)
+				a.requests[s].received(t.Now, from.Shard, gain)
 			}
 		}
 	}
