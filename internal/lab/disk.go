@@ -1,12 +1,16 @@
 package lab
 
 import (
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
 )
 
 // Wipe kills the node, if it runs, and empties its disk.
@@ -58,6 +62,21 @@ func (n *Node) Corrupt(pattern string, seed uint64) (string, error) {
 	}
 	return files[0].path, flipByte(files[0].path, offset)
 }
+
+// SetDisk makes the running node's disk misbehave: "slow 200ms" for each sync, "full" or "failing".
+// An empty fault mends it. The node's program must have been built with the tag "faults".
+func (n *Node) SetDisk(fault string) error {
+	info, err := buildinfo.ReadFile(n.Binary)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(info.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, "faults") }) {
+		return fmt.Errorf("%s cannot fake a bad disk: build it with -tags faults", n.Binary)
+	}
+	return os.WriteFile(n.diskFaults(), []byte(fault), 0o644)
+}
+
+func (n *Node) diskFaults() string { return n.Data + ".faults" }
 
 // DiskBytes is the total size of the node's files.
 func (n *Node) DiskBytes() (int64, error) {

@@ -25,6 +25,10 @@ func (g Group) RestoreDisk(label string) error {
 	return g.try(func(n *Node) error { return n.RestoreDisk(label) })
 }
 
+func (g Group) SetDisk(fault string) error {
+	return g.try(func(n *Node) error { return n.SetDisk(fault) })
+}
+
 func (g Group) WaitReady(ctx context.Context) error {
 	// One node that died explains why the others wait, so stop at the first failure.
 	ctx, cancel := context.WithCancel(ctx)

@@ -91,7 +91,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.Binary, n.Args()...)
-	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.Env = append(append(os.Environ(), "QUILLMESH_DISK_FAULTS="+n.diskFaults()), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := startChild(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", n, err)

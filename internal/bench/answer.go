@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	giveUp    = 45 * time.Second // with the oldest base, still within the two minutes for which a base is usable
+	shedAfter = time.Second      // of waiting for a connection, where edits may be shed
+)
+
+// An edit is a request on its way. One goroutine has it at a time.
+type edit struct {
+	*record
+	doc      *document
+	home     *site
+	body, id []byte
+	shed     bool // do not send it again after overload
+	inDoubt  bool // an attempt may have been applied without our hearing of it
+}
+
+// stillWanted drops an edit that has queued here for so long that sending it would only prolong an overload.
+func (r *run) stillWanted(e *edit) bool {
+	if e.shed && r.now()-e.due > shedAfter {
+		r.end(e, shed)
+		return false
+	}
+	return true
+}
+
+// answered checks what came of one attempt, and ends the edit or sends it again.
+func (r *run) answered(e *edit, status int, body []byte, err error) {
+	var answer struct {
+		ID, Day   string
+		Tokens    int
+		Duplicate bool
+		Code      problem.Code
+	}
+	e.attempts.Add(1)
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	switch {
+	case err != nil:
+		r.again(e, err.Error())
+	case status == http.StatusOK && answer.ID == string(e.id) &&
+		(answer.Duplicate && e.inDoubt || !answer.Duplicate && answer.Tokens == int(e.tokens)):
+		r.days.add(answer.Day)
+		r.end(e, acknowledged)
+	case status == http.StatusTooManyRequests && e.tokens > 0 && e.inDoubt:
+		r.end(e, unknown)
+	case status == http.StatusTooManyRequests && e.tokens > 0:
+		r.end(e, refused)
+	case answer.Code == problem.Overloaded && e.shed:
+		r.end(e, shed)
+	case status == http.StatusServiceUnavailable:
+		r.again(e, string(answer.Code))
+	default:
+		r.fail(fmt.Sprint("answered ", status, " ", answer.Code), "%s to %s", body, e.body)
+		r.end(e, failed)
+	}
+}
+
+// again tries each site in turn, pausing only after all three have failed.
+func (r *run) again(e *edit, why string) {
+	r.retries.count(why)
+	if r.now()-e.due > giveUp {
+		r.fail("never answered", "%s, last with %s", e.id, why)
+		r.end(e, failed)
+		return
+	}
+	attempts := int(e.attempts.Load())
+	send := func() { e.doc.lane(e.doc.route(e.home, attempts, r.now())).submit(e) }
+	if attempts%3 != 0 {
+		send()
+		return
+	}
+	time.AfterFunc(25*time.Millisecond<<min(attempts/3, 4), send)
+}
+
+func (r *run) end(e *edit, how outcome) {
+	e.answered.set(r.now() - e.due)
+	e.outcome.Store(int32(how))
+	e.home.inFlight.Add(-1)
+}

@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+)
+
+// A lane carries edits to one node, each on a persistent connection of its own while it is in flight.
+// It opens more as it needs them, up to its site's allowance, and only then do edits queue.
+type lane struct {
+	endpoint
+	url    string
+	run    *run
+	site   *site
+	failed atomic.Int64 // when the node last gave no answer
+	node   *lab.Node    // nil unless the cluster is our own
+
+	mu      sync.Mutex
+	idle    []chan *edit // the last to finish goes first, so that few connections stay warm
+	queue   []*edit
+	workers int
+	closed  bool
+}
+
+func (l *lane) shunned() bool {
+	failed := time.Duration(l.failed.Load())
+	return failed != 0 && l.run.now()-failed < time.Second
+}
+
+func (l *lane) submit(e *edit) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch last := len(l.idle) - 1; {
+	case l.closed:
+	case last >= 0:
+		l.idle[last] <- e
+		l.idle = l.idle[:last]
+	case l.workers == 0 || l.site.allowance.Load() > 0:
+		l.hire(e)
+	default:
+		l.queue = append(l.queue, e)
+	}
+}
+
+// warm opens connections ahead of need, so that no edit waits for a handshake.
+func (l *lane) warm(workers int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.workers < workers && l.site.allowance.Load() > 0 {
+		l.hire(nil)
+	}
+}
+
+func (l *lane) hire(first *edit) {
+	l.workers++
+	l.site.allowance.Add(-1)
+	go l.work(first)
+}
+
+func (l *lane) work(e *edit) {
+	w := worker{lane: l}
+	defer w.hangUp()
+	inbox := make(chan *edit, 1)
+	if e == nil {
+		w.conn, _ = l.dial() // Its first edit dials again if this failed.
+		e = l.next(inbox)
+	}
+	for ; e != nil; e = l.next(inbox) {
+		if l.run.stillWanted(e) {
+			status, answer, err := w.post(e)
+			if err != nil {
+				l.failed.Store(int64(l.run.now()))
+			}
+			l.run.answered(e, status, answer, err)
+		}
+	}
+}
+
+// next waits for a worker's next edit. It returns nil once the lane is closed.
+func (l *lane) next(inbox chan *edit) *edit {
+	l.mu.Lock()
+	switch {
+	case l.closed:
+		close(inbox)
+	case len(l.queue) > 0:
+		inbox <- l.queue[0]
+		l.queue = l.queue[1:]
+	default:
+		l.idle = append(l.idle, inbox)
+	}
+	l.mu.Unlock()
+	return <-inbox
+}
+
+func (l *lane) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	for _, inbox := range l.idle {
+		close(inbox)
+	}
+	l.idle = nil
+}
+
+type worker struct {
+	lane *lane
+	conn *conn
+}
+
+func (w *worker) post(e *edit) (status int, answer []byte, err error) {
+	reused := w.conn != nil
+	if !reused {
+		if w.conn, err = w.lane.dial(); err != nil {
+			return 0, nil, err
+		}
+	}
+	e.sent.set(w.lane.run.now() - e.due)
+	h, answer, err := w.conn.exchange(e.doc.post, e.body)
+	if err != nil || h.closes {
+		w.hangUp()
+	}
+	e.inDoubt = e.inDoubt || err != nil || h.status >= 500
+	if reused && err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return w.post(e) // The node may only have closed an idle connection.
+	}
+	return h.status, answer, err
+}
+
+func (w *worker) hangUp() {
+	if w.conn != nil {
+		w.conn.Close()
+		w.conn = nil
+	}
+}

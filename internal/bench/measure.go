@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+)
+
+// A window is a stretch of the run to report on. It counts the edits that were due within it.
+type window struct {
+	name     string
+	from, to time.Duration
+	away     *site              // left out, and no use to the others' floors
+	keep     func(*record) bool // all edits if nil
+	costs    []NodeCost
+}
+
+// hold keeps a pace for a while, and returns that stretch with what it cost each process.
+func (r *run) hold(ctx context.Context, name string, p pace, d time.Duration) (window, error) {
+	r.setPace(p)
+	return r.during(ctx, name, func() error { return sleep(ctx, d) })
+}
+
+// during is the window in which f ran.
+func (r *run) during(ctx context.Context, name string, f func() error) (window, error) {
+	r.stage(name)
+	before := r.readMeters(ctx)
+	w := window{name: name, from: r.now()}
+	err := f()
+	w.to = r.now()
+	w.costs = costs(before, r.readMeters(ctx))
+	return w, err
+}
+
+// setPace also opens the connections that the pace will need.
+func (r *run) setPace(p pace) {
+	if old := r.pace.Load(); *old == p {
+		return
+	}
+	for _, s := range r.homes {
+		rate, _ := p.at(s.index)
+		for _, l := range s.lanes {
+			l.warm(8 + int(1.25*rate*r.floor(s, nil).Seconds())/len(s.lanes))
+		}
+	}
+	r.pace.Store(&p)
+}
+
+// only narrows a window to some of its edits.
+func (w window) only(name string, keep func(*record) bool) window {
+	w.name, w.keep, w.costs = name, keep, nil
+	return w
+}
+
+func (r *run) measure(w window) Window {
+	result := Window{Name: w.name, Seconds: round((w.to - w.from).Seconds()), Nodes: w.costs}
+	for _, s := range r.homes {
+		if s != w.away {
+			result.Sites = append(result.Sites, r.measureSite(w, s))
+		}
+	}
+	return result
+}
+
+func (r *run) measureSite(w window, s *site) SiteFigures {
+	floor := r.floor(s, w.away)
+	f := SiteFigures{Site: s.name, FloorMS: millis(floor)}
+	var waits, sightings, lateness, answers []time.Duration
+	for rec := range s.records.between(w.from, w.to) {
+		if w.keep != nil && !w.keep(rec) {
+			continue
+		}
+		f.count(rec)
+		if late, sent := rec.sent.get(); sent {
+			lateness = append(lateness, late)
+		}
+		if rec.ended() != acknowledged { // A refused or shed edit is not a fast one.
+			waits = append(waits, never)
+			continue
+		}
+		wait, _ := rec.answered.get()
+		waits, answers = append(waits, wait-floor), append(answers, rec.due+wait)
+		sightings = r.appendSightings(sightings, rec, s, w.away)
+	}
+	f.Rate = Number(math.Round(float64(f.Acknowledged) / (w.to - w.from).Seconds()))
+	f.Ack, f.Visible, f.Late, f.LongestGapMS = spread(waits), spread(sightings), spread(lateness), millis(longestGap(answers))
+	return f
+}
+
+func (f *SiteFigures) count(rec *record) {
+	f.Edits++
+	if rec.attempts.Load() > 1 {
+		f.Retried++
+	}
+	switch rec.ended() {
+	case acknowledged:
+		f.Acknowledged++
+	case refused, unknown:
+		f.Refused++
+	case shed:
+		f.Shed++
+	}
+}
+
+// appendSightings adds how long after the one-way delay the other sites' watchers saw an edit.
+func (r *run) appendSightings(sightings []time.Duration, rec *record, home, away *site) []time.Duration {
+	for _, s := range home.nearest[1:] {
+		m := r.docs[rec.doc].mirrors[s.index]
+		if m == nil || s == away {
+			continue
+		}
+		floor := r.delay(home, s)
+		if r.From != "" { // The watcher is here with us, so that one clock times both ends.
+			floor *= 2
+		}
+		if after, seen := rec.seen[s.index].get(); seen {
+			sightings = append(sightings, after-floor)
+		} else if rec.inserts {
+			sightings = append(sightings, never)
+		}
+	}
+	return sightings
+}
+
+// spread sorts its argument.
+func spread(samples []time.Duration) Spread {
+	if len(samples) == 0 {
+		return Spread{}
+	}
+	slices.Sort(samples)
+	at := func(q float64) Number { return millis(samples[int(math.Ceil(q*float64(len(samples))))-1]) }
+	return Spread{at(0.5), at(0.9), at(0.99), at(0.999), at(1)}
+}
+
+func longestGap(moments []time.Duration) (longest time.Duration) {
+	slices.Sort(moments)
+	for i := 1; i < len(moments); i++ {
+		longest = max(longest, moments[i]-moments[i-1])
+	}
+	return longest
+}

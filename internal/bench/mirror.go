@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+const (
+	oldestBase   = time.Minute
+	newestEvery  = 5 * time.Millisecond  // how often a mirror makes a view for the keystrokes
+	historyEvery = 50 * time.Millisecond // and how often it keeps one for the agents
+	silence      = 1500 * time.Millisecond
+)
+
+// A view is what a writer needs to know about one version: where the clauses are.
+type view struct {
+	version string
+	at      time.Duration
+	length  int
+	clauses []span
+}
+
+// A mirror is the watcher that reads what it is sent. It follows one document at one site,
+// notes when each edit shows there, keeps the text for the final check, and supplies bases.
+type mirror struct {
+	run  *run
+	doc  *document
+	site *site
+
+	newest  atomic.Pointer[view]
+	history atomic.Pointer[[]*view] // the last minute's, oldest first
+	heard   atomic.Int64            // when the site last sent anything while not stale
+	skipped atomic.Int64            // when it last sent a reset or a catch-up, which name no edits
+
+	mu      sync.Mutex
+	text    *rope
+	version string
+	stale   bool
+}
+
+func (m *mirror) follow(ctx context.Context, c *client.Client) {
+	for event, err := range c.Watch(ctx, m.doc.name, "") {
+		if err == nil {
+			m.take(event, m.run.now())
+		} else if ctx.Err() == nil {
+			m.run.fail("watching", "%s at %s: %v", m.doc.name, m.site.name, err)
+		}
+	}
+}
+
+func (m *mirror) take(event client.Event, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case event.Kind == client.Reset:
+		m.text = newRope(event.Text)
+		m.skipped.Store(int64(now))
+	case m.text == nil:
+		m.run.fail("watching", "%s at %s began with a %s", m.doc.name, m.site.name, event.Kind)
+		return
+	case event.Kind == client.Status:
+		m.stale = event.Stale
+	}
+	for _, edit := range event.Edits {
+		if !m.text.apply(edit.Patches) {
+			m.run.fail("watching", "%s at %s: %q does not fit the text", m.doc.name, m.site.name, edit.ID)
+		}
+		m.note(edit, now)
+	}
+	m.version = event.Version
+	if !m.stale {
+		m.heard.Store(int64(now))
+	}
+	m.publish(now, event.Kind != client.Change)
+}
+
+func (m *mirror) note(edit client.Applied, now time.Duration) {
+	switch rec, ours := m.run.lookup(edit.ID); {
+	case edit.ID == "":
+		m.skipped.Store(int64(now))
+	case !ours:
+	case rec == nil || int(rec.doc) != m.doc.index:
+		m.run.fail("invented edit", "%s shows %q in %s", m.site.name, edit.ID, m.doc.name)
+	case !rec.seen[m.site.index].set(now-rec.due) && len(edit.Patches) > 0:
+		m.run.fail("applied twice", "%q at %s", edit.ID, m.site.name)
+	}
+}
+
+func (m *mirror) publish(now time.Duration, force bool) {
+	last := m.newest.Load()
+	if last == nil {
+		last = &view{}
+	} else if last.version == m.version || now-last.at < newestEvery && !force {
+		return
+	}
+	v := &view{m.version, now, m.text.length, m.text.clauses(len(last.clauses))}
+	if len(v.clauses) == 0 {
+		return // This site does not have the first draft yet.
+	}
+	m.newest.Store(v)
+	var history []*view
+	if old := m.history.Load(); old != nil {
+		history = *old
+	}
+	if len(history) == 0 || now-history[len(history)-1].at >= historyEvery {
+		history = append(history[firstSince(history, now-oldestBase):], v)
+		m.history.Store(&history)
+	}
+}
+
+// since returns the oldest view made since a moment, or else the newest of all.
+func (m *mirror) since(moment time.Duration) *view {
+	if history := m.history.Load(); history != nil {
+		if i := firstSince(*history, moment); i < len(*history) {
+			return (*history)[i]
+		}
+	}
+	return m.newest.Load()
+}
+
+func firstSince(views []*view, moment time.Duration) int {
+	return sort.Search(len(views), func(i int) bool { return views[i].at >= moment })
+}
+
+// lively is how a client knows that its site is well: the watch speaks, and not of being stale.
+func (m *mirror) lively(now time.Duration) bool {
+	return now-time.Duration(m.heard.Load()) < silence
+}

@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+// Scenario is one story to play against a cluster.
+type Scenario struct {
+	Name, Summary string
+	// Flags holds its own settings, if it has any.
+	Flags *pflag.FlagSet
+
+	poolLimit int64 // of a local cluster, if the story is about the limit
+	nodes     int   // a site, likewise
+	play      func(context.Context, *run) error
+}
+
+// Scenarios returns them all, with their settings at the defaults. The first is Peak.
+func Scenarios() []*Scenario {
+	return []*Scenario{peak(), hot(), ceiling(), overload(), firm(), catchUp(), dryPool(), siteFailure(), nodeFailure(), neighbours()}
+}
+
+func newScenario(name, summary string) *Scenario {
+	return &Scenario{Name: name, Summary: summary, Flags: pflag.NewFlagSet(name, pflag.ContinueOnError)}
+}
+
+// The design's loads.
+const (
+	peakRate = 2_000
+	hotRate  = 50_000
+)
+
+func (r *run) peakCast() cast {
+	return cast{sizes: []int{cmp.Or(r.Size, 3_000_000)}, active: 1, agents: 400, editors: 150, watchers: cmp.Or(r.Watchers, 150)}
+}
+
+func (r *run) hotCast() cast {
+	c := r.peakCast()
+	c.agents, c.editors = 3_500, 1_500
+	return c
+}
+
+// steady is the pace that was asked for, or else the scenario's own.
+func (r *run) steady(rate float64) pace { return pace{rate: cmp.Or(r.Rate, rate)} }
+
+func (r *run) lasting(d time.Duration) time.Duration { return cmp.Or(r.Duration, d) }
+
+// prepare is how most stories begin: documents written and aged, watchers watching, and the load under way.
+func (r *run) prepare(ctx context.Context, c cast, p pace) error {
+	if err := r.open(ctx, c); err != nil {
+		return err
+	}
+	if err := r.age(ctx, r.Age); err != nil {
+		return err
+	}
+	r.watchEverywhere(c.watchers)
+	return r.warmUp(ctx, p)
+}
+
+func (r *run) warmUp(ctx context.Context, p pace) error {
+	if !r.StartAt.IsZero() {
+		if time.Now().After(r.StartAt) {
+			return fmt.Errorf("ready only %v after the time to start", time.Since(r.StartAt).Round(time.Second))
+		}
+		r.stage("waiting for the time to start")
+		if err := sleep(ctx, time.Until(r.StartAt)); err != nil {
+			return err
+		}
+	}
+	_, err := r.hold(ctx, "warming up", p, r.WarmUp)
+	return err
+}
+
+// age makes so many edits: at full speed, and then at Peak's pace for long enough that the
+// versions which must stay usable are as few as they would be at Peak.
+func (r *run) age(ctx context.Context, edits int) error {
+	if edits == 0 {
+		return nil
+	}
+	const inFlight = 3_000
+	tail := min(edits, int(r.AgeTail.Seconds()*peakRate))
+	for _, part := range []struct {
+		pace  pace
+		edits int
+	}{{pace{inFlight: inFlight}, edits - tail}, {pace{rate: peakRate}, tail}} {
+		target := r.sent() + part.edits*len(r.homes)/3
+		r.setPace(part.pace)
+		w, err := r.during(ctx, fmt.Sprintf("ageing by %d edits", edits), func() error {
+			for r.sent() < target {
+				if err := sleep(ctx, time.Millisecond); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if part.pace.inFlight > 0 && part.edits > 0 {
+			r.figure("ageing_rate", Number(int(float64(part.edits)/(w.to-w.from).Seconds())))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+)
+
+func siteFailure() *Scenario {
+	s := newScenario("site-failure", "A site fails at Peak and returns: the others' p99 above their new floor, and their longest gap")
+	name := s.Flags.String("fault", "kill", "one of "+faultNames())
+	victim := s.Flags.String("victim", lab.KestrelBay, "the `site` that fails")
+	s.play = func(ctx context.Context, r *run) error {
+		o, err := r.newOutage(*name, *victim)
+		if err != nil {
+			return err
+		}
+		p := r.steady(peakRate)
+		if err := r.prepare(ctx, r.peakCast(), p); err != nil {
+			return err
+		}
+		before, err := r.hold(ctx, "before", p, r.lasting(20*time.Second)/2)
+		if err != nil {
+			return err
+		}
+		failed, err := o.begin(ctx)
+		if err != nil {
+			return err
+		}
+		away, err := r.hold(ctx, "while "+o.site.name+" is away", p, r.lasting(20*time.Second))
+		if err != nil {
+			return err
+		}
+		back, err := o.comeBack(ctx, r.lasting(20*time.Second)/4)
+		away.from, away.to, away.away = failed, back.from, o.site
+		whole := window{name: "through the failure and the return", from: failed, to: back.to, away: o.site, costs: away.costs}
+		r.show(whole, before, away, back)
+		return err
+	}
+	return s
+}
+
+func nodeFailure() *Scenario {
+	s := newScenario("node-failure", "One node of a site is killed under the Firm load, and started again")
+	scale := s.Flags.Float64("scale", 0.05, "the share of the whole Firm load")
+	s.nodes = 4
+	s.play = func(ctx context.Context, r *run) error {
+		p := r.steady(100_000 * *scale)
+		if err := r.prepare(ctx, r.firmCast(*scale), p); err != nil {
+			return err
+		}
+		before, err := r.hold(ctx, "before", p, r.lasting(20*time.Second)/2)
+		if err != nil {
+			return err
+		}
+		victim := r.docs[0].lane(r.sites[0]) // The hottest document's, if the site says which that is.
+		if r.lab != nil {
+			victim.node.Kill()
+		}
+		without, err := r.hold(ctx, "with a node killed", p, r.lasting(20*time.Second))
+		if r.lab != nil {
+			err = errors.Join(err, victim.node.Start())
+		}
+		if err != nil {
+			return err
+		}
+		back, err := r.hold(ctx, "with it started again", p, r.lasting(20*time.Second)/2)
+		r.setPace(pace{})
+		if err = errors.Join(err, r.drained(ctx)); err != nil {
+			return err
+		}
+		others := without.only("the documents of other nodes, meanwhile", r.spared())
+		r.show(without, others, before, back)
+		r.figure("longest_wait_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }))
+		r.figure("others_p99_ms", r.measure(others).ackP99())
+		r.figure("before_p99_ms", r.measure(before).ackP99())
+		return nil
+	}
+	return s
+}
+
+// spared keeps the edits of documents none of whose owners ever failed to answer.
+func (r *run) spared() func(*record) bool {
+	return func(rec *record) bool {
+		for _, owner := range r.docs[rec.doc].owners {
+			if owner != nil && owner.failed.Load() != 0 {
+				return false
+			}
+		}
+		return true
+	}
+}

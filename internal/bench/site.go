@@ -1,0 +1,150 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+// A site is one of the cluster's three, and the clients that call it home.
+type site struct {
+	index   int
+	name    string
+	lanes   []*lane
+	client  *client.Client // stays at this site
+	nearest []*site        // all three, itself first
+
+	records   records
+	inFlight  atomic.Int64
+	allowance atomic.Int64 // how many more connections its lanes may open
+}
+
+// connect prepares to talk to three sites. It sends nothing yet.
+func (r *run) connect(targets []Site) error {
+	if len(targets) != 3 {
+		return fmt.Errorf("a cluster has three sites, not %d", len(targets))
+	}
+	config := &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(256)}
+	if len(r.CA) > 0 {
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(r.CA) {
+			return errors.New("the CA holds no PEM certificate")
+		}
+	}
+	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 32}}
+	for i, target := range targets {
+		s, err := r.newSite(i, target, config)
+		if err != nil {
+			return err
+		}
+		r.sites = append(r.sites, s)
+		if r.From == "" || r.From == s.name {
+			r.homes = append(r.homes, s)
+		}
+	}
+	if len(r.homes) == 0 {
+		return fmt.Errorf("there is no site %q to send from", r.From)
+	}
+	for _, s := range r.sites {
+		s.nearest = slices.Concat([]*site{s}, r.sites[:s.index], r.sites[s.index+1:])
+		slices.SortStableFunc(s.nearest, func(a, b *site) int { return cmp.Compare(r.delay(s, a), r.delay(s, b)) })
+	}
+	return nil
+}
+
+func (r *run) newSite(index int, target Site, config *tls.Config) (s *site, err error) {
+	s = &site{index: index, name: target.Name}
+	if s.client, err = client.New(client.Config{URLs: target.URLs, Credential: r.Credential, HTTP: r.http}); err != nil {
+		return nil, err
+	}
+	for i, url := range target.URLs {
+		e, err := newEndpoint(url, r.Credential, config)
+		if err != nil {
+			return nil, err
+		}
+		s.lanes = append(s.lanes, &lane{endpoint: e, url: strings.TrimRight(url, "/"), run: r, site: s})
+		if r.lab != nil {
+			s.lanes[i].node = r.lab.Site(s.name)[i]
+		}
+	}
+	return s, nil
+}
+
+func (r *run) delay(a, b *site) time.Duration { return r.Delays[a.index][b.index] }
+
+// floor is the round trip from s to the nearest other site, unless that one is away.
+func (r *run) floor(s, away *site) time.Duration {
+	if s.nearest[1] == away {
+		return 2 * r.delay(s, s.nearest[2])
+	}
+	return 2 * r.delay(s, s.nearest[1])
+}
+
+// shareConnections divides the descriptors that watchers leave among the sites, by how long an edit holds one.
+func (r *run) shareConnections(watchers int) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	descriptors := int(min(limit.Cur, 1<<20))
+	spare := descriptors - watchers - descriptors/10
+	if r.lab != nil {
+		spare -= 4 * len(r.lab.Nodes) * len(r.lab.Nodes) // its proxies
+	}
+	if spare < 300 {
+		return fmt.Errorf("%d open files are too few for %d watchers: raise ulimit -n, or scale the load down", descriptors, watchers)
+	}
+	weight := func(s *site) float64 { return (r.floor(s, nil) + 10*time.Millisecond).Seconds() }
+	var total float64
+	for _, s := range r.homes {
+		total += weight(s)
+	}
+	for _, s := range r.sites {
+		s.allowance.Store(int64(float64(spare) * weight(s) / total))
+	}
+	return nil
+}
+
+// request is for what the client package does not do. It makes one attempt.
+func (r *run) request(ctx context.Context, method, url, body string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if r.Credential != "" {
+		request.Header.Set("Authorization", "Bearer "+r.Credential)
+	}
+	response, err := r.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode >= 300 {
+		err = fmt.Errorf("%s %s: %s: %s", method, url, response.Status, answer)
+	}
+	return answer, err
+}
+
+func (r *run) getJSON(ctx context.Context, url string, into any) error {
+	answer, err := r.request(ctx, http.MethodGet, url, "")
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(answer, into)
+}
