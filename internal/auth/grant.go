@@ -1,0 +1,86 @@
+// Package auth decides whom a node believes: other nodes by their certificates,
+// and clients by signed credentials that each node checks by itself.
+//
+// An [Authority] holds the two private keys and stays with the operator. A node holds
+// only its own [Keys], so whoever takes a node can mint neither nodes nor credentials.
+package auth
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Role says what a credential may do to the documents in its scope.
+type Role string
+
+const (
+	Reader        Role = "reader"
+	Editor        Role = "editor"
+	Agent         Role = "agent"
+	Administrator Role = "administrator"
+)
+
+// Roles lists every role.
+var Roles = []Role{Reader, Editor, Agent, Administrator}
+
+// The bounds of a credential that names none. Each node counts for itself.
+const (
+	DefaultRate        = 1000
+	DefaultConnections = 256
+)
+
+// Grant is what a credential allows.
+type Grant struct {
+	// Name is the author of the holder's edits, and begins each of its IDs.
+	Name string `json:"sub"`
+	Role Role   `json:"role"`
+	// Docs holds documents' names, and prefixes that end in "*".
+	Docs []string `json:"docs"`
+	// Rate is in requests a second, with bursts of as many. Connections bounds the open requests.
+	Rate        int `json:"rate,omitempty"`
+	Connections int `json:"connections,omitempty"`
+}
+
+var (
+	// A name has no ':' or '/', which end it in an ID, so no name owns another's IDs.
+	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+-]{0,63}$`)
+	scopePattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]{0,127}\*?)$`)
+)
+
+func (g Grant) check() error {
+	switch {
+	case !namePattern.MatchString(g.Name):
+		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", g.Name)
+	case !slices.Contains(Roles, g.Role):
+		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
+	case len(g.Docs) == 0:
+		return fmt.Errorf(`name the documents that %s may use, or "*" for all`, g.Name)
+	case g.Rate < 0 || g.Connections < 0:
+		return fmt.Errorf("the bounds on rate and connections cannot be negative")
+	}
+	for _, scope := range g.Docs {
+		if !scopePattern.MatchString(scope) {
+			return fmt.Errorf(`the scope %q must be a document's name, or a prefix that ends in "*"`, scope)
+		}
+	}
+	return nil
+}
+
+// Covers reports whether a document is in scope.
+func (g *Grant) Covers(doc string) bool {
+	return slices.ContainsFunc(g.Docs, func(scope string) bool {
+		prefix, open := strings.CutSuffix(scope, "*")
+		return doc == scope || open && strings.HasPrefix(doc, prefix)
+	})
+}
+
+// CoversAll reports whether every document is in scope.
+func (g *Grant) CoversAll() bool { return slices.Contains(g.Docs, "*") }
+
+// Owns reports whether the ID of an edit, reservation or cursor begins with the name and then ':' or '/'.
+func (g *Grant) Owns(id string) bool {
+	rest, named := strings.CutPrefix(id, g.Name)
+	return named && rest != "" && (rest[0] == ':' || rest[0] == '/')
+}

@@ -1,0 +1,152 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/time/rate"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Verifier checks credentials, and each one's signature only once. It is safe for concurrent use,
+// and its errors are [*problem.Error].
+type Verifier struct {
+	key     ed25519.PublicKey
+	known   sync.Map // token -> *Credential; only what the authority signed, so strangers cannot fill it
+	revoked atomic.Pointer[revoked]
+	sweptAt atomic.Int64
+}
+
+// NewVerifier trusts what was signed with the private half of key.
+func NewVerifier(key ed25519.PublicKey) *Verifier {
+	v := &Verifier{key: key}
+	v.SetRevocations(nil)
+	return v
+}
+
+var (
+	errMissing = problem.New(problem.Unauthenticated, `send "Authorization: Bearer <credential>"; an administrator makes one with "quillmesh credential"`)
+	errForged  = problem.New(problem.Unauthenticated, "this is not a credential of this cluster: ask an administrator for one")
+	errExpired = problem.New(problem.Unauthenticated, "the credential has expired: ask an administrator for a new one")
+	errRevoked = problem.New(problem.Unauthenticated, "the credential was revoked: ask an administrator for a new one")
+)
+
+// Verify returns the credential that a token spells, if it is genuine, current and not revoked.
+func (v *Verifier) Verify(token string) (*Credential, error) {
+	found, ok := v.known.Load(token)
+	if !ok {
+		c, err := v.read(token)
+		if err != nil {
+			return nil, err
+		}
+		v.forgetExpired()
+		found, _ = v.known.LoadOrStore(strings.Clone(token), c)
+	}
+	c := found.(*Credential)
+	if err := c.Valid(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (v *Verifier) read(token string) (*Credential, error) {
+	if token == "" {
+		return nil, errMissing
+	}
+	c, err := parse(token, v.key)
+	if errors.Is(err, jwt.ErrTokenExpired) {
+		return nil, errExpired
+	} else if err != nil {
+		return nil, errForged
+	}
+	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
+	return &Credential{
+		Grant: c.Grant, ID: c.ID, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
+		verifier: v, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
+	}, nil
+}
+
+// forgetExpired runs once a minute at most.
+func (v *Verifier) forgetExpired() {
+	now := time.Now()
+	if minute := now.Unix() / 60; v.sweptAt.Swap(minute) == minute {
+		return
+	}
+	for token, c := range v.known.Range {
+		if !now.Before(c.(*Credential).Expires) {
+			v.known.Delete(token)
+		}
+	}
+}
+
+// Revocation ends the credential with an ID, or all that were issued to a Name until At.
+type Revocation struct {
+	ID   string    `json:"id,omitempty"`
+	Name string    `json:"name,omitempty"`
+	At   time.Time `json:"at"`
+}
+
+type revoked struct {
+	ids   map[string]bool
+	names map[string]time.Time
+}
+
+// SetRevocations replaces the whole list.
+func (v *Verifier) SetRevocations(all []Revocation) {
+	set := &revoked{map[string]bool{}, map[string]time.Time{}}
+	for _, r := range all {
+		if r.ID != "" {
+			set.ids[r.ID] = true
+		}
+		if r.Name != "" && r.At.After(set.names[r.Name]) {
+			set.names[r.Name] = r.At
+		}
+	}
+	v.revoked.Store(set)
+}
+
+// Credential is a verified token. All requests with that token share it, and must not change it.
+type Credential struct {
+	Grant
+	ID              string
+	Issued, Expires time.Time
+
+	verifier *Verifier
+	requests *rate.Limiter
+	open     atomic.Int64
+}
+
+// Valid says whether the credential has since expired or been revoked. A stream asks now and then.
+func (c *Credential) Valid() error {
+	if !time.Now().Before(c.Expires) {
+		return errExpired
+	}
+	set := c.verifier.revoked.Load()
+	if until, named := set.names[c.Name]; set.ids[c.ID] || named && !c.Issued.After(until) {
+		return errRevoked
+	}
+	return nil
+}
+
+// Enter counts a request against the credential's bounds. Unless it fails, call Leave when the request ends.
+func (c *Credential) Enter() error {
+	if c.open.Add(1) > int64(c.Connections) {
+		c.Leave()
+		return problem.New(problem.Overloaded, "this credential may have %d requests open at a node: wait for one to end", c.Connections)
+	}
+	if !c.requests.Allow() {
+		c.Leave()
+		return problem.New(problem.Overloaded, "this credential may send a node %d requests a second: slow down", c.Rate)
+	}
+	return nil
+}
+
+// Leave ends a request that Enter admitted.
+func (c *Credential) Leave() { c.open.Add(-1) }
