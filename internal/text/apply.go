@@ -1,0 +1,267 @@
+package text
+
+import "strings"
+
+// merge is the state of one call of Apply.
+type merge struct {
+	*Doc
+	edit       *Edit
+	dot        dot
+	base, seen view
+
+	change   Change
+	growth   int       // of the newest text, by the patches so far
+	author   authorID  // set once the edit has added text
+	original dots      // set once the edit proves to be a copy: the copies that came before
+	rivals   []dot     // concurrent edits that deleted some of the same text
+	overfull []address // in order
+}
+
+// Apply merges an edit, which takes the next dot of its site.
+// The document must have applied everything in the edit's Base and Seen.
+func (d *Doc) Apply(e *Edit) Change {
+	seen := e.Seen.Join(e.Base)
+	seen[e.Site] = d.version[e.Site]
+	d.version[e.Site]++
+	d.records[e.Site].push(record{}, d.generation)
+	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
+	for rest := e.Patches; len(rest) > 0; {
+		var p Patch
+		p, rest = firstPatch(rest)
+		m.patch(p)
+		// A split reads the register, which agrees with a copy's segments only after its last patch.
+		if !m.isCopy() {
+			m.split()
+		}
+	}
+	m.split()
+	m.markOverlaps()
+	return m.change
+}
+
+// firstPatch takes all the patches at the first offset as one.
+func firstPatch(patches []Patch) (first Patch, rest []Patch) {
+	n := 1
+	for n < len(patches) && patches[n].At == patches[0].At {
+		n++
+	}
+	if n == 1 {
+		return patches[0], patches[1:]
+	}
+	var insert strings.Builder
+	for _, p := range patches[:n] {
+		first.Delete += p.Delete
+		insert.WriteString(p.Insert)
+	}
+	first.At, first.Insert = patches[0].At, insert.String()
+	return first, patches[n:]
+}
+
+func (m *merge) isCopy() bool { return m.original != dots{} }
+
+func (m *merge) patch(p Patch) {
+	var c cursor
+	if p.Insert != "" {
+		left := edge
+		if p.At > 0 {
+			c, left = m.cutAfter(p.At - 1)
+		}
+		m.insert(&c, left, p.Insert)
+	} else if p.Delete > 0 {
+		c = m.cutBefore(p.At)
+	}
+	m.delete(c, p.At, p.At+p.Delete)
+}
+
+// cutAfter returns the position after a code point of the base text, and the segment that ends there.
+func (m *merge) cutAfter(at int) (cursor, segment) {
+	c, k := m.locate(&m.base, at)
+	l := m.cut(&c, k+1)
+	left := l.segments[c.segment]
+	c.step(l)
+	return c, left
+}
+
+// cutBefore returns the position before a code point of the base text.
+func (m *merge) cutBefore(at int) cursor {
+	c, k := m.locate(&m.base, at)
+	if k > 0 {
+		c.step(m.cut(&c, k))
+	}
+	return c
+}
+
+func (m *merge) cut(c *cursor, k int) *leaf {
+	l := m.ownLeaf(c.address)
+	l.cut(c.place, k)
+	m.grew(c.address, l)
+	return l
+}
+
+// insert places text after the segment left, which ends at c. It leaves c after the text.
+func (m *merge) insert(c *cursor, left segment, text string) {
+	g := gap{merge: m, start: *c, end: *c, left: left}
+	g.right = m.nextInserted(&g.end, &m.base)
+	var found bool
+	if *c, found = g.position(); found {
+		m.addCopy(*c, &g.end)
+		return
+	}
+	if m.author == 0 {
+		m.author = m.intern(m.edit.Author)
+		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), m.generation)
+	}
+	s := segment{ins: m.dot, del: never, bits: head}
+	if g.glued() {
+		s.bits |= glued
+	}
+	leftOrigin, rightOrigin := g.origins(c.address)
+	l, offset := m.ownLeaf(c.address), c.offset
+	length := l.insert(&c.place, s, leftOrigin, rightOrigin, text, m.shape.segmentBytes)
+	m.blocks[c.block].floors.note(&s, l.data[offset:])
+	m.grew(c.address, l)
+	m.credit(m.author, length)
+	m.log(c.address, length)
+	m.report(c.newest, 0, strings.Clone(text))
+	m.growth += length
+	c.newest += length
+}
+
+// addCopy notes that this edit, too, inserts the text that begins at c.
+func (m *merge) addCopy(c cursor, end *cursor) {
+	name := m.leafAt(c.address).segments[c.segment].ins
+	if !m.isCopy() {
+		m.original = m.copiesOf(name)
+		if !m.seen.hasAny(m.original) {
+			m.setCopies(m.original.with(m.dot), m.version, m.generation)
+		}
+	}
+	if m.seen.hasAny(m.original) {
+		return // no version has this copy without an earlier one
+	}
+	for c.before(end) {
+		l := m.leafAt(c.address)
+		if c.segment == len(l.segments) {
+			m.nextLeaf(&c)
+			continue
+		}
+		if s := l.segments[c.segment]; s.ins == name {
+			m.ownLeaf(c.address).segments[c.segment].bits |= copied
+			m.except(c.address, m.original, s.length())
+		}
+		c.step(l)
+	}
+}
+
+// delete removes code points from..to of the base text. No part of that text lies between c and from.
+func (m *merge) delete(c cursor, from, to int) {
+	for idle := 0; from < to; {
+		n := m.deleteInLeaf(&c, to-from)
+		if from += n; n > 0 {
+			idle = 0
+		} else {
+			idle++
+		}
+		if idle < 2 {
+			m.nextLeaf(&c)
+		} else { // a long stretch that the author did not see
+			c, _ = m.locate(&m.base, from)
+		}
+	}
+}
+
+// deleteInLeaf deletes up to count code points of the base text, and returns how many.
+func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
+	removed := 0
+	for l := m.leafAt(c.address); done < count && c.segment < len(l.segments); c.step(l) {
+		s, body := &l.segments[c.segment], l.data[c.offset:]
+		n := min(count-done, m.lengthAt(&m.base, s, body))
+		if n == 0 {
+			continue
+		}
+		done += n
+		if s.del == never {
+			l = m.cut(c, n)
+			l.segments[c.segment].del = m.dot
+			l.touched.note(m.dot)
+			l.newest -= n
+			removed += n
+			m.report(c.newest, n, "")
+			m.growth -= n
+			continue
+		}
+		if k := len(m.rivals); k == 0 || m.rivals[k-1] != s.del {
+			m.rivals = append(m.rivals, s.del)
+		}
+		// If this site had seen another deletion, no version has this one without it.
+		if earlier := s.deletions(body); !m.seen.hasAny(earlier) {
+			l = m.cut(c, n)
+			l.redelete(c.place, m.dot)
+			m.except(c.address, earlier, -n)
+		}
+	}
+	if removed > 0 {
+		m.log(c.address, -removed)
+	}
+	return done
+}
+
+// log tells both histories that this edit changed the length of a leaf.
+func (m *merge) log(a address, delta int) {
+	h := &m.blocks[a.block].history
+	h.add(m.dot, h.order[a.leaf], delta)
+	m.history.add(m.dot, m.history.order[a.block], delta)
+}
+
+// except is log for a change that the earlier, concurrent edits made too.
+func (m *merge) except(a address, earlier dots, delta int) {
+	h := &m.blocks[a.block].history
+	unless := [2]dot{earlier[0], earlier[1]}
+	h.except(exception{m.dot, unless, h.order[a.leaf], int32(delta)}, m.version)
+	m.history.except(exception{m.dot, unless, m.history.order[a.block], int32(delta)}, m.version)
+}
+
+// report adds to the Change, given an offset in the text as this edit has left it so far.
+func (m *merge) report(newest, deleted int, inserted string) {
+	at := newest - m.growth
+	patches := m.change.Patches
+	if k := len(patches) - 1; k >= 0 && patches[k].At+patches[k].Delete == at && (inserted == "" || patches[k].Insert == "") {
+		patches[k].Delete += deleted
+		patches[k].Insert += inserted
+		return
+	}
+	m.change.Patches = append(patches, Patch{at, deleted, inserted})
+}
+
+func (m *merge) grew(a address, l *leaf) {
+	if m.shape.overfull(l) && (len(m.overfull) == 0 || m.overfull[len(m.overfull)-1].before(a)) {
+		m.overfull = append(m.overfull, a)
+	}
+}
+
+// split goes backwards, since a split moves the leaves after it.
+func (m *merge) split() {
+	for len(m.overfull) > 0 {
+		last := len(m.overfull) - 1
+		blocks := len(m.blocks)
+		m.splitLeaf(m.overfull[last])
+		m.overfull = m.overfull[:last]
+		if len(m.blocks) > blocks {
+			for i := range m.overfull {
+				m.overfull[i] = m.carry(m.overfull[i])
+			}
+		}
+	}
+}
+
+// markOverlaps marks both sides, so that the marks do not depend on the order of arrival.
+func (m *merge) markOverlaps() {
+	if len(m.rivals) == 0 || m.isCopy() {
+		return
+	}
+	for _, d := range m.rivals {
+		m.markOverlap(d, m.generation)
+	}
+	m.markOverlap(m.dot, m.generation)
+	m.change.Overlap = m.author != 0
+}

@@ -1,0 +1,164 @@
+package text
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Only columns in this range are compressed. The upper end bounds what a forged one can claim.
+const minPacked, maxPacked = 64, 4 << 20
+
+// The coders hold megabytes each. In a pool, they go soon after their work ends.
+var (
+	compressors = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
+	}}
+	decompressors = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+			zstd.WithDecoderMaxMemory(2*maxPacked)))
+	}}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// pack writes each column as its length and then its bytes, compressed if that is shorter.
+func pack(columns []wire.Writer) (w wire.Writer) {
+	var packed []byte
+	for _, column := range columns {
+		w.Count(len(column))
+		if minPacked <= len(column) && len(column) <= maxPacked {
+			z := compressors.Get().(*zstd.Encoder)
+			if packed = z.EncodeAll(column, packed[:0]); len(packed) < len(column) {
+				column = packed
+			}
+			compressors.Put(z)
+		}
+		w.Bytes(column)
+	}
+	return w
+}
+
+// part is some columns being read. They fail together.
+type part []*wire.Reader
+
+func unpack(b []byte, columns int) (part, error) {
+	r := wire.NewReader(b)
+	p := make(part, columns)
+	for i := range p {
+		size, column := r.Uint(), r.Bytes()
+		if size != uint64(len(column)) {
+			if size > maxPacked {
+				return nil, wire.ErrMalformed
+			}
+			z := decompressors.Get().(*zstd.Decoder)
+			plain, err := z.DecodeAll(column, make([]byte, 0, size+16)) // spare room lets zstd copy faster
+			decompressors.Put(z)
+			if column = plain; err != nil || size != uint64(len(plain)) {
+				return nil, wire.ErrMalformed
+			}
+		}
+		p[i] = wire.NewReader(column)
+	}
+	return p, r.End()
+}
+
+func (p part) fail() { p[0].Fail() }
+
+func (p part) failed() bool {
+	for _, r := range p {
+		if r.Err() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (p part) end() error {
+	for _, r := range p {
+		if err := r.End(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spread writes a number over several columns, a byte in each but the last.
+// Compression can then learn how little the higher bytes vary.
+func spread(columns []wire.Writer, n uint64) {
+	last := len(columns) - 1
+	for i := range last {
+		columns[i].Byte(byte(n))
+		n >>= 8
+	}
+	columns[last].Uint(n)
+}
+
+// gather reads what spread wrote, which must be less than limit.
+func (p part) gather(limit uint64) uint64 {
+	last := len(p) - 1
+	n := p[last].Below(1 << 32)
+	for i := last - 1; i >= 0; i-- {
+		n = n<<8 | uint64(p[i].Byte())
+	}
+	if n >= limit {
+		p.fail()
+		return 0
+	}
+	return n
+}
+
+// recents are the dots used last, the latest first. Neighbouring segments
+// name the same few edits again and again, so most dots are written as a rank here.
+type recents [48]dot
+
+func noRecents() (r recents) {
+	for i := range r {
+		r[i] = never
+	}
+	return r
+}
+
+// use moves d to the front, and returns the rank it had, or -1.
+func (r *recents) use(d dot) int {
+	carried := d
+	for i := range r {
+		if carried, r[i] = r[i], carried; carried == d {
+			return i
+		}
+	}
+	return -1
+}
+
+// promote moves the dot of a rank to the front, as d.
+func (r *recents) promote(rank int, d dot) dot {
+	copy(r[1:rank+1], r[:rank])
+	r[0] = d
+	return d
+}
+
+// inParallel runs jobs 0 to n-1 on a few goroutines, and waits for them.
+func inParallel(n int, job func(int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			job(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(n, runtime.GOMAXPROCS(0), 4) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}

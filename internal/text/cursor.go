@@ -1,0 +1,99 @@
+package text
+
+// cursor is a position between two segments. It does not survive a split or a join.
+type cursor struct {
+	address
+	place
+	newest int // how much of the newest text comes before it
+}
+
+func (c *cursor) before(d *cursor) bool {
+	return c.address.before(d.address) || c.address == d.address && c.segment < d.segment
+}
+
+// step moves c over the next segment of its leaf l.
+func (c *cursor) step(l *leaf) {
+	s := &l.segments[c.segment]
+	c.newest += s.newest()
+	c.offset += int(s.size)
+	c.segment++
+}
+
+// locate returns the cursor before the segment that holds code point k
+// of the text at v, and k's index in that segment.
+func (d *Doc) locate(v *view, k int) (c cursor, rest int) {
+	var blocks, leaves, segments int
+	c.block, k, blocks = d.history.seek(v, k)
+	c.leaf, k, leaves = d.blocks[c.block].history.seek(v, k)
+	c.place, k, segments = d.seek(d.leafAt(c.address), v, k)
+	c.newest = blocks + leaves + segments
+	return c, k
+}
+
+func (d *Doc) startOf(a address) cursor {
+	return cursor{address: a, newest: d.history.newestBefore(a.block) + d.blocks[a.block].history.newestBefore(a.leaf)}
+}
+
+func (d *Doc) lastLeaf() address {
+	last := len(d.blocks) - 1
+	return address{last, len(d.blocks[last].leaves) - 1}
+}
+
+func (d *Doc) following(a address) address {
+	if a.leaf+1 < len(d.blocks[a.block].leaves) {
+		return address{a.block, a.leaf + 1}
+	}
+	return address{a.block + 1, 0}
+}
+
+// nextLeaf moves c from the end of its leaf to the start of the next, if there is one.
+func (d *Doc) nextLeaf(c *cursor) bool {
+	next := d.following(c.address)
+	if next.block == len(d.blocks) {
+		return false
+	}
+	c.address, c.place = next, place{}
+	return true
+}
+
+// skip moves c, from the start of a leaf, over the blocks and leaves that are
+// dull by their floors. It goes no further than the start of the leaf at limit.
+func (d *Doc) skip(c *cursor, limit address, dull func(*floors) bool) {
+	for c.address.before(limit) {
+		b := d.blocks[c.block]
+		if c.leaf == 0 && c.block < limit.block && dull(&b.floors) {
+			c.newest += int(d.history.newest[d.history.order[c.block]])
+			c.block++
+		} else if l := b.leaves[c.leaf]; dull(&l.floors) {
+			c.newest += l.newest
+			c.address = d.following(c.address)
+		} else {
+			return
+		}
+	}
+}
+
+// edge stands for either end of the document, where a segment is wanted as a neighbour.
+var edge = segment{ins: near, del: never}
+
+// nextInserted moves c up to the next segment that had been inserted at v,
+// and returns that segment, or edge.
+func (d *Doc) nextInserted(c *cursor, v *view) segment {
+	var reach view
+	for crossed := 0; ; crossed++ {
+		for l := d.leafAt(c.address); c.segment < len(l.segments); c.step(l) {
+			if s := &l.segments[c.segment]; d.inserted(v, s) {
+				return *s
+			}
+		}
+		if !d.nextLeaf(c) {
+			return edge
+		}
+		if crossed == 1 { // most searches end sooner, and need not pay for this
+			reach = d.reach(v)
+		}
+		if crossed >= 1 {
+			d.skip(c, d.lastLeaf(), func(f *floors) bool { return !f.ins.anyIn(&reach) })
+		}
+	}
+}

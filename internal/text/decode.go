@@ -1,0 +1,280 @@
+package text
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// maxAge is older than any dot that a document holds, and young enough to compare.
+const maxAge = 1 << 28
+
+var errChecksum = errors.New("wrong checksum")
+
+// Decode reads what Encode wrote. It does not trust b, and keeps no part of it.
+func Decode(b []byte) (*Doc, error) {
+	d, err := decode(b, &usualShape)
+	if err != nil {
+		return nil, fmt.Errorf("decode a document of %d bytes: %w", len(b), err)
+	}
+	return d, nil
+}
+
+func decode(b []byte, shape *shape) (*Doc, error) {
+	end := len(b) - 4
+	if end < 1 || binary.BigEndian.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
+		return nil, errChecksum
+	}
+	if b[0] != format {
+		return nil, fmt.Errorf("format %d is not known to this build", b[0])
+	}
+	r := wire.NewReader(b[1:end])
+	version, horizon, target, done, previous := r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
+	swept, behind := r.Uint(), dot(r.Below(1<<32))
+	for site := range version {
+		rising := []uint64{previous[site], done[site], target[site], horizon[site], version[site], math.MaxUint64 - maxAge}
+		if !slices.IsSorted(rising) || version[site]-previous[site] >= maxAge {
+			return nil, wire.ErrMalformed
+		}
+	}
+	d := newDoc(previous, shape)
+	d.version, d.horizon = version, horizon
+	d.sweep = sweep{previous: previous, done: done, target: target, behind: behind, ahead: never}
+	if err := d.decodeRegister(r); err != nil {
+		return nil, err
+	}
+	leaves, err := d.decodeLeaves(r)
+	if err != nil {
+		return nil, err
+	}
+	if swept >= uint64(len(leaves)) || len(leaves) > math.MaxUint16*(shape.blockLeaves/2) || !d.sound(leaves, int(swept)) {
+		return nil, wire.ErrMalformed
+	}
+	d.plant(leaves)
+	d.sweep.next = d.carry(address{0, int(swept)})
+	return d, r.End()
+}
+
+func (d *Doc) decodeRegister(r *wire.Reader) error {
+	names, err := unpack(r.Bytes(), 1)
+	if err != nil {
+		return err
+	}
+	for len(names[0].Rest()) > 0 {
+		d.names.push(Author{names[0].Text(), names[0].Bool()}, d.generation)
+	}
+	if err := names.end(); err != nil {
+		return err
+	}
+	for site := range mesh.Everyone.All() {
+		for n := d.sweep.previous[site]; n < d.version[site]; n += recordsInPart {
+			if err := d.decodeRecords(r.Bytes(), site, n, min(n+recordsInPart, d.version[site])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Doc) decodeRecords(b []byte, site mesh.Site, from, to uint64) error {
+	p, err := unpack(b, recordColumns)
+	if err != nil {
+		return err
+	}
+	for n := from + 1; n <= to && !p.failed(); n++ {
+		who := uint32(p[colWho:colKeys].gather(uint64(d.names.count+1) << recordFlags))
+		var key uint64
+		if who != 0 && n > d.horizon[site] {
+			key = p[colKeys].Fixed64()
+		}
+		rec := recordOf(key, authorID(who>>recordFlags))
+		rec.who |= who & overlapped
+		d.records[site].push(rec, d.generation)
+		if who&wasCopied != 0 {
+			second, third := d.dotAged(p[colCopies].Below(maxAge<<2)), d.dotAged(p[colCopies].Below(maxAge<<2))
+			d.setCopies(dots{dotOf(site, n), second, third}, d.version, d.generation)
+		}
+	}
+	return p.end()
+}
+
+// dotAged undoes ageAndSite.
+func (d *Doc) dotAged(n uint64) dot {
+	if site := mesh.Site(n & 3); site != noSite {
+		return dotOf(site, d.version[site]-n>>2)
+	}
+	return never
+}
+
+func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
+	parts := make([][]byte, r.Count())
+	for i := range parts {
+		parts[i] = r.Bytes()
+	}
+	groups, errs := make([][]*leaf, len(parts)), make([]error, len(parts))
+	inParallel(len(parts), func(i int) {
+		dec := leafDecoder{Doc: d, recents: noRecents()}
+		if dec.part, errs[i] = unpack(parts[i], leafColumns); errs[i] == nil {
+			groups[i], errs[i] = dec.leaves()
+		}
+	})
+	return slices.Concat(groups...), cmp.Or(errs...)
+}
+
+type leafDecoder struct {
+	*Doc
+	part          part
+	recents       recents
+	live, deleted []byte
+	out           packer
+}
+
+func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
+	dec.live, dec.deleted = dec.part[colLive].Rest(), dec.part[colDeleted].Rest()
+	if !utf8.Valid(dec.live) || !utf8.Valid(dec.deleted) {
+		return nil, wire.ErrMalformed
+	}
+	for counts := dec.part[colCounts]; len(counts.Rest()) > 0 && !dec.part.failed(); {
+		dec.out.segments, dec.out.data = dec.out.segments[:0], dec.out.data[:0]
+		for range counts.Below(uint64(len(dec.part[colFlags].Rest())) + 1) {
+			dec.segment()
+		}
+		if len(dec.out.segments) == 0 && len(leaves) > 0 {
+			return nil, wire.ErrMalformed
+		}
+		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), dec.generation))
+	}
+	if len(dec.live)+len(dec.deleted) > 0 {
+		return nil, wire.ErrMalformed
+	}
+	return leaves, dec.part[:colLive].end()
+}
+
+func (dec *leafDecoder) segment() {
+	flags, start := dec.part[colFlags].Below(flagLimit), len(dec.out.data)
+	s := segment{ins: dec.dot(colIns), del: never}
+	if flags&flagHead != 0 {
+		s.bits |= head
+		dec.pair(dec.origin(colLeft), dec.origin(colRight))
+	}
+	if flags&flagGlued != 0 {
+		s.bits |= glued
+	}
+	source := &dec.live
+	if flags&flagDeleted != 0 {
+		s.del, source = dec.deletion(), &dec.deleted
+	}
+	if flags&flagRedeleted != 0 {
+		s.bits |= redeleted
+		dec.pair(dec.deletion(), dec.deletion())
+	}
+	size := dec.part[colSizes].Below(uint64(min(len(*source), maxLength)) + 1)
+	text := (*source)[:size]
+	*source = (*source)[size:]
+	if size > 0 && !utf8.RuneStart(text[0]) || s.ins == never || s.is(redeleted) && s.del == never {
+		dec.part.fail()
+	}
+	dec.out.data = append(dec.out.data, text...)
+	s.size, s.bits = uint16(len(dec.out.data)-start), s.bits|uint16(countRunes(text))
+	dec.out.segments = append(dec.out.segments, s)
+}
+
+func (dec *leafDecoder) pair(first, second dot) {
+	n := len(dec.out.data)
+	dec.out.data = append(dec.out.data, make([]byte, pairSize)...)
+	putPair(dec.out.data[n:], first, second)
+}
+
+func (dec *leafDecoder) origin(column int) dot {
+	d := dec.dot(column)
+	if !d.real() && d != near && d != far {
+		dec.part.fail()
+	}
+	return d
+}
+
+func (dec *leafDecoder) deletion() dot {
+	d := dec.dot(colDel)
+	if !d.real() && d != never {
+		dec.part.fail()
+	}
+	return d
+}
+
+func (dec *leafDecoder) dot(column int) dot {
+	const last = len(dec.recents) - 1
+	switch code := int(dec.part[column].Byte()); {
+	case code < codeDot:
+		return [...]dot{codeNear: near, codeFar: far, codeNever: never}[code]
+	case code == codeDot:
+		return dec.recents.promote(last, dec.dotAged(dec.part[colDots:colLive].gather(maxAge<<2)))
+	case code == codeAuthor:
+		return dec.recents.promote(last, settledBy(authorID(dec.part[colAuthors:colDots].gather(1<<29))))
+	case code-codeRecent <= last:
+		return dec.recents.promote(code-codeRecent, dec.recents[code-codeRecent])
+	}
+	dec.part.fail()
+	return never
+}
+
+// sound checks the leaves against the register, and derives from both what is not stored.
+func (d *Doc) sound(leaves []*leaf, swept int) bool {
+	d.authors = authors{ids: map[Author]authorID{}, chars: make([]int, d.names.count)}
+	for i, l := range leaves {
+		forgotten := viewOf(d.sweep.previous)
+		if i < swept {
+			forgotten = viewOf(d.sweep.done)
+		}
+		for s := range l.all() {
+			if s.ins.real() {
+				if forgotten.has(s.ins) {
+					return false
+				}
+				if d.record(s.ins).who&wasCopied != 0 {
+					s.bits |= copied
+				}
+			}
+			if s.length() > 0 {
+				author := int(d.authorOf(s.ins))
+				if author == 0 || author > d.names.count {
+					return false
+				}
+				d.authors.chars[author-1] += s.length()
+			}
+		}
+		if len(l.segments) == 0 && len(leaves) > 1 {
+			return false
+		}
+	}
+	for i, chars := range d.authors.chars {
+		if id := authorID(i + 1); chars > 0 {
+			d.authors.ids[d.names.get(uint32(id))] = id
+			d.authors.total += chars
+		} else {
+			d.authors.free = append(d.authors.free, id)
+		}
+	}
+	return true
+}
+
+// plant builds the tree and its histories over the leaves.
+func (d *Doc) plant(leaves []*leaf) {
+	groups := slices.Collect(slices.Chunk(leaves, d.shape.blockLeaves*3/4))
+	d.blocks = make([]*block, len(groups))
+	parts := make([]*tally, len(groups))
+	inParallel(len(groups), func(i int) { d.blocks[i], parts[i] = d.newBlock(groups[i]) })
+	whole := d.newTally()
+	for _, t := range parts {
+		whole.include(t)
+	}
+	whole.sort()
+	d.history = whole.history()
+}

@@ -1,0 +1,234 @@
+package text
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// An encoded document is:
+//
+//	format       one byte
+//	vectors      version, horizon, and the sweep's target, done and previous
+//	sweep        leaves swept, and the dot behind them
+//	names        one part
+//	records      for each site, a part for every recordsInPart edits since previous
+//	leaves       a count, and that many parts
+//	checksum     CRC-32C of all the above
+//
+// A part is a set of compressed columns that can be written and read by itself.
+// Histories are not stored.
+const (
+	format        = 1
+	recordsInPart = 1 << 17
+	bytesInPart   = 1 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// The columns of a part of records.
+const (
+	colWho    = iota // and the next: author, then the record's flags
+	colKeys   = iota + 1
+	colCopies // age and site of two more dots
+	recordColumns
+)
+
+// The columns of a part of leaves.
+const (
+	colCounts = iota // of each leaf's segments
+	colFlags
+	colSizes // of text, in bytes
+	colIns   // a dot code, as are the next three
+	colDel
+	colLeft
+	colRight
+	colAuthors            // and the next
+	colDots    = iota + 1 // and the next two: age and site
+	colLive    = iota + 3 // text
+	colDeleted
+	leafColumns
+)
+
+// The bits of colFlags.
+const (
+	flagHead = 1 << iota
+	flagGlued
+	flagDeleted
+	flagRedeleted
+	flagLimit
+)
+
+// A dot code is one of these, or codeRecent plus a rank among the recents.
+const (
+	codeNear = iota
+	codeFar
+	codeNever
+	codeDot    // it is in colDots
+	codeAuthor // it is settledBy an author in colAuthors
+	codeRecent
+)
+
+// Encode returns the whole document, with every usable version, for Decode.
+func (f *Frozen) Encode() []byte {
+	jobs := []func() wire.Writer{f.encodeNames}
+	for site := range mesh.Everyone.All() {
+		for n := f.sweep.previous[site]; n < f.version[site]; n += recordsInPart {
+			jobs = append(jobs, func() wire.Writer { return f.encodeRecords(site, n, min(n+recordsInPart, f.version[site])) })
+		}
+	}
+	groups := f.leafGroups()
+	for _, leaves := range groups {
+		jobs = append(jobs, func() wire.Writer { return f.encodeLeaves(leaves) })
+	}
+	parts := make([]wire.Writer, len(jobs))
+	inParallel(len(jobs), func(i int) { parts[i] = jobs[i]() })
+
+	size := 256
+	for _, p := range parts {
+		size += len(p) + 8
+	}
+	w := append(make(wire.Writer, 0, size), format)
+	for _, v := range []mesh.Vector{f.version, f.horizon, f.sweep.target, f.sweep.done, f.sweep.previous} {
+		w.Vector(v)
+	}
+	swept := f.sweep.next.leaf
+	for _, leaves := range f.blocks[:f.sweep.next.block] {
+		swept += len(leaves)
+	}
+	w.Count(swept)
+	w.Uint(uint64(f.sweep.behind))
+	for i, p := range parts {
+		if i == len(parts)-len(groups) {
+			w.Count(len(groups))
+		}
+		w.Bytes(p)
+	}
+	w.Fixed32(crc32.Checksum(w, castagnoli))
+	return w
+}
+
+func (f *Frozen) leafGroups() (groups [][]*leaf) {
+	size := bytesInPart
+	for l := range f.leaves() {
+		if size >= bytesInPart {
+			groups, size = append(groups, nil), 0
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], l)
+		size += len(l.data) + len(l.segments)
+	}
+	return groups
+}
+
+func (f *Frozen) encodeNames() wire.Writer {
+	var w wire.Writer
+	for i := range f.names.count {
+		a := f.names.get(uint32(i + 1))
+		w.Text(a.Name)
+		w.Bool(a.Agent)
+	}
+	return pack([]wire.Writer{w})
+}
+
+// encodeRecords writes a site's edits after the first from, up to the first to.
+func (f *Frozen) encodeRecords(site mesh.Site, from, to uint64) wire.Writer {
+	columns := make([]wire.Writer, recordColumns)
+	for n := from + 1; n <= to; n++ {
+		d := dotOf(site, n)
+		rec := f.record(d)
+		spread(columns[colWho:colKeys], uint64(f.authorOf(d))<<recordFlags|uint64(rec.who&(overlapped|wasCopied)))
+		if rec.who != 0 && n > f.horizon[site] { // a settled insert has no more rivals to be ordered against
+			columns[colKeys].Fixed64(rec.key())
+		}
+		if rec.who&wasCopied != 0 {
+			copies := f.copiesOf(d)
+			columns[colCopies].Uint(f.ageAndSite(copies[1]))
+			columns[colCopies].Uint(f.ageAndSite(copies[2]))
+		}
+	}
+	return pack(columns)
+}
+
+// ageAndSite is a small number for a real dot, and noSite for never.
+func (f *Frozen) ageAndSite(d dot) uint64 {
+	if d == never {
+		return noSite
+	}
+	return d.age(f.version)<<2 | uint64(d.site())
+}
+
+type leafEncoder struct {
+	*Frozen
+	columns [leafColumns]wire.Writer
+	recents recents
+}
+
+func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
+	e := leafEncoder{Frozen: f, recents: noRecents()}
+	segments := 0
+	for _, l := range leaves {
+		segments += len(l.segments)
+	}
+	for _, c := range []int{colFlags, colSizes, colIns, colDel} {
+		e.columns[c] = slices.Grow(e.columns[c], segments)
+	}
+	for _, l := range leaves {
+		e.columns[colCounts].Count(len(l.segments))
+		for s, body := range l.all() {
+			e.segment(s, body)
+		}
+	}
+	return pack(e.columns[:])
+}
+
+func (e *leafEncoder) segment(s *segment, body []byte) {
+	var flags byte
+	e.dot(colIns, s.ins)
+	if s.is(head) {
+		left, right := origins(body)
+		e.dot(colLeft, left)
+		e.dot(colRight, right)
+		flags |= flagHead
+	}
+	if s.is(glued) {
+		flags |= flagGlued
+	}
+	text := &e.columns[colLive]
+	if s.del != never {
+		e.dot(colDel, s.del)
+		flags, text = flags|flagDeleted, &e.columns[colDeleted]
+	}
+	if s.is(redeleted) {
+		ds := s.deletions(body)
+		e.dot(colDel, ds[1])
+		e.dot(colDel, ds[2])
+		flags |= flagRedeleted
+	}
+	e.columns[colFlags].Byte(flags)
+	e.columns[colSizes].Count(len(s.text(body)))
+	*text = append(*text, s.text(body)...)
+}
+
+func (e *leafEncoder) dot(column int, d dot) {
+	codes := &e.columns[column]
+	switch d {
+	case near:
+		codes.Byte(codeNear)
+	case far:
+		codes.Byte(codeFar)
+	case never:
+		codes.Byte(codeNever)
+	default:
+		if rank := e.recents.use(d); rank >= 0 {
+			codes.Byte(byte(codeRecent + rank))
+		} else if d.real() {
+			codes.Byte(codeDot)
+			spread(e.columns[colDots:colLive], e.ageAndSite(d))
+		} else {
+			codes.Byte(codeAuthor)
+			spread(e.columns[colAuthors:colDots], uint64(d>>2))
+		}
+	}
+}

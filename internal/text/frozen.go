@@ -1,0 +1,183 @@
+package text
+
+import (
+	"iter"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Frozen is a document as it was at one moment. Any number of goroutines may read it.
+//
+// It has no histories. Reading at an old version therefore looks into every
+// leaf edited since, even for a short range: for that, prefer Doc.Slice.
+type Frozen struct {
+	version, horizon mesh.Vector
+	register
+	blocks [][]*leaf
+	length int
+	sweep  sweep
+}
+
+// Freeze shares the document's leaves, which d will copy before it changes them.
+func (d *Doc) Freeze() *Frozen {
+	d.generation++
+	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), length: d.Len(d.version), sweep: d.sweep}
+	f.blocks = make([][]*leaf, len(d.blocks))
+	for i, b := range d.blocks {
+		f.blocks[i] = b.leaves
+	}
+	return f
+}
+
+// Version counts the edits applied from each site.
+func (f *Frozen) Version() mesh.Vector { return f.version }
+
+// Horizon is the oldest usable version.
+func (f *Frozen) Horizon() mesh.Vector { return f.horizon }
+
+func (f *Frozen) leaves() iter.Seq[*leaf] {
+	return func(yield func(*leaf) bool) {
+		for _, leaves := range f.blocks {
+			for _, l := range leaves {
+				if !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// all yields each segment, with the leaf's data from the start of its body on.
+func (l *leaf) all() iter.Seq2[*segment, []byte] {
+	return func(yield func(*segment, []byte) bool) {
+		body := l.data
+		for i := range l.segments {
+			if !yield(&l.segments[i], body) {
+				return
+			}
+			body = body[l.segments[i].size:]
+		}
+	}
+}
+
+func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
+	if l.touched.allIn(v) {
+		return l.newest
+	}
+	for s, body := range l.all() {
+		n += f.lengthAt(v, s, body)
+	}
+	return n
+}
+
+// between yields the leaves that hold a range of the text at v, each with its offset in that text.
+func (f *Frozen) between(v *view, from, to int) iter.Seq2[*leaf, int] {
+	return func(yield func(*leaf, int) bool) {
+		start := 0
+		for l := range f.leaves() {
+			n := f.leafLength(l, v)
+			if start >= to || from >= to || n > 0 && start+n > from && !yield(l, start) {
+				return
+			}
+			start += n
+		}
+	}
+}
+
+// Len is the number of code points in the text at a version.
+func (f *Frozen) Len(at mesh.Vector) (n int) {
+	if at == f.version {
+		return f.length
+	}
+	v := viewOf(at)
+	for l := range f.leaves() {
+		n += f.leafLength(l, &v)
+	}
+	return n
+}
+
+// Text returns a range of the text at a version, clamped to its length.
+func (f *Frozen) Text(at mesh.Vector, from, to int) string {
+	v := viewOf(at)
+	from = max(from, 0)
+	if from >= to {
+		return ""
+	}
+	var text strings.Builder
+	expected := max(0, min(to, f.length)-from)
+	text.Grow(expected + expected/32)
+	var piece []byte
+	for l, start := range f.between(&v, from, to) {
+		piece, _ = f.appendText(piece[:0], l, &v, place{}, max(0, from-start), to-max(from, start))
+		text.Write(piece)
+	}
+	return text.String()
+}
+
+// Diff returns the patches that turn the text at from into the text at to, which must include from.
+func (f *Frozen) Diff(from, to mesh.Vector) []Patch {
+	before, after := viewOf(from), viewOf(to)
+	var patches patchWriter
+	at := 0
+	for l := range f.leaves() {
+		if l.touched.allIn(&before) {
+			at += l.newest
+			continue
+		}
+		for s, body := range l.all() {
+			was, is := f.lengthAt(&before, s, body), f.lengthAt(&after, s, body)
+			if was > is {
+				patches.add(at, was, nil)
+			} else if is > was {
+				patches.add(at, 0, s.text(body))
+			}
+			at += was
+		}
+	}
+	return patches.finish()
+}
+
+// patchWriter joins changes that touch.
+type patchWriter struct {
+	patches []Patch
+	insert  []byte // of the last patch
+}
+
+func (w *patchWriter) add(at, deleted int, inserted []byte) {
+	if k := len(w.patches) - 1; k < 0 || w.patches[k].At+w.patches[k].Delete != at {
+		w.patches = append(w.finish(), Patch{At: at})
+	}
+	w.patches[len(w.patches)-1].Delete += deleted
+	w.insert = append(w.insert, inserted...)
+}
+
+func (w *patchWriter) finish() []Patch {
+	if len(w.insert) > 0 {
+		w.patches[len(w.patches)-1].Insert, w.insert = string(w.insert), w.insert[:0]
+	}
+	return w.patches
+}
+
+// Passages says who wrote a range of the text at a version. Overlaps are those
+// known when the document was frozen, and an edit's mark lapses when the horizon passes it.
+func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
+	v, horizon := viewOf(at), viewOf(f.horizon)
+	for l, start := range f.between(&v, from, to) {
+		for s, body := range l.all() {
+			end := start + f.lengthAt(&v, s, body)
+			p := Passage{From: max(start, from), To: min(end, to)}
+			if start = end; p.From >= p.To {
+				continue
+			}
+			p.Author = f.names.get(uint32(f.authorOf(s.ins)))
+			p.Overlap = !f.inserted(&horizon, s) && f.record(s.ins).who&overlapped != 0
+			if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {
+				passages[k].To = p.To
+			} else {
+				passages = append(passages, p)
+			}
+		}
+	}
+	return passages
+}

@@ -1,0 +1,297 @@
+package text
+
+import (
+	"math"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// history knows the length of each of a node's children at every usable version.
+//
+// A length is a constant plus the changes made by a prefix of each site's edits,
+// so each site has a log of them. A log is in pages that end with running
+// totals, and a query replays half a page at most.
+type history struct {
+	order      []child // in document order
+	free       []child
+	settled    []int32 // by child, as are the next three
+	newest     []int32
+	scratch    []int32
+	zeros      []int32
+	settledSum int
+	logs       [mesh.Sites][]page
+}
+
+// child names a leaf within its block, or a block. It stays the same as others come and go.
+type child uint16
+
+type page struct {
+	first      dot // the page is for dots from here to the next page's first
+	events     []event
+	totals     []int32 // by child, up to the end of this page; only their sums must not overflow
+	sum        int     // of totals
+	exceptions []exception
+	upTo       mesh.Vector // at a version that includes this, no exception up to this page counts
+}
+
+type event struct {
+	dot   dot
+	child child
+	delta int16
+}
+
+// exception is a change that a concurrent edit had made already: the same text
+// deleted twice, or inserted by two copies. It counts only where they are absent.
+type exception struct {
+	dot    dot
+	unless [2]dot
+	child  child
+	delta  int32
+}
+
+func (x *exception) voidAt(v *view) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
+
+// adopt adds an empty child at a rank.
+func (h *history) adopt(rank int) child {
+	id := child(len(h.settled))
+	if last := len(h.free) - 1; last >= 0 {
+		id, h.free = h.free[last], h.free[:last]
+	} else {
+		h.settled, h.newest = append(h.settled, 0), append(h.newest, 0)
+		h.scratch, h.zeros = append(h.scratch, 0), append(h.zeros, 0)
+		for _, log := range h.logs {
+			for i := range log {
+				log[i].widen()
+			}
+		}
+	}
+	h.order = slices.Insert(h.order, rank, id)
+	return id
+}
+
+// widen makes room for one more child. Pages get unequal spare room,
+// or they would all need copying in the same call.
+func (p *page) widen() {
+	if n := len(p.totals); n == cap(p.totals) {
+		p.totals = roomy(p.totals, 1+int(p.first>>2)%(n/4+1))
+	}
+	p.totals = append(p.totals, 0)
+}
+
+// disown removes the child at a rank. It must be empty at every usable version,
+// so whatever the logs still say of it adds up to nothing, and its name can be used again.
+func (h *history) disown(rank int) {
+	h.free = append(h.free, h.order[rank])
+	h.order = slices.Delete(h.order, rank, rank+1)
+}
+
+// add logs a change by a site's newest edit.
+func (h *history) add(d dot, c child, delta int) {
+	p := h.lastPage(d)
+	p.put(len(p.events), d, c, delta)
+	p.totals[c] += int32(delta)
+	p.sum += delta
+	h.newest[c] += int32(delta)
+}
+
+// except logs an exception by a site's newest edit.
+func (h *history) except(x exception, now mesh.Vector) { h.lastPage(x.dot).except(x, now) }
+
+// lastPage returns the page for a site's newest dot. Pages grow with the number of
+// children, which keeps their totals a fixed share of the memory.
+func (h *history) lastPage(d dot) *page {
+	log := &h.logs[d.site()]
+	if len(*log) == 0 {
+		*log = []page{{first: d, totals: slices.Clone(h.zeros)}}
+	}
+	p := &(*log)[len(*log)-1]
+	n := len(p.events)
+	if n+len(p.exceptions) < 64+len(h.order) || p.first == d || n > 0 && p.events[n-1].dot == d {
+		return p
+	}
+	next := page{first: d, events: p.events[:0], totals: slices.Clone(p.totals), sum: p.sum, upTo: p.upTo}
+	p.events = slices.Clone(p.events)
+	*log = append(*log, next)
+	return &(*log)[len(*log)-1]
+}
+
+// put adds to the change that edit d made to c. The edit's events end at index end.
+func (p *page) put(end int, d dot, c child, delta int) {
+	for i := end - 1; i >= 0 && p.events[i].dot == d; i-- {
+		if p.events[i].child == c {
+			delta += int(p.events[i].delta)
+			p.events = slices.Delete(p.events, i, i+1)
+			end--
+			break
+		}
+	}
+	for delta != 0 {
+		part := min(max(delta, math.MinInt16), math.MaxInt16)
+		p.events = widen(p.events, end, 1)
+		p.events[end] = event{d, c, int16(part)}
+		delta -= part
+		end++
+	}
+}
+
+func (p *page) except(x exception, now mesh.Vector) {
+	site := x.unless[0].site()
+	p.upTo[site] = max(p.upTo[site], now[site]-x.unless[0].age(now))
+	end := len(p.exceptions)
+	for end > 0 && p.exceptions[end-1].dot.after(x.dot) {
+		end--
+	}
+	// Merging only saves room, so an edit with very many exceptions need not try them all.
+	for i := end - 1; i >= max(0, end-16); i-- {
+		if y := &p.exceptions[i]; y.dot == x.dot && y.unless == x.unless && y.child == x.child {
+			if y.delta += x.delta; y.delta == 0 {
+				p.exceptions = slices.Delete(p.exceptions, i, i+1)
+			}
+			return
+		}
+	}
+	p.exceptions = slices.Insert(p.exceptions, end, x)
+}
+
+// pageOf finds the page for d in a log that is not empty.
+func pageOf(log []page, d dot) int {
+	i := 0
+	for n := len(log); n > 1; n -= n / 2 {
+		if !log[i+n/2].first.after(d) {
+			i += n / 2
+		}
+	}
+	return i
+}
+
+// through counts the events up to and including d.
+func (p *page) through(d dot) int {
+	i, j := 0, len(p.events)
+	for i < j {
+		if mid := (i + j) / 2; p.events[mid].dot.after(d) {
+			j = mid
+		} else {
+			i = mid + 1
+		}
+	}
+	return i
+}
+
+// nearest returns the totals closest to d, which is on page i, and the events
+// to add to them (sign 1) or take from them (sign -1).
+func nearest(log []page, i int, d dot) (totals *page, events []event, sign int32) {
+	p := &log[i]
+	k := p.through(d)
+	if i > 0 && 2*k < len(p.events) {
+		return &log[i-1], p.events[:k], 1
+	}
+	return p, p.events[k:], -1
+}
+
+// exceptionsAt visits the exceptions of these pages that count at v. There are few:
+// v must have one of two concurrent edits and lack the other.
+func exceptionsAt(pages []page, v *view, visit func(*exception)) {
+	for i := len(pages) - 1; i >= 0 && !v.vector.Includes(pages[i].upTo); i-- {
+		for k := range pages[i].exceptions {
+			x := &pages[i].exceptions[k]
+			if !v.has(x.dot) {
+				break
+			}
+			if !x.voidAt(v) {
+				visit(x)
+			}
+		}
+	}
+}
+
+// length is the length of all the children together at v.
+func (h *history) length(v *view) int {
+	n := h.settledSum
+	for site, log := range h.logs {
+		if len(log) == 0 {
+			continue
+		}
+		i := pageOf(log, v.last[site])
+		p, events, sign := nearest(log, i, v.last[site])
+		tail := 0
+		for _, e := range events {
+			tail += int(e.delta)
+		}
+		n += p.sum + int(sign)*tail
+		exceptionsAt(log[:i+1], v, func(x *exception) { n += int(x.delta) })
+	}
+	return n
+}
+
+// seek finds the child that holds code point k of the text at v. It also returns
+// k's index in that child, and how much of the newest text comes before it.
+func (h *history) seek(v *view, k int) (rank, rest, newest int) {
+	if len(h.order) == 1 {
+		return 0, k, 0
+	}
+	lengths := h.scratch
+	copy(lengths, h.settled)
+	totals := [mesh.Sites][]int32{h.zeros, h.zeros, h.zeros}
+	for site, log := range h.logs {
+		if len(log) == 0 {
+			continue
+		}
+		i := pageOf(log, v.last[site])
+		p, events, sign := nearest(log, i, v.last[site])
+		for _, e := range events {
+			lengths[e.child] += sign * int32(e.delta)
+		}
+		totals[site] = p.totals
+		exceptionsAt(log[:i+1], v, func(x *exception) { lengths[x.child] += x.delta })
+	}
+	n := len(lengths)
+	t0, t1, t2, now := totals[0][:n], totals[1][:n], totals[2][:n], h.newest[:n]
+	for rank, c := range h.order {
+		length := int(lengths[c] + t0[c] + t1[c] + t2[c])
+		if k < length {
+			return rank, k, newest
+		}
+		k -= length
+		newest += int(now[c])
+	}
+	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
+}
+
+// newestBefore is how much of the newest text comes before the child at a rank.
+func (h *history) newestBefore(rank int) (n int) {
+	for _, c := range h.order[:rank] {
+		n += int(h.newest[c])
+	}
+	return n
+}
+
+// forget drops the events that every usable version includes.
+func (h *history) forget(horizon *view) {
+	for site := range h.logs {
+		log := h.logs[site]
+		if len(log) == 0 {
+			continue
+		}
+		n := 0
+		for ; ; n++ {
+			p := &log[n]
+			p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(horizon) })
+			if n+1 == len(log) || !horizon.has(log[n+1].first) || len(p.exceptions) > 0 {
+				break
+			}
+		}
+		log = slices.Delete(log, 0, n)
+		// The first page is only ever read from its end, so it can lose its start.
+		p := &log[0]
+		p.events = slices.Delete(p.events, 0, p.through(horizon.last[site]))
+		if len(log) == 1 && len(p.events)+len(p.exceptions) == 0 {
+			for c, total := range p.totals {
+				h.settled[c] += total
+			}
+			h.settledSum += p.sum
+			log = nil
+		}
+		h.logs[site] = log
+	}
+}

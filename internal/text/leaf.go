@@ -1,0 +1,185 @@
+package text
+
+import (
+	"slices"
+	"unicode/utf8"
+)
+
+// leaf is a stretch of the document: segments in order, and their bodies end to end.
+type leaf struct {
+	segments []segment
+	data     []byte
+	owner    generation
+	newest   int    // its length in the newest text
+	touched  latest // at a version with all of these, it reads as in the newest text
+	floors   floors
+}
+
+// floors say how old the dots in a stretch are, so that a search can pass over it.
+type floors struct {
+	ins    earliest
+	left   earliest // of the heads' left origins
+	parent earliest // of the right origins of glued heads, and the left origins of the rest
+}
+
+var noFloors = floors{noEarliest, noEarliest, noEarliest}
+
+func (f *floors) note(s *segment, body []byte) {
+	f.ins.note(s.ins)
+	if s.is(head) {
+		left, parent := origins(body)
+		if !s.is(glued) {
+			parent = left
+		}
+		f.left.note(left)
+		f.parent.note(parent)
+	}
+}
+
+func (f *floors) absorb(g *floors) {
+	for i := range g.ins {
+		f.ins.note(g.ins[i])
+		f.left.note(g.left[i])
+		f.parent.note(g.parent[i])
+	}
+}
+
+func newLeaf(segments []segment, data []byte, owner generation) *leaf {
+	l := &leaf{segments: segments, data: data, owner: owner}
+	l.summarize()
+	return l
+}
+
+func (l *leaf) summarize() {
+	l.newest, l.touched, l.floors = 0, noLatest, noFloors
+	offset := 0
+	for i := range l.segments {
+		s := &l.segments[i]
+		l.newest += s.newest()
+		l.touched.note(s.ins)
+		l.touched.note(s.del)
+		l.floors.note(s, l.data[offset:])
+		offset += int(s.size)
+	}
+}
+
+func (l *leaf) clone(owner generation) *leaf {
+	c := *l
+	c.segments, c.data, c.owner = roomy(l.segments, 2), roomy(l.data, 32), owner
+	return &c
+}
+
+// roomy copies s, with room for n more items and whatever the allocator adds.
+// Doubling, as append does, would cost a document megabytes.
+func roomy[T any](s []T, n int) []T { return append(slices.Grow([]T(nil), len(s)+n), s...) }
+
+// widen opens n items at index i.
+func widen[T any](s []T, i, n int) []T {
+	if len(s)+n > cap(s) {
+		s = roomy(s, n+len(s)/32)
+	}
+	s = s[:len(s)+n]
+	copy(s[i+n:], s[i:])
+	return s
+}
+
+// cut splits the segment at p after k code points, unless that is its end.
+func (l *leaf) cut(p place, k int) {
+	first := l.segments[p.segment]
+	if k == first.length() {
+		return
+	}
+	body := l.data[p.offset:]
+	size := first.textAt() + byteOffset(first.text(body), first.length(), k)
+	rest := segment{first.ins, first.del, first.size - uint16(size), first.bits&^(head|glued) - uint16(k)}
+	if first.is(redeleted) {
+		ds := first.deletions(body)
+		l.data = widen(l.data, p.offset+size, pairSize)
+		putPair(l.data[p.offset+size:], ds[1], ds[2])
+		rest.size += pairSize
+	}
+	first.size, first.bits = uint16(size), first.bits&^maxLength|uint16(k)
+	l.segments = widen(l.segments, p.segment, 1)
+	l.segments[p.segment], l.segments[p.segment+1] = first, rest
+}
+
+// insert writes an insert at p, in segments of at most limit bytes, and returns its length.
+// It leaves p after the insert.
+func (l *leaf) insert(p *place, s segment, left, right dot, text string, limit int) (length int) {
+	l.data = widen(l.data, p.offset, pairSize+len(text))
+	putPair(l.data[p.offset:], left, right)
+	copy(l.data[p.offset+pairSize:], text)
+	l.floors.note(&s, l.data[p.offset:])
+	l.touched.note(s.ins)
+
+	pieces := make([]segment, 0, 4)
+	for ; text != ""; s.bits = 0 {
+		n := min(len(text), limit)
+		for n < len(text) && !utf8.RuneStart(text[n]) {
+			n--
+		}
+		s.size = uint16(s.textAt() + n)
+		s.bits |= uint16(countRunes(s.text(l.data[p.offset:])))
+		pieces, text = append(pieces, s), text[n:]
+		p.offset += int(s.size)
+		length += s.length()
+	}
+	l.segments = widen(l.segments, p.segment, len(pieces))
+	p.segment += copy(l.segments[p.segment:], pieces)
+	l.newest += length
+	return length
+}
+
+// redelete adds a concurrent deletion to the segment at p, which has one already.
+func (l *leaf) redelete(p place, d dot) {
+	s := &l.segments[p.segment]
+	ds := s.deletions(l.data[p.offset:]).with(d)
+	at := p.offset + s.deletionsAt()
+	if !s.is(redeleted) {
+		l.data = widen(l.data, at, pairSize)
+		s.size, s.bits = s.size+pairSize, s.bits|redeleted
+	}
+	putPair(l.data[at:], ds[1], ds[2])
+}
+
+// place is a position between two segments of a leaf.
+type place struct{ segment, offset int }
+
+// seek finds the segment of l that holds code point k of its text at v. It also
+// returns k's index in that segment, and how much of the newest text comes before it.
+func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
+	offset := 0
+	for i := range l.segments {
+		s := &l.segments[i]
+		n := s.length() & v.lacks(s.del) &^ v.lacks(s.ins) // no branch to mispredict
+		if s.is(copied | redeleted) {
+			n = r.lengthAt(v, s, l.data[offset:])
+		}
+		if k < n {
+			return place{i, offset}, k, newest
+		}
+		k -= n
+		newest += s.newest()
+		offset += int(s.size)
+	}
+	panic("text: offset past the end of a leaf; the version is forged or below the horizon")
+}
+
+// appendText appends up to count code points of l's text at v, starting skip code
+// points after p. It returns what is left of count.
+func (r *register) appendText(out []byte, l *leaf, v *view, p place, skip, count int) ([]byte, int) {
+	for body := l.data[p.offset:]; p.segment < len(l.segments) && count > 0; p.segment++ {
+		s := &l.segments[p.segment]
+		if n := r.lengthAt(v, s, body); n > skip {
+			text, take := s.text(body), min(count, n-skip)
+			if take < n {
+				text = text[byteOffset(text, n, skip):byteOffset(text, n, skip+take)]
+			}
+			out, skip, count = append(out, text...), 0, count-take
+		} else {
+			skip -= n
+		}
+		body = body[s.size:]
+	}
+	return out, count
+}

@@ -1,0 +1,314 @@
+package text
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 160, "how many random histories to check against the model")
+	firstSeed = flag.Uint64("seed", 0, "the first of them")
+)
+
+func TestAgreesWithModel(t *testing.T) {
+	const lanes = 4
+	for lane := range uint64(lanes) {
+		t.Run(fmt.Sprint(lane), func(t *testing.T) {
+			t.Parallel()
+			for seed := lane; seed < *seeds; seed += lanes {
+				runHistory(t, *firstSeed+seed)
+			}
+		})
+	}
+}
+
+// world is three sites that edit, retry, deliver, purge, freeze and restart at random.
+type world struct {
+	*testing.T
+	*rand.Rand
+	shape    shape
+	habits   habits
+	start    mesh.Vector
+	sites    [mesh.Sites]site
+	logs     [mesh.Sites][]*Edit
+	held     []mesh.Vector // the versions that sites have held, and that include the horizon
+	requests []*Edit
+	horizon  mesh.Vector // no new edit has a base without it
+	readers  sync.WaitGroup
+	later    []func()
+}
+
+type site struct {
+	doc   *Doc
+	model *model
+	text  string // the model's newest
+}
+
+// habits vary from seed to seed, so that some histories crowd one spot, some lag, and so on.
+type habits struct{ spots, longest, deletes, retries, delivery, settling, staleness int }
+
+func runHistory(t *testing.T, seed uint64) {
+	finished := false
+	defer func() {
+		if !finished {
+			t.Logf("replay with -seed %d -seeds 1", seed)
+		}
+	}()
+	w := newWorld(t, seed)
+	defer w.readers.Wait()
+	for range w.pick(30, 60, 60, 120, 300) {
+		w.step(mesh.Site(w.IntN(mesh.Sites)))
+	}
+	w.converge()
+	finished = true
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0))}
+	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), w.pick(2, 4, 8, 96), w.pick(1, 20, 500)}
+	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
+		w.pick(2, 10, 30), w.pick(0, 3, 10), w.pick(1, 10, 1000)}
+	for s := range w.start { // just short of where dots wrap, or change sign
+		w.start[s] = uint64(w.pick(0, 1<<29-20, 1<<30-20, 1<<32-20, 1<<50-20))
+	}
+	for s := range w.sites {
+		w.sites[s] = site{newDoc(w.start, &w.shape), newModel(w.start), ""}
+	}
+	w.held, w.horizon = []mesh.Vector{w.start}, w.start
+	return w
+}
+
+func (w *world) pick(choices ...int) int { return choices[w.IntN(len(choices))] }
+
+func (w *world) step(s mesh.Site) {
+	d := w.sites[s].doc
+	if w.IntN(20) < w.habits.retries && len(w.requests) > 0 {
+		w.admit(s, *w.requests[max(0, len(w.requests)-1-w.IntN(3))])
+	} else {
+		w.admit(s, w.request(s))
+	}
+	for range w.IntN(w.habits.delivery+1) / 2 {
+		w.deliver(mesh.Site(w.IntN(mesh.Sites)), mesh.Site(w.IntN(mesh.Sites)))
+	}
+	if w.IntN(30) < w.habits.settling {
+		w.raiseHorizon()
+	}
+	if w.IntN(3) == 0 {
+		d.Settle(w.safeHorizon(s))
+	}
+	for w.IntN(4) > 0 && d.Tidy() {
+	}
+	switch w.IntN(25) {
+	case 0:
+		w.restart(s)
+	case 1, 2:
+		w.read(s)
+	}
+}
+
+// usable picks a version that site s can read, and that includes floor.
+func (w *world) usable(s mesh.Site, floor mesh.Vector) mesh.Vector {
+	d := w.sites[s].doc
+	for range 5 {
+		v := w.held[len(w.held)-1-w.IntN(min(len(w.held), w.habits.staleness))]
+		if d.Version().Includes(v) && v.Includes(floor) {
+			return v
+		}
+	}
+	return d.Version()
+}
+
+func (w *world) request(s mesh.Site) Edit {
+	e := Edit{Base: w.usable(s, w.horizon), Key: w.Uint64(), Author: Author{fmt.Sprint("a", w.IntN(4)), w.IntN(5) == 0}}
+	length := len(w.sites[s].model.visible(e.Base))
+	at := w.IntN(min(length+1, w.habits.spots))
+	if w.IntN(4) == 0 {
+		at = length - at
+	}
+	for range w.pick(1, 1, 1, 2, 5) {
+		p := Patch{At: at}
+		if w.IntN(8) < w.habits.deletes {
+			p.Delete = min(length-at, w.IntN(w.pick(2, 5, 5, 40)))
+		}
+		for range w.IntN(w.habits.longest+1) + w.pick(0, 1) {
+			p.Insert += string(rune(w.pick('a', 'à', '中', '😀') + w.IntN(26)))
+		}
+		e.Patches = append(e.Patches, p)
+		at = min(length, at+p.Delete+w.pick(0, 1, 7))
+	}
+	return e
+}
+
+func (w *world) admit(s mesh.Site, e Edit) {
+	if e.Site, e.Seen = s, w.sites[s].doc.Version(); !e.Seen.Includes(e.Base) || !e.Base.Includes(w.horizon) {
+		return
+	}
+	w.logs[s], w.requests = append(w.logs[s], &e), append(w.requests, &e)
+	w.apply(s, &e)
+}
+
+// pending lists the edits from one site that another has yet to apply.
+func (w *world) pending(from, to mesh.Site) []*Edit {
+	return w.logs[from][w.sites[to].doc.Version()[from]-w.start[from]:]
+}
+
+func (w *world) deliver(from, to mesh.Site) bool {
+	pending := w.pending(from, to)
+	if len(pending) == 0 || !w.sites[to].doc.Version().Includes(pending[0].Seen) {
+		return false
+	}
+	w.apply(to, pending[0])
+	return true
+}
+
+func (w *world) apply(s mesh.Site, e *Edit) {
+	d, m := w.sites[s].doc, w.sites[s].model
+	if got, want := d.Len(e.Base), len(m.visible(e.Base)); got != want {
+		w.Fatalf("length at %v is %d, want %d", e.Base, got, want)
+	}
+	before := w.sites[s].text
+	change, overlap := d.Apply(e), m.apply(e)
+	want := m.text(m.version)
+	w.sites[s].text = want
+	if got := d.Slice(d.Version(), 0, 1<<30); got != want {
+		w.Fatalf("after %+v\n got %s\nwant %s", e, got, want)
+	}
+	if got, ok := patched(before, change.Patches); !ok || got != want || change.Overlap != overlap {
+		w.Fatalf("%+v of %s\ngives %s\nwant  %s, overlap %v", change, before, got, want, overlap)
+	}
+	if d.Version().Includes(w.horizon) {
+		w.held = append(w.held, d.Version())
+	}
+}
+
+func (w *world) raiseHorizon() {
+	w.horizon = w.held[w.IntN(len(w.held))/w.pick(1, 3)]
+	w.held = slices.DeleteFunc(w.held, func(v mesh.Vector) bool { return !v.Includes(w.horizon) })
+}
+
+// safeHorizon is the most that a site may settle, given the edits on their way to it.
+func (w *world) safeHorizon(s mesh.Site) mesh.Vector {
+	h := w.horizon.Meet(w.sites[s].doc.Version())
+	for from := range mesh.Everyone.All() {
+		for _, e := range w.pending(from, s) {
+			h = h.Meet(e.Base)
+		}
+	}
+	return h
+}
+
+func (w *world) restart(s mesh.Site) {
+	f := w.sites[s].doc.Freeze()
+	encoded := f.Encode()
+	d, err := decode(encoded, &w.shape)
+	if err != nil {
+		w.Fatal(err)
+	}
+	if d.Version() != f.Version() || d.Horizon() != f.Horizon() || !bytes.Equal(d.Freeze().Encode(), encoded) {
+		w.Fatal("a decoded document differs from its original")
+	}
+	w.sites[s].doc = d
+}
+
+// read checks every kind of read. A Frozen is read on another goroutine while the
+// edits go on, for the race detector, and once more when they are over.
+func (w *world) read(s mesh.Site) {
+	d, m := w.sites[s].doc, w.sites[s].model
+	older := w.usable(s, d.Horizon())
+	if w.IntN(4) == 0 {
+		older = d.Horizon()
+	}
+	newer := w.usable(s, older)
+	chars, newerText := []rune(m.text(older)), m.text(newer)
+	from := w.IntN(len(chars) + 1)
+	to := from + w.IntN(len(chars)-from+3)
+	want, passages := string(chars[from:min(to, len(chars))]), m.passages(older, d.Horizon(), from, to)
+	if got := d.Slice(older, from, to); got != want {
+		w.Fatalf("Slice(%v, %d, %d) = %s, want %s", older, from, to, got, want)
+	}
+	f := d.Freeze()
+	check := func() error {
+		if got := f.Text(older, from, to); got != want || f.Len(older) != len(chars) {
+			return fmt.Errorf("Text(%v, %d, %d) = %s of %d, want %s of %d", older, from, to, got, f.Len(older), want, len(chars))
+		}
+		if got := f.Passages(older, from, to); !slices.Equal(got, passages) {
+			return fmt.Errorf("Passages(%v, %d, %d) = %v, want %v", older, from, to, got, passages)
+		}
+		if got, ok := patched(string(chars), f.Diff(older, newer)); !ok || got != newerText {
+			return fmt.Errorf("Diff(%v, %v) gives %s, want %s", older, newer, got, newerText)
+		}
+		return nil
+	}
+	if err := check(); err != nil {
+		w.Fatal(err)
+	}
+	encoded := f.Encode()
+	recheck := func() {
+		if err := check(); err != nil || !bytes.Equal(f.Encode(), encoded) {
+			w.Errorf("a Frozen changed: %v", err)
+		}
+	}
+	w.readers.Go(recheck)
+	w.later = append(w.later, recheck)
+}
+
+// converge delivers everything, and checks that nothing but text and authors outlives the horizon.
+func (w *world) converge() {
+	for moved := true; moved; {
+		moved = false
+		for i := range mesh.Site(mesh.Sites * mesh.Sites) {
+			moved = w.deliver(i/mesh.Sites, i%mesh.Sites) || moved
+		}
+	}
+	m := w.sites[0].model
+	for _, s := range w.sites {
+		s.doc.Settle(m.version)
+		tidyAll(s.doc)
+		f := s.doc.Freeze()
+		passages := m.passages(m.version, m.version, 0, 1<<30)
+		if f.Text(m.version, 0, 1<<30) != m.text(m.version) || !slices.Equal(f.Passages(m.version, 0, 1<<30), passages) {
+			w.Fatal("the sites did not converge")
+		}
+		checkAtRest(w.T, s.doc, passages)
+	}
+	for _, recheck := range w.later {
+		recheck()
+	}
+}
+
+func tidyAll(d *Doc) {
+	for d.Tidy() {
+	}
+}
+
+func checkAtRest(t *testing.T, d *Doc, passages []Passage) {
+	t.Helper()
+	names := map[Author]bool{}
+	for _, p := range passages {
+		names[p.Author] = true
+	}
+	left := d.copies.count + len(d.authors.ids) - len(names) + d.authors.total - d.Len(d.version)
+	for site := range d.records {
+		left += d.records[site].count + len(d.history.logs[site])
+		for _, b := range d.blocks {
+			left += len(b.history.logs[site])
+		}
+	}
+	for l := range d.Freeze().leaves() {
+		for s := range l.all() {
+			if s.ins.real() || s.del != never || s.textAt() > 0 {
+				left++
+			}
+		}
+	}
+	if left != 0 {
+		t.Fatalf("%d records, pages, dots, names or deleted characters outlived the horizon", left)
+	}
+}

@@ -1,0 +1,124 @@
+package text
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// register holds what is true of a whole edit, so that its segments need not repeat it.
+type register struct {
+	records [mesh.Sites]shelf[record]
+	copies  shelf[copySet]
+	names   shelf[Author] // by authorID
+}
+
+// record describes one edit. It is zero if the edit added no text.
+type record struct {
+	keyHigh, keyLow uint32 // in halves, to keep a record at 12 bytes
+	who             uint32 // an authorID, or with wasCopied an index of copies; then the flags
+}
+
+const (
+	overlapped = 1 << iota
+	wasCopied
+	recordFlags = iota
+)
+
+func recordOf(key uint64, a authorID) record {
+	return record{uint32(key >> 32), uint32(key), uint32(a) << recordFlags}
+}
+
+func (r record) key() uint64 { return uint64(r.keyHigh)<<32 | uint64(r.keyLow) }
+
+// copySet is one request that several sites logged at once. Its text goes by the first dot.
+type copySet struct {
+	dots   dots
+	author authorID
+	upTo   mesh.Vector // includes the first dot of this set and of every earlier one
+}
+
+func (r *register) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
+
+func (r *register) setRecord(d dot, rec record, now generation) {
+	r.records[d.site()].set(uint32(d>>2), rec, now)
+}
+
+// copiesOf lists the edit that inserted under dot d, and its concurrent copies.
+func (r *register) copiesOf(d dot) dots {
+	if rec := r.record(d); rec.who&wasCopied != 0 {
+		return r.copies.get(rec.who >> recordFlags).dots
+	}
+	return only(d)
+}
+
+func (r *register) authorOf(d dot) authorID {
+	if !d.real() {
+		return authorID(d >> 2)
+	}
+	rec := r.record(d)
+	if rec.who&wasCopied != 0 {
+		return r.copies.get(rec.who >> recordFlags).author
+	}
+	return authorID(rec.who >> recordFlags)
+}
+
+// includes reports whether v holds the insert named d, through any of its copies.
+func (r *register) includes(v *view, d dot) bool {
+	return v.has(d) || r.copies.count > 0 && v.hasAny(r.copiesOf(d))
+}
+
+func (r *register) setCopies(ds dots, version mesh.Vector, now generation) {
+	first := ds[0]
+	set := copySet{dots: ds, author: r.authorOf(first)}
+	if r.copies.count > 0 {
+		set.upTo = r.copies.get(r.copies.end() - 1).upTo
+	}
+	set.upTo[first.site()] = max(set.upTo[first.site()], version[first.site()]-first.age(version))
+	rec := r.record(first)
+	rec.who = r.copies.end()<<recordFlags | wasCopied | rec.who&overlapped
+	r.copies.push(set, now)
+	r.setRecord(first, rec, now)
+}
+
+func (r *register) markOverlap(d dot, now generation) {
+	if rec := r.record(d); rec.who != 0 && rec.who&overlapped == 0 {
+		rec.who |= overlapped
+		r.setRecord(d, rec, now)
+	}
+}
+
+// reach widens v until it has the name of every insert that it includes only
+// through a copy. What is outside the result is certainly outside v.
+func (r *register) reach(v *view) view {
+	wide := *v
+	for i := r.copies.count - 1; i >= 0; i-- {
+		set := r.copies.get(r.copies.first + uint32(i))
+		if v.vector.Includes(set.upTo) {
+			break
+		}
+		if first := set.dots[0]; !wide.has(first) && v.hasAny(set.dots) {
+			wide.last[first.site()] = first
+		}
+	}
+	return wide
+}
+
+// forget drops the records of edits in v, which no segment may still name.
+func (r *register) forget(v mesh.Vector) {
+	for site := range r.records {
+		r.records[site].dropBefore(uint32(v[site] + 1))
+	}
+	// Whole pages go at once, so it is enough to test the last set of each.
+	for r.copies.count > 0 {
+		end := r.copies.first + uint32(min(r.copies.count, shelfPageSize))
+		if !v.Includes(r.copies.get(end - 1).upTo) {
+			break
+		}
+		r.copies.dropBefore(end)
+	}
+}
+
+func (r *register) frozen() register {
+	f := register{copies: r.copies.frozen(), names: r.names.frozen()}
+	for site := range f.records {
+		f.records[site] = r.records[site].frozen()
+	}
+	return f
+}

@@ -1,0 +1,173 @@
+package text
+
+// gap is what lies between two neighbours of an edit's base text: segments that
+// its author had not seen. The merge rule finds the new insert's position there.
+//
+// The rule is FugueMax, as the YjsMod scan. Each insert remembers its origins: the
+// visible character to its left at its base, and the next character after that,
+// deleted or not. Within a gap, the dot of an origin's edit is enough to identify it.
+type gap struct {
+	*merge
+	start, end  cursor
+	left, right segment
+	names       map[dot]bool // of the inserts in the gap, once they are needed
+}
+
+// verdict says how an insert in the gap stands to the new one.
+type verdict int
+
+const (
+	follows   verdict = iota // it goes wherever the segment before it goes
+	precedes                 // it comes before the new insert
+	undecided                // it goes wherever a later one goes
+	succeeds                 // it comes after the new insert
+	same                     // it is a copy of the new insert
+)
+
+// position returns where the new insert goes, or where a copy of it already is.
+func (g *gap) position() (at cursor, found bool) {
+	if !g.start.before(&g.end) {
+		return g.start, false
+	}
+	c, scanning := g.start, false
+	var reach view
+	long := g.following(c.address).before(g.end.address)
+	if long {
+		c, reach = g.leap(), g.reach(&g.base)
+	}
+	for at = c; c.before(&g.end); {
+		if l := g.leafAt(c.address); c.segment < len(l.segments) {
+			switch g.judge(&c, l) {
+			case precedes:
+				scanning = false
+			case undecided:
+				scanning = true
+			case succeeds:
+				return at, false
+			case same:
+				return c, true
+			}
+			c.step(l)
+		} else if g.nextLeaf(&c); long {
+			// Inserts that hang from others in the gap can only follow or be undecided.
+			g.skip(&c, g.end.address, func(f *floors) bool {
+				return !f.parent.anyIn(&reach) && (scanning || !f.left.anyIn(&reach))
+			})
+		}
+		if !scanning {
+			at = c
+		}
+	}
+	return at, false
+}
+
+func (g *gap) judge(c *cursor, l *leaf) verdict {
+	s := &l.segments[c.segment]
+	if !s.is(head) {
+		return follows
+	}
+	left, right := origins(l.data[c.offset:])
+	ourLeft, ourRight := g.origins(c.address)
+	switch {
+	case left != ourLeft && g.includes(&g.base, left):
+		return succeeds
+	case left != ourLeft:
+		return follows
+	case right == ourRight:
+		return g.byKey(s)
+	case !g.includes(&g.base, right) && (s.is(glued) || g.holds(right)):
+		return undecided
+	}
+	return precedes
+}
+
+// byKey orders inserts that have the same origins.
+func (g *gap) byKey(s *segment) verdict {
+	switch key := g.record(s.ins).key(); {
+	case key < g.edit.Key:
+		return precedes
+	case key > g.edit.Key:
+		return succeeds
+	}
+	return same
+}
+
+// origins names the new insert's origins as the heads of one leaf would.
+func (g *gap) origins(a address) (left, right dot) {
+	swept := viewOf(g.sweep.horizonOf(a))
+	return g.originName(&g.left, &swept), g.originName(&g.right, &swept)
+}
+
+// originName is what a leaf that has been purged up to swept calls a neighbour.
+func (r *register) originName(s *segment, swept *view) dot {
+	if r.inserted(swept, s) {
+		return near
+	}
+	return s.ins
+}
+
+// glued reports whether the right neighbour was itself inserted just after the left one.
+func (g *gap) glued() bool {
+	if !g.right.is(head) {
+		return false
+	}
+	theirs, _ := origins(g.leafAt(g.end.address).data[g.end.offset:])
+	ours, _ := g.origins(g.end.address)
+	return theirs == ours
+}
+
+// holds reports whether the insert named d has a segment in the gap.
+func (g *gap) holds(d dot) bool {
+	if g.names == nil {
+		g.names = map[dot]bool{}
+		for c := g.start; c.before(&g.end); {
+			if l := g.leafAt(c.address); c.segment < len(l.segments) {
+				g.names[l.segments[c.segment].ins] = true
+				c.step(l)
+			} else {
+				g.nextLeaf(&c)
+			}
+		}
+	}
+	return g.names[d]
+}
+
+// leap returns a position from which the scan reaches the same result as from the
+// start. Rivals with our origins lie in the order of their keys, so it bisects, first
+// the blocks and then the leaves, for a late leaf with one that precedes us.
+func (g *gap) leap() cursor {
+	best := g.start.address
+	bisect := func(low, high int, at func(int) address) {
+		for low < high {
+			mid := (low + high) / 2
+			if a := at(mid); a.before(g.end.address) && g.rivalPrecedes(a) {
+				best, low = a, mid+1
+			} else {
+				high = mid
+			}
+		}
+	}
+	bisect(best.block+1, g.end.block+1, func(i int) address { return address{i, 0} })
+	bisect(best.leaf+1, len(g.blocks[best.block].leaves), func(i int) address { return address{best.block, i} })
+	if best == g.start.address {
+		return g.start
+	}
+	return g.startOf(best)
+}
+
+// rivalPrecedes looks at the first insert with our origins in a leaf that is wholly within the gap.
+func (g *gap) rivalPrecedes(a address) bool {
+	ourLeft, ourRight := g.origins(a)
+	l := g.leafAt(a)
+	if !l.floors.left.anyIn(&g.base) {
+		return false
+	}
+	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {
+		if s := &l.segments[c.segment]; s.is(head) {
+			if left, right := origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
+				return g.byKey(s) == precedes
+			}
+		}
+	}
+	return false
+}

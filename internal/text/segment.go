@@ -1,0 +1,114 @@
+package text
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"unicode/utf8"
+)
+
+// segment is a run of characters that were inserted together and deleted together.
+// Its body lies in its leaf's data:
+//
+//	left origin, right origin       2 dots, if it is a head
+//	further concurrent deletions    2 dots, if it is redeleted
+//	text                            UTF-8
+//
+// A segment without text is a fence: it stands for purged tombstones.
+type segment struct {
+	ins, del dot
+	size     uint16 // of the body, in bytes
+	bits     uint16 // length in code points, and flags
+}
+
+const (
+	maxLength = 1<<10 - 1
+
+	head      = 1 << 10 // begins an insert that is not yet settled
+	glued     = 1 << 11 // a head whose right origin has the same left origin, so that the two stay together
+	copied    = 1 << 12 // the register lists further dots for ins
+	redeleted = 1 << 13 // the body lists further dots for del
+
+	pairSize = 8
+)
+
+func (s *segment) length() int          { return int(s.bits & maxLength) }
+func (s *segment) is(flags uint16) bool { return s.bits&flags != 0 }
+
+// newest is the length that s has in the newest text.
+func (s *segment) newest() int {
+	if s.del != never {
+		return 0
+	}
+	return s.length()
+}
+
+// deletionsAt is where in its body a segment's further deletions are, or would go.
+func (s *segment) deletionsAt() int { return int(s.bits&head) / (head / pairSize) }
+func (s *segment) textAt() int {
+	return s.deletionsAt() + int(s.bits&redeleted)/(redeleted/pairSize)
+}
+
+// text, origins and deletions take the leaf's data from the start of the body on.
+func (s *segment) text(body []byte) []byte { return body[s.textAt():s.size] }
+
+func origins(body []byte) (left, right dot) { return getDot(body), getDot(body[4:]) }
+
+func (s *segment) deletions(body []byte) dots {
+	if !s.is(redeleted) {
+		return only(s.del)
+	}
+	body = body[s.deletionsAt():]
+	return dots{s.del, getDot(body), getDot(body[4:])}
+}
+
+func getDot(b []byte) dot    { return dot(binary.LittleEndian.Uint32(b)) }
+func putDot(b []byte, d dot) { binary.LittleEndian.PutUint32(b, uint32(d)) }
+
+func putPair(b []byte, first, second dot) {
+	putDot(b, first)
+	putDot(b[4:], second)
+}
+
+// inserted reports whether s had been inserted at v. It may have been deleted too.
+func (r *register) inserted(v *view, s *segment) bool {
+	return v.has(s.ins) || s.is(copied) && v.hasAny(r.copiesOf(s.ins))
+}
+
+// lengthAt is the length that s has in the text at v.
+func (r *register) lengthAt(v *view, s *segment, body []byte) int {
+	if r.inserted(v, s) && !v.hasAny(s.deletions(body)) {
+		return s.length()
+	}
+	return 0
+}
+
+// byteOffset finds code point k in the text of a segment of the given length.
+func byteOffset(text []byte, length, k int) int {
+	if len(text) == length {
+		return k
+	}
+	for i, b := range text {
+		if utf8.RuneStart(b) {
+			if k == 0 {
+				return i
+			}
+			k--
+		}
+	}
+	return len(text)
+}
+
+// countRunes takes valid UTF-8, and so can count eight bytes at a time.
+func countRunes(text []byte) int {
+	n := len(text)
+	for ; len(text) >= 8; text = text[8:] {
+		w := binary.LittleEndian.Uint64(text)
+		n -= bits.OnesCount64(w &^ (w << 1) & 0x8080808080808080)
+	}
+	for _, b := range text {
+		if !utf8.RuneStart(b) {
+			n--
+		}
+	}
+	return n
+}
