@@ -1,0 +1,53 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/internal/auth"
+)
+
+func init() {
+	var (
+		grant auth.Grant
+		dir   string
+		life  time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "credential NAME",
+		Short: "Sign a credential for a person or an agent",
+		Long: `Print a credential. This needs no running cluster: every node checks the signature by itself.
+NAME is the author of the holder's edits. "quillmesh revoke" ends a credential early.`,
+		Example: `  quillmesh credential alice --keys firm --role editor --docs 'merger-*' > alice.credential`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if life <= 0 {
+				return errors.New("--expires must be a positive duration")
+			}
+			authority, err := auth.LoadAuthority(dir)
+			if err != nil {
+				return fmt.Errorf(`--keys must be the directory that "quillmesh init" made: %w`, err)
+			}
+			grant.Name = args[0]
+			expires := time.Now().Add(life)
+			token, id, err := authority.Issue(grant, expires)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "ID %s: %s is %s of %v until %s\n", id, grant.Name, grant.Role, grant.Docs, expires.UTC().Format(time.RFC3339))
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), token)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "keys", ".", `the directory that "quillmesh init" made`)
+	flags.StringVar((*string)(&grant.Role), "role", string(auth.Reader), "reader, editor, agent or administrator")
+	flags.StringSliceVar(&grant.Docs, "docs", nil, `the documents in scope: names, prefixes that end in "*", or "*" (required)`)
+	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
+	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
+	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")
+	root.AddCommand(cmd)
+}
