@@ -25,10 +25,11 @@ type Account struct {
 	tidyAt   mesh.Instant
 	inbox    inboxMark
 
-	live    bool // Steer has run in this epoch, so this is the process that writes.
-	present mesh.Roster
-	gave    bool // The applied gives may have changed since the last report.
-	report  Report
+	live      bool   // Steer has run in this epoch, so this is the process that writes.
+	steeredAt uint64 // In microseconds.
+	present   mesh.Roster
+	gave      bool // The applied gives may have changed since the last report.
+	report    Report
 }
 
 // NewAccount returns the account of a shard that has no entries yet. limit is the founding limit.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -140,4 +141,16 @@ func TestTheNewestReportWins(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A snapshot gives a replica a new account, in the same epoch.
+func TestReportsGoOnAfterASnapshot(t *testing.T) {
+	r := usedReplica(t)
+	old := r.account
+	r.account = NewAccount(LimitShard, r.at.Site, 1000)
+	if err := r.account.Decode(readerOf(old)); err != nil {
+		t.Fatal(err)
+	}
+	r.w.must(acknowledged, r.at.Site, charge(1))
+	r.w.shows(mesh.Everyone, 900, 31, 9)
 }

@@ -11,7 +11,7 @@ import (
 // Report is what an account tells every node's board. It is never changed once made.
 type Report struct {
 	figures
-	seq   uint64
+	seq   uint64           // Follows the process's clock, so that it goes on rising when a snapshot replaces the account.
 	given [spans][]counter // Applied gives, and so committed.
 }
 
@@ -46,7 +46,7 @@ func (a *Account) Report() (r Report, changed bool) {
 	if a.report.seq > 0 && f == a.report.figures && !a.gave {
 		return a.report, false
 	}
-	r = Report{figures: f, seq: a.report.seq + 1, given: a.report.given}
+	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given}
 	if a.gave || day != a.report.Day {
 		r.given = [spans][]counter{later: listCounters(&b.purses[later].given)}
 		if b.day == day {

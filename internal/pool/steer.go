@@ -25,6 +25,7 @@ type turn struct {
 // When nothing is spent it returns nothing.
 func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
 	a.live, a.present = true, v.Present.With(a.self.Site)
+	a.steeredAt = uint64(max(v.Now.Sub(0).Microseconds(), 0))
 	a.demand.update(v.Now)
 	t := turn{View: v, day: a.day(v)}
 	if t.day == 0 {
