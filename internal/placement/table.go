@@ -45,6 +45,8 @@ type Table struct {
 	Claims [mesh.Sites][mesh.Shards]Claim
 	// Founded holds the shards that have ever had an epoch. Three blank replicas of such a shard must wait.
 	Founded Set
+	// Lineage tells this cluster from others with the same names. It is zero until the founding.
+	Lineage uint64
 }
 
 // Host names the node that hosts a site's replica, or nobody.
@@ -65,8 +67,17 @@ func (t *Table) Give(site mesh.Site, shard mesh.Shard, node string) {
 	t.Claims[site][shard] = Claim{t.Claims[site][shard].Turn + 1, node}
 }
 
-// Merge adds what another table knows.
+// Foreign reports whether a lineage is another cluster's.
+func (t *Table) Foreign(lineage uint64) bool {
+	return lineage != 0 && t.Lineage != 0 && lineage != t.Lineage
+}
+
+// Merge adds what another table knows, unless it is another cluster's.
 func (t *Table) Merge(other *Table) {
+	if t.Foreign(other.Lineage) {
+		return
+	}
+	t.Lineage |= other.Lineage
 	t.Founded |= other.Founded
 	for site := range other.Claims {
 		for shard, claim := range other.Claims[site] {
@@ -81,6 +92,7 @@ func (t *Table) Merge(other *Table) {
 func (t *Table) Encode() []byte {
 	var w wire.Writer
 	w.Fixed64(uint64(t.Founded))
+	w.Fixed64(t.Lineage)
 	for site := range t.Claims {
 		for _, claim := range t.Claims[site] {
 			w.Uint(claim.Turn)
@@ -93,7 +105,7 @@ func (t *Table) Encode() []byte {
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Table, error) {
 	r := wire.NewReader(b)
-	t := &Table{Founded: Set(r.Fixed64())}
+	t := &Table{Founded: Set(r.Fixed64()), Lineage: r.Fixed64()}
 	for site := range t.Claims {
 		for shard := range t.Claims[site] {
 			t.Claims[site][shard] = Claim{r.Below(1 << 62), r.Text()}

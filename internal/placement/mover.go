@@ -1,0 +1,133 @@
+package placement
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	// takeAfter is how long both other sites must miss a replica before a neighbour starts
+	// another. Clients go to those sites meanwhile, so there is no hurry.
+	takeAfter = 2 * time.Second
+	// takeStalledAfter applies when they are not running either, as after a restart
+	// of everything, when the node that has the data is probably about to start.
+	takeStalledAfter = 15 * time.Second
+	// settleFor is how long a site's nodes must stay the same before shards are evened out.
+	settleFor = time.Second
+	// learnAtOnce bounds the copying that one node does.
+	learnAtOnce = 16
+)
+
+// Witness is the latest word from the node that hosts a shard at another site.
+type Witness struct {
+	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
+	Full    bool         // its disk is a full copy
+	Live    bool         // it takes part in a running epoch
+	Leaving bool         // it is about to hand its replica to a neighbour
+	Misses  bool         // it does not hear this site's replica
+}
+
+// Scene is what a node knows when it thinks about moves.
+type Scene struct {
+	Now     mesh.Instant
+	Plan    [mesh.Shards]string
+	Settled mesh.Instant // when the list behind Plan last changed
+	// Informed means that the table has had its chance to hear of every claim.
+	Informed bool
+	// Forced is an operator's word that the other copies need not be waited for.
+	Forced    bool
+	Witnesses [mesh.Shards][mesh.Sites - 1]Witness // the other sites, in order
+	// Learned holds the shards whose planned node has made its copy.
+	Learned Set
+}
+
+// Mover decides one node's part in moving shards.
+//
+// A shard survives one bad disk at a time, and a moved replica starts as one.
+// So a replica moves only while the other two are full copies that stay put.
+type Mover struct {
+	Site mesh.Site
+	Self string
+
+	// Learning is the shards to copy, ahead of taking them over.
+	Learning Set
+	// Leaving must be told to the other sites, until the replica has stopped.
+	Leaving Set
+
+	missedSince  [mesh.Shards]mesh.Instant
+	leavingSince [mesh.Shards]mesh.Instant
+}
+
+// Step writes in the table the claims that are due.
+func (m *Mover) Step(t *Table, s *Scene) {
+	learning, leaving := Set(0), Set(0)
+	for shard := range All.Each() {
+		host, planned := t.Host(m.Site, shard), s.Plan[shard]
+		missed := m.missedFor(shard, s)
+		switch {
+		case host == planned:
+		case planned == m.Self && m.mayTake(host, missed, &s.Witnesses[shard], s):
+			t.Give(m.Site, shard, m.Self)
+		case planned == m.Self && host != "" && missed == 0:
+			if m.Learning.Has(shard) || s.Now.Sub(s.Settled) >= settleFor && (learning|m.Learning).Len() < learnAtOnce {
+				learning = learning.With(shard)
+			}
+		case host == m.Self && s.Learned.Has(shard):
+			if m.leave(t, shard, s) {
+				leaving = leaving.With(shard)
+			}
+		}
+	}
+	m.Learning, m.Leaving = learning, leaving
+}
+
+// missedFor is how long every site that speaks has been missing this site's replica.
+// That they must agree is what stops two halves of a split site from unseating each other.
+func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
+	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+	if !a.Misses && !b.Misses || a.Asked != 0 && !a.Misses || b.Asked != 0 && !b.Misses {
+		m.missedSince[shard] = 0
+		return 0
+	}
+	if m.missedSince[shard] == 0 {
+		m.missedSince[shard] = s.Now - 1
+	}
+	return s.Now.Sub(m.missedSince[shard])
+}
+
+func (m *Mover) mayTake(host string, missed time.Duration, others *[2]Witness, s *Scene) bool {
+	a, b := others[0], others[1]
+	switch {
+	case host == "":
+		return s.Informed
+	case s.Forced:
+		return missed >= takeAfter
+	case !a.Full || !b.Full || a.Leaving || b.Leaving:
+		return false
+	case a.Live && b.Live:
+		return missed >= takeAfter
+	}
+	return missed >= takeStalledAfter
+}
+
+// leave hands a shard over once both other sites, asked after this one said that it was
+// leaving, say that they are not. Of two that say so at once, the later site backs down.
+// It reports whether to go on saying so.
+func (m *Mover) leave(t *Table, shard mesh.Shard, s *Scene) bool {
+	if !m.Leaving.Has(shard) {
+		m.leavingSince[shard] = s.Now
+	}
+	agreed := true
+	for i, w := range s.Witnesses[shard] {
+		earlier := mesh.Site(i) < m.Site
+		if !w.Full || !w.Live || w.Leaving && earlier {
+			return false
+		}
+		agreed = agreed && !w.Leaving && w.Asked > m.leavingSince[shard]
+	}
+	if agreed {
+		t.Give(m.Site, shard, s.Plan[shard])
+	}
+	return true
+}

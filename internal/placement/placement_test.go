@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func follow(t *Table, nodes []string) (moved int) {
+	for shard, node := range t.Plan(0, nodes) {
+		if t.Host(0, mesh.Shard(shard)) != node {
+			t.Give(0, mesh.Shard(shard), node)
+			moved++
+		}
+	}
+	return moved
+}
+
+func TestPlansAreEvenAndMoveOnlyWhatTheyMust(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table, nodes := &Table{}, []string{"first"}
+	follow(table, nodes)
+	for step := range 2000 {
+		var must int
+		if i := random.IntN(80); i < len(nodes) && len(nodes) > 1 {
+			must = table.Hosted(0, nodes[i]).Len()
+			nodes = slices.Delete(nodes, i, i+1)
+		} else {
+			nodes = append(nodes, fmt.Sprint(random.Uint64()))
+			must = mesh.Shards / len(nodes)
+		}
+		if moved := follow(table, nodes); moved != must {
+			t.Fatalf("step %d, %d nodes: moved %d shards, want %d", step, len(nodes), moved, must)
+		}
+		for _, node := range nodes {
+			if over := table.Hosted(0, node).Len() - mesh.Shards/len(nodes); over < 0 || over > 1 {
+				t.Fatalf("step %d: a node has %d more than its share", step, over)
+			}
+		}
+	}
+}
+
+func TestTablesAgreeWhicheverWayTheyMerge(t *testing.T) {
+	a, b := Table{Founded: 1, Lineage: 7}, Table{Founded: 2}
+	a.Give(0, 0, "v1")
+	b.Give(0, 0, "v2")
+	b.Give(1, 5, "k1")
+	ab, ba := a, b
+	ab.Merge(&b)
+	ba.Merge(&a)
+	if ab != ba || ab.Founded != 3 || ab.Host(1, 5) != "k1" {
+		t.Errorf("merged to %v and %v", ab, ba)
+	}
+	foreign := Table{Lineage: 9}
+	foreign.Give(2, 0, "n1")
+	if ab.Merge(&foreign); ab != ba {
+		t.Error("took another cluster's claims")
+	}
+}
+
+// takes says how long v2 waits before it takes shard 0 from v1.
+func takes(a, b Witness, forced bool) (after time.Duration) {
+	table, mover := &Table{}, &Mover{Self: "v2"}
+	table.Give(0, 0, "v1")
+	scene := &Scene{Plan: [mesh.Shards]string{"v2"}, Forced: forced, Witnesses: [mesh.Shards][2]Witness{{a, b}}}
+	for ; after < time.Minute && table.Host(0, 0) == "v1"; after += time.Second {
+		scene.Now = mesh.Instant(time.Hour + after)
+		mover.Step(table, scene)
+	}
+	return after - time.Second
+}
+
+func TestWhenADeadNodesShardIsTaken(t *testing.T) {
+	const never = 59 * time.Second
+	misses := Witness{Asked: 1, Full: true, Live: true, Misses: true}
+	for name, c := range map[string]struct {
+		other  Witness
+		forced bool
+		want   time.Duration
+	}{
+		"both sites miss it":      {misses, false, takeAfter},
+		"one still hears it":      {Witness{Asked: 1, Full: true, Live: true}, true, never},
+		"one is down too":         {Witness{}, false, never},
+		"one is down for good":    {Witness{}, true, takeAfter},
+		"one is not a full copy":  {Witness{Asked: 1, Live: true, Misses: true}, false, never},
+		"one is moving":           {Witness{Asked: 1, Full: true, Live: true, Leaving: true, Misses: true}, false, never},
+		"one has only just begun": {Witness{Asked: 1, Full: true, Misses: true}, false, takeStalledAfter},
+	} {
+		if got := takes(misses, c.other, c.forced); got != c.want {
+			t.Errorf("%s: taken after %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// All three sites want to hand over the same shard, and hear each other late.
+func TestOneSiteHandsOverAtATime(t *testing.T) {
+	const copying = 10 // steps from a handover until the new replica is a full copy
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		table := &Table{}
+		var movers [mesh.Sites]Mover
+		var scenes [mesh.Sites]Scene
+		var handed [mesh.Sites]mesh.Instant
+		for site := range mesh.Everyone.All() {
+			table.Give(site, 0, "old")
+			movers[site], scenes[site] = Mover{Site: site, Self: "old"}, Scene{Plan: [mesh.Shards]string{"new"}, Learned: 1}
+		}
+		for now := mesh.Instant(100); now < 2000 && slices.Contains(handed[:], 0); now++ {
+			full := func(site mesh.Site) bool { return now-handed[site] > copying }
+			site, i := mesh.Site(random.IntN(3)), random.IntN(3)
+			others := slices.Collect(mesh.Everyone.Without(site).All())
+			if i < 2 {
+				scenes[site].Witnesses[0][i] = Witness{Asked: now, Live: true, Full: full(others[i]), Leaving: movers[others[i]].Leaving.Has(0)}
+				continue
+			}
+			scenes[site].Now = now
+			if movers[site].Step(table, &scenes[site]); handed[site] == 0 && table.Host(site, 0) == "new" {
+				if handed[site] = now; !full(others[0]) || !full(others[1]) {
+					t.Fatalf("seed %d: handovers at %v", seed, handed)
+				}
+			}
+		}
+		if slices.Contains(handed[:], 0) {
+			t.Fatalf("seed %d: stuck, with handovers at %v", seed, handed)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add((&Table{Founded: All}).Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if table, err := Decode(b); err == nil {
+			if again, err := Decode(table.Encode()); err != nil || *again != *table {
+				t.Fatalf("%v came back as %v, %v", table, again, err)
+			}
+		}
+	})
+}
