@@ -1,5 +1,16 @@
 package node
 
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
 // Status is the whole cluster as one node sees it. It is served as JSON, and printed by `quillmesh status`.
 type Status struct {
 	Site    string        `json:"site"`
@@ -9,7 +20,7 @@ type Status struct {
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
-	// Backfilled is true once every replica at this site holds all ledger rows and old IDs.
+	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, and none is moving.
 	Backfilled bool `json:"backfilled"`
 }
 
@@ -41,6 +52,8 @@ type ShardStatus struct {
 	StalenessMS int64            `json:"staleness_ms"`
 	Quota       int64            `json:"quota"` // today's tokens that this replica may spend
 	Backfilled  bool             `json:"backfilled"`
+	MovingTo    string           `json:"moving_to,omitempty"`
+	Docs        int              `json:"docs"` // in memory
 }
 
 // Owner is the node of this site that hosts a document.
@@ -48,4 +61,149 @@ type Owner struct {
 	Shard int    `json:"shard"`
 	Node  string `json:"node"`
 	URL   string `json:"url,omitempty"`
+}
+
+// Owner names the node of this site that hosts doc, so that a client can skip the hop.
+func (n *Node) Owner(doc string) Owner {
+	shard := mesh.ShardOf(doc)
+	if c := n.layout.Load().hosts[n.site][shard]; c != nil {
+		return Owner{int(shard), c.name, c.latest().URL}
+	}
+	return Owner{int(shard), n.Name(), n.config.Self.URL}
+}
+
+// Status describes the cluster.
+func (n *Node) Status(ctx context.Context) Status {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	layout := n.layout.Load()
+	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: true}
+	for shard := range placement.All.Each() {
+		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
+	}
+	for _, p := range everywhere(ctx, n, methodDescribe, func(placement.Set) struct{} { return struct{}{} }) {
+		for _, described := range p.answer {
+			if p.shards.Has(mesh.Shard(described.Shard)) {
+				s.Shards[described.Shard] = described
+			}
+		}
+	}
+	if unmet := n.unmet(); len(unmet) > 0 && layout.table.Founded != placement.All {
+		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have met: start %v, or check the addresses", unmet))
+	}
+	for _, shard := range s.Shards {
+		s.Backfilled = s.Backfilled && shard.Backfilled && shard.MovingTo == ""
+		if shard.Waiting != "" && !slices.Contains(s.Waiting, shard.Waiting) {
+			s.Waiting = append(s.Waiting, shard.Waiting)
+		}
+	}
+	return s
+}
+
+func (n *Node) describeNodes(layout *layout) []NodeStatus {
+	nodes := []NodeStatus{{
+		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build,
+		Up: true, Draining: n.unwilling(), Shards: layout.mine.Len(),
+	}}
+	now := n.now()
+	for _, link := range n.links.Peers() {
+		c := n.contact(link.Name)
+		if c == nil {
+			continue
+		}
+		news := c.latest()
+		node := NodeStatus{
+			Site: n.sites[c.site], Node: c.name, URL: news.URL, Build: news.Build,
+			Up: link.Reachable && c.answering(now), Relayed: link.Via != "", Draining: news.Unwilling,
+			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.hostedBy(c).Len(),
+		}
+		if link.Err != nil {
+			node.Refused = link.Err.Error()
+		} else if c.foreign.Load() {
+			node.Refused = "its disk belongs to another cluster"
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// describeAbsent is all that can be said of a shard whose host does not describe it.
+func (n *Node) describeAbsent(shard mesh.Shard, layout *layout) ShardStatus {
+	s := ShardStatus{Shard: int(shard), Node: layout.table.Host(n.site, shard), State: "absent", StalenessMS: time.Since(n.timeOf(0)).Milliseconds()}
+	switch s.Node {
+	case "":
+		s.Waiting = "shards are placed once this site's nodes have heard from each other and from the other sites"
+	case n.Name():
+		s.Waiting = "a replica has stopped, and will start again: this node's log says why"
+	default:
+		s.Waiting = fmt.Sprintf("%s is not running its shards. A neighbour takes them over once both other sites hold sound copies; "+
+			"if they cannot, start %[1]s again, or if it is gone for good run `quillmesh override %s` here", s.Node, n.Site())
+	}
+	return s
+}
+
+func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
+	var quotas [mesh.Shards]int64
+	for _, report := range n.board.Reports() {
+		if report.From.Site == n.site {
+			quotas[report.From.Shard] = report.Quota
+		}
+	}
+	layout, plan := n.layout.Load(), n.steward.plan.Load()
+	for shard := range placement.All.Each() {
+		h := n.hosts[shard].Load()
+		if h == nil {
+			continue
+		}
+		condition, status := h.Condition(), n.ownStatus(shard)
+		s := ShardStatus{
+			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
+			Epoch: condition.Epoch, Roster: n.namesOf(status.Roster), Applied: condition.Applied,
+			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.timeOf(h.FreshAt())).Milliseconds(),
+			Quota: quotas[shard], Backfilled: status.Sound, Docs: condition.Docs,
+		}
+		if status.Retired {
+			s.Retired = n.namesOf(mesh.Everyone &^ status.Roster)[0]
+		}
+		if plan != nil && plan[shard] != n.Name() {
+			s.MovingTo = plan[shard]
+		}
+		shards = append(shards, s)
+	}
+	return shards, nil
+}
+
+func stateOf(c *replica.Condition) string {
+	switch {
+	case !c.Serving:
+		return "recovering"
+	case c.Waiting != "":
+		return "waiting"
+	case !c.Backfilled:
+		return "backfilling"
+	}
+	return "live"
+}
+
+// lagOf counts the committed entries that each other site lacked when it was last heard.
+func (n *Node) lagOf(shard mesh.Shard, layout *layout, own replica.Status) map[string]int64 {
+	lag := map[string]int64{}
+	for site := range mesh.Everyone.Without(n.site).All() {
+		theirs, _, _ := n.statusAt(layout.hosts[site][shard], shard)
+		lag[n.sites[site]] = int64(own.Committed.Sum() - own.Committed.Meet(theirs.Held).Sum())
+	}
+	return lag
+}
+
+func (n *Node) ownStatus(shard mesh.Shard) replica.Status {
+	n.posting.Lock()
+	defer n.posting.Unlock()
+	return n.statuses.Status(shard)
+}
+
+func (n *Node) namesOf(roster mesh.Roster) (names []string) {
+	for site := range roster.All() {
+		names = append(names, n.sites[site])
+	}
+	return names
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -10,9 +11,6 @@ const (
 	// takeAfter is how long both other sites must miss a replica before a neighbour starts
 	// another. Clients go to those sites meanwhile, so there is no hurry.
 	takeAfter = 2 * time.Second
-	// takeStalledAfter applies when they are not running either, as after a restart
-	// of everything, when the node that has the data is probably about to start.
-	takeStalledAfter = 15 * time.Second
 	// settleFor is how long a site's nodes must stay the same before shards are evened out.
 	settleFor = time.Second
 	// learnAtOnce bounds the copying that one node does.
@@ -22,8 +20,7 @@ const (
 // Witness is the latest word from the node that hosts a shard at another site.
 type Witness struct {
 	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
-	Full    bool         // its disk is a full copy
-	Live    bool         // it takes part in a running epoch
+	Sound   bool         // its replica has met the others since it started, and is a full copy
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
 }
@@ -45,7 +42,8 @@ type Scene struct {
 // Mover decides one node's part in moving shards.
 //
 // A shard survives one bad disk at a time, and a moved replica starts as one.
-// So a replica moves only while the other two are full copies that stay put.
+// So a replica moves only while the other two are sound, and stay put.
+// After a restart of everything they are not, so shards wait for the nodes that hold their data.
 type Mover struct {
 	Site mesh.Site
 	Self string
@@ -82,6 +80,15 @@ func (m *Mover) Step(t *Table, s *Scene) {
 	m.Learning, m.Leaving = learning, leaving
 }
 
+const unannounced = mesh.Instant(math.MaxInt64)
+
+// Announced says that from now on, whoever asks is told of Leaving.
+func (m *Mover) Announced(now mesh.Instant) {
+	for shard := range m.Leaving.Each() {
+		m.leavingSince[shard] = min(m.leavingSince[shard], now)
+	}
+}
+
 // missedFor is how long every site that speaks has been missing this site's replica.
 // That they must agree is what stops two halves of a split site from unseating each other.
 func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
@@ -97,18 +104,11 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
 }
 
 func (m *Mover) mayTake(host string, missed time.Duration, others *[2]Witness, s *Scene) bool {
-	a, b := others[0], others[1]
-	switch {
-	case host == "":
+	if host == "" {
 		return s.Informed
-	case s.Forced:
-		return missed >= takeAfter
-	case !a.Full || !b.Full || a.Leaving || b.Leaving:
-		return false
-	case a.Live && b.Live:
-		return missed >= takeAfter
 	}
-	return missed >= takeStalledAfter
+	a, b := others[0], others[1]
+	return missed >= takeAfter && (s.Forced || a.Sound && b.Sound && !a.Leaving && !b.Leaving)
 }
 
 // leave hands a shard over once both other sites, asked after this one said that it was
@@ -116,12 +116,12 @@ func (m *Mover) mayTake(host string, missed time.Duration, others *[2]Witness, s
 // It reports whether to go on saying so.
 func (m *Mover) leave(t *Table, shard mesh.Shard, s *Scene) bool {
 	if !m.Leaving.Has(shard) {
-		m.leavingSince[shard] = s.Now
+		m.leavingSince[shard] = unannounced
 	}
 	agreed := true
 	for i, w := range s.Witnesses[shard] {
 		earlier := mesh.Site(i) < m.Site
-		if !w.Full || !w.Live || w.Leaving && earlier {
+		if !w.Sound || w.Leaving && earlier {
 			return false
 		}
 		agreed = agreed && !w.Leaving && w.Asked > m.leavingSince[shard]

@@ -76,19 +76,18 @@ func takes(a, b Witness, forced bool) (after time.Duration) {
 
 func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	const never = 59 * time.Second
-	misses := Witness{Asked: 1, Full: true, Live: true, Misses: true}
+	misses := Witness{Asked: 1, Sound: true, Misses: true}
 	for name, c := range map[string]struct {
 		other  Witness
 		forced bool
 		want   time.Duration
 	}{
-		"both sites miss it":      {misses, false, takeAfter},
-		"one still hears it":      {Witness{Asked: 1, Full: true, Live: true}, true, never},
-		"one is down too":         {Witness{}, false, never},
-		"one is down for good":    {Witness{}, true, takeAfter},
-		"one is not a full copy":  {Witness{Asked: 1, Live: true, Misses: true}, false, never},
-		"one is moving":           {Witness{Asked: 1, Full: true, Live: true, Leaving: true, Misses: true}, false, never},
-		"one has only just begun": {Witness{Asked: 1, Full: true, Misses: true}, false, takeStalledAfter},
+		"both sites miss it":        {misses, false, takeAfter},
+		"one still hears it":        {Witness{Asked: 1, Sound: true}, true, never},
+		"one is down too":           {Witness{}, false, never},
+		"one is down for good":      {Witness{}, true, takeAfter},
+		"one has only just started": {Witness{Asked: 1, Misses: true}, false, never},
+		"one is moving":             {Witness{Asked: 1, Sound: true, Leaving: true, Misses: true}, false, never},
 	} {
 		if got := takes(misses, c.other, c.forced); got != c.want {
 			t.Errorf("%s: taken after %v, want %v", name, got, c.want)
@@ -114,11 +113,12 @@ func TestOneSiteHandsOverAtATime(t *testing.T) {
 			site, i := mesh.Site(random.IntN(3)), random.IntN(3)
 			others := slices.Collect(mesh.Everyone.Without(site).All())
 			if i < 2 {
-				scenes[site].Witnesses[0][i] = Witness{Asked: now, Live: true, Full: full(others[i]), Leaving: movers[others[i]].Leaving.Has(0)}
+				scenes[site].Witnesses[0][i] = Witness{Asked: now, Sound: full(others[i]), Leaving: movers[others[i]].Leaving.Has(0)}
 				continue
 			}
 			scenes[site].Now = now
-			if movers[site].Step(table, &scenes[site]); handed[site] == 0 && table.Host(site, 0) == "new" {
+			movers[site].Step(table, &scenes[site])
+			if movers[site].Announced(now); handed[site] == 0 && table.Host(site, 0) == "new" {
 				if handed[site] = now; !full(others[0]) || !full(others[1]) {
 					t.Fatalf("seed %d: handovers at %v", seed, handed)
 				}

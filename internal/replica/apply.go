@@ -107,7 +107,7 @@ type pendingAck struct {
 
 func (r *Replica) announce() {
 	for _, d := range r.docs.changed {
-		r.out.Changes = append(r.out.Changes, Change{d.name, r.version(d), d.edits})
+		r.out.Changes = append(r.out.Changes, Change{d.name, r.version(d), d.text.Version(), d.edits})
 		d.changed, d.edits = false, nil
 	}
 	for _, ack := range r.docs.acks {

@@ -79,6 +79,7 @@ type Result struct {
 type Change struct {
 	Doc     string
 	Version string
+	At      mesh.Vector // what Version names
 	Edits   []Edited
 }
 

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/internal/api"
+	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/heap"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/store"
+)
+
+// finishWithin is how long requests in flight may hold up a clean stop.
+const finishWithin = time.Second
+
+func init() {
+	var flags serveFlags
+	command := &cobra.Command{
+		Use: "serve", Short: "Run one node", Args: cobra.NoArgs,
+		Long: `Run one node. The same command line starts it for the first time, after a crash, on an old
+copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
+		Example: `  quillmesh serve --cluster cluster.toml --node v1 --data /var/lib/quillmesh
+
+  quillmesh serve --site varnholm --node v1 --data DIR --listen :7401 --peer-listen :7501 \
+      --peer kestrel-bay/k1=HOST:7501 --peer northmoor/n1=HOST:7501 --insecure`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, keys, err := flags.resolve(command.Flags())
+			if err != nil {
+				return err
+			}
+			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
+			go heap.Pace(command.Context())
+			reportLiveHeap()
+			for {
+				// A node that finds damage as it runs starts afresh, and then sets the damaged data aside.
+				if err := serve(command.Context(), config, keys); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
+					return err
+				}
+			}
+		},
+	}
+	flags.add(command.Flags())
+	root.AddCommand(command)
+}
+
+var errFoundDamage = errors.New("found damage while running")
+
+// serve runs a node until ctx ends or the node fails. Without keys it is insecure.
+func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
+	listener, err := net.Listen("tcp", config.Self.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener, keys != nil))
+	var options api.Options
+	var clients *tls.Config
+	if keys != nil {
+		config.TLS, clients = keys.Peers, keys.Clients
+	} else {
+		slog.Warn("insecure: anyone who can reach this node's ports may do anything")
+	}
+	n, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	prometheus.MustRegister(n.Metrics())
+	defer prometheus.Unregister(n.Metrics())
+	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "build", config.Build)
+
+	streams, endStreams := context.WithCancel(context.Background())
+	server := api.Server(api.New(streams, n, options))
+	served := make(chan error, 1)
+	go func() { served <- serveOn(server, listener, clients) }()
+	select {
+	case err = <-served:
+	case <-n.Failed():
+	case <-ctx.Done():
+	}
+	endStreams()
+	finishing, cancel := context.WithTimeout(context.Background(), finishWithin)
+	defer cancel()
+	server.Shutdown(finishing)
+	defer server.Close()
+	if err = errors.Join(err, n.Close()); errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: %w", errFoundDamage, err)
+	}
+	return err
+}
+
+// reportLiveHeap adds go_gc_heap_live_bytes to the runtime's usual metrics.
+func reportLiveHeap() {
+	live := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/gc/heap/live:bytes$`)}
+	prometheus.Unregister(collectors.NewGoCollector())
+	prometheus.MustRegister(collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(live)))
+}
+
+func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
+	if server.TLSConfig = config; config != nil {
+		return server.ServeTLS(listener, "", "")
+	}
+	return server.Serve(listener)
+}
+
+// urlOf guesses where clients reach a listener.
+func urlOf(listener net.Listener, secure bool) string {
+	address := listener.Addr().(*net.TCPAddr)
+	host := address.IP.String()
+	if name, err := os.Hostname(); err == nil && address.IP.IsUnspecified() {
+		host = name
+	}
+	scheme := "http://"
+	if secure {
+		scheme = "https://"
+	}
+	return scheme + net.JoinHostPort(host, fmt.Sprint(address.Port))
+}

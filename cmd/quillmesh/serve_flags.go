@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/cluster"
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+type serveFlags struct {
+	self              cluster.Node
+	pool              cluster.Cluster
+	peers             []string
+	file, data, keys  string
+	clockOffset       time.Duration
+	insecure, logJSON bool
+}
+
+func (f *serveFlags) add(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar(&f.file, "cluster", "", "a cluster file, in place of --peer and the pool's flags")
+	flags.StringVar(&f.self.Site, "site", "", "this node's site")
+	flags.StringVar(&f.self.Name, "node", "", "this node's name")
+	flags.StringVar(&f.data, "data", "", "the directory for this node's data")
+	flags.StringVar(&f.self.Listen, "listen", "", "HOST:PORT for clients")
+	flags.StringVar(&f.self.PeerListen, "peer-listen", "", "HOST:PORT for other nodes")
+	flags.StringVar(&f.self.URL, "url", "", "where clients reach this node, if not at --listen")
+	flags.StringArrayVar(&f.peers, "peer", nil, "SITE/NODE=HOST:PORT, once for every other node")
+	flags.Int64Var(&f.pool.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the cluster's founding")
+	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
+	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
+	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
+	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this node's wall clock, to test skew")
+	flags.BoolVar(&f.logJSON, "log-json", false, "log in JSON")
+}
+
+// resolve checks the flags, and reads the files that they name. The keys are nil under --insecure.
+func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *auth.Keys, err error) {
+	config = node.Config{Dir: f.data, ClockOffset: f.clockOffset, Build: build()}
+	if f.self.Name == "" || f.data == "" {
+		return config, nil, errors.New("--node and --data are required: see quillmesh serve --help")
+	}
+	if f.file != "" {
+		config.Cluster, config.Self, err = f.fromFile(flags)
+	} else {
+		config.Cluster, config.Self, err = f.fromFlags()
+	}
+	if err != nil || f.insecure {
+		return config, nil, err
+	}
+	if f.keys == "" && f.file == "" {
+		return config, nil, errors.New("a node is secure unless told otherwise: make keys with quillmesh init and give --keys DIR, or give --insecure")
+	}
+	keys, err = auth.LoadKeys(cmp.Or(f.keys, filepath.Dir(f.file)), config.Self.String())
+	return config, keys, err
+}
+
+func (f *serveFlags) fromFile(flags *pflag.FlagSet) (c cluster.Cluster, self cluster.Node, err error) {
+	for _, name := range []string{"peer", "pool-limit", "pool-period"} {
+		if flags.Changed(name) {
+			return c, self, fmt.Errorf("--%s cannot go with --cluster: put it in the file", name)
+		}
+	}
+	if c, err = cluster.Load(f.file); err != nil {
+		return c, self, err
+	}
+	self, err = c.Find(f.self.Site, f.self.Name)
+	self.Listen, self.PeerListen = cmp.Or(f.self.Listen, self.Listen), cmp.Or(f.self.PeerListen, self.PeerListen)
+	self.URL = cmp.Or(f.self.URL, self.URL)
+	return c, self, err
+}
+
+func (f *serveFlags) fromFlags() (c cluster.Cluster, self cluster.Node, err error) {
+	if f.self.Site == "" || f.self.Listen == "" || f.self.PeerListen == "" {
+		return c, self, errors.New("without --cluster, give --site, --listen, --peer-listen and a --peer for every other node")
+	}
+	c = f.pool
+	c.Nodes = []cluster.Node{f.self}
+	for _, flag := range f.peers {
+		peer, err := cluster.ParsePeer(flag)
+		if err != nil {
+			return c, self, err
+		}
+		if peer.String() != f.self.String() { // One list may serve every node.
+			c.Nodes = append(c.Nodes, peer)
+		}
+	}
+	return c, f.self, c.Check()
+}
+
+func (f *serveFlags) logHandler() slog.Handler {
+	if f.logJSON {
+		return slog.NewJSONHandler(os.Stderr, nil)
+	}
+	return slog.NewTextHandler(os.Stderr, nil)
+}
+
+func build() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

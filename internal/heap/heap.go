@@ -1,0 +1,53 @@
+// Package heap paces the garbage collector by how fast the process allocates.
+//
+// Go's default lets the heap double between collections. For a node that is too
+// much when it is quiet and holds large documents, and too little when it is busy
+// and holds small ones.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	adjustEvery = 250 * time.Millisecond
+	// The room for garbage is about a second's worth, within these bounds, and at least half the live heap.
+	minRoom = 12 << 20
+	maxRoom = 256 << 20
+)
+
+// Pace adjusts the collector until ctx ends. It leaves an operator's GOGC alone.
+func Pace(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var allocated, perSecond uint64
+	set := 100
+	for ticks := time.Tick(adjustEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(samples)
+		total, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		// An average over two seconds, so that one snapshot does not pass for a load.
+		perSecond = (7*perSecond + (total-allocated)*uint64(time.Second/adjustEvery)) / 8
+		allocated = total
+		// A change stops the world for a moment, so small ones are not made.
+		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set {
+			set = want
+			debug.SetGCPercent(set)
+		}
+	}
+}
+
+func percent(live, perSecond uint64) int {
+	room := min(max(perSecond, minRoom), maxRoom)
+	return int(min(max(100*room/max(live, 1), 50), 800))
+}

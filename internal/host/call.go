@@ -1,0 +1,104 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// patience outlasts the replica's own, and matters only if its goroutine is stuck.
+var patience = replica.Standard.Patience + 300*time.Millisecond
+
+var (
+	errGone  = problem.New(problem.Recovering, "this site's replica is restarting or moving to another node: send the request again, to any site")
+	errBusy  = problem.New(problem.Overloaded, "too many requests are queued for this document's shard: send the request again shortly, to any site")
+	errStuck = problem.New(problem.Overloaded, "this site's replica did not answer in time: send the request again, to any site")
+)
+
+// Answer is a replica's answer, and its FreshAt at that moment.
+type Answer struct {
+	replica.Answer
+	FreshAt mesh.Instant
+}
+
+// call is a request and the goroutine that waits for it.
+type call struct {
+	request replica.Request
+	tap     *Tap // to attach at the very version answered
+	answer  Answer
+	done    chan struct{}
+	timer   *time.Timer
+}
+
+var calls = sync.Pool{New: func() any {
+	return &call{done: make(chan struct{}, 1), timer: time.NewTimer(patience)}
+}}
+
+// Call submits a request, and waits for its answer.
+func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
+	return h.call(ctx, request, nil)
+}
+
+func (h *Host) call(ctx context.Context, request replica.Request, tap *Tap) (Answer, error) {
+	c := calls.Get().(*call)
+	c.request, c.tap = request, tap
+	if err := h.put(input{call: c}); err != nil {
+		c.recycle()
+		return Answer{}, err
+	}
+	c.timer.Reset(patience)
+	select {
+	case <-c.done:
+	case <-c.timer.C:
+		return Answer{}, errStuck // The replica still has the call, so it is not reused.
+	case <-ctx.Done():
+		return Answer{}, ctx.Err()
+	}
+	answer := c.answer
+	c.recycle()
+	if answer.Err != nil {
+		return Answer{}, answer.Err
+	}
+	return answer, nil
+}
+
+func (c *call) recycle() {
+	c.timer.Stop()
+	c.request, c.tap, c.answer = nil, nil, Answer{}
+	calls.Put(c)
+}
+
+func (c *call) refuse(why *problem.Error) {
+	c.answer.Err = why
+	c.done <- struct{}{}
+}
+
+func (h *Host) answer(a *replica.Answer, freshAt mesh.Instant) {
+	c := a.Tag.(*call)
+	delete(h.calls, c)
+	if c.tap != nil && a.Err == nil {
+		h.attach(c.tap, a)
+	}
+	c.answer = Answer{*a, freshAt}
+	c.done <- struct{}{}
+}
+
+// Inspect returns what look finds, on the replica's goroutine.
+func Inspect[T any](ctx context.Context, h *Host, look func(*replica.Replica) T) (none T, err error) {
+	found := make(chan T, 1)
+	h.Do(func(r *replica.Replica) { found <- look(r) })
+	select {
+	case result := <-found:
+		return result, nil
+	case <-h.done:
+		return none, errGone
+	case <-time.After(patience):
+		return none, errStuck
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}

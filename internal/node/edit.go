@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Edit is a client's request to change a document. The caller has checked its form:
+// the document's name, the ID, valid UTF-8, and patches that are sorted and do not overlap.
+type Edit struct {
+	Doc     string
+	ID      string
+	Base    string // the version that the patches' offsets refer to
+	Tokens  int64
+	Hold    string // the reservation that this edit settles, if any
+	Author  Author
+	Patches []Patch // kept by the node: the caller must not reuse them
+}
+
+// Ack says that an edit is charged and on two sites' disks.
+type Ack struct {
+	Version   string
+	Tokens    int64
+	Day       time.Time // start of the pool day charged; zero if a duplicate's is not known
+	Duplicate bool
+	Overlap   bool // a concurrent edit rewrote the same words, and both were kept
+}
+
+// Created answers Create.
+type Created struct {
+	Version string
+	New     bool
+}
+
+// Create makes an empty document, unless it exists.
+func (n *Node) Create(ctx context.Context, doc string) (Created, error) {
+	return methodCreate.on(ctx, n, mesh.ShardOf(doc), doc)
+}
+
+func (n *Node) createHere(ctx context.Context, doc string) (Created, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Create{Doc: doc})
+	return Created{a.Version, !a.Duplicate}, err
+}
+
+// Edit returns once the edit is charged, applied and on two sites' disks.
+// A client that hangs up does not cut that short, which spares every edit a channel.
+func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
+	if edit.Hold != "" {
+		if edit.Hold, err = holdKey(edit.Doc, edit.Hold, edit.Author.Name); err != nil {
+			return Ack{}, err
+		}
+	}
+	return methodEdit.on(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
+}
+
+func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {
+	a, err := n.ask(context.Background(), mesh.ShardOf(edit.Doc), (*replica.Edit)(&edit))
+	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap}
+	if a.DayKnown {
+		ack.Day = a.Day.Start(n.Period())
+	}
+	return ack, err
+}
+
+func (e *Edit) write(w *wire.Writer, _ time.Time) {
+	for _, s := range [...]string{e.Doc, e.ID, e.Base, e.Hold} {
+		w.Text(s)
+	}
+	w.Int(e.Tokens)
+	writeAuthor(w, e.Author)
+	w.Count(len(e.Patches))
+	for _, p := range e.Patches {
+		w.Count(p.At)
+		w.Count(p.Delete)
+		w.Text(p.Insert)
+	}
+}
+
+func (e *Edit) read(r *wire.Reader, _ time.Time) {
+	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
+	e.Patches = make([]Patch, r.Count())
+	for i := range e.Patches {
+		e.Patches[i] = Patch{At: readOffset(r), Delete: readOffset(r), Insert: r.Text()}
+	}
+}
+
+func (a *Ack) write(w *wire.Writer, _ time.Time) {
+	w.Text(a.Version)
+	w.Int(a.Tokens)
+	w.Bool(a.Duplicate)
+	w.Bool(a.Overlap)
+	if w.Bool(!a.Day.IsZero()); !a.Day.IsZero() {
+		w.Int(a.Day.UnixNano())
+	}
+}
+
+func (a *Ack) read(r *wire.Reader, _ time.Time) {
+	if *a = (Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool()}); r.Bool() {
+		a.Day = time.Unix(0, r.Int()).UTC()
+	}
+}
+
+func writeAuthor(w *wire.Writer, a Author) {
+	w.Text(a.Name)
+	w.Bool(a.Agent)
+}
+
+func readAuthor(r *wire.Reader) Author { return Author{Name: r.Text(), Agent: r.Bool()} }
+func readOffset(r *wire.Reader) int    { return int(r.Below(1 << 63)) }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// Listed is one document in a list.
+type Listed struct {
+	Doc string
+}
+
+type listing struct {
+	Shards placement.Set
+	replica.List
+}
+
+// List returns up to limit documents whose names begin with prefix and sort beyond after.
+// The system's own documents are listed only if prefix holds a '~'.
+func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]Listed, error) {
+	list := replica.List{Prefix: prefix, After: after, Limit: limit, System: strings.Contains(prefix, "~")}
+	var parts []part[[]string]
+	if list.System { // They all sit in the shard of what comes before the '~'.
+		shard := mesh.ShardOf(prefix)
+		docs, err := methodList.on(ctx, n, shard, listing{placement.Set(0).With(shard), list})
+		parts = append(parts, part[[]string]{answer: docs, err: err})
+	} else {
+		parts = everywhere(ctx, n, methodList, func(shards placement.Set) listing { return listing{shards, list} })
+	}
+	var docs []string
+	for _, p := range parts {
+		if p.err != nil {
+			return nil, p.err
+		}
+		docs = append(docs, p.answer...)
+	}
+	var listed []Listed
+	for _, doc := range first(docs, limit) {
+		listed = append(listed, Listed{doc})
+	}
+	return listed, nil
+}
+
+func (n *Node) listHere(ctx context.Context, l listing) ([]string, error) {
+	lists, err := eachHere(n, l.Shards, func(h *host.Host) ([]string, error) {
+		a, err := h.Call(ctx, new(l.List))
+		return a.Docs, err
+	})
+	return first(slices.Concat(lists...), l.Limit), err
+}
+
+func first(docs []string, limit int) []string {
+	slices.Sort(docs)
+	return docs[:max(0, min(limit, len(docs)))]
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"quillmesh.dev/quillmesh/internal/placement"
+)
+
+// Metrics reads the node's state when it is scraped, so it costs an edit nothing.
+func (n *Node) Metrics() prometheus.Collector { return collector{n} }
+
+type collector struct{ *Node }
+
+const readyHelp = "Whether this node has caught up and may answer."
+
+// Describe names one metric, which is enough for a registry to know the collector by.
+func (collector) Describe(out chan<- *prometheus.Desc) {
+	out <- prometheus.NewDesc("quillmesh_ready", readyHelp, nil, nil)
+}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	m := meter(out)
+	m.gauge("ready", readyHelp, one(c.Ready()))
+	feeds, readers := c.feeds.Audience()
+	m.gauge("feeds", "Documents being watched at this node.", float64(feeds))
+	m.gauge("watchers", "Clients and nodes watching here.", float64(readers))
+	for _, node := range c.describeNodes(c.layout.Load())[1:] {
+		id := node.Site + "/" + node.Node
+		m.gauge("peer_up", "Whether another node answers.", one(node.Up), "peer", id)
+		m.gauge("peer_relayed", "Whether it is reached only through a third.", one(node.Relayed), "peer", id)
+		m.gauge("peer_round_trip_seconds", "The direct link's round trip.", node.RoundTripMS/1000, "peer", id)
+	}
+	if today, complete := c.board.Totals(c.clock().Today); complete {
+		m.gauge("pool_limit_tokens", "Today's limit.", float64(today.Limit))
+		m.gauge("pool_spent_tokens", "Today's charges, as this site knows them.", float64(today.Spent))
+		m.gauge("pool_held_tokens", "Today's open reservations.", float64(today.Held))
+	}
+	c.collectShards(m)
+	c.collectWork(m)
+}
+
+func (c collector) collectShards(m meter) {
+	states := map[string]int{"recovering": 0, "waiting": 0, "backfilling": 0, "live": 0}
+	lag := map[string]int64{}
+	var staleness, quota int64
+	var docs int
+	shards, _ := c.describeHere(c.life, struct{}{})
+	for _, s := range shards {
+		states[s.State]++
+		staleness, quota, docs = max(staleness, s.StalenessMS), quota+s.Quota, docs+s.Docs
+		for site, entries := range s.Lag {
+			lag[site] += entries
+		}
+	}
+	for state, count := range states {
+		m.gauge("replicas", "Replicas hosted here.", float64(count), "state", state)
+	}
+	for site, entries := range lag {
+		m.gauge("lag_entries", "Committed entries that another site lacks.", float64(entries), "site", site)
+	}
+	m.gauge("staleness_seconds", "The worst staleness of a replica here.", (time.Duration(staleness) * time.Millisecond).Seconds())
+	m.gauge("pool_quota_tokens", "What the replicas here may spend without asking.", float64(quota))
+	m.gauge("documents_in_memory", "Documents loaded here.", float64(docs))
+}
+
+// collectWork sums the running replicas' counters. A sum falls when one stops, which Prometheus takes for a restart.
+func (c collector) collectWork(m meter) {
+	var applied, meetings, checkpoints, sent, installed uint64
+	var snapshotBytes, checkpointBytes int
+	for shard := range placement.All.Each() {
+		if h := c.running(shard); h != nil {
+			s := h.Condition()
+			applied, meetings, checkpoints = applied+s.Applied.Sum(), meetings+s.Meetings, checkpoints+s.Checkpoints
+			sent, installed = sent+s.SnapshotsSent, installed+s.SnapshotsInstalled
+			snapshotBytes, checkpointBytes = max(snapshotBytes, s.LastSnapshotBytes), max(checkpointBytes, s.LastCheckpointBytes)
+		}
+	}
+	m.counter("entries_applied_total", "Log entries that the replicas here reflect.", applied)
+	m.counter("meetings_total", "Meetings of the replicas here.", meetings)
+	m.counter("checkpoints_total", "Checkpoints written.", checkpoints)
+	m.counter("snapshots_sent_total", "Snapshots sent to other sites.", sent)
+	m.counter("snapshots_installed_total", "Snapshots installed from other sites.", installed)
+	m.gauge("snapshot_bytes", "The largest of the replicas' latest snapshots, on the wire.", float64(snapshotBytes))
+	m.gauge("checkpoint_bytes", "The largest of the replicas' latest checkpoints.", float64(checkpointBytes))
+}
+
+type meter chan<- prometheus.Metric
+
+// gauge takes no label, or one label's name and value.
+func (m meter) gauge(name, help string, value float64, label ...string) {
+	half := len(label) / 2
+	desc := prometheus.NewDesc("quillmesh_"+name, help, label[:half], nil)
+	if metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, label[half:]...); err == nil {
+		m <- metric
+	}
+}
+
+func (m meter) counter(name, help string, value uint64) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("quillmesh_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const (
+	retireWithin = 3 * time.Second
+	// forceFor lapses, so that a forgotten override cannot act on a later fault.
+	forceFor = 10 * time.Second
+)
+
+// command is an operator's, to the nodes of one site.
+type command struct {
+	Override bool
+	Site     mesh.Site
+}
+
+// Retire has this site and its partner retire an absent site now, so that either may restart without it.
+func (n *Node) Retire(ctx context.Context, site string) error { return n.command(ctx, site, false) }
+
+// Override is an operator's word that a site is gone for good, with whatever only it knew.
+// Of this node's own site, it means the nodes that are missing: their shards move without waiting.
+func (n *Node) Override(ctx context.Context, site string) error { return n.command(ctx, site, true) }
+
+func (n *Node) command(ctx context.Context, name string, override bool) error {
+	site := slices.Index(n.sites, name)
+	if site < 0 {
+		return problem.New(problem.BadRequest, "there is no site %q: the sites are %q", name, n.sites)
+	}
+	c := command{override, mesh.Site(site)}
+	if c.Site == n.site && (!override || n.layout.Load().mine == placement.All) {
+		return problem.New(problem.BadRequest, "%s is this node's own site: name the one that is away", name)
+	}
+	slog.Warn("an operator's command", "override", override, "about", name)
+	now, results := n.now(), make(chan error)
+	nodes := []*contact{nil}
+	for _, mate := range n.contacts.all() {
+		if mate.site == n.site && mate.answering(now) {
+			nodes = append(nodes, mate)
+		}
+	}
+	for _, node := range nodes {
+		go func() {
+			_, err := methodCommand.at(ctx, n, node, c)
+			results <- err
+		}()
+	}
+	var failure error
+	for range nodes {
+		if err := <-results; err != nil {
+			failure = err
+		}
+	}
+	return failure
+}
+
+func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err error) {
+	switch {
+	case c.Site >= mesh.Sites:
+		return none, errGarbled
+	case c.Site == n.site:
+		n.forcedUntil.Store(int64(n.now().Add(forceFor)))
+		return none, nil
+	case c.Override:
+		for shard := range placement.All.Each() {
+			if h := n.hosts[shard].Load(); h != nil {
+				h.Do((*replica.Replica).Override)
+			}
+		}
+		return none, nil
+	}
+	mine := n.layout.Load().mine
+	for shard := range mine.Each() {
+		if n.ownStatus(shard).Hears.Has(c.Site) {
+			return none, problem.New(problem.BadRequest, "%s is running: only a site that is away can be retired", n.sites[c.Site])
+		}
+	}
+	n.retire(ctx, mine)
+	for shard := range mine.Each() {
+		if status := n.ownStatus(shard); !status.Retired || status.Roster.Has(c.Site) {
+			return none, problem.New(problem.CutOff, "%s is not retired: that takes the other two sites, both running. See `quillmesh status`, and try again", n.sites[c.Site])
+		}
+	}
+	return none, nil
+}
+
+// retireAbsent retires a site that is away, as this node stops, so that it can start again without that site.
+func (n *Node) retireAbsent() {
+	var short placement.Set
+	for shard := range n.layout.Load().mine.Each() {
+		if status := n.ownStatus(shard); status.Sound && status.Hears.Without(n.site).Len() == 1 && !status.Retired {
+			short = short.With(shard)
+		}
+	}
+	if short != 0 && n.life.Err() == nil {
+		slog.Info("retiring the site that is away, before stopping", "shards", describe(short))
+		n.retire(n.life, short)
+	}
+}
+
+// retire waits until the replicas have retired whichever site is silent, or cannot.
+func (n *Node) retire(ctx context.Context, shards placement.Set) {
+	ctx, cancel := context.WithTimeout(ctx, retireWithin)
+	defer cancel()
+	eachHere(n, shards, func(h *host.Host) (retiring bool, err error) {
+		h.Do((*replica.Replica).Retire)
+		for retiring = true; retiring && err == nil; {
+			time.Sleep(steerEvery)
+			retiring, err = host.Inspect(ctx, h, func(r *replica.Replica) bool { return r.Condition().Retiring })
+			if err == nil {
+				err = ctx.Err()
+			}
+		}
+		return retiring, err
+	})
+}
+
+// Drain starts moving this node's shards to its neighbours, or with false lets it host again.
+// It is done when Status shows the node with no shards, and the site backfilled. A restart undoes it.
+func (n *Node) Drain(_ context.Context, drain bool) error {
+	if drain && len(slices.DeleteFunc(n.willingOf(n.group.Alive()), func(name string) bool { return name == n.Name() })) == 0 {
+		return problem.New(problem.BadRequest, "no other node of %s could take this one's shards: add one first", n.Site())
+	}
+	if n.draining.Swap(drain) != drain {
+		slog.Warn("an operator's command", "drain", drain)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/feed"
+	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// The text's own words, for callers that need nothing else from it.
+type (
+	Patch   = text.Patch
+	Author  = text.Author
+	Passage = text.Passage
+)
+
+// StaleAfter is the staleness beyond which an answer is called stale.
+const StaleAfter = feed.StaleAfter
+
+// Read asks for a document's text. The zero value of each field asks for nothing special.
+type Read struct {
+	Doc      string
+	Range    *Range // nil for the whole text
+	After    string // a version that the text must include
+	At       string // the exact version wanted
+	Fresh    bool   // include every edit acknowledged anywhere before now
+	Passages bool   // also say who wrote what
+}
+
+// Range is the code points in [From, To), clamped to the text.
+type Range struct{ From, To int }
+
+// Text answers Read.
+type Text struct {
+	Text      string
+	Length    int // of the whole document, in code points
+	Version   string
+	Staleness time.Duration // as of the moment Read returns
+	Passages  []Passage
+
+	asOf time.Time
+}
+
+// Read returns a document's text, or part of it.
+func (n *Node) Read(ctx context.Context, read Read) (Text, error) {
+	t, err := methodRead.on(ctx, n, mesh.ShardOf(read.Doc), read)
+	t.Staleness = time.Since(t.asOf)
+	return t, err
+}
+
+func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	a, err := n.ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh})
+	if err != nil {
+		return Text{}, inTime(err)
+	}
+	length := a.View.Text.Len(a.View.At)
+	from, to := 0, length
+	if read.Range != nil {
+		to = max(0, min(read.Range.To, length))
+		from = max(0, min(read.Range.From, to))
+	}
+	if to-from == length && length > smallText && read.At == "" && !read.Passages {
+		t, err := n.texts.whole(ctx, n, read.Doc, a)
+		return t, inTime(err)
+	}
+	t, err := n.render(ctx, a, from, to, read.Passages)
+	return t, inTime(err)
+}
+
+// render turns a view into text, on the caller's goroutine.
+func (n *Node) render(ctx context.Context, a host.Answer, from, to int, passages bool) (Text, error) {
+	view := a.View
+	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.timeOf(a.FreshAt)}
+	if from == to {
+		return t, nil
+	}
+	err := rendering(ctx, to-from, func() {
+		if t.Text = view.Text.Text(view.At, from, to); passages {
+			t.Passages = view.Text.Passages(view.At, from, to)
+		}
+	})
+	return t, err
+}
+
+func (t *Text) write(w *wire.Writer, origin time.Time) {
+	w.Count(t.Length)
+	w.Text(t.Version)
+	w.Int(int64(t.asOf.Sub(origin)))
+	w.Count(len(t.Passages))
+	for _, p := range t.Passages {
+		w.Count(p.From)
+		w.Count(p.To)
+		writeAuthor(w, p.Author)
+		w.Bool(p.Overlap)
+	}
+	w.Text(t.Text)
+}
+
+func (t *Text) read(r *wire.Reader, origin time.Time) {
+	*t = Text{Length: readOffset(r), Version: r.Text(), asOf: origin.Add(time.Duration(r.Int()))}
+	for range r.Count() {
+		t.Passages = append(t.Passages, Passage{From: readOffset(r), To: readOffset(r), Author: readAuthor(r), Overlap: r.Bool()})
+	}
+	t.Text = r.Text()
+}

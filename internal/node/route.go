@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/rpc"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// method is something that one node can ask of another at its site, or of itself.
+// Nothing is ever passed to another site: an edit must be on disk at the site that took it.
+type method[Q, A any] struct {
+	number byte // never reused, so that nodes can be upgraded one at a time
+	run    func(*Node, context.Context, Q) (A, error)
+}
+
+var (
+	methodCreate   = method[string, Created]{1, (*Node).createHere}
+	methodEdit     = method[Edit, Ack]{2, (*Node).editHere}
+	methodRead     = method[Read, Text]{3, (*Node).readHere}
+	methodPull     = method[pull, update]{4, (*Node).pullHere}
+	methodNewest   = method[newest, mark]{5, (*Node).newestHere}
+	methodBridge   = method[bridge, event]{6, (*Node).bridgeHere}
+	methodList     = method[listing, []string]{7, (*Node).listHere}
+	methodPool     = method[poolRequest, Hold]{8, (*Node).poolHere}
+	methodTotals   = method[dayOf, totals]{9, (*Node).totalsHere}
+	methodLedger   = method[dayOf, uint64]{10, (*Node).ledgerHere}
+	methodCharges  = method[turn, page]{11, (*Node).chargesHere}
+	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
+	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
+)
+
+type servable interface {
+	is(number byte) bool
+	serve(*Node, context.Context, *wire.Reader, *wire.Writer) error
+}
+
+var methods = []servable{
+	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
+	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand,
+}
+
+var (
+	errNotHosted = problem.New(problem.Recovering, "this site's replica of the shard is starting, or moving to another node: send the request again, to any site")
+	errGarbled   = problem.New(problem.Recovering, "two nodes of this site did not understand each other, as may happen during an upgrade: send the request again, to another site")
+)
+
+// on runs the method at the node that hosts a shard.
+func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, question Q) (A, error) {
+	return m.at(ctx, n, n.layout.Load().hosts[n.site][shard], question)
+}
+
+// at runs the method at another node, or here if that is nil.
+func (m method[Q, A]) at(ctx context.Context, n *Node, c *contact, question Q) (A, error) {
+	if c == nil {
+		return m.run(n, ctx, question)
+	}
+	return m.forward(ctx, n, c, question)
+}
+
+func (m method[Q, A]) forward(ctx context.Context, n *Node, c *contact, question Q) (answer A, err error) {
+	if !c.answering(n.now()) || !n.links.Reachable(c.id) {
+		return answer, rpc.ErrUnreachable
+	}
+	sent := time.Now()
+	r, err := n.calls.Call(ctx, c.id, func(w *wire.Writer) {
+		w.Byte(m.number)
+		pack(w, &question, sent)
+	})
+	if err != nil {
+		return answer, err
+	}
+	err = unpack(r, &answer, sent)
+	return answer, err
+}
+
+func (m method[Q, A]) is(number byte) bool { return m.number == number }
+
+func (m method[Q, A]) serve(n *Node, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
+	received := time.Now()
+	var question Q
+	if err := unpack(r, &question, received); err != nil {
+		return err
+	}
+	answer, err := m.run(n, ctx, question)
+	if err == nil {
+		pack(w, &answer, received)
+	}
+	return err
+}
+
+func (n *Node) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {
+	number := r.Byte()
+	for _, m := range methods {
+		if m.is(number) {
+			return m.serve(n, ctx, r, w)
+		}
+	}
+	return errGarbled
+}
+
+// packed is a question or answer that is too frequent or too large for JSON, or that holds an as-of time.
+//
+// Such a time travels as its distance from when the question arrived, and is read as that
+// distance from when it was sent. That can only make it earlier, whatever the clocks say.
+type packed interface {
+	write(w *wire.Writer, origin time.Time)
+	read(r *wire.Reader, origin time.Time)
+}
+
+func pack(w *wire.Writer, v any, origin time.Time) {
+	if p, ok := v.(packed); ok {
+		p.write(w, origin)
+		return
+	}
+	b, _ := json.Marshal(v) // Our own plain types.
+	*w = append(*w, b...)
+}
+
+func unpack(r *wire.Reader, v any, origin time.Time) error {
+	if p, ok := v.(packed); ok {
+		if p.read(r, origin); r.Err() == nil {
+			return nil
+		}
+	} else if json.Unmarshal(r.Rest(), v) == nil {
+		return nil
+	}
+	return errGarbled
+}
+
+// ask puts a request to this node's own replica.
+func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Request) (host.Answer, error) {
+	h, err := n.host(shard)
+	if err != nil {
+		return host.Answer{}, err
+	}
+	return h.Call(ctx, request)
+}
+
+func (n *Node) host(shard mesh.Shard) (*host.Host, error) {
+	if shard < mesh.Shards {
+		if h := n.hosts[shard].Load(); h != nil {
+			return h, nil
+		}
+	}
+	return nil, errNotHosted
+}
+
+// part is one node's answer for the shards that it hosts.
+type part[A any] struct {
+	node   *contact
+	shards placement.Set
+	answer A
+	err    error
+}
+
+// everywhere runs a method at every node of this site that hosts a shard.
+func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question func(placement.Set) Q) []part[A] {
+	hosted := map[*contact]placement.Set{}
+	for shard, c := range &n.layout.Load().hosts[n.site] {
+		hosted[c] = hosted[c].With(mesh.Shard(shard))
+	}
+	var parts []part[A]
+	for c, shards := range hosted {
+		parts = append(parts, part[A]{node: c, shards: shards})
+	}
+	var asking sync.WaitGroup
+	for i := range parts {
+		p := &parts[i]
+		asking.Go(func() { p.answer, p.err = m.at(ctx, n, p.node, question(p.shards)) })
+	}
+	asking.Wait()
+	return parts
+}
+
+// eachHere calls f for several of this node's replicas at once. With an error, it still returns the other answers.
+func eachHere[A any](n *Node, shards placement.Set, f func(*host.Host) (A, error)) (answers []A, err error) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for shard := range shards.Each() {
+		asking.Go(func() {
+			var answer A
+			h, failure := n.host(shard)
+			if failure == nil {
+				answer, failure = f(h)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if failure != nil {
+				err = failure
+			} else {
+				answers = append(answers, answer)
+			}
+		})
+	}
+	asking.Wait()
+	return answers, err
+}

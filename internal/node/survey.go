@@ -1,0 +1,170 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/cluster"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const (
+	// gatherFor is how long a node waits for all its site's nodes before it places new shards without some.
+	gatherFor = 3 * time.Second
+	// claimsSettle is how long a site's first claims must stand before its shards are founded on them.
+	claimsSettle = 300 * time.Millisecond
+	// shunFor is how long a node whose disk has failed offers its shards to its neighbours.
+	shunFor = 2 * maxReopenAfter
+)
+
+// survey gathers what the mover needs to know.
+func (n *Node) survey() {
+	s, layout, now := &n.steward, n.layout.Load(), n.now()
+	alive := n.group.Alive()
+	if willing := n.willingOf(alive); !slices.Equal(willing, s.willing) {
+		s.willing, s.scene.Settled = willing, now
+	}
+	if s.claims != layout.table.Claims[n.site] {
+		s.claims, s.claimsAt = layout.table.Claims[n.site], now
+	}
+	s.scene.Now, s.scene.Plan = now, layout.table.Plan(n.site, s.willing)
+	s.plan.Store(new(s.scene.Plan))
+	s.scene.Informed = n.informed(alive, now)
+	s.scene.Forced = now < mesh.Instant(n.forcedUntil.Load())
+	s.scene.Learned = 0
+	for shard := range placement.All.Each() {
+		s.scene.Witnesses[shard] = n.witnesses(shard, layout)
+		if planned := s.scene.Plan[shard]; layout.mine.Has(shard) && planned != n.Name() {
+			if c := n.mate(planned); c != nil && c.answering(now) && c.latest().Learned.Has(shard) {
+				s.scene.Learned = s.scene.Learned.With(shard)
+			}
+		}
+	}
+}
+
+// decide records the foundings that this node has seen, and makes the claims that are due.
+func (n *Node) decide(t *placement.Table) {
+	s := &n.steward
+	n.posting.Lock()
+	for shard, slot := range &s.slots {
+		if slot.host != nil && slot.role.status != nil && slot.role.status.Open {
+			t.Founded = t.Founded.With(mesh.Shard(shard))
+			if shard == 0 && t.Lineage == 0 {
+				t.Lineage = slot.role.status.Lineage
+			}
+		}
+	}
+	n.posting.Unlock()
+	if t.Claims[n.site] == s.claims { // Otherwise news has come since the survey.
+		s.mover.Step(t, &s.scene)
+	}
+}
+
+// postMoves says what this node is doing about moves. A replica that has left has stopped by now.
+func (n *Node) postMoves() {
+	s := &n.steward
+	moves := moves{Leaving: s.mover.Leaving, Watching: s.copies}
+	n.posting.Lock()
+	defer n.posting.Unlock()
+	for shard := range placement.All.Each() {
+		if s.scene.Plan[shard] == n.Name() {
+			moves.Watching = moves.Watching.With(shard)
+		}
+		if h, slot := n.learners[shard].Load(), &s.slots[shard]; h != nil && slot.role.status != nil && slot.role.status.CaughtUp && h.Condition().Backfilled {
+			moves.Learned = moves.Learned.With(shard)
+		}
+	}
+	n.moves = moves
+	s.mover.Announced(n.now())
+}
+
+func (n *Node) unwilling() bool {
+	return n.draining.Load() || n.now().Sub(mesh.Instant(n.steward.failedAt.Load())) < shunFor
+}
+
+func (n *Node) willingOf(alive []string) []string {
+	return slices.DeleteFunc(slices.Clone(alive), func(name string) bool {
+		if c := n.mate(name); c != nil {
+			return !c.met() || c.latest().Unwilling
+		}
+		return n.unwilling()
+	})
+}
+
+// informed reports whether a shard that nobody has claimed in this node's table is really free.
+func (n *Node) informed(alive []string, now mesh.Instant) bool {
+	alone, gathered, heard := true, true, mesh.RosterOf(n.site)
+	for _, c := range n.contacts.all() {
+		if c.met() {
+			heard = heard.With(c.site)
+		}
+		if c.site == n.site {
+			alone, gathered = false, gathered && c.met() && slices.Contains(alive, c.name)
+		}
+	}
+	return alone || gathered && heard.Len() > 1 || heard == mesh.Everyone && now.Sub(instantsStart) > gatherFor
+}
+
+// mayFound reports whether a shard has never existed, as far as most nodes of every site know.
+// Two foundings would need two such majorities, and they would have a node in common.
+func (n *Node) mayFound(shard mesh.Shard, layout *layout) bool {
+	if layout.table.Founded.Has(shard) || len(n.unmet()) > 0 {
+		return false
+	}
+	s := &n.steward
+	return layout.mine == placement.All || s.scene.Now.Sub(s.claimsAt) >= claimsSettle
+}
+
+// unmet lists the nodes not yet heard from, at the sites where they are not a minority.
+func (n *Node) unmet() (unmet []cluster.Node) {
+	for _, site := range n.sites {
+		var missing []cluster.Node
+		size := 0
+		for _, node := range n.config.Cluster.Nodes {
+			if node.Site != site {
+				continue
+			}
+			size++
+			if c := n.contact(node.String()); c != nil && !c.met() {
+				missing = append(missing, node)
+			}
+		}
+		if 2*len(missing) >= size {
+			unmet = append(unmet, missing...)
+		}
+	}
+	return unmet
+}
+
+func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites - 1]placement.Witness) {
+	i := 0
+	for site := range mesh.Everyone.Without(n.site).All() {
+		if status, word, ok := n.statusAt(layout.hosts[site][shard], shard); ok {
+			others[i] = placement.Witness{
+				Asked: word.asked, Sound: status.Sound,
+				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
+			}
+		}
+		i++
+	}
+	return others
+}
+
+// word is what came with a status.
+type word struct {
+	asked   mesh.Instant
+	leaving bool
+}
+
+// statusAt is the status of another node's replica, if that node has given it lately.
+func (n *Node) statusAt(c *contact, shard mesh.Shard) (replica.Status, word, bool) {
+	if c == nil {
+		return replica.Status{}, word{}, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	status, runs := c.tracker.Status(shard)
+	return status, word{c.tracker.Sent(), c.news.Leaving.Has(shard)}, runs && n.now().Sub(c.tracker.Sent()) < 2*silentAfter
+}

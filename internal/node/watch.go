@@ -1,0 +1,171 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/feed"
+	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Watcher is one client's place in a document's feed.
+type Watcher = feed.Watcher
+
+// Watch follows a document from a version, or from a reset if since is empty. The caller must Close the watcher.
+func (n *Node) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	// A request that must fail does so before it costs a feed.
+	if _, err := methodNewest.on(ctx, n, mesh.ShardOf(doc), newest{doc, since}); err != nil {
+		return nil, inTime(err)
+	}
+	w, err := n.feeds.Watch(ctx, doc, since)
+	return w, inTime(err)
+}
+
+// source feeds a document from its replica if that is here, and else from the feed beside it.
+type source struct {
+	node *Node
+	doc  string
+
+	tap    *host.Tap
+	at     feed.Mark // where the tap was last drawn
+	spare  []feed.Edit
+	beatAt time.Time
+}
+
+func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) {
+	shard := mesh.ShardOf(s.doc)
+	if s.tap != nil && s.at == from {
+		return s.draw(ctx)
+	}
+	s.Close()
+	if c := s.node.layout.Load().hosts[s.node.site][shard]; c != nil {
+		u, err := methodPull.at(ctx, s.node, c, pull{s.doc, from})
+		return feed.Update(u), err
+	}
+	h, err := s.node.host(shard)
+	if err != nil {
+		return feed.Update{}, err
+	}
+	tap, start, err := h.Tap(ctx, s.doc)
+	if err != nil {
+		return feed.Update{}, err
+	}
+	s.tap, s.at, s.beatAt = tap, start.Head, time.Now().Add(feed.BeatEvery)
+	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.timeOf(start.FreshAt), Beat: true}, nil
+}
+
+var errTapBroke = errors.New("the replica has stopped, or jumped to a snapshot")
+
+func (s *source) draw(ctx context.Context) (feed.Update, error) {
+	select {
+	case <-s.tap.Wake():
+	case <-time.After(time.Until(s.beatAt)):
+	case <-ctx.Done():
+		return feed.Update{}, ctx.Err()
+	}
+	drawn, ok := s.tap.Draw(s.spare)
+	if !ok {
+		s.Close()
+		return feed.Update{}, errTapBroke
+	}
+	u := feed.Update{Head: drawn.Head, AsOf: s.node.timeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
+	if drawn.Head != s.at {
+		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
+	}
+	if u.Beat {
+		s.beatAt = time.Now().Add(feed.BeatEvery)
+	}
+	s.at, s.spare = drawn.Head, drawn.Edits
+	return u, nil
+}
+
+func (s *source) Close() {
+	if s.tap != nil {
+		s.tap.Close()
+	}
+	s.tap, s.spare = nil, nil
+}
+
+func (s *source) Newest(ctx context.Context, after string) (feed.Mark, error) {
+	return methodNewest.on(ctx, s.node, mesh.ShardOf(s.doc), newest{s.doc, after})
+}
+
+func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte, error) {
+	return methodBridge.on(ctx, s.node, mesh.ShardOf(s.doc), bridge{s.doc, since, to.Version})
+}
+
+// The questions and answers of a feed whose replica is at another node.
+type (
+	mark = feed.Mark
+	pull struct {
+		Doc  string
+		From mark
+	}
+	update feed.Update
+	newest struct{ Doc, After string }
+	bridge struct{ Doc, Since, To string }
+	event  []byte
+)
+
+func (n *Node) pullHere(ctx context.Context, p pull) (update, error) {
+	if _, err := n.host(mesh.ShardOf(p.Doc)); err != nil {
+		return update{}, err
+	}
+	u, err := n.feeds.Pull(ctx, p.Doc, p.From)
+	return update(u), err
+}
+
+func (n *Node) newestHere(ctx context.Context, q newest) (mark, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After})
+	if err != nil {
+		return mark{}, err
+	}
+	return mark{Vector: a.View.At, Version: a.Version}, nil
+}
+
+// bridgeHere makes a difference, or a reset if there is no since or it is too old.
+func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
+	a, err := n.ask(ctx, mesh.ShardOf(b.Doc), &replica.Read{Doc: b.Doc, At: b.To, Since: b.Since})
+	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.VersionTooOld && b.Since != "" {
+		return n.bridgeHere(ctx, bridge{b.Doc, "", b.To})
+	} else if err != nil {
+		return nil, err
+	}
+	view := a.View
+	length := view.Text.Len(view.At)
+	err = rendering(ctx, length, func() {
+		if b.Since == "" {
+			e = feed.ResetEvent(b.To, view.Text.Text(view.At, 0, length))
+		} else {
+			e = feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: view.Text.Diff(view.Since, view.At)}}})
+		}
+	})
+	return e, err
+}
+
+func (u *update) write(w *wire.Writer, origin time.Time) {
+	w.Bool(u.Gap)
+	w.Bool(u.Beat)
+	w.Vector(u.Head.Vector)
+	w.Text(u.Head.Version)
+	w.Int(int64(u.AsOf.Sub(origin)))
+	w.Bytes(u.Events)
+}
+
+func (u *update) read(r *wire.Reader, origin time.Time) {
+	*u = update{
+		Gap: r.Bool(), Beat: r.Bool(), Head: mark{Vector: r.Vector(), Version: r.Text()},
+		AsOf: origin.Add(time.Duration(r.Int())), Events: r.Bytes(),
+	}
+}
+
+func (e *event) write(w *wire.Writer, _ time.Time) { w.Bytes(*e) }
+func (e *event) read(r *wire.Reader, _ time.Time)  { *e = r.Bytes() }
