@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// converge waits for all sites to show one text of each document, with nothing left to commit.
+func (w *World) converge(limit time.Duration) {
+	settled := func() bool {
+		for i, first := range w.sites[0].process.hosted {
+			for _, s := range w.sites {
+				h := s.process.hosted[i]
+				if !h.status.Live || h.status.Held != first.status.Held || h.Condition().Applied != h.status.Held {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	if !w.runUntil(limit, func() bool { return w.allSound() && settled() }) {
+		w.failf("stuck: the sites did not converge within %v:%s", limit, w.describe())
+	}
+}
+
+// audit checks the converged text and the ledgers against everything that clients were told.
+func (w *World) audit(bothMayBeKept bool) {
+	type charge struct {
+		doc, id string
+	}
+	owed := map[charge]int64{}
+	for _, doc := range w.setup.Docs {
+		for _, e := range w.auditText(doc) {
+			key := charge{doc, e.request.ID}
+			tokens, rival := owed[key]
+			if owed[key] = max(tokens, e.request.Tokens); rival && !bothMayBeKept {
+				w.failf("two contents of %s were applied, though no site was lost", e.request.ID)
+			}
+		}
+	}
+	maps.DeleteFunc(owed, func(_ charge, tokens int64) bool { return tokens == 0 })
+
+	for _, s := range w.sites {
+		charged := map[charge]int64{}
+		for day := pool.DayAt(wallStart, w.setup.Period); day <= pool.DayAt(wallStart.Add(w.now), w.setup.Period); day++ {
+			for _, row := range w.auditDay(s.process, day) {
+				if charged[charge{row.Doc, row.ID}] != 0 {
+					w.failf("%s charged %s twice", siteName(s.id), row.ID)
+				}
+				charged[charge{row.Doc, row.ID}] = row.Tokens
+			}
+		}
+		if !maps.Equal(charged, owed) {
+			w.failf("%s's ledger has %d charges, which are not the %d of the applied edits", siteName(s.id), len(charged), len(owed))
+		}
+	}
+}
+
+// auditText returns the edits that were applied.
+func (w *World) auditText(doc string) (applied []*edit) {
+	d, version := w.docs[doc], ""
+	for _, s := range w.sites {
+		answer := w.call(s.process, doc, &errand{request: &replica.Read{Doc: doc, Fresh: true}})
+		if answer.Err != nil || version != "" && answer.Version != version {
+			w.failf("diverged: %s reads %s as %q, not %q: %v", siteName(s.id), doc, answer.Version, version, answer.Err)
+			return nil
+		}
+		version = answer.Version
+	}
+	want := map[rune]bool{}
+	for _, e := range d.edits {
+		if e.acked != 0 && !e.shown {
+			w.failf("lost: acknowledged edit %s is in no text", e.request.ID)
+		}
+		if e.shown && e.refusals == e.attempts {
+			w.failf("edit %s was refused every time, and applied", e.request.ID)
+		}
+		if !e.shown {
+			continue
+		}
+		applied = append(applied, e)
+		for _, c := range e.inserts {
+			want[c] = true
+		}
+		for _, c := range e.deletes {
+			delete(want, c)
+		}
+	}
+	if got := slices.Sorted(slices.Values(d.texts[version].text)); !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
+		w.failf("lost: %s ends with %d characters, but the edits that were shown leave %d", doc, len(got), len(want))
+	}
+	return applied
+}
+
+// auditDay returns a day's ledger at one process, having checked it against the totals and the limit.
+func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
+	var spent, sum int64
+	for _, doc := range w.docPerShard() {
+		ledger := w.call(p, doc, &errand{request: &replica.Ledger{Day: day}})
+		totals := w.call(p, doc, &errand{request: &replica.Totals{Day: day}})
+		if ledger.Err != nil || totals.Err != nil {
+			w.failf("%s has no ledger: %v, %v", siteName(p.site.id), ledger.Err, totals.Err)
+			return nil
+		}
+		spent += totals.Totals.Spent
+		if err := ledger.Charges.Each(func(row replica.Charge) error {
+			rows, sum = append(rows, row), sum+row.Tokens
+			return nil
+		}); err != nil {
+			w.failf("ledger: %v", err)
+		}
+	}
+	if spent != sum || sum > w.allotted() {
+		w.failf("overspent: at %s day %d has %d spent and a ledger of %d, of %d allotted", siteName(p.site.id), day, spent, sum, w.allotted())
+	}
+	return rows
+}
+
+// allotted is the simulated shards' part of the limit. The other shards give nothing, so it is the tight bound.
+func (w *World) allotted() int64 { return w.setup.Limit / mesh.Shards * int64(len(w.docPerShard())) }
+
+func (w *World) docPerShard() []string {
+	var seen [mesh.Shards]bool
+	return slices.DeleteFunc(slices.Clone(w.setup.Docs), func(doc string) (again bool) {
+		again, seen[mesh.ShardOf(doc)] = seen[mesh.ShardOf(doc)], true
+		return again
+	})
+}

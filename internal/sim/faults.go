@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// faults each do their harm, and arrange for it to end.
+var faults = []func(*World){
+	(*World).crash, (*World).crashAll, (*World).loseDisk, (*World).backUp, (*World).replace,
+	(*World).pause, (*World).isolate, (*World).cutLink, (*World).cutOneWay, (*World).storm,
+	(*World).slowDisk, (*World).skewClock, (*World).retire,
+}
+
+func (w *World) outage() time.Duration {
+	return pick(w, w.spread(4*time.Second), w.upTo(4*time.Second))
+}
+
+func (w *World) stop(id mesh.Site) {
+	if p := w.sites[id].process; p != nil {
+		p.kill()
+	}
+}
+
+func (w *World) revive(id mesh.Site) {
+	if w.sites[id].process == nil {
+		w.tracef("%s starts", siteName(id))
+		w.start(id)
+	}
+}
+
+func (w *World) crashSite(id mesh.Site) {
+	w.tracef("%s crashes", siteName(id))
+	w.stop(id)
+	w.after(w.outage(), func() { w.revive(id) })
+}
+
+func (w *World) crash() { w.crashSite(w.anySite()) }
+
+func (w *World) crashAll() {
+	for s := range mesh.Everyone.All() {
+		w.crashSite(s)
+	}
+}
+
+// mayBreak keeps to the design's limit of one bad disk at a time. A disk is bad until its replica has
+// recovered and backfilled. A zombie counts as one if it is pledged or was never seated.
+func (w *World) mayBreak(id mesh.Site) bool {
+	for other := range mesh.Everyone.Without(id).All() {
+		s := w.sites[other]
+		if s.bad || s.zombie != nil && s.zombie.dangerous() {
+			return false
+		}
+	}
+	return w.founded
+}
+
+func (p *process) dangerous() bool {
+	return slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
+}
+
+func (w *World) backUp() {
+	s := w.sites[w.anySite()]
+	s.backups = append(s.backups, s.disk.clone())
+}
+
+// spoil gives a site whose process is gone an empty disk, or an old one.
+func (w *World) spoil(s *site) {
+	s.bad, s.disk = true, newDisk()
+	if len(s.backups) > 0 && w.chance(0.6) {
+		s.disk = pick(w, s.backups...).clone()
+	}
+	w.tracef("%s gets a disk of %d rows", siteName(s.id), len(s.disk.rows))
+}
+
+func (w *World) loseDisk() {
+	if s := w.sites[w.anySite()]; w.mayBreak(s.id) {
+		w.crashSite(s.id)
+		w.spoil(s)
+	}
+}
+
+// replace starts a new process while the old one lives on, and is still taken for its site by some.
+func (w *World) replace() {
+	s := w.sites[w.anySite()]
+	old := s.process
+	if old == nil || s.zombie != nil || !w.mayBreak(s.id) {
+		return
+	}
+	w.tracef("%s is replaced, and lives on", siteName(s.id))
+	s.process, s.zombie = nil, old
+	w.spoil(s)
+	w.revive(s.id)
+	var wander func()
+	wander = func() {
+		if !old.dead {
+			old.deceives = mesh.Roster(w.rand.IntN(1 << mesh.Sites))
+			old.blind = mesh.Everyone &^ old.deceives & mesh.Roster(w.rand.IntN(1<<mesh.Sites))
+			w.after(w.upTo(3*time.Second), wander)
+		}
+	}
+	wander()
+	w.after(w.upTo(15*time.Second), old.kill)
+}
+
+func (w *World) pause() {
+	if p := w.sites[w.anySite()].process; p != nil && !p.paused {
+		w.tracef("%s pauses", siteName(p.site.id))
+		p.paused = true
+		w.after(w.outage(), p.resume)
+	}
+}
+
+// cut blocks what each of from sends to each of to, for a while.
+func (w *World) cut(from, to mesh.Roster, d time.Duration) {
+	w.tracef("cut %03b to %03b for %v", from, to, d)
+	add := func(n int) {
+		for a := range from.All() {
+			for b := range to.All() {
+				w.cuts[a][b] += n
+			}
+		}
+	}
+	add(1)
+	w.after(d, func() { add(-1) })
+}
+
+func (w *World) cutBoth(a, b mesh.Roster, d time.Duration) {
+	w.cut(a, b, d)
+	w.cut(b, a, d)
+}
+
+func (w *World) isolateSite(s mesh.Site, d time.Duration) {
+	w.cutBoth(mesh.RosterOf(s), mesh.Everyone.Without(s), d)
+}
+
+func (w *World) isolate() { w.isolateSite(w.anySite(), 2*w.outage()) }
+
+func (w *World) cutLink() {
+	pair := mesh.Everyone.Without(w.anySite())
+	w.cutBoth(mesh.RosterOf(pair.First()), pair.Without(pair.First()), 2*w.outage())
+}
+
+func (w *World) cutOneWay() {
+	w.cut(mesh.Roster(1+w.rand.IntN(7)), mesh.Roster(1+w.rand.IntN(7)), w.outage())
+}
+
+func (w *World) storm() {
+	w.loss, w.repeats, w.strays = pick(w, 0, 0.02, 0.3), pick(w, 0, 0.1), pick(w, 0, 0.02, 0.3)
+	w.jitter = w.spread(500 * time.Millisecond)
+	w.tracef("storm: loss %v, repeats %v, strays %v, jitter %v", w.loss, w.repeats, w.strays, w.jitter)
+	w.after(2*w.outage(), func() { w.loss, w.repeats, w.strays, w.jitter = 0, 0, 0, 0 })
+}
+
+func (w *World) slowDisk() {
+	s := w.sites[w.anySite()]
+	s.syncTime = w.spread(3 * time.Second)
+	w.tracef("%s syncs in %v", siteName(s.id), s.syncTime)
+	w.after(w.outage(), func() { s.syncTime = time.Millisecond })
+}
+
+// skewClock keeps to the design's limit of one fast clock: only the first site's ever runs ahead.
+func (w *World) skewClock() {
+	s := w.sites[w.anySite()]
+	if s.skew = -w.spread(48 * time.Hour); s.id == 0 && w.chance(0.5) {
+		s.skew = -s.skew
+	}
+	w.tracef("%s's clock is off by %v", siteName(s.id), s.skew)
+	w.after(2*w.outage(), func() { s.skew = 0 })
+}
+
+func (w *World) retire() {
+	if p := w.sites[w.anySite()].process; p != nil {
+		p.handle(func() {
+			for _, h := range p.hosted {
+				h.Retire()
+			}
+		})
+	}
+}

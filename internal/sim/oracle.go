@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// oracle judges answers as they come. It knows no merge rule.
+type oracle struct {
+	docs    map[string]*history
+	byRune  []*edit
+	doomed map[rune]bool // some edit deletes it
+	ids     int
+	dearest int64 // the most that an edit costs
+	clashes bool  // clients may send different contents under one ID
+	founded bool
+
+	committed [mesh.Shards]mesh.Vector // by anybody
+	newest [mesh.Shards]roster.Ballot // of the epochs that have opened
+	Coverage
+}
+
+// history is what clients have sent to and seen of one document.
+type history struct {
+	edits    []*edit
+	acks     []ack
+	readings []*reading
+	texts    map[string]*reading // by version
+	created  time.Duration
+}
+
+type ack struct {
+	edit    *edit
+	version string
+	at      time.Duration
+}
+
+// Coverage counts what a run reached, so that a change cannot quietly make the simulator toothless.
+type Coverage struct {
+	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Epochs, Retirements, Snapshots, Purged int
+}
+
+func (o *oracle) init(docs []string) {
+	o.docs, o.doomed, o.dearest = map[string]*history{}, map[rune]bool{}, 1
+	for _, doc := range docs {
+		o.docs[doc] = &history{texts: map[string]*reading{}}
+	}
+}
+
+// observe sees each status before anything that follows from it is sent.
+func (w *World) observe(p *process, h *hosted, now *replica.Status) {
+	was, s := &h.status, p.site
+	if now.Live && !was.Live {
+		w.Epochs++
+		w.tracef("%s installs epoch %d of shard %d with roster %03b, from %v", siteName(s.id), now.Epoch.Round%1e6, h.shard, now.Roster, now.Witnessed)
+		// Rule 8: an epoch starts with everything that was ever committed. Newer commits would be in a newer epoch.
+		if w.newest[h.shard].Less(now.Epoch) && !now.Held.Includes(w.committed[h.shard]) {
+			w.failf("lost: %s starts an epoch from %v, but %v was committed", siteName(s.id), now.Held, w.committed[h.shard])
+		}
+	}
+	if now.Open && w.newest[h.shard].Less(now.Epoch) {
+		w.newest[h.shard] = now.Epoch
+	}
+	w.committed[h.shard] = w.committed[h.shard].Join(now.Committed)
+	if now.Retired && !was.Retired {
+		w.Retirements++
+	}
+	if s.process == p && now.Sound && !was.Sound {
+		h.status = *now
+		s.bad = s.bad && !p.sound()
+		w.founded = w.founded || w.allSound()
+	}
+	if s.zombie == p && now.Card.Pledge != 0 && was.Card.Pledge == 0 && !w.mayBreak(s.id) {
+		p.kill() // it would be a second bad disk
+	}
+}
+
+func (w *World) allSound() bool {
+	return w.sites[0].process.sound() && w.sites[1].process.sound() && w.sites[2].process.sound()
+}
+
+// answered judges one answer. freshAt is the moment up to which its site claims to have every acknowledged edit.
+func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt time.Duration) {
+	e := answer.Tag.(*errand)
+	switch request := e.request.(type) {
+	case *replica.Edit:
+		w.edited(e, answer)
+	case *replica.Create:
+		if d := w.docs[request.Doc]; answer.Err == nil && d.created == 0 {
+			d.created = w.now
+		}
+	case *replica.Read:
+		if request.Fresh {
+			freshAt = max(freshAt, e.sent)
+		}
+		w.read(h, request, e.sent, answer, freshAt)
+	}
+	if e.then != nil {
+		e.then(answer)
+	}
+}
+
+func (w *World) edited(sent *errand, answer replica.Answer) {
+	e := sent.edit
+	d := w.docs[e.request.Doc]
+	if answer.Err == nil {
+		if e.acked == 0 {
+			e.acked = w.now
+		} else if answer.Duplicate {
+			w.Duplicates++
+		}
+		w.Acks++
+		d.acks = append(d.acks, ack{e, answer.Version, w.now})
+		return
+	}
+	switch answer.Err.Code {
+	case problem.IDReused:
+		w.Reused++
+	case problem.VersionTooOld:
+		w.TooOld++
+	case problem.NoHeadroom:
+		w.NoHeadroom++
+	case problem.CutOff, problem.Behind, problem.Recovering, problem.Overloaded:
+		return
+	default:
+		w.failf("edit %s: %v", e.request.ID, answer.Err)
+	}
+	if e.refusals++; e.acked != 0 && e.acked < sent.sent {
+		w.failf("retry of acknowledged edit %s refused: %v", e.request.ID, answer.Err)
+	}
+}
+
+func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answer replica.Answer, freshAt time.Duration) {
+	d := w.docs[request.Doc]
+	if err := answer.Err; err != nil {
+		if err.Code == problem.BadRequest || err.Code == problem.NoSuchDocument && d.created != 0 && d.created < sent {
+			w.failf("read of %s: %v", request.Doc, err)
+		}
+		return
+	}
+	w.Reads++
+	view := answer.View
+	r := &reading{answer.Version, view.At, []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
+	if view.Text.Horizon() != (mesh.Vector{}) {
+		w.Purged++
+	}
+	if before := d.texts[r.version]; before == nil {
+		d.texts[r.version], d.readings = r, append(d.readings, r)
+		w.checkText(r)
+	} else if !slices.Equal(before.text, r.text) {
+		w.failf("dishonest: version %v of %s has two texts: %q and %q", r.at, request.Doc, string(before.text), string(r.text))
+	}
+	if request.At != "" {
+		return
+	}
+	if !r.at.Includes(h.shown[request.Doc]) {
+		w.failf("%s went back from %v to %v", request.Doc, h.shown[request.Doc], r.at)
+	}
+	h.shown[request.Doc] = r.at
+	for _, ack := range d.acks {
+		if (ack.at < freshAt || ack.version == request.After) && !w.holds(r, ack.edit) {
+			w.failf("stale: %s at %v claims to be fresh as of %v, and lacks edit %s of %v", request.Doc, r.at, freshAt, ack.edit.request.ID, ack.at)
+		}
+	}
+}
+
+// holds reports whether a text may include an edit: what it deleted is gone, and what it inserted is there unless some edit deletes that.
+func (w *World) holds(r *reading, e *edit) bool {
+	present := func(c rune) bool { return slices.Contains(r.text, c) }
+	return !slices.ContainsFunc(e.deletes, present) &&
+		!slices.ContainsFunc(e.inserts, func(c rune) bool { return !w.doomed[c] && !present(c) })
+}
+
+func (w *World) checkText(r *reading) {
+	place := make(map[rune]int, len(r.text))
+	for i, c := range r.text {
+		if _, twice := place[c]; twice {
+			w.failf("edit %s was applied twice", w.byRune[c-firstRune].request.ID)
+		}
+		place[c] = i
+	}
+	for i, c := range r.text {
+		e := w.byRune[c-firstRune]
+		e.shown = true
+		left, hasLeft := place[e.left]
+		right, hasRight := place[e.right]
+		if hasLeft && left > i || hasRight && right < i {
+			w.failf("edit %s left its neighbours", e.request.ID)
+		}
+		if !r.at.Includes(e.base.at) || !w.holds(r, e) {
+			w.failf("not causal: %v shows edit %s in part, or without its base", r.at, e.request.ID)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// Run is one seed: faults under load, then a heal and a check of progress, then the audit.
+func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
+	w := NewWorld(seed, drawSetup(seed), trace)
+	defer func() {
+		if p := recover(); p != nil {
+			w.failf("panic: %v\n%s", p, debug.Stack())
+		}
+		if coverage = w.Coverage; w.failure != nil {
+			err = fmt.Errorf("seed %d: %w", seed, w.failure)
+		}
+	}()
+
+	calm := seed%8 == 0
+	w.clashes, w.dearest = calm || w.chance(0.3), 1+w.allotted()/20%50
+	w.chaos(12*time.Second, calm)
+	for _, phase := range []func(){w.heal, w.loseOne, w.heal, func() { w.audit(!calm) }} {
+		if w.failure == nil {
+			phase()
+		}
+	}
+	for _, p := range w.processes {
+		for _, h := range p.hosted {
+			w.Snapshots += int(h.Condition().SnapshotsInstalled)
+		}
+	}
+	return
+}
+
+// drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
+func drawSetup(seed uint64) Setup {
+	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
+	t := replica.Standard
+	t.DropAfter, t.RetireAfter = pick(w, 1300*time.Millisecond, 3*time.Second), pick(w, 2*time.Second, time.Minute)
+	t.IdleAfter = pick(w, 400*time.Millisecond, time.Minute)
+	t.WindowTime, t.WindowEdits, t.MarkEdits = pick(w, 300*time.Millisecond, 3*time.Second), pick[uint64](w, 1, 20), 2
+	t.TailBytes, t.FetchBytes, t.CheckpointBytes = pick(w, 16, 400, 1<<20), pick(w, 200, 1<<20), pick(w, 500, 4000, 1<<20)
+	t.ArchiveReceipts, t.MaxWriters, t.ApplyBatch = pick(w, 4, 32, 4096), pick(w, 2, 100), pick(w, 2, 256)
+	return Setup{
+		Docs:   pick(w, []string{"a"}, []string{"a"}, []string{"a", "a~b"}, []string{"a", "b"}),
+		Limit:  mesh.Shards * pick[int64](w, 30, 300, 1e9),
+		Period: pick(w, 3*time.Second, 24*time.Hour),
+		Tuning: t,
+	}
+}
+
+// chaos runs clients, and a few kinds of fault: runs that each leave some kinds out reach further than runs of all.
+func (w *World) chaos(d time.Duration, calm bool) {
+	end := w.now + d
+	every := func(gap time.Duration, do func()) {
+		var again func()
+		again = func() {
+			if w.now < end {
+				do()
+				w.after(w.upTo(2*gap), again)
+			}
+		}
+		w.after(w.upTo(2*gap), again)
+	}
+	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
+	if !calm && len(kinds) > 0 {
+		w.run(w.upTo(2 * time.Second))
+		every(pick(w, 300*time.Millisecond, time.Second, 2*time.Second), func() { pick(w, kinds...)(w) })
+	}
+	w.run(end - w.now)
+}
+
+// heal lets the faults run out. Then every site must catch up and acknowledge.
+func (w *World) heal() {
+	for _, s := range w.sites {
+		if s.zombie != nil {
+			s.zombie.kill()
+		}
+	}
+	w.runUntil(time.Minute, w.healthy)
+	w.tracef("healed")
+	w.converge(30 * time.Second)
+	w.expectProgress(mesh.Everyone)
+	w.run(w.setup.Tuning.Patience) // requests that still wait may yet be applied
+	w.converge(10 * time.Second)
+}
+
+func (w *World) healthy() bool {
+	return w.network == network{} && !slices.ContainsFunc(w.sites[:], func(s *site) bool {
+		return s.process == nil || s.process.paused || s.skew != 0 || s.syncTime > time.Millisecond
+	})
+}
+
+// loseOne checks that any two sites carry on by themselves.
+func (w *World) loseOne() {
+	lost := w.anySite()
+	w.isolateSite(lost, 2500*time.Millisecond)
+	w.run(w.upTo(2 * time.Second))
+	w.expectProgress(mesh.Everyone.Without(lost))
+}
+
+func (w *World) expectProgress(sites mesh.Roster) {
+	for s := range sites.All() {
+		for _, doc := range w.setup.Docs {
+			if w.failure != nil {
+				return
+			}
+			p := w.sites[s].process
+			err := w.call(p, doc, &errand{request: &replica.Create{Doc: doc}}).Err
+			read := w.call(p, doc, &errand{request: &replica.Read{Doc: doc, Fresh: true}})
+			if err = cmp.Or(err, read.Err); err == nil {
+				err = w.call(p, doc, w.composeOn(w.docs[doc].texts[read.Version], doc, w.newID(), 0).errand()).Err
+			}
+			if err != nil {
+				w.failf("stuck: %s does not acknowledge: %v%s", siteName(s), err, w.describe())
+			}
+		}
+	}
+}
+
+func (w *World) describe() string {
+	var b strings.Builder
+	for _, s := range w.sites {
+		if s.process == nil {
+			fmt.Fprintf(&b, "\n%s is down", siteName(s.id))
+			continue
+		}
+		for _, h := range s.process.hosted {
+			fmt.Fprintf(&b, "\n%s shard %d: %+v\n\t%+v", siteName(s.id), h.shard, h.status.Progress, h.Condition())
+		}
+	}
+	return b.String()
+}

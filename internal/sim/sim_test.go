@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 200, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first of them")
+	seed  = flag.Uint64("seed", 0, "run only this seed, with a trace")
+)
+
+func TestSeeds(t *testing.T) {
+	var trace io.Writer
+	if *seed != 0 {
+		*first, *seeds, trace = *seed, 1, os.Stdout
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+		mu             sync.Mutex
+		total          Coverage
+	)
+	sums := reflect.ValueOf(&total).Elem()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds && failures.Load() < 10; n = next.Add(1) - 1 {
+				coverage, err := Run(*first+n, trace)
+				if err != nil {
+					failures.Add(1)
+					t.Errorf("%v\nreplay with: go test ./internal/sim -run Seeds -seed %d", err, *first+n)
+				}
+				mu.Lock()
+				for i := range sums.NumField() {
+					sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(coverage).Field(i).Int())
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%+v", total)
+	for i := range sums.NumField() {
+		if *seeds >= 100 && sums.Field(i).IsZero() {
+			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := uint64(1); seed <= 10; seed++ {
+		var a, b strings.Builder
+		once, _ := Run(seed, &a)
+		again, _ := Run(seed, &b)
+		if once != again || a.String() != b.String() {
+			t.Errorf("seed %d ran in two ways: %+v, then %+v", seed, once, again)
+		}
+	}
+}
