@@ -44,6 +44,9 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	slot.entry, r.stirred = nil, true
 	r.state.applied[site], r.state.seen[site] = seq, e.seen
 	r.state.account.Apply(site, e.op)
+	if site != r.config.Site && (e.kind != kindNote || e.op != pool.Op{}) {
+		r.unseen += 1 + len(slot.data)/256
+	}
 
 	switch e.kind {
 	case kindNote:
@@ -81,9 +84,6 @@ func (r *Replica) applyEdit(d *document, e *entry) {
 	d.writers.note(e.id, r.config.Tuning.MaxWriters)
 	d.mark(r.clock.Now, &r.config.Tuning)
 	payer, duplicate := r.settle(e.receipt)
-	if e.edit.Site != r.config.Site {
-		r.unseen++
-	}
 
 	if !d.changed {
 		d.changed, r.docs.changed = true, append(r.docs.changed, d)

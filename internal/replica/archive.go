@@ -18,14 +18,14 @@ type archiving struct {
 	archived      mesh.Vector // the disk has the receipts of all entries up to here
 	archiveBusy   bool
 	archiveWanted bool
-	unseen        int // others' edits applied since this site last logged anything
+	unseen        int // others' entries applied since this site last logged anything; large ones count for more
 	backfilling   errand
 }
 
 // backfilled is false from the install of a snapshot until the receipts behind it have come.
 func (r *Replica) backfilled() bool { return r.archived.Includes(r.state.filed) }
 
-// noteSeen logs an empty entry when a quiet site would otherwise keep others' receipts from becoming final.
+// noteSeen logs an empty entry when a quiet site would otherwise keep others' entries from becoming stable.
 func (r *Replica) noteSeen() {
 	if r.unseen > r.config.Tuning.ArchiveReceipts/4 && r.writable() {
 		r.append(&entry{kind: kindNote})

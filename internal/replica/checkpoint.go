@@ -18,7 +18,7 @@ type checkpointing struct {
 
 // checkpoint freezes the state now, and leaves the slow part to a job.
 func (r *Replica) checkpoint(tick bool) {
-	for len(r.records) > 0 && r.state.applied.Includes(r.records[0].held) {
+	for stable := r.state.stable(); len(r.records) > 0 && stable.Includes(r.records[0].held); {
 		r.obsolete, r.records = r.records[0].n, r.records[1:]
 	}
 	if r.checkpointBusy || r.installing || len(r.orders) == 0 && !(tick && r.checkpointDue()) {

@@ -72,16 +72,16 @@ func (r *Replica) install() {
 // tailWith is the log beyond a snapshot. Within one epoch, entries held here must be kept:
 // this site may have witnessed them. Across epochs, the snapshot's alone count.
 func (r *Replica) tailWith(m *snapshot) *record {
-	rec := &record{from: m.applied, committed: r.committed}
+	rec := &record{from: m.stable, committed: r.committed}
 	for s := range mesh.Everyone.All() {
-		longest := run{site: s, after: m.applied[s]}
+		longest := run{site: s, after: m.stable[s]}
 		for _, theirs := range m.tail {
 			if theirs.site == s && theirs.after == longest.after {
 				longest = theirs
 			}
 		}
 		if l := &r.logs[s]; m.epoch.Ballot == r.epoch.Ballot && l.held() > longest.end() {
-			longest = l.run(s, m.applied[s], l.held(), unlimited)
+			longest.entries = append(longest.entries, l.run(s, longest.end(), l.held(), unlimited).entries...)
 		}
 		rec.runs = append(rec.runs, longest)
 	}

@@ -34,11 +34,12 @@ func (r *Replica) load() error {
 }
 
 func (r *Replica) loadLogs() error {
-	var tail [mesh.Sites][][]byte // the entries beyond the checkpoint
+	var tail [mesh.Sites][][]byte // the entries beyond floor
 	var failure error
+	floor := r.state.stable()
 	r.records, r.logBytes = nil, 0
 	err := r.config.Disk.Scan(r.keys.of(tableLog), r.keys.end(tableLog), func(key, value []byte) bool {
-		failure = r.replay(lastNumber(key), slices.Clone(value), &tail)
+		failure = r.replay(lastNumber(key), slices.Clone(value), floor, &tail)
 		return failure == nil
 	})
 	if err = errors.Join(err, failure); err != nil {
@@ -47,8 +48,12 @@ func (r *Replica) loadLogs() error {
 
 	r.logs = logs{}
 	for s := range mesh.Everyone.All() {
-		r.logs[s].trim(r.checkpointed[s])
-		r.holdAll(s, tail[s])
+		r.logs[s].trim(floor[s])
+		applied := min(r.state.applied[s]-floor[s], uint64(len(tail[s])))
+		for _, data := range tail[s][:applied] {
+			r.logs[s].append(slot{data: data})
+		}
+		r.holdAll(s, tail[s][applied:])
 	}
 	r.written, r.durable = r.logs.held(), r.logs.held()
 	r.pushed = r.written[r.config.Site]
@@ -59,13 +64,13 @@ func (r *Replica) loadLogs() error {
 	return r.out.Err
 }
 
-func (r *Replica) replay(n uint64, data []byte, tail *[mesh.Sites][][]byte) error {
+func (r *Replica) replay(n uint64, data []byte, floor mesh.Vector, tail *[mesh.Sites][][]byte) error {
 	rec, err := decodeRecord(data)
 	if err != nil {
 		return damaged("log", err)
 	}
-	for s, from := range rec.from.Join(r.checkpointed) {
-		keep := from - r.checkpointed[s]
+	for s, from := range rec.from.Join(floor) {
+		keep := from - floor[s]
 		if keep > uint64(len(tail[s])) {
 			return damaged("log", errors.New("a record is missing"))
 		}
@@ -73,7 +78,7 @@ func (r *Replica) replay(n uint64, data []byte, tail *[mesh.Sites][][]byte) erro
 	}
 	held := rec.from
 	for _, run := range rec.runs {
-		skip := min(max(run.after, r.checkpointed[run.site])-run.after, uint64(len(run.entries)))
+		skip := min(max(run.after, floor[run.site])-run.after, uint64(len(run.entries)))
 		tail[run.site] = append(tail[run.site], run.entries[skip:]...)
 		held[run.site] = run.end()
 	}

@@ -17,7 +17,7 @@ type persistence struct {
 	cardChanged, epochChanged bool
 	afterNextWrite            []func()
 
-	records  []write // on disk or on their way, and not yet wholly applied
+	records  []write // on disk or on their way, and not yet wholly stable
 	obsolete uint64  // records up to this one can go with the next checkpoint
 }
 

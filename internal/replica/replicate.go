@@ -116,13 +116,13 @@ func (r *Replica) noteSent(to mesh.Site, runs []run, size int) {
 	}
 }
 
-// trim forgets applied entries, but keeps a tail for any site that may ask for it.
+// trim forgets stable entries, but keeps a tail for any site that may ask for it.
 // A site that is further behind than the tail is cheaper to serve with a snapshot.
 func (r *Replica) trim() {
-	tail := r.config.Tuning.TailBytes
+	tail, spare := r.config.Tuning.TailBytes, r.state.stable().Meet(r.written)
 	for s := range mesh.Everyone.All() {
 		l := &r.logs[s]
-		for l.bytes > tail/16 && l.trimmed < min(r.state.applied[s], r.written[s]) {
+		for l.bytes > tail/16 && l.trimmed < spare[s] {
 			needers := r.mayNeed(s, l.trimmed+1)
 			if needers != 0 && l.bytes <= tail/2 || needers&r.hears != 0 && l.bytes <= 32*tail {
 				break

@@ -17,7 +17,8 @@ type snapshot struct {
 	epoch   roster.Epoch
 	since   mesh.Vector // documents untouched since this are left out
 	applied mesh.Vector
-	tail    []run
+	stable  mesh.Vector
+	tail    []run // beyond stable
 	state   []byte
 	docs    []savedDocument
 	size    int
@@ -41,6 +42,7 @@ func (m *snapshot) write(w *wire.Writer) {
 	m.epoch.Write(w)
 	w.Vector(m.since)
 	w.Vector(m.applied)
+	w.Vector(m.stable)
 	writeRuns(w, m.tail)
 	w.Bytes(m.state)
 	w.Count(len(m.docs))
@@ -54,7 +56,10 @@ func (m *snapshot) write(w *wire.Writer) {
 
 func readSnapshot(r *wire.Reader) *snapshot {
 	all := r.Rest()
-	m := &snapshot{epoch: roster.ReadEpoch(r), since: r.Vector(), applied: r.Vector(), tail: readRuns(r), state: r.Bytes(), size: len(all)}
+	m := &snapshot{
+		epoch: roster.ReadEpoch(r), since: r.Vector(), applied: r.Vector(), stable: r.Vector(),
+		tail: readRuns(r), state: r.Bytes(), size: len(all),
+	}
 	for range r.Count() {
 		m.docs = append(m.docs, savedDocument{r.Text(), r.Bytes(), r.Bytes()})
 	}
@@ -103,9 +108,9 @@ func (m *snapshotWanted) deliver(r *Replica, from Address) {
 func (r *Replica) takeOrders() (fill func() (deliver func(), err error)) {
 	orders, disk, keys := r.orders, r.config.Disk, r.keys
 	r.orders = nil
-	head := snapshot{epoch: r.epoch, applied: r.state.applied}
+	head := snapshot{epoch: r.epoch, applied: r.state.applied, stable: r.state.stable()}
 	if len(orders) > 0 {
-		head.tail = r.logs.runs(head.applied, r.sendable(), unlimited)
+		head.tail = r.logs.runs(head.stable, r.sendable(), unlimited)
 	}
 	for _, o := range orders {
 		r.noteSent(o.to.Site, head.tail, 0)

@@ -34,6 +34,10 @@ func (s *state) begin(epoch uint64, roster mesh.Roster) {
 
 // stable is the applied entries to which no entry still to come is concurrent.
 // No further copy of such an edit can turn up, so its receipt is final.
+//
+// Only stable entries may leave the log. A replica that has applied something
+// that this one has not has then applied all that left, and can be sent a tail.
+// Any other can be sent a snapshot. Without this, two could each lack what the other threw away.
 func (s *state) stable() mesh.Vector {
 	stable := s.applied
 	for site := range s.roster.All() {

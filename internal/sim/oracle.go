@@ -14,14 +14,14 @@ import (
 type oracle struct {
 	docs    map[string]*history
 	byRune  []*edit
-	doomed map[rune]bool // some edit deletes it
+	doomed  map[rune]bool // some edit deletes it
 	ids     int
 	dearest int64 // the most that an edit costs
 	clashes bool  // clients may send different contents under one ID
 	founded bool
 
-	committed [mesh.Shards]mesh.Vector // by anybody
-	newest [mesh.Shards]roster.Ballot // of the epochs that have opened
+	committed [mesh.Shards]mesh.Vector   // by anybody
+	newest    [mesh.Shards]roster.Ballot // of the epochs that have opened
 	Coverage
 }
 
