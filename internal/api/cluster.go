@@ -92,11 +92,12 @@ func (s *server) owner(c *call) error {
 
 // clusterAnswer is the status by site, without the shards.
 type clusterAnswer struct {
-	Site    string        `json:"site"`
-	Node    string        `json:"node"`
-	Ready   bool          `json:"ready"`
-	Waiting []string      `json:"waiting,omitempty"`
-	Sites   []siteSummary `json:"sites"`
+	Site       string        `json:"site"`
+	Node       string        `json:"node"`
+	Ready      bool          `json:"ready"`
+	Backfilled bool          `json:"backfilled" jsonschema:"every replica at this site is a full copy, and none is moving"`
+	Waiting    []string      `json:"waiting,omitempty"`
+	Sites      []siteSummary `json:"sites"`
 }
 
 type siteSummary struct {
@@ -117,7 +118,7 @@ type nodeSummary struct {
 
 func (s *server) cluster(c *call) error {
 	status := s.node.Status(c.r.Context())
-	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Waiting: status.Waiting}
+	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting}
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))
 	}
