@@ -36,6 +36,10 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	slot := r.logs[site].at(seq)
 	e := slot.entry
 	if !r.state.applied.Includes(e.seen) {
+		// What its site had applied is committed, even if no vote for that is remembered after a restart.
+		if known := r.committed.Join(e.seen.Meet(r.logs.held())); known != r.committed {
+			r.committed, r.out.Wake = known, 0
+		}
 		return false
 	}
 	if e.epoch > r.state.epoch {

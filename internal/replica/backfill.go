@@ -19,7 +19,13 @@ func (r *Replica) backfill() {
 	for r.archived[site] >= r.state.filed[site] {
 		site++
 	}
-	donor := r.nearest(r.hears, r.backfilling.donor)
+	donors := r.hears
+	for s := range r.hears.All() {
+		if other := r.others().Without(s).First(); !r.peers[s].Sound && r.peers[other].Sound && r.hears.Has(other) {
+			donors = donors.Without(s) // it may be backfilling too
+		}
+	}
+	donor := r.nearest(donors, r.backfilling.donor)
 	r.backfilling = errand{mesh.RosterOf(donor), r.now()}
 	r.send(Address{Site: donor}, encodeMessage(&receiptsWanted{r.lineage, site, r.archived[site]}))
 }
