@@ -32,6 +32,9 @@ type Store struct {
 	health *health
 	users  users
 
+	sweeping sync.Mutex // guards unused
+	unused   []unusedFile
+
 	stop    chan struct{}
 	swept   chan struct{}
 	closing sync.Once

@@ -18,18 +18,27 @@ func (s *Store) sweepUntilClosed() {
 	defer close(s.swept)
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	var waiting []unusedFile
 	for {
 		select {
 		case <-s.stop:
 			return
 		case <-tick.C:
+			s.sweep()
 		}
-		found, err := s.findUnused()
-		if waiting = append(waiting, found...); err != nil {
-			slog.Warn("unused files stay until the next start", "error", s.health.judge(err))
-		}
-		waiting = s.removeUnread(waiting)
+	}
+}
+
+// sweep removes the files that nothing refers to and nobody can still be reading.
+func (s *Store) sweep() {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
+	found, err := s.findUnused()
+	if err != nil {
+		slog.Warn("unused files stay until the next start", "error", s.health.judge(err))
+	}
+	s.unused = append(s.unused, found...)
+	for oldest := s.users.oldest(); len(s.unused) > 0 && s.unused[0].since < oldest; s.unused = s.unused[1:] {
+		s.fs.Remove(s.files.path(s.unused[0].id)) // else the next Open does
 	}
 }
 
@@ -75,12 +84,4 @@ func (s *Store) holds(c claim) (holds bool, err error) {
 		return nil
 	})
 	return holds, err
-}
-
-// removeUnread returns the files that must wait longer.
-func (s *Store) removeUnread(waiting []unusedFile) []unusedFile {
-	for oldest := s.users.oldest(); len(waiting) > 0 && waiting[0].since < oldest; waiting = waiting[1:] {
-		s.fs.Remove(s.files.path(waiting[0].id)) // else the next Open does
-	}
-	return waiting
 }
