@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Heading opens a section, which runs to the next heading of its level or above.
+// Heading opens a section. Its level counts the sections that hold it, itself included.
 type Heading struct {
 	Level int    `json:"level"`
 	Title string `json:"title"`
@@ -43,10 +43,11 @@ func (t *Text) titleAt(offset int) string {
 }
 
 func (t *Text) findHeadings() (headings []Heading) {
-	var open []int // sections not yet ended, outermost first
-	end := func(level, at int) {
-		for len(open) > 0 && headings[open[len(open)-1]].Level >= level {
-			headings[open[len(open)-1]].To = at
+	type section struct{ heading, rank int }
+	var open []section // not yet ended, outermost first
+	end := func(rank, at int) {
+		for len(open) > 0 && open[len(open)-1].rank >= rank {
+			headings[open[len(open)-1].heading].To = at
 			open = open[:len(open)-1]
 		}
 	}
@@ -54,34 +55,34 @@ func (t *Text) findHeadings() (headings []Heading) {
 	for line := range strings.Lines(t.text) {
 		start := index
 		index += len(line)
-		level, title := markedHeading(line)
-		if level > 0 {
-			marked = level
-		} else if level, title = numberedHeading(line); level > 0 {
-			level += marked
+		rank, title := markedHeading(line)
+		if rank > 0 {
+			marked = rank
+		} else if rank, title = numberedHeading(line); rank > 0 {
+			rank += marked
 		} else {
 			continue
 		}
 		from := t.offsetOf(start)
-		end(level, from)
-		open = append(open, len(headings))
-		headings = append(headings, Heading{Level: level, Title: strings.TrimSpace(Head(title, maxTitle)), From: from})
+		end(rank, from)
+		open = append(open, section{len(headings), rank})
+		headings = append(headings, Heading{Level: len(open), Title: strings.TrimSpace(Head(title, maxTitle)), From: from})
 	}
 	end(0, t.offsetOf(len(t.text)))
 	return headings
 }
 
 // markedHeading recognises "## Title".
-func markedHeading(line string) (level int, title string) {
+func markedHeading(line string) (rank int, title string) {
 	rest := strings.TrimLeft(line, "#")
-	if level = len(line) - len(rest); level > 6 || !strings.HasPrefix(rest, " ") {
+	if rank = len(line) - len(rest); rank > 6 || !strings.HasPrefix(rest, " ") {
 		return 0, ""
 	}
-	return level, rest[1:]
+	return rank, rest[1:]
 }
 
 // numberedHeading recognises "7. Title", "11.5 Title" and "11.5. Title", but not "2004 was a year".
-func numberedHeading(line string) (level int, title string) {
+func numberedHeading(line string) (rank int, title string) {
 	title = strings.TrimLeft(line, " \t")
 	if title == "" || title[0] < '0' || title[0] > '9' {
 		return 0, ""

@@ -8,8 +8,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/sergi/go-diff/diffmatchpatch"
-
 	"quillmesh.dev/quillmesh/internal/clause"
 )
 
@@ -23,12 +21,15 @@ type Change struct {
 	After    string `json:"after"`
 }
 
-// span is a pair of byte ranges that differ.
+// span is a pair of ranges, of bytes or of tokens, that differ.
 type span struct{ oldStart, oldEnd, newStart, newEnd int }
 
 // Compare gives each change with context code points of the old text on either side.
 // What it has not compared by the deadline it reports in larger pieces, which are still exact.
 func Compare(old, new string, context int, deadline time.Time) []Change {
+	if old == new {
+		return nil
+	}
 	var spans []span
 	for _, lines := range differences(old, new, span{0, len(old), 0, len(new)}, strings.Lines, deadline) {
 		for _, s := range differences(old, new, lines, words, deadline) {
@@ -56,68 +57,32 @@ func Compare(old, new string, context int, deadline time.Time) []Change {
 	return changes
 }
 
-// differences narrows a span to the runs of tokens that differ within it.
-func differences(old, new string, within span, split func(string) iter.Seq[string], deadline time.Time) (spans []span) {
-	// The library takes a timeout of zero for none, and some shortcuts only when it has one.
-	differ := diffmatchpatch.DiffMatchPatch{DiffTimeout: time.Until(deadline)}
-	if differ.DiffTimeout <= 0 {
+// differences narrows a span of bytes to the runs of tokens that differ within it.
+func differences(old, new string, within span, split func(string) iter.Seq[string], deadline time.Time) []span {
+	if time.Now().After(deadline) {
 		return []span{within}
 	}
-	letters := alphabet{letters: map[string]rune{}}
-	a, b := letters.spell(split(old[within.oldStart:within.oldEnd])), letters.spell(split(new[within.newStart:within.newEnd]))
-	if letters.full() {
-		return []span{within}
-	}
-
-	s := span{within.oldStart, within.oldStart, within.newStart, within.newStart}
-	flush := func() {
-		if s.oldEnd > s.oldStart || s.newEnd > s.newStart {
-			spans = append(spans, s)
+	numbers := map[string]int32{}
+	number := func(text string, start, end int) (tokens []int32, starts []int) {
+		for token := range split(text[start:end]) {
+			n, known := numbers[token]
+			if !known {
+				n = int32(len(numbers))
+				numbers[token] = n
+			}
+			tokens, starts = append(tokens, n), append(starts, start)
+			start += len(token)
 		}
+		return tokens, append(starts, end)
 	}
-	for _, d := range differ.DiffMainRunes(a, b, false) {
-		switch size := letters.size(d.Text); d.Type {
-		case diffmatchpatch.DiffDelete:
-			s.oldEnd += size
-		case diffmatchpatch.DiffInsert:
-			s.newEnd += size
-		default:
-			flush()
-			s = span{s.oldEnd + size, s.oldEnd + size, s.newEnd + size, s.newEnd + size}
-		}
+	a, oldStarts := number(old, within.oldStart, within.oldEnd)
+	b, newStarts := number(new, within.newStart, within.newEnd)
+	m := myers{a: a, b: b, deadline: deadline}
+	m.compare(span{0, len(a), 0, len(b)})
+	for i, s := range m.spans {
+		m.spans[i] = span{oldStarts[s.oldStart], oldStarts[s.oldEnd], newStarts[s.newStart], newStarts[s.newEnd]}
 	}
-	flush()
-	return spans
-}
-
-// alphabet gives each distinct token a rune, because the library compares runes.
-type alphabet struct {
-	letters map[string]rune
-	sizes   []int
-}
-
-// firstLetter is beyond the surrogates and U+FFFD, which do not survive in a string.
-const firstLetter = 0x10000
-
-func (a *alphabet) full() bool { return firstLetter+len(a.sizes) > unicode.MaxRune }
-
-func (a *alphabet) spell(tokens iter.Seq[string]) (spelled []rune) {
-	for token := range tokens {
-		letter, known := a.letters[token]
-		if !known {
-			letter = rune(firstLetter + len(a.sizes))
-			a.letters[token], a.sizes = letter, append(a.sizes, len(token))
-		}
-		spelled = append(spelled, letter)
-	}
-	return spelled
-}
-
-func (a *alphabet) size(spelled string) (bytes int) {
-	for _, letter := range spelled {
-		bytes += a.sizes[letter-firstLetter]
-	}
-	return bytes
+	return m.spans
 }
 
 // words yields each run of letters and digits, and every other character by itself.

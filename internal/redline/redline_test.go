@@ -1,0 +1,126 @@
+package redline
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+)
+
+func TestChangesAreWholeWordsAndPhrases(t *testing.T) {
+	old := "1. Term 😀\nThe Buyer may terminate on thirty days' notice.\n\nNo change.\nGone.\n"
+	new := "1. Term 😀\nThe Buyer must not terminate on sixty clear weeks' notice.\n\nNo change.\n"
+	var got []string
+	for _, c := range Compare(old, new, 3, time.Now().Add(time.Minute)) {
+		got = append(got, fmt.Sprintf("%s[%s|%s]%s", c.Before, c.Deleted, c.Inserted, c.After))
+	}
+	if want := []string{"er [may|must not] te", "on [thirty days|sixty clear weeks]' n", "e.\n[Gone.\n|]"}; !slices.Equal(got, want) {
+		t.Errorf("got %q\nwant %q", got, want)
+	}
+}
+
+func FuzzChangesTurnOldIntoNew(f *testing.F) {
+	f.Add("a b c\nd 😀 e\n", "a x c\nnew\nd e", uint32(1e9))
+	f.Add("a b c\nd 😀 e\n", "a x c\nnew\nd e", uint32(0))
+	f.Add("", "\ufffd", uint32(1e9))
+	f.Add("same", "same", uint32(0))
+	f.Fuzz(func(t *testing.T, old, new string, nanoseconds uint32) {
+		if !utf8.ValidString(old) || !utf8.ValidString(new) {
+			return
+		}
+		var built []rune
+		runes, done := []rune(old), 0
+		for _, c := range Compare(old, new, 2, time.Now().Add(time.Duration(nanoseconds))) {
+			built, done = append(built, runes[done:c.At]...), c.At+utf8.RuneCountInString(c.Deleted)
+			if len(built) != c.NewAt || string(runes[c.At:done]) != c.Deleted || c.Deleted == c.Inserted {
+				t.Fatalf("change %+v", c)
+			}
+			built = append(built, []rune(c.Inserted)...)
+		}
+		if got := string(append(built, runes[done:]...)); got != new {
+			t.Fatalf("got %q, want %q", got, new)
+		}
+	})
+}
+
+// FuzzScriptIsShortest compares with the table that a textbook would fill.
+func FuzzScriptIsShortest(f *testing.F) {
+	f.Add([]byte("abcabba"), []byte("cbabac"))
+	f.Add([]byte("a"), []byte("bcbcb"))
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		m := myers{deadline: time.Now().Add(time.Hour)}
+		for _, c := range a[:min(len(a), 99)] {
+			m.a = append(m.a, int32(c%4))
+		}
+		for _, c := range b[:min(len(b), 99)] {
+			m.b = append(m.b, int32(c%4))
+		}
+		var common [100][100]int
+		for i := range m.a {
+			for j := range m.b {
+				if common[i+1][j+1] = max(common[i][j+1], common[i+1][j]); m.a[i] == m.b[j] {
+					common[i+1][j+1] = common[i][j] + 1
+				}
+			}
+		}
+		m.compare(span{0, len(m.a), 0, len(m.b)})
+		kept := len(m.a)
+		for _, s := range m.spans {
+			kept -= s.oldEnd - s.oldStart
+		}
+		if want := common[len(m.a)][len(m.b)]; kept != want {
+			t.Fatalf("kept %d tokens, not %d", kept, want)
+		}
+	})
+}
+
+func TestTextThatChangedAllOver(t *testing.T) {
+	var old, new strings.Builder
+	for i := range 3 * enough {
+		fmt.Fprintf(&old, "clause %d may\n\n", i)
+		fmt.Fprintf(&new, "clause %d shall\n\n", i)
+	}
+	changes := Compare(old.String(), new.String(), 0, time.Now().Add(time.Minute))
+	if len(changes) != 3*enough || slices.ContainsFunc(changes, func(c Change) bool { return c.Deleted != "may" || c.Inserted != "shall" }) {
+		t.Errorf("%d changes, the last %+v", len(changes), changes[len(changes)-1])
+	}
+}
+
+// BenchmarkContract compares 3,000 clauses of 1 KB with the same after some words were replaced.
+func BenchmarkContract(b *testing.B) {
+	for _, edits := range []int{100, 3000, 30_000} {
+		random := rand.New(rand.NewPCG(1, 2))
+		words := make([]string, 3000*170)
+		for i := range words {
+			if words[i] = fmt.Sprintf("w%d ", random.IntN(9000)); i%170 == 169 {
+				words[i] = ".\n\n"
+			}
+		}
+		old := strings.Join(words, "")
+		for range edits {
+			words[random.IntN(3000)*170+random.IntN(169)] = "changed "
+		}
+		new := strings.Join(words, "")
+		b.Run(fmt.Sprint(edits, " edits"), func(b *testing.B) {
+			deleted := 0
+			for b.Loop() {
+				deleted = 0
+				for _, c := range Compare(old, new, 60, time.Now().Add(1500*time.Millisecond)) {
+					deleted += len(c.Deleted)
+				}
+			}
+			b.ReportMetric(float64(deleted)/float64(edits), "deleted-B/edit")
+		})
+	}
+}
+
+// BenchmarkRepetition is the worst case of a search for one text within the other.
+func BenchmarkRepetition(b *testing.B) {
+	old, new := "c"+strings.Repeat("\n", 200_000)+"c", strings.Repeat("\n", 100_000)+"b"
+	for b.Loop() {
+		Compare(old, new, 60, time.Now().Add(100*time.Millisecond))
+	}
+}
