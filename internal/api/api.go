@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
@@ -55,6 +56,8 @@ func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error)
 
 // Options configure the API.
 type Options struct {
+	// Verifier checks credentials. Without one there is no security: everyone is an administrator.
+	Verifier *auth.Verifier
 	// Origins are web origins to trust besides the cluster's own nodes.
 	Origins []string
 }
@@ -70,7 +73,7 @@ type server struct {
 
 	description func() object
 
-	guard   *guard
+	revoked revocations
 	bodies  *budget
 	members *recent[[]member]
 	agents  *agentTotals
@@ -88,7 +91,6 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		Options: options,
 		node:    n,
 		life:    ctx,
-		guard:   &guard{},
 		bodies:  newBudget(bodyBudget),
 		agents:  &agentTotals{},
 		copies:  newCopies(),
@@ -98,6 +100,9 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.description = sync.OnceValue(s.describe)
 	s.mux = s.newMux()
 	n.Listen(s.cursors.hear)
+	if s.Verifier != nil {
+		go s.followRevocations()
+	}
 	return s
 }
 

@@ -49,7 +49,7 @@ type backupWriter struct {
 }
 
 func (b *backupWriter) write(ctx context.Context, today time.Time) error {
-	for doc, err := range b.eachDoc(ctx, "", "") {
+	for doc, err := range b.eachDoc(ctx, "", "", usualPage) {
 		if err == nil {
 			err = b.addDoc(ctx, doc)
 		}

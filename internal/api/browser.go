@@ -23,7 +23,7 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 	h.Add("Vary", "Origin")
 
 	switch {
-	case !s.guard.secure() && !s.isOurHost(r.Host):
+	case s.Verifier == nil && !s.isOurHost(r.Host):
 		refuse(w, problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, or by its advertised name"))
 	case origin == "" && (site == "cross-site" || site == "same-site") && !isVisit(r):
 		refuse(w, errOtherPage)

@@ -17,7 +17,7 @@ import (
 type call struct {
 	w   http.ResponseWriter
 	r   *http.Request
-	who *caller
+	who caller
 	doc string // checked, if the route has one
 }
 

@@ -19,7 +19,7 @@ func (s *server) healthz(c *call) error {
 }
 
 func (s *server) readyz(c *call) error {
-	if !s.node.Ready() || !s.guard.ready() {
+	if !s.node.Ready() || !s.knowsRevocations() {
 		return problem.New(problem.Recovering, "this node is catching up: ask another, or see GET /v1/status for what it waits for")
 	}
 	return s.healthz(c)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -41,10 +42,10 @@ func (s *server) showCursor(c *call) error {
 	if cursor.Anchor < 0 || cursor.Head < 0 || len(cursor.Version) > maxName {
 		return problem.New(problem.BadRequest, "a cursor needs offsets that are not negative, and the version that they refer to")
 	}
-	var err error
-	if cursor.Name, err = c.who.sign(cursor.ID+":0", cursor.Name); err != nil {
+	if err := cmp.Or(checkPerson("name", cursor.Name), c.who.checkOwns(cursor.ID+"/")); err != nil {
 		return err
 	}
+	cursor.Name = cmp.Or(c.who.name(), cursor.Name, cursor.ID)
 	data, err := json.Marshal(struct {
 		cursorRequest
 		Site string `json:"site"`

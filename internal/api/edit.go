@@ -73,7 +73,7 @@ func (c *call) newEdit(t editTerms) (node.Edit, error) {
 	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
 		return node.Edit{}, err
 	}
-	author, err := c.who.author(t.ID, t.Author, t.Tokens)
+	author, err := c.who.author(t)
 	if err != nil {
 		return node.Edit{}, err
 	}

@@ -105,7 +105,7 @@ func (r route) operation() object {
 	if r.request != nil {
 		operation["requestBody"] = object{"required": true, "content": contentOf(r.request)}
 	}
-	if r.needs == toNothing {
+	if r.needs.open() {
 		operation["security"] = []object{}
 	}
 	return operation

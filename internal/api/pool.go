@@ -141,7 +141,7 @@ func (s *server) reserve(c *call) error {
 	if request.TTLMS < 1 || request.TTLMS > longestHold.Milliseconds() {
 		return problem.New(problem.BadRequest, "ttl_ms must be from 1 to %d", longestHold.Milliseconds())
 	}
-	if _, err := c.who.sign(request.ID, ""); err != nil {
+	if err := c.who.checkOwns(request.ID); err != nil {
 		return err
 	}
 	hold, err := s.node.Reserve(c.r.Context(), node.Reservation{

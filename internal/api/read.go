@@ -129,34 +129,3 @@ func (s *server) passages(c *call) error {
 	}
 	return c.reply(answer)
 }
-
-type listAnswer struct {
-	Docs []listed `json:"docs"`
-	Next string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
-}
-
-type listed struct {
-	Name string `json:"name"`
-}
-
-func (s *server) list(c *call) error {
-	q := c.query()
-	limit := q.number("limit", 100, 1, 1000)
-	if q.err != nil {
-		return q.err
-	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	docs, err := s.listFor(ctx, c.who, q.Get("after"), limit+1)
-	if err != nil {
-		return err
-	}
-	var answer listAnswer
-	for _, doc := range docs[:min(limit, len(docs))] {
-		answer.Docs = append(answer.Docs, listed{doc})
-	}
-	if len(docs) > limit {
-		answer.Next = docs[limit-1]
-	}
-	return c.reply(answer)
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/mcp"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -34,7 +35,7 @@ func (s *server) routes() []route {
 		{"PUT /v1/docs/{doc}", toCreate, s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
 		{"GET /v1/docs/{doc}", toRead, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
 		{"POST /v1/docs/{doc}/edits", toEdit, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
-		{"GET /v1/docs/{doc}/watch", toRead, s.watch, "watch", "Follow a document", watchParameters, nil, media("text/event-stream")},
+		{"GET /v1/docs/{doc}/watch", toWatch, s.watch, "watch", "Follow a document", watchParameters, nil, media("text/event-stream")},
 		{"POST /v1/docs/{doc}/cursors", toRead, s.showCursor, "showCursor", "Show watchers where you are", nil, cursorRequest{}, nil},
 		{"GET /v1/docs/{doc}/passages", toRead, s.passages, "passages", "Say who wrote each passage", readParameters, nil, passagesAnswer{}},
 		{"GET /v1/docs/{doc}/owner", toRead, s.owner, "owner", "Name the node of this site that hosts a document", nil, nil, member{}},
@@ -64,6 +65,8 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/override", toRepair, s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
 		{"POST /v1/admin/drain", toAdminister, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
 		{"GET /v1/admin/backup", toAdminister, s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
+		{"POST /v1/admin/revocations", toAdminister, s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, auth.Revocation{}},
+		{"GET /v1/admin/revocations", toAdminister, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 
 		{"GET /healthz", toNothing, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
 		{"GET /readyz", toNothing, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
@@ -98,20 +101,18 @@ func (s *server) newMux() *http.ServeMux {
 
 func (s *server) handler(route route) http.HandlerFunc {
 	hasDoc := strings.Contains(route.pattern, "{doc}")
-	serve := func(c *call) error {
-		if route.needs != toNothing {
-			if err := s.guard.enter(c); err != nil {
-				return err
-			}
-			defer s.guard.leave(c)
+	serve := func(c *call) (err error) {
+		if c.who, err = s.enter(c.r, route.needs); err != nil {
+			return err
 		}
+		defer c.who.leave()
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")
 			if err := checkName("document", c.doc); err != nil {
 				return err
 			}
 		}
-		if err := s.guard.permit(c, route.needs); err != nil {
+		if err := c.who.permit(route.needs, c.doc); err != nil {
 			return err
 		}
 		return route.serve(c)

@@ -168,34 +168,12 @@ func (s *server) versions(c *call) error {
 
 func (s *server) eachVersion(ctx context.Context, doc string, whole bool) iter.Seq2[versionAnswer, error] {
 	return func(yield func(versionAnswer, error) bool) {
-		for hidden, err := range s.eachDoc(ctx, doc+versionMark, "") {
+		for hidden, err := range s.eachDoc(ctx, doc+versionMark, "", usualPage) {
 			var version versionAnswer
 			if err == nil {
 				version, err = s.readVersion(ctx, doc, strings.TrimPrefix(hidden, doc+versionMark), whole)
 			}
 			if !hasCode(err, problem.NoSuchVersion) && !yield(version, err) {
-				return
-			}
-		}
-	}
-}
-
-// eachDoc yields names in order, until the first error.
-func (s *server) eachDoc(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
-	const pageSize = 1000
-	return func(yield func(string, error) bool) {
-		for {
-			page, err := s.node.List(ctx, prefix, after, pageSize)
-			if err != nil {
-				yield("", err)
-				return
-			}
-			for _, listed := range page {
-				if after = listed.Doc; !yield(after, nil) {
-					return
-				}
-			}
-			if len(page) < pageSize {
 				return
 			}
 		}

@@ -38,7 +38,7 @@ func (s *server) watch(c *call) error {
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
-	for s.guard.stillValid(c.who) {
+	for !c.who.lapsed() {
 		events, err := watcher.Next(ctx)
 		if err != nil || out.send(events...) != nil {
 			break

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	var r client.Revocation
+	command := &cobra.Command{Use: "revoke", Short: "Have every site refuse a credential, or all of a name's", Args: cobra.NoArgs}
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+		err := c.Revoke(ctx, r)
+		if err == nil {
+			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
+		}
+		return err
+	}).Flags()
+	flags.StringVar(&r.ID, "id", "", "the ID of one credential")
+	flags.StringVar(&r.Name, "name", "", "revoke all that were issued to this name until now")
+	command.MarkFlagsOneRequired("id", "name")
+	command.MarkFlagsMutuallyExclusive("id", "name")
+}
