@@ -3,12 +3,16 @@
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
-test: lint test-web
+test: lint test-web internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race ./...
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
 	go vet ./...
 	go tool staticcheck ./...
+
+# The npm MCP client, for the test in internal/mcp.
+internal/mcp/testdata/node_modules/.package-lock.json: internal/mcp/testdata/package-lock.json
+	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk

@@ -70,7 +70,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	var options api.Options
 	var clients *tls.Config
 	if keys != nil {
-		config.TLS, clients = keys.Peers, keys.Clients
+		config.TLS, clients, options.Verifier = keys.Peers, keys.Clients, keys.Verifier
 	} else {
 		slog.Warn("insecure: anyone who can reach this node's ports may do anything")
 	}
