@@ -1,0 +1,164 @@
+package peer
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestLargeMessageIsSpreadOverLanes(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 20*time.Millisecond, "a/1", "b/1")
+	a, b := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	b.Warm(a.name)
+	eventually(t, "the receiver's lanes reach the sender", func() bool { _, lanes := a.count(b); return lanes == maxLanes })
+	w.between(a, b, func(p *proxy) { p.delay.Store(int64(200 * time.Millisecond)) })
+	payload := noise(7<<20 + 1)
+	a.SendBulk(b.name, 1, payload)
+	a.mu.Lock()
+	l := a.links[b.name]
+	for _, c := range l.lanes {
+		// A window begins at firstWindow and grows by what has been taken.
+		if given := c.window - firstWindow + c.inFlight; given < len(payload)/maxLanes/2 {
+			t.Errorf("a lane was given only %d bytes", given)
+		}
+	}
+	if l.trunk.inFlight > 0 || l.dialling > 0 {
+		t.Errorf("the trunk carries %d bytes, and %d more lanes are being dialled", l.trunk.inFlight, l.dialling)
+	}
+	a.mu.Unlock()
+	b.expect(t, a, 1, payload)
+
+	a.mu.Lock()
+	l.tendLanes(a.now() + 2*idleLane)
+	a.mu.Unlock()
+	eventually(t, "idle lanes close", func() bool { _, lanes := b.count(a); return lanes == 0 })
+}
+
+func TestTrunkIsTheLaneOfLastResort(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0, "a/1", "b/1")
+	a, b := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	w.between(a, b, func(p *proxy) { p.refusing.Store(true) })
+	exchange(t, a, b)
+}
+
+func TestLargeMessageSurvivesACutInItsMiddle(t *testing.T) {
+	t.Parallel()
+	for name, cut := range cuts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, 10*time.Millisecond, "a/1", "b/1", "c/1")
+			a, b := w.nodes[0], w.nodes[1]
+			w.settle(t)
+			w.between(a, b, func(p *proxy) { p.bytesPerSecond.Store(60_000) })
+			payload := noise(4 << 20)
+			a.SendBulk(b.name, 1, payload)
+			eventually(t, "it has begun to arrive", func() bool { return b.assembling() > 0 || len(b.inbox) > 0 })
+			cut(w, a, b, true)
+			b.expect(t, a, 1, payload)
+		})
+	}
+}
+
+func (n *node) assembling() int {
+	n.assembly.mu.Lock()
+	defer n.assembly.mu.Unlock()
+	return n.assembly.bytes
+}
+
+func TestAssemblyDeliversOnceAndForgetsDeadSenders(t *testing.T) {
+	var a assembly
+	payload := noise(chunkSize + 1)
+	p := parcel{id: 1, size: len(payload)}
+	first, second := chunk{p, 0, payload[:chunkSize]}, chunk{p, 1, payload[chunkSize:]}
+	for i, k := range []chunk{second, second, first, first, second} {
+		if got := a.add(k, 0); (i == 2) != (got != nil) || i == 2 && !bytes.Equal(got, payload) {
+			t.Fatalf("chunk %d gave %d bytes, or the wrong ones", i, len(got))
+		}
+	}
+	first.id++
+	a.add(first, time.Second)
+	if a.expire(keepParcel); a.bytes != len(payload) {
+		t.Errorf("%d bytes are held for the unfinished parcel", a.bytes)
+	}
+	if a.expire(2 * keepParcel); a.bytes != 0 || len(a.parcels) != 0 {
+		t.Errorf("%d bytes of %d parcels are held for ever", a.bytes, len(a.parcels))
+	}
+}
+
+func TestChunksForADeadNodeAreDropped(t *testing.T) {
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	a.SendBulk("b/1", 1, noise(1<<20))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l := a.links["b/1"]
+	if l.tendBulk(a.now()); l.queue.bytes != 1<<20 {
+		t.Errorf("%d bytes wait for a route", l.queue.bytes)
+	}
+	if l.tendBulk(a.now() + 2*abandonAfter); l.queue.bytes != 0 {
+		t.Errorf("%d bytes wait for ever", l.queue.bytes)
+	}
+}
+
+var stormFor = flag.Duration("storm", 4*time.Second, "how long TestStorm cuts and heals links")
+
+// Whatever is cut, a message arrives unaltered, at most once, and from its sender. Afterwards all is well.
+func TestStorm(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 5*time.Millisecond, "a/1", "b/1", "c/1")
+	w.settle(t)
+	kinds, source := slices.Sorted(maps.Keys(cuts)), noise(1<<20)
+	type sent struct {
+		from, to *node
+		payload  []byte
+	}
+	var unseen []*sent // by topic
+	collect := func() {
+		for _, n := range w.nodes {
+			for len(n.inbox) > 0 {
+				m := <-n.inbox
+				s := unseen[m.topic]
+				if unseen[m.topic] = nil; s == nil || s.from.name != m.from || s.to != n || !bytes.Equal(s.payload, m.payload) {
+					t.Fatalf("message %d came twice, altered, or between the wrong nodes", m.topic)
+				}
+			}
+		}
+	}
+	for end := time.Now().Add(*stormFor); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		pick := rand.Perm(3)
+		a, b := w.nodes[pick[0]], w.nodes[pick[1]]
+		if rand.IntN(40) == 0 {
+			cuts[kinds[rand.IntN(len(kinds))]](w, a, b, rand.IntN(3) == 0)
+		}
+		payload := source[len(unseen)%1000:][:rand.IntN(1<<rand.IntN(20))]
+		a.SendBulk(b.name, Topic(len(unseen)), payload)
+		unseen = append(unseen, &sent{a, b, payload})
+		collect()
+	}
+	w.eachPair(func(a, b *node) {
+		cuts["refused"](w, a, b, false)
+		cuts["swallowed"](w, a, b, false)
+	})
+	w.eachPair(func(a, b *node) {
+		for _, size := range []int{10, 1 << 20} {
+			// The first tries may go into a connection that the storm broke and nobody has noticed.
+			first, triedAt := len(unseen), time.Time{}
+			eventually(t, a.name+" gets through to "+b.name, func() bool {
+				if time.Since(triedAt) > time.Second {
+					a.Send(b.name, Topic(len(unseen)), source[:size])
+					unseen, triedAt = append(unseen, &sent{a, b, source[:size]}), time.Now()
+				}
+				collect()
+				return slices.Contains(unseen[first:], nil)
+			})
+		}
+	})
+	w.settle(t)
+}
