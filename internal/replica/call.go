@@ -34,7 +34,9 @@ func (r *Replica) call() {
 		if !r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at { // rule 3
 			return
 		}
-		call.Cards[s] = p.card
+		if call.Cards[s] = p.card; p.card.Disk == 0 { // a seat must name a disk that will still be known after a crash
+			return
+		}
 	}
 	if r.epoch.Ballot.IsZero() {
 		call.Secret = roster.Secret{r.random(), r.random()}

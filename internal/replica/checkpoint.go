@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -18,9 +20,6 @@ type checkpointing struct {
 
 // checkpoint freezes the state now, and leaves the slow part to a job.
 func (r *Replica) checkpoint(tick bool) {
-	for stable := r.state.stable(); len(r.records) > 0 && stable.Includes(r.records[0].held); {
-		r.obsolete, r.records = r.records[0].n, r.records[1:]
-	}
 	if r.checkpointBusy || r.installing || len(r.orders) == 0 && !(tick && r.checkpointDue()) {
 		return
 	}
@@ -28,7 +27,7 @@ func (r *Replica) checkpoint(tick bool) {
 
 	var batch kv.Batch
 	batch.Set(r.keys.of(tableState), encode(r.state.write))
-	batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, r.obsolete+1))
+	r.dropRecords(&batch)
 	docs, texts := r.docs.dirty, make([]*text.Frozen, len(r.docs.dirty))
 	for i, d := range docs {
 		batch.Set(r.keys.named(tableDocs, d.name), encode(func(w *wire.Writer) { d.writeRow(w, r.clock.Now) }))
@@ -59,6 +58,18 @@ func (r *Replica) checkpoint(tick bool) {
 	}
 	// A checkpoint that got ahead of its epoch's record would sit beside another epoch's log.
 	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })
+}
+
+// dropRecords deletes the log up to the last record that left nothing in it but stable entries.
+func (r *Replica) dropRecords(batch *kv.Batch) {
+	stable := r.state.stable()
+	for i, rec := range slices.Backward(r.records) {
+		if stable.Includes(rec.held) {
+			batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, rec.n+1))
+			r.records = slices.Delete(r.records, 0, i+1)
+			return
+		}
+	}
 }
 
 // checkpointDue weighs the log, which a restart replays, against the documents, which a checkpoint rewrites.

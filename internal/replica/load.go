@@ -14,9 +14,9 @@ func (r *Replica) load() error {
 	var epoch roster.Epoch
 	r.state, r.docs, r.claims = r.blankState(), documents{}, claims{}
 	err := errors.Join(
-		r.loadRow(tableEpoch, "epoch", func(rd *wire.Reader) { epoch = roster.ReadEpoch(rd) }, nil),
-		r.loadRow(tableState, "checkpoint", r.state.read, nil),
-		r.loadRow(tableArchived, "archive", func(rd *wire.Reader) { r.archived = rd.Vector() }, nil),
+		r.loadRow(tableEpoch, "epoch", func(rd *wire.Reader) { epoch = roster.ReadEpoch(rd) }),
+		r.loadRow(tableState, "checkpoint", r.state.read),
+		r.loadRow(tableArchived, "archive", func(rd *wire.Reader) { r.archived = rd.Vector() }),
 	)
 	if err != nil {
 		return err
@@ -82,10 +82,20 @@ func (r *Replica) replay(n uint64, data []byte, floor mesh.Vector, tail *[mesh.S
 		tail[run.site] = append(tail[run.site], run.entries[skip:]...)
 		held[run.site] = run.end()
 	}
-	if last := len(r.records) - 1; last >= 0 && !rec.from.Includes(r.records[last].held) {
-		r.forgetBeyond(rec.from)
-	}
-	r.records = append(r.records, write{n: n, held: held})
+	r.records = append(r.records, logEnd{n, held})
 	r.lastWrite, r.committed, r.logBytes = max(r.lastWrite, n), r.committed.Join(rec.committed), r.logBytes+len(data)
+	return nil
+}
+
+// loadRow reads a table of one row.
+func (r *Replica) loadRow(t table, name string, read func(*wire.Reader)) error {
+	data, err := r.config.Disk.Get(r.keys.of(t))
+	if data == nil {
+		return err
+	}
+	rd := wire.NewReader(data)
+	if read(rd); rd.End() != nil {
+		return damaged(name, rd.Err())
+	}
 	return nil
 }

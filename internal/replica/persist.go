@@ -3,7 +3,6 @@ package replica
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -17,13 +16,17 @@ type persistence struct {
 	cardChanged, epochChanged bool
 	afterNextWrite            []func()
 
-	records  []write // on disk or on their way, and not yet wholly stable
-	obsolete uint64  // records up to this one can go with the next checkpoint
+	records []logEnd // on disk, or on their way
+}
+
+// logEnd is where the logs end after write n.
+type logEnd struct {
+	n    uint64
+	held mesh.Vector
 }
 
 type write struct {
-	n    uint64
-	held mesh.Vector
+	logEnd
 	then []func()
 }
 
@@ -67,7 +70,7 @@ func (r *Replica) persist() {
 		rec := record{r.written, r.committed, r.logs.runs(r.written, held, unlimited)}
 		data := rec.encode()
 		batch.Set(r.keys.of(tableLog, r.lastWrite), data)
-		r.records = append(r.records, write{n: r.lastWrite, held: held})
+		r.records = append(r.records, logEnd{r.lastWrite, held})
 		r.logBytes += len(data)
 	}
 	if r.epochChanged {
@@ -76,7 +79,7 @@ func (r *Replica) persist() {
 	if r.cardChanged {
 		batch.Set(r.keys.of(tableCard), encode(r.card.Record.Write))
 	}
-	r.unsynced = append(r.unsynced, write{r.lastWrite, held, r.afterNextWrite})
+	r.unsynced = append(r.unsynced, write{logEnd{r.lastWrite, held}, r.afterNextWrite})
 	r.written, r.cardChanged, r.epochChanged, r.afterNextWrite = held, false, false, nil
 	r.out.Write = Write{r.lastWrite, batch}
 }
@@ -118,34 +121,7 @@ func (r *Replica) synced(n uint64) {
 // forgetBeyond notes that the logs were cut: what the disk holds past keep no longer counts.
 func (p *persistence) forgetBeyond(keep mesh.Vector) {
 	p.written, p.durable = p.written.Meet(keep), p.durable.Meet(keep)
-	for _, writes := range [][]write{p.unsynced, p.records} {
-		for i := range writes {
-			writes[i].held = writes[i].held.Meet(keep)
-		}
+	for i := range p.unsynced {
+		p.unsynced[i].held = p.unsynced[i].held.Meet(keep)
 	}
-}
-
-func (r *Replica) loadCard() error {
-	return r.loadRow(tableCard, "card", func(rd *wire.Reader) { r.card.Record = roster.ReadRecord(rd) }, func() {
-		r.card.Disk = r.random()
-	})
-}
-
-// loadRow reads a table of one row.
-func (r *Replica) loadRow(t table, name string, read func(*wire.Reader), absent func()) error {
-	data, err := r.config.Disk.Get(r.keys.of(t))
-	if err != nil {
-		return err
-	}
-	if data == nil {
-		if absent != nil {
-			absent()
-		}
-		return nil
-	}
-	rd := wire.NewReader(data)
-	if read(rd); rd.End() != nil {
-		return damaged(name, rd.Err())
-	}
-	return nil
 }

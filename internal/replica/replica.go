@@ -17,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Why a replica stops, besides the errors of its disk.
@@ -84,13 +85,15 @@ type Replica struct {
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, keys: keys(config.Shard)}
 	r.card.Process = r.random()
-	if err := r.loadCard(); err != nil {
-		return nil, err
-	}
-	if err := r.load(); err != nil {
+	err := r.loadRow(tableCard, "card", func(rd *wire.Reader) { r.card.Record = roster.ReadRecord(rd) })
+	if err = errors.Join(err, r.load()); err != nil {
 		return nil, err
 	}
 	r.syncedCard = r.card
+	if r.card.Disk == 0 {
+		r.card.Disk = r.random()
+		r.saveCard(nil)
+	}
 	return r, nil
 }
 
