@@ -5,6 +5,7 @@ build:
 
 test: lint test-web internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race ./...
+	go test ./internal/pool # its loads and random faults are too slow under the race detector
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"

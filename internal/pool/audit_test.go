@@ -94,3 +94,41 @@ func (a *audit) refused(c *call) {
 		a.w.fatalf("edit %d was applied, and its retry refused", c.id)
 	}
 }
+
+// checkTotals requires every site's accounts and board to agree with the audit.
+func (w *world) checkTotals() {
+	for shard := range mesh.Shard(mesh.Shards) {
+		w.meet(shard, mesh.Everyone)
+	}
+	w.run(1500 * ms)
+	for day := w.today() - 15; day <= w.today(); day++ {
+		want := [3]int64{w.audit.limit(day), w.audit.spent[day], w.audit.held[day]}
+		for s := range mesh.Everyone.All() {
+			var t Totals
+			for shard := range mesh.Shard(mesh.Shards) {
+				t.Add(w.replica(shard, s).account.Totals(day))
+			}
+			if got := [3]int64{t.Limit, t.Spent, t.Held}; got != want {
+				w.fatalf("site %d, day %d: limit, spent and held are %v, want %v", s, day, got, want)
+			}
+			if posted, complete := w.sites[s].board.Totals(day); complete && posted != t || !complete && day == w.today() {
+				w.fatalf("site %d, day %d: the board says %+v (%v), the accounts %+v", s, day, posted, complete, t)
+			}
+		}
+	}
+}
+
+func (w *world) checkNothingStranded() {
+	for day := w.today(); w.period != longDay && w.today() == day; {
+		w.run(step)
+	}
+	w.run(50 * ms)
+	shard, site := mesh.Shard(w.rand.IntN(mesh.Shards)), mesh.Site(w.rand.IntN(mesh.Sites))
+	free := w.audit.free(w.today())
+	if c := w.call(shard, site, Request{Tokens: free + 1}); c.outcome != refused || c.waited > 0 {
+		w.fatalf("an edit for one more than the %d free tokens %s after %v", free, c.outcome, c.waited)
+	}
+	if c := w.call(shard, site, Request{Tokens: free}); c.outcome != acknowledged {
+		w.fatalf("an edit for all %d free tokens %s after %v", free, c.outcome, c.waited)
+	}
+}

@@ -1,3 +1,7 @@
+//go:build !race
+
+// These run in one goroutine, and ten times slower under the race detector, so make test runs them without it.
+
 package pool
 
 import (
@@ -101,58 +105,5 @@ func (s *storm) request() {
 		}
 		at := s.now.Add(step * time.Duration(1+s.rand.IntN(40)))
 		s.events[at] = append(s.events[at], func() { s.submit(shard, site, c) })
-	}
-}
-
-// checkTotals requires every site's accounts and board to agree with the audit.
-func (w *world) checkTotals() {
-	for shard := range mesh.Shard(mesh.Shards) {
-		w.meet(shard, mesh.Everyone)
-	}
-	w.run(1500 * ms)
-	for day := w.today() - 15; day <= w.today(); day++ {
-		want := [3]int64{w.audit.limit(day), w.audit.spent[day], w.audit.held[day]}
-		for s := range mesh.Everyone.All() {
-			var t Totals
-			for shard := range mesh.Shard(mesh.Shards) {
-				t.Add(w.replica(shard, s).account.Totals(day))
-			}
-			if got := [3]int64{t.Limit, t.Spent, t.Held}; got != want {
-				w.fatalf("site %d, day %d: limit, spent and held are %v, want %v", s, day, got, want)
-			}
-			if posted, complete := w.sites[s].board.Totals(day); complete && posted != t || !complete && day == w.today() {
-				w.fatalf("site %d, day %d: the board says %+v (%v), the accounts %+v", s, day, posted, complete, t)
-			}
-		}
-	}
-}
-
-func (w *world) checkNothingStranded() {
-	for day := w.today(); w.period != longDay && w.today() == day; {
-		w.run(step)
-	}
-	w.run(50 * ms)
-	shard, site := mesh.Shard(w.rand.IntN(mesh.Shards)), mesh.Site(w.rand.IntN(mesh.Sites))
-	free := w.audit.free(w.today())
-	if c := w.call(shard, site, Request{Tokens: free + 1}); c.outcome != refused || c.waited > 0 {
-		w.fatalf("an edit for one more than the %d free tokens %s after %v", free, c.outcome, c.waited)
-	}
-	if c := w.call(shard, site, Request{Tokens: free}); c.outcome != acknowledged {
-		w.fatalf("an edit for all %d free tokens %s after %v", free, c.outcome, c.waited)
-	}
-}
-
-// call submits a request and waits for its outcome.
-func (w *world) call(shard mesh.Shard, site mesh.Site, req Request) *call {
-	c := w.submit(shard, site, &call{Request: req})
-	w.await(c)
-	return c
-}
-
-func (w *world) await(calls ...*call) {
-	for _, c := range calls {
-		for c.outcome == unanswered && w.now.Sub(c.sent) < 2*patience {
-			w.run(step)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -48,5 +49,30 @@ func TestADayDoesNotReopenAfterARestart(t *testing.T) {
 	}
 	if op, verdict := after.Admit(View{Today: 6, Board: NewBoard(0, 192_000)}, charge(1)); verdict != Paid || op.Day != 7 {
 		t.Errorf("got %+v, verdict %d, want a charge to day 7", op, verdict)
+	}
+}
+
+// For the race detector: a node's replicas share its board and its gate.
+func TestABoardAndAGateAreShared(t *testing.T) {
+	board, gate := NewBoard(0, roundLimit), NewGate(0, time.Second)
+	var wg sync.WaitGroup
+	for shard := range mesh.Shard(mesh.Shards) {
+		wg.Go(func() {
+			a := NewAccount(shard, 0, roundLimit)
+			gate.Heard(0, 1, time.Unix(5, 0))
+			for range 20 {
+				v := View{Today: gate.Today(0, time.Unix(5, 0)), Board: board}
+				op, _ := a.Admit(v, charge(1))
+				a.Apply(0, op)
+				a.Admit(v, charge(roundLimit))
+				a.Steer(v, []Request{charge(roundLimit)})
+				report, _ := a.Report()
+				board.Merge(report)
+			}
+		})
+	}
+	wg.Wait()
+	if got, complete := board.Totals(5); !complete || got.Spent != 20*mesh.Shards {
+		t.Errorf("got %+v, %v", got, complete)
 	}
 }

@@ -1,3 +1,7 @@
+//go:build !race
+
+// These run in one goroutine, and ten times slower under the race detector, so make test runs them without it.
+
 package pool
 
 import (
@@ -12,17 +16,6 @@ import (
 
 var fullSize = flag.Bool("full", false, "run the loads at the design's full size")
 
-const longDay = 24 * time.Hour
-
-// A load is agents' edits at an even rate, of 20 to 340 tokens each.
-type load struct {
-	perSecond int
-	sites     [mesh.Sites]float64 // Each site's share.
-	shards    func(*rand.Rand) mesh.Shard
-}
-
-func oneDocument(*rand.Rand) mesh.Shard { return 17 }
-
 // zipf spreads 10,000 documents over the shards, the nth getting 1/n of the first's edits.
 func zipf() func(*rand.Rand) mesh.Shard {
 	var weights [mesh.Shards]float64
@@ -31,42 +24,6 @@ func zipf() func(*rand.Rand) mesh.Shard {
 		weights[place.IntN(mesh.Shards)] += 1 / float64(n+1)
 	}
 	return func(r *rand.Rand) mesh.Shard { return mesh.Shard(pick(r, weights[:])) }
-}
-
-func pick(r *rand.Rand, weights []float64) int {
-	var total float64
-	for _, w := range weights {
-		total += w
-	}
-	x := r.Float64() * total
-	for i, w := range weights {
-		if x -= w; x < 0 {
-			return i
-		}
-	}
-	return 0
-}
-
-func (w *world) offer(l load, d time.Duration) (calls []*call) {
-	var owed float64
-	w.drive(d, func() {
-		for owed += float64(l.perSecond) * step.Seconds(); owed >= 1; owed-- {
-			c := &call{Request: Request{Tokens: 20 + w.rand.Int64N(321)}}
-			calls = append(calls, w.submit(l.shards(w.rand), mesh.Site(pick(w.rand, l.sites[:])), c))
-		}
-	})
-	return calls
-}
-
-// waits returns the share of the calls that waited over 10 ms for the pool.
-func waits(calls []*call) float64 {
-	n := 0
-	for _, c := range calls {
-		if c.waited > 10*ms {
-			n++
-		}
-	}
-	return float64(n) / float64(len(calls))
 }
 
 func TestThePoolRunsDry(t *testing.T) {
