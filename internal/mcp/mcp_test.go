@@ -67,7 +67,6 @@ func TestNpmClientRewritesAClauseAndIsChargedOnce(t *testing.T) {
 		t.Errorf("ledger: %v", ledger)
 	}
 	for pool := (client.Pool{}); pool.Spent != 360 || pool.Held != 0; time.Sleep(20 * time.Millisecond) {
-		t.Logf("pool: %+v", pool)
 		pool, err = c.Pool(ctx, "")
 		check(t, err)
 	}

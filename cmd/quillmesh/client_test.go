@@ -1,0 +1,192 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+// terminal runs commands as one person, at one node.
+type terminal struct {
+	*testing.T
+	dir string
+	env []string
+}
+
+func (t terminal) at(n *lab.Node) terminal { return t.with("QUILLMESH_URL=" + n.URL) }
+
+func (t terminal) with(variable string) terminal {
+	t.env = append(t.env[:len(t.env):len(t.env)], variable)
+	return t
+}
+
+func (t terminal) command(program string, args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, program, args...)
+	command.Dir, command.Env = t.dir, append(os.Environ(), t.env...)
+	return command
+}
+
+func (t terminal) try(args ...string) (string, error) {
+	out, err := t.command(labtest.Binary(t), args...).CombinedOutput()
+	return string(out), err
+}
+
+// says runs a command that must succeed, and print want.
+func (t terminal) says(want string, args ...string) {
+	t.Helper()
+	if out, err := t.try(args...); err != nil || !strings.Contains(out, want) {
+		t.Fatalf("%q: %v\n got %.300s\nwant %s", args, err, out, want)
+	}
+}
+
+func (t terminal) refuses(want string, args ...string) {
+	t.Helper()
+	if out, err := t.try(args...); err == nil || !strings.Contains(out, want) {
+		t.Fatalf("%q: %v\n got %.300s\nwant a failure with %s", args, err, out, want)
+	}
+}
+
+func (t terminal) eventually(want string, args ...string) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if out, _ := t.try(args...); strings.Contains(out, want) {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%q:\n got %.300s\nwant %s", args, out, want)
+		}
+	}
+}
+
+func (t terminal) write(name, text string) {
+	t.check(os.WriteFile(filepath.Join(t.dir, name), []byte(text), 0o600))
+}
+
+func (t terminal) holds(name, want string) {
+	t.Helper()
+	if got, err := os.ReadFile(filepath.Join(t.dir, name)); err != nil || string(got) != want {
+		t.Fatalf("%s: %v\n got %d bytes, %.100q\nwant %d, %.100q", name, err, len(got), got, len(want), want)
+	}
+}
+
+func (t terminal) check(err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+const agreement = "# Sale\n1. Zoë 😀 may sell.\n2. The Buyer shall pay, and may complain.\n"
+
+func TestClientCommandsOnASecureCluster(test *testing.T) {
+	test.Parallel()
+	t := terminal{T: test, dir: test.TempDir()}
+	authority, err := auth.NewAuthority()
+	t.check(err)
+	t.check(authority.Save(t.dir))
+	trust, err := auth.Trust(t.dir)
+	t.check(err)
+	nodes := labtest.Start(t, lab.Config{
+		Delays: &lab.Delays{},
+		HTTP:   &http.Client{Transport: &http.Transport{TLSClientConfig: trust}},
+		Prepare: func(n *lab.Node) error {
+			keys := filepath.Join(t.dir, n.Name)
+			n.Insecure, n.URL, n.Flags = false, "https://"+n.Listen, append(n.Flags, "--keys", keys)
+			return authority.Enrol(keys, n.Site+"/"+n.Name, "127.0.0.1")
+		},
+	}).Nodes
+	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	as := func(name string, role auth.Role) terminal {
+		token, _, err := authority.Issue(auth.Grant{Name: name, Role: role, Docs: []string{"*"}}, time.Now().Add(time.Hour))
+		t.check(err)
+		return t.with("QUILLMESH_CREDENTIAL=" + token)
+	}
+	admin, ann, bot := as("root", auth.Administrator), as("ann", auth.Editor), as("bot", auth.Agent)
+
+	t.refuses("unauthenticated", "list")
+	t.write("sale.txt", agreement)
+	ann.says("68 characters", "import", "contract", "sale.txt")
+	ann.at(nodes[1]).says("Zoë 😀", "read", "contract", "--fresh", "--from", "10", "--to", "15")
+	ann.refuses(`--at 16 --delete 3`, "edit", "contract", "--old", "may", "--new", "must")
+	ann.says(`"id":"ann/`, "edit", "contract", "--old", "may sell", "--new", "sells")
+	ann.refuses("already has other text", "import", "contract", "sale.txt")
+	bot.refuses("an agent's edit costs tokens", "edit", "contract", "--at", "0", "--new", "free")
+
+	example := bot.command("go", "run", "../../examples/agent")
+	example.Dir = ""
+	if out, err := example.CombinedOutput(); err != nil || !strings.Contains(string(out), "charged 17 of the 2000") {
+		t.Fatalf("the example agent: %v\n%s", err, out)
+	}
+	ann.at(nodes[2]).says("", "export", "contract", "out.txt")
+	t.holds("out.txt", "# Sale\n1. Zoë 😀 sells.\n2. The Buyer must pay, and may complain.\n")
+	ann.at(nodes[2]).eventually(`"tokens":17`, "pool", "--ledger")
+
+	ann.refuses("forbidden", "limit", "5000")
+	admin.refuses("limit_too_low", "limit", "15")
+	admin.says("5000", "limit", "5000")
+	ann.at(nodes[1]).eventually(`"limit":5000,"spent":17,"held":0`, "pool", "--json")
+
+	admin.says("Revoked", "revoke", "--name", "bot")
+	bot.refuses("revoked", "list")
+	bot.at(nodes[1]).eventually("revoked", "list")
+	nodes[2].Kill()
+	t.check(nodes[2].Wipe())
+	t.check(nodes[2].Start())
+	bot.at(nodes[2]).refuses("revoked", "list", "--timeout", "1m")
+	ann.at(nodes[2]).says("contract\n", "list", "--timeout", "1m")
+}
+
+func TestWatchBackupAndRestore(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	large := strings.Repeat("é\x01 ", editRoom) // three edits, and too large for one
+	t.write("sale.txt", agreement)
+	t.write("large.txt", large)
+	t.says("", "import", "large", "large.txt")
+	out, err := t.try("import", "contract", "sale.txt")
+	t.check(err)
+	first := strings.TrimSpace(out[strings.LastIndex(out, " "):])
+	naming, _ := http.NewRequest("PUT", nodes[0].URL+"/v1/docs/contract/versions/draft", strings.NewReader(`{"version":"`+first+`"}`))
+	named, err := http.DefaultClient.Do(naming)
+	t.check(err)
+	named.Body.Close()
+
+	watch := t.at(nodes[1]).command(labtest.Binary(t), "watch", "contract", "--since", first)
+	changes, err := watch.StdoutPipe()
+	t.check(err)
+	t.check(watch.Start())
+	revised := strings.Replace(agreement, "shall", "will", 1)
+	t.write("revised.txt", revised)
+	t.says("", "import", "contract", "revised.txt", "--replace")
+	if line, err := bufio.NewReader(changes).ReadString('\n'); !strings.Contains(line, `"insert":"will"`) {
+		t.Errorf("watch printed %q: %v", line, err)
+	}
+	t.check(watch.Process.Signal(os.Interrupt))
+	t.check(watch.Wait())
+	t.says("", "backup", "backup.zip")
+
+	t = t.at(labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes[0])
+	for range 2 {
+		t.says("Restored 2 documents", "restore", "backup.zip")
+	}
+	t.says("", "export", "contract", "now.txt")
+	t.says("", "export", "contract", "draft.txt", "--named", "draft")
+	t.says("", "export", "large", "large.out")
+	t.holds("now.txt", revised)
+	t.holds("draft.txt", agreement)
+	t.holds("large.out", large)
+	t.says("", "edit", "contract", "--old", "Sale", "--new", "Lease")
+	t.refuses("would overwrite", "restore", "backup.zip")
+}
