@@ -85,6 +85,13 @@ func (c *contact) answering(now mesh.Instant) bool {
 	return now.Sub(mesh.Instant(c.heardAt.Load())) < silentAfter
 }
 
+// askedAt is when the last probe that it answered was sent.
+func (c *contact) askedAt() mesh.Instant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tracker.Sent()
+}
+
 func (c *contact) latest() news {
 	c.mu.Lock()
 	defer c.mu.Unlock()

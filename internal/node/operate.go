@@ -96,6 +96,7 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 
 // retireAbsent retires a site that is away, as this node stops, so that it can start again without that site.
 func (n *Node) retireAbsent() {
+	n.callRoll()
 	var short placement.Set
 	for shard := range n.layout.Load().mine.Each() {
 		if status := n.ownStatus(shard); status.Sound && status.Hears.Without(n.site).Len() == 1 && !status.Retired {
@@ -105,6 +106,21 @@ func (n *Node) retireAbsent() {
 	if short != 0 && n.life.Err() == nil {
 		slog.Info("retiring the site that is away, before stopping", "shards", describe(short))
 		n.retire(n.life, short)
+	}
+}
+
+// callRoll waits until each node that shares a shard has answered a new probe, or its replicas count as silent.
+func (n *Node) callRoll() {
+	start, layout := n.now(), n.layout.Load()
+	n.wantProbe(layout.mine)
+	for _, c := range n.contacts.all() {
+		for c.site != n.site && layout.hostedBy(c)&layout.mine != 0 && n.life.Err() == nil {
+			heardAt := mesh.Instant(c.heardAt.Load())
+			if c.askedAt() >= start || n.now().Sub(heardAt) > replica.Standard.Silence+replica.Standard.IdleTick {
+				break
+			}
+			time.Sleep(steerEvery / 5)
+		}
 	}
 }
 

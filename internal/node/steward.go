@@ -116,6 +116,7 @@ func (n *Node) tend(shard mesh.Shard, layout *layout) {
 	s := &n.steward
 	slot, mine := &s.slots[shard], layout.mine.Has(shard)
 	wanted := mine || s.mover.Learning.Has(shard)
+	slot.fenced = slot.fenced && mine // A learner unseats nobody.
 	switch {
 	case slot.erased != nil:
 		select {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // writable reports whether this site may add to its log. It must have applied the epoch's
@@ -40,12 +41,25 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	case !r.writable():
 		return errRejoining, true
 	case r.since(r.partnered) > 2*r.config.Tuning.Silence:
+		if r.lastWhole() {
+			return problem.New(problem.CutOff, "%v", roster.ErrLostDisks), false
+		}
 		return errCutOff, false
 	case r.logs[r.config.Site].held()-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
 		r.logs[r.config.Site].bytes >= maxLogBytes:
 		return errOverloaded, false
 	}
 	return nil, false
+}
+
+// lastWhole reports whether both other sites are here, with blank disks.
+func (r *Replica) lastWhole() bool {
+	for s := range r.others().All() {
+		if !r.hears.Has(s) || r.peers[s].card.Whole {
+			return false
+		}
+	}
+	return true
 }
 
 const maxLogBytes = 256 << 20

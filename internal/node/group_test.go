@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func TestDeadNodesShardsMoveAndComeBack(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 3, 2, 1)
+	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
+	before := settle(t, site...)
+	site[0].Kill()
+	for shard, node := range settle(t, site[1:]...) {
+		if before[shard] != site[0].Name && before[shard] != node {
+			t.Errorf("shard %d moved from %s, which is alive", shard, before[shard])
+		}
+	}
+	f.progress()
+	must(t, site[0].Start())
+	settle(t, site...)
+	f.audit(cluster.Nodes)
+}
+
+func TestReplacedNodeThatWakesDoesNoHarm(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 1, 1)
+	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
+	site[0].Pause()
+	settle(t, site[1])
+	site[0].Resume()
+	settle(t, site...)
+
+	cluster.Isolate(site[1:], lab.Blackhole)
+	settle(t, site[0])
+	cluster.Heal()
+	settle(t, site...)
+	f.audit(cluster.Nodes)
+}
+
+// Each half of the site reaches only one other site, and not the other half.
+func TestSplitSiteDoesNotDuel(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 1, 1)
+	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
+	before := settle(t, site...)
+	cluster.Cut(site[:1], site[1:], lab.Silent)
+	cluster.Cut(site[:1], cluster.Site(lab.Northmoor), lab.Silent)
+	cluster.Cut(site[1:], cluster.Site(lab.KestrelBay), lab.Silent)
+	for begun := time.Now(); time.Since(begun) < 6*time.Second; {
+		f.progress()
+	}
+	cluster.Heal()
+	if after := settle(t, site...); !slices.Equal(before, after) {
+		t.Errorf("shards moved from %v to %v", before, after)
+	}
+	f.audit(cluster.Nodes)
+}
+
+func TestAddDrainAndRollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.New(t, sized(t, 2, 2, 1))
+	site := cluster.Site(lab.Varnholm)
+	old, added := cluster.Except(site[1:]), site[1]
+	for _, n := range old {
+		n.Peers = slices.DeleteFunc(n.Peers, func(peer string) bool { return strings.Contains(peer, "/"+added.Name+"=") })
+	}
+	must(t, old.Start())
+	labtest.WaitReady(t, old)
+	f := work(t, cluster)
+
+	must(t, added.Start())
+	settle(t, site...)
+	for _, n := range cluster.Nodes {
+		must(t, n.Stop())
+		must(t, n.Start())
+		labtest.WaitReady(t, lab.Group{n})
+		settle(t, cluster.Site(n.Site)...)
+	}
+	must(t, connect(t, site[0]).Drain(within(t, patience), true))
+	settle(t, added)
+	must(t, site[0].Wipe())
+	f.audit(cluster.Except(site[:1]))
+}
+
+func TestRestartOfEverythingWaitsForTheNodeThatHasTheData(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 2, 2)
+	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
+	before := settle(t, site...)
+	cluster.Nodes.Kill()
+	must(t, cluster.Except(site[1:]).Start())
+	labtest.WaitReady(t, site[:1])
+	for begun := time.Now(); time.Since(begun) < 6*time.Second; time.Sleep(200 * time.Millisecond) {
+		if hosted := statusOf(t, site[0]).Nodes[0].Shards; hosted != mesh.Shards/2 {
+			t.Fatalf("%s hosts %d shards", site[0], hosted)
+		}
+	}
+	must(t, site[1].Start())
+	if after := settle(t, site...); !slices.Equal(before, after) {
+		t.Errorf("shards moved from %v to %v", before, after)
+	}
+	f.audit(cluster.Nodes)
+}
+
+func TestShardIsNeverFoundedTwice(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 2, 2)
+	placed := settle(t, cluster.Site(lab.Varnholm)...)
+	hosts, doc := cluster.Nodes[3:], ""
+	for i := 0; doc == "" || placed[mesh.ShardOf(doc)] != hosts[0].Name; i++ {
+		doc = fmt.Sprint("deed-", i)
+	}
+	c := connect(t, cluster.Nodes...)
+	_, err := c.Create(within(t, patience), doc)
+	must(t, err)
+
+	must(t, hosts.Wipe())
+	must(t, hosts.Start())
+	if _, err := c.Read(within(t, 8*time.Second), doc, client.ReadOptions{}); err == nil || client.Code(err) == client.NoSuchDocument {
+		t.Errorf("with all three copies lost, a read got %v", err)
+	}
+	if shard := statusOf(t, hosts[0]).Shards[mesh.ShardOf(doc)]; shard.Epoch != 0 || shard.Node != hosts[0].Name || shard.Waiting == "" {
+		t.Errorf("the shard is %+v", shard)
+	}
+}

@@ -1,0 +1,139 @@
+package node_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+func TestOneCommandLineForEveryDisk(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	f := work(t, cluster)
+	v, k, n := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	must(t, n.SaveDisk("old"))
+	for _, fault := range []struct {
+		*lab.Node
+		do func() error
+	}{
+		{v, v.Restart},
+		{k, k.Wipe},
+		{n, func() error { return n.RestoreDisk("old") }},
+		{v, v.Stop},
+		{k, func() error { k.Kill(); _, err := k.Corrupt("MANIFEST-*", 1); return err }},
+	} {
+		must(t, fault.do())
+		f.progress()
+		must(t, fault.Start())
+		settle(t, fault.Node)
+	}
+	f.audit(cluster.Nodes)
+}
+
+func TestCleanStopRetiresAnAbsentSite(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	f := work(t, cluster)
+	v, n := cluster.Nodes[0], cluster.Nodes[2]
+	if err := connect(t, v).Retire(within(t, patience), n.Site); client.Code(err) != "bad_request" {
+		t.Errorf("retiring a running site: %v", err)
+	}
+	n.Kill()
+	must(t, v.Stop())
+	must(t, v.Start())
+	f.audit(cluster.Except(lab.Group{n}))
+}
+
+func TestRetireByCommandThenCrash(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	f := work(t, cluster)
+	v, k, n := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	n.Kill()
+	eventually(t, func() error { return connect(t, v).Retire(within(t, patience), n.Site) })
+	must(t, k.Restart())
+	f.progress()
+	must(t, n.Start())
+	f.audit(cluster.Nodes)
+}
+
+func TestCutOffNodeStaysReadyAndSaysItIsStale(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	n, ctx := cluster.Nodes[2], within(t, patience)
+	alone, other := connect(t, n), connect(t, cluster.Nodes[0])
+	base, err := alone.Create(ctx, "deed")
+	must(t, err)
+	cluster.Isolate(lab.Group{n}, lab.Silent)
+	_, err = other.Edit(ctx, "deed", client.Edit{Base: base, Patches: []client.Patch{{Insert: "unseen"}}})
+	must(t, err)
+	acked := time.Now()
+	eventually(t, func() error {
+		missed := time.Since(acked)
+		read, err := alone.Read(ctx, "deed", client.ReadOptions{})
+		if err != nil || read.Text != "" || read.StalenessMS < missed.Milliseconds() || !n.Ready(ctx) {
+			t.Errorf("%v after an edit that it missed: %+v, %v", missed, read, err)
+		}
+		return complain(!read.Stale, "never stale")
+	})
+}
+
+func TestTwoBlankDisksWaitForAnOverride(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	v, lost := cluster.Nodes[0], cluster.Nodes[1:]
+	_, err := connect(t, v).Create(within(t, patience), "deed")
+	must(t, err)
+	must(t, lost.Wipe())
+	must(t, lost.Start())
+	eventually(t, func() error {
+		waiting := strings.Join(statusOf(t, v).Waiting, "; ")
+		return complain(!strings.Contains(waiting, "override") || !statusOf(t, v).Nodes[1].Up || !statusOf(t, v).Nodes[2].Up, "waiting for %q", waiting)
+	})
+	if lost[0].Ready(within(t, patience)) {
+		t.Fatal("a blank node is ready without an override")
+	}
+	must(t, connect(t, v).Override(within(t, patience), lost[0].Site))
+	labtest.WaitReady(t, lost)
+	_, err = connect(t, lost[1]).Read(within(t, patience), "deed", client.ReadOptions{Fresh: true})
+	must(t, err)
+}
+
+func TestMistakenStartsAreRefusedAndHarmNobody(t *testing.T) {
+	t.Parallel()
+	other := start(t, 1, 1, 1)
+	must(t, other.Nodes.Stop())
+	cluster := start(t, 1, 1, 1)
+	f := work(t, cluster)
+	n := cluster.Nodes[2]
+	n.Kill()
+	data, limit := n.Data, n.PoolLimit
+	empty := t.TempDir()
+	for _, c := range []struct {
+		data  string
+		limit int64
+		want  string
+	}{
+		{data, limit + 1, "was made with --pool-limit"},
+		{other.Nodes[0].Data, limit, "was made with --node v1"},
+		{other.Nodes[2].Data, limit, "belongs to another cluster"},
+		{empty, limit + 1, "both other sites refuse this node"},
+	} {
+		n.Data, n.PoolLimit = c.data, c.limit
+		must(t, n.Start())
+		eventually(t, func() error { return complain(n.State() != lab.Crashed, "a node that %s still runs", c.want) })
+		if said := n.LogTail(1); !strings.Contains(said, c.want) {
+			t.Errorf("it said %q, not %q", said, c.want)
+		}
+		f.progress()
+	}
+	must(t, os.RemoveAll(data))
+	n.PoolLimit = limit
+	must(t, n.Start())
+	f.audit(cluster.Nodes)
+}
