@@ -34,7 +34,7 @@ copy is applied, which is on one side of `Begin` at every site. Before, it is in
 
 **An instant 429 needs proof.** Only the charges and holds applied at this site count, never quotas on the board. So a 429 does not come early, and the retry
 of an edit that another site has applied waits for that edit rather than being refused: its own cost still looks free from here.
-The proof can be wrong for one link delay, always towards refusing, after a release, a raised limit or midnight that this site has not yet heard of.
+The proof can be wrong for one link delay, always towards refusing, after a release or a raised limit that this site has not yet heard of.
 
 ## How it is checked
 
@@ -50,3 +50,5 @@ to a dropped site), and now have tests of their own in `book_test.go`.
 
 - A past day's `held` was 0 in shards that had moved on and not in idle ones. The random faults found it. Now it is, everywhere, what was still held when the day ended.
 - Reports were numbered from 1 by each account. A snapshot makes a new account *within* an epoch, whose reports every board would have ignored. Found by reading the replica; numbers now follow the process's clock.
+- On real processes with two-second days, an edit sent 20 ms after midnight got a 429: the gate opens one link delay late, when a second site's midnight is heard of. Opening early on a guess at the delay
+  would let one fast clock open a day, so instead such a request now waits for the gate (`Gate.Dawning`).

@@ -163,7 +163,8 @@ func (n *Node) wall() time.Time { return time.Now().Add(n.config.ClockOffset) }
 func (n *Node) clock() replica.Clock {
 	t := time.Now()
 	now, wall := instantsStart.Add(t.Sub(n.started)), t.Add(n.config.ClockOffset)
-	return replica.Clock{Now: now, Wall: wall, Today: n.gate.Today(now, wall)}
+	today := n.gate.Today(now, wall)
+	return replica.Clock{Now: now, Wall: wall, Today: today, Dawning: n.gate.Dawning(now, wall, today)}
 }
 
 // every calls f at once, and then at intervals until the node ends.

@@ -60,6 +60,7 @@ func (a *Account) Admit(v View, req Request) (Op, Verdict) {
 			a.demand.count(p.needs[today])
 		}
 		return p.op, Paid
+	case v.Dawning && day == v.Today:
 	case a.hopeless(v, day, req, p):
 		return Op{}, Empty
 	}

@@ -56,11 +56,37 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	g.readings[g.site] = reading{wall, now}
 	var days [mesh.Sites]Day
 	for site, r := range g.readings {
-		if age := now.Sub(r.at); !r.wall.IsZero() && age <= readingLife {
-			days[site] = DayAt(r.wall.Add(age), g.period)
-		}
+		days[site] = r.day(now, 0, g.period)
 	}
 	slices.Sort(days[:])
 	g.day = max(g.day, days[mesh.Sites-2])
 	return g.day
+}
+
+// readingLag is the most by which a reading is late because of its journey.
+const readingLag = 250 * time.Millisecond
+
+// Dawning reports whether today is over by this node's clock, and the next day
+// will open in a moment, when word of another site's midnight arrives.
+func (g *Gate) Dawning(now mesh.Instant, wall time.Time, today Day) bool {
+	if DayAt(wall, g.period) <= today {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for site := range mesh.Everyone.Without(g.site).All() {
+		if g.readings[site].day(now, readingLag, g.period) > today {
+			return true
+		}
+	}
+	return false
+}
+
+// day is what the clock will show after the given time, or 0 if the reading is too old to tell.
+func (r reading) day(now mesh.Instant, after, period time.Duration) Day {
+	age := now.Sub(r.at)
+	if r.wall.IsZero() || age > readingLife {
+		return 0
+	}
+	return DayAt(r.wall.Add(age+after), period)
 }

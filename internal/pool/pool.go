@@ -59,6 +59,7 @@ type View struct {
 	Now     mesh.Instant
 	Wall    time.Time   // Expires holds and orders rivals. Safety never rests on it.
 	Today   Day         // From the node's Gate.
+	Dawning bool        // From the Gate too. Requests then wait for the new day rather than be refused.
 	Present mesh.Roster // This site, and those whose replicas it has heard from in the last second or so.
 	Board   *Board
 }

@@ -71,7 +71,8 @@ func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
 
 func (r *replica) view() View {
 	w, s := r.w, r.at.Site
-	return View{w.now, w.wall(s), w.sites[s].today, w.hears(s, 1200*ms), w.sites[s].board}
+	node := w.sites[s]
+	return View{w.now, w.wall(s), node.today, node.dawning, w.hears(s, 1200*ms), node.board}
 }
 
 func (r *replica) try(c *call) (done bool) {

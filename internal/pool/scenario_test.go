@@ -177,6 +177,18 @@ func TestEachDayHasItsOwnTokens(t *testing.T) {
 	}
 }
 
+func TestAnEditJustAfterMidnightIsNotRefused(t *testing.T) {
+	w := newWorld(t, 1, 1000, 2*time.Second)
+	for site := range mesh.Everyone.All() {
+		w.submit(LimitShard, site, &call{Request: charge(w.audit.free(w.today()))})
+		w.run(2*time.Second - time.Duration(w.now)%(2*time.Second) - step)
+		w.must(refused, site, charge(1))
+		w.run(step)
+		c := w.must(acknowledged, site, charge(1000))
+		t.Logf("site %d waited %v", site, c.waited)
+	}
+}
+
 func TestAHoldPaysForItsEditAtAnySite(t *testing.T) {
 	for site := range mesh.Everyone.All() {
 		w := newWorld(t, 1, 1000, longDay)

@@ -46,6 +46,7 @@ type site struct {
 	gate    *Gate
 	skew    time.Duration
 	today   Day
+	dawning bool
 	heard   [mesh.Sites]mesh.Instant
 	changed map[Address]Report
 }
@@ -144,6 +145,7 @@ func (w *world) tickSite(s mesh.Site) {
 	node := w.sites[s]
 	node.gate.Opened(node.board.Day())
 	node.today = node.gate.Today(w.now, w.wall(s))
+	node.dawning = node.gate.Dawning(w.now, w.wall(s), node.today)
 	if !w.every(50 * ms) {
 		return
 	}

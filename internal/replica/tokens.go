@@ -22,7 +22,10 @@ func (r *Replica) Asked(ask pool.Ask) {
 }
 
 func (r *Replica) poolView() pool.View {
-	return pool.View{Now: r.clock.Now, Wall: r.clock.Wall, Today: r.clock.Today, Present: r.hears.With(r.config.Site), Board: r.config.Board}
+	return pool.View{
+		Now: r.clock.Now, Wall: r.clock.Wall, Today: r.clock.Today, Dawning: r.clock.Dawning,
+		Present: r.hears.With(r.config.Site), Board: r.config.Board,
+	}
 }
 
 // pay logs an entry together with its debit, or has its call wait for tokens.
