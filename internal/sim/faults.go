@@ -50,15 +50,11 @@ func (w *World) crashAll() {
 func (w *World) mayBreak(id mesh.Site) bool {
 	for other := range mesh.Everyone.Without(id).All() {
 		s := w.sites[other]
-		if s.bad || s.zombie != nil && s.zombie.dangerous() {
+		if s.bad || s.zombie != nil && s.zombie.dangerous {
 			return false
 		}
 	}
 	return w.founded
-}
-
-func (p *process) dangerous() bool {
-	return slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
 }
 
 func (w *World) backUp() {
@@ -91,6 +87,7 @@ func (w *World) replace() {
 	}
 	w.tracef("%s is replaced, and lives on", siteName(s.id))
 	s.process, s.zombie = nil, old
+	old.dangerous = slices.ContainsFunc(old.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
 	w.spoil(s)
 	w.revive(s.id)
 	var wander func()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/roster"
@@ -14,7 +15,8 @@ import (
 type oracle struct {
 	docs    map[string]*history
 	byRune  []*edit
-	doomed  map[rune]bool // some edit deletes it
+	doomed  map[rune]bool     // some edit deletes it
+	days    map[pool.Day]bool // that any process took for today
 	ids     int
 	dearest int64 // the most that an edit costs
 	clashes bool  // clients may send different contents under one ID
@@ -47,6 +49,7 @@ type Coverage struct {
 
 func (o *oracle) init(docs []string) {
 	o.docs, o.doomed, o.dearest = map[string]*history{}, map[rune]bool{}, 1
+	o.days = map[pool.Day]bool{}
 	for _, doc := range docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}}
 	}
@@ -70,13 +73,18 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	if now.Retired && !was.Retired {
 		w.Retirements++
 	}
-	if s.process == p && now.Sound && !was.Sound {
+	if s.process == p && now.Sound && now.Live && !(was.Sound && was.Live) {
 		h.status = *now
 		s.bad = s.bad && !p.sound()
 		w.founded = w.founded || w.allSound()
 	}
-	if s.zombie == p && now.Card.Pledge != 0 && was.Card.Pledge == 0 && !w.mayBreak(s.id) {
-		p.kill() // it would be a second bad disk
+	if s.zombie == p && now.Card.Pledge != 0 && !p.dangerous {
+		if p.dangerous = true; !w.mayBreak(s.id) {
+			p.kill() // it would be a second bad disk
+		}
+	}
+	if s.zombie == p && p.dangerous && now.Card.Promised != was.Card.Promised {
+		s.bad = true // the seat is the zombie's again, so the site's own disk is an old one
 	}
 }
 

@@ -33,11 +33,12 @@ type process struct {
 	board   *pool.Board
 	gate    *pool.Gate
 
-	dead     bool
-	paused   bool
-	backlog  []func()
-	blind    mesh.Roster // sites that this process alone cannot reach
-	deceives mesh.Roster // as a zombie, the sites that still talk to it
+	dead      bool
+	paused    bool
+	backlog   []func()
+	blind     mesh.Roster // sites that this process alone cannot reach
+	dangerous bool        // as a zombie, it has been pledged or unseated, and so may yet take the seat back
+	deceives  mesh.Roster // as a zombie, the sites that still talk to it
 }
 
 // hosted is one replica in a process.
@@ -139,7 +140,9 @@ func (p *process) step(h *hosted) {
 		return
 	}
 	p.gate.Opened(p.board.Day())
-	ready := h.Ready(replica.Clock{Now: p.now(), Wall: p.wall(), Today: p.gate.Today(p.now(), p.wall())})
+	today := p.gate.Today(p.now(), p.wall())
+	w.days[today] = true
+	ready := h.Ready(replica.Clock{Now: p.now(), Wall: p.wall(), Today: today})
 	if ready.Err != nil {
 		p.stopped(ready.Err)
 		return

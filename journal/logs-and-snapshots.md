@@ -1,0 +1,45 @@
+# Logs, snapshots and the horizon
+
+## Push once, fetch what is missing
+
+An entry is pushed once, to the sites that are heard. There is no per-peer cursor, window or retransmission. Every status says what its sender holds, and a replica that still lacks
+something 150 ms after hearing of it fetches it from the nearest site that has it. That one path repairs loss, relays around a broken link, and catches up after an absence.
+Entries that come early wait in an inbox, so while a snapshot is in transit the live stream piles up behind it, and the install splices onto it with no further round trip.
+
+## One record for each write
+
+The log on disk is a record for each batch, not a row for each entry: "cut the logs to here, and add these". Adopting an epoch is the same record with a real cut,
+so atomic replacement (rule 8) needed no code of its own.
+
+## A snapshot is a checkpoint
+
+A donor answers by taking a checkpoint and sending its rows, less the documents that the receiver's own checkpoint already has, plus the log's tail.
+The receiver writes them in one batch and then loads from its disk, with the code that a restart uses. So there is one format and one loader, and nothing can be installed in part.
+"Tail or snapshot, by cost" is decided by the donor's memory: it keeps about 1 MB of each log for a site that is away, and more for one that it hears.
+
+## Wrong guess: an applied entry can be thrown away
+
+We trimmed the log up to what was applied. The simulator soon had two replicas stuck for ever (seeds 57 and 87 at the time): B had applied B:57 and not C:39, C the reverse,
+both had checkpointed, and the site that had witnessed both was wiped. Neither could send a tail, and neither's snapshot included the other's state. Nothing was lost, but it could not be merged.
+A single log never has this problem, since its states are totally ordered.
+
+The fix is to drop only **stable** entries: those that every member of the roster has since declared, in its own log, to have seen. Then any replica that has something
+we lack has also applied everything that we dropped. So of any two replicas, one can always send the other a tail or a snapshot. A quiet site logs an empty entry now and then to keep stability moving.
+
+Two smaller finds came from the same runs. After all three restart, the committed vector on disk need not be causally closed, so what an entry has seen now counts as committed (seed 487).
+And deleting log records by their length *after* a later cut left a hole before the cut (seed 5757).
+
+## Receipts: the ledger and the IDs are one stream
+
+Each applied edit leaves a receipt: ID, content hash, charge. It stays in memory until it is stable, because until then a duplicate copy may still arrive and change which one pays.
+After that it is final and identical at every site, so it is filed in chunks, indexed by day (the ledger) and by writer (the IDs), and backfill is just "send me the chunks after this entry".
+
+The design remembers counted IDs as ranges and their contents separately, for a while. We keep five bytes an ID, for ever, in rows of 256 numbers. That costs more disk than ranges
+but about as much as the ledger row beside it, and there is no expiry, no second structure and no gap list to grow. The common edit never reads it: a document knows each writer's highest number.
+The cost: ledgers are never deleted, and during a backfill an ID that is not its writer's newest waits, or gets 503.
+
+## The horizon
+
+Each site marks its version about once a second, and promises a mark in its log when the *next* mark is two minutes and 250,000 edits old; the extra step is slack for other sites' versions.
+A site admits only bases above *all* promises that it has applied, so a returning site inherits the horizon with no special case. Ages are counted on the monotonic clock only,
+so a document that is out of memory does not age: it keeps at most 250,000 edits of window until it is used again.
