@@ -58,7 +58,7 @@ const (
 
 // batch is one step of the backlog.
 type batch struct {
-	from   mesh.Vector
+	from   Mark
 	events []byte
 	made   time.Time
 }
@@ -125,7 +125,7 @@ func (f *Feed) publish(u Update) (audience int) {
 		f.backlog = f.backlog[1:]
 	}
 	if len(u.Events) > 0 {
-		f.backlog = append(f.backlog, batch{f.head.Vector, u.Events, now})
+		f.backlog = append(f.backlog, batch{f.head, u.Events, now})
 		f.bytes += len(u.Events)
 	}
 	f.head, f.asOf = u.Head, u.AsOf
@@ -156,7 +156,7 @@ func (f *Feed) look(from Mark, events [][]byte) glance {
 		return g
 	}
 	for i, b := range slices.Backward(f.backlog) {
-		if b.from == from.Vector && from.Version != "" {
+		if b.from == from {
 			for _, b := range f.backlog[i:] {
 				g.events = append(g.events, b.events)
 			}
@@ -165,6 +165,18 @@ func (f *Feed) look(from Mark, events [][]byte) glance {
 	}
 	g.gap = true
 	return g
+}
+
+// recall finds a version in the backlog.
+func (f *Feed) recall(version string) (Mark, bool) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, b := range slices.Backward(f.backlog) {
+		if b.from.Version == version {
+			return b.from, true
+		}
+	}
+	return Mark{}, false
 }
 
 // reach waits for the head to include a version, and returns the head.

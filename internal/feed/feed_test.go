@@ -227,6 +227,23 @@ func TestFirstResetHoldsEveryEarlierEdit(t *testing.T) {
 	})
 }
 
+func TestWatcherThatReconnectsGetsTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, hub := newHub(t)
+		watch(t, hub)
+		for range 3 {
+			s.add("x")
+			time.Sleep(BeatEvery)
+		}
+		w, _ := hub.Watch(t.Context(), "doc", "1")
+		defer w.Close()
+		r := &reader{t: t, Watcher: w, text: "x"}
+		if r.next(); r.text != "xxx" || r.changes != 2 {
+			t.Errorf("reached %q in %d changes", r.text, r.changes)
+		}
+	})
+}
+
 func TestDesertedFeedIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, hub := newHub(t)

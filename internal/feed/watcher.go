@@ -106,7 +106,7 @@ func (w *Watcher) startCatchUp() {
 	}()
 }
 
-// catchUp leads from since to a place in the backlog that is no older than the source is now.
+// catchUp leads from since to a place in the backlog, whose head is then no older than the source is now.
 func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 	newest, err := f.source.Newest(ctx, since)
 	if err != nil {
@@ -115,9 +115,13 @@ func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 	if since == "" {
 		return f.resets.including(ctx, f, newest)
 	}
-	if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil && b.to.Version != since {
-		b.event, b.err = f.source.Bridge(ctx, since, b.to)
+	if b.to, b.err = f.reach(ctx, newest.Vector); b.err != nil || b.to.Version == since {
+		return b
 	}
+	if place, ok := f.recall(since); ok {
+		return bridge{to: place} // The edits themselves say more than their difference.
+	}
+	b.event, b.err = f.source.Bridge(ctx, since, b.to)
 	return b
 }
 

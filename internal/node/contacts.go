@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -47,10 +46,6 @@ func (cs *contacts) all() map[string]*contact {
 		return *byID
 	}
 	return nil
-}
-
-func (cs *contacts) sorted() []*contact {
-	return slices.SortedFunc(maps.Values(cs.all()), func(a, b *contact) int { return cmp.Compare(a.id, b.id) })
 }
 
 // contact finds or adds another node. It is nil for this node, and for a name at no site.
