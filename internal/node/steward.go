@@ -72,6 +72,7 @@ func (n *Node) steer() {
 		if claimed || s.opened != 0 {
 			n.probeAll(true)
 			n.warm(layout)
+			s.opened = 0
 		}
 		n.noteReadiness(layout)
 		s.diary.write(n)
@@ -89,14 +90,14 @@ func (n *Node) steer() {
 }
 
 // warm opens bulk lanes to the nodes that the replicas just opened may have to catch up from.
+// In a cluster of three nodes it does so before it knows whether there is anything to fetch.
 func (n *Node) warm(layout *layout) {
-	s := &n.steward
+	needy, small := n.steward.opened&layout.table.Founded, len(n.config.Cluster.Nodes) == mesh.Sites
 	for _, c := range n.contacts.all() {
-		if c.site != n.site && layout.wanted(c, s.opened) != 0 {
+		if c.site != n.site && (small && n.steward.opened != 0 || layout.hostedBy(c)&needy != 0) {
 			n.links.Warm(c.id)
 		}
 	}
-	s.opened = 0
 }
 
 // supplanted is the old copies that this node has just found a use for. It starts those blank,
