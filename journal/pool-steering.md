@@ -49,3 +49,12 @@ Two more came from scenarios. Lowering the limit from 10^12 to 1.5 M under Peak 
 And after a site was lost an asker kept counting on its asks to that site: 2.7 s for the whole pool, now 1.5 s.
 
 **Known weakness.** A lone client that goes round 15 accounts with a pool of a hundred or so edits waits a round trip for nearly every edit, since each account's rate is forgotten before its next turn. Going round one document's three sites, 1 to 4% wait.
+
+## On real processes
+
+One run of `quillmesh bench dry-pool` (Peak, 15 M), on a busy shared machine: 0 over, 14,999,995 spent, the first 429 at 99.94%, the agents' last edits at p90 floor + 3.9 ms, refusals at p99 3.0 ms,
+and editors' p99 floor + 11 ms during the last tokens against + 18 ms before them. The Firm mix at 2,000 edits/s on two nodes a site spent 4,999,948 of 5,000,000.
+With a site cut off, killed or paused a moment before, one edit for all that was left was acknowledged in 1.8 to 2.0 s.
+
+They also showed something that even links had hidden: an edit for the whole pool often took two rounds (0.6 to 0.9 s). Accounts that had just given everything refilled their reserve from
+those that the ask had not reached yet. With jitter, virtual time showed the same. An idle account now waits for the round to end before it refills.

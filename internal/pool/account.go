@@ -17,13 +17,14 @@ type Account struct {
 	ahead   *book // The applied book, with the tail applied too.
 	tail    []Op  // This site's ops that are logged and not yet applied.
 
-	demand   demand
-	ticket   int64 // Unix ms since when requests have waited for tokens without a break, or 0.
-	pending  []pendingAsk
-	requests [spans]requests
-	passAt   map[string]mesh.Instant // When each hold was last asked for.
-	tidyAt   mesh.Instant
-	inbox    inboxMark
+	demand       demand
+	ticket       int64 // Unix ms since when requests have waited for tokens without a break, or 0.
+	pending      []pendingAsk
+	requests     [spans]requests
+	passAt       map[string]mesh.Instant // When each hold was last asked for.
+	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
+	tidyAt       mesh.Instant
+	inbox        inboxMark
 
 	live      bool   // Steer has run in this epoch, so this is the process that writes.
 	steeredAt uint64 // In microseconds.

@@ -96,6 +96,9 @@ func (a *Account) give(t *turn, ask Ask) int64 {
 	if tokens <= 0 {
 		return 0
 	}
+	if ask.ticket != 0 {
+		a.pressedUntil = t.Now.Add(askLife)
+	}
 	t.quota[ask.span] -= tokens
 	t.ops = append(t.ops, Op{kind: opGive, Day: t.day, span: ask.span, peer: ask.From, Tokens: tokens})
 	return tokens

@@ -68,7 +68,11 @@ func (a *Account) gather(t *turn, s span) {
 	// Requests that wait are demand too, though they have not been counted yet.
 	rate := a.demand.rate + float64(t.needs[today])/memory.Seconds()
 	coming := addCapped(t.quota[s], all)
-	if lack <= 0 && coming >= t.outlook.floor(s, rate) {
+	floor := t.outlook.floor(s, rate)
+	if rate == 0 && t.Now < a.pressedUntil {
+		floor = 0 // A refill now would take tokens that the waiting account is counting on.
+	}
+	if lack <= 0 && coming >= floor {
 		return
 	}
 	givers := t.Board.givers(t.outlook, s, rank{a.ticket, a.self})
@@ -83,7 +87,7 @@ func (a *Account) gather(t *turn, s span) {
 		}
 		coming = addCapped(coming, got)
 	}
-	if coming < t.outlook.floor(s, rate) {
+	if coming < floor {
 		a.askAround(t, s, &givers, start, t.outlook.target(s, rate)-coming, 0, spare)
 	}
 }

@@ -294,3 +294,14 @@ func TestTheLimitFallsUnderLoad(t *testing.T) {
 	t.Logf("the change waited %v, and %.1f%% of the edits waited", lower.waited, 100*waits(calls))
 	w.checkNothingStranded()
 }
+
+// Accounts that have just given their all must not refill from those that the ask has yet to reach.
+func TestTheWholePoolComesInOneRoundOnUnevenLinks(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWorld(t, seed, 15_000_000, longDay)
+		w.jitter = 50 * ms
+		if c := w.must(acknowledged, mesh.Site(seed%mesh.Sites), charge(15_000_000)); c.waited >= askLife {
+			t.Errorf("seed %d: waited %v", seed, c.waited)
+		}
+	}
+}
