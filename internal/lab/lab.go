@@ -12,6 +12,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +21,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/auth"
 )
 
 // The standard sites.
@@ -58,6 +61,9 @@ type Config struct {
 	Delays       *Delays // Standard if nil; &Delays{} for none
 	DirectInSite bool    // no proxies between the nodes of one site: cheaper, but those links cannot be cut
 
+	// Secure turns on TLS and credentials. Clients then need Cluster.TLS or CA, and a Credential.
+	Secure bool
+
 	Flags []string // added to every node's command line
 	Env   []string // added to every node's environment
 
@@ -72,6 +78,11 @@ type Cluster struct {
 	// Nodes holds each site's first node, then each site's second, and so on.
 	Nodes  Group
 	Delays Delays
+
+	// These are nil unless the cluster is secure.
+	Authority *auth.Authority
+	TLS       *tls.Config // for clients
+	CA        []byte      // the same trust, as PEM
 
 	config  Config
 	wires   map[pair]*wire
@@ -98,7 +109,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func New(config Config) (*Cluster, error) {
 	config.HTTP = cmp.Or(config.HTTP, &http.Client{Transport: &http.Transport{DisableKeepAlives: true}})
 	c := &Cluster{Delays: *cmp.Or(config.Delays, &Standard), config: config, wires: map[pair]*wire{}}
-	for _, step := range []func() error{c.addNodes, c.addLinks, c.prepare} {
+	for _, step := range []func() error{c.addNodes, c.addLinks, c.secure, c.prepare} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err

@@ -82,12 +82,15 @@ func BenchmarkIdle48(b *testing.B) {
 		for i := range 48 {
 			nodes = append(nodes, start(Config{Self: fmt.Sprint(i%3, "/", i)}))
 		}
+		began := time.Now()
 		introduce(b, nodes...)
+		settling := time.Since(began)
 		before := cpuTime()
 		for b.Loop() {
 			time.Sleep(time.Second)
 		}
 		b.ReportMetric(100*float64(cpuTime()-before)/float64(b.Elapsed())/48, "%core/node")
+		b.ReportMetric(settling.Seconds(), "s-to-settle")
 	})
 }
 

@@ -124,11 +124,11 @@ func (l *link) tendBulk(now time.Duration) {
 	if !l.direct {
 		l.reroute(now)
 	}
-	if l.progressAt > 0 && now-l.progressAt > max(abandonAfter, 3*l.patience()) {
+	l.progressAt = cmp.Or(l.progressAt, now)
+	if now-max(l.progressAt, l.mesh.thawedAt) > max(abandonAfter, 3*l.patience()) {
 		l.mesh.config.Log.Warn("dropped large messages: the link takes none", "peer", l.name, "bytes", l.queue.bytes)
 		l.queue = chunkQueue{}
 	}
-	l.progressAt = cmp.Or(l.progressAt, now)
 	l.dispatch(now)
 }
 

@@ -17,6 +17,9 @@ const (
 	quickDial    = 2 * time.Second
 	patientDial  = 8 * time.Second
 	refusedPause = time.Second
+	// dialsPerSecond is shared by all of a node's links, or handshakes could starve a busy machine.
+	// It is enough to dial a whole site of 16 nodes at the full rate.
+	dialsPerSecond = 64
 )
 
 // redial is a link's timer for new trunks.
@@ -35,7 +38,7 @@ func (l *link) dialIfDue(now time.Duration) {
 		limit, l.nextPatient = patientDial, now+patientDial
 	}
 	l.attempts++
-	l.nextAt = now + dialEvery - tick/2
+	l.nextAt = now + max(dialEvery, time.Duration(l.mesh.cut)*time.Second/dialsPerSecond) - tick/2
 	addr, number := l.addr, l.attempts
 	l.mesh.running.Go(func() { l.dial(addr, forTrunk, number, limit) })
 }
@@ -95,6 +98,9 @@ func (l *link) connected(s socket, p purpose, number uint64, err error) *conn {
 		s.Close()
 		return nil
 	}
+	if p == forTrunk && l.mesh.config.TLS != nil {
+		l.nextAt = max(l.nextAt, l.mesh.now()+suspectAfter) // bytes went both ways, so this one will do
+	}
 	c := l.newConn(s, p, true, number)
 	l.attach(c)
 	return c
@@ -111,7 +117,7 @@ func (l *link) answered(c *conn, h hello) bool {
 	c.greet(h)
 	c.heardBack = true
 	if c.purpose == forTrunk {
-		l.mesh.review()
+		l.review()
 	} else {
 		l.dialsFail = false
 		l.dispatch(l.mesh.now())
@@ -143,7 +149,7 @@ func (l *link) ended(c *conn, err error) {
 	defer m.mu.Unlock()
 	l.drop(c)
 	if c.purpose == forTrunk {
-		m.review()
+		l.review()
 	} else if !c.greeted {
 		l.laneFailed(m.now())
 	}

@@ -72,12 +72,15 @@ func (m *Mesh) knows(name string) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	defer m.review()
-	return m.admit(name) != nil
+	l := m.admit(name)
+	if l != nil {
+		l.review()
+	}
+	return l != nil
 }
 
 func (l *link) remove() {
-	l.removed = true
+	l.removed, l.mesh.advert.stale = true, true
 	delete(l.mesh.links, l.name)
 	l.mesh.byName.Delete(l.name)
 	for _, c := range slices.Concat(l.trunks, l.lanes) {
@@ -90,7 +93,7 @@ func (l *link) attach(c *conn) {
 	m := l.mesh
 	if c.purpose == forTrunk {
 		l.trunks = append(l.trunks, c)
-		m.review()
+		l.review()
 	} else {
 		l.lanes = append(l.lanes, c)
 		l.dispatch(m.now())

@@ -65,6 +65,7 @@ type Mesh struct {
 	links                map[string]*link
 	advert               advert
 	listeners            map[Topic]*listener
+	cut                  int // links without a working trunk
 	closed               bool
 	reviewedAt, thawedAt time.Duration
 }
@@ -128,7 +129,7 @@ func (m *Mesh) Add(name, addr string) {
 		l = m.newLink(name)
 	}
 	l.addr, l.learned = addr, false
-	m.review()
+	l.review()
 }
 
 // Remove closes the link to a node. It may dial in again, if Admit lets it.

@@ -79,7 +79,7 @@ func (c *conn) takeBeat(b beat) {
 	}
 	if c.heardBack != b.hearing {
 		c.heardBack = b.hearing
-		l.mesh.review()
+		l.review()
 	}
 }
 

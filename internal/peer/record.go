@@ -81,7 +81,7 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 		for range r.Count() {
 			c.reaches[r.Text()] = true
 		}
-		m.review()
+		c.link.review()
 	case kindChunkTaken:
 		c.chunkTaken(m.now())
 	case kindOpenLanes:

@@ -12,45 +12,63 @@ import (
 type advert struct {
 	edition int
 	record  wire.Writer
+	madeAt  time.Duration
+	stale   bool
 }
 
-// review brings every route up to date. It runs on each tick and after each event,
-// and derives everything from the state of the trunks.
+// review brings every route up to date. It runs on each tick, and derives everything from the
+// state of the trunks, so an event that only prompts it can never be lost.
 func (m *Mesh) review() {
 	now := m.now()
 	if now-m.reviewedAt > suspectAfter {
 		m.thawedAt = now // this process was frozen, so the silence was its own
 	}
-	m.reviewedAt = now
-	changed := false
+	m.reviewedAt, m.cut = now, 0
 	for _, l := range m.links {
 		if l.learned && now-l.reachedAt > forgetAfter {
 			l.remove()
-			continue
-		}
-		wasDirect := l.direct
-		l.chooseTrunk(now)
-		changed = changed || l.direct != wasDirect
-	}
-	if changed {
-		m.advertise()
-		nudge(m.changed)
-	}
-	for _, l := range m.links {
-		for _, c := range l.trunks {
-			c.keepAlive(now)
-			if c.toldAdvert != m.advert.edition && c.enqueue(m.advert.record, nil) {
-				c.toldAdvert = m.advert.edition
-			}
+		} else if l.chooseTrunk(now); !l.direct {
+			m.cut++
 		}
 	}
+	if m.advert.stale && now-m.advert.madeAt >= 8*m.pace() {
+		m.advertise(now)
+	}
 	for _, l := range m.links {
+		l.speak(now)
 		l.chooseRoute(now)
 		l.dialIfDue(now)
 	}
 }
 
-func (m *Mesh) advertise() {
+// pace spaces out the work that touches every link. When 48 nodes start together each sees hundreds
+// of events, and doing it all for each one kept them too busy to hold their links up.
+func (m *Mesh) pace() time.Duration { return time.Duration(len(m.links)) * time.Millisecond }
+
+// review follows an event on this link. What it means for the others may wait for the tick.
+func (l *link) review() {
+	if now := l.mesh.now(); now-l.mesh.reviewedAt >= l.mesh.pace() {
+		l.mesh.review()
+	} else if !l.removed {
+		l.chooseTrunk(now)
+		l.speak(now)
+		l.chooseRoute(now)
+		l.dialIfDue(now)
+	}
+}
+
+// speak sends the beats and adverts that are due.
+func (l *link) speak(now time.Duration) {
+	advert := &l.mesh.advert
+	for _, c := range l.trunks {
+		c.keepAlive(now)
+		if c.toldAdvert != advert.edition && c.enqueue(advert.record, nil) {
+			c.toldAdvert = advert.edition
+		}
+	}
+}
+
+func (m *Mesh) advertise(now time.Duration) {
 	var names []string
 	for _, l := range m.links {
 		if l.direct {
@@ -62,7 +80,7 @@ func (m *Mesh) advertise() {
 	for _, name := range names {
 		w.Text(name)
 	}
-	m.advert = advert{m.advert.edition + 1, w}
+	m.advert = advert{edition: m.advert.edition + 1, record: w, madeAt: now}
 }
 
 func (l *link) chooseTrunk(now time.Duration) {
@@ -71,13 +89,15 @@ func (l *link) chooseTrunk(now time.Duration) {
 			l.drop(c)
 		}
 	}
-	l.trunk, l.direct = nil, false
-	if len(l.trunks) == 0 {
-		return
+	if l.trunk = nil; len(l.trunks) > 0 {
+		l.trunk = slices.MaxFunc(l.trunks, func(a, b *conn) int { return l.compare(a, b, now) })
+		l.trunk.chosenAt = now
 	}
-	l.trunk = slices.MaxFunc(l.trunks, func(a, b *conn) int { return l.compare(a, b, now) })
-	l.trunk.chosenAt = now
-	if l.direct = l.trunk.works(now); l.direct {
+	if direct := l.trunk != nil && l.trunk.works(now); direct != l.direct {
+		l.direct, l.mesh.advert.stale = direct, true
+		nudge(l.mesh.changed)
+	}
+	if l.direct {
 		l.directAt = now
 	}
 }
