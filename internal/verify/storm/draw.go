@@ -1,0 +1,148 @@
+package storm
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+)
+
+type kind struct {
+	weight int
+	groups bool // It needs several nodes a site.
+	plan   func(*Maker) []*fault
+}
+
+func one(plan func(*Maker) *fault) func(*Maker) []*fault {
+	return func(m *Maker) []*fault { return []*fault{plan(m)} }
+}
+
+var kinds = map[string]kind{
+	"kill":         {weight: 6, plan: one(func(m *Maker) *fault { return m.kill(m.victims()) })},
+	"stop":         {weight: 3, plan: one(func(m *Maker) *fault { return m.stop(m.victims()) })},
+	"pause":        {weight: 5, plan: one(func(m *Maker) *fault { return m.pause(m.victims()) })},
+	"kill-all":     {weight: 1, plan: one(func(m *Maker) *fault { return m.kill(m.Cluster.Nodes) })},
+	"stop-all":     {weight: 1, plan: one(func(m *Maker) *fault { return m.stop(m.Cluster.Nodes) })},
+	"isolate":      {weight: 6, plan: one(func(m *Maker) *fault { return m.isolate(m.sites()[0]) })},
+	"cut":          {weight: 3, plan: one((*Maker).cutLink)},
+	"one-way":      {weight: 3, plan: one((*Maker).cutOneWay)},
+	"flap":         {weight: 2, plan: one((*Maker).flap)},
+	"all-apart":    {weight: 1, plan: one((*Maker).allApart)},
+	"slow-link":    {weight: 2, plan: one((*Maker).slowLink)},
+	"split-site":   {weight: 4, groups: true, plan: one((*Maker).splitSite)},
+	"isolate-node": {weight: 3, groups: true, plan: one((*Maker).isolateNode)},
+	"empty-disk":   {weight: 3, plan: one(func(m *Maker) *fault { return m.emptyDisk(m.victims()) })},
+	"old-disk":     {weight: 3, plan: one(func(m *Maker) *fault { return m.oldDisk(m.victims()) })},
+	"corrupt":      {weight: 1, plan: one((*Maker).corrupt)},
+	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
+	"clock":        {weight: 3, plan: one((*Maker).clock)},
+}
+
+// Kinds lists the kinds of fault.
+func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
+
+// draw plans a storm.
+func (m *Maker) draw() (faults []*fault) {
+	var bag []string
+	for _, name := range Kinds() {
+		if k := kinds[name]; (!k.groups || m.grouped()) && (len(m.Kinds) == 0 || slices.Contains(m.Kinds, name)) {
+			bag = append(bag, slices.Repeat([]string{name}, k.weight)...)
+		}
+	}
+	var claimed []string
+	for tries, want := 0, 1+m.random.IntN(4); tries < 10 && len(faults) < want && len(bag) > 0; tries++ {
+		name := bag[m.random.IntN(len(bag))]
+		planned, after := kinds[name].plan(m), time.Duration(0)
+		var claims []string
+		for _, f := range planned {
+			claims = append(claims, f.claims...)
+		}
+		if conflict(claimed, claims) {
+			continue
+		}
+		if len(faults) > 0 {
+			// It begins during an earlier fault, or just as the cluster recovers from it.
+			earlier := faults[m.random.IntN(len(faults))]
+			after = earlier.after + m.upTo(earlier.lasts+time.Second)
+		}
+		for _, f := range planned {
+			f.Kind, f.after = name, f.after+after
+		}
+		faults, claimed = append(faults, planned...), append(claimed, claims...)
+	}
+	return faults
+}
+
+const (
+	badDisk    = "a bad disk"
+	wrongClock = "a wrong clock"
+	// A shard that moves starts on an empty disk, so a fault that may move one must not share a storm with a bad disk.
+	mayMove = "shards may move"
+)
+
+func conflict(claimed, claims []string) bool {
+	for _, claim := range claims {
+		if claim != mayMove && slices.Contains(claimed, claim) ||
+			claim == mayMove && slices.Contains(claimed, badDisk) || claim == badDisk && slices.Contains(claimed, mayMove) {
+			return true
+		}
+	}
+	return false
+}
+
+// amnesia makes a site forget what only it and one other know, while that other cannot be reached.
+func (m *Maker) amnesia() []*fault {
+	sites := m.sites()
+	behind, knows, forgets := m.isolate(sites[0]), m.pause(m.Cluster.Site(sites[1])), m.emptyDisk(m.Cluster.Site(sites[2]))
+	if m.random.IntN(2) == 0 {
+		knows = m.kill(m.Cluster.Site(sites[1]))
+	}
+	behind.lasts = time.Second + m.upTo(m.Longest)
+	knows.after, knows.lasts = behind.lasts-100*time.Millisecond, 2*time.Second+m.upTo(m.Longest)
+	forgets.after, forgets.lasts = knows.after, 200*time.Millisecond
+	if m.random.IntN(2) == 0 {
+		forgets = m.oldDisk(m.Cluster.Site(sites[2]))
+		forgets.lasts = knows.after
+	}
+	return []*fault{behind, knows, forgets}
+}
+
+// absence takes one site away for long.
+func (m *Maker) absence() []*fault {
+	site := m.sites()[0]
+	f := []*fault{m.isolate(site), m.kill(m.Cluster.Site(site)), m.emptyDisk(m.Cluster.Site(site))}[m.random.IntN(3)]
+	f.Kind, f.lasts = "absence", m.Absence
+	return []*fault{f}
+}
+
+func (m *Maker) grouped() bool { return len(m.Cluster.Nodes) > len(lab.Sites) }
+
+func (m *Maker) upTo(d time.Duration) time.Duration { return time.Duration(m.random.Int64N(int64(d))) }
+
+// span draws how long a fault lasts. A third are shorter than any timeout is likely to be.
+func (m *Maker) span() time.Duration {
+	if m.random.IntN(3) == 0 {
+		return m.upTo(time.Second)
+	}
+	return m.upTo(m.Longest)
+}
+
+// sites returns the three sites in a random order.
+func (m *Maker) sites() []string {
+	sites := slices.Clone(lab.Sites)
+	m.random.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
+	return sites
+}
+
+func (m *Maker) node() lab.Group {
+	return lab.Group{m.Cluster.Nodes[m.random.IntN(len(m.Cluster.Nodes))]}
+}
+
+// victims draws one node or, less often, a whole site.
+func (m *Maker) victims() lab.Group {
+	if m.random.IntN(4) == 0 {
+		return m.Cluster.Site(m.sites()[0])
+	}
+	return m.node()
+}

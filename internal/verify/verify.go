@@ -1,0 +1,180 @@
+// Package verify checks Quillmesh's promises from outside, while nodes fail under load.
+//
+// It was written from the contract and the documents alone; docs/promises.md lists what it checks.
+//
+//	drive    clients: load the public API, and write down all that they send and get back
+//	storm    faults, drawn from a seed
+//	record   the evidence, on disk
+//	judge    holds a record against each promise
+//	report   the verdicts, as text and HTML
+//
+// A long check is a series of rounds on one cluster and the same documents. Each round ends with the faults
+// healed and the sites converged, and is judged by itself, so memory and disk do not grow with the check's length.
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/verify/drive"
+	"quillmesh.dev/quillmesh/internal/verify/judge"
+	"quillmesh.dev/quillmesh/internal/verify/record"
+	"quillmesh.dev/quillmesh/internal/verify/storm"
+)
+
+// Check is a check of a cluster that it runs itself, on this machine.
+type Check struct {
+	Load   drive.Config // Its nodes and client are filled in from the cluster.
+	Binary string
+	Dir    string // Takes the nodes' disks and logs, and the records.
+	Nodes  int    // A site.
+	Rounds int
+
+	Faults  []string      // The kinds to draw; all if empty.
+	Longest time.Duration // Of an ordinary fault; 0 for no faults.
+	Keep    bool          // Keep the records of rounds that broke no rule.
+
+	// Judged is told of each round's verdict as it is reached.
+	Judged func(*judge.Verdict)
+}
+
+// NearLimit returns a limit that the load reaches four fifths of the way through each day.
+func NearLimit(rate float64, period time.Duration) int64 {
+	return int64(rate * drive.MeanTokens * period.Seconds() * 0.8)
+}
+
+// Run runs the rounds, and stops after the first that gave a wrong answer or did not recover.
+func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
+	cluster, err := c.start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	driver, err := drive.New(c.Load)
+	if err != nil {
+		return nil, err
+	}
+	storms := &storm.Maker{
+		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Kinds: c.Faults,
+		Patience: c.Load.Patience, Backfilled: c.backfilled,
+	}
+	for round := 1; round <= c.Rounds; round++ {
+		dir := filepath.Join(c.Dir, fmt.Sprint("round-", round))
+		if err := c.round(ctx, driver, storms, dir); err != nil {
+			return verdicts, fmt.Errorf("round %d: %w", round, err)
+		}
+		verdict, err := judge.Judge(dir)
+		if err != nil {
+			return verdicts, fmt.Errorf("judging round %d: %w", round, err)
+		}
+		verdicts = append(verdicts, verdict)
+		c.Judged(verdict)
+		if len(verdict.Wrong()) > 0 {
+			break
+		}
+		if len(verdict.Findings) == 0 && !c.Keep {
+			if err := os.RemoveAll(dir); err != nil {
+				return verdicts, err
+			}
+		}
+	}
+	return verdicts, nil
+}
+
+// start starts the cluster, and points the load at it.
+func (c *Check) start(ctx context.Context) (*lab.Cluster, error) {
+	for _, kind := range c.Faults {
+		if !slices.Contains(storm.Kinds(), kind) {
+			return nil, fmt.Errorf("there is no fault %q; choose from %v", kind, storm.Kinds())
+		}
+	}
+	dir := filepath.Join(c.Dir, "nodes")
+	if _, err := os.Stat(dir); err == nil {
+		return nil, fmt.Errorf("%s holds an earlier check; choose another folder", c.Dir)
+	}
+	patient, cancel := context.WithTimeout(ctx, c.Load.Patience)
+	defer cancel()
+	cluster, err := lab.Start(patient, lab.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, PoolLimit: c.Load.Limit, PoolPeriod: c.Load.Period})
+	if err != nil {
+		return nil, err
+	}
+	c.Load.Nodes, c.Load.HTTP, c.Load.Local, c.Load.Recorders = Nodes(cluster), drive.NewHTTP(nil), true, 1
+	return cluster, nil
+}
+
+// Nodes lists a lab cluster's nodes for a driver.
+func Nodes(cluster *lab.Cluster) (nodes []record.Node) {
+	for _, n := range cluster.Nodes {
+		nodes = append(nodes, record.Node{Site: n.Site, Name: n.Name, URL: n.URL})
+	}
+	return nodes
+}
+
+func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Maker, dir string) error {
+	round, err := driver.Begin(ctx, dir)
+	if err != nil {
+		return err
+	}
+	storms.Now = round.Now
+	storms.Record = func(f *record.Fault) { round.Write(record.Event{Fault: f}) }
+	// One long round in five goes to a single absence, past the two minutes of a version and, given time, the five of retirement.
+	if storms.Absence = 0; round.Number%5 == 3 && c.Load.Duration >= 3*time.Minute && len(c.Faults) == 0 {
+		storms.Absence = c.Load.Duration - 40*time.Second
+	}
+	stormy, calm := context.WithTimeout(ctx, c.Load.Duration)
+	defer calm()
+	healed := make(chan record.Time, 1)
+	if c.Longest > 0 {
+		go func() { healed <- storms.Run(stormy, c.Load.Seed, round.Number) }()
+	} else {
+		healed <- 0
+	}
+	err = round.Load(ctx)
+	quiet := round.Now()
+	quiet = max(quiet, <-healed)
+	for _, n := range storms.Cluster.Nodes.Crashed() {
+		storms.Record(&record.Fault{Kind: "crash", What: n.Name + " crashed", From: quiet, To: quiet, Over: quiet, Failure: n.LogTail(60)})
+	}
+	return errors.Join(err, round.Finish(ctx, quiet))
+}
+
+func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/v1/cluster", nil)
+	if err != nil {
+		return false
+	}
+	if c.Load.Credential != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Load.Credential)
+	}
+	response, err := c.Load.HTTP.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	var status struct{ Backfilled bool }
+	return json.NewDecoder(response.Body).Decode(&status) == nil && status.Backfilled
+}
+
+// Record makes one recorder's part of one round, against a cluster that someone else runs and breaks.
+func Record(ctx context.Context, load drive.Config, dir string) error {
+	driver, err := drive.New(load)
+	if err != nil {
+		return err
+	}
+	round, err := driver.Begin(ctx, dir)
+	if err != nil {
+		return err
+	}
+	err = round.Load(ctx)
+	return errors.Join(err, round.Finish(ctx, round.Now()))
+}
