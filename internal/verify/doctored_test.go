@@ -1,0 +1,120 @@
+package verify
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/verify/judge"
+	"quillmesh.dev/quillmesh/internal/verify/record"
+)
+
+// doctor copies a record, letting alter change each event and add others before it.
+func doctor(t *testing.T, dir string, alter func(recorder int, e *record.Event) []record.Event) string {
+	t.Helper()
+	files, err := record.Find(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	doctored := t.TempDir()
+	for _, f := range files {
+		out, err := record.Create(doctored, f.Recorder, f.Part)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = f.Each(func(e record.Event) {
+			for _, added := range alter(f.Recorder, &e) {
+				out.Write(added)
+			}
+			out.Write(e)
+		})
+		if err := errors.Join(err, out.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return doctored
+}
+
+// delay moves an edit, a read or a watcher's event later.
+func delay(e *record.Event, by time.Duration) {
+	switch {
+	case e.Edit != nil:
+		e.Edit.BaseNewest += by
+		for i := range e.Edit.Attempts {
+			e.Edit.Attempts[i].Sent += by
+			e.Edit.Attempts[i].Done += by
+		}
+	case e.Read != nil:
+		e.Read.Sent, e.Read.Done = e.Read.Sent+by, e.Read.Done+by
+	case e.Watch != nil:
+		e.Watch.At += by
+	}
+}
+
+// TestDoctoredRecords plants the bugs that concern faults and time, which the model has none of, in a sound record.
+func TestDoctoredRecords(t *testing.T) {
+	t.Parallel()
+	load, dir := modelLoad(t, ""), t.TempDir()
+	load.Local = true
+	if err := Record(t.Context(), load, dir); err != nil {
+		t.Fatal(err)
+	}
+	mustBeRight(t, mustJudge(t, dir))
+
+	add := func(added record.Event) func(*record.Event) []record.Event {
+		return func(e *record.Event) []record.Event {
+			if e.End == nil {
+				return nil
+			}
+			return []record.Event{added}
+		}
+	}
+	change := func(alter func(*record.Event)) func(*record.Event) []record.Event {
+		return func(e *record.Event) []record.Event { alter(e); return nil }
+	}
+	attempts := func(alter func(*record.Attempt)) func(*record.Event) []record.Event {
+		return change(func(e *record.Event) {
+			for i := 0; e.Edit != nil && i < len(e.Edit.Attempts); i++ {
+				alter(&e.Edit.Attempts[i])
+			}
+		})
+	}
+	for rule, alter := range map[string]func(*record.Event) []record.Event{
+		"ack-alone":   add(record.Event{Fault: &record.Fault{To: time.Hour, Over: time.Hour, Isolated: []string{"a"}}}),
+		"no-recovery": add(record.Event{Fault: &record.Fault{Failure: "a1 is not ready"}}),
+		"slow-start":  add(record.Event{Fault: &record.Fault{Ready: 4 * time.Second}}),
+		"over-limit":  add(record.Event{Limit: &record.Limit{Call: record.Call{Status: 200}, Limit: 1}}),
+		"slow-answer": attempts(func(a *record.Attempt) { a.Done += 6 * time.Second }),
+		"early-day":   attempts(func(a *record.Attempt) { a.Day = "2200-01-01T00:00:00Z" }),
+		"wrong-answer": attempts(func(a *record.Attempt) {
+			if a.Refused() {
+				a.Status, a.Code = 410, "version_too_old"
+			}
+		}),
+		"stalled": attempts(func(a *record.Attempt) {
+			if a.Node == 0 {
+				a.Sent, a.Status, a.Code = 0, 503, "cut_off"
+			}
+		}),
+		"slow-convergence": change(func(e *record.Event) {
+			if e.Closing != nil {
+				e.Closing.Agreed += 4 * time.Second
+			}
+		}),
+		"hold": change(func(e *record.Event) {
+			if e.Ledger != nil {
+				e.Ledger.Totals.Held = 1
+			}
+		}),
+	} {
+		t.Run(rule, func(t *testing.T) {
+			mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return alter(e) })), rule)
+		})
+	}
+
+	t.Run("a record cut short is not judged", func(t *testing.T) {
+		if _, err := judge.Judge(doctor(t, dir, func(_ int, e *record.Event) []record.Event { e.End = nil; return nil })); err == nil {
+			t.Error("it was")
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package verify
+
+import (
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/internal/verify/drive"
+	"quillmesh.dev/quillmesh/internal/verify/judge"
+	"quillmesh.dev/quillmesh/internal/verify/record"
+	"quillmesh.dev/quillmesh/internal/verify/report"
+)
+
+// modelLoad starts three sites of the model, and returns a load for them.
+func modelLoad(t *testing.T, bug string) drive.Config {
+	m := &model{bug: bug, limit: 20_000, docs: map[string]*modelDoc{}}
+	load := drive.Config{
+		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 200, Duration: 1500 * time.Millisecond,
+		Watchers: 4, Limit: m.limit, Period: 24 * time.Hour, Patience: time.Minute,
+	}
+	if bug != "" {
+		load.Patience = 3 * time.Second // Some bugs never let the round close.
+	}
+	for _, site := range []string{"a", "b", "c"} {
+		server := httptest.NewServer(m.site(site))
+		t.Cleanup(server.Close)
+		load.Nodes = append(load.Nodes, record.Node{Site: site, Name: site + "1", URL: server.URL})
+	}
+	return load
+}
+
+func mustJudge(t *testing.T, dir string) *judge.Verdict {
+	t.Helper()
+	verdict, err := judge.Judge(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verdict
+}
+
+func printed(v *judge.Verdict) string {
+	var text strings.Builder
+	report.Round(&text, v)
+	return text.String()
+}
+
+func mustFind(t *testing.T, v *judge.Verdict, rule string) {
+	t.Helper()
+	if !slices.ContainsFunc(v.Findings, func(f *judge.Finding) bool { return f.Name == rule }) {
+		t.Errorf("the checker did not find %s:\n%s", rule, printed(v))
+	}
+}
+
+func mustBeRight(t *testing.T, v *judge.Verdict) {
+	t.Helper()
+	if len(v.Wrong()) > 0 || v.Count("edits acknowledged") == 0 {
+		t.Errorf("%s", printed(v))
+	}
+}
+
+func TestPlantedBugs(t *testing.T) {
+	t.Parallel()
+	for bug, rule := range map[string]string{
+		// 1. Durable
+		"drops edits":      "lost-edit",
+		"drops deletes":    "lost-edit",
+		"deletes too much": "lost-text",
+		// 2. Convergent
+		"merges in another order": "diverged",
+		"inserts at the start":    "order",
+		"is off by one":           "torn-text",
+		// 3. Causal
+		"shows effects before their causes": "missing-cause",
+		"hides its own writes":              "own-writes",
+		"ignores after":                     "after",
+		// 4. Never overspent
+		"overspends":                 "over-limit",
+		"forgets IDs":                "applied-twice",
+		"charges for retries":        "charged-twice",
+		"forgets to charge":          "wrong-charge",
+		"applies what it refuses":    "refusal-applied",
+		"loses a site's ledger rows": "ledgers-differ",
+		// 5. Honest
+		"labels an old text with a new version": "two-texts",
+		"understates its lag":                   "staleness",
+		"takes back what it showed": "vanished",
+		"shows edits in part": "part-edit",
+		"ignores fresh":                         "fresh",
+		"mislabels a watcher's edits":           "watch",
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			if err := Record(t.Context(), modelLoad(t, bug), dir); err != nil {
+				t.Fatal(err)
+			}
+			mustFind(t, mustJudge(t, dir), rule)
+		})
+	}
+}
+
+func TestSoundModelPassesRoundAfterRound(t *testing.T) {
+	t.Parallel()
+	driver, err := drive.New(modelLoad(t, ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var verdicts []*judge.Verdict
+	for range 2 {
+		dir := t.TempDir()
+		round, err := driver.Begin(t.Context(), dir)
+		if err == nil {
+			err = round.Load(t.Context())
+		}
+		if err == nil {
+			err = round.Finish(t.Context(), round.Now())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		verdicts = append(verdicts, mustJudge(t, dir))
+		mustBeRight(t, verdicts[len(verdicts)-1])
+	}
+	if err := report.Write(filepath.Join(t.TempDir(), "report.html"), verdicts); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRecordersWithClocksADayApart(t *testing.T) {
+	t.Parallel()
+	load, dir := modelLoad(t, ""), t.TempDir()
+	load.Recorders = 2
+	var recorders errgroup.Group
+	for i := range load.Recorders {
+		load := load
+		load.Recorder = i
+		recorders.Go(func() error { return Record(t.Context(), load, dir) })
+	}
+	if err := recorders.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	mustBeRight(t, mustJudge(t, doctor(t, dir, func(recorder int, e *record.Event) []record.Event {
+		if recorder == 1 {
+			delay(e, 24*time.Hour)
+		}
+		return nil
+	})))
+}
