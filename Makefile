@@ -1,4 +1,4 @@
-.PHONY: build test lint
+.PHONY: build test lint soak
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -17,3 +17,7 @@ internal/mcp/testdata/node_modules/.package-lock.json: internal/mcp/testdata/pac
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk
+
+# An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
+soak: build
+	./quillmesh verify --rounds 10 --duration 6m $(SOAK)

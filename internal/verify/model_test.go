@@ -46,7 +46,7 @@ type modelEdit struct {
 
 const (
 	alive = 1 << 30
-	lag   = 500 * time.Millisecond
+	lag   = 10 // In edits, so that the machine's speed does not decide what a site shows.
 )
 
 var modelDay = time.Now().UTC().Truncate(24 * time.Hour).Format(time.RFC3339)
@@ -71,14 +71,22 @@ func (d *modelDoc) parse(version string) (n int, ok bool) {
 	return n, d.version(n) == version
 }
 
-// newest is a site's version: all that is older than the lag, and all that it has owned up to.
+// newest is a site's version: all that it has owned up to, and at most the lag behind, unless edits have paused.
 func (d *modelDoc) newest(site string) int {
 	n := len(d.history)
-	for n > d.shown[site] && time.Since(d.history[n-1].at) < lag {
-		n--
+	if n > 0 && time.Since(d.history[n-1].at) < time.Second {
+		n = max(n-lag, d.shown[site])
 	}
 	d.shown[site] = n
 	return n
+}
+
+// age is the staleness of a version, in milliseconds.
+func (d *modelDoc) age(n int) int64 {
+	if n == len(d.history) {
+		return 0
+	}
+	return time.Since(d.history[n].at).Milliseconds() + 1
 }
 
 // apply puts each insert straight after its left neighbour at the base.
@@ -205,7 +213,11 @@ func (m *model) charge(d *modelDoc, e record.Request) {
 }
 
 func (m *model) read(site string, d *modelDoc, r *http.Request) any {
-	query, n, age := r.URL.Query(), d.newest(site), lag
+	if d == nil {
+		return refusal{404, "no_such_document"}
+	}
+	query, n := r.URL.Query(), d.newest(site)
+	age := d.age(n)
 	if after, ok := d.parse(query.Get("after")); ok && !m.planted("ignores after", d) {
 		n = max(n, after)
 	}
@@ -227,7 +239,7 @@ func (m *model) read(site string, d *modelDoc, r *http.Request) any {
 		from, _ = strconv.Atoi(query.Get("from"))
 		to, _ = strconv.Atoi(query.Get("to"))
 	}
-	return record.Text{Text: string(text[min(from, len(text)):min(to, len(text))]), Length: len(text), Version: d.version(n), Site: site, StalenessMS: age.Milliseconds()}
+	return record.Text{Text: string(text[min(from, len(text)):min(to, len(text))]), Length: len(text), Version: d.version(n), Site: site, Stale: age > 1000, StalenessMS: age}
 }
 
 // misread gives one site's text, rightly unless a bug says otherwise.
@@ -260,11 +272,11 @@ func (m *model) watch(site string, w http.ResponseWriter, r *http.Request) {
 		line, _ := json.Marshal(data)
 		fmt.Fprintf(w, "event: %s\ndata: %s\n\n", kind, line)
 	}
-	for sent := -1; r.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for sent := -1; r.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
 		m.mu.Lock()
 		d := m.docs[r.PathValue("doc")]
 		n, kind := d.newest(site), "change"
-		data := record.WatchData{Version: d.version(n)}
+		data, age := record.WatchData{Version: d.version(n)}, d.age(n)
 		if sent < 0 {
 			kind, data.Text, sent = "reset", string(d.text(n)), n
 		}
@@ -276,7 +288,7 @@ func (m *model) watch(site string, w http.ResponseWriter, r *http.Request) {
 		}
 		m.mu.Unlock()
 		send(kind, data)
-		send("status", record.WatchData{Version: data.Version, StalenessMS: lag.Milliseconds()})
+		send("status", record.WatchData{Version: data.Version, Stale: age > 1000, StalenessMS: age})
 		http.NewResponseController(w).Flush()
 		sent = n
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
@@ -20,11 +21,8 @@ import (
 func modelLoad(t *testing.T, bug string) drive.Config {
 	m := &model{bug: bug, limit: 20_000, docs: map[string]*modelDoc{}}
 	load := drive.Config{
-		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 200, Duration: 1500 * time.Millisecond,
+		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 3000, Duration: 100 * time.Millisecond, Clients: 8,
 		Watchers: 4, Limit: m.limit, Period: 24 * time.Hour, Patience: time.Minute,
-	}
-	if bug != "" {
-		load.Patience = 3 * time.Second // Some bugs never let the round close.
 	}
 	for _, site := range []string{"a", "b", "c"} {
 		server := httptest.NewServer(m.site(site))
@@ -32,6 +30,29 @@ func modelLoad(t *testing.T, bug string) drive.Config {
 		load.Nodes = append(load.Nodes, record.Node{Site: site, Name: site + "1", URL: server.URL})
 	}
 	return load
+}
+
+// oneRound runs a round, and gives the cluster the given time for each step of its closing.
+func oneRound(t *testing.T, driver *drive.Driver, patience time.Duration) *judge.Verdict {
+	t.Helper()
+	dir := t.TempDir()
+	round, err := driver.Begin(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	driver.Patience = patience
+	if err := errors.Join(round.Load(t.Context()), round.Finish(t.Context(), round.Now())); err != nil {
+		t.Fatal(err)
+	}
+	return mustJudge(t, dir)
+}
+
+func modelDriver(t *testing.T, bug string) *drive.Driver {
+	driver, err := drive.New(modelLoad(t, bug))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return driver
 }
 
 func mustJudge(t *testing.T, dir string) *judge.Verdict {
@@ -88,43 +109,24 @@ func TestPlantedBugs(t *testing.T) {
 		// 5. Honest
 		"labels an old text with a new version": "two-texts",
 		"understates its lag":                   "staleness",
-		"takes back what it showed": "vanished",
-		"shows edits in part": "part-edit",
+		"takes back what it showed":             "vanished",
+		"shows edits in part":                   "part-edit",
 		"ignores fresh":                         "fresh",
 		"mislabels a watcher's edits":           "watch",
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			if err := Record(t.Context(), modelLoad(t, bug), dir); err != nil {
-				t.Fatal(err)
-			}
-			mustFind(t, mustJudge(t, dir), rule)
+			mustFind(t, oneRound(t, modelDriver(t, bug), 3*time.Second), rule) // Some bugs never let the round close.
 		})
 	}
 }
 
 func TestSoundModelPassesRoundAfterRound(t *testing.T) {
 	t.Parallel()
-	driver, err := drive.New(modelLoad(t, ""))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var verdicts []*judge.Verdict
-	for range 2 {
-		dir := t.TempDir()
-		round, err := driver.Begin(t.Context(), dir)
-		if err == nil {
-			err = round.Load(t.Context())
-		}
-		if err == nil {
-			err = round.Finish(t.Context(), round.Now())
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		verdicts = append(verdicts, mustJudge(t, dir))
-		mustBeRight(t, verdicts[len(verdicts)-1])
+	driver := modelDriver(t, "")
+	verdicts := []*judge.Verdict{oneRound(t, driver, time.Minute), oneRound(t, driver, time.Minute)}
+	for _, verdict := range verdicts {
+		mustBeRight(t, verdict)
 	}
 	if err := report.Write(filepath.Join(t.TempDir(), "report.html"), verdicts); err != nil {
 		t.Error(err)

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
 
@@ -34,6 +36,7 @@ type Config struct {
 	Size     int
 	Rate     float64 // Edits a second, open loop.
 	Duration time.Duration
+	Clients  int // The most edits under way at once; without limit if zero.
 	Watchers int
 
 	Limit        int64
@@ -153,8 +156,7 @@ func (r *Round) Write(event record.Event) { r.main.Write(event) }
 
 // Load runs the clients for the round's duration, and returns once every request has ended.
 func (r *Round) Load(ctx context.Context) error {
-	running, stop := context.WithTimeout(ctx, r.Duration-r.Now())
-	defer stop()
+	running, stop := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	errs := make([]error, r.Watchers+1)
 	for i := range r.Watchers {
@@ -166,14 +168,20 @@ func (r *Round) Load(ctx context.Context) error {
 		wg.Go(func() { r.changeLimits(ctx, running) })
 	}
 	// A slow machine makes its edits late, not fewer.
+	var clients errgroup.Group
+	if r.Clients > 0 {
+		clients.SetLimit(r.Clients)
+	}
 	for i := range int(r.Rate * r.Duration.Seconds()) {
 		if !sleep(ctx, time.Duration(float64(i)/r.Rate*float64(time.Second))-r.Now()) {
 			break
 		}
-		wg.Go(func() { r.newClient(uint64(i)).work(ctx) })
+		clients.Go(func() error { r.newClient(uint64(i)).work(ctx); return ctx.Err() })
 	}
+	err := clients.Wait()
+	stop()
 	wg.Wait()
-	return errors.Join(append(errs, ctx.Err())...)
+	return errors.Join(append(errs, err)...)
 }
 
 // Finish completes the record. Recorder 0 first records how the round ended, given when the last fault and edit did.

@@ -91,7 +91,7 @@ func (r *Round) watch(ctx context.Context, i int) error {
 }
 
 func (w *watcher) follow(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second+w.upTo(min(w.Duration, time.Minute)))
+	ctx, cancel := context.WithTimeout(ctx, time.Second+w.upTo(time.Minute))
 	defer cancel()
 	silence := time.AfterFunc(timeout, cancel)
 	defer silence.Stop()
