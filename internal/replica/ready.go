@@ -38,8 +38,6 @@ type Ready struct {
 	FreshAt mesh.Instant
 	Answers []Answer
 	Asks    []pool.Ask
-	// Report is for every node's pool.Board, if it has changed. It is already on this node's.
-	Report *pool.Report
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
 	// Wake is how soon Ready wants to be called again, even without input.

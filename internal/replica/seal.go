@@ -56,11 +56,14 @@ func (s *seal) sign(doc string, v mesh.Vector) uint64 {
 // version names a state of a document. It is signed because a vector that no
 // site ever held would corrupt the text's index.
 func (s *seal) version(doc string, v mesh.Vector) string {
-	signature := s.sign(doc, v)
+	return versionEncoding.EncodeToString(s.spell(v, s.sign(doc, v)))
+}
+
+func (s *seal) spell(v mesh.Vector, signature uint64) []byte {
 	s.scratch = s.scratch[:0]
 	s.scratch.Vector(v)
 	s.scratch.Fixed64(signature)
-	return versionEncoding.EncodeToString(s.scratch)
+	return s.scratch
 }
 
 func (s *seal) parse(doc, version string) (v mesh.Vector, ok bool) {
@@ -71,7 +74,9 @@ func (s *seal) parse(doc, version string) (v mesh.Vector, ok bool) {
 	n, err := versionEncoding.Decode(buffer[:], []byte(version))
 	r := wire.NewReader(buffer[:n])
 	v, signature := r.Vector(), r.Fixed64()
-	return v, err == nil && r.End() == nil && signature == s.sign(doc, v)
+	// Base64 skips newlines and varints can be padded, but a version has one spelling, the shortest.
+	shortest := versionEncoding.EncodedLen(len(s.spell(v, signature)))
+	return v, err == nil && r.End() == nil && len(version) == shortest && signature == s.sign(doc, v)
 }
 
 // key is the same for every copy of a request, wherever it was logged.

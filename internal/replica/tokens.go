@@ -70,7 +70,6 @@ func (r *Replica) report() {
 	}
 	if report, changed := r.state.account.Report(); changed {
 		r.config.Board.Merge(report)
-		r.out.Report = &report
 	}
 }
 
