@@ -100,8 +100,7 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 
 // insert places text after the segment left, which ends at c. It leaves c after the text.
 func (m *merge) insert(c *cursor, left segment, text string) {
-	g := gap{merge: m, start: *c, end: *c, left: left}
-	g.right = m.nextInserted(&g.end, &m.base)
+	g := m.gapAfter(*c, left)
 	var found bool
 	if *c, found = g.position(); found {
 		m.addCopy(*c, &g.end)

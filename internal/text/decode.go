@@ -133,6 +133,7 @@ type leafDecoder struct {
 	*Doc
 	part          part
 	recents       recents
+	kind          int // of the last segment
 	live, deleted []byte
 	out           packer
 }
@@ -144,7 +145,7 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 	}
 	for counts := dec.part[colCounts]; len(counts.Rest()) > 0 && !dec.part.failed(); {
 		dec.out.segments, dec.out.data = dec.out.segments[:0], dec.out.data[:0]
-		for range counts.Below(uint64(len(dec.part[colFlags].Rest())) + 1) {
+		for range counts.Below(uint64(2 * dec.shape.leafSegments)) {
 			dec.segment()
 		}
 		if len(dec.out.segments) == 0 && len(leaves) > 0 {
@@ -159,24 +160,28 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 }
 
 func (dec *leafDecoder) segment() {
-	flags, start := dec.part[colFlags].Below(flagLimit), len(dec.out.data)
-	s := segment{ins: dec.dot(colIns), del: never}
+	before, start := dec.kind, len(dec.out.data)
+	flags := int(dec.part[colFlags+before].Below(flagLimit))
+	dec.kind = flags % kinds
+	both := before*kinds + dec.kind
+	s := segment{ins: dec.dot(colIns + both), del: never}
 	if flags&flagHead != 0 {
 		s.bits |= head
-		dec.pair(dec.origin(colLeft), dec.origin(colRight))
+		left := dec.origin(colLeft + before)
+		dec.pair(left, dec.origin(rightColumn(flags, left)))
 	}
 	if flags&flagGlued != 0 {
 		s.bits |= glued
 	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
-		s.del, source = dec.deletion(), &dec.deleted
+		s.del, source = dec.deletion(colDel+both), &dec.deleted
 	}
 	if flags&flagRedeleted != 0 {
 		s.bits |= redeleted
-		dec.pair(dec.deletion(), dec.deletion())
+		dec.pair(dec.deletion(colDel), dec.deletion(colDel))
 	}
-	size := dec.part[colSizes].Below(uint64(min(len(*source), maxLength)) + 1)
+	size := dec.part[colSizes+dec.kind].Below(uint64(min(len(*source), maxLength)) + 1)
 	text := (*source)[:size]
 	*source = (*source)[size:]
 	if size > 0 && !utf8.RuneStart(text[0]) || s.ins == never || s.is(redeleted) && s.del == never {
@@ -201,8 +206,8 @@ func (dec *leafDecoder) origin(column int) dot {
 	return d
 }
 
-func (dec *leafDecoder) deletion() dot {
-	d := dec.dot(colDel)
+func (dec *leafDecoder) deletion(column int) dot {
+	d := dec.dot(column)
 	if !d.real() && d != never {
 		dec.part.fail()
 	}

@@ -2,7 +2,6 @@ package text
 
 import (
 	"hash/crc32"
-	"slices"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -30,36 +29,40 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // The columns of a part of records.
 const (
-	colWho    = iota // and the next: author, then the record's flags
-	colKeys   = iota + 1
-	colCopies // age and site of two more dots
-	recordColumns
+	colWho        = 0 // spread: author, then the record's flags
+	colKeys       = colWho + 2
+	colCopies     = colKeys + 1 // age and site of two more dots
+	recordColumns = colCopies + 1
 )
 
 // The columns of a part of leaves.
 const (
-	colCounts = iota // of each leaf's segments
-	colFlags
-	colSizes // of text, in bytes
-	colIns   // a dot code, as are the next three
-	colDel
-	colLeft
-	colRight
-	colAuthors            // and the next
-	colDots    = iota + 1 // and the next two: age and site
-	colLive    = iota + 3 // text
-	colDeleted
-	leafColumns
+	colCounts   = 0                    // of each leaf's segments
+	colFlags    = colCounts + 1        // by the kind of the segment before
+	colSizes    = colFlags + kinds     // of text in bytes, by kind
+	colIns      = colSizes + kinds     // dot codes, by this kind and the one before
+	colDel      = colIns + kinds*kinds // the same
+	colLeft     = colDel + kinds*kinds // dot codes, by the kind before
+	colRight    = colLeft + kinds      // dot codes, by whether the head is glued and its left origin settled
+	colAuthors  = colRight + kinds     // spread
+	colDots     = colAuthors + 2       // spread: age and site
+	colLive     = colDots + 3          // text
+	colDeleted  = colLive + 1
+	leafColumns = colDeleted + 1
 )
 
 // The bits of colFlags.
 const (
 	flagHead = 1 << iota
-	flagGlued
 	flagDeleted
+	flagGlued
 	flagRedeleted
 	flagLimit
 )
+
+// A segment's kind is its first two flags. Each kind has its own habits,
+// which compress better in a column of their own.
+const kinds = 4
 
 // A dot code is one of these, or codeRecent plus a rank among the recents.
 const (
@@ -163,17 +166,11 @@ type leafEncoder struct {
 	*Frozen
 	columns [leafColumns]wire.Writer
 	recents recents
+	kind    int // of the last segment
 }
 
 func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
 	e := leafEncoder{Frozen: f, recents: noRecents()}
-	segments := 0
-	for _, l := range leaves {
-		segments += len(l.segments)
-	}
-	for _, c := range []int{colFlags, colSizes, colIns, colDel} {
-		e.columns[c] = slices.Grow(e.columns[c], segments)
-	}
 	for _, l := range leaves {
 		e.columns[colCounts].Count(len(l.segments))
 		for s, body := range l.all() {
@@ -183,31 +180,45 @@ func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
 	return pack(e.columns[:])
 }
 
+func flagsOf(s *segment) (flags int) {
+	for i, set := range [...]bool{s.is(head), s.del != never, s.is(glued), s.is(redeleted)} {
+		if set {
+			flags |= 1 << i
+		}
+	}
+	return flags
+}
+
+func rightColumn(flags int, left dot) int {
+	column := colRight + flags&flagGlued/flagGlued
+	if left.real() {
+		column += 2
+	}
+	return column
+}
+
 func (e *leafEncoder) segment(s *segment, body []byte) {
-	var flags byte
-	e.dot(colIns, s.ins)
+	flags, before := flagsOf(s), e.kind
+	e.kind = flags % kinds
+	both := before*kinds + e.kind
+	e.columns[colFlags+before].Byte(byte(flags))
+	e.dot(colIns+both, s.ins)
 	if s.is(head) {
 		left, right := origins(body)
-		e.dot(colLeft, left)
-		e.dot(colRight, right)
-		flags |= flagHead
-	}
-	if s.is(glued) {
-		flags |= flagGlued
+		e.dot(colLeft+before, left)
+		e.dot(rightColumn(flags, left), right)
 	}
 	text := &e.columns[colLive]
 	if s.del != never {
-		e.dot(colDel, s.del)
-		flags, text = flags|flagDeleted, &e.columns[colDeleted]
+		e.dot(colDel+both, s.del)
+		text = &e.columns[colDeleted]
 	}
 	if s.is(redeleted) {
 		ds := s.deletions(body)
 		e.dot(colDel, ds[1])
 		e.dot(colDel, ds[2])
-		flags |= flagRedeleted
 	}
-	e.columns[colFlags].Byte(flags)
-	e.columns[colSizes].Count(len(s.text(body)))
+	e.columns[colSizes+e.kind].Count(len(s.text(body)))
 	*text = append(*text, s.text(body)...)
 }
 

@@ -15,12 +15,12 @@ import (
 type history struct {
 	order      []child // in document order
 	free       []child
-	settled    []int32 // by child, as are the next three
+	settled    []int32 // by child, as are the next two
 	newest     []int32
-	scratch    []int32
 	zeros      []int32
 	settledSum int
 	logs       [mesh.Sites][]page
+	survey     survey
 }
 
 // child names a leaf within its block, or a block. It stays the same as others come and go.
@@ -54,12 +54,13 @@ func (x *exception) voidAt(v *view) bool { return v.has(x.unless[0]) || v.has(x.
 
 // adopt adds an empty child at a rank.
 func (h *history) adopt(rank int) child {
+	h.survey.valid = false
 	id := child(len(h.settled))
 	if last := len(h.free) - 1; last >= 0 {
 		id, h.free = h.free[last], h.free[:last]
 	} else {
 		h.settled, h.newest = append(h.settled, 0), append(h.newest, 0)
-		h.scratch, h.zeros = append(h.scratch, 0), append(h.zeros, 0)
+		h.zeros = append(h.zeros, 0)
 		for _, log := range h.logs {
 			for i := range log {
 				log[i].widen()
@@ -88,6 +89,7 @@ func (h *history) disown(rank int) {
 
 // add logs a change by a site's newest edit.
 func (h *history) add(d dot, c child, delta int) {
+	h.survey.valid = false // it may share the totals that change here
 	p := h.lastPage(d)
 	p.put(len(p.events), d, c, delta)
 	p.totals[c] += int32(delta)
@@ -107,7 +109,7 @@ func (h *history) lastPage(d dot) *page {
 	}
 	p := &(*log)[len(*log)-1]
 	n := len(p.events)
-	if n+len(p.exceptions) < 64+len(h.order) || p.first == d || n > 0 && p.events[n-1].dot == d {
+	if n+len(p.exceptions) < 128+3*len(h.order)/2 || p.first == d || n > 0 && p.events[n-1].dot == d {
 		return p
 	}
 	next := page{first: d, events: p.events[:0], totals: slices.Clone(p.totals), sum: p.sum, upTo: p.upTo}
@@ -156,6 +158,9 @@ func (p *page) except(x exception, now mesh.Vector) {
 
 // pageOf finds the page for d in a log that is not empty.
 func pageOf(log []page, d dot) int {
+	if last := len(log) - 1; !log[last].first.after(d) {
+		return last
+	}
 	i := 0
 	for n := len(log); n > 1; n -= n / 2 {
 		if !log[i+n/2].first.after(d) {
@@ -178,15 +183,29 @@ func (p *page) through(d dot) int {
 	return i
 }
 
-// nearest returns the totals closest to d, which is on page i, and the events
-// to add to them (sign 1) or take from them (sign -1).
-func nearest(log []page, i int, d dot) (totals *page, events []event, sign int32) {
+// replay adds to lengths the difference between a log at d, which is on page i,
+// and the nearer end of that page. It returns the page that ends there.
+// A plain scan beats bisecting first: these events are seldom in the cache.
+func replay(log []page, i int, d dot, lengths []int32) (base *page, sum int) {
 	p := &log[i]
-	k := p.through(d)
-	if i > 0 && 2*k < len(p.events) {
-		return &log[i-1], p.events[:k], 1
+	if 0 < i && i+1 < len(log) && d-p.first < log[i+1].first-d {
+		for _, e := range p.events {
+			if e.dot.after(d) {
+				break
+			}
+			lengths[e.child] += int32(e.delta)
+			sum += int(e.delta)
+		}
+		return &log[i-1], sum
 	}
-	return p, p.events[k:], -1
+	for _, e := range slices.Backward(p.events) {
+		if !e.dot.after(d) {
+			break
+		}
+		lengths[e.child] -= int32(e.delta)
+		sum -= int(e.delta)
+	}
+	return p, sum
 }
 
 // exceptionsAt visits the exceptions of these pages that count at v. There are few:
@@ -205,24 +224,44 @@ func exceptionsAt(pages []page, v *view, visit func(*exception)) {
 	}
 }
 
-// length is the length of all the children together at v.
-func (h *history) length(v *view) int {
-	n := h.settledSum
+// survey is the children's lengths at one version: each is the sum of its entries in rest and totals.
+// A history keeps its last, since an edit asks about its base at least twice.
+type survey struct {
+	at     mesh.Vector
+	valid  bool
+	sum    int
+	rest   []int32
+	totals [mesh.Sites][]int32
+}
+
+func (h *history) surveyAt(v *view) *survey {
+	s := &h.survey
+	if s.valid && s.at == v.vector {
+		return s
+	}
+	s.at, s.valid, s.sum, s.rest = v.vector, true, h.settledSum, append(s.rest[:0], h.settled...)
+	var pages [mesh.Sites]int // all found first, so that their cache misses overlap
 	for site, log := range h.logs {
-		if len(log) == 0 {
+		if len(log) > 0 {
+			pages[site] = pageOf(log, v.last[site])
+		}
+	}
+	for site, log := range h.logs {
+		if s.totals[site] = h.zeros; len(log) == 0 {
 			continue
 		}
-		i := pageOf(log, v.last[site])
-		p, events, sign := nearest(log, i, v.last[site])
-		tail := 0
-		for _, e := range events {
-			tail += int(e.delta)
-		}
-		n += p.sum + int(sign)*tail
-		exceptionsAt(log[:i+1], v, func(x *exception) { n += int(x.delta) })
+		p, sum := replay(log, pages[site], v.last[site], s.rest)
+		s.totals[site], s.sum = p.totals, s.sum+p.sum+sum
+		exceptionsAt(log[:pages[site]+1], v, func(x *exception) {
+			s.rest[x.child] += x.delta
+			s.sum += int(x.delta)
+		})
 	}
-	return n
+	return s
 }
+
+// length is the length of all the children together at v.
+func (h *history) length(v *view) int { return h.surveyAt(v).sum }
 
 // seek finds the child that holds code point k of the text at v. It also returns
 // k's index in that child, and how much of the newest text comes before it.
@@ -230,21 +269,8 @@ func (h *history) seek(v *view, k int) (rank, rest, newest int) {
 	if len(h.order) == 1 {
 		return 0, k, 0
 	}
-	lengths := h.scratch
-	copy(lengths, h.settled)
-	totals := [mesh.Sites][]int32{h.zeros, h.zeros, h.zeros}
-	for site, log := range h.logs {
-		if len(log) == 0 {
-			continue
-		}
-		i := pageOf(log, v.last[site])
-		p, events, sign := nearest(log, i, v.last[site])
-		for _, e := range events {
-			lengths[e.child] += sign * int32(e.delta)
-		}
-		totals[site] = p.totals
-		exceptionsAt(log[:i+1], v, func(x *exception) { lengths[x.child] += x.delta })
-	}
+	s := h.surveyAt(v)
+	lengths, totals := s.rest, &s.totals
 	n := len(lengths)
 	t0, t1, t2, now := totals[0][:n], totals[1][:n], totals[2][:n], h.newest[:n]
 	for rank, c := range h.order {
@@ -268,6 +294,7 @@ func (h *history) newestBefore(rank int) (n int) {
 
 // forget drops the events that every usable version includes.
 func (h *history) forget(horizon *view) {
+	h.survey = survey{rest: h.survey.rest}
 	for site := range h.logs {
 		log := h.logs[site]
 		if len(log) == 0 {

@@ -151,7 +151,7 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 	offset := 0
 	for i := range l.segments {
 		s := &l.segments[i]
-		n := s.length() & v.lacks(s.del) &^ v.lacks(s.ins) // no branch to mispredict
+		n := s.plainLength(v)
 		if s.is(copied | redeleted) {
 			n = r.lengthAt(v, s, l.data[offset:])
 		}
@@ -170,7 +170,11 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 func (r *register) appendText(out []byte, l *leaf, v *view, p place, skip, count int) ([]byte, int) {
 	for body := l.data[p.offset:]; p.segment < len(l.segments) && count > 0; p.segment++ {
 		s := &l.segments[p.segment]
-		if n := r.lengthAt(v, s, body); n > skip {
+		n := s.plainLength(v)
+		if s.is(copied | redeleted) {
+			n = r.lengthAt(v, s, body)
+		}
+		if n > skip {
 			text, take := s.text(body), min(count, n-skip)
 			if take < n {
 				text = text[byteOffset(text, n, skip):byteOffset(text, n, skip+take)]

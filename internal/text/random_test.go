@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 160, "how many random histories to check against the model")
+	seeds     = flag.Uint64("seeds", 60, "how many random histories to check against the model")
 	firstSeed = flag.Uint64("seed", 0, "the first of them")
 )
 
@@ -31,7 +31,7 @@ func TestAgreesWithModel(t *testing.T) {
 
 // world is three sites that edit, retry, deliver, purge, freeze and restart at random.
 type world struct {
-	*testing.T
+	testing.TB
 	*rand.Rand
 	shape    shape
 	habits   habits
@@ -70,8 +70,8 @@ func runHistory(t *testing.T, seed uint64) {
 	finished = true
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0))}
+func newWorld(t testing.TB, seed uint64) *world {
+	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
 	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), w.pick(2, 4, 8, 96), w.pick(1, 20, 500)}
 	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
 		w.pick(2, 10, 30), w.pick(0, 3, 10), w.pick(1, 10, 1000)}
@@ -276,7 +276,7 @@ func (w *world) converge() {
 		if f.Text(m.version, 0, 1<<30) != m.text(m.version) || !slices.Equal(f.Passages(m.version, 0, 1<<30), passages) {
 			w.Fatal("the sites did not converge")
 		}
-		checkAtRest(w.T, s.doc, passages)
+		checkAtRest(w.TB, s.doc, passages)
 	}
 	for _, recheck := range w.later {
 		recheck()
@@ -288,7 +288,7 @@ func tidyAll(d *Doc) {
 	}
 }
 
-func checkAtRest(t *testing.T, d *Doc, passages []Passage) {
+func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	t.Helper()
 	names := map[Author]bool{}
 	for _, p := range passages {

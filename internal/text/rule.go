@@ -8,9 +8,20 @@ package text
 // deleted or not. Within a gap, the dot of an origin's edit is enough to identify it.
 type gap struct {
 	*merge
-	start, end  cursor
-	left, right segment
-	names       map[dot]bool // of the inserts in the gap, once they are needed
+	start, end     cursor
+	right          segment
+	swept, unswept [2]dot       // what the leaves on each side of the sweep call left and right
+	names          map[dot]bool // of the inserts in the gap, once they are needed
+}
+
+// gapAfter returns the gap after the segment left, which ends at c.
+func (m *merge) gapAfter(c cursor, left segment) gap {
+	g := gap{merge: m, start: c, end: c}
+	g.right = m.nextInserted(&g.end, &m.base)
+	target, done := viewOf(m.sweep.target), viewOf(m.sweep.done)
+	g.swept = [2]dot{m.originName(&left, &target), m.originName(&g.right, &target)}
+	g.unswept = [2]dot{m.originName(&left, &done), m.originName(&g.right, &done)}
+	return g
 }
 
 // verdict says how an insert in the gap stands to the new one.
@@ -94,8 +105,11 @@ func (g *gap) byKey(s *segment) verdict {
 
 // origins names the new insert's origins as the heads of one leaf would.
 func (g *gap) origins(a address) (left, right dot) {
-	swept := viewOf(g.sweep.horizonOf(a))
-	return g.originName(&g.left, &swept), g.originName(&g.right, &swept)
+	names := &g.unswept
+	if a.before(g.sweep.next) {
+		names = &g.swept
+	}
+	return names[0], names[1]
 }
 
 // originName is what a leaf that has been purged up to swept calls a neighbour.

@@ -36,10 +36,11 @@ func (s *segment) is(flags uint16) bool { return s.bits&flags != 0 }
 
 // newest is the length that s has in the newest text.
 func (s *segment) newest() int {
+	n := s.length()
 	if s.del != never {
-		return 0
+		n = 0
 	}
-	return s.length()
+	return n
 }
 
 // deletionsAt is where in its body a segment's further deletions are, or would go.
@@ -73,6 +74,10 @@ func putPair(b []byte, first, second dot) {
 func (r *register) inserted(v *view, s *segment) bool {
 	return v.has(s.ins) || s.is(copied) && v.hasAny(r.copiesOf(s.ins))
 }
+
+// plainLength is lengthAt for a segment that is neither copied nor redeleted.
+// It is for the hottest loops, and has no branch to mispredict.
+func (s *segment) plainLength(v *view) int { return s.length() & v.lacks(s.del) &^ v.lacks(s.ins) }
 
 // lengthAt is the length that s has in the text at v.
 func (r *register) lengthAt(v *view, s *segment, body []byte) int {

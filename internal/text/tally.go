@@ -182,6 +182,7 @@ func (h *history) pageFor(d dot) *page {
 // move credits all that t accounts for to one child instead of another.
 // It costs a little for each change and for each page, but never reads a whole log.
 func (h *history) move(t *tally, from, to child) {
+	h.survey.valid = false
 	moved := int32(t.settledSum())
 	h.settled[from] -= moved
 	h.settled[to] += moved

@@ -16,13 +16,6 @@ type sweep struct {
 // A sweep reads the whole document, so it waits until it can free this share of the window.
 const sweepShare = 16
 
-func (s *sweep) horizonOf(a address) mesh.Vector {
-	if a.before(s.next) {
-		return s.target
-	}
-	return s.done
-}
-
 // Settle raises the horizon. Every later base must include h, and so must Version.
 func (d *Doc) Settle(h mesh.Vector) { d.horizon = d.horizon.Join(h) }
 
@@ -36,6 +29,7 @@ func (d *Doc) Tidy() (more bool) {
 		s.target, s.behind, s.ahead = d.horizon, near, never
 	}
 	p := purge{Doc: d, done: viewOf(s.done), target: viewOf(s.target)}
+	p.reach = d.reach(&p.target)
 	for work := 0; work < d.shape.tidySegments; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
@@ -61,6 +55,7 @@ func (d *Doc) worthSweeping() bool {
 type purge struct {
 	*Doc
 	done, target view
+	reach        view // of target
 }
 
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.
@@ -151,7 +146,7 @@ func (p *purge) settle(out *packer, s segment, body []byte, keepDot, beforeSettl
 func (p *purge) rename(b []byte, nearest dot) {
 	if origin := getDot(b); origin == nearest {
 		putDot(b, near)
-	} else if p.includes(&p.target, origin) {
+	} else if p.reach.has(origin) && p.includes(&p.target, origin) {
 		putDot(b, far)
 	}
 }

@@ -12,7 +12,7 @@ type shape struct {
 	tidySegments int // purged by one call of Tidy
 }
 
-var usualShape = shape{segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, blockLeaves: 96, tidySegments: 8192}
+var usualShape = shape{segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, blockLeaves: 96, tidySegments: 12_000}
 
 // fill is how full a leaf of this size is, in percent.
 func (s *shape) fill(segments, bytes int) int {

@@ -1,0 +1,137 @@
+package text
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+type trace struct {
+	Kind, StartContent, EndContent string
+	Txns                           []struct {
+		Agent   mesh.Site
+		Parents []int
+		Patches [][3]any
+	}
+}
+
+func readTrace(t *testing.T, name string) (tr trace) {
+	f, err := os.Open("../../../shared/data/" + name + ".json.gz")
+	if errors.Is(err, fs.ErrNotExist) {
+		t.Skip("the editing traces are not in ../shared/data")
+	}
+	defer must(f, err).Close()
+	if err := json.NewDecoder(must(gzip.NewReader(f))).Decode(&tr); err != nil {
+		t.Fatal(err)
+	}
+	return tr
+}
+
+func TestRealTraces(t *testing.T) {
+	for _, name := range []string{"seph-blog1", "sveltecomponent", "friendsforever"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr, d := readTrace(t, name), New()
+			write(d, Patch{Insert: tr.StartContent})
+			start, base := d.Version(), d.Version()
+			after := make([]mesh.Vector, len(tr.Txns))
+			for i, txn := range tr.Txns {
+				if tr.Kind == "concurrent" {
+					base = start
+				}
+				for _, parent := range txn.Parents {
+					base = base.Join(after[parent])
+				}
+				for _, p := range txn.Patches {
+					patch := Patch{int(p[0].(float64)), int(p[1].(float64)), p[2].(string)}
+					d.Apply(&Edit{Site: txn.Agent, Base: base, Seen: base, Key: uint64(txn.Agent)<<32 | d.Version().Sum(), Patches: []Patch{patch}})
+					base[txn.Agent]++
+				}
+				if after[i] = base; i > 2000 {
+					d.Settle(after[i-2000])
+					d.Tidy()
+				}
+			}
+			if f := must(Decode(d.Freeze().Encode())).Freeze(); f.Text(f.Version(), 0, 1<<30) != tr.EndContent {
+				t.Error("the text differs from the trace's")
+			}
+		})
+	}
+}
+
+// Sizes past 32,767 are where the histories' events divide.
+func TestLargePasteEditedAndDeleted(t *testing.T) {
+	d, r := New(), rand.New(rand.NewPCG(1, 2))
+	write(d, Patch{Insert: "[]"})
+	paste := strings.Repeat("§ naïve 条款 😀 ", 100_000)
+	write(d, Patch{At: 1, Insert: paste})
+	pasted, chars := d.Version(), []rune("["+paste+"]")
+	d.Apply(&Edit{Site: 1, Base: pasted, Patches: []Patch{{At: 1, Delete: len(chars) - 2}}})
+	var patches []Patch
+	for at := 1; at < len(chars)-9; at += 5 + r.IntN(5000) {
+		patches = append(patches, Patch{at, 3, "é"})
+	}
+	d.Apply(&Edit{Site: 2, Base: pasted, Key: 7, Patches: patches})
+
+	rewritten, _ := patched(string(chars), patches)
+	for _, d := range []*Doc{d, must(Decode(d.Freeze().Encode()))} {
+		for at, want := range map[mesh.Vector]string{
+			pasted: string(chars), {2, 1, 0}: "[]", {2, 0, 1}: rewritten, {2, 1, 1}: "[" + strings.Repeat("é", len(patches)) + "]",
+		} {
+			want := []rune(want)
+			from := len(want) / 2
+			if d.Len(at) != len(want) || d.Slice(at, from, len(want)) != string(want[from:]) {
+				t.Errorf("the text at %v is wrong", at)
+			}
+		}
+		d.Settle(d.Version())
+		tidyAll(d)
+		if size := len(d.Freeze().Encode()); size > 1000 || len(d.blocks) > 1 {
+			t.Errorf("%d bytes in %d blocks are left after the purge", size, len(d.blocks))
+		}
+	}
+}
+
+func TestNamesGoWithTheirText(t *testing.T) {
+	d := New()
+	write(d, Patch{Insert: "kept."})
+	for i := range 1000 {
+		d.Apply(&Edit{Base: d.Version(), Author: Author{Name: fmt.Sprint(i)}, Patches: []Patch{{4, 1, "!"}}})
+		d.Settle(d.Version())
+		tidyAll(d)
+	}
+	got := fmt.Sprint(d.Freeze().Passages(d.Version(), 0, 5))
+	if want := "[{0 4 {ann false} false} {4 5 {999 false} false}]"; got != want || d.names.count > 3 {
+		t.Errorf("%d names for passages %s; want 3 at most for %s", d.names.count, got, want)
+	}
+}
+
+// The three sites of the load generator use the usual shape, which the model is too slow to fill.
+func TestLoadIsTheSameWithAndWithoutPurging(t *testing.T) {
+	l := load{perSecond: 100, writers: 550, window: 7000, edits: 25_000}
+	purged, unpurged := New(), New()
+	var behind trail
+	for i, e := range l.generate() {
+		if got, want := purged.Apply(e), unpurged.Apply(e); got.Overlap != want.Overlap || !slices.Equal(got.Patches, want.Patches) {
+			t.Fatalf("edit %d made %v, but %v without purging", i, got, want)
+		}
+		if behind.follow(purged, l.window) {
+			purged.Tidy()
+		}
+		if i%10_000 == 9999 {
+			purged = must(Decode(purged.Freeze().Encode()))
+		}
+	}
+	if at := purged.Horizon(); purged.Slice(at, 0, 1<<30) != unpurged.Freeze().Text(at, 0, 1<<30) {
+		t.Error("the texts at the horizon differ")
+	}
+}
