@@ -48,7 +48,8 @@ func (u *update) deliver(r *Replica, from Address) {
 	if !r.hear(from.Site, &u.progress) {
 		return
 	}
-	if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {
+	if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) {
+		// The last one heard of, not the highest: the only holder of that may be gone.
 		r.ahead = u.epoch
 	}
 	for _, run := range u.runs {
