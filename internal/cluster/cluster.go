@@ -41,6 +41,9 @@ const MaxLimit = 1 << 60
 // MinPeriod is the shortest pool day.
 const MinPeriod = 100 * time.Millisecond
 
+// MaxPeriod is the longest. It keeps today from being day 0, which stands for "not known yet".
+const MaxPeriod = 10 * 365 * 24 * time.Hour
+
 var name = regexp.MustCompile(`^[^/=\pC]{1,100}$`)
 
 // ParsePeer reads a --peer flag, SITE/NODE=HOST:PORT.
@@ -58,8 +61,8 @@ func (c Cluster) Check() error {
 	if c.PoolLimit < 0 || c.PoolLimit > MaxLimit {
 		return fmt.Errorf("the pool limit is %d: it must be from 0 to %d", c.PoolLimit, int64(MaxLimit))
 	}
-	if c.PoolPeriod < MinPeriod {
-		return fmt.Errorf("the pool period is %v: it must be at least %v", c.PoolPeriod, MinPeriod)
+	if c.PoolPeriod < MinPeriod || c.PoolPeriod > MaxPeriod {
+		return fmt.Errorf("the pool period is %v: it must be at least %v, and at most ten years", c.PoolPeriod, MinPeriod)
 	}
 	seen := map[string]bool{}
 	for _, n := range c.Nodes {
