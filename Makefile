@@ -19,5 +19,6 @@ internal/mcp/testdata/node_modules/.package-lock.json: internal/mcp/testdata/pac
 include web/web.mk
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
-soak: build
-	./quillmesh verify --rounds 10 --duration 6m $(SOAK)
+soak:
+	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
+	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)

@@ -3,12 +3,15 @@ package main
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +33,8 @@ func init() {
 		Short: "Check every promise from outside, while nodes fail under load",
 		Long: `Starts a cluster on this machine, loads it through the public API, breaks it with faults drawn from a seed,
 records all that clients send and get back, and judges the record. docs/promises.md says what is checked.
-The folder keeps report.html, the nodes' logs, and the record of any round that broke a rule.`,
+The folder keeps report.html, the nodes' logs, and the record of any round that broke a rule.
+Slow, full and failing disks are drawn only if the program was built with "-tags faults".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, check, lateOK) },
 	}
@@ -43,6 +47,7 @@ The folder keeps report.html, the nodes' logs, and the record of any round that 
 	flags.StringSliceVar(&check.Faults, "faults", nil, "draw only these kinds: "+strings.Join(storm.Kinds(), ", "))
 	flags.DurationVar(&check.Longest, "longest-fault", 7*time.Second, "how long a fault may last; 0 for no faults")
 	flags.Int64Var(&check.Load.Limit, "pool-limit", 0, "tokens a day (default: four fifths of what the load asks for)")
+	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")
 	flags.BoolVar(&check.Keep, "keep", false, "keep the record of every round")
 	flags.BoolVar(&lateOK, "late-ok", false, "report missed time limits but do not fail on them, as on a busy machine")
 	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand())
@@ -73,6 +78,9 @@ func runVerify(cmd *cobra.Command, check verify.Check, lateOK bool) (err error) 
 		if check.Binary, err = os.Executable(); err != nil {
 			return err
 		}
+	}
+	if build, err := buildinfo.ReadFile(check.Binary); err == nil {
+		check.DiskFaults = slices.ContainsFunc(build.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, "faults") })
 	}
 	if check.Dir == "" {
 		if check.Dir, err = os.MkdirTemp("", "quillmesh-verify-"); err != nil {

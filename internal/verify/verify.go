@@ -23,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/verify/drive"
 	"quillmesh.dev/quillmesh/internal/verify/judge"
@@ -37,10 +38,12 @@ type Check struct {
 	Dir    string // Takes the nodes' disks and logs, and the records.
 	Nodes  int    // A site.
 	Rounds int
+	Secure bool
 
-	Faults  []string      // The kinds to draw; all if empty.
-	Longest time.Duration // Of an ordinary fault; 0 for no faults.
-	Keep    bool          // Keep the records of rounds that broke no rule.
+	Faults     []string      // The kinds to draw; all if empty.
+	Longest    time.Duration // Of an ordinary fault; 0 for no faults.
+	DiskFaults bool          // The binary was built with the tag "faults", and so its disk can be made slow, full or failing.
+	Keep       bool          // Keep the records of rounds that broke no rule.
 
 	// Judged is told of each round's verdict as it is reached.
 	Judged func(*judge.Verdict)
@@ -51,7 +54,7 @@ func NearLimit(rate float64, period time.Duration) int64 {
 	return int64(rate * drive.MeanTokens * period.Seconds() * 0.8)
 }
 
-// Run runs the rounds, and stops after the first that gave a wrong answer or did not recover.
+// Run runs the rounds, and stops after the first that leaves no sound state to go on from.
 func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 	cluster, err := c.start(ctx)
 	if err != nil {
@@ -63,7 +66,7 @@ func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 		return nil, err
 	}
 	storms := &storm.Maker{
-		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Kinds: c.Faults,
+		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Kinds: c.Faults, DiskFaults: c.DiskFaults,
 		Patience: c.Load.Patience, Backfilled: c.backfilled,
 	}
 	for round := 1; round <= c.Rounds; round++ {
@@ -77,7 +80,7 @@ func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 		}
 		verdicts = append(verdicts, verdict)
 		c.Judged(verdict)
-		if len(verdict.Wrong()) > 0 {
+		if verdict.Wrecked() {
 			break
 		}
 		if len(verdict.Findings) == 0 && !c.Keep {
@@ -102,16 +105,18 @@ func (c *Check) start(ctx context.Context) (*lab.Cluster, error) {
 	}
 	patient, cancel := context.WithTimeout(ctx, c.Load.Patience)
 	defer cancel()
-	cluster, err := lab.Start(patient, lab.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, PoolLimit: c.Load.Limit, PoolPeriod: c.Load.Period})
+	cluster, err := lab.Start(patient, lab.Config{
+		Binary: c.Binary, Dir: dir, Nodes: c.Nodes, PoolLimit: c.Load.Limit, PoolPeriod: c.Load.Period, Secure: c.Secure,
+	})
 	if err != nil {
 		return nil, err
 	}
-	c.Load.Nodes, c.Load.HTTP, c.Load.Local, c.Load.Recorders = Nodes(cluster), drive.NewHTTP(nil), true, 1
+	c.Load.Nodes, c.Load.HTTP, c.Load.Local, c.Load.Recorders = nodesOf(cluster), drive.NewHTTP(cluster.TLS), true, 1
+	c.Load.Credential = cluster.Credential(drive.Writer, auth.Administrator)
 	return cluster, nil
 }
 
-// Nodes lists a lab cluster's nodes for a driver.
-func Nodes(cluster *lab.Cluster) (nodes []record.Node) {
+func nodesOf(cluster *lab.Cluster) (nodes []record.Node) {
 	for _, n := range cluster.Nodes {
 		nodes = append(nodes, record.Node{Site: n.Site, Name: n.Name, URL: n.URL})
 	}
@@ -137,13 +142,15 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	} else {
 		healed <- 0
 	}
+	pulse := make(chan error, 1)
+	go func() { pulse <- noteHiccups(stormy, round, dir) }()
 	err = round.Load(ctx)
 	quiet := round.Now()
 	quiet = max(quiet, <-healed)
 	for _, n := range storms.Cluster.Nodes.Crashed() {
 		storms.Record(&record.Fault{Kind: "crash", What: n.Name + " crashed", From: quiet, To: quiet, Over: quiet, Failure: n.LogTail(60)})
 	}
-	return errors.Join(err, round.Finish(ctx, quiet))
+	return errors.Join(err, <-pulse, round.Finish(ctx, quiet))
 }
 
 func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {

@@ -201,7 +201,7 @@ func (c *client) reuse(ctx context.Context, b *base, old *record.Edit) {
 			return
 		}
 	}
-	e := c.compose(b, old.ID)
+	e := c.composeAnother(b, old.ID)
 	e.Tokens = max(old.Tokens, 0) + 1
 	c.deliver(ctx, e)
 	c.finish(e)
@@ -209,7 +209,7 @@ func (c *client) reuse(ctx context.Context, b *base, old *record.Edit) {
 
 // sendRivals sends two contents under one ID: at once, or the second after the first has its answer.
 func (c *client) sendRivals(ctx context.Context, b *base) {
-	first, second := c.compose(b, c.newID()), c.compose(b, "")
+	first, second := c.compose(b, c.newID()), c.composeAnother(b, "")
 	first.Rival, second.Rival, second.ID, second.Tokens = true, true, first.ID, first.Tokens+1
 	if c.chance(0.7) {
 		c.race(ctx, first, second)
@@ -312,5 +312,8 @@ func (c *client) reserve(ctx context.Context, tokens int64) string {
 		return ""
 	}
 	sleep(ctx, c.upTo(min(time.Second, c.Duration-c.Now())))
+	if c.chance(0.2) {
+		c.node = c.elsewhere(node, c.random) // Any site can settle a hold.
+	}
 	return hold.Reservation
 }

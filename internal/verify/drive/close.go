@@ -35,12 +35,13 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 		step("restoring the limit", r.persist(ctx, func() error { return failure(r.setLimit(ctx, 0, r.Limit)) }))
 	}
 	step("converging again", r.converge(ctx))
+	settledBy := r.Now() + settling
 	step("sending old edits again", r.echo(ctx))
 	step("reading the final texts", r.eachDoc(func(doc *document) error { return r.readFinal(ctx, doc) }))
 	days, err := r.daysToRead(ctx)
 	step("reading the pool", err)
 	for _, day := range days {
-		step("reading the ledgers of "+day, r.readLedgers(ctx, day))
+		step("reading the ledgers of "+day, r.readLedgers(ctx, day, settledBy))
 	}
 	r.Write(record.Event{Closing: closing})
 }
@@ -183,21 +184,23 @@ func (r *Round) daysToRead(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(days)), err
 }
 
-var errUnsettled = errors.New("the sites' accounts differ, or tokens are still held")
+// settling is how long after convergence the accounts may differ or tokens be held: enough for any hold to expire.
+const settling = holdTTL + 12*time.Second
 
-// readLedgers records each site's account of a day, once they agree or have had their time.
-func (r *Round) readLedgers(ctx context.Context, day string) error {
+// readLedgers records each site's account of a day, once they have settled or have had their time.
+func (r *Round) readLedgers(ctx context.Context, day string, settledBy record.Time) error {
 	var ledgers []*record.Ledger
 	err := r.persist(ctx, func() (failures error) {
 		ledgers = nil
+		late := r.Now() > settledBy
 		for _, node := range r.onePerSite(len(r.ledgers)) {
 			l, err := r.readLedger(ctx, node, day)
 			if err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", r.Nodes[node].Name, err))
 				continue
 			}
-			if ledgers = append(ledgers, l); l.All != ledgers[0].All || l.Totals.Spent != l.All.Tokens || l.Totals.Held != 0 {
-				failures = errors.Join(failures, errUnsettled)
+			if ledgers = append(ledgers, l); !late && (l.All != ledgers[0].All || l.Totals.Spent != l.All.Tokens || l.Totals.Held != 0) {
+				failures = errors.Join(failures, errors.New("the accounts have not settled"))
 			}
 		}
 		return failures

@@ -95,6 +95,15 @@ func (c *client) compose(b *base, id string) *record.Edit {
 	return e
 }
 
+// composeAnother makes a second content for an ID. It inserts, because two deletes under one ID could not be told apart in a stream.
+func (c *client) composeAnother(b *base, id string) *record.Edit {
+	for {
+		if e := c.compose(b, id); e.Patches[0].Insert != "" {
+			return e
+		}
+	}
+}
+
 // spoil makes an edit wrong. Its first patch stays sound, to show if it is applied in part.
 func (c *client) spoil(e *record.Edit, b *base) {
 	e.Flaw = "bad_request"

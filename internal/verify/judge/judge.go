@@ -28,6 +28,7 @@ type trial struct {
 	limits  []*record.Limit
 	holds   map[string]*record.Hold
 	faults  []*record.Fault
+	hiccups []*record.Hiccup
 	echoes  []*record.Echo
 	ledgers []*record.Ledger
 	closing *record.Closing

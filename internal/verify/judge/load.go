@@ -95,6 +95,8 @@ func (t *trial) take(event record.Event, recorder int) {
 		t.calls = append(t.calls, call{event.Hold.Call, recorder, "reserve"})
 	case event.Fault != nil:
 		t.faults = append(t.faults, event.Fault)
+	case event.Hiccup != nil:
+		t.hiccups = append(t.hiccups, event.Hiccup)
 	case event.Echo != nil:
 		t.echoes = append(t.echoes, event.Echo)
 	case event.Ledger != nil:

@@ -176,7 +176,7 @@ func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
 	if d == nil || a.Sent < start+time.Second || a.Done > end {
 		return
 	}
-	if h := t.holds[e.Reservation]; e.Reservation != "" && h != nil && t.calm(h.Sent, a.Done) && h.Node == a.Node &&
+	if h := t.holds[e.Reservation]; e.Reservation != "" && h != nil && len(e.Attempts) == 1 && t.calm(h.Sent, a.Done) &&
 		h.Tokens >= e.Request.Tokens && a.Done < h.Sent+h.TTL && dayKey(h.Day) == key {
 		t.report(brokenHold, a.Done, "%v was refused, though it held %d tokens", e, h.Tokens)
 	}

@@ -2,7 +2,9 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
@@ -94,7 +96,7 @@ type Example struct {
 	Detail string
 }
 
-const maxExamples = 5
+const maxExamples = 8
 
 type findings struct {
 	mu     sync.Mutex
@@ -112,7 +114,9 @@ func (fs *findings) report(r *Rule, at record.Time, format string, args ...any) 
 		f = &Finding{Rule: r}
 		fs.byRule[r] = f
 	}
-	if f.Count++; len(f.Examples) < maxExamples {
+	// One cause often breaks a rule many times at once. After the first two, keep only examples that stand apart.
+	apart := !slices.ContainsFunc(f.Examples, func(e Example) bool { return (e.At - at).Abs() < 2*time.Second })
+	if f.Count++; len(f.Examples) < 2 || apart && len(f.Examples) < maxExamples {
 		f.Examples = append(f.Examples, Example{at, fmt.Sprintf(format, args...)})
 	}
 }

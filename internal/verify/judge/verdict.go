@@ -16,6 +16,7 @@ type Verdict struct {
 	Findings []*Finding
 	Counts   []Count
 	Faults   []*record.Fault
+	Hiccups  []*record.Hiccup
 	// Sites has each site's answers to edits, second by second.
 	Sites map[string][]Second
 	Spend []Spend
@@ -61,6 +62,11 @@ func (v *Verdict) Wrong() []*Finding {
 	return slices.DeleteFunc(slices.Clone(v.Findings), func(f *Finding) bool { return f.Timed })
 }
 
+// Wrecked says that the round left no sound state for another to start from.
+func (v *Verdict) Wrecked() bool {
+	return slices.ContainsFunc(v.Findings, func(f *Finding) bool { return f.Rule == noRecovery || f.Rule == diverged || f.Rule == tornText })
+}
+
 // Count returns one of the counts, by name.
 func (v *Verdict) Count(what string) int64 {
 	for _, c := range v.Counts {
@@ -72,7 +78,7 @@ func (v *Verdict) Count(what string) int64 {
 }
 
 func (t *trial) verdict(all days) *Verdict {
-	v := &Verdict{Header: t.headers[0], Faults: t.faults, Sites: t.seconds(), Converged: t.closing.Agreed - t.closing.Quiet}
+	v := &Verdict{Header: t.headers[0], Faults: t.faults, Hiccups: t.hiccups, Sites: t.seconds(), Converged: t.closing.Agreed - t.closing.Quiet}
 	v.Header.Ledgers = nil
 	for _, r := range Rules {
 		if f := t.byRule[r]; f != nil {
@@ -110,6 +116,7 @@ func (t *trial) counts() []Count {
 	}
 	return []Count{
 		{"faults", int64(len(t.faults))},
+		{"hiccups of the machine", int64(len(t.hiccups))},
 		{"edits sent", int64(len(t.edits))},
 		{"edits acknowledged", edits(func(e *edit) bool { return e.ack != nil })},
 		{"edits refused", edits(func(e *edit) bool { return e.void })},

@@ -29,6 +29,7 @@ type Event struct {
 	Limit   *Limit   `json:"limit,omitempty"`
 	Hold    *Hold    `json:"hold,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
+	Hiccup  *Hiccup  `json:"hiccup,omitempty"`
 	Echo    *Echo    `json:"echo,omitempty"`
 	Final   *Read    `json:"final,omitempty"`
 	Ledger  *Ledger  `json:"ledger,omitempty"`
@@ -222,6 +223,9 @@ type Fault struct {
 	// Failure says how the nodes failed to recover.
 	Failure string `json:",omitempty"`
 }
+
+// Hiccup is a time when the machine itself was slow, though no fault asked it to be.
+type Hiccup struct{ From, To Time }
 
 // Echo is an acknowledged edit, of this round or an earlier one, sent once more after the sites have converged.
 type Echo struct {

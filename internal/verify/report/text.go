@@ -17,15 +17,28 @@ func Round(w io.Writer, v *judge.Verdict) {
 		v.Converged.Round(time.Millisecond), Outcome([]*judge.Verdict{v}))
 	for _, f := range v.Findings {
 		fmt.Fprintf(w, "  %s %s (%s), %d times. %s\n", severity(f.Rule), f.Name, f.Promise, f.Count, f.Says)
-		for _, e := range f.Examples {
+		for i, e := range f.Examples {
 			fmt.Fprintf(w, "    %.3fs  %s\n", e.At.Seconds(), e.Detail)
-			for _, fault := range v.Faults {
-				if fault.From <= e.At && e.At <= fault.Over+3*time.Second {
-					fmt.Fprintf(w, "        near: %s, %.1f-%.1fs, over at %.1fs\n", fault.What, fault.From.Seconds(), fault.To.Seconds(), fault.Over.Seconds())
-				}
+			if faults := near(v, e.At); i+1 == len(f.Examples) || faults != near(v, f.Examples[i+1].At) {
+				fmt.Fprint(w, faults)
 			}
 		}
 	}
+}
+
+// near lists the faults that may have had a hand in what happened at the given time.
+func near(v *judge.Verdict, at time.Duration) (lines string) {
+	for _, f := range v.Faults {
+		if f.From <= at && at <= f.Over+3*time.Second {
+			lines += fmt.Sprintf("        near: %s, %.1f-%.1fs, over at %.1fs\n", f.What, f.From.Seconds(), f.To.Seconds(), f.Over.Seconds())
+		}
+	}
+	for _, h := range v.Hiccups {
+		if h.From <= at+time.Second && at <= h.To+2*time.Second {
+			lines += fmt.Sprintf("        near: a hiccup of the machine, %.1f-%.1fs\n", h.From.Seconds(), h.To.Seconds())
+		}
+	}
+	return lines
 }
 
 // Summary prints the totals of all rounds.

@@ -11,6 +11,7 @@ import (
 type kind struct {
 	weight int
 	groups bool // It needs several nodes a site.
+	disks  bool // It needs Maker.DiskFaults.
 	plan   func(*Maker) []*fault
 }
 
@@ -35,6 +36,9 @@ var kinds = map[string]kind{
 	"empty-disk":   {weight: 3, plan: one(func(m *Maker) *fault { return m.emptyDisk(m.victims()) })},
 	"old-disk":     {weight: 3, plan: one(func(m *Maker) *fault { return m.oldDisk(m.victims()) })},
 	"corrupt":      {weight: 1, plan: one((*Maker).corrupt)},
+	"slow-disk":    {weight: 3, disks: true, plan: one((*Maker).slowDisk)},
+	"full-disk":    {weight: 2, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("full") })},
+	"failing-disk": {weight: 1, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("failing") })},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
 	"clock":        {weight: 3, plan: one((*Maker).clock)},
 }
@@ -46,7 +50,7 @@ func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 func (m *Maker) draw() (faults []*fault) {
 	var bag []string
 	for _, name := range Kinds() {
-		if k := kinds[name]; (!k.groups || m.grouped()) && (len(m.Kinds) == 0 || slices.Contains(m.Kinds, name)) {
+		if k := kinds[name]; (!k.groups || m.grouped()) && (!k.disks || m.DiskFaults) && (len(m.Kinds) == 0 || slices.Contains(m.Kinds, name)) {
 			bag = append(bag, slices.Repeat([]string{name}, k.weight)...)
 		}
 	}

@@ -98,6 +98,26 @@ func (m *Maker) supervise(ctx context.Context, n *lab.Node) (err error) {
 	return err
 }
 
+// slowDisk slows every sync. The node runs on, and so must still answer in time.
+func (m *Maker) slowDisk() *fault {
+	nodes, delay := m.node(), m.upTo(time.Second).Round(time.Millisecond)
+	f, n := m.onNodes(fmt.Sprintf("slow by %v the disk of", delay), nodes), nodes[0]
+	f.do = func(ctx context.Context, f *fault) error {
+		return errors.Join(n.SetDisk(fmt.Sprint("slow ", delay)), f.wait(ctx))
+	}
+	f.undo, f.restarts, f.Silent = func() error { return n.SetDisk("") }, nil, nil
+	return f
+}
+
+// brokenDisk makes writes fail. The node may exit over that, so the fault ends with a restart.
+func (m *Maker) brokenDisk(how string) *fault {
+	nodes := m.node()
+	f, n := m.onNodes("make "+how+" the disk of", nodes), nodes[0]
+	f.do = func(ctx context.Context, f *fault) error { return errors.Join(n.SetDisk(how), f.wait(ctx)) }
+	f.undo = func() error { return errors.Join(n.SetDisk(""), n.Restart()) }
+	return f
+}
+
 // clock restarts a node with its clock wrong, and later with it right.
 func (m *Maker) clock() *fault {
 	nodes := m.node()

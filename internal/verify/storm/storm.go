@@ -22,6 +22,8 @@ type Maker struct {
 	Period  time.Duration // Of the pool, to size the clocks' jumps.
 	Longest time.Duration // Of an ordinary fault.
 	Kinds   []string      // The kinds to draw from; all if empty.
+	// DiskFaults says that the nodes' program lets the lab make a disk slow, full or failing.
+	DiskFaults bool
 	// Absence, if not zero, is how long a site is away in the first storm: time enough for the others to move on without it.
 	Absence  time.Duration
 	Patience time.Duration // For a node to recover.
