@@ -99,6 +99,9 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 		sum = totals{reported, true}
 		break
 	}
+	if day < n.clock().Today {
+		sum.Held = 0 // Holds lapse when their day ends.
+	}
 	bySite := map[string]int64{}
 	for site, spent := range sum.BySite {
 		bySite[n.sites[site]] = spent
