@@ -24,9 +24,18 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) error {
 
 // Backup writes a zip archive of every text, named version and ledger. After an error, discard what was written.
 func (c *Client) Backup(ctx context.Context, to io.Writer) error {
+	return c.download(ctx, "/v1/admin/backup", to)
+}
+
+// CopyDisk writes a copy of one node's disk: give the client only that node's URL. After an error, discard what was written.
+func (c *Client) CopyDisk(ctx context.Context, to io.Writer) error {
+	return c.download(ctx, "/v1/admin/disk", to)
+}
+
+func (c *Client) download(ctx context.Context, path string, to io.Writer) error {
 	var archive *body
 	err := c.retry(ctx, func(node string) (err error) {
-		archive, err = c.open(ctx, node, request{method: http.MethodGet, path: "/v1/admin/backup"})
+		archive, err = c.open(ctx, node, request{method: http.MethodGet, path: path})
 		return err
 	})
 	if err != nil {

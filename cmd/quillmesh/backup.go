@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -29,17 +30,21 @@ files. The new cluster's pool starts full, so lower its limit for the day by wha
 	}, 0, restoreBackup)
 }
 
-// saveBackup leaves either a whole archive or the file that was there before.
 func saveBackup(ctx context.Context, c *client.Client, args []string) error {
-	partial, err := os.CreateTemp(filepath.Dir(args[0]), ".quillmesh-backup-")
+	return saveWhole(ctx, args[0], c.Backup)
+}
+
+// saveWhole leaves either a whole archive or the file that was there before.
+func saveWhole(ctx context.Context, file string, fetch func(context.Context, io.Writer) error) error {
+	partial, err := os.CreateTemp(filepath.Dir(file), ".quillmesh-backup-")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(partial.Name())
-	if err := errors.Join(c.Backup(ctx, partial), partial.Sync(), partial.Close()); err != nil {
+	if err := errors.Join(fetch(ctx, partial), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
-	return os.Rename(partial.Name(), args[0])
+	return os.Rename(partial.Name(), file)
 }
 
 func restoreBackup(ctx context.Context, c *client.Client, args []string) error {

@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -40,6 +41,7 @@ type Node interface {
 	Retire(ctx context.Context, site string) error
 	Override(ctx context.Context, site string) error
 	Drain(ctx context.Context, drain bool) error
+	CopyDisk(w io.Writer) error
 }
 
 // Watcher is what the API needs of a *node.Watcher.

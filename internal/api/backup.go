@@ -42,6 +42,19 @@ func (s *server) backup(c *call) error {
 	return nil
 }
 
+// copyDisk is the other kind of backup: of one node only, but with IDs, authors and the ledger.
+func (s *server) copyDisk(c *call) error {
+	c.w.Header().Set("Content-Type", "application/zstd")
+	c.w.Header().Set("Cache-Control", "no-store")
+	if http.NewResponseController(c.w).Flush() != nil {
+		return nil
+	}
+	if err := s.node.CopyDisk(&patientWriter{w: c.w}); err != nil {
+		breakOff("a copy of the disk", err)
+	}
+	return nil
+}
+
 type backupWriter struct {
 	*server
 	archive  *zip.Writer

@@ -88,6 +88,7 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"POST /v1/admin/override", "", `{"site":"west"}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},
+	{"GET /v1/admin/disk", "", "", "m"},
 	{"POST /v1/admin/revocations", "", `{"name":"nobody"}`, "m"},
 	{"GET /v1/admin/revocations", "", "", "m"},
 	{"POST /mcp", "", `{"jsonrpc":"2.0","id":1,"method":"tools/list"}`, "ream"},

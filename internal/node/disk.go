@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -69,6 +70,9 @@ func (n *Node) loadDisk() (err error) {
 	}
 	return n.checkIdentity(table.Founded|n.steward.copies != 0)
 }
+
+// CopyDisk writes the store as of one instant, for store.Restore.
+func (n *Node) CopyDisk(w io.Writer) error { return n.disk.Backup(w) }
 
 func (n *Node) loadTable() (*placement.Table, error) {
 	record, err := n.disk.Get(keyTable)

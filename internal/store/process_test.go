@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -69,5 +70,38 @@ func TestClusterOutlivesOneBadDisk(t *testing.T) {
 	recovers()
 	if aside := must(filepath.Glob(filepath.Join(victim.Data, "damaged-*"))); len(aside) != 1 {
 		t.Errorf("set aside: %v", aside)
+	}
+}
+
+func TestClusterComesBackFromCopiesOfItsDisks(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Config{Binary: labtest.Binary(t, "faults"), Delays: &lab.Delays{}})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	run := func(args ...string) {
+		if output, err := exec.CommandContext(ctx, c.Nodes[0].Binary, args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, output)
+		}
+	}
+	api, text := clientOf(t, c.Nodes...), strings.Repeat("The Buyer shall pay. ", 50_000)
+	edit := client.Edit{ID: "agent:1", Base: must(api.Create(ctx, "contract")), Tokens: 180, Patches: []client.Patch{{Insert: text}}}
+	ack := must(api.Edit(ctx, "contract", edit))
+	for _, n := range c.Nodes {
+		run("disk", "save", n.Data+".tar.zst", "--url", n.URL)
+	}
+	for _, n := range c.Nodes {
+		must(0, n.Wipe())
+		run("disk", "restore", n.Data+".tar.zst", n.Data)
+	}
+	must(0, c.Nodes.Start())
+	labtest.WaitReady(t, c.Nodes)
+	if again := must(api.Edit(ctx, "contract", edit)); !again.Duplicate {
+		t.Error("the edit's ID was forgotten")
+	}
+	if got := must(api.Read(ctx, "contract", client.ReadOptions{After: ack.Version})); got.Text != text {
+		t.Errorf("%d bytes of %d came back", len(got.Text), len(text))
+	}
+	if charges := must(api.Charges(ctx, ack.Day)); len(charges) != 1 || charges[0].Tokens != 180 {
+		t.Errorf("the ledger is %v", charges)
 	}
 }
