@@ -43,7 +43,6 @@ type input struct {
 	from    replica.Address
 	message []byte
 	do      func(*replica.Replica)
-	quiet   bool // it need not wake the replica
 }
 
 // Host is one run of one replica. It is safe for concurrent use.
@@ -52,12 +51,10 @@ type Host struct {
 	wake      chan struct{}
 	done      chan struct{}
 	freshAt   atomic.Int64
-	idle      atomic.Bool
 	condition atomic.Pointer[replica.Condition]
 
 	mu                  sync.Mutex
 	inbox               []input
-	woken               bool // for what is in the inbox
 	queued, queuedBytes int
 	err                 error
 
@@ -95,12 +92,6 @@ func (h *Host) Step(from replica.Address, message []byte) { h.put(input{from: fr
 
 // Do has f called on the replica's goroutine, unless the host stops first.
 func (h *Host) Do(f func(*replica.Replica)) { h.put(input{do: f}) }
-
-// Probed hands over another site's status. One that is no news waits for an idle replica's next
-// tick or request, which is most of what an idle node would otherwise spend its time on.
-func (h *Host) Probed(site mesh.Site, status replica.Status, sentAt mesh.Instant, news bool) {
-	h.put(input{do: func(r *replica.Replica) { r.Probed(site, status, sentAt) }, quiet: !news && h.idle.Load()})
-}
 
 // Condition is at most a tick old.
 func (h *Host) Condition() *replica.Condition { return h.condition.Load() }
@@ -144,10 +135,9 @@ func (h *Host) put(in input) error {
 	}
 	h.queuedBytes += len(in.message)
 	h.inbox = append(h.inbox, in)
-	wake := !h.woken && !in.quiet
-	h.woken = h.woken || wake
+	first := len(h.inbox) == 1
 	h.mu.Unlock()
-	if wake {
+	if first {
 		signal(h.wake)
 	}
 	return nil
@@ -158,7 +148,7 @@ func (h *Host) take(empty []input) ([]input, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	inbox := h.inbox
-	h.inbox, h.woken, h.queued, h.queuedBytes = empty, false, 0, 0
+	h.inbox, h.queued, h.queuedBytes = empty, 0, 0
 	return inbox, h.err
 }
 
@@ -240,8 +230,6 @@ func (h *Host) turn() (wake time.Duration, err error) {
 		h.describedAt = clock.Now
 		h.condition.Store(new(h.replica.Condition()))
 	}
-	whole := ready.Status.Sound && ready.Status.Hears.Len() == mesh.Sites-1
-	h.idle.Store(whole && len(h.calls)+len(h.taps) == 0 && ready.Wake >= replica.Standard.IdleTick)
 	return ready.Wake, nil
 }
 

@@ -116,7 +116,7 @@ func (n *Node) callRoll() {
 	for _, c := range n.contacts.all() {
 		for c.site != n.site && layout.hostedBy(c)&layout.mine != 0 && n.life.Err() == nil {
 			heardAt := mesh.Instant(c.heardAt.Load())
-			if c.askedAt() >= start || n.now().Sub(heardAt) > replica.Standard.Silence+2*replica.Standard.IdleTick {
+			if c.askedAt() >= start || n.now().Sub(heardAt) > replica.Standard.Silence+replica.Standard.IdleTick {
 				break
 			}
 			time.Sleep(steerEvery / 5)

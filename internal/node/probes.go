@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -196,10 +197,11 @@ func (n *Node) hearPong(c *contact, message []byte) {
 		return
 	}
 	n.gate.Heard(now, c.site, news.Wall)
-	for shard := range ((pong.Ping.For | pong.Changed) & layout.hostedBy(c)).Each() {
+	for shard := range (pong.Ping.For & layout.hostedBy(c)).Each() {
 		status, runs := c.tracker.Status(shard)
 		if h := n.running(shard); h != nil && runs {
-			h.Probed(c.site, status, pong.Ping.Sent, pong.Changed.Has(shard))
+			sent := pong.Ping.Sent
+			h.Do(func(r *replica.Replica) { r.Probed(c.site, status, sent) })
 		}
 	}
 }
