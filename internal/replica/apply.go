@@ -30,7 +30,8 @@ func (r *Replica) apply() {
 
 func (r *Replica) applyNext(site mesh.Site) bool {
 	seq := r.state.applied[site] + 1
-	if seq > r.committed[site] {
+	// The other two may commit an entry first, but its acknowledgement promises this site's disk too.
+	if seq > r.committed[site] || site == r.config.Site && seq > r.durable[site] {
 		return false
 	}
 	slot := r.logs[site].at(seq)

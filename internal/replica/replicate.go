@@ -60,14 +60,8 @@ func (u *update) deliver(r *Replica, from Address) {
 	}
 }
 
-// sendable leaves out this site's newest entries until they are on its own disk.
-func (r *Replica) sendable() mesh.Vector {
-	held, site := r.logs.held(), r.config.Site
-	held[site] = max(r.durable[site], r.epoch.Start[site])
-	return held
-}
-
-// replicate pushes this site's new entries, and any news that a peer is waiting for.
+// replicate pushes this site's new entries while its own disk is still syncing them, and any news
+// that a peer is waiting for. That is safe because a process that restarts never writes in the same epoch again.
 func (r *Replica) replicate() {
 	if r.config.Learner {
 		return
@@ -79,7 +73,7 @@ func (r *Replica) replicate() {
 		r.pushed = progress.Held[site]
 	}
 	for s := range r.hears.All() {
-		if told := &r.told[s]; runs != nil || isNews(&progress, told, s) {
+		if told := &r.told[s]; runs != nil || isNews(&progress, told, site, s) {
 			u := update{progress: progress, runs: runs}
 			if told.Epoch != progress.Epoch {
 				u.epoch = &r.epoch
@@ -91,9 +85,9 @@ func (r *Replica) replicate() {
 }
 
 // isNews reports whether a site should hear of a change now. The rest can wait for a probe.
-func isNews(now, told *Progress, to mesh.Site) bool {
+func isNews(now, told *Progress, from, to mesh.Site) bool {
 	return now.Epoch != told.Epoch || now.Installed != told.Installed || now.Pledged != told.Pledged ||
-		now.Retired != told.Retired || now.Witnessed[to] != told.Witnessed[to]
+		now.Retired != told.Retired || now.Witnessed[to] != told.Witnessed[to] || now.Witnessed[from] != told.Witnessed[from]
 }
 
 func (r *Replica) sendUpdate(to Address, u *update) {

@@ -45,7 +45,7 @@ func (r *Replica) progress() Progress {
 		Pledged:  installed && r.pledged == r.epoch.Ballot,
 		Retired:  installed && r.retired(),
 		CaughtUp: r.caughtUp, Sound: r.serving && r.backfilled(),
-		Trimmed: r.logs.trimmed(), Held: r.sendable(), Witnessed: r.witnessed, Committed: r.committed,
+		Trimmed: r.logs.trimmed(), Held: r.logs.held(), Witnessed: r.witnessed, Committed: r.committed,
 	}
 	if p != r.latest {
 		p.Serial++
