@@ -80,6 +80,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 
 	flags.IntVar(&o.Lab.Nodes, "nodes", 0, "nodes a site in the local cluster (default: the scenario's)")
 	flags.Int64Var(&o.Lab.PoolLimit, "pool-limit", 0, "its pool (default: ample, unless the scenario is about the limit)")
+	flags.BoolVar(&o.Lab.Secure, "secure", false, "run it with TLS and credentials")
 	flags.StringVar(&o.Lab.Dir, "data", "", "keep its disks and logs in this `folder` (default: a temporary one)")
 	flags.IntVar(&o.Lab.Port, "port", 0, "its first client port (default: free ones)")
 	flags.StringVar(&o.Lab.Binary, "binary", "", "the `program` that its nodes run (default: this one)")

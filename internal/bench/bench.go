@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
@@ -133,6 +134,7 @@ func (r *run) findCluster(ctx context.Context) (err error) {
 		if r.lab, err = lab.Start(ctx, r.Lab); err != nil {
 			return err
 		}
+		r.CA, r.Credential = r.lab.CA, r.lab.Credential("bench", auth.Administrator)
 		for _, name := range lab.Sites {
 			r.Sites = append(r.Sites, Site{name, r.lab.Site(name).URLs()})
 		}

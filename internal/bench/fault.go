@@ -149,15 +149,15 @@ func (o outage) retire(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// comeBack ends an outage under load, and returns the other sites' window from then until it is over.
-func (o outage) comeBack(ctx context.Context, after time.Duration) (window, error) {
+// comeBack ends an outage under load, and returns the other sites' window from then until a second after it is well.
+func (o outage) comeBack(ctx context.Context) (window, error) {
 	r := o.run
 	var mended, well time.Duration
 	w, err := r.during(ctx, "while "+o.site.name+" returns", func() (err error) {
 		if mended, well, err = o.end(ctx); err != nil {
 			return err
 		}
-		return sleep(ctx, after)
+		return sleep(ctx, time.Second)
 	})
 	w.away = o.site
 	if mended != never {

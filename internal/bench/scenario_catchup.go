@@ -51,8 +51,12 @@ func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {
 	}
 	r.figure("live_heap_mb", megabytes(heap))
 	r.figure("resident_above_idle_mb", megabytes(resident-idle.resident))
-	back, err := o.comeBack(ctx, 5*time.Second)
+	back, err := o.comeBack(ctx)
+	if err != nil {
+		return err
+	}
+	after, err := r.hold(ctx, "after", p, r.lasting(10*time.Second))
 	r.figure("snapshot_mb", megabytes(r.readNode(ctx, r.docs[0].lane(o.site)).snapshot))
-	r.show(back, away)
+	r.show(back, away, after)
 	return err
 }

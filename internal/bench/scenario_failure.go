@@ -17,29 +17,40 @@ func siteFailure() *Scenario {
 		if err != nil {
 			return err
 		}
-		p := r.steady(peakRate)
-		if err := r.prepare(ctx, r.peakCast(), p); err != nil {
+		if err := r.prepare(ctx, r.peakCast(), r.steady(peakRate)); err != nil {
 			return err
 		}
-		before, err := r.hold(ctx, "before", p, r.lasting(20*time.Second)/2)
-		if err != nil {
-			return err
-		}
-		failed, err := o.begin(ctx)
-		if err != nil {
-			return err
-		}
-		away, err := r.hold(ctx, "while "+o.site.name+" is away", p, r.lasting(20*time.Second))
-		if err != nil {
-			return err
-		}
-		back, err := o.comeBack(ctx, r.lasting(20*time.Second)/4)
-		away.from, away.to, away.away = failed, back.from, o.site
-		whole := window{name: "through the failure and the return", from: failed, to: back.to, away: o.site, costs: away.costs}
-		r.show(whole, before, away, back)
-		return err
+		return o.playFailure(ctx, r.steady(peakRate), r.lasting(20*time.Second))
 	}
 	return s
+}
+
+// inTheAir is how long before a fault an edit can be sent and still be caught by it.
+const inTheAir = 300 * time.Millisecond
+
+func (o outage) playFailure(ctx context.Context, p pace, length time.Duration) error {
+	r := o.run
+	before, err := r.hold(ctx, "before", p, length/2)
+	if err != nil {
+		return err
+	}
+	failed, err := o.begin(ctx)
+	if err != nil {
+		return err
+	}
+	away, err := r.hold(ctx, "while "+o.site.name+" is away", p, length)
+	if err != nil {
+		return err
+	}
+	back, err := o.comeBack(ctx)
+	if err != nil {
+		return err
+	}
+	after, err := r.hold(ctx, "after", p, length/4)
+	before.to, away.from, away.to, away.away = failed-inTheAir, failed-inTheAir, back.from, o.site
+	whole := window{name: "through the failure and the return", from: away.from, to: back.to, away: o.site, costs: away.costs}
+	r.show(whole, before, away, back, after)
+	return err
 }
 
 func nodeFailure() *Scenario {
@@ -71,6 +82,7 @@ func nodeFailure() *Scenario {
 		if err = errors.Join(err, r.drained(ctx)); err != nil {
 			return err
 		}
+		before.to, without.from = before.to-inTheAir, without.from-inTheAir
 		others := without.only("the documents of other nodes, meanwhile", r.spared())
 		r.show(without, others, before, back)
 		r.figure("longest_wait_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }))

@@ -62,7 +62,7 @@ func (r *run) showDryPool(ctx context.Context, all window) error {
 	late := window{name: "editors, from the last tokens on", from: end.from, to: all.to, keep: editors, costs: all.costs}
 	r.show(late, early.only("editors, before that", editors), last)
 
-	var unspent int64 // at the first refusal, by our own count of what was charged after it
+	var unspent int64 // at the first refusal, by our own count of what was sent after it and charged
 	var refusals []time.Duration
 	for _, s := range r.homes {
 		for rec := range s.records.between(firstRefusal, never) {
@@ -83,13 +83,14 @@ func (r *run) showDryPool(ctx context.Context, all window) error {
 	return nil
 }
 
-// lastOfThePool returns when the first refused edit, and the last charged one, were due.
+// lastOfThePool returns when the first refusal arrived, and when the last charged edit was due.
 func (r *run) lastOfThePool() (firstRefusal, lastCharge time.Duration) {
 	firstRefusal = never
 	for _, s := range r.homes {
 		for rec := range s.records.all() {
 			if how := rec.ended(); how == refused || how == unknown {
-				firstRefusal = min(firstRefusal, rec.due)
+				wait, _ := rec.answered.get()
+				firstRefusal = min(firstRefusal, rec.due+wait)
 			} else if how == acknowledged && rec.tokens > 0 {
 				lastCharge = max(lastCharge, rec.due)
 			}
