@@ -1,1 +1,137 @@
-export {};
+// How long the 3 MB contract takes to open, and a keystroke to be painted, while `quillmesh bench` plays Peak on it.
+//
+//     make bench-editor    # RATE, KEYS, OPENS and SLOWDOWN (of the browser's CPU) change the run
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { loadavg } from "node:os";
+import type { Page } from "playwright-core";
+import { pause } from "../src/client/client";
+import { binary, type Site, startCluster } from "./cluster";
+import { eventually, launch, Person } from "./person";
+
+const setting = (name: string, otherwise: number) => Number(process.env[name] ?? otherwise);
+const [rate, keys, opens, slowdown] = [setting("RATE", 2000), setting("KEYS", 600), setting("OPENS", 10), setting("SLOWDOWN", 1)];
+const keyEveryMs = 83; // A fast typist, out of step with the frames.
+const doc = "bench";
+/** The article that begins with Peak's hottest clause, which is the worst place to type. */
+const article = Number(process.env.ARTICLE ?? 61);
+
+/** What the page's probes have measured, in milliseconds. */
+declare const measured: { opened?: number; keys: number[] };
+
+/** Runs in the page. A message posted from an animation frame is handled after that frame has been painted. */
+function probe(): void {
+  const results: typeof measured = { keys: [] };
+  Object.assign(window, { measured: results });
+  const afterPaint = (then: () => void) =>
+    requestAnimationFrame(() => {
+      const channel = new MessageChannel();
+      channel.port1.onmessage = then;
+      channel.port2.postMessage(null);
+    });
+  new MutationObserver((_, observer) => {
+    if (!document.querySelector(".cm-line")) return;
+    observer.disconnect();
+    afterPaint(() => (results.opened = performance.now()));
+  }).observe(document, { childList: true, subtree: true });
+
+  // A key's time stamp is from before it queued for the page. By its input event, its character is in the DOM.
+  let pressed = 0;
+  addEventListener("keydown", (event) => (pressed = event.timeStamp), true);
+  addEventListener("input", (_, since = pressed) => afterPaint(() => results.keys.push(performance.now() - since)), true);
+}
+
+async function open(site: Site): Promise<[Person, number]> {
+  const person = await Person.arrive(browser, "Typist");
+  await person.computer.addInitScript(probe);
+  await (await person.computer.newCDPSession(person.page)).send("Emulation.setCPUThrottlingRate", { rate: slowdown });
+  await person.open(`${site.url}/d/${doc}`);
+  return [person, (await (await person.page.waitForFunction(() => measured.opened)).jsonValue())!];
+}
+
+/** Open loop: a key is pressed on time, whether or not the page has dealt with the last. */
+async function typeKeys(page: Page): Promise<number[]> {
+  const text = "the parties agree that ";
+  const start = performance.now();
+  const pressing: Promise<void>[] = [];
+  await page.evaluate(() => (measured.keys = []));
+  for (let i = 0; i < keys; i++) {
+    await pause(start + i * keyEveryMs - performance.now());
+    pressing.push(page.keyboard.press(text[i % text.length]));
+  }
+  await Promise.all(pressing);
+  await page.waitForFunction((count) => measured.keys.length === count, keys);
+  return page.evaluate(() => measured.keys);
+}
+
+/** Counts the edits that a site's watchers get while `work` runs, so that the load is known and not assumed. */
+async function report(name: string, site: Site, work: () => Promise<number[]>): Promise<void> {
+  const stop = new AbortController();
+  const start = performance.now();
+  let edits = 0;
+  site.client
+    .watch(
+      doc,
+      () => undefined,
+      (events) => events.forEach((e) => e.type === "change" && (edits += e.data.edits.length)),
+      stop.signal,
+    )
+    .catch(() => {});
+  const times = (await work()).sort((a, b) => a - b);
+  stop.abort();
+  const at = (share: number) => times[Math.ceil(share * times.length) - 1].toFixed(1);
+  const seen = Math.round((1000 * edits) / (performance.now() - start));
+  console.log(`${name}: median ${at(0.5)} ms, p99 ${at(0.99)} ms, worst ${at(1)} ms (${times.length} times, at ${seen} edits/s)`);
+}
+
+async function wholeText(page: Page): Promise<string> {
+  await page.keyboard.press("Control+a");
+  return page.evaluate(() => {
+    const clipboardData = new DataTransfer();
+    document.querySelector(".cm-content")!.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true }));
+    return clipboardData.getData("text/plain");
+  });
+}
+
+const [browser, cluster] = await Promise.all([launch(), startCluster("--size=1000", "--pool-limit=1000000000000")]);
+const [site] = cluster.sites;
+const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
+const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
+const loadEnded = once(load, "exit");
+try {
+  await eventually(async () => assert.ok((await site.client.read(doc, { to: 0 })).length > 2_900_000));
+  await pause(10_000);
+  await report("open, with nothing cached", site, async () => {
+    const times: number[] = [];
+    while (times.length < opens) {
+      const [person, ms] = await open(site);
+      times.push(ms);
+      await person.computer.close();
+    }
+    return times;
+  });
+
+  const [typist] = await open(site);
+  await typist.page.$eval(".outline", (outline, n) => (outline.scrollTop = 28 * (n - 5)), article);
+  await typist.page.click(`.outline button:text-matches("^${article}[.] ")`);
+  await typist.page.keyboard.press("ArrowDown");
+  await typist.page.keyboard.press("End");
+  await report("keystroke to paint", site, () => typeKeys(typist.page));
+  await typist.page.click("text=Authors");
+  await typist.page.focus(".cm-content");
+  await report("keystroke to paint, authors shown", site, () => typeKeys(typist.page));
+  if (process.env.SCREENSHOT) await typist.page.screenshot({ path: process.env.SCREENSHOT });
+
+  load.kill();
+  await typist.indicates("saved");
+  await eventually(async () =>
+    assert.ok((await wholeText(typist.page)) === (await site.client.read(doc, { fresh: true })).text, "the texts differ"),
+  );
+  assert.deepEqual(typist.troubles, []);
+  console.log(`The editor ended with the cluster's text. Load average: ${loadavg()[0].toFixed(0)}.`);
+} finally {
+  load.kill();
+  await Promise.all([loadEnded, browser.close(), cluster.stop()]);
+}

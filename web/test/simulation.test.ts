@@ -51,6 +51,9 @@ class Person {
   view: string;
   private sync: Sync;
   private answer?: [Edit, Answer];
+  private own = "";
+  /** After a 410 or a draft placed by likeness, text may show twice until the edit is settled. */
+  private uncertain = false;
 
   constructor(private world: World) {
     this.sync = new Sync(`w${world.writers++}`, world.cluster.read());
@@ -73,6 +76,7 @@ class Person {
       changes.push({ from: units(at), to: units(end), insert: this.world.characters(random.below(3)) });
       at = end + 1 + random.below(3);
     } while (random.oneIn(4) && at <= characters.length);
+    for (const { insert } of changes) this.own += insert;
     this.view = applyAll(this.view, changes);
     this.sync.type(changes);
   }
@@ -84,6 +88,7 @@ class Person {
       this.answer = undefined;
       if ("version" in answer) return this.sync.acknowledged(edit, answer.version);
       this.world.count(answer.code);
+      this.uncertain = true;
       return this.sync.refused(edit, answer.code);
     }
     const edit = this.sync.outgoing(!faults || !this.world.gated || random.oneIn(4));
@@ -120,12 +125,19 @@ class Person {
     if (exact && !draft.guessed) assert.equal(this.sync.view(), this.view);
     this.view = this.sync.view();
     this.answer = undefined;
+    this.uncertain ||= this.sync.guessed;
   }
 
   private show({ changes, overlaps }: Merge): void {
     for (const change of changes) this.view = applyAll(this.view, [change]);
     assert.equal(this.view, this.sync.view());
     assert.ok(this.view.isWellFormed());
+    const seen = new Set(this.view);
+    this.uncertain &&= this.sync.unsaved || !!this.sync.awaited || this.sync.adrift;
+    if (!this.uncertain) assert.equal(seen.size, [...this.view].length, "a character is shown twice");
+    for (const character of this.sync.guessed ? "" : this.own) {
+      assert.ok(seen.has(character) || this.world.deleted.has(character), "the person's own text is not shown");
+    }
     for (const overlap of overlaps) {
       assert.ok(overlap.from <= overlap.to && overlap.to <= this.view.length);
       for (const character of overlap.was) this.world.shown.add(character);

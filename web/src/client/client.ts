@@ -63,7 +63,9 @@ export class Client {
       link.node.site = self.site;
       // The address that has just worked beats the one that the node gives for itself.
       if (link.node !== this.nodes[this.current]) return;
-      this.nodes = [link.node, ...others.filter((node) => node.url)];
+      // A node that has just restarted may not know of a site that is down.
+      const unheard = this.nodes.filter(({ site }) => site !== "" && site !== self.site && !others.some((node) => node.site === site));
+      this.nodes = [link.node, ...others, ...unheard];
       this.current = 0;
     }, signal);
   }
