@@ -40,7 +40,10 @@ export class Authors {
       .map((passage) => ({ ...passage, from: position(passage.from), to: position(passage.to) }))
       .filter((p) => p.from < p.to);
     const main = mainAuthor(passages);
-    authorMarks.set(this.view, [...passages.map((passage) => this.mark(passage, main)), ...(this.shown ? this.labels(passages) : [])]);
+    authorMarks.set(this.view, [
+      ...passages.map((passage) => this.mark(passage, main)),
+      ...(this.shown ? this.labels(passages, main) : []),
+    ]);
   }
 
   private mark(passage: Passage, main?: string): Range<Decoration> {
@@ -51,11 +54,11 @@ export class Authors {
     return Decoration.mark({ class: classes, attributes: { title, style: colour(passage) } }).range(passage.from, passage.to);
   }
 
-  /** Each paragraph's authors, for the margin. */
-  private labels(passages: Passage[]): Range<Decoration>[] {
+  /** Each paragraph's authors, for the margin. Where there is no room for all, the main one is the least news. */
+  private labels(passages: Passage[], main?: string): Range<Decoration>[] {
     const { doc } = this.view.state;
     const byLine = new Map<number, Set<string>>();
-    for (const passage of passages) {
+    for (const passage of passages.toSorted((a, b) => Number(a.author === main) - Number(b.author === main))) {
       for (let n = doc.lineAt(passage.from).number; n <= doc.lineAt(passage.to - 1).number; n++) {
         const { from, to } = doc.line(n);
         if (Math.max(from, passage.from) < Math.min(to, passage.to))
@@ -63,13 +66,15 @@ export class Authors {
       }
     }
     let previous = "";
-    return [...byLine].flatMap(([from, names]) => {
-      const room = Math.min(4, Math.ceil(doc.lineAt(from).length / 70));
-      const label = [...names].slice(0, room).join("\n") + (names.size > room ? ` +${names.size - room}` : "");
-      if (label === previous) return [];
-      previous = label;
-      return Decoration.line({ attributes: { "data-authors": label } }).range(from);
-    });
+    return [...byLine]
+      .sort((a, b) => a[0] - b[0])
+      .flatMap(([from, names]) => {
+        const room = Math.min(4, Math.ceil(doc.lineAt(from).length / 70));
+        const label = [...names].slice(0, room).join("\n") + (names.size > room ? ` +${names.size - room}` : "");
+        if (label === previous) return [];
+        previous = label;
+        return Decoration.line({ attributes: { "data-authors": label } }).range(from);
+      });
   }
 }
 
