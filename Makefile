@@ -3,7 +3,7 @@
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
-test: lint test-web internal/mcp/testdata/node_modules/.package-lock.json
+test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race ./...
 	go test ./internal/pool # its loads and random faults are too slow under the race detector
 

@@ -8,12 +8,12 @@ import { once } from "node:events";
 import { loadavg } from "node:os";
 import type { Page } from "playwright-core";
 import { pause } from "../src/client/client";
+import { Random } from "../test/model";
 import { binary, type Site, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
 
 const setting = (name: string, otherwise: number) => Number(process.env[name] ?? otherwise);
 const [rate, keys, opens, slowdown] = [setting("RATE", 2000), setting("KEYS", 600), setting("OPENS", 10), setting("SLOWDOWN", 1)];
-const keyEveryMs = 83; // A fast typist, out of step with the frames.
 const doc = "bench";
 /** The article that begins with Peak's hottest clause, which is the worst place to type. */
 const article = Number(process.env.ARTICLE ?? 61);
@@ -51,14 +51,16 @@ async function open(site: Site): Promise<[Person, number]> {
   return [person, (await (await person.page.waitForFunction(() => measured.opened)).jsonValue())!];
 }
 
-/** Open loop: a key is pressed on time, whether or not the page has dealt with the last. */
+/** A very fast typist, 30 to 140 ms a key. The loop is open: a key is pressed on time, whether or not the page has dealt with the last. */
 async function typeKeys(page: Page): Promise<number[]> {
   const text = "the parties agree that ";
-  const start = performance.now();
+  const random = new Random(1);
+  let due = performance.now();
   const pressing: Promise<void>[] = [];
   await page.evaluate(() => (measured.keys = []));
   for (let i = 0; i < keys; i++) {
-    await pause(start + i * keyEveryMs - performance.now());
+    due += 30 + random.below(111);
+    await pause(due - performance.now());
     pressing.push(page.keyboard.press(text[i % text.length]));
   }
   await Promise.all(pressing);
@@ -99,6 +101,7 @@ const [browser, cluster] = await Promise.all([launch(), startCluster("--size=100
 const [site] = cluster.sites;
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
+process.on("exit", () => load.kill());
 const loadEnded = once(load, "exit");
 try {
   await eventually(async () => assert.ok((await site.client.read(doc, { to: 0 })).length > 2_900_000));

@@ -16,6 +16,7 @@ export interface Site {
 /** Three real nodes behind delaying links, run by `quillmesh dev`. */
 export async function startCluster(...flags: string[]) {
   const dev = spawn(binary, ["dev", "--port=0", "--json", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  process.on("exit", () => dev.kill());
   const exited = once(dev, "exit");
   const failed = exited.then(() => Promise.reject(new Error("quillmesh dev exited")));
   const [line] = await Promise.race([once(createInterface(dev.stdout), "line"), failed]);

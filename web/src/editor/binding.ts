@@ -56,12 +56,3 @@ export function remoteTransaction(state: EditorState, changes: readonly Change[]
   while (sets.length > 1) sets = sets.flatMap((set, i) => (i % 2 ? [] : i + 1 < sets.length ? set.compose(sets[i + 1]) : set));
   return state.update({ changes: sets[0], annotations: [remote.of(true), Transaction.addToHistory.of(false)] });
 }
-
-/** Others' changes are drawn at most this often, which leaves most frames free for the person's own. */
-const redrawMs = 40;
-
-/** A hidden tab gets no frames and few timers, but must go on saving. */
-export function onNextRedraw(flush: () => void): void {
-  if (document.hidden) return queueMicrotask(flush);
-  setTimeout(flush, redrawMs - (performance.now() % redrawMs));
-}

@@ -3,6 +3,7 @@ import { Decoration, type DecorationSet, type EditorView, ViewPlugin, type ViewU
 import { firstClauseRank, parseHeading } from "./headings";
 
 const blank = Decoration.line({ class: "blank" });
+const clause = Decoration.line({ class: "clause" });
 const marks = Decoration.mark({ class: "heading-marks" });
 const clauseNumber = Decoration.mark({ class: "clause-number" });
 
@@ -26,7 +27,7 @@ function decorate({ state, viewport }: EditorView): DecorationSet {
     if (heading && heading.rank < firstClauseRank) {
       ranges.push(Decoration.line({ class: `heading heading-${heading.rank}` }).range(from), marks.range(from, from + heading.lead.length));
     } else if (heading) {
-      ranges.push(clauseNumber.range(from, from + heading.lead.length));
+      ranges.push(clause.range(from), clauseNumber.range(from, from + heading.lead.length));
     }
     from += text.length + 1;
   }

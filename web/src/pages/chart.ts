@@ -10,21 +10,22 @@ export interface Series {
 export interface Chart {
   times: number[];
   series: Series[];
+  height: number;
   format(value: number): string;
   /** Draws the series as areas, each on top of the last. */
   stacked?: boolean;
 }
 
-const [width, height, left, right, top, bottom] = [520, 190, 54, 8, 10, 24];
+const [width, left, right, top, bottom] = [520, 54, 8, 10, 24];
 
 /** A chart over time, with a legend that gives each series' latest value. */
-export function drawChart({ times, series, format, stacked }: Chart): HTMLElement {
+export function drawChart({ times, series, format, height, stacked }: Chart): HTMLElement {
   const plotted = series.map((s, n) =>
     stacked ? times.map((_, i) => series.slice(0, n + 1).reduce((sum, t) => sum + (t.values[i] ?? 0), 0)) : s.values,
   );
   const step = roundUp(Math.max(4, ...plotted.flat().map((value) => value ?? 0)) / 4);
-  const end = times.at(-1) ?? Date.now();
-  const start = Math.min(times[0] ?? end, end - 30_000);
+  const start = times[0];
+  const end = Math.max(times.at(-1)!, start + 20_000);
   const x = (time: number) => left + ((time - start) / (end - start)) * (width - left - right);
   const y = (value: number) => height - bottom - (value / (4 * step)) * (height - top - bottom);
 

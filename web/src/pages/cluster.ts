@@ -22,11 +22,11 @@ export function showCluster({ client }: Visit): void {
   const control = setting("dev-control");
   const cards = [
     card("Sites", "Round trips between sites. Any two that reach each other keep saving.", map, control !== "" && faultButtons(control)),
-    card("Lag", "How old each site's freshest news from another site is.", lag),
+    card("Lag", "Each site has every edit acknowledged longer ago than this. Over 1 s is stale.", lag),
     card("Today's pool", "Tokens that agents' edits have drawn, by site, while this page has been open.", pool),
     card("Agents", "Who has drawn the most today.", agents),
   ];
-  showPage("Cluster · Quillmesh", h("h1", {}, "Cluster"), h("div", { class: "cards" }, ...cards));
+  showPage("Cluster · Quillmesh", h("div", { class: "cards" }, ...cards));
 
   const lagHistory: [number, Views][] = [];
   let poolHistory: [number, Usage][] = [];
@@ -74,10 +74,7 @@ function askPool(client: Client, views: Views): Promise<Usage | Error> {
 
 function drawLag(history: [number, Views][]): HTMLElement {
   const sites = [...history.at(-1)![1].keys()];
-  const lagOf = (views: Views, site: string) => {
-    const lags = sites.flatMap((other) => (other === site ? [] : (linkFrom(views, site, other)?.lag_ms ?? [])));
-    return lags.length > 0 ? Math.min(...lags) : undefined;
-  };
+  const lagOf = (views: Views, site: string) => linkFrom(views, site, site)?.lag_ms;
   const series = sites.map((site, i) => ({
     name: siteName(site),
     colour: siteColour(i),
@@ -86,6 +83,7 @@ function drawLag(history: [number, Views][]): HTMLElement {
   return drawChart({
     times: history.map(([time]) => time),
     series,
+    height: 250,
     format: (ms) => (ms >= 1000 && ms < 1e5 ? `${+(ms / 1000).toFixed(1)} s` : duration(ms)),
   });
 }
@@ -104,7 +102,7 @@ function drawPool(sites: string[], history: [number, Usage][]): HTMLElement[] {
   return [
     h("p", { class: "total" }, h("b", {}, number(now.spent)), rest),
     h("div", { class: "meter" }, ...sites.map((site, i) => share(spentAt(now, site), siteColour(i))), share(now.held, "var(--faint)")),
-    drawChart({ times: history.map(([time]) => time), series, format: compact, stacked: true }),
+    drawChart({ times: history.map(([time]) => time), series, format: compact, stacked: true, height: 150 }),
   ];
 }
 

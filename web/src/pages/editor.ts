@@ -2,9 +2,10 @@ import { openSearchPanel } from "@codemirror/search";
 import { EditorView } from "@codemirror/view";
 import { type Host, Session } from "../client";
 import { Authors } from "../editor/authors";
-import { onNextRedraw, remoteTransaction } from "../editor/binding";
+import { remoteTransaction } from "../editor/binding";
 import { storeDraft } from "../editor/drafts";
 import { Indicator } from "../editor/indicator";
+import { inNextLull, noteTyping } from "../editor/lull";
 import { finishDrafts, open, type Opened } from "../editor/open";
 import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
@@ -43,7 +44,7 @@ class EditorPage implements Host {
       this.review.update(update);
     });
     this.session = new Session(visit.client, doc, opened.sync, this, displayName(visit.me));
-    this.view = createView(opened.sync.view(), mayEdit(visit.me), (changes) => this.session.type(changes), follow);
+    this.view = createView(opened.sync.view(), mayEdit(visit.me), (changes) => this.typed(changes), follow);
     this.indicator = new Indicator(this.session);
     this.outline = new Outline(this.view);
     this.presence = new Presence(this.view, this.session);
@@ -64,8 +65,8 @@ class EditorPage implements Host {
 
     // Each part has its own period, so that they seldom fall in one frame.
     setInterval(() => this.watchSession(), 230);
-    setInterval(() => this.presence.refresh(), 190);
-    setInterval(() => document.hidden || this.outline.refresh(), 410);
+    setInterval(() => inNextLull(() => this.presence.refresh()), 190);
+    setInterval(() => document.hidden || inNextLull(() => this.outline.refresh()), 410);
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => sessionStorage.setItem(`latest ${doc}`, session.sync.latest));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
@@ -87,9 +88,14 @@ class EditorPage implements Host {
     this.indicator.refresh();
   };
 
-  schedule = onNextRedraw;
+  schedule = inNextLull;
 
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
+
+  private typed(changes: Change[]): void {
+    this.session.type(changes);
+    noteTyping();
+  }
 
   private resumeDraft(): void {
     const { draft, sync } = this.opened;

@@ -14,6 +14,7 @@ export function faultButtons(url: string): HTMLElement {
 
   async function ask(path: string, body?: object): Promise<void> {
     sites = (await control.json<State>(path, { body }).catch(() => undefined))?.sites ?? sites;
+    sites.sort((a, b) => a.name.localeCompare(b.name));
     sites.forEach(({ name, cut }, i) => {
       const button =
         row.children[i] ?? row.appendChild(h("button", { onclick: () => ask(sites[i].cut ? "/heal" : "/cut", { target: name }) }));

@@ -6,9 +6,13 @@ interface Chunk {
   points: number;
 }
 
+const origin = { index: 0, points: 0, units: 0 };
+
 /** A text in chunks, so that an edit, or a conversion between code points and units, touches little of it. */
 export class Rope {
   private chunks: Chunk[];
+  /** The chunk that was last looked up, and what lies before it. The next is often near. */
+  private finger = origin;
   length: number;
 
   constructor(
@@ -45,19 +49,25 @@ export class Rope {
 
     const tail = chunks[last].text;
     const text = chunks[first].text.slice(0, from - start) + insert + tail.slice(tail.length - (end - to));
-    chunks.splice(first, last - first + 1, ...(text === "" && first > 0 ? [] : this.cut(text)));
+    const narrow = first === last && chunks[first].points === tail.length && countPoints(insert) === insert.length;
+    // Most edits leave one chunk of one-unit characters, and counting it again would be most of their cost.
+    if (narrow && text !== "" && text.length < 2 * this.chunkUnits) chunks[first] = { text, points: text.length };
+    else chunks.splice(first, last - first + 1, ...(text === "" && first > 0 ? [] : this.cut(text)));
+    this.finger = origin;
     this.length += insert.length - (to - from);
   }
 
   /** Converts an offset in code points to units, clamped to the text. */
-  toUnits(points: number): number {
-    let units = 0;
-    for (const chunk of this.chunks) {
-      if (points <= chunk.points) return units + (chunk.points === chunk.text.length ? points : countUnits(chunk.text, points));
-      points -= chunk.points;
-      units += chunk.text.length;
+  toUnits(offset: number): number {
+    let { index, points, units } = offset >= this.finger.points ? this.finger : origin;
+    for (; index < this.chunks.length - 1 && offset > points + this.chunks[index].points; index++) {
+      points += this.chunks[index].points;
+      units += this.chunks[index].text.length;
     }
-    return units;
+    this.finger = { index, points, units };
+    const chunk = this.chunks[index];
+    const within = Math.min(offset - points, chunk.points);
+    return units + (chunk.points === chunk.text.length ? within : countUnits(chunk.text, within));
   }
 
   toPoints(units: number): number {

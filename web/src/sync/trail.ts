@@ -1,4 +1,4 @@
-import type { ChangeEvent, Patch } from "../client/protocol";
+import type { ChangeEvent } from "../client/protocol";
 import { countPoints } from "./change";
 
 const kept = 2048;
@@ -19,16 +19,14 @@ export class Trail {
   since(version: string): ((offset: number) => number) | undefined {
     const i = this.events.findLastIndex((event) => event.version === version);
     if (i < 0) return undefined;
-    const edits = this.events.slice(i + 1).flatMap((event) => event.edits);
-    return (offset) => edits.reduce((at, edit) => carry(at, edit.patches ?? []), offset);
+    // Taken from last to first, each of an edit's patches applies to the result of the one before.
+    const steps = this.events
+      .slice(i + 1)
+      .flatMap((event) => event.edits.flatMap((edit) => edit.patches?.toReversed() ?? []))
+      .map((patch) => ({ at: patch.at, deleted: patch.delete ?? 0, inserted: countPoints(patch.insert ?? "") }));
+    return (offset) => {
+      for (const { at, deleted, inserted } of steps) if (at < offset) offset += inserted - Math.min(deleted, offset - at);
+      return offset;
+    };
   }
-}
-
-function carry(offset: number, patches: readonly Patch[]): number {
-  let result = offset;
-  for (const patch of patches) {
-    if (patch.at >= offset) break;
-    result += countPoints(patch.insert ?? "") - Math.min(patch.delete ?? 0, offset - patch.at);
-  }
-  return result;
 }
