@@ -3,9 +3,11 @@ package api
 import (
 	"archive/zip"
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -82,11 +84,7 @@ func TestWatchWithCursors(t *testing.T) {
 	if got := r.nextEvent(lines, "reset"); !strings.Contains(got, `"version":"v1"`) {
 		t.Errorf("reset: %s", got)
 	}
-	r.eventually("the watcher is in the room", func() bool {
-		r.server.cursors.mu.Lock()
-		defer r.server.cursors.mu.Unlock()
-		return len(r.server.cursors.byDoc) == 1
-	})
+	r.eventually("the watcher enters", func() bool { return r.rooms() == 1 })
 	r.want("POST /v1/docs/other/cursors", `{"id":"elsewhere"}`, 204)
 	r.want("POST /v1/docs/contract/cursors", `{"id":"tab","name":"Zoë","version":"v1","anchor":3,"head":5}`, 204)
 	if got, want := r.nextEvent(lines, "cursor"), `{"id":"tab","name":"Zoë","version":"v1","anchor":3,"head":5,"site":"east"}`; got != want {
@@ -114,6 +112,45 @@ func TestAgentFindsAndRewritesAClause(t *testing.T) {
 	r.want(replace, request, 200, `"version":"v2","duplicate":true`)
 	r.want(replace, strings.Replace(request, "a:1", "a:2", 1), 410)
 	r.want("GET /v1/pool", "", 200, `"spent":5`)
+}
+
+// stuckNode never finishes an edit, and like the real one pays no heed to its context.
+type stuckNode struct {
+	*fakeNode
+	until <-chan struct{}
+}
+
+func (n stuckNode) Edit(context.Context, node.Edit) (node.Ack, error) {
+	<-n.until
+	return node.Ack{}, context.Canceled
+}
+
+func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{})
+	stuck := httptest.NewServer(newServer(t.Context(), stuckNode{r.node, t.Context().Done()}, Options{}))
+	defer stuck.Close()
+	r.url = stuck.URL
+	var requests sync.WaitGroup
+	for _, request := range []string{"POST /v1/docs/contract/replace", "PUT /v1/docs/contract/versions/a", "POST /v1/admin/revocations"} {
+		requests.Go(func() { r.want(request, `{"id":"a:1","base":"v1","version":"v1","old":"Sale","new":""}`, 503) })
+	}
+	requests.Wait()
+}
+
+func TestWatcherThatDoesNotReadIsDropped(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{})
+	r.put("large", strings.Repeat("x", 1<<20))
+	r.open("GET /v1/docs/large/watch?cursors=true", nil)
+	r.eventually("the watcher enters", func() bool { return r.rooms() == 1 })
+	r.eventually("the watcher is dropped", func() bool { return r.rooms() == 0 })
+}
+
+func (r *rig) rooms() int {
+	r.server.cursors.mu.Lock()
+	defer r.server.cursors.mu.Unlock()
+	return len(r.server.cursors.byDoc)
 }
 
 func TestSearchesShareCopiesAndSeeEveryAcknowledgedEdit(t *testing.T) {

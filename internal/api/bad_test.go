@@ -105,7 +105,7 @@ func TestBadRequests(t *testing.T) {
 		{"GET " + doc + "?from=x", "", 400, "bad_request"},
 		{"GET " + doc + "?from=5&to=4", "", 400, "bad_request"},
 		{"GET " + doc + "?fresh=maybe", "", 400, "bad_request"},
-		{"GET " + doc + "?after=", "", 400, "bad_request"},
+		{"GET " + doc + "?at=", "", 400, "bad_request"},
 		{"GET " + doc + "?at=%zz", "", 400, "bad_request"},
 		{"GET /v1/docs/other/watch", "", 404, "no_such_document"},
 		{"GET /v1/docs?limit=0", "", 400, "bad_request"},

@@ -111,7 +111,7 @@ func (q *query) flag(name string) bool {
 	return b
 }
 
-// version refuses an empty one: ignoring it would quietly give a weaker read than was asked for.
+// version refuses an empty one: ignoring it would quietly give another text than was asked for.
 func (q *query) version(name string) string {
 	if q.Has(name) && q.Get(name) == "" {
 		q.refuse("%s is empty: give a version, or leave it out", name)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"sync"
@@ -60,6 +61,26 @@ func (s *server) edit(c *call) error {
 		return err
 	}
 	return c.acknowledge(edit.ID, ack)
+}
+
+// editInTime is for a handler that has already spent some of its time: the node
+// gives every edit its full wait, whatever the context says.
+func (s *server) editInTime(ctx context.Context, edit node.Edit) (node.Ack, error) {
+	var (
+		ack  node.Ack
+		done = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		ack, err = s.node.Edit(ctx, edit)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return ack, err
+	case <-ctx.Done():
+		return node.Ack{}, ctx.Err()
+	}
 }
 
 // newEdit checks the terms' form and the caller's right to them.

@@ -27,7 +27,7 @@ func poolOf(p node.Pool) poolAnswer {
 // day gives the zero time for today.
 func (c *call) day() (time.Time, error) {
 	q := c.query()
-	if q.err != nil || !q.Has("day") {
+	if q.err != nil || q.Get("day") == "" {
 		return time.Time{}, q.err
 	}
 	// A '+' that the client did not escape arrives as a space.
@@ -64,7 +64,7 @@ func (s *server) charges(c *call) error {
 	c.w.Header().Set("Content-Type", string(ledgerMedia))
 	c.w.Header().Set("Cache-Control", "no-store")
 	out := &patientWriter{w: c.w}
-	if err = s.writeLedger(c.r.Context(), day, out); err != nil && out.begun {
+	if err = s.writeLedger(c.r.Context(), day, out); err != nil && !out.extended.IsZero() {
 		breakOff("the ledger", err)
 	}
 	return err

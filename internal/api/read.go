@@ -34,7 +34,7 @@ type readAnswer struct {
 
 // read takes the parameters that choose a version and a range.
 func (q *query) read(doc string) node.Read {
-	read := node.Read{Doc: doc, After: q.version("after"), At: q.version("at"), Fresh: q.flag("fresh")}
+	read := node.Read{Doc: doc, After: q.Get("after"), At: q.version("at"), Fresh: q.flag("fresh")}
 	if q.Has("from") || q.Has("to") {
 		from := min(q.number("from", 0, 0, math.MaxInt), maxOffset)
 		to := min(q.number("to", maxOffset, 0, math.MaxInt), maxOffset)

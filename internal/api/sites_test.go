@@ -97,6 +97,10 @@ func TestAcrossRealSites(t *testing.T) {
 	}
 	s[0].shows("GET /v1/nodes", s[2].url)
 
+	long := strings.Repeat("x", maxName)
+	s[0].want("PUT /v1/docs/"+long+"/versions/"+long, fmt.Sprintf(`{"version":%q}`, s[0].want("PUT /v1/docs/"+long, "", 201).version()), 200)
+	s[0].want("GET /v1/docs/"+long+"/versions", "", 200, long)
+
 	// What the fake node assumes of the real one.
 	s[0].want(edits, fmt.Sprintf(`{"id":"ann:2","base":%q,"patches":[{"at":%d,"delete":1}]}`, base, maxOffset), 409)
 	s[0].want("GET "+doc+"?at=forged", "", 400)

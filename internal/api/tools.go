@@ -112,7 +112,7 @@ func (s *server) replace(c *call) error {
 	switch {
 	case err == nil:
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
-		ack, err = s.node.Edit(ctx, edit)
+		ack, err = s.editInTime(ctx, edit)
 	case hasCode(err, problem.VersionTooOld):
 		ack, err = s.recall(ctx, edit, err)
 	}
@@ -151,7 +151,7 @@ func (s *server) locate(ctx context.Context, doc string, r replaceRequest) (int,
 // refused; the node looks at the ID first.
 func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node.Ack, error) {
 	edit.Tokens, edit.Hold, edit.Patches = 0, "", []node.Patch{{At: maxOffset, Delete: 1}}
-	ack, err := s.node.Edit(ctx, edit)
+	ack, err := s.editInTime(ctx, edit)
 	switch {
 	case hasCode(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
 		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})

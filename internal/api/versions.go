@@ -141,7 +141,7 @@ func (s *server) writeVersion(ctx context.Context, doc string, l label) error {
 func (s *server) prepend(ctx context.Context, doc, id, text string) error {
 	created, err := s.node.Create(ctx, doc)
 	if err == nil {
-		_, err = s.node.Edit(ctx, node.Edit{Doc: doc, ID: id, Base: created.Version, Patches: []node.Patch{{Insert: text}}})
+		_, err = s.editInTime(ctx, node.Edit{Doc: doc, ID: id, Base: created.Version, Patches: []node.Patch{{Insert: text}}})
 	}
 	return err
 }

@@ -12,7 +12,7 @@ const unreadFor = 10 * time.Second
 
 func (s *server) watch(c *call) error {
 	q := c.query()
-	since, withCursors := q.version("since"), q.flag("cursors")
+	since, withCursors := q.Get("since"), q.flag("cursors")
 	if q.err != nil {
 		return q.err
 	}
@@ -30,7 +30,7 @@ func (s *server) watch(c *call) error {
 	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Accel-Buffering", "no")
-	out := &stream{w: c.w}
+	out := &stream{out: patientWriter{w: c.w}}
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -51,44 +51,41 @@ func (s *server) watch(c *call) error {
 
 // stream is a response that is flushed as it goes, and that two goroutines may write.
 type stream struct {
-	mu sync.Mutex
-	w  http.ResponseWriter
+	mu  sync.Mutex
+	out patientWriter
 }
 
 func (s *stream) send(chunks ...[]byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	patient := patientWriter{w: s.w}
-	patient.extend()
+	s.out.extend()
 	for _, chunk := range chunks {
-		if _, err := patient.Write(chunk); err != nil {
+		if _, err := s.out.Write(chunk); err != nil {
 			return err
 		}
 	}
-	return http.NewResponseController(s.w).Flush()
+	return http.NewResponseController(s.out.w).Flush()
 }
 
 // patientWriter waits as long as the client keeps reading, however large the response.
 type patientWriter struct {
-	w     http.ResponseWriter
-	left  int // bytes before the deadline next moves
-	begun bool
+	w        http.ResponseWriter
+	extended time.Time // zero until the response has begun
 }
 
 func (p *patientWriter) extend() {
-	setWriteDeadline(p.w, unreadFor)
-	p.left = textPiece
+	if time.Since(p.extended) > time.Second {
+		setWriteDeadline(p.w, unreadFor)
+		p.extended = time.Now()
+	}
 }
 
 func (p *patientWriter) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
-		if p.left == 0 {
-			p.extend()
-		}
-		p.begun = true
+		p.extend()
 		var n int
-		n, err = p.w.Write(b[written:min(len(b), written+p.left)])
-		written, p.left = written+n, p.left-n
+		n, err = p.w.Write(b[written:min(len(b), written+textPiece)])
+		written += n
 	}
 	return written, err
 }
