@@ -92,25 +92,12 @@ const agreement = "# Sale\n1. Zoë 😀 may sell.\n2. The Buyer shall pay, and m
 func TestClientCommandsOnASecureCluster(test *testing.T) {
 	test.Parallel()
 	t := terminal{T: test, dir: test.TempDir()}
-	authority, err := auth.NewAuthority()
-	t.check(err)
-	t.check(authority.Save(t.dir))
-	trust, err := auth.Trust(t.dir)
-	t.check(err)
-	nodes := labtest.Start(t, lab.Config{
-		Delays: &lab.Delays{},
-		HTTP:   &http.Client{Transport: &http.Transport{TLSClientConfig: trust}},
-		Prepare: func(n *lab.Node) error {
-			keys := filepath.Join(t.dir, n.Name)
-			n.Insecure, n.URL, n.Flags = false, "https://"+n.Listen, append(n.Flags, "--keys", keys)
-			return authority.Enrol(keys, n.Site+"/"+n.Name, "127.0.0.1")
-		},
-	}).Nodes
-	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	nodes := cluster.Nodes
+	t.write("ca.pem", string(cluster.CA))
+	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, "ca.pem"))
 	as := func(name string, role auth.Role) terminal {
-		token, _, err := authority.Issue(auth.Grant{Name: name, Role: role, Docs: []string{"*"}}, time.Now().Add(time.Hour))
-		t.check(err)
-		return t.with("QUILLMESH_CREDENTIAL=" + token)
+		return t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, role))
 	}
 	admin, ann, bot := as("root", auth.Administrator), as("ann", auth.Editor), as("bot", auth.Agent)
 

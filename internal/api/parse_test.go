@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	oldjson "encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
@@ -122,14 +122,21 @@ func (d discard) SetReadDeadline(time.Time) error { return nil }
 
 // BenchmarkEdit is all of this package's work for one edit, without net/http's or the node's.
 func BenchmarkEdit(b *testing.B) {
-	s := newServer(b.Context(), instantNode{newFakeNode()}, Options{})
-	body := strings.NewReader(usualEdit)
-	request := httptest.NewRequest("POST", "/v1/docs/contract/edits", body)
-	request.Body = io.NopCloser(body)
-	var w http.ResponseWriter = discard{b, http.Header{}}
-	b.ReportAllocs()
-	for b.Loop() {
-		body.Reset(usualEdit)
-		s.ServeHTTP(w, request)
+	authority, _ := auth.NewAuthority()
+	token, _, _ := authority.Issue(auth.Grant{Name: "agent-17", Role: auth.Agent, Docs: []string{"*"}, Rate: 1e9}, time.Now().Add(time.Hour))
+	for name, verifier := range map[string]*auth.Verifier{"insecure": nil, "secure": authority.Verifier()} {
+		b.Run(name, func(b *testing.B) {
+			s := newServer(b.Context(), instantNode{newFakeNode()}, Options{Verifier: verifier})
+			s.revoked.known.Store(true)
+			body := strings.NewReader(usualEdit)
+			request := httptest.NewRequest("POST", "/v1/docs/contract/edits", body)
+			request.Header.Set("Authorization", "Bearer "+token)
+			var w http.ResponseWriter = discard{b, http.Header{}}
+			b.ReportAllocs()
+			for b.Loop() {
+				body.Reset(usualEdit)
+				s.ServeHTTP(w, request)
+			}
+		})
 	}
 }
