@@ -11,13 +11,13 @@ import (
 )
 
 // Only columns in this range are compressed. The upper end bounds what a forged one can claim.
-const minPacked, maxPacked = 64, 4 << 20
+const minPacked, maxPacked = 256, 4 << 20
 
 // The coders hold megabytes each. In a pool, they go soon after their work ends.
 var (
 	compressors = sync.Pool{New: func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
+			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
 	}}
 	decompressors = sync.Pool{New: func() any {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
@@ -35,14 +35,14 @@ func must[T any](v T, err error) T {
 // pack writes each column as its length and then its bytes, compressed if that is shorter.
 func pack(columns []wire.Writer) (w wire.Writer) {
 	var packed []byte
+	z := compressors.Get().(*zstd.Encoder)
+	defer compressors.Put(z)
 	for _, column := range columns {
 		w.Count(len(column))
 		if minPacked <= len(column) && len(column) <= maxPacked {
-			z := compressors.Get().(*zstd.Encoder)
 			if packed = z.EncodeAll(column, packed[:0]); len(packed) < len(column) {
 				column = packed
 			}
-			compressors.Put(z)
 		}
 		w.Bytes(column)
 	}
@@ -55,15 +55,15 @@ type part []*wire.Reader
 func unpack(b []byte, columns int) (part, error) {
 	r := wire.NewReader(b)
 	p := make(part, columns)
+	z := decompressors.Get().(*zstd.Decoder)
+	defer decompressors.Put(z)
 	for i := range p {
 		size, column := r.Uint(), r.Bytes()
 		if size != uint64(len(column)) {
 			if size > maxPacked {
 				return nil, wire.ErrMalformed
 			}
-			z := decompressors.Get().(*zstd.Decoder)
 			plain, err := z.DecodeAll(column, make([]byte, 0, size+16)) // spare room lets zstd copy faster
-			decompressors.Put(z)
 			if column = plain; err != nil || size != uint64(len(plain)) {
 				return nil, wire.ErrMalformed
 			}
