@@ -34,32 +34,48 @@ func TestDecodeRejectsDamage(t *testing.T) {
 	}
 }
 
-// FuzzDecode forges the checksum. Whatever Decode accepts must then work.
+func TestDecodeSurvivesForgery(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 20 {
+		good := sample(t, seed)
+		for i := range len(good) - 4 {
+			for _, change := range []byte{1, 4, 255} {
+				forged := slices.Clone(good[:len(good)-4])
+				forged[i] += change
+				checkForged(t, forged)
+			}
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(20) {
 		b := sample(f, seed)
 		f.Add(b[:len(b)-4])
 	}
-	f.Fuzz(func(t *testing.T, b []byte) {
-		d, err := Decode(binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli)))
-		if err != nil {
-			return
-		}
-		frozen, at := d.Freeze(), d.Version()
-		text, length := frozen.Text(at, 0, 1<<30), d.Len(at)
-		if !utf8.ValidString(text) || utf8.RuneCountInString(text) != length || d.Slice(at, 0, length) != text {
-			t.Fatalf("%q is not a text of length %d", text, length)
-		}
-		frozen.Passages(at, 0, length)
-		frozen.Diff(d.Horizon(), at)
-		tidyAll(d)
-		patches := []Patch{{length / 2, length / 3, "new"}}
-		write(d, patches...)
-		d.Settle(d.Version())
-		tidyAll(d)
-		d = must(Decode(d.Freeze().Encode()))
-		if want, _ := patched(text, patches); d.Slice(d.Version(), 0, 1<<30) != want {
-			t.Fatalf("editing %q did not give %q", text, want)
-		}
-	})
+	f.Fuzz(checkForged)
+}
+
+// checkForged gives b a valid checksum. If Decode accepts it, the document must work.
+func checkForged(t *testing.T, b []byte) {
+	d, err := Decode(binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli)))
+	if err != nil {
+		return
+	}
+	frozen, at := d.Freeze(), d.Version()
+	text, length := frozen.Text(at, 0, 1<<30), d.Len(at)
+	if !utf8.ValidString(text) || utf8.RuneCountInString(text) != length || d.Slice(at, 0, length) != text {
+		t.Fatalf("%q is not a text of length %d", text, length)
+	}
+	frozen.Passages(at, 0, length)
+	frozen.Diff(d.Horizon(), at)
+	tidyAll(d)
+	patches := []Patch{{length / 2, length / 3, "new"}}
+	write(d, patches...)
+	d.Settle(d.Version())
+	tidyAll(d)
+	d = must(Decode(d.Freeze().Encode()))
+	if want, _ := patched(text, patches); d.Slice(d.Version(), 0, 1<<30) != want {
+		t.Fatalf("editing %q did not give %q", text, want)
+	}
 }

@@ -37,6 +37,7 @@ func readTrace(t *testing.T, name string) (tr trace) {
 }
 
 func TestRealTraces(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"seph-blog1", "sveltecomponent", "friendsforever"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -117,6 +118,7 @@ func TestNamesGoWithTheirText(t *testing.T) {
 
 // The three sites of the load generator use the usual shape, which the model is too slow to fill.
 func TestLoadIsTheSameWithAndWithoutPurging(t *testing.T) {
+	t.Parallel()
 	l := load{perSecond: 100, writers: 550, window: 7000, edits: 25_000}
 	purged, unpurged := New(), New()
 	var behind trail

@@ -28,6 +28,7 @@ type child uint16
 
 type page struct {
 	first      dot // the page is for dots from here to the next page's first
+	last       dot // the last that was added to it
 	events     []event
 	totals     []int32 // by child, up to the end of this page; only their sums must not overflow
 	sum        int     // of totals
@@ -91,6 +92,7 @@ func (h *history) disown(rank int) {
 func (h *history) add(d dot, c child, delta int) {
 	h.survey.valid = false // it may share the totals that change here
 	p := h.lastPage(d)
+	p.last = d
 	p.put(len(p.events), d, c, delta)
 	p.totals[c] += int32(delta)
 	p.sum += delta
@@ -105,14 +107,13 @@ func (h *history) except(x exception, now mesh.Vector) { h.lastPage(x.dot).excep
 func (h *history) lastPage(d dot) *page {
 	log := &h.logs[d.site()]
 	if len(*log) == 0 {
-		*log = []page{{first: d, totals: slices.Clone(h.zeros)}}
+		*log = []page{{first: d, last: d, totals: slices.Clone(h.zeros)}}
 	}
 	p := &(*log)[len(*log)-1]
-	n := len(p.events)
-	if n+len(p.exceptions) < 128+3*len(h.order)/2 || p.first == d || n > 0 && p.events[n-1].dot == d {
+	if len(p.events)+len(p.exceptions) < 128+len(h.order) || p.last == d {
 		return p
 	}
-	next := page{first: d, events: p.events[:0], totals: slices.Clone(p.totals), sum: p.sum, upTo: p.upTo}
+	next := page{first: d, last: d, events: p.events[:0], totals: slices.Clone(p.totals), sum: p.sum, upTo: p.upTo}
 	p.events = slices.Clone(p.events)
 	*log = append(*log, next)
 	return &(*log)[len(*log)-1]
@@ -188,7 +189,7 @@ func (p *page) through(d dot) int {
 // A plain scan beats bisecting first: these events are seldom in the cache.
 func replay(log []page, i int, d dot, lengths []int32) (base *page, sum int) {
 	p := &log[i]
-	if 0 < i && i+1 < len(log) && d-p.first < log[i+1].first-d {
+	if i > 0 && d-p.first < (p.last-p.first)/2 {
 		for _, e := range p.events {
 			if e.dot.after(d) {
 				break
@@ -198,10 +199,9 @@ func replay(log []page, i int, d dot, lengths []int32) (base *page, sum int) {
 		}
 		return &log[i-1], sum
 	}
-	for _, e := range slices.Backward(p.events) {
-		if !e.dot.after(d) {
-			break
-		}
+	events := p.events
+	for k := len(events) - 1; k >= 0 && events[k].dot.after(d); k-- {
+		e := events[k]
 		lengths[e.child] -= int32(e.delta)
 		sum -= int(e.delta)
 	}
@@ -240,19 +240,14 @@ func (h *history) surveyAt(v *view) *survey {
 		return s
 	}
 	s.at, s.valid, s.sum, s.rest = v.vector, true, h.settledSum, append(s.rest[:0], h.settled...)
-	var pages [mesh.Sites]int // all found first, so that their cache misses overlap
-	for site, log := range h.logs {
-		if len(log) > 0 {
-			pages[site] = pageOf(log, v.last[site])
-		}
-	}
 	for site, log := range h.logs {
 		if s.totals[site] = h.zeros; len(log) == 0 {
 			continue
 		}
-		p, sum := replay(log, pages[site], v.last[site], s.rest)
+		i := pageOf(log, v.last[site])
+		p, sum := replay(log, i, v.last[site], s.rest)
 		s.totals[site], s.sum = p.totals, s.sum+p.sum+sum
-		exceptionsAt(log[:pages[site]+1], v, func(x *exception) {
+		exceptionsAt(log[:i+1], v, func(x *exception) {
 			s.rest[x.child] += x.delta
 			s.sum += int(x.delta)
 		})

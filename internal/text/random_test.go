@@ -18,6 +18,7 @@ var (
 )
 
 func TestAgreesWithModel(t *testing.T) {
+	t.Parallel()
 	const lanes = 4
 	for lane := range uint64(lanes) {
 		t.Run(fmt.Sprint(lane), func(t *testing.T) {

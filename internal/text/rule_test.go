@@ -100,6 +100,7 @@ func TestConcurrentRunsDoNotInterleave(t *testing.T) {
 }
 
 func TestManyRivalsAreAllKeptInOrder(t *testing.T) {
+	t.Parallel()
 	d, r := New(), rand.New(rand.NewPCG(1, 2))
 	write(d, Patch{Insert: "[old]"})
 	const rivals = 30_000 // enough for several blocks
