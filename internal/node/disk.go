@@ -68,7 +68,8 @@ func (n *Node) loadDisk() (err error) {
 			n.steward.copies = n.steward.copies.With(shard)
 		}
 	}
-	return n.checkIdentity(table.Founded|n.steward.copies != 0)
+	n.steward.startedEmpty = table.Founded|n.steward.copies == 0
+	return n.checkIdentity(!n.steward.startedEmpty)
 }
 
 // CopyDisk writes the store as of one instant, for store.Restore.

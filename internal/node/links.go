@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/group"
@@ -122,13 +121,12 @@ func (n *Node) hearReplica(c *contact, topic peer.Topic, message []byte) {
 	}
 }
 
-func (n *Node) sendReplica(shard mesh.Shard, e replica.Envelope) {
-	layout := n.layout.Load()
+func (n *Node) sendReplica(shard mesh.Shard, learner bool, e replica.Envelope) {
 	to, topic := e.To.Node, topicFromHost+peer.Topic(shard)
-	if c := layout.hosts[e.To.Site][shard]; to == "" && c != nil {
+	if c := n.layout.Load().hosts[e.To.Site][shard]; to == "" && c != nil {
 		to = c.id
 	}
-	if !layout.mine.Has(shard) {
+	if learner {
 		topic = topicFromLearner + peer.Topic(shard)
 	}
 	if e.Bulk {
@@ -178,17 +176,16 @@ func (n *Node) checkSettings() {
 	}
 }
 
-// keepJoining introduces the group to each node of this site that answers and is not in it.
+// keepJoining introduces the group to a node of this site that answers and is not in it.
 func (n *Node) keepJoining() {
-	n.every(2*probeEvery, func() {
-		var joins sync.WaitGroup
+	n.every(probeEvery, func() {
 		alive, now := n.group.Alive(), n.now()
 		for _, c := range n.contacts.all() {
 			if c.site == n.site && c.answering(now) && !slices.Contains(alive, c.name) {
-				joins.Go(func() { n.group.Join(c.name) }) // If only the other has an address, it joins us.
+				n.group.Join(c.name) // One brings news of the rest. If only it has an address, it joins us.
+				return
 			}
 		}
-		joins.Wait()
 	})
 }
 

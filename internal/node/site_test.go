@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/store"
 )
 
 func TestOneCommandLineForEveryDisk(t *testing.T) {
@@ -102,6 +105,56 @@ func TestTwoBlankDisksWaitForAnOverride(t *testing.T) {
 	labtest.WaitReady(t, lost)
 	_, err = connect(t, lost[1]).Read(within(t, patience), "deed", client.ReadOptions{Fresh: true})
 	must(t, err)
+}
+
+// A site is gone and another has crashed, so writes wait, until any node at all starts at the first.
+func TestEmptyNodeOfAnotherNameEndsTheWait(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	f := work(t, cluster)
+	k, n := cluster.Nodes[1], cluster.Nodes[2]
+	must(t, n.Wipe())
+	must(t, k.Restart())
+	n.Name, n.PeerListen = "a-stand-in", n.Spare
+	must(t, n.Start())
+	f.audit(cluster.Nodes)
+}
+
+// spoil makes nonsense of a record of shard 5, in a way that the store's checksums cannot see.
+func spoil(t *testing.T, n *lab.Node) {
+	n.Kill()
+	disk, err := store.Open(n.Data)
+	must(t, err)
+	defer disk.Close()
+	var batch kv.Batch
+	batch.Set(append(replica.Prefix(5), 'e'), []byte("nonsense"))
+	must(t, disk.Commit(batch))
+}
+
+func TestBadRecordIsErasedOnlyIfOthersHoldTheShard(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	v := cluster.Nodes[0]
+	spoil(t, v)
+	must(t, v.Start())
+	settle(t, v)
+	reports := func() int { return strings.Count(v.LogTail(200), "data on disk is damaged") }
+	eventually(t, func() error { return complain(reports() == 0, "the damage was not reported") })
+
+	for _, n := range cluster.Nodes {
+		spoil(t, n)
+	}
+	must(t, cluster.Nodes.Start())
+	eventually(t, func() error { return complain(reports() < 4, "it has not tried again") })
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		disk, err := store.Open(n.Data)
+		must(t, err)
+		if holds, err := replica.HoldsData(disk, 5); !holds {
+			t.Errorf("%s erased one of the last copies: %v", n, err)
+		}
+		disk.Close()
+	}
 }
 
 func TestMistakenStartsAreRefusedAndHarmNobody(t *testing.T) {

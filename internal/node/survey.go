@@ -32,7 +32,7 @@ func (n *Node) survey() {
 	s.scene.Now, s.scene.Plan = now, layout.table.Plan(n.site, s.willing)
 	s.plan.Store(new(s.scene.Plan))
 	s.scene.Informed = n.informed(alive, now)
-	s.scene.Forced = now < mesh.Instant(n.forcedUntil.Load())
+	s.scene.Forced = now < mesh.Instant(n.forcedUntil.Load()) || n.standsIn()
 	s.scene.Learned = 0
 	for shard := range placement.All.Each() {
 		s.scene.Witnesses[shard] = n.witnesses(shard, layout)
@@ -105,6 +105,17 @@ func (n *Node) informed(alive []string, now mesh.Instant) bool {
 		}
 	}
 	return alone || gathered && heard.Len() > 1 || heard == mesh.Everyone && now.Sub(instantsStart) > gatherFor
+}
+
+// standsIn reports whether this is a new node for a site that has lost all of its own: it started
+// empty, was told of no neighbour and has met none. It then does what a lone node on an empty disk does.
+func (n *Node) standsIn() bool {
+	for _, c := range n.contacts.all() {
+		if c.site == n.site && (c.met() || slices.ContainsFunc(n.config.Cluster.Nodes, func(o cluster.Node) bool { return o.String() == c.id })) {
+			return false
+		}
+	}
+	return n.steward.startedEmpty
 }
 
 // mayFound reports whether a shard has never existed, as far as most nodes of every site know.
