@@ -78,6 +78,12 @@ func TestLedgerThatFailsIsNeverTakenForWhole(t *testing.T) {
 	}
 }
 
+func TestLimitThatCannotBeLoweredYetIsNotA429(t *testing.T) {
+	r := newRig(t, Options{})
+	r.node.with(func() { r.node.fault = problem.New(problem.NoHeadroom, "could not gather") })
+	r.want("PUT /v1/pool/limit", `{"limit":5}`, 503)
+}
+
 func TestWatchWithCursors(t *testing.T) {
 	r := newRig(t, Options{})
 	lines := bufio.NewScanner(r.open("GET /v1/docs/contract/watch?cursors=true", nil).Body)

@@ -236,9 +236,9 @@ func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
 	return nil
 }
 
-func (n *fakeNode) SetLimit(_ context.Context, limit int64) error {
-	n.with(func() { n.limit = limit })
-	return nil
+func (n *fakeNode) SetLimit(_ context.Context, limit int64) (err error) {
+	n.with(func() { n.limit, err = limit, n.fault })
+	return err
 }
 
 func (n *fakeNode) Listen(hear func([]byte)) {
