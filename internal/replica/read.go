@@ -33,7 +33,7 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 	if at != newest {
 		version = r.seal.version(d.name, at)
 	}
-	return r.answer(c, Answer{Version: version, View: &View{d.text.Freeze(), at, since}})
+	return r.answer(c, Answer{Version: version, View: &View{d.text.FreezeFor(at), at, since}})
 }
 
 // parseInto leaves v as it is if there is no version.

@@ -51,6 +51,9 @@ func (d *Doc) Horizon() mesh.Vector { return d.horizon }
 
 // Len is the number of code points in the text at a version.
 func (d *Doc) Len(at mesh.Vector) int {
+	if at == d.version {
+		return d.history.newestSum
+	}
 	v := viewOf(at)
 	return d.history.length(&v)
 }

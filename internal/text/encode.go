@@ -98,8 +98,8 @@ func (f *Frozen) Encode() []byte {
 		w.Vector(v)
 	}
 	swept := f.sweep.next.leaf
-	for _, leaves := range f.blocks[:f.sweep.next.block] {
-		swept += len(leaves)
+	for _, b := range f.blocks[:f.sweep.next.block] {
+		swept += len(b.leaves)
 	}
 	w.Count(swept)
 	w.Uint(uint64(f.sweep.behind))

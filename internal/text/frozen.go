@@ -9,23 +9,34 @@ import (
 
 // Frozen is a document as it was at one moment. Any number of goroutines may read it.
 //
-// It has no histories. Reading at an old version therefore looks into every
-// leaf edited since, even for a short range: for that, prefer Doc.Slice.
+// It has no histories, only the blocks' lengths at one version. To read at
+// any other, even a short range, it looks into every leaf edited since.
 type Frozen struct {
 	version, horizon mesh.Vector
 	register
-	blocks [][]*leaf
+	sweep    sweep
+	blocks   []frozenBlock
+	measured mesh.Vector // the version at which the lengths hold
+	length   int
+}
+
+type frozenBlock struct {
+	leaves []*leaf
 	length int
-	sweep  sweep
 }
 
 // Freeze shares the document's leaves, which d will copy before it changes them.
-func (d *Doc) Freeze() *Frozen {
+func (d *Doc) Freeze() *Frozen { return d.FreezeFor(d.version) }
+
+// FreezeFor is Freeze for a reader of one version, whose ranges are then quick to find.
+func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	d.generation++
-	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), length: d.Len(d.version), sweep: d.sweep}
-	f.blocks = make([][]*leaf, len(d.blocks))
+	v := viewOf(at)
+	lengths := d.history.surveyAt(&v)
+	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), sweep: d.sweep, measured: at, length: lengths.sum}
+	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
-		f.blocks[i] = b.leaves
+		f.blocks[i] = frozenBlock{b.leaves, lengths.length(d.history.order[i])}
 	}
 	return f
 }
@@ -38,8 +49,8 @@ func (f *Frozen) Horizon() mesh.Vector { return f.horizon }
 
 func (f *Frozen) leaves() iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
-		for _, leaves := range f.blocks {
-			for _, l := range leaves {
+		for _, b := range f.blocks {
+			for _, l := range b.leaves {
 				if !yield(l) {
 					return
 				}
@@ -75,19 +86,25 @@ func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
 func (f *Frozen) between(v *view, from, to int) iter.Seq2[*leaf, int] {
 	return func(yield func(*leaf, int) bool) {
 		start := 0
-		for l := range f.leaves() {
-			n := f.leafLength(l, v)
-			if start >= to || from >= to || n > 0 && start+n > from && !yield(l, start) {
-				return
+		for _, b := range f.blocks {
+			if v.vector == f.measured && start+b.length <= from {
+				start += b.length
+				continue
 			}
-			start += n
+			for _, l := range b.leaves {
+				n := f.leafLength(l, v)
+				if max(start, from) >= to || n > 0 && start+n > from && !yield(l, start) {
+					return
+				}
+				start += n
+			}
 		}
 	}
 }
 
 // Len is the number of code points in the text at a version.
 func (f *Frozen) Len(at mesh.Vector) (n int) {
-	if at == f.version {
+	if at == f.measured {
 		return f.length
 	}
 	v := viewOf(at)

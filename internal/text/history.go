@@ -19,6 +19,7 @@ type history struct {
 	newest     []int32
 	zeros      []int32
 	settledSum int
+	newestSum  int
 	logs       [mesh.Sites][]page
 	survey     survey
 }
@@ -97,6 +98,7 @@ func (h *history) add(d dot, c child, delta int) {
 	p.totals[c] += int32(delta)
 	p.sum += delta
 	h.newest[c] += int32(delta)
+	h.newestSum += delta
 }
 
 // except logs an exception by a site's newest edit.
@@ -234,6 +236,10 @@ type survey struct {
 	totals [mesh.Sites][]int32
 }
 
+func (s *survey) length(c child) int {
+	return int(s.rest[c] + s.totals[0][c] + s.totals[1][c] + s.totals[2][c])
+}
+
 func (h *history) surveyAt(v *view) *survey {
 	s := &h.survey
 	if s.valid && s.at == v.vector {
@@ -265,8 +271,7 @@ func (h *history) seek(v *view, k int) (rank, rest, newest int) {
 		return 0, k, 0
 	}
 	s := h.surveyAt(v)
-	lengths, totals := s.rest, &s.totals
-	n := len(lengths)
+	lengths, totals, n := s.rest, &s.totals, len(s.rest) // s.length, without its bounds checks
 	t0, t1, t2, now := totals[0][:n], totals[1][:n], totals[2][:n], h.newest[:n]
 	for rank, c := range h.order {
 		length := int(lengths[c] + t0[c] + t1[c] + t2[c])

@@ -234,7 +234,7 @@ func (w *world) read(s mesh.Site) {
 	if got := d.Slice(older, from, to); got != want {
 		w.Fatalf("Slice(%v, %d, %d) = %s, want %s", older, from, to, got, want)
 	}
-	f := d.Freeze()
+	f := d.FreezeFor([]mesh.Vector{older, newer}[w.IntN(2)])
 	check := func() error {
 		if got := f.Text(older, from, to); got != want || f.Len(older) != len(chars) {
 			return fmt.Errorf("Text(%v, %d, %d) = %s of %d, want %s of %d", older, from, to, got, f.Len(older), want, len(chars))

@@ -155,6 +155,7 @@ func (t *tally) history() (h history) {
 		h.adopt(c)
 		h.settled[c], h.newest[c] = int32(n), int32(n)
 		h.settledSum += n
+		h.newestSum += n
 	}
 	for site, changes := range t.changes {
 		for _, x := range changes {
