@@ -166,7 +166,7 @@ func verifyTrust(authority string) (*tls.Config, error) {
 }
 
 func verifyJudgeCommand() *cobra.Command {
-	var page string
+	var page, faults string
 	cmd := &cobra.Command{
 		Use:   "judge DIR...",
 		Short: "Judge the record of one round, from all its recorders",
@@ -176,10 +176,17 @@ func verifyJudgeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if faults != "" {
+				list, err := os.ReadFile(faults)
+				if err := errors.Join(err, report.AddFaults(verdict, string(list))); err != nil {
+					return err
+				}
+			}
 			report.Round(cmd.OutOrStdout(), verdict)
 			return concludeVerify(cmd.OutOrStdout(), []*judge.Verdict{verdict}, page, false)
 		},
 	}
+	cmd.Flags().StringVar(&faults, "faults", "", `file of faults for the timeline, "FROM TO WHAT" a line, in Unix seconds by recorder 0's clock`)
 	cmd.Flags().StringVar(&page, "report", "report.html", "where to write the report")
 	return cmd
 }

@@ -80,12 +80,13 @@ func TestDoctoredRecords(t *testing.T) {
 		})
 	}
 	for rule, alter := range map[string]func(*record.Event) []record.Event{
-		"ack-alone":   add(record.Event{Fault: &record.Fault{To: time.Hour, Over: time.Hour, Isolated: []string{"a"}}}),
-		"no-recovery": add(record.Event{Fault: &record.Fault{Failure: "a1 is not ready"}}),
-		"slow-start":  add(record.Event{Fault: &record.Fault{Ready: 4 * time.Second}}),
-		"over-limit":  add(record.Event{Limit: &record.Limit{Call: record.Call{Status: 200}, Limit: 1}}),
-		"slow-answer": attempts(func(a *record.Attempt) { a.Done += 6 * time.Second }),
-		"early-day":   attempts(func(a *record.Attempt) { a.Day = "2200-01-01T00:00:00Z" }),
+		"ack-alone":     add(record.Event{Fault: &record.Fault{To: time.Hour, Over: time.Hour, Isolated: []string{"a"}}}),
+		"lost-document": add(record.Event{Read: &record.Read{Call: record.Call{Status: 404, Code: "no_such_document"}}}),
+		"no-recovery":   add(record.Event{Fault: &record.Fault{Failure: "a1 is not ready"}}),
+		"slow-start":    add(record.Event{Fault: &record.Fault{Ready: 4 * time.Second}}),
+		"over-limit":    add(record.Event{Limit: &record.Limit{Call: record.Call{Status: 200}, Limit: 1}}),
+		"slow-answer":   attempts(func(a *record.Attempt) { a.Done += 6 * time.Second }),
+		"early-day":     attempts(func(a *record.Attempt) { a.Day = "2200-01-01T00:00:00Z" }),
 		"wrong-answer": attempts(func(a *record.Attempt) {
 			if a.Refused() {
 				a.Status, a.Code = 410, "version_too_old"

@@ -147,6 +147,8 @@ func (c *client) think(ctx context.Context) {
 	switch {
 	case !c.agent:
 		return
+	case c.doc.words > smallDoc && c.chance(0.02):
+		longest = 4 * time.Minute // To the edge of what is kept, and over it.
 	case c.chance(0.02), c.doc.words > smallDoc && c.chance(0.2):
 		longest = time.Minute
 	case c.doc.words > smallDoc:

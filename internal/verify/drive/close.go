@@ -37,6 +37,7 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 	step("converging again", r.converge(ctx))
 	settledBy := r.Now() + settling
 	step("sending old edits again", r.echo(ctx))
+	step("finding the new documents", r.findCreated(ctx))
 	step("reading the final texts", r.eachDoc(func(doc *document) error { return r.readFinal(ctx, doc) }))
 	days, err := r.daysToRead(ctx)
 	step("reading the pool", err)

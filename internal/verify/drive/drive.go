@@ -113,6 +113,7 @@ type Round struct {
 	ids    [writers]atomic.Uint64
 
 	skipped  atomic.Int64
+	created  []string
 	firstDay time.Time
 	mu       sync.Mutex
 	days     map[string]bool // That acknowledgements named.
@@ -164,6 +165,7 @@ func (r *Round) Load(ctx context.Context) error {
 	}
 	wg.Go(func() { errs[r.Watchers] = r.readLarge(ctx, running) })
 	wg.Go(func() { r.pollPool(ctx, running) })
+	wg.Go(func() { r.createDocs(ctx, running) })
 	if r.LimitChanges && r.Recorder == 0 {
 		wg.Go(func() { r.changeLimits(ctx, running) })
 	}
@@ -205,6 +207,7 @@ const (
 	readerStream = 1<<32 + iota
 	poolStream
 	limitStream
+	createStream
 	closingStream
 	watcherStream
 )

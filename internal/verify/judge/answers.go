@@ -3,13 +3,17 @@ package judge
 import (
 	"net/http"
 	"slices"
+	"sort"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
 
-// youngBase is well inside the two minutes for which every version stays usable.
-const youngBase = 100 * time.Second
+// A version stays usable for two minutes, and until it is 250,000 edits behind. These leave room for racing copies, which may count as edits.
+const (
+	youngBase = 110 * time.Second
+	nearBase  = 220_000
+)
 
 var codes = map[int][]string{
 	400: {"bad_request"},
@@ -40,7 +44,7 @@ func (t *trial) checkAnswers() {
 	}
 	for _, e := range t.edits {
 		for _, a := range e.Attempts {
-			if wrong := e.wrongAnswer(a); wrong != "" {
+			if wrong := t.wrongAnswer(e, a); wrong != "" {
 				t.report(wrongError, a.Done, "%v: %s %s", e, wrong, a.Detail)
 			}
 		}
@@ -53,7 +57,7 @@ func (t *trial) checkAnswers() {
 	}
 }
 
-func (e *edit) wrongAnswer(a record.Attempt) string {
+func (t *trial) wrongAnswer(e *edit, a record.Attempt) string {
 	switch {
 	case a.OK() && e.Flaw != "":
 		return "acknowledged, although it earned " + e.Flaw
@@ -71,10 +75,23 @@ func (e *edit) wrongAnswer(a record.Attempt) string {
 		return "refused by a node that had acknowledged it"
 	case a.Status == http.StatusTooManyRequests && e.Request.Tokens > 0:
 		return ""
-	case a.Status == http.StatusGone && a.Done-e.BaseNewest > youngBase:
+	case a.Status == http.StatusGone && a.Done-e.BaseNewest > youngBase && t.mayBeFarBehind(e, a):
 		return ""
 	}
 	return "refused without cause:"
+}
+
+// mayBeFarBehind says that enough edits can have followed the base for it to be forgotten.
+func (t *trial) mayBeFarBehind(e *edit, a record.Attempt) bool {
+	if e.BaseNewest < 0 || t.headers[0].Recorders > 1 {
+		return true // Some of those edits are not on this clock.
+	}
+	acked := e.doc.acked[0]
+	by := func(at record.Time) int {
+		return sort.Search(len(acked), func(i int) bool { return acked[i].since > at })
+	}
+	// An edit that was applied before the refusal may have its acknowledgement much later, but within the minute.
+	return by(a.Done+time.Minute)-by(e.BaseNewest)+e.doc.unanswered > nearBase
 }
 
 // knownAt says that the attempt's node had acknowledged the edit before.

@@ -22,10 +22,11 @@ type document struct {
 	serials map[record.Serial]*edit
 	ids     map[string][]*edit
 
-	acked    duties             // Every acknowledged edit.
-	byNode   map[string]*duties // What each node acknowledged or showed.
-	ackedAt  map[string][]*edit // By the acknowledgement's version.
-	rangesAt map[string][]*read // Ranged reads, by version, to compare with a whole text.
+	unanswered int                // Edits that may or may not have been applied.
+	acked      duties             // Every acknowledged edit.
+	byNode     map[string]*duties // What each node acknowledged or showed.
+	ackedAt    map[string][]*edit // By the acknowledgement's version.
+	rangesAt   map[string][]*read // Ranged reads, by version, to compare with a whole text.
 
 	mu        sync.Mutex
 	versions  map[string]versionFacts

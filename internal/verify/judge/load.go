@@ -3,6 +3,7 @@ package judge
 import (
 	"errors"
 	"fmt"
+	"net/http"
 
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
@@ -31,12 +32,16 @@ func load(files []record.File) (*trial, error) {
 		ended := false
 		err := f.Each(func(event record.Event) {
 			switch {
+			case t.headers[f.Recorder] == nil && event.Header == nil: // Nothing before the header can be understood.
 			case event.Read != nil:
 				what := "read"
 				if event.Read.At != "" {
 					what = "read at"
 				}
 				t.calls = append(t.calls, call{event.Read.Call, f.Recorder, what})
+				if event.Read.Status == http.StatusNotFound { // Only documents whose creation was acknowledged are read.
+					t.report(lostDocument, event.Read.Done, "%s said 404 for %s", t.headers[f.Recorder].Nodes[event.Read.Node].Name, event.Read.Doc)
+				}
 				reads = append(reads, func() *read { return t.newRead(event.Read, f.Recorder) })
 			case event.Final != nil:
 				finals = append(finals, func() *read { return t.newRead(event.Final, f.Recorder) })
@@ -84,6 +89,11 @@ func (t *trial) take(event record.Event, recorder int) {
 		t.docs[event.Opening.Doc] = newDocument(event.Opening.Doc, words)
 	case event.Edit != nil:
 		t.edits = append(t.edits, t.newEdit(event.Edit, recorder))
+	case event.Create != nil:
+		t.calls = append(t.calls, call{event.Create.Call, recorder, "create"})
+		if event.Create.OK() {
+			t.tally.created.Add(1)
+		}
 	case event.Pool != nil:
 		t.pools = append(t.pools, event.Pool)
 		t.calls = append(t.calls, call{event.Pool.Call, recorder, "pool"})
@@ -152,6 +162,8 @@ func (t *trial) indexEdits() {
 		d.link(e)
 		if e.ack != nil {
 			d.acked.add(e.acked(), e)
+		} else if !e.void {
+			d.unanswered++
 		}
 		for _, a := range e.Attempts {
 			if a.OK() {

@@ -44,9 +44,10 @@ const (
 )
 
 var (
-	lostEdit = rule(durable, "lost-edit", "Every acknowledged insert and delete is in the final text.")
-	lostText = rule(durable, "lost-text", "No word goes missing unless an edit deleted it.")
-	ackAlone = rule(durable, "ack-alone", "A site that is cut off from both others acknowledges nothing.")
+	lostEdit     = rule(durable, "lost-edit", "Every acknowledged insert and delete is in the final text.")
+	lostText     = rule(durable, "lost-text", "No word goes missing unless an edit deleted it.")
+	lostDocument = rule(durable, "lost-document", "No site says 404 for a document whose creation was acknowledged.")
+	ackAlone     = rule(durable, "ack-alone", "A site that is cut off from both others acknowledges nothing.")
 
 	diverged     = rule(convergent, "diverged", "All nodes end with one text and one version.")
 	wrongOrder   = rule(convergent, "order", "One order of words fits every text seen, and every author's neighbours.")

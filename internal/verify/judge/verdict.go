@@ -52,9 +52,9 @@ type Day struct {
 
 // tally counts the checks that are made in parallel.
 type tally struct {
-	reads, wholeReads, rangesMatched, ackVersions atomic.Int64
-	watchedEdits, watchedVersions, statuses       atomic.Int64
-	bothKept, limitChanges, internalErrors        atomic.Int64
+	reads, wholeReads, rangesMatched, ackVersions   atomic.Int64
+	watchedEdits, watchedVersions, statuses         atomic.Int64
+	created, bothKept, limitChanges, internalErrors atomic.Int64
 }
 
 // Wrong returns the findings that no slow machine could explain.
@@ -115,11 +115,12 @@ func (t *trial) counts() []Count {
 		return n
 	}
 	return []Count{
-		{"faults", int64(len(t.faults))},
 		{"hiccups of the machine", int64(len(t.hiccups))},
 		{"edits sent", int64(len(t.edits))},
 		{"edits acknowledged", edits(func(e *edit) bool { return e.ack != nil })},
 		{"edits refused", edits(func(e *edit) bool { return e.void })},
+		{"edits acknowledged on a base over a minute old", edits(func(e *edit) bool { return e.ack != nil && e.sent.at-e.BaseNewest > time.Minute })},
+		{"edits refused for too old a base", edits(func(e *edit) bool { return e.Attempts[0].Status == http.StatusGone })},
 		{"edits applied without an answer", edits(func(e *edit) bool { return e.ack == nil && e.applied() })},
 		{"edits sent to several sites", edits(func(e *edit) bool { return !e.onlyAt(e.node(e.Attempts[0].Node).Site) })},
 		{"edits with a rival under their ID", edits(func(e *edit) bool { return e.Rival })},
@@ -127,6 +128,7 @@ func (t *trial) counts() []Count {
 		{"edits that settled a hold", edits(func(e *edit) bool { return e.ack != nil && e.Reservation != "" })},
 		{"edits skipped for want of a read", t.skipped},
 		{"retries after convergence", int64(len(t.echoes))},
+		{"documents created under load", t.tally.created.Load()},
 		{"reads", t.tally.reads.Load()},
 		{"reads of a whole text", t.tally.wholeReads.Load()},
 		{"ranges matched to a whole text", t.tally.rangesMatched.Load()},

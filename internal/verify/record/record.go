@@ -20,21 +20,22 @@ type Time = time.Duration
 
 // An Event is one line of a record. Exactly one field is set.
 type Event struct {
-	Header  *Header  `json:"header,omitempty"`
-	Opening *Opening `json:"opening,omitempty"`
-	Edit    *Edit    `json:"edit,omitempty"`
-	Read    *Read    `json:"read,omitempty"`
-	Watch   *Watch   `json:"watch,omitempty"`
-	Pool    *Pool    `json:"pool,omitempty"`
-	Limit   *Limit   `json:"limit,omitempty"`
-	Hold    *Hold    `json:"hold,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
-	Hiccup  *Hiccup  `json:"hiccup,omitempty"`
-	Echo    *Echo    `json:"echo,omitempty"`
-	Final   *Read    `json:"final,omitempty"`
-	Ledger  *Ledger  `json:"ledger,omitempty"`
-	Closing *Closing `json:"closing,omitempty"`
-	End     *End     `json:"end,omitempty"`
+	Header  *Header   `json:"header,omitempty"`
+	Opening *Opening  `json:"opening,omitempty"`
+	Create  *Creation `json:"create,omitempty"`
+	Edit    *Edit     `json:"edit,omitempty"`
+	Read    *Read     `json:"read,omitempty"`
+	Watch   *Watch    `json:"watch,omitempty"`
+	Pool    *Pool     `json:"pool,omitempty"`
+	Limit   *Limit    `json:"limit,omitempty"`
+	Hold    *Hold     `json:"hold,omitempty"`
+	Fault   *Fault    `json:"fault,omitempty"`
+	Hiccup  *Hiccup   `json:"hiccup,omitempty"`
+	Echo    *Echo     `json:"echo,omitempty"`
+	Final   *Read     `json:"final,omitempty"`
+	Ledger  *Ledger   `json:"ledger,omitempty"`
+	Closing *Closing  `json:"closing,omitempty"`
+	End     *End      `json:"end,omitempty"`
 }
 
 // Header begins a recorder's main file.
@@ -77,6 +78,12 @@ func (c Call) OK() bool { return c.Status/100 == 2 }
 
 // Refused says that the request had no effect.
 func (c Call) Refused() bool { return c.Status/100 == 4 }
+
+// Creation is one attempt to create an empty document.
+type Creation struct {
+	Call
+	Doc string
+}
 
 // Patch is a patch as the API has it.
 type Patch struct {

@@ -4,7 +4,6 @@ package report
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/verify/judge"
@@ -13,7 +12,7 @@ import (
 // Round prints one round's verdict.
 func Round(w io.Writer, v *judge.Verdict) {
 	fmt.Fprintf(w, "round %d: %d faults, %d edits acknowledged of %d, %d reads, converged in %v: %s\n", v.Header.Round,
-		v.Count("faults"), v.Count("edits acknowledged"), v.Count("edits sent"), v.Count("reads"),
+		len(v.Faults), v.Count("edits acknowledged"), v.Count("edits sent"), v.Count("reads"),
 		v.Converged.Round(time.Millisecond), Outcome([]*judge.Verdict{v}))
 	for _, f := range v.Findings {
 		fmt.Fprintf(w, "  %s %s (%s), %d times. %s\n", severity(f.Rule), f.Name, f.Promise, f.Count, f.Says)
@@ -75,13 +74,12 @@ func severity(r *judge.Rule) string {
 }
 
 func totals(verdicts []*judge.Verdict) (sums []judge.Count) {
-	for i, v := range verdicts {
-		if i == 0 {
-			sums = slices.Clone(v.Counts)
-			continue
-		}
-		for j, c := range v.Counts {
-			sums[j].N += c.N
+	for _, v := range verdicts {
+		for i, c := range append([]judge.Count{{What: "faults", N: int64(len(v.Faults))}}, v.Counts...) {
+			if i == len(sums) {
+				sums = append(sums, judge.Count{What: c.What})
+			}
+			sums[i].N += c.N
 		}
 	}
 	return sums
