@@ -43,12 +43,23 @@ func (t *trial) recovered(at record.Time) record.Time {
 // healthy says that promise 6 binds a site throughout the span: at most one other site is in trouble, or else one link.
 func (t *trial) healthy(site string, from, to record.Time) bool {
 	excused, links := map[string]bool{}, 0
-	for _, f := range t.during(from, to) {
+	excuse := func(f *record.Fault) {
 		for _, s := range f.Sites {
 			excused[s] = true
 		}
+	}
+	for _, f := range t.during(from, to) {
+		excuse(f)
 		if f.Link {
 			links++
+		}
+		// A node that is told to stop retires a site that is away, and while it is down the design lets writes wait.
+		if f.Kind == "stop" {
+			for _, away := range t.during(f.From, f.From) {
+				if away.Over+time.Second > f.From {
+					excuse(away)
+				}
+			}
 		}
 	}
 	return !excused[site] && len(excused)+links <= 1
