@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -63,8 +62,8 @@ func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {
 	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap}
 	if a.DayKnown {
 		ack.Day = a.Day.Start(n.Period())
-	} else if !a.Duplicate { // An edit that costs nothing belongs to the day on which it was made.
-		ack.Day = pool.DayAt(n.wall(), n.Period()).Start(n.Period())
+	} else if !a.Duplicate { // An edit that costs nothing belongs to the day that is open, whatever this clock says.
+		ack.Day = n.clock().Today.Start(n.Period())
 	}
 	return ack, err
 }

@@ -25,9 +25,9 @@ func (n *Node) keepReporting() {
 		repeat := round%repeatEvery == 0 || listening > audience
 		round, audience = round+1, listening
 		var w wire.Writer
-		for _, report := range n.board.Reports() {
-			shard := report.From.Shard
-			if report.From.Site == n.site && n.hosts[shard].Load() != nil && (repeat || !report.Equal(told[shard])) {
+		for shard := range n.layout.Load().mine.Each() {
+			report, ok := n.board.Report(pool.Address{Shard: shard, Site: n.site})
+			if ok && n.hosts[shard].Load() != nil && (repeat || !report.Equal(told[shard])) {
 				told[shard] = report
 				report.Encode(&w)
 			}

@@ -86,6 +86,27 @@ func TestCutOffNodeStaysReadyAndSaysItIsStale(t *testing.T) {
 	})
 }
 
+func TestOneFastClockOpensNoDay(t *testing.T) {
+	t.Parallel()
+	config := sized(t, 1, 1, 1)
+	config.Prepare = func(n *lab.Node) error {
+		if n.Site == lab.Northmoor {
+			n.ClockOffset = 72 * time.Hour
+		}
+		return nil
+	}
+	c, ctx := connect(t, labtest.Start(t, config).Site(lab.Northmoor)...), within(t, patience)
+	base, err := c.Create(ctx, "deed")
+	must(t, err)
+	for _, tokens := range []int64{0, cost} {
+		ack, err := c.Edit(ctx, "deed", client.Edit{Base: base, Tokens: tokens, Patches: []client.Patch{{Insert: "x"}}})
+		must(t, err)
+		if day, err := time.Parse(time.RFC3339, ack.Day); err != nil || day.After(time.Now()) || time.Since(day) > 25*time.Hour {
+			t.Errorf("an edit of %d tokens was put in the day %q", tokens, ack.Day)
+		}
+	}
+}
+
 func TestTwoBlankDisksWaitForAnOverride(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, 1, 1, 1)

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
@@ -143,12 +144,6 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *layout) ShardStatus {
 }
 
 func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
-	var quotas [mesh.Shards]int64
-	for _, report := range n.board.Reports() {
-		if report.From.Site == n.site {
-			quotas[report.From.Shard] = report.Quota
-		}
-	}
 	layout, plan := n.layout.Load(), n.steward.plan.Load()
 	for shard := range placement.All.Each() {
 		h := n.hosts[shard].Load()
@@ -156,11 +151,12 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			continue
 		}
 		condition, status := h.Condition(), n.ownStatus(shard)
+		report, _ := n.board.Report(pool.Address{Shard: shard, Site: n.site})
 		s := ShardStatus{
 			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
 			Epoch: condition.Epoch, Roster: n.namesOf(status.Roster), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.timeOf(h.FreshAt())).Milliseconds(),
-			Quota: quotas[shard], Backfilled: status.Sound, Docs: condition.Docs,
+			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs,
 		}
 		if status.Retired {
 			s.Retired = n.namesOf(mesh.Everyone &^ status.Roster)[0]

@@ -60,6 +60,13 @@ func (b *Board) count(s span, r Report) {
 // Day is the newest day that any account is known to have used.
 func (b *Board) Day() Day { return Day(b.day.Load()) }
 
+// Report returns an account's newest report, if it has been heard from.
+func (b *Board) Report(of Address) (Report, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.reports[of.index()], b.reports[of.index()].seq > 0
+}
+
 // Reports returns the newest report of each account that has been heard from.
 func (b *Board) Reports() (reports []Report) {
 	b.mu.Lock()
