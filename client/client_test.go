@@ -155,3 +155,15 @@ func FuzzReadEvent(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkReadingAnEdit(b *testing.B) {
+	const edits = 100
+	edit := `{"id":"agent-17:4242","author":"agent-17","agent":true,"patches":[{"at":1234567,"delete":32,"insert":"shall indemnify the accrued fees"}]}`
+	stream := "event: change\ndata: {\"version\":\"v\",\"edits\":[" + strings.Repeat(edit+",", edits-1) + edit + "]}\n\n"
+	for b.Loop() {
+		if _, err := readEvent(bufio.NewReader(strings.NewReader(stream))); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*edits), "ns/edit")
+}

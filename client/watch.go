@@ -4,12 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"iter"
 	"net/http"
 	"net/url"
+
+	"github.com/segmentio/encoding/json" // A busy document sends more than the standard decoder can read.
 )
 
 // The kinds of event.

@@ -1,10 +1,11 @@
 package bench
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 
 	"quillmesh.dev/quillmesh/internal/problem"
 )

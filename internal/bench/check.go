@@ -105,7 +105,7 @@ func (r *run) checkSightings() {
 				switch {
 				case seen && rec.ended() == refused:
 					r.fail("refused but applied", "the edit from %s at %v", home.name, rec.due)
-				case m != nil && !seen && rec.ended() == acknowledged && rec.inserts && rec.due > time.Duration(m.skipped.Load()):
+				case m != nil && !seen && rec.ended() == acknowledged && rec.inserts && m.sighting(rec) == never:
 					r.fail("acknowledged but never seen", "the edit from %s at %v, at %s", home.name, rec.due, m.site.name)
 				}
 			}

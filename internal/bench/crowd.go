@@ -2,8 +2,15 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // watchEverywhere adds watchers of the hottest document until the cluster has n, the mirrors included.
@@ -15,43 +22,104 @@ func (r *run) watchEverywhere(n int) {
 
 // addWatchers starts watchers that cost the node as much as any, and us very little: they only drain.
 func (r *run) addWatchers(ctx context.Context, s *site, n int) {
-	m := r.docs[0].mirrors[s.index]
-	for i := range max(0, n) {
+	if n <= 0 {
+		return
+	}
+	m, opened := r.docs[0].mirrors[s.index], make(chan tap)
+	r.watchers.Go(func() { sweep(ctx, opened) })
+	for i := range n {
 		r.watchers.Go(func() {
-			buffer := make([]byte, 4<<10)
 			for wait := time.Duration(i) * 200 * time.Microsecond; sleep(ctx, wait) == nil; wait = time.Second {
-				buffer = drain(ctx, m, buffer)
-				if ctx.Err() == nil {
-					r.retries.count("watch ended")
+				if err := m.keepTap(ctx, opened); err != nil {
+					r.retries.count("a draining watcher connected again")
 				}
 			}
 		})
 	}
 }
 
-// drain reads one watch until it ends. It returns its buffer, which grows with the stream's rate.
-func drain(ctx context.Context, m *mirror, buffer []byte) []byte {
+// A tap is the socket of a watch, taken out of Go's hands so that no arrival wakes anything.
+type tap struct {
+	fd    int
+	ended chan struct{}
+}
+
+// keepTap opens one watch, has it swept, and returns when it or ctx ends.
+func (m *mirror) keepTap(ctx context.Context, opened chan<- tap) error {
+	fd, err := m.openWatch()
+	if err != nil {
+		return err
+	}
+	t := tap{fd, make(chan struct{})}
+	select {
+	case opened <- t:
+	case <-ctx.Done():
+		return syscall.Close(fd)
+	}
+	select {
+	case <-t.ended:
+		return errors.New("the stream ended")
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (m *mirror) openWatch() (fd int, err error) {
 	c, err := m.doc.lane(m.site).dial()
 	if err != nil {
-		return buffer
+		return 0, err
 	}
-	defer c.Close()
-	defer context.AfterFunc(ctx, func() { c.Close() })()
-	if c.send("GET /v1/docs/"+m.doc.name+"/watch?since="+m.newest.Load().version, nil) != nil {
-		return buffer
+	socket := c.Conn
+	if secure, ok := socket.(*tls.Conn); ok { // What nobody reads need not be decrypted.
+		socket = secure.NetConn()
+	}
+	defer socket.Close()
+	if err := c.send("GET /v1/docs/"+m.doc.name+"/watch?since="+m.newest.Load().version, nil); err != nil {
+		return 0, err
 	}
 	if h, err := c.readHead(); err != nil || h.status != http.StatusOK {
-		return buffer
+		return 0, errors.Join(err, fmt.Errorf("answered %d", h.status))
 	}
-	for c.SetDeadline(time.Time{}); ; {
-		// A TLS connection gives one record a read, so only a plain one can let the stream pile up.
-		switch n, err := c.Read(buffer); {
-		case err != nil:
-			return buffer
-		case n == len(buffer) && n < 256<<10:
-			buffer = make([]byte, 2*n)
-		case n < len(buffer) && c.endpoint.tls == nil:
-			time.Sleep(20 * time.Millisecond)
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var dupErr error
+	err = raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(err, dupErr)
+}
+
+// sweep empties every tap in turn, many times a second, until ctx ends.
+func sweep(ctx context.Context, opened <-chan tap) {
+	var taps []tap
+	scratch := make([]byte, 1<<20)
+	for next := time.After(0); ; {
+		select {
+		case t := <-opened:
+			taps = append(taps, t)
+		case <-next:
+			taps = slices.DeleteFunc(taps, func(t tap) bool { return !t.empty(scratch) })
+			next = time.After(20*time.Millisecond + time.Duration(len(taps))*10*time.Microsecond)
+		case <-ctx.Done():
+			for _, t := range taps {
+				syscall.Close(t.fd)
+			}
+			return
+		}
+	}
+}
+
+// empty throws away what has arrived, which Linux does without copying it. It reports whether the stream goes on.
+func (t tap) empty(scratch []byte) bool {
+	for {
+		n, _, err := unix.Recvfrom(t.fd, scratch, unix.MSG_TRUNC|unix.MSG_DONTWAIT)
+		switch {
+		case err == unix.EAGAIN || err == unix.EINTR || 0 < n && n < len(scratch):
+			return true
+		case n <= 0:
+			syscall.Close(t.fd)
+			close(t.ended)
+			return false
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (r *run) appendSightings(sightings []time.Duration, rec *record, home, away
 		if r.From != "" { // The watcher is here with us, so that one clock times both ends.
 			floor *= 2
 		}
-		if after, seen := rec.seen[s.index].get(); seen {
+		if after := m.sighting(rec); after != never {
 			sightings = append(sightings, after-floor)
 		} else if rec.inserts {
 			sightings = append(sightings, never)

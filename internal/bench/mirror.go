@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -35,12 +36,12 @@ type mirror struct {
 	newest  atomic.Pointer[view]
 	history atomic.Pointer[[]*view] // the last minute's, oldest first
 	heard   atomic.Int64            // when the site last sent anything while not stale
-	skipped atomic.Int64            // when it last sent a reset or a catch-up, which name no edits
 
 	mu      sync.Mutex
 	text    *rope
 	version string
 	stale   bool
+	skips   []time.Duration // when the site sent a reset or a catch-up, which name no edits
 }
 
 func (m *mirror) follow(ctx context.Context, c *client.Client) {
@@ -59,7 +60,7 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 	switch {
 	case event.Kind == client.Reset:
 		m.text = newRope(event.Text)
-		m.skipped.Store(int64(now))
+		m.skips = append(m.skips, now)
 	case m.text == nil:
 		m.run.fail("watching", "%s at %s began with a %s", m.doc.name, m.site.name, event.Kind)
 		return
@@ -82,7 +83,7 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 func (m *mirror) note(edit client.Applied, now time.Duration) {
 	switch rec, ours := m.run.lookup(edit.ID); {
 	case edit.ID == "":
-		m.skipped.Store(int64(now))
+		m.skips = append(m.skips, now)
 	case !ours:
 	case rec == nil || int(rec.doc) != m.doc.index:
 		m.run.fail("invented edit", "%s shows %q in %s", m.site.name, edit.ID, m.doc.name)
@@ -125,6 +126,20 @@ func (m *mirror) since(moment time.Duration) *view {
 
 func firstSince(views []*view, moment time.Duration) int {
 	return sort.Search(len(views), func(i int) bool { return views[i].at >= moment })
+}
+
+// sighting returns how long after its intended send this watcher had an edit. If it was never told
+// of it by name, that is at the next skip, and the final check of the text vouches for it.
+func (m *mirror) sighting(rec *record) time.Duration {
+	if after, seen := rec.seen[m.site.index].get(); seen {
+		return after
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i, _ := slices.BinarySearch(m.skips, rec.due); i < len(m.skips) {
+		return m.skips[i] - rec.due
+	}
+	return never
 }
 
 // lively is how a client knows that its site is well: the watch speaks, and not of being stale.
