@@ -56,7 +56,7 @@ func (w window) only(name string, keep func(*record) bool) window {
 func (r *run) measure(w window) Window {
 	result := Window{Name: w.name, Seconds: round((w.to - w.from).Seconds()), Nodes: w.costs}
 	for _, s := range r.homes {
-		if s != w.away {
+		if s != w.away || len(r.homes) == 1 {
 			result.Sites = append(result.Sites, r.measureSite(w, s))
 		}
 	}

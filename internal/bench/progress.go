@@ -36,10 +36,14 @@ func (r *run) progress() string {
 			}
 		}
 	}
-	if len(waits) > 0 {
-		line += fmt.Sprintf(": %d sent, %d/s acknowledged, p99 +%v ms, %d in flight", r.sent(), acks, spread(waits).P99, r.inFlight())
+	if len(waits) == 0 {
+		return line
 	}
-	return line
+	line += fmt.Sprintf(": %d sent, %d in flight, %d/s acknowledged", r.sent(), r.inFlight(), acks)
+	if missing := len(waits) - acks; missing > 0 {
+		return line + fmt.Sprintf(", %d/s not", missing)
+	}
+	return line + fmt.Sprintf(", p99 floor + %v ms", spread(waits).P99)
 }
 
 func (r *run) sent() (edits int) {

@@ -14,7 +14,7 @@ const settleTime = time.Second
 
 func ceiling() *Scenario {
 	s := newScenario("ceiling", "Find the highest rate on one document at which p99 stays near the floor")
-	margin := s.Flags.Float64("margin", 25, "the highest p99 above the floor that counts as holding, in ms")
+	margin := marginFlag(s)
 	s.play = func(ctx context.Context, r *run) error {
 		if err := r.prepare(ctx, r.hotCast(), pace{rate: peakRate}); err != nil {
 			return err
@@ -23,6 +23,10 @@ func ceiling() *Scenario {
 		return err
 	}
 	return s
+}
+
+func marginFlag(s *Scenario) *float64 {
+	return s.Flags.Float64("margin", 25, "the highest p99 above the floor that counts as holding, in ms")
 }
 
 // findCeiling doubles the rate until it fails, and then halves the difference down to a tenth.
@@ -64,23 +68,24 @@ func (r *run) step(ctx context.Context, rate float64) (window, error) {
 
 func overload() *Scenario {
 	s := newScenario("overload", "Offer twice the ceiling (--rate, or found first), then half of it: goodput and recovery")
+	margin := marginFlag(s)
 	s.play = func(ctx context.Context, r *run) (err error) {
 		if err := r.prepare(ctx, r.hotCast(), pace{rate: peakRate}); err != nil {
 			return err
 		}
 		top := r.Rate
 		if top == 0 {
-			if top, err = r.findCeiling(ctx, 10_000, 25); err != nil {
+			if top, err = r.findCeiling(ctx, 10_000, Number(*margin)); err != nil {
 				return err
 			}
 			r.windows = nil
 		}
-		return r.playOverload(ctx, top)
+		return r.playOverload(ctx, top, Number(*margin))
 	}
 	return s
 }
 
-func (r *run) playOverload(ctx context.Context, top float64) error {
+func (r *run) playOverload(ctx context.Context, top float64, margin Number) error {
 	over, err := r.hold(ctx, "twice the ceiling", pace{rate: 2 * top, shed: true}, r.lasting(20*time.Second))
 	if err != nil {
 		return err
@@ -93,7 +98,7 @@ func (r *run) playOverload(ctx context.Context, top float64) error {
 	r.show(over.only("twice the ceiling, the acknowledged", func(rec *record) bool { return rec.ended() == acknowledged }), over, after)
 	r.windows[0].costs = over.costs
 	r.figure("goodput_percent", round(100*float64(r.measure(over).rate())/top*3/float64(len(r.homes))))
-	r.figure("recovered_ms", millis(r.recovery(after, 25)))
+	r.figure("recovered_ms", millis(r.recovery(after, margin)))
 	unsent := 0
 	for _, s := range r.homes {
 		for rec := range s.records.between(over.from, over.to) {

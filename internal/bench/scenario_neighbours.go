@@ -41,7 +41,9 @@ func neighbours() *Scenario {
 			return fmt.Errorf("one of %q is not a neighbour", *only)
 		}
 		c, p := r.peakCast(), r.steady(peakRate)
-		c.moreWatchers = crowdSize
+		if slices.ContainsFunc(chosen, func(n neighbour) bool { return n.name == "watchers" }) {
+			c.moreWatchers = crowdSize
+		}
 		if err := r.prepare(ctx, c, p); err != nil {
 			return err
 		}
