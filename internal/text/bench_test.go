@@ -122,7 +122,7 @@ func liveHeap() int64 {
 // BenchmarkRivals has k inserts at one spot, each made without seeing the others,
 // or with a base that is up to k/2 of them behind.
 func BenchmarkRivals(b *testing.B) {
-	for _, k := range []uint64{400, 10_000, 60_000, 1_000_000} {
+	for _, k := range []uint64{400, 10_000, 60_000, 250_000} {
 		for _, kind := range []string{"same-base", "stale-bases", "stale-appends"} {
 			b.Run(fmt.Sprint(kind, "/", k), func(b *testing.B) {
 				for b.Loop() {

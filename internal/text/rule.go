@@ -154,15 +154,18 @@ func (g *gap) leap() cursor {
 	bisect := func(low, high int, at func(int) address) {
 		for low < high {
 			mid := (low + high) / 2
-			if a := at(mid); a.before(g.end.address) && g.rivalPrecedes(a) {
-				best, low = a, mid+1
+			probe := cursor{address: at(mid)}
+			g.skip(&probe, g.end.address, func(f *floors) bool { return !f.parent.anyIn(&g.base) })
+			if probe.address.before(g.end.address) && g.rivalPrecedes(probe.address) {
+				best, low = probe.address, mid+1
 			} else {
 				high = mid
 			}
 		}
 	}
 	bisect(best.block+1, g.end.block+1, func(i int) address { return address{i, 0} })
-	bisect(best.leaf+1, len(g.blocks[best.block].leaves), func(i int) address { return address{best.block, i} })
+	block := best.block
+	bisect(best.leaf+1, len(g.blocks[block].leaves), func(i int) address { return address{block, i} })
 	if best == g.start.address {
 		return g.start
 	}
@@ -173,9 +176,6 @@ func (g *gap) leap() cursor {
 func (g *gap) rivalPrecedes(a address) bool {
 	ourLeft, ourRight := g.origins(a)
 	l := g.leafAt(a)
-	if !l.floors.left.anyIn(&g.base) {
-		return false
-	}
 	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {
 		if s := &l.segments[c.segment]; s.is(head) {
 			if left, right := origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
