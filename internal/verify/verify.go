@@ -66,7 +66,7 @@ func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 		return nil, err
 	}
 	storms := &storm.Maker{
-		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Kinds: c.Faults, DiskFaults: c.DiskFaults,
+		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Duration: c.Load.Duration, Kinds: c.Faults, DiskFaults: c.DiskFaults,
 		Patience: c.Load.Patience, Backfilled: c.backfilled,
 	}
 	for round := 1; round <= c.Rounds; round++ {
@@ -130,10 +130,6 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	}
 	storms.Now = round.Now
 	storms.Record = func(f *record.Fault) { round.Write(record.Event{Fault: f}) }
-	// One long round in five goes to a single absence, past the two minutes of a version and, given time, the five of retirement.
-	if storms.Absence = 0; round.Number%5 == 3 && c.Load.Duration >= 3*time.Minute && len(c.Faults) == 0 {
-		storms.Absence = c.Load.Duration - 40*time.Second
-	}
 	stormy, calm := context.WithTimeout(ctx, c.Load.Duration)
 	defer calm()
 	healed := make(chan record.Time, 1)

@@ -40,6 +40,7 @@ var kinds = map[string]kind{
 	"full-disk":    {weight: 2, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("full") })},
 	"failing-disk": {weight: 1, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("failing") })},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
+	"absence":      {}, // Never drawn: see opensWithAbsence.
 	"clock":        {weight: 3, plan: one((*Maker).clock)},
 }
 
@@ -112,11 +113,17 @@ func (m *Maker) amnesia() []*fault {
 	return []*fault{behind, knows, forgets}
 }
 
-// absence takes one site away for long.
+// opensWithAbsence gives one long round in five, or every round if asked, to a single absence:
+// past the two minutes of a version and, given time, the five of retirement.
+func (m *Maker) opensWithAbsence(round int) bool {
+	return slices.Contains(m.Kinds, "absence") || len(m.Kinds) == 0 && round%5 == 3 && m.Duration >= 3*time.Minute
+}
+
+// absence takes one site away for nine tenths of the round.
 func (m *Maker) absence() []*fault {
 	site := m.sites()[0]
 	f := []*fault{m.isolate(site), m.kill(m.Cluster.Site(site)), m.emptyDisk(m.Cluster.Site(site))}[m.random.IntN(3)]
-	f.Kind, f.lasts = "absence", m.Absence
+	f.Kind, f.lasts = "absence", m.Duration/10*9
 	return []*fault{f}
 }
 

@@ -24,9 +24,8 @@ type Maker struct {
 	Kinds   []string      // The kinds to draw from; all if empty.
 	// DiskFaults says that the nodes' program lets the lab make a disk slow, full or failing.
 	DiskFaults bool
-	// Absence, if not zero, is how long a site is away in the first storm: time enough for the others to move on without it.
-	Absence  time.Duration
-	Patience time.Duration // For a node to recover.
+	Duration   time.Duration // Of a round.
+	Patience   time.Duration // For a node to recover.
 	// Backfilled asks a ready node whether its disk is good again.
 	Backfilled func(context.Context, *lab.Node) bool
 	Now        func() record.Time
@@ -55,8 +54,11 @@ func (m *Maker) Run(ctx context.Context, seed uint64, round int) (healed record.
 	}
 	for first := true; m.recovered(ctx); first = false {
 		faults := m.draw()
-		if first && m.Absence > 0 {
+		if first && m.opensWithAbsence(round) {
 			faults = m.absence()
+		}
+		if len(faults) == 0 {
+			break
 		}
 		// Some storms follow hard on the last; others leave time to check that all is well.
 		if !sleep(ctx, m.upTo(m.Longest)) {
