@@ -23,10 +23,16 @@ func (r *Replica) call() {
 	if r.wantSince.isZero() {
 		r.wantSince = r.now()
 	}
-	if r.since(r.wantSince) < r.deference(sites) {
-		return
+	// Writes are paused, so a site that has just kept two others waiting is left out, if the rules allow.
+	if pair := sites &^ r.defaulters(); pair.Len() == 2 && r.defaulters() != 0 && r.obstacle == nil {
+		sites = pair
 	}
+	if r.since(r.wantSince) >= r.deference(sites) {
+		r.plan(sites)
+	}
+}
 
+func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
 	call.Cards[call.Caller] = r.card
 	for s := range sites.Without(call.Caller).All() {
@@ -95,7 +101,11 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 		if absence < tuning.Silence || r.absence(partner) >= tuning.Silence || r.peers[partner].Hears.Has(s) && !r.hears.Has(s) {
 			continue
 		}
-		if absence >= tuning.DropAfter || !r.hears.Has(s) && (r.retiring || r.state.account.Short(r.poolView())) {
+		patience := tuning.DropAfter
+		if p := &r.peers[s]; r.hears.Has(s) && !p.Live {
+			patience *= 2 // It is catching up, and will call a meeting of its own.
+		}
+		if absence >= patience || !r.hears.Has(s) && (r.retiring || r.state.account.Short(r.poolView())) {
 			return s, true
 		}
 	}
@@ -110,7 +120,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 			wait += step
 		}
 	}
-	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() {
+	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() && !r.defaulters().Has(third) {
 		// The third site may be only a moment behind in being heard, or in catching up.
 		if partner := sites.Without(r.config.Site).First(); (r.hears | r.peers[partner].Hears).Has(third) {
 			wait += 2 * step

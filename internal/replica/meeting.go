@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -12,6 +14,7 @@ import (
 type meetings struct {
 	promises *roster.Promises // of the meeting that the card is promised to
 	joined   moment
+	unopened int // meetings joined since an epoch was last open here: each gets longer than the last
 	refused  bool
 	ownSent  moment
 	early    []earlyPromise // that came while a snapshot was being installed
@@ -24,30 +27,27 @@ type earlyPromise struct {
 	from Address
 }
 
-// promise joins its sender to a meeting. The caller's is the invitation.
-type promise struct {
-	meeting *roster.Meeting
-	roster.Promise
-}
+// promise joins its sender to a meeting, and invites the receiver. It also passes on the promises
+// that its sender has, so that the others can finish a meeting whose caller has failed.
+type promise struct{ roster.Promises }
 
 func (p *promise) write(w *wire.Writer) {
 	w.Byte(isPromise)
-	p.meeting.Write(w)
-	p.Promise.Write(w)
+	p.Promises.Write(w)
 }
 
-func readPromise(r *wire.Reader) *promise {
-	return &promise{roster.ReadMeeting(r), roster.ReadPromise(r)}
-}
+func readPromise(r *wire.Reader) *promise { return &promise{roster.ReadPromises(r)} }
 
 func (p *promise) deliver(r *Replica, from Address) {
-	m := p.meeting
+	m := p.Meeting
 	switch {
 	case r.config.Learner || !m.Roster.Has(from.Site):
 	case r.installing:
 		r.early = append(r.early, earlyPromise{p, from})
 	case r.promises != nil && r.promises.Meeting.Ballot == m.Ballot || r.join(m):
-		r.promises.From, r.promises.Of[from.Site] = r.promises.From.With(from.Site), p.Promise
+		for s := range p.From.Without(r.config.Site).All() {
+			r.promises.Add(s, p.Of[s])
+		}
 	default:
 		r.tell(m.Roster, &refusal{m.Ballot})
 	}
@@ -85,16 +85,23 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	}
 	promises := &roster.Promises{Meeting: m}
 	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}
-	r.saveCard(func() {
-		promises.From, promises.Of[r.config.Site] = promises.From.With(r.config.Site), own
-	})
+	r.unopened++
+	r.saveCard(func() { promises.Add(r.config.Site, own) })
 	return true
 }
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
-	return !r.refused && r.since(r.joined) < r.config.Tuning.MeetingTime &&
+	return !r.refused && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
 		(r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open)
+}
+
+// defaulters are the sites that did not answer a meeting which has just timed out.
+func (r *Replica) defaulters() mesh.Roster {
+	if p := r.promises; p != nil && !r.refused && r.unopened == 1 && p.From.Len() == 2 {
+		return p.Meeting.Roster &^ p.From
+	}
+	return 0
 }
 
 // gathered reports whether all have promised, and only the install remains.
@@ -111,10 +118,14 @@ func (r *Replica) meet() {
 	}
 	r.early = nil
 
+	if r.live() && r.open {
+		r.unopened = 0
+	}
+
 	site := r.config.Site
 	if p := r.promises; r.inMeeting() && p.From.Has(site) && r.since(r.ownSent) >= r.config.Tuning.Retry {
 		r.ownSent = r.now()
-		r.tell(p.Meeting.Roster, &promise{p.Meeting, p.Of[site]})
+		r.tell(p.Meeting.Roster, &promise{*p})
 	}
 	if r.gathered() {
 		if base, start := r.promises.Start(); base == r.epoch.Ballot && r.logs.held().Includes(start) {

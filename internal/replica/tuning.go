@@ -13,7 +13,7 @@ type Tuning struct {
 	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
 	Retry       time.Duration // of a message that had no answer
 	BulkRetry   time.Duration
-	MeetingTime time.Duration // after which a meeting is given up
+	MeetingTime time.Duration // after which a first meeting is given up
 	DropAfter   time.Duration // of absence, unless a site's tokens are wanted sooner
 	RetireAfter time.Duration
 	IdleAfter   time.Duration // until an unused document leaves memory
@@ -38,7 +38,7 @@ var Standard = Tuning{
 	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3500 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
-	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 1500 * time.Millisecond,
+	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
 	DropAfter: 10 * time.Second, RetireAfter: 5 * time.Minute, IdleAfter: time.Minute,
 
 	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,

@@ -1,6 +1,9 @@
 package roster
 
-import "quillmesh.dev/quillmesh/internal/wire"
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
 
 func (b Ballot) Write(w *wire.Writer) {
 	w.Uint(b.Round)
@@ -59,7 +62,7 @@ func (s Secret) write(w *wire.Writer) {
 
 func readSecret(r *wire.Reader) Secret { return Secret{r.Fixed64(), r.Fixed64()} }
 
-func (m *Meeting) Write(w *wire.Writer) {
+func (m *Meeting) write(w *wire.Writer) {
 	m.Ballot.Write(w)
 	w.Byte(byte(m.Roster))
 	for _, stamp := range m.Stamps {
@@ -75,7 +78,7 @@ func (m *Meeting) Write(w *wire.Writer) {
 	w.Bool(m.Forced)
 }
 
-func ReadMeeting(r *wire.Reader) *Meeting {
+func readMeeting(r *wire.Reader) *Meeting {
 	m := &Meeting{Ballot: ReadBallot(r), Roster: r.Roster()}
 	for s := range m.Stamps {
 		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster()}
@@ -88,19 +91,27 @@ func ReadMeeting(r *wire.Reader) *Meeting {
 	return m
 }
 
-func (p *Promise) Write(w *wire.Writer) {
-	p.Epoch.Write(w)
-	w.Vector(p.Held)
-	w.Vector(p.Witnessed)
-	for _, sent := range p.Sent {
-		w.Vector(sent)
+func (p *Promises) Write(w *wire.Writer) {
+	p.Meeting.write(w)
+	w.Byte(byte(p.From))
+	for s := range p.From.All() {
+		promise := &p.Of[s]
+		promise.Epoch.Write(w)
+		w.Vector(promise.Held)
+		w.Vector(promise.Witnessed)
+		for _, sent := range promise.Sent {
+			w.Vector(sent)
+		}
 	}
 }
 
-func ReadPromise(r *wire.Reader) Promise {
-	p := Promise{Epoch: ReadBallot(r), Held: r.Vector(), Witnessed: r.Vector()}
-	for s := range p.Sent {
-		p.Sent[s] = r.Vector()
+func ReadPromises(r *wire.Reader) Promises {
+	p := Promises{Meeting: readMeeting(r), From: r.Roster()}
+	for s := range p.From.All() {
+		p.Of[s] = Promise{ReadBallot(r), r.Vector(), r.Vector(), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
+	}
+	if p.From&^p.Meeting.Roster != 0 {
+		r.Fail()
 	}
 	return p
 }

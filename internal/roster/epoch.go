@@ -39,6 +39,10 @@ type Promises struct {
 	Of      [mesh.Sites]Promise
 }
 
+func (p *Promises) Add(site mesh.Site, promise Promise) {
+	p.From, p.Of[site] = p.From.With(site), promise
+}
+
 func (p *Promises) Complete() bool { return p.From == p.Meeting.Roster }
 
 // Start takes the longest prefixes among the participants with the highest epoch (rule 8).
