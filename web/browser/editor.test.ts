@@ -91,6 +91,17 @@ test("three people type in one sentence through a cut, a reload and a killed sit
   assert.equal((await kestrelBay.client.read("sentence")).length, [...sentence].length + typed.flat().length);
 });
 
+test("a site that freezes in mid-sentence is left for another", async (t) => {
+  await createDocument(cluster, "frozen", "One.");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "frozen");
+  await ada.select("One");
+  await Promise.all([ada.type(", two, three, four, five"), cluster.order("pause", cluster.sites[0])]);
+  await ada.type(", six");
+  await ada.indicates("saved");
+  await cluster.order("resume", cluster.sites[0]); // It now reads the requests that were given up on.
+  assert.equal(await agreed("frozen", [ada]), "One, two, three, four, five, six.");
+});
+
 test("someone who can reach only a cut-off site is told so, and loses nothing", async (t) => {
   await createDocument(cluster, "island", "One. Two.");
   const [varnholm, kestrelBay, northmoor] = cluster.sites;

@@ -82,6 +82,9 @@ export class Person {
   }
 
   async indicates(state: string): Promise<void> {
-    await this.page.waitForSelector(`.indicator[data-state="${state}"]`);
+    await this.page.waitForSelector(`.indicator[data-state="${state}"]`).catch(async () => {
+      const [says, stored] = [await this.page.textContent(".indicator"), await this.page.evaluate(() => JSON.stringify(localStorage))];
+      throw new Error(`${this.page.url()} is not ${state}: "${says}". It has stored ${stored}`);
+    });
   }
 }

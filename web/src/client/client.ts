@@ -22,6 +22,7 @@ export interface ReadOptions {
 
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
+const homeEveryMs = 30_000;
 
 /** A writer that nobody has used before. */
 export function newWriter(name: string): string {
@@ -40,6 +41,8 @@ export class Client {
   failures = 0;
 
   private current = 0;
+  private home: string;
+  private lookedHome = 0;
   private leave = new AbortController();
   private writer: string;
   private count = 0;
@@ -47,6 +50,7 @@ export class Client {
 
   constructor(options: Options) {
     this.nodes = options.urls.map((url) => ({ url, site: "" }));
+    this.home = options.urls[0];
     this.credential = options.credential;
     this.writer = newWriter(options.name ?? "client");
   }
@@ -121,18 +125,35 @@ export class Client {
     }, signal);
   }
 
-  /** Moves to a site whose copy of the document is not stale, if there is one. */
-  async seekFresh(doc: string): Promise<void> {
-    const here = this.nodes[this.current];
-    const probes = this.nodes
-      .filter((node, i) => node.site !== here.site && i === this.nodes.findIndex((first) => first.site === node.site))
-      .map(async (node) => {
-        const reading = await new Link(node, this.credential).json<Reading>(`/v1/docs/${doc}`, { query: { to: 0 } });
-        if (reading.stale) throw new Error("stale");
-        return node;
-      });
+  /** Moves to another site whose copy of the document is not stale, if there is one. */
+  seekFresh(doc: string): Promise<void> {
+    const { nodes, link } = this;
+    const oneEach = nodes.filter((node, i) => i === nodes.findIndex((first) => first.site === node.site));
+    return this.moveToFresh(
+      doc,
+      oneEach.filter((node) => node.site !== link.node.site),
+    );
+  }
+
+  /** Goes back to the preferred node if it has recovered. It looks at most every half minute. */
+  async goHome(doc: string): Promise<void> {
+    if (this.link.node.url === this.home || Date.now() - this.lookedHome < homeEveryMs) return;
+    this.lookedHome = Date.now();
+    await this.moveToFresh(
+      doc,
+      this.nodes.filter((node) => node.url === this.home),
+    );
+  }
+
+  private async moveToFresh(doc: string, candidates: Node[]): Promise<void> {
+    const here = this.link.node;
+    const probes = candidates.map(async (node) => {
+      const reading = await new Link(node, this.credential).json<Reading>(`/v1/docs/${doc}`, { query: { to: 0 } });
+      if (reading.stale) throw new Error("stale");
+      return node;
+    });
     const fresh = await Promise.any(probes).catch(() => undefined);
-    if (fresh && here === this.nodes[this.current]) this.moveTo(this.nodes.indexOf(fresh));
+    if (fresh && here === this.link.node) this.moveTo(this.nodes.indexOf(fresh));
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
@@ -166,6 +187,7 @@ export class Client {
   private moveTo(index: number): void {
     if (index < 0 || index === this.current) return;
     this.current = index;
+    this.lookedHome = Date.now();
     this.leave.abort();
     this.leave = new AbortController();
   }

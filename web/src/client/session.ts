@@ -81,7 +81,7 @@ export class Session {
 
   /** Resolves once everything typed is on two sites' disks, and in the text at `sync.version`. */
   async saved(): Promise<void> {
-    await this.until(() => !this.sync.unsaved && !this.sync.awaited);
+    await this.until(() => this.sync.settled);
   }
 
   private async repeat(step: () => Promise<void>): Promise<void> {
@@ -186,9 +186,10 @@ export class Session {
     if (stale && performance.now() - this.opened! < openingMs) return;
     this.live = true;
     this.stalenessMs = stale ? staleness_ms : 0;
-    if (!stale || this.seeking) return;
+    if (this.seeking) return;
     this.seeking = true;
-    void this.client.seekFresh(this.doc).finally(() => (this.seeking = false));
+    const move = stale ? this.client.seekFresh(this.doc) : this.sync.settled && this.client.goHome(this.doc);
+    void Promise.resolve(move).finally(() => (this.seeking = false));
   }
 
   private lose(): void {
@@ -198,6 +199,7 @@ export class Session {
   }
 
   private keep(): void {
+    if (this.closed.signal.aborted) return;
     const draft = this.sync.draft();
     if (draft || this.keeping) this.host.keep(draft);
     this.keeping = !!draft;

@@ -33,7 +33,8 @@ export class Authors {
     const { client, doc, sync } = this.session;
     const { viewport } = this.view;
     const query = { at: sync.version, from: sync.toOffset(viewport.from), to: sync.toOffset(viewport.to) };
-    const key = JSON.stringify([query, this.shown]);
+    // Edits elsewhere make new versions all the time, and are no reason to ask again.
+    const key = `${this.shown} ${sync.settled} ${this.view.state.sliceDoc(viewport.from, viewport.to)}`;
     if (this.busy || sync.adrift || key === this.asked) return;
     this.busy = true;
     const answer = await client.link.json<{ passages: Passage[] | null }>(`/v1/docs/${doc}/passages`, { query }).catch(() => {});

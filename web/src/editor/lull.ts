@@ -13,7 +13,7 @@ function run(): void {
   clearTimeout(timer);
   const due = waiting;
   waiting = [];
-  for (const work of due) work();
+  for (const work of due) queueMicrotask(work); // So that one that throws does not take the rest with it.
 }
 
 export function inNextLull(work: () => void): void {

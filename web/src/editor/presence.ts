@@ -2,7 +2,7 @@ import type { Range } from "@codemirror/state";
 import { Decoration, EditorView, type ViewUpdate, WidgetType } from "@codemirror/view";
 import type { Cursor, Reading, Session } from "../client";
 import { h } from "../pages/dom";
-import { hue, siteName } from "../pages/words";
+import { authorName, hue, siteName } from "../pages/words";
 import { countPoints, countUnits } from "../sync/change";
 import { isTyping } from "./binding";
 import { marks } from "./marks";
@@ -32,6 +32,8 @@ export class Presence {
 
   private people = new Map<string, Person>();
   private moved = true;
+  /** The cursor was told from within unsaved text, which has no offsets yet. */
+  private provisional = false;
   private told = 0;
   private faces = "";
 
@@ -55,13 +57,18 @@ export class Presence {
     if (cursor.id === this.session.sync.writer) return;
     if (!this.people.has(cursor.id) && this.people.size < mostFaces) this.moved = true; // Greet a newcomer, unless it is crowded.
     if (cursor.gone) return void this.people.delete(cursor.id);
-    const person = { cursor, heard: Date.now(), current: false, place: this.people.get(cursor.id)?.place };
+    const person = {
+      cursor: { ...cursor, name: cursor.name || authorName(cursor.id) },
+      heard: Date.now(),
+      current: false,
+      place: this.people.get(cursor.id)?.place,
+    };
     this.people.set(cursor.id, person);
     this.placeByVersion(person);
   }
 
   refresh(): void {
-    if (this.moved || Date.now() - this.told > repeatMs) this.tell(false);
+    if (this.moved || (this.provisional && this.session.sync.settled) || Date.now() - this.told > repeatMs) this.tell(false);
     const ranges: Range<Decoration>[] = [];
     for (const [id, person] of this.people) {
       if (Date.now() - person.heard > forgetMs) this.people.delete(id);
@@ -75,8 +82,8 @@ export class Presence {
   private tell(gone: boolean): void {
     const { client, doc, sync, author } = this.session;
     const { anchor, head } = this.view.state.selection.main;
-    // Unsaved text has no offsets yet, so this is repeated once it has.
-    this.moved = (sync.unsaved || !!sync.awaited) && client.failures === 0;
+    this.moved = false;
+    this.provisional = !sync.settled;
     this.told = Date.now();
     const body = { id: sync.writer, name: author, version: sync.version, anchor: sync.toOffset(anchor), head: sync.toOffset(head), gone };
     client.link.json(`/v1/docs/${doc}/cursors`, { body, keepalive: gone }).catch(() => {});

@@ -72,10 +72,7 @@ class EditorPage implements Host {
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
     addEventListener("beforeunload", (event) => this.indicator.stored || event.preventDefault());
     finishDrafts(this.visit, doc, this.opened.key, session.author!, (overlaps) => this.review.add(overlaps));
-    session.run().catch((error) => {
-      session.refusal = new Error("The editor has failed. Reload the page: what you typed is kept.");
-      reportError(error);
-    });
+    session.run().catch((error) => this.fail(error));
   }
 
   show(changes: Change[], overlaps: Overlap[]): void {
@@ -88,13 +85,31 @@ class EditorPage implements Host {
     this.indicator.refresh();
   };
 
-  schedule = inNextLull;
+  schedule(flush: () => void): void {
+    inNextLull(() => this.guard(flush));
+  }
 
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
 
   private typed(changes: Change[]): void {
-    this.session.type(changes);
+    this.guard(() => this.session.type(changes));
     noteTyping();
+  }
+
+  private guard(work: () => void): void {
+    try {
+      work();
+    } catch (error) {
+      this.fail(error);
+    }
+  }
+
+  /** Our own bug. The view may no longer match the session, so one more keystroke could land in the wrong place. */
+  private fail(error: unknown): void {
+    this.session.close();
+    this.session.refusal = new Error("The editor has failed. Reload the page to carry on from your last keystroke.");
+    this.view.dom.inert = true;
+    reportError(error);
   }
 
   private resumeDraft(): void {

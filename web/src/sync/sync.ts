@@ -82,9 +82,12 @@ export class Sync {
 
   /** Whether anything typed is not yet known to be on two sites' disks. */
   get unsaved(): boolean {
-    return this.sent?.saved
-      ? this.layer.pieces.some((p) => p.added === "typed" || p.removed === "typed")
-      : !!this.sent || !this.layer.isEmpty;
+    return this.sent?.saved ? this.layer.pieces.some((p) => p.added === "typed" || p.removed === "typed") : !this.settled;
+  }
+
+  /** Whether everything typed is in the text at `version`. */
+  get settled(): boolean {
+    return !this.sent && this.layer.isEmpty;
   }
 
   /** The ID of an acknowledged edit that the stream has yet to carry back. */
@@ -209,7 +212,8 @@ export class Sync {
     this.adrift = this.guessed = false;
     if (this.sent) {
       const redo = this.word(this.sent.copies[0].id);
-      this.sent = redo.patches.length > 0 ? { copies: [redo, ...this.sent.copies] } : undefined;
+      const earlier = this.sent.copies.filter((copy) => JSON.stringify(copy) !== JSON.stringify(redo));
+      this.sent = redo.patches.length > 0 ? { copies: [redo, ...earlier] } : undefined;
     }
     return { changes, overlaps: overlaps.map((o) => this.widen(o)) };
   }

@@ -1,0 +1,94 @@
+// The editor with security on: TLS, credentials and roles.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { test, type TestContext } from "node:test";
+import { binary } from "./cluster";
+import { eventually, launch, Person } from "./person";
+
+async function freePorts(count: number): Promise<number[]> {
+  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const ports = servers.map((server) => (server.address() as AddressInfo).port);
+  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  return ports;
+}
+
+async function stop(node: ChildProcess): Promise<void> {
+  if (node.kill("SIGKILL")) await once(node, "exit");
+}
+
+/** Three nodes, set up as an operator would. */
+async function startSecure(t: TestContext) {
+  const cwd = mkdtempSync(`${tmpdir()}/quillmesh-secure-`);
+  const run = (...args: string[]) => execFileSync(binary, args, { cwd, encoding: "utf8", stdio: "pipe" }).trim();
+  const ports = await freePorts(6);
+  const sites = ["east", "north", "west"];
+  const urls = sites.map((_, i) => `https://127.0.0.1:${ports[i]}`);
+  run("init", ".", ...sites.map((site, i) => `--node=${site}/${site}1=127.0.0.1:${ports[i + 3]},${urls[i]}`));
+  const serve = (site: string) => [
+    "serve",
+    `--cluster=nodes/${site}/${site}1/cluster.toml`,
+    `--site=${site}`,
+    `--node=${site}1`,
+    `--data=${site}`,
+  ];
+  const nodes = sites.map((site) => spawn(binary, serve(site), { cwd, stdio: "ignore" }));
+  t.after(async () => {
+    await Promise.all(nodes.map(stop));
+    rmSync(cwd, { recursive: true });
+  });
+  const admin = ["--ca=ca.pem", "--credential-file=admin.credential", "--timeout=90s", `--url=${urls[2]}`];
+  return {
+    urls,
+    nodes,
+    issue: (name: string, role: string) => run("credential", name, `--role=${role}`, "--docs=*"),
+    revoke: (name: string) => run("revoke", `--name=${name}`, ...admin),
+  };
+}
+
+async function signIn({ page }: Person, credential: string): Promise<void> {
+  await page.fill(".question input", credential);
+  await page.click(".question button");
+}
+
+test("people sign in, a reader cannot type, and typing outlasts a revoked credential and a killed site", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const { urls, nodes, issue, revoke } = await startSecure(t);
+  const [ada, rex] = [await Person.arrive(browser, "ignored"), await Person.arrive(browser, "ignored")];
+
+  await eventually(() => ada.page.goto(urls[0]));
+  await signIn(ada, "forged");
+  await ada.page.waitForSelector(".complaint:not(:empty)");
+  await signIn(ada, issue("ada", "editor"));
+  await ada.page.fill("input[placeholder]", "Lease");
+  await ada.page.click("text=Create");
+  await ada.indicates("saved");
+  await ada.type("One");
+  await ada.indicates("saved");
+
+  await eventually(() => rex.page.goto(`${urls[1]}/d/lease`));
+  await signIn(rex, issue("rex", "reader"));
+  await rex.page.waitForSelector(".their-caret[data-name=ada]", { state: "attached" });
+  await rex.type("vandalism");
+
+  // Her keystrokes wait on this computer while her credential is revoked and her site dies.
+  await ada.page.route("**/edits", (route) => route.abort());
+  await ada.type(", two");
+  revoke("ada");
+  await ada.page.waitForSelector(".question");
+  await stop(nodes[0]);
+  await ada.page.unrouteAll();
+  await eventually(async () => {
+    // A credential issued in the very second of the revocation is revoked too.
+    if (await ada.page.isVisible(".question")) await signIn(ada, issue("ada", "editor"));
+    await ada.page.waitForSelector(".indicator[data-state=saved]", { timeout: 5000 });
+  });
+  await eventually(async () => assert.deepEqual([await ada.text(), await rex.text()], ["One, two", "One, two"]));
+  assert.deepEqual([...ada.troubles, ...rex.troubles], []);
+});
