@@ -133,13 +133,16 @@ test("an edit whose answer is lost is applied once, and a closed tab's text is s
 test("after a long absence the text is merged, and the overlap is shown", async (t) => {
   await createDocument(cluster, "absence", "The Buyer may end this lease.\nRent is due monthly.");
   const [ada, bo] = await Promise.all([arrive(t, "Ada", cluster.sites[0], "absence"), arrive(t, "Bo", cluster.sites[1], "absence")]);
-  await ada.page.route("**/edits", (route) => route.abort());
+  // Held inside the page. The browser's own interception lets a request go when its page is left, and the 410s below would then be lies.
+  await ada.page.evaluate(() => {
+    const send = fetch;
+    window.fetch = (url, init) => (String(url).endsWith("/edits") ? Promise.reject(new TypeError("no network")) : send(url, init));
+  });
   await ada.select("due monthly");
   await ada.type(" in advance");
   await ada.select("Buyer ", "may");
   await ada.type("shall");
   await ada.page.goto("about:blank");
-  await ada.page.unrouteAll();
 
   // A version is usable for 250,000 edits or 7 days, so the 410s here are the test's own.
   const { version } = await cluster.sites[0].client.read("absence");
@@ -156,7 +159,8 @@ test("after a long absence the text is merged, and the overlap is shown", async 
   await bo.select("", "Rent");
   await bo.type("The rent");
   await bo.indicates("saved");
-  await cluster.sites[0].client.read("absence", { fresh: true });
+  const { text } = await cluster.sites[0].client.read("absence", { fresh: true });
+  assert.equal(text, "The Buyer must end this lease.\nThe rent is due monthly.");
 
   await ada.open(`${cluster.sites[0].url}/d/absence`);
   assert.equal(await agreed("absence", [ada, bo]), "The Buyer shallmust end this lease.\nThe rent is due monthly in advance.");
