@@ -80,9 +80,9 @@ type Feed struct {
 }
 
 // pace is the pause between batches. Each batch costs a write for each watcher,
-// so a crowd gets fewer and larger ones: 12 ms for 150 watchers, 90 ms for 5,000.
+// so a crowd gets fewer and larger ones: 11 ms for 50 watchers, 90 ms for 5,000.
 func pace(audience int) time.Duration {
-	return 2*time.Millisecond + time.Duration(min(audience, 100)*80+audience*16)*time.Microsecond
+	return 2*time.Millisecond + time.Duration(min(audience, 50)*160+audience*16)*time.Microsecond
 }
 
 // pump fills the backlog until ctx ends, or a beat finds that the feed is not wanted.
