@@ -65,8 +65,9 @@ type batch struct {
 
 // Feed is one document's changes at one node.
 type Feed struct {
-	source Source
-	resets resets
+	source  Source
+	resets  resets
+	crowded chan struct{} // closed with the first cohort
 
 	mu       sync.RWMutex
 	backlog  []batch
@@ -75,19 +76,23 @@ type Feed struct {
 	asOf     time.Time
 	beats    uint64
 	changed  chan struct{} // closed and replaced with every update
+	front    int           // watchers in no cohort
+	cohorts  []*cohort
 	audience int
 	lastSeen time.Time // when the audience last shrank
 }
 
-// pace is the pause between batches. Each batch costs a write for each watcher,
-// so a crowd gets fewer and larger ones: 11 ms for 50 watchers, 90 ms for 5,000.
+// pace is the pause between batches, each of which costs a write for each watcher: 10 ms for 50 or more.
 func pace(audience int) time.Duration {
-	return 2*time.Millisecond + time.Duration(min(audience, 50)*160+audience*16)*time.Microsecond
+	return 2*time.Millisecond + time.Duration(min(audience, 50))*160*time.Microsecond
 }
 
 // pump fills the backlog until ctx ends, or a beat finds that the feed is not wanted.
 func (f *Feed) pump(ctx context.Context, wanted func() bool) {
 	defer f.source.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go f.cry(ctx)
 	for ctx.Err() == nil && wanted() {
 		beat, cancel := context.WithTimeout(ctx, beatBy)
 		f.pumpUntilBeat(beat)
@@ -147,11 +152,14 @@ type glance struct {
 	changed <-chan struct{}
 }
 
-// look appends to events whatever leads from a mark to the head.
-func (f *Feed) look(from Mark, events [][]byte) glance {
+// look appends to events whatever leads from a mark to the head. The reader's cohort may be nil.
+func (f *Feed) look(from Mark, c *cohort, events [][]byte) glance {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	g := glance{events: events, head: f.head, asOf: f.asOf, beats: f.beats, changed: f.changed}
+	if c != nil {
+		g.changed = c.woken
+	}
 	if from == f.head {
 		return g
 	}
@@ -198,12 +206,12 @@ func (f *Feed) reach(ctx context.Context, v mesh.Vector) (Mark, error) {
 
 // pull serves another node's feed.
 func (f *Feed) pull(ctx context.Context, from Mark) (Update, error) {
-	g := f.look(from, nil)
+	g := f.look(from, nil, nil)
 	beats := g.beats
 	for !g.gap && len(g.events) == 0 && g.beats == beats {
 		select {
 		case <-g.changed:
-			g = f.look(from, nil)
+			g = f.look(from, nil, nil)
 		case <-ctx.Done():
 			return Update{}, ctx.Err()
 		}

@@ -244,6 +244,35 @@ func TestWatcherThatReconnectsGetsTheBacklog(t *testing.T) {
 	})
 }
 
+func TestCrowdIsWokenAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, hub := newHub(t)
+		var mu sync.Mutex
+		var crowd sync.WaitGroup
+		wokenAt := map[time.Time]int{}
+		for range 1000 {
+			r := watch(t, hub)
+			crowd.Go(func() {
+				for r.text != "x" {
+					r.next()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				wokenAt[time.Now()]++
+			})
+		}
+		time.Sleep(BeatEvery / 2)
+		typed := time.Now()
+		s.add("x")
+		crowd.Wait()
+		for at, count := range wokenAt {
+			if count > cohortSize || at.Sub(typed) > 30*time.Millisecond {
+				t.Errorf("%d watchers were woken after %v", count, at.Sub(typed))
+			}
+		}
+	})
+}
+
 func TestDesertedFeedIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, hub := newHub(t)

@@ -28,7 +28,7 @@ func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 		f.count(-1)
 		return nil, first.err
 	}
-	w := &Watcher{feed: f, statusDue: true, catching: make(chan bridge, 1)}
+	w := &Watcher{feed: f, cohort: f.enlist(), statusDue: true, catching: make(chan bridge, 1)}
 	w.life, w.end = context.WithCancel(h.ctx)
 	w.catching <- first
 	return w, nil
@@ -58,7 +58,7 @@ func (h *Hub) join(doc string) *Feed {
 	defer h.mu.Unlock()
 	f := h.feeds[doc]
 	if f == nil {
-		f = &Feed{source: h.open(doc), changed: make(chan struct{})}
+		f = &Feed{source: h.open(doc), changed: make(chan struct{}), crowded: make(chan struct{})}
 		h.feeds[doc] = f
 		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
 	}

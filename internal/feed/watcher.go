@@ -15,9 +15,10 @@ var errStopping = problem.New(problem.Recovering, "this node is stopping: watch 
 
 // Watcher is one client's place in a feed. It is for one goroutine.
 type Watcher struct {
-	feed *Feed
-	life context.Context
-	end  context.CancelFunc
+	feed   *Feed
+	cohort *cohort
+	life   context.Context
+	end    context.CancelFunc
 
 	at        Mark      // where the events returned so far lead
 	asOf      time.Time // every edit acknowledged before this is in at
@@ -42,7 +43,7 @@ type bridge struct {
 func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 	clear(w.chunks)
 	for {
-		g := w.feed.look(w.at, w.chunks[:0])
+		g := w.feed.look(w.at, w.cohort, w.chunks[:0])
 		if g.beats != w.beats {
 			w.beats, w.statusDue = g.beats, true
 		}
@@ -83,6 +84,7 @@ func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 // Close leaves the feed.
 func (w *Watcher) Close() {
 	w.end()
+	w.feed.disband(w.cohort)
 	w.feed.count(-1)
 }
 

@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// Waking thousands of watchers at once would put every edit behind thousands of writes.
+// So only the first few are woken by each batch. The rest are woken in cohorts, in turn,
+// and each then takes all the batches that it has missed: 5,000 take about 120 ms.
+const (
+	cohortSize = 64
+	cohortGap  = 1500 * time.Microsecond
+	// maxCohorts keeps a round short enough for a status every second. Beyond it, cohorts grow.
+	maxCohorts = 128
+)
+
+// cohort is guarded by its feed's lock.
+type cohort struct {
+	members int
+	woken   chan struct{} // closed and replaced at its turn
+}
+
+// enlist finds a watcher its cohort, which is nil for the first few.
+func (f *Feed) enlist() *cohort {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.front < cohortSize {
+		f.front++
+		return nil
+	}
+	var c *cohort
+	if i := slices.IndexFunc(f.cohorts, func(c *cohort) bool { return c.members < cohortSize }); i >= 0 {
+		c = f.cohorts[i]
+	} else if len(f.cohorts) == maxCohorts {
+		c = slices.MinFunc(f.cohorts, func(a, b *cohort) int { return cmp.Compare(a.members, b.members) })
+	} else {
+		c = &cohort{woken: make(chan struct{})}
+		if f.cohorts = append(f.cohorts, c); len(f.cohorts) == 1 {
+			close(f.crowded)
+		}
+	}
+	c.members++
+	return c
+}
+
+func (f *Feed) disband(c *cohort) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c == nil {
+		f.front--
+	} else {
+		c.members--
+	}
+}
+
+// cry goes round the cohorts whenever the feed has changed since its last round began.
+func (f *Feed) cry(ctx context.Context) {
+	for changed := f.crowded; ; {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+		f.mu.RLock()
+		cohorts := f.cohorts
+		changed = f.changed
+		f.mu.RUnlock()
+		for _, c := range cohorts {
+			f.wake(c)
+		}
+	}
+}
+
+func (f *Feed) wake(c *cohort) {
+	f.mu.RLock()
+	empty := c.members == 0
+	f.mu.RUnlock()
+	if empty {
+		return
+	}
+	time.Sleep(cohortGap)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(c.woken)
+	c.woken = make(chan struct{})
+}
