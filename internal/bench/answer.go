@@ -21,6 +21,7 @@ type edit struct {
 	doc      *document
 	home     *site
 	body, id []byte
+	baseAge  time.Duration
 	shed     bool // do not send it again after overload
 	inDoubt  bool // an attempt may have been applied without our hearing of it
 }
@@ -62,7 +63,7 @@ func (r *run) answered(e *edit, status int, body []byte, err error) {
 	case status == http.StatusServiceUnavailable:
 		r.again(e, string(answer.Code))
 	default:
-		r.fail(fmt.Sprint("answered ", status, " ", answer.Code), "%s to %s", body, e.body)
+		r.fail(fmt.Sprint("answered ", status, " ", answer.Code), "at %v, to %s, whose base was %v old: %s", r.now(), e.body, e.baseAge, body)
 		r.end(e, failed)
 	}
 }

@@ -41,6 +41,21 @@ func (d *document) route(home *site, attempt int, now time.Duration) *site {
 	return home.nearest[(max(0, first)+attempt)%3]
 }
 
+// source returns the mirror to take bases from for an edit that goes to a site: that site's if it is lively,
+// or else the one heard from last. A long-dead site's newest version is too old to be a base.
+func (d *document) source(s *site, now time.Duration) *mirror {
+	best := d.mirrors[s.index]
+	if best != nil && best.lively(now) {
+		return best
+	}
+	for _, m := range d.mirrors {
+		if m != nil && (best == nil || m.heard.Load() > best.heard.Load()) {
+			best = m
+		}
+	}
+	return best
+}
+
 // lane returns the document's owner at a site, or else takes turns among the nodes that have not just failed.
 func (d *document) lane(s *site) *lane {
 	l := d.owners[s.index]

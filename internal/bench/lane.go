@@ -21,11 +21,20 @@ type lane struct {
 	node   *lab.Node    // nil unless the cluster is our own
 
 	mu      sync.Mutex
-	idle    []chan *edit // the last to finish goes first, so that few connections stay warm
+	idle    []idler // the last to finish goes first, so that few connections stay warm
 	queue   []*edit
 	workers int
+	keep    int // how many workers stay however long they idle
 	closed  bool
 }
+
+type idler struct {
+	inbox chan *edit
+	since time.Duration
+}
+
+// idleLimit ends the connections that a burst left behind, which would count as the node's memory.
+const idleLimit = 5 * time.Second
 
 func (l *lane) shunned() bool {
 	failed := time.Duration(l.failed.Load())
@@ -38,7 +47,7 @@ func (l *lane) submit(e *edit) {
 	switch last := len(l.idle) - 1; {
 	case l.closed:
 	case last >= 0:
-		l.idle[last] <- e
+		l.idle[last].inbox <- e
 		l.idle = l.idle[:last]
 	case l.workers == 0 || l.site.allowance.Load() > 0:
 		l.hire(e)
@@ -51,6 +60,7 @@ func (l *lane) submit(e *edit) {
 func (l *lane) warm(workers int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.keep = workers
 	for l.workers < workers && l.site.allowance.Load() > 0 {
 		l.hire(nil)
 	}
@@ -81,7 +91,7 @@ func (l *lane) work(e *edit) {
 	}
 }
 
-// next waits for a worker's next edit. It returns nil once the lane is closed.
+// next waits for a worker's next edit. It returns nil once the worker is not needed.
 func (l *lane) next(inbox chan *edit) *edit {
 	l.mu.Lock()
 	switch {
@@ -91,7 +101,13 @@ func (l *lane) next(inbox chan *edit) *edit {
 		inbox <- l.queue[0]
 		l.queue = l.queue[1:]
 	default:
-		l.idle = append(l.idle, inbox)
+		now := l.run.now()
+		l.idle = append(l.idle, idler{inbox, now})
+		if oldest := l.idle[0]; l.workers > l.keep && now-oldest.since > idleLimit {
+			close(oldest.inbox)
+			l.idle, l.workers = l.idle[1:], l.workers-1
+			l.site.allowance.Add(1)
+		}
 	}
 	l.mu.Unlock()
 	return <-inbox
@@ -101,8 +117,8 @@ func (l *lane) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
-	for _, inbox := range l.idle {
-		close(inbox)
+	for _, w := range l.idle {
+		close(w.inbox)
 	}
 	l.idle = nil
 }

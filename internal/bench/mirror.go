@@ -74,10 +74,10 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 		m.note(edit, now)
 	}
 	m.version = event.Version
-	if !m.stale {
+	m.publish(now, event.Kind != client.Change)
+	if !m.stale { // Only now, or a site that has just returned would seem to vouch for its old views.
 		m.heard.Store(int64(now))
 	}
-	m.publish(now, event.Kind != client.Change)
 }
 
 func (m *mirror) note(edit client.Applied, now time.Duration) {

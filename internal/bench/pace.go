@@ -54,10 +54,7 @@ func (r *run) drive(ctx context.Context, home *site) {
 func (r *run) issue(a author, home *site, due time.Duration, agent, shed bool) {
 	doc := r.docs[r.zipf.draw(a.Rand, len(r.docs))]
 	to := doc.route(home, 0, due)
-	m := doc.mirrors[to.index]
-	if m == nil {
-		m = doc.mirrors[home.index]
-	}
+	m := doc.source(to, due)
 	var d draft
 	if agent {
 		d = a.rewrite(doc, home, m, due)
@@ -68,7 +65,7 @@ func (r *run) issue(a author, home *site, due time.Duration, agent, shed bool) {
 		d.writer.number(gap)
 	}
 	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
-	e := &edit{record: rec, doc: doc, home: home, shed: shed}
+	e := &edit{record: rec, doc: doc, home: home, baseAge: due - d.base.at, shed: shed}
 	e.body, e.id = a.encode(d, d.writer.number(index))
 	home.inFlight.Add(1)
 	doc.lane(to).submit(e)
