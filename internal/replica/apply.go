@@ -87,7 +87,7 @@ func (r *Replica) applyCreate(e *entry) {
 func (r *Replica) applyEdit(d *document, e *entry) {
 	change := d.text.Apply(&e.edit)
 	d.writers.note(e.id, r.config.Tuning.MaxWriters)
-	d.mark(r.clock.Now, &r.config.Tuning)
+	r.mark(d)
 	payer, duplicate := r.settle(e.receipt)
 
 	if !d.changed {

@@ -133,6 +133,7 @@ func (r *Replica) loadDocument(name string) (*document, error) {
 	}
 	rd := wire.NewReader(row)
 	d := &document{name: name, touched: rd.Vector(), window: readWindow(rd, r.clock.Now), writers: readWriters(rd)}
+	d.marked = d.touched
 	if err := rd.End(); err != nil {
 		return nil, damaged("document "+name, err)
 	}

@@ -15,6 +15,7 @@ type window struct {
 	promised [mesh.Sites]mesh.Vector // as applied
 	logged   mesh.Vector             // by this site, as logged
 	marks    []mark                  // candidates for this site's next promises, oldest first
+	marked   mesh.Vector             // the shard's applied entries at the last mark, or later
 }
 
 // mark is a version, and a time by which it existed.
@@ -42,19 +43,22 @@ func (d *document) applyPromise(site mesh.Site, version mesh.Vector, roster mesh
 	d.text.Settle(horizon.Join(d.text.Horizon()))
 }
 
-func (d *document) mark(now mesh.Instant, tuning *Tuning) {
-	v := d.text.Version()
+// mark notes the newest version now and then. It waits until the last mark is stable:
+// then every version that lacks any of that one, at any site, lies within this one.
+func (r *Replica) mark(d *document) {
+	v, tuning := d.text.Version(), &r.config.Tuning
 	if n := len(d.marks); n > 0 {
-		age, edits := now.Sub(d.marks[n-1].at), v.Sum()-d.marks[n-1].version.Sum()
-		if (edits < tuning.MarkEdits || age < tuning.WindowTime/120) && age < tuning.WindowLimit/64 {
+		age, edits := r.clock.Now.Sub(d.marks[n-1].at), v.Sum()-d.marks[n-1].version.Sum()
+		due := edits >= tuning.MarkEdits && age >= tuning.WindowTime/120 && r.state.stable().Includes(d.marked)
+		if !due && age < tuning.WindowLimit/64 {
 			return
 		}
 	}
-	d.marks = append(d.marks, mark{v, now})
+	d.marks, d.marked = append(d.marks, mark{v, r.clock.Now}), r.state.applied
 }
 
 // expiredMark returns the newest mark that may be promised. It is the one before the
-// newest that has left the window, as another site's versions may be a little ahead of ours.
+// newest that has left the window, which includes every version that the promise rules out.
 func (d *document) expiredMark(now mesh.Instant, tuning *Tuning) (version mesh.Vector, ok bool) {
 	for len(d.marks) > 1 {
 		next := d.marks[1]
