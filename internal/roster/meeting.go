@@ -47,10 +47,14 @@ type Call struct {
 	Force  bool
 }
 
+// era is more rounds than a clock has milliseconds. An override begins a new one,
+// so that its history outranks the one that it gave up, whatever the clocks said there.
+const era = 1 << 48
+
 // Plan decides whether the sites may meet, and on what ballot (rules 3 to 6, and 10).
 func Plan(call *Call) (*Meeting, error) {
 	m := &Meeting{Roster: call.Roster, Founding: true}
-	round := call.WallMS
+	var round uint64
 	for s := range m.Roster.All() {
 		card := &call.Cards[s]
 		m.merge(s, card)
@@ -68,6 +72,10 @@ func Plan(call *Call) (*Meeting, error) {
 		m.Forced = true
 	}
 
+	if m.Forced {
+		round += era - round%era
+	}
+	round = max(round, round-round%era+call.WallMS%era)
 	m.Ballot = Ballot{round, call.Cards[call.Caller].Process}
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
