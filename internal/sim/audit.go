@@ -71,6 +71,9 @@ func (w *World) auditText(doc string) (applied []*edit) {
 			return nil
 		}
 		version = answer.Version
+		if watcher := s.process.host(mesh.ShardOf(doc)).watchers[doc]; watcher.version != version {
+			w.failf("stale: the watcher of %s at %s was left at %v", doc, siteName(s.id), watcher.at)
+		}
 	}
 	want := map[rune]bool{}
 	for _, e := range d.edits {
@@ -99,15 +102,13 @@ func (w *World) auditText(doc string) (applied []*edit) {
 
 // auditDay returns a day's ledger at one process, having checked it against the totals and the limit.
 func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
-	var spent, sum int64
-	for _, doc := range w.docPerShard() {
-		ledger := w.call(p, doc, &errand{request: &replica.Ledger{Day: day}})
-		totals := w.call(p, doc, &errand{request: &replica.Totals{Day: day}})
-		if ledger.Err != nil || totals.Err != nil {
-			w.failf("%s has no ledger: %v, %v", siteName(p.site.id), ledger.Err, totals.Err)
+	var sum int64
+	for _, shard := range w.shards {
+		ledger := w.call(p, docIn[shard], &errand{request: &replica.Ledger{Day: day}})
+		if ledger.Err != nil {
+			w.failf("%s has no ledger: %v", p.name(), ledger.Err)
 			return nil
 		}
-		spent += totals.Totals.Spent
 		if err := ledger.Charges.Each(func(row replica.Charge) error {
 			rows, sum = append(rows, row), sum+row.Tokens
 			return nil
@@ -115,19 +116,8 @@ func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
 			w.failf("ledger: %v", err)
 		}
 	}
-	if spent != sum || sum > w.allotted() {
-		w.failf("overspent: at %s day %d has %d spent and a ledger of %d, of %d allotted", siteName(p.site.id), day, spent, sum, w.allotted())
+	if t := w.totals(p, day); t.Spent != sum || t.Spent+t.Held > t.Limit {
+		w.failf("overspent: at %s day %d has %d spent, %d held and a ledger of %d, of %d", p.name(), day, t.Spent, t.Held, sum, t.Limit)
 	}
 	return rows
-}
-
-// allotted is the simulated shards' part of the limit. The other shards give nothing, so it is the tight bound.
-func (w *World) allotted() int64 { return w.setup.Limit / mesh.Shards * int64(len(w.docPerShard())) }
-
-func (w *World) docPerShard() []string {
-	var seen [mesh.Shards]bool
-	return slices.DeleteFunc(slices.Clone(w.setup.Docs), func(doc string) (again bool) {
-		again, seen[mesh.ShardOf(doc)] = seen[mesh.ShardOf(doc)], true
-		return again
-	})
 }

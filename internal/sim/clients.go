@@ -36,6 +36,7 @@ type reading struct {
 type errand struct {
 	request replica.Request
 	edit    *edit
+	forged  bool // it names a version that no site issued
 	sent    time.Duration
 	then    func(replica.Answer)
 }
@@ -79,7 +80,13 @@ func (w *World) compose(doc, id string, tokens int64) *edit {
 func (w *World) composeOn(base *reading, doc, id string, tokens int64) *edit {
 	at := w.rand.IntN(len(base.text) + 1)
 	end := min(len(base.text), at+w.rand.IntN(2+len(base.text)/8))
-	e := &edit{base: base, deletes: base.text[at:end]}
+	inserts := []rune{firstRune + rune(len(w.byRune)), firstRune + rune(len(w.byRune)) + 1}
+	return w.newEdit(base, at, end, inserts[:1+w.rand.IntN(2)], replica.Edit{Doc: doc, ID: id, Tokens: tokens})
+}
+
+// newEdit completes a request so that it replaces a range of base.
+func (w *World) newEdit(base *reading, at, end int, inserts []rune, request replica.Edit) *edit {
+	e := &edit{request: request, base: base, inserts: inserts, deletes: base.text[at:end]}
 	for _, c := range e.deletes {
 		w.doomed[c] = true
 	}
@@ -89,15 +96,12 @@ func (w *World) composeOn(base *reading, doc, id string, tokens int64) *edit {
 	if end < len(base.text) {
 		e.right = base.text[end]
 	}
-	for range 1 + w.rand.IntN(2) {
-		e.inserts = append(e.inserts, firstRune+rune(len(w.byRune)))
-		w.byRune = append(w.byRune, e)
+	for _, c := range inserts {
+		w.byRune[c] = e
 	}
-	e.request = replica.Edit{
-		Doc: doc, ID: id, Base: base.version, Tokens: tokens, Author: text.Author{Name: "w", Agent: tokens > 0},
-		Patches: []text.Patch{{At: at, Delete: end - at, Insert: string(e.inserts)}},
-	}
-	w.docs[doc].edits = append(w.docs[doc].edits, e)
+	e.request.Base, e.request.Author = base.version, text.Author{Name: "w", Agent: request.Tokens > 0}
+	e.request.Patches = []text.Patch{{At: at, Delete: end - at, Insert: string(inserts)}}
+	w.docs[request.Doc].edits = append(w.docs[request.Doc].edits, e)
 	return e
 }
 
@@ -132,6 +136,8 @@ func (w *World) act() {
 			read.After = d.acks[len(d.acks)-1].version
 		}
 		w.submit(w.anyProcess(), doc, &errand{request: read})
+	case n < 40 && w.reserves:
+		w.usePool(doc)
 	case n < 85 || len(d.edits) == 0:
 		w.sendEdit(w.compose(doc, w.newID(), pick(w, 0, 1, 1+w.rand.Int64N(w.dearest))))
 	case n < 99 || !w.clashes:
@@ -147,6 +153,6 @@ func (w *World) act() {
 func (w *World) sendEdit(e *edit) {
 	w.submit(w.anyProcess(), e.request.Doc, e.errand())
 	if w.chance(0.1) {
-		w.after(w.spread(time.Second), func() { w.submit(w.anyProcess(), e.request.Doc, e.errand()) })
+		w.afterInChaos(w.spread(time.Second), func() { w.submit(w.anyProcess(), e.request.Doc, e.errand()) })
 	}
 }

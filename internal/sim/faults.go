@@ -1,17 +1,19 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // faults each do their harm, and arrange for it to end.
 var faults = []func(*World){
 	(*World).crash, (*World).crashAll, (*World).loseDisk, (*World).backUp, (*World).replace,
 	(*World).pause, (*World).isolate, (*World).cutLink, (*World).cutOneWay, (*World).storm,
-	(*World).slowDisk, (*World).skewClock, (*World).retire,
+	(*World).slowDisk, (*World).skewClock, (*World).retire, (*World).move,
 }
 
 func (w *World) outage() time.Duration {
@@ -28,6 +30,16 @@ func (w *World) revive(id mesh.Site) {
 	if w.sites[id].process == nil {
 		w.tracef("%s starts", siteName(id))
 		w.start(id)
+	}
+}
+
+// restartIfFenced is the operator of the random runs, in which nothing else may stop a replica.
+func (w *World) restartIfFenced(p *process, err error) {
+	if !errors.Is(err, replica.ErrFenced) {
+		w.failf("%s stopped: %v", p.name(), err)
+	}
+	if p.site.process == p {
+		w.after(time.Second, func() { w.revive(p.site.id) })
 	}
 }
 
@@ -86,9 +98,10 @@ func (w *World) replace() {
 		return
 	}
 	w.tracef("%s is replaced, and lives on", siteName(s.id))
-	s.process, s.zombie = nil, old
-	old.dangerous = slices.ContainsFunc(old.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
-	w.spoil(s)
+	old.linger()
+	if w.spoil(s); w.chance(0.4) {
+		s.disk = old.disk.clone()
+	}
 	w.revive(s.id)
 	var wander func()
 	wander = func() {
@@ -102,6 +115,48 @@ func (w *World) replace() {
 	w.after(w.upTo(15*time.Second), old.kill)
 }
 
+// linger makes a zombie of a site's process.
+func (p *process) linger() {
+	p.site.process, p.site.zombie = nil, p
+	p.dangerous = slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
+}
+
+// move has a learner copy a site's shards, onto an empty disk or an old one, and then take over.
+func (w *World) move() {
+	s := w.sites[w.anySite()]
+	if s.learner != nil {
+		return
+	}
+	w.launch(&s.learner, s, pick(w, append(slices.Clip(s.backups), newDisk())...).clone())
+	learner := s.learner
+	w.tracef("%s starts on a disk of %d rows", learner.name(), len(learner.disk.rows))
+	var check func()
+	check = func() {
+		if s.learner == learner && learner.hasCopied() && w.mayBreak(s.id) {
+			w.promote(learner)
+		} else if s.learner == learner {
+			learner.after(w.upTo(time.Second), check)
+		}
+	}
+	check()
+}
+
+func (p *process) hasCopied() bool {
+	return !slices.ContainsFunc(p.hosted, func(h *hosted) bool { return !h.status.CaughtUp || !h.Condition().Backfilled })
+}
+
+// promote puts a learner in its site's place. Its disk lacks whatever was witnessed last, so it is a bad one.
+func (w *World) promote(learner *process) {
+	w.tracef("%s takes over", learner.name())
+	w.Moves++
+	s := learner.site
+	w.stop(s.id)
+	s.process, s.learner, s.disk, s.bad = learner, nil, learner.disk, true
+	for _, h := range learner.hosted {
+		h.Promote()
+	}
+}
+
 func (w *World) pause() {
 	if p := w.sites[w.anySite()].process; p != nil && !p.paused {
 		w.tracef("%s pauses", siteName(p.site.id))
@@ -113,15 +168,16 @@ func (w *World) pause() {
 // cut blocks what each of from sends to each of to, for a while.
 func (w *World) cut(from, to mesh.Roster, d time.Duration) {
 	w.tracef("cut %03b to %03b for %v", from, to, d)
-	add := func(n int) {
-		for a := range from.All() {
-			for b := range to.All() {
-				w.cuts[a][b] += n
-			}
+	w.block(from, to, 1)
+	w.after(d, func() { w.block(from, to, -1) })
+}
+
+func (w *World) block(from, to mesh.Roster, n int) {
+	for a := range from.All() {
+		for b := range to.All() {
+			w.cuts[a][b] += n
 		}
 	}
-	add(1)
-	w.after(d, func() { add(-1) })
 }
 
 func (w *World) cutBoth(a, b mesh.Roster, d time.Duration) {
@@ -129,11 +185,10 @@ func (w *World) cutBoth(a, b mesh.Roster, d time.Duration) {
 	w.cut(b, a, d)
 }
 
-func (w *World) isolateSite(s mesh.Site, d time.Duration) {
-	w.cutBoth(mesh.RosterOf(s), mesh.Everyone.Without(s), d)
+func (w *World) isolate() {
+	s := w.anySite()
+	w.cutBoth(mesh.RosterOf(s), mesh.Everyone.Without(s), 2*w.outage())
 }
-
-func (w *World) isolate() { w.isolateSite(w.anySite(), 2*w.outage()) }
 
 func (w *World) cutLink() {
 	pair := mesh.Everyone.Without(w.anySite())

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // standardDelay is one way, between each pair of sites.
@@ -22,26 +24,113 @@ type network struct {
 	jitter  time.Duration
 }
 
-// transmit has a process of the given site call arrive, unless the message is lost.
-// With a zombie about, it is whichever process the sender takes for that site.
-func (w *World) transmit(from *process, site mesh.Site, arrive func(*process)) {
-	if w.cuts[from.site.id][site] > 0 || from.blind.Has(site) || w.chance(w.loss) {
+// message is on its way between two processes.
+type message struct {
+	from   *process
+	to     replica.Address
+	kind   string
+	arrive func(*process)
+}
+
+// kinds names a replica's messages by their first byte.
+var kinds = []string{"update", "fetch", "promise", "refusal", "snapshot-wanted", "snapshot", "receipts-wanted", "receipts"}
+
+// receiver is whichever process the sender takes for the site: with a zombie about, it may be that.
+func (w *World) receiver(m message) *process {
+	switch s := w.sites[m.to.Site]; {
+	case m.to.Node != "" && s.learner != nil:
+		return s.learner
+	case s.zombie != nil && s.zombie.deceives.Has(m.from.site.id):
+		return s.zombie
+	default:
+		return s.process
+	}
+}
+
+func (w *World) transmit(m message) {
+	if w.cuts[m.from.site.id][m.to.Site] > 0 || m.from.blind.Has(m.to.Site) || w.chance(w.loss) || w.intercept != nil && w.intercept(m) {
 		return
 	}
-	delay := standardDelay[from.site.id][site] + w.upTo(w.jitter)
+	delay := standardDelay[m.from.site.id][m.to.Site] + w.upTo(w.jitter)
 	if w.chance(w.strays) {
 		delay += w.spread(8 * time.Second)
 	}
-	w.after(delay, func() {
-		to := w.sites[site].process
-		if zombie := w.sites[site].zombie; zombie != nil && zombie.deceives.Has(from.site.id) {
-			to = zombie
-		}
-		if to != nil && !to.blind.Has(from.site.id) {
-			to.handle(func() { arrive(to) })
-		}
-	})
+	w.after(delay, func() { w.deliver(m) })
 	if w.chance(w.repeats) {
-		w.transmit(from, site, arrive)
+		w.transmit(m)
 	}
+}
+
+func (w *World) deliver(m message) {
+	if to := w.receiver(m); to != nil && !to.blind.Has(m.from.site.id) {
+		to.handle(func() { m.arrive(to) })
+	}
+}
+
+// address is where replies are to go.
+func (p *process) address() replica.Address {
+	if p.site.learner == p {
+		return replica.Address{Site: p.site.id, Node: "learner"}
+	}
+	return replica.Address{Site: p.site.id}
+}
+
+func (p *process) send(shard mesh.Shard, e replica.Envelope) {
+	from := p.address()
+	p.w.transmit(message{p, e.To, kinds[e.Data[0]], func(to *process) {
+		h := to.host(shard)
+		if err := h.Step(from, e.Data); err != nil {
+			p.w.failf("%s cannot read a message: %v", to.name(), err)
+		}
+		to.step(h)
+	}})
+}
+
+func (p *process) ask(ask pool.Ask) {
+	arrive := func(to *process) {
+		if h := to.host(ask.To.Shard); h != nil {
+			h.Asked(ask)
+			to.step(h)
+		}
+	}
+	if ask.To.Site == p.site.id {
+		p.after(0, func() { arrive(p) })
+	} else {
+		p.w.transmit(message{p, replica.Address{Site: ask.To.Site}, "ask", arrive})
+	}
+}
+
+func (p *process) beat() {
+	p.probe()
+	p.after(probeEvery, p.beat)
+}
+
+func (p *process) probe() {
+	from, sentAt := p.address(), p.now()
+	for site := range mesh.Everyone.Without(p.site.id).All() {
+		p.w.transmit(message{p, replica.Address{Site: site}, "probe", func(peer *process) { peer.answerProbe(p, from, sentAt) }})
+	}
+}
+
+// answerProbe sends the statuses, the wall clock and the board.
+func (p *process) answerProbe(prober *process, address replica.Address, sentAt mesh.Instant) {
+	wall, reports, statuses := p.wall(), p.board.Reports(), make([]replica.Status, len(p.hosted))
+	for i, h := range p.hosted {
+		statuses[i] = h.status
+	}
+	p.w.transmit(message{p, address, "status", func(to *process) {
+		if to != prober {
+			return
+		}
+		if to.now().Sub(sentAt) < time.Second {
+			to.gate.Heard(to.now(), p.site.id, wall)
+		}
+		for _, report := range reports {
+			to.board.Merge(report)
+		}
+		for i, h := range to.hosted {
+			h.Probed(p.site.id, statuses[i], sentAt)
+			to.step(h)
+		}
+	}})
 }

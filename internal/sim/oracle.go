@@ -13,14 +13,16 @@ import (
 
 // oracle judges answers as they come. It knows no merge rule.
 type oracle struct {
-	docs    map[string]*history
-	byRune  []*edit
-	doomed  map[rune]bool     // some edit deletes it
-	days    map[pool.Day]bool // that any process took for today
-	ids     int
-	dearest int64 // the most that an edit costs
-	clashes bool  // clients may send different contents under one ID
-	founded bool
+	docs     map[string]*history
+	byRune   map[rune]*edit
+	doomed   map[rune]bool     // some edit deletes it
+	days     map[pool.Day]bool // that any process took for today
+	ids      int
+	dearest  int64   // the most that an edit costs
+	clashes  bool    // clients may send different contents under one ID
+	reserves bool    // clients hold tokens, and change the limit
+	limits   []int64 // the founding one, and all that were asked for
+	founded  bool
 
 	committed [mesh.Shards]mesh.Vector   // by anybody
 	newest    [mesh.Shards]roster.Ballot // of the epochs that have opened
@@ -34,6 +36,7 @@ type history struct {
 	readings []*reading
 	texts    map[string]*reading // by version
 	created  time.Duration
+	watching
 }
 
 type ack struct {
@@ -45,13 +48,15 @@ type ack struct {
 // Coverage counts what a run reached, so that a change cannot quietly make the simulator toothless.
 type Coverage struct {
 	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Epochs, Retirements, Snapshots, Purged int
+	Watched, Jumps, Moves, Holds, Limits, Emptied, Reclaimed                                    int
 }
 
-func (o *oracle) init(docs []string) {
+func (o *oracle) init(setup Setup) {
+	o.byRune, o.limits = map[rune]*edit{}, []int64{setup.Limit}
 	o.docs, o.doomed, o.dearest = map[string]*history{}, map[rune]bool{}, 1
 	o.days = map[pool.Day]bool{}
-	for _, doc := range docs {
-		o.docs[doc] = &history{texts: map[string]*reading{}}
+	for _, doc := range setup.Docs {
+		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
 	}
 }
 
@@ -88,6 +93,16 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	}
 }
 
+// opened checks the day gate: only one clock is ever fast, so no day may open early.
+func (w *World) opened(day pool.Day) {
+	if w.days[day] {
+		return
+	}
+	if w.days[day] = true; day > pool.DayAt(wallStart.Add(w.now), w.setup.Period) {
+		w.failf("early: day %d has opened before its time", day)
+	}
+}
+
 func (w *World) allSound() bool {
 	return w.sites[0].process.sound() && w.sites[1].process.sound() && w.sites[2].process.sound()
 }
@@ -106,7 +121,11 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 		if request.Fresh {
 			freshAt = max(freshAt, e.sent)
 		}
-		w.read(h, request, e.sent, answer, freshAt)
+		if !e.forged {
+			w.read(h, request, e.sent, answer, freshAt)
+		} else if answer.Err == nil {
+			w.failf("dishonest: %s accepts a forged version", p.name())
+		}
 	}
 	if e.then != nil {
 		e.then(answer)
@@ -131,8 +150,11 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		w.Reused++
 	case problem.VersionTooOld:
 		w.TooOld++
+		w.checkTooOld(e.request.Doc, e.base.at)
 	case problem.NoHeadroom:
-		w.NoHeadroom++
+		if w.NoHeadroom++; w.setup.AllShards && w.now-sent.sent < probeEvery {
+			w.Emptied++ // refused at once, since all 192 accounts together have too little
+		}
 	case problem.CutOff, problem.Behind, problem.Recovering, problem.Overloaded:
 		return
 	default:
@@ -149,6 +171,9 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 		if err.Code == problem.BadRequest || err.Code == problem.NoSuchDocument && d.created != 0 && d.created < sent {
 			w.failf("read of %s: %v", request.Doc, err)
 		}
+		if old := d.texts[request.At]; old != nil && err.Code == problem.VersionTooOld {
+			w.checkTooOld(request.Doc, old.at)
+		}
 		return
 	}
 	w.Reads++
@@ -157,14 +182,16 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	if view.Text.Horizon() != (mesh.Vector{}) {
 		w.Purged++
 	}
-	if before := d.texts[r.version]; before == nil {
+	w.checkSpelling(request.Doc, r)
+	if d.texts[r.version] == nil {
 		d.texts[r.version], d.readings = r, append(d.readings, r)
 		w.checkText(r)
-	} else if !slices.Equal(before.text, r.text) {
-		w.failf("dishonest: version %v of %s has two texts: %q and %q", r.at, request.Doc, string(before.text), string(r.text))
 	}
 	if request.At != "" {
 		return
+	}
+	if h.watchers[request.Doc] == nil {
+		h.watchers[request.Doc] = &watcher{reading: *r}
 	}
 	if !r.at.Includes(h.shown[request.Doc]) {
 		w.failf("%s went back from %v to %v", request.Doc, h.shown[request.Doc], r.at)
@@ -188,12 +215,12 @@ func (w *World) checkText(r *reading) {
 	place := make(map[rune]int, len(r.text))
 	for i, c := range r.text {
 		if _, twice := place[c]; twice {
-			w.failf("edit %s was applied twice", w.byRune[c-firstRune].request.ID)
+			w.failf("edit %s was applied twice", w.byRune[c].request.ID)
 		}
 		place[c] = i
 	}
 	for i, c := range r.text {
-		e := w.byRune[c-firstRune]
+		e := w.byRune[c]
 		e.shown = true
 		left, hasLeft := place[e.left]
 		right, hasRight := place[e.right]

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,6 +15,7 @@ type site struct {
 	id       mesh.Site
 	process  *process // nil while it is down
 	zombie   *process // a process that was replaced, and lives on with a disk of its own
+	learner  *process // copies the shards, to take over from process
 	disk     *disk
 	backups  []*disk
 	bad      bool // its disk is old or empty, and has not been made whole
@@ -35,6 +35,7 @@ type process struct {
 
 	dead      bool
 	paused    bool
+	stalled   bool // its disk syncs nothing
 	backlog   []func()
 	blind     mesh.Roster // sites that this process alone cannot reach
 	dangerous bool        // as a zombie, it has been pledged or unseated, and so may yet take the seat back
@@ -44,45 +45,48 @@ type process struct {
 // hosted is one replica in a process.
 type hosted struct {
 	*replica.Replica
-	shard  mesh.Shard
-	status replica.Status
-	wakeAt time.Duration
-	diskAt time.Duration // when the writes so far will be synced
-	writes []replica.Write
-	shown  map[string]mesh.Vector // the newest version of each document that it has shown
+	shard    mesh.Shard
+	status   replica.Status
+	wakeAt   time.Duration
+	diskAt   time.Duration // when the writes so far will be synced
+	writes   []replica.Write
+	shown    map[string]mesh.Vector // the newest version of each document that it has shown
+	watchers map[string]*watcher
 }
 
 const probeEvery = 100 * time.Millisecond
 
 var wallStart = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
 
-func (w *World) start(id mesh.Site) *process {
+func (w *World) start(id mesh.Site) {
 	s := w.sites[id]
+	w.launch(&s.process, s, s.disk)
+}
+
+// launch starts a process in one of a site's roles.
+func (w *World) launch(role **process, s *site, disk *disk) {
 	p := &process{
-		w: w, site: s, disk: s.disk, started: w.now,
-		board: pool.NewBoard(id, w.setup.Limit), gate: pool.NewGate(id, w.setup.Period),
+		w: w, site: s, disk: disk, started: w.now,
+		board: pool.NewBoard(s.id, w.setup.Limit), gate: pool.NewGate(s.id, w.setup.Period),
 	}
-	s.process, w.processes = p, append(w.processes, p)
-	for _, doc := range w.setup.Docs {
-		if shard := mesh.ShardOf(doc); p.host(shard) == nil {
-			p.open(shard)
-		}
+	*role, w.processes = p, append(w.processes, p)
+	for _, shard := range w.shards {
+		p.open(shard)
 	}
 	p.beat()
-	return p
 }
 
 func (p *process) open(shard mesh.Shard) {
 	r, err := replica.Open(replica.Config{
 		Site: p.site.id, Shard: shard, Disk: p.disk, Board: p.board, Limit: p.w.setup.Limit,
-		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.Tuning,
+		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.Tuning, Learner: p.site.learner == p,
 	})
 	if err != nil {
 		p.w.failf("%s cannot open shard %d: %v", siteName(p.site.id), shard, err)
 		return
 	}
-	r.MayFound(true)
-	h := &hosted{Replica: r, shard: shard, shown: map[string]mesh.Vector{}}
+	r.MayFound(!p.w.founded)
+	h := &hosted{Replica: r, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
 	p.hosted = append(p.hosted, h)
 	p.step(h)
 }
@@ -96,6 +100,25 @@ func (p *process) host(shard mesh.Shard) *hosted {
 
 func (p *process) now() mesh.Instant { return mesh.Instant(p.w.now - p.started) }
 func (p *process) wall() time.Time   { return wallStart.Add(p.w.now + p.site.skew) }
+
+func (p *process) clock() replica.Clock {
+	now, wall := p.now(), p.wall()
+	p.gate.Opened(p.board.Day())
+	today := p.gate.Today(now, wall)
+	p.w.opened(today)
+	return replica.Clock{Now: now, Wall: wall, Today: today, Dawning: p.gate.Dawning(now, wall, today)}
+}
+
+// name is its site's, with "old" before it for a zombie and "new" for a learner.
+func (p *process) name() string {
+	switch p {
+	case p.site.zombie:
+		return "old" + siteName(p.site.id)
+	case p.site.learner:
+		return "new" + siteName(p.site.id)
+	}
+	return siteName(p.site.id)
+}
 
 // handle runs do in the process: now, when it is resumed, or never.
 func (p *process) handle(do func()) {
@@ -124,13 +147,15 @@ func (p *process) kill() {
 	p.dead, p.paused, p.backlog = true, false, nil
 	for _, h := range p.hosted {
 		for _, write := range h.writes[:p.w.rand.IntN(len(h.writes)+1)] {
-			_ = p.disk.Commit(write.Batch)
+			if !p.stalled {
+				_ = p.disk.Commit(write.Batch)
+			}
 		}
 	}
-	if p.site.process == p {
-		p.site.process = nil
-	} else if p.site.zombie == p {
-		p.site.zombie = nil
+	for _, role := range []**process{&p.site.process, &p.site.zombie, &p.site.learner} {
+		if *role == p {
+			*role = nil
+		}
 	}
 }
 
@@ -139,10 +164,7 @@ func (p *process) step(h *hosted) {
 	if p.dead {
 		return
 	}
-	p.gate.Opened(p.board.Day())
-	today := p.gate.Today(p.now(), p.wall())
-	w.days[today] = true
-	ready := h.Ready(replica.Clock{Now: p.now(), Wall: p.wall(), Today: today})
+	ready := h.Ready(p.clock())
 	if ready.Err != nil {
 		p.stopped(ready.Err)
 		return
@@ -158,6 +180,7 @@ func (p *process) step(h *hosted) {
 	for _, job := range ready.Jobs {
 		p.background(h, job)
 	}
+	p.watch(h, ready)
 	for _, answer := range ready.Answers {
 		w.answered(p, h, answer, p.started+time.Duration(ready.FreshAt))
 	}
@@ -177,16 +200,10 @@ func (p *process) step(h *hosted) {
 	}
 }
 
-// stopped ends a fenced process. If it was its site's own, an operator starts another.
 func (p *process) stopped(err error) {
-	w, id, own := p.w, p.site.id, p.site.process == p
-	if !errors.Is(err, replica.ErrFenced) {
-		w.failf("%s stopped: %v", siteName(id), err)
-	}
-	w.tracef("%s is fenced (zombie: %v)", siteName(id), !own)
-	if p.kill(); own {
-		w.after(time.Second, func() { w.revive(id) })
-	}
+	p.w.tracef("%s stops: %v", p.name(), err)
+	p.w.onStop(p, err)
+	p.kill()
 }
 
 func (p *process) write(h *hosted, write replica.Write) {
@@ -195,13 +212,19 @@ func (p *process) write(h *hosted, write replica.Write) {
 	}
 	h.writes = append(h.writes, write)
 	h.diskAt = max(h.diskAt+1, p.w.now+p.w.upTo(p.site.syncTime))
-	p.after(h.diskAt-p.w.now, func() {
-		oldest := h.writes[0]
-		h.writes = h.writes[1:]
-		_ = p.disk.Commit(oldest.Batch)
-		h.Synced(oldest.N)
-		p.step(h)
-	})
+	p.after(h.diskAt-p.w.now, func() { p.sync(h) })
+}
+
+func (p *process) sync(h *hosted) {
+	if p.stalled {
+		p.after(time.Millisecond, func() { p.sync(h) })
+		return
+	}
+	oldest := h.writes[0]
+	h.writes = h.writes[1:]
+	_ = p.disk.Commit(oldest.Batch)
+	h.Synced(oldest.N)
+	p.step(h)
 }
 
 func (p *process) background(h *hosted, job replica.Job) {
@@ -212,63 +235,6 @@ func (p *process) background(h *hosted, job replica.Job) {
 			p.step(h)
 		})
 	})
-}
-
-func (p *process) send(shard mesh.Shard, m replica.Envelope) {
-	p.w.transmit(p, m.To.Site, func(to *process) {
-		h := to.host(shard)
-		if err := h.Step(replica.Address{Site: p.site.id}, m.Data); err != nil {
-			p.w.failf("%s cannot read a message: %v", siteName(to.site.id), err)
-		}
-		to.step(h)
-	})
-}
-
-func (p *process) ask(ask pool.Ask) {
-	deliver := func(to *process) {
-		if h := to.host(ask.To.Shard); h != nil {
-			h.Asked(ask)
-			to.step(h)
-		}
-	}
-	if ask.To.Site == p.site.id {
-		p.after(0, func() { deliver(p) })
-	} else {
-		p.w.transmit(p, ask.To.Site, deliver)
-	}
-}
-
-func (p *process) beat() {
-	p.probe()
-	p.after(probeEvery, p.beat)
-}
-
-// probe pings the other sites. A pong carries the statuses, the wall clock and the board.
-func (p *process) probe() {
-	sentAt := p.now()
-	for site := range mesh.Everyone.Without(p.site.id).All() {
-		p.w.transmit(p, site, func(peer *process) {
-			wall, reports, statuses := peer.wall(), peer.board.Reports(), make([]replica.Status, len(peer.hosted))
-			for i, h := range peer.hosted {
-				statuses[i] = h.status
-			}
-			p.w.transmit(peer, p.site.id, func(to *process) {
-				if to != p {
-					return
-				}
-				if p.now().Sub(sentAt) < time.Second {
-					p.gate.Heard(p.now(), site, wall)
-				}
-				for _, report := range reports {
-					p.board.Merge(report)
-				}
-				for i, h := range p.hosted {
-					h.Probed(site, statuses[i], sentAt)
-					p.step(h)
-				}
-			})
-		})
-	}
 }
 
 // sound reports whether every replica has met the others and backfilled.

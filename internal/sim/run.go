@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
@@ -27,7 +28,10 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	}()
 
 	calm := seed%8 == 0
-	w.clashes, w.dearest = calm || w.chance(0.3), 1+w.allotted()/20%50
+	w.clashes, w.reserves, w.dearest = calm || w.chance(0.3), w.chance(0.5), 1+w.allotted()/20%50
+	if w.setup.AllShards {
+		w.dearest = w.setup.Limit / 4
+	}
 	w.chaos(12*time.Second, calm)
 	for _, phase := range []func(){w.heal, w.loseOne, w.heal, func() { w.audit(!calm) }} {
 		if w.failure == nil {
@@ -42,6 +46,9 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	return
 }
 
+// allShardsEvery says which seeds run all 64 shards, so that the whole pool can be emptied. Each costs as much as 50 others.
+const allShardsEvery = 199
+
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
@@ -51,41 +58,51 @@ func drawSetup(seed uint64) Setup {
 	t.WindowTime, t.WindowEdits, t.MarkEdits = pick(w, 300*time.Millisecond, 3*time.Second), pick[uint64](w, 1, 20), 2
 	t.TailBytes, t.FetchBytes, t.CheckpointBytes = pick(w, 16, 400, 1<<20), pick(w, 200, 1<<20), pick(w, 500, 4000, 1<<20)
 	t.ArchiveReceipts, t.MaxWriters, t.ApplyBatch = pick(w, 4, 32, 4096), pick(w, 2, 100), pick(w, 2, 256)
-	return Setup{
-		Docs:   pick(w, []string{"a"}, []string{"a"}, []string{"a", "a~b"}, []string{"a", "b"}),
+	a := docIn[pool.LimitShard]
+	setup := Setup{
+		Docs:   pick(w, []string{a}, []string{a}, []string{a, a + "~b"}, []string{a, docIn[1]}),
 		Limit:  mesh.Shards * pick[int64](w, 30, 300, 1e9),
 		Period: pick(w, 3*time.Second, 24*time.Hour),
 		Tuning: t,
 	}
+	if seed%allShardsEvery == 0 {
+		setup.AllShards, setup.Limit, setup.Docs = true, 10*mesh.Shards, docIn[:3]
+	}
+	return setup
 }
 
 // chaos runs clients, and a few kinds of fault: runs that each leave some kinds out reach further than runs of all.
 func (w *World) chaos(d time.Duration, calm bool) {
-	end := w.now + d
-	every := func(gap time.Duration, do func()) {
-		var again func()
-		again = func() {
-			if w.now < end {
-				do()
-				w.after(w.upTo(2*gap), again)
-			}
-		}
-		w.after(w.upTo(2*gap), again)
+	w.chaosEnds = w.now + d
+	var every func(time.Duration, func())
+	every = func(gap time.Duration, do func()) {
+		w.afterInChaos(w.upTo(2*gap), func() {
+			do()
+			every(gap, do)
+		})
 	}
 	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
-	kinds := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
-	if !calm && len(kinds) > 0 {
+	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
+	if !calm && len(chosen) > 0 {
 		w.run(w.upTo(2 * time.Second))
-		every(pick(w, 300*time.Millisecond, time.Second, 2*time.Second), func() { pick(w, kinds...)(w) })
+		every(pick(w, 300*time.Millisecond, time.Second, 2*time.Second), func() { pick(w, chosen...)(w) })
 	}
-	w.run(end - w.now)
+	w.run(w.chaosEnds - w.now)
+}
+
+func (w *World) afterInChaos(d time.Duration, do func()) {
+	if w.now+d < w.chaosEnds {
+		w.after(d, do)
+	}
 }
 
 // heal lets the faults run out. Then every site must catch up and acknowledge.
 func (w *World) heal() {
 	for _, s := range w.sites {
-		if s.zombie != nil {
-			s.zombie.kill()
+		for _, extra := range []*process{s.zombie, s.learner} {
+			if extra != nil {
+				extra.kill()
+			}
 		}
 	}
 	w.runUntil(time.Minute, w.healthy)
@@ -102,12 +119,41 @@ func (w *World) healthy() bool {
 	})
 }
 
-// loseOne checks that any two sites carry on by themselves.
+// loseOne checks that any two sites carry on by themselves, with the third's tokens, and that it is soon back.
 func (w *World) loseOne() {
-	lost := w.anySite()
-	w.isolateSite(lost, 2500*time.Millisecond)
+	lost := w.sites[w.anySite()]
+	others := mesh.Everyone.Without(lost.id)
+	w.tracef("%s is lost", siteName(lost.id))
+	w.block(mesh.RosterOf(lost.id), others, 1)
+	w.block(others, mesh.RosterOf(lost.id), 1)
 	w.run(w.upTo(2 * time.Second))
-	w.expectProgress(mesh.Everyone.Without(lost))
+	w.expectProgress(others)
+	if w.chance(0.5) {
+		w.expectToSpendAll(w.sites[pick(w, slices.Collect(others.All())...)].process)
+	}
+
+	if w.chance(0.5) {
+		if w.stop(lost.id); w.chance(0.5) {
+			w.spoil(lost)
+		}
+	}
+	w.cuts = network{}.cuts
+	w.revive(lost.id)
+	w.expectBack(lost.process)
+}
+
+// expectBack holds a site to the contract's 3 s, unless this run has shrunk its fetches to a few entries each.
+func (w *World) expectBack(p *process) {
+	limit, committed := 3*time.Second, w.committed
+	if w.setup.Tuning.FetchBytes < 1<<20 {
+		limit = 30 * time.Second
+	}
+	behind := func(h *hosted) bool {
+		return !h.status.Live || !h.Condition().Serving || !h.Condition().Applied.Includes(committed[h.shard])
+	}
+	if !w.runUntil(limit, func() bool { return !slices.ContainsFunc(p.hosted, behind) }) {
+		w.failf("slow: %s is not back within %v:%s", p.name(), limit, w.describe())
+	}
 }
 
 func (w *World) expectProgress(sites mesh.Roster) {

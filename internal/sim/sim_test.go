@@ -49,7 +49,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	t.Logf("%+v", total)
 	for i := range sums.NumField() {
-		if *seeds >= 100 && sums.Field(i).IsZero() {
+		if *seeds >= allShardsEvery && sums.Field(i).IsZero() {
 			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -16,14 +17,18 @@ import (
 
 // World is one simulated cluster, with its network, its clients and its clock.
 type World struct {
-	setup  Setup
-	rand   *rand.Rand
-	now    time.Duration
-	events events
-	serial uint64
+	setup     Setup
+	rand      *rand.Rand
+	now       time.Duration
+	events    events
+	chaosEnds time.Duration
+	serial    uint64
 
 	sites     [mesh.Sites]*site
 	processes []*process // every one ever started
+	shards    []mesh.Shard
+	onStop    func(*process, error) // what the operator does about a replica that stops itself
+	intercept func(message) bool    // lets a scenario take messages off the network
 	network
 	oracle
 
@@ -33,16 +38,23 @@ type World struct {
 
 // Setup is what stays the same throughout a run.
 type Setup struct {
-	Docs   []string // their shards are the ones simulated
-	Limit  int64
-	Period time.Duration
-	Tuning replica.Tuning
+	Docs      []string // their shards are the ones simulated,
+	AllShards bool     // unless all are
+	Limit     int64
+	Period    time.Duration
+	Tuning    replica.Tuning
 }
 
 // NewWorld starts three blank sites. A trace, if given, gets a line for each fault and each change of epoch.
 func NewWorld(seed uint64, setup Setup, trace io.Writer) *World {
 	w := &World{setup: setup, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
-	w.oracle.init(setup.Docs)
+	w.onStop = w.restartIfFenced
+	w.oracle.init(setup)
+	for shard := range mesh.Shard(mesh.Shards) {
+		if setup.AllShards || slices.ContainsFunc(setup.Docs, func(doc string) bool { return mesh.ShardOf(doc) == shard }) {
+			w.shards = append(w.shards, shard)
+		}
+	}
 	for s := range mesh.Everyone.All() {
 		w.sites[s] = &site{id: s, disk: newDisk(), syncTime: time.Millisecond}
 		w.start(s)
