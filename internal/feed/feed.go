@@ -51,6 +51,7 @@ const (
 
 	keepFor   = 5 * time.Second
 	keepBytes = 32 << 20
+	maxSlab   = 1 << 20
 	// linger keeps a feed for a watcher that reconnects, and between another node's pulls.
 	linger     = 2 * time.Second
 	retryAfter = 50 * time.Millisecond
@@ -71,6 +72,7 @@ type Feed struct {
 
 	mu       sync.RWMutex
 	backlog  []batch
+	slab     []byte // whose free end takes the next batch
 	bytes    int
 	head     Mark
 	asOf     time.Time
@@ -130,8 +132,10 @@ func (f *Feed) publish(u Update) (audience int) {
 		f.backlog = f.backlog[1:]
 	}
 	if len(u.Events) > 0 {
-		f.backlog = append(f.backlog, batch{f.head, u.Events, now})
+		f.backlog = append(f.backlog, batch{f.head, f.lay(u.Events), now})
 		f.bytes += len(u.Events)
+	} else if len(f.backlog) == 0 {
+		f.slab = nil
 	}
 	f.head, f.asOf = u.Head, u.AsOf
 	if u.Beat {
@@ -140,6 +144,29 @@ func (f *Feed) publish(u Update) (audience int) {
 	close(f.changed)
 	f.changed = make(chan struct{})
 	return f.audience
+}
+
+// lay puts a batch right behind the last, so that a watcher can write a run of them at once.
+func (f *Feed) lay(events []byte) []byte {
+	if len(events) > maxSlab/4 {
+		return events
+	}
+	if len(events) > cap(f.slab)-len(f.slab) {
+		f.slab = make([]byte, 0, min(len(events)+f.bytes, maxSlab))
+	}
+	f.slab = append(f.slab, events...)
+	return f.slab[len(f.slab)-len(events):]
+}
+
+// extend adds events to a list of chunks, as part of the last if they lie right behind it.
+func extend(chunks [][]byte, events []byte) [][]byte {
+	if n := len(chunks); n > 0 {
+		if last := chunks[n-1]; cap(last) > len(last) && &last[:len(last)+1][len(last)] == &events[0] {
+			chunks[n-1] = last[:len(last)+len(events)]
+			return chunks
+		}
+	}
+	return append(chunks, events)
 }
 
 // glance is a feed at one moment, from one reader's place.
@@ -166,7 +193,7 @@ func (f *Feed) look(from Mark, c *cohort, events [][]byte) glance {
 	for i, b := range slices.Backward(f.backlog) {
 		if b.from == from {
 			for _, b := range f.backlog[i:] {
-				g.events = append(g.events, b.events)
+				g.events = extend(g.events, b.events)
 			}
 			return g
 		}
