@@ -173,15 +173,18 @@ func pageOf(log []page, d dot) int {
 	return i
 }
 
-// through counts the events up to and including d.
+// through counts the events up to and including d. It starts from a guess,
+// since each step of a bisection would miss the cache.
 func (p *page) through(d dot) int {
-	i, j := 0, len(p.events)
-	for i < j {
-		if mid := (i + j) / 2; p.events[mid].dot.after(d) {
-			j = mid
-		} else {
-			i = mid + 1
-		}
+	i := len(p.events)
+	if d-p.first < p.last-p.first {
+		i = i * int(d-p.first) / int(p.last-p.first)
+	}
+	for i < len(p.events) && !p.events[i].dot.after(d) {
+		i++
+	}
+	for i > 0 && p.events[i-1].dot.after(d) {
+		i--
 	}
 	return i
 }
