@@ -20,6 +20,9 @@ const (
 	// dialsPerSecond is shared by all of a node's links, or handshakes could starve a busy machine.
 	// It is enough to dial a whole site of 16 nodes at the full rate.
 	dialsPerSecond = 64
+	// Links that have never worked get less. When many nodes start together, haste only makes
+	// handshakes time out; and a node that starts later, or knew this one before, dials promptly.
+	firstDialsPerSecond = 16
 )
 
 // redial is a link's timer for new trunks.
@@ -33,12 +36,17 @@ func (l *link) dialIfDue(now time.Duration) {
 	if l.direct || l.addr == "" || now < l.nextAt {
 		return
 	}
-	limit := quickDial
+	budget := time.Duration(dialsPerSecond)
+	if l.directAt == 0 {
+		budget = firstDialsPerSecond
+	}
+	pause := max(dialEvery, time.Duration(l.mesh.cut)*time.Second/budget)
+	limit := max(quickDial, 3*pause)
 	if now >= l.nextPatient {
 		limit, l.nextPatient = patientDial, now+patientDial
 	}
 	l.attempts++
-	l.nextAt = now + max(dialEvery, time.Duration(l.mesh.cut)*time.Second/dialsPerSecond) - tick/2
+	l.nextAt = now + pause - tick/2
 	addr, number := l.addr, l.attempts
 	l.mesh.running.Go(func() { l.dial(addr, forTrunk, number, limit) })
 }

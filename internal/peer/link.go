@@ -50,7 +50,7 @@ type waitingMessage struct {
 
 func (m *Mesh) newLink(name string) *link {
 	l := &link{mesh: m, name: name, reachedAt: m.now()}
-	m.links[name] = l
+	m.links[name], m.cut = l, m.cut+1
 	m.byName.Store(name, l)
 	return l
 }
