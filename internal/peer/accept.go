@@ -17,7 +17,7 @@ const (
 	// maxArrivals is above the lanes of 48 nodes at once.
 	maxArrivals = 2048
 	// maxConns bounds the trunks and lanes of one link.
-	maxConns = 4 * maxLanes
+	maxConns = 8 * maxLanes
 )
 
 // arrivals holds the connections that have not yet said who they are. When it is full the oldest

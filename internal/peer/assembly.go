@@ -10,7 +10,7 @@ const (
 	maxAssembling = 2 * MaxBulk
 	// keepParcel is how long a parcel is remembered after its last chunk: unfinished, in case
 	// more come; finished, so that a late second copy of a chunk does not begin it anew.
-	keepParcel = 20 * time.Second
+	keepParcel = stuckAfter
 )
 
 // assembly puts parcels together again.

@@ -11,8 +11,9 @@ import (
 const (
 	// minBulk is the size up to which a lane would be slower than the trunk, and help nobody.
 	minBulk = 8 << 10
-	// abandonAfter is how long chunks wait on a link that takes none.
+	// Chunks wait this long on a link that is down, and longer on one that is up but takes none.
 	abandonAfter = 6 * time.Second
+	stuckAfter   = 30 * time.Second
 )
 
 // bulk is a link's queue of chunks, and the lanes that carry them.
@@ -23,6 +24,7 @@ type bulk struct {
 	lanes      []*conn
 	dialling   int
 	dialsFail  bool // our last lane got no answer
+	dialledAt  time.Duration
 	nextLaneAt time.Duration
 	nextAskAt  time.Duration
 }
@@ -125,7 +127,8 @@ func (l *link) tendBulk(now time.Duration) {
 		l.reroute(now)
 	}
 	l.progressAt = cmp.Or(l.progressAt, now)
-	if now-max(l.progressAt, l.mesh.thawedAt) > max(abandonAfter, 3*l.patience()) {
+	down := now-max(l.progressAt, l.directAt, l.mesh.thawedAt) > abandonAfter
+	if l.queue.bytes > 0 && (down || now-l.progressAt > stuckAfter) {
 		l.mesh.config.Log.Warn("dropped large messages: the link takes none", "peer", l.name, "bytes", l.queue.bytes)
 		l.queue = chunkQueue{}
 	}

@@ -127,7 +127,7 @@ func (l *link) answered(c *conn, h hello) bool {
 	if c.purpose == forTrunk {
 		l.review()
 	} else {
-		l.dialsFail = false
+		l.dialsFail, c.stalled = false, c.stalled && c.inFlight > 0
 		l.dispatch(l.mesh.now())
 	}
 	return true
@@ -155,10 +155,11 @@ func (l *link) ended(c *conn, err error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	suspected := c.stalled // and counted as a failure then
 	l.drop(c)
 	if c.purpose == forTrunk {
 		l.review()
-	} else if !c.greeted {
+	} else if !c.greeted && !suspected {
 		l.laneFailed(m.now())
 	}
 }

@@ -82,7 +82,7 @@ func (p *proxy) pipe(to, from net.Conn, swallow *atomic.Bool) {
 		data []byte
 		due  time.Time
 	}
-	packets := make(chan packet, 4096)
+	packets := make(chan *packet, 4096)
 	go func() {
 		defer close(packets)
 		buffer := make([]byte, 8<<10)
@@ -91,7 +91,7 @@ func (p *proxy) pipe(to, from net.Conn, swallow *atomic.Bool) {
 			if err != nil {
 				return
 			}
-			packets <- packet{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(p.delay.Load()))}
+			packets <- &packet{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(p.delay.Load()))}
 		}
 	}()
 	for k := range packets {
@@ -241,7 +241,7 @@ func (n *node) next(t testing.TB, size int) message {
 	case m := <-n.inbox:
 		return m
 	case <-time.After(generous):
-		t.Fatalf("%s never received its %d bytes", n.name, size)
+		t.Fatalf("%s never received its %d bytes, and lacks %d chunks", n.name, size, n.lacks())
 		panic("unreachable")
 	}
 }
@@ -269,4 +269,14 @@ func noise(size int) []byte {
 	b := make([]byte, size)
 	rand.NewChaCha8([32]byte{byte(size), byte(size >> 8), byte(size >> 16)}).Read(b)
 	return b
+}
+
+// lacks counts the chunks missing from the parcels that have begun to arrive.
+func (n *node) lacks() (chunks int) {
+	n.assembly.mu.Lock()
+	defer n.assembly.mu.Unlock()
+	for _, p := range n.assembly.parcels {
+		chunks += p.missing
+	}
+	return chunks
 }

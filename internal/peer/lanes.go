@@ -148,16 +148,24 @@ func (l *link) openLanes(count int, now time.Duration) {
 	if siteOf(l.name) == siteOf(l.mesh.config.Self) {
 		count = min(count, localLanes)
 	}
-	addr, limit := l.addr, 2*l.patience()
-	for open := l.openCount(); open+l.dialling < count && len(l.lanes)+l.dialling < 2*maxLanes; l.dialling++ {
-		l.mesh.running.Go(func() { l.dial(addr, forLane, 0, limit) })
+	if l.dialsFail {
+		count = min(count, l.openCount()+1) // one finds out whether they still do
+	}
+	addr := l.addr
+	for open := l.openCount(); open+l.dialling < count && len(l.lanes)+l.dialling < 3*maxLanes; l.dialling++ {
+		l.dialledAt = now
+		l.mesh.running.Go(func() { l.dial(addr, forLane, 0, patientDial) })
 	}
 }
 
 func (l *link) laneFailed(now time.Duration) { l.dialsFail, l.nextLaneAt = true, now+dialEvery }
 
 // tendLanes recalls the chunks of lanes that have stalled, and closes the dead and the idle.
+// As with trunks, suspicion comes long before closing: on a busy machine every lane is late at once.
 func (l *link) tendLanes(now time.Duration) {
+	if l.dialling > 0 && now-l.dialledAt > l.patience() && l.openCount() == 0 {
+		l.dialsFail = true // not even TCP answers
+	}
 	for _, c := range l.trunks {
 		if c.inFlight > 0 && !c.works(now) {
 			c.recall()
@@ -171,12 +179,14 @@ func (l *link) tendLanes(now time.Duration) {
 		quiet := now - max(c.movedAt, c.lastSign())
 		lostWithTrunk := !l.direct && c.opened <= l.directAt && !c.hearing(now)
 		switch {
+		case quiet > idleLane || c.stalled && quiet > patientDial:
+			l.drop(c)
+		case c.stalled:
+			c.stalled = c.inFlight > 0 || !c.hearing(now)
 		case !c.greeted && now-c.opened > l.patience():
 			l.laneFailed(now)
-			l.drop(c)
-		case lostWithTrunk || quiet > idleLane:
-			l.drop(c)
-		case c.inFlight > 0 && now-c.movedAt > l.patience():
+			c.recall()
+		case lostWithTrunk || c.inFlight > 0 && now-c.movedAt > l.patience():
 			c.recall()
 		}
 	}

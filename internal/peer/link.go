@@ -29,7 +29,9 @@ type link struct {
 	trunk     *conn // the best of them, which may not work
 	direct    bool  // it does
 	directAt  time.Duration
+	peerBorn  int64 // of the last process that was reached directly
 	via       *link
+	lastVia   *link // outlasts via while there is no route
 	reachedAt time.Duration
 	reachable atomic.Bool
 	roundTrip time.Duration
@@ -38,6 +40,7 @@ type link struct {
 
 	mu           sync.Mutex // guards the rest
 	route        *conn      // this link's trunk, a relay's, or nil
+	ownTrunk     *conn      // trunk again, for forward
 	waiting      []waitingMessage
 	waitingBytes int
 }
@@ -133,8 +136,8 @@ func (l *link) sendOnRoute(topic Topic, payload []byte) {
 func (l *link) forward(from string, topic Topic, payload []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.route != nil && l.route.link == l {
-		l.route.sendMessage(kindForwarded, from, topic, payload)
+	if l.ownTrunk != nil {
+		l.ownTrunk.sendMessage(kindForwarded, from, topic, payload)
 	}
 }
 
@@ -142,7 +145,7 @@ func (l *link) forward(from string, topic Topic, payload []byte) {
 func (l *link) setRoute(route *conn, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.route = route
+	l.route, l.ownTrunk = route, l.trunk
 	for len(l.waiting) > 0 && (route != nil || now-l.waiting[0].since > maxWait) {
 		first := l.waiting[0]
 		if route != nil {

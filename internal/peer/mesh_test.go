@@ -237,3 +237,34 @@ func TestFreezeClosesNothing(t *testing.T) {
 	b.mu.Unlock()
 	exchange(t, a, b)
 }
+
+// A route that has only stalled delivers in the end. A message sent into a fresh attempt may not.
+func TestSuspectRouteIsKeptUntilAnotherWorks(t *testing.T) {
+	t.Parallel()
+	for name, stalls := range map[string][2]int{"the trunk": {0, 1}, "the relay's near leg": {0, 2}, "the relay's far leg": {2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relayed := stalls != [2]int{0, 1}
+			names := []string{"a/1", "b/1"}
+			if relayed {
+				names = append(names, "c/1")
+			}
+			w := newNetwork(t, 0, names...)
+			a, b := w.nodes[0], w.nodes[1]
+			w.settle(t)
+			if relayed {
+				cuts["swallowed"](w, a, b, true)
+				eventually(t, "a relays", func() bool { return a.status(b).Via != "" })
+			}
+			deaf := listen(t).Addr().String()
+			w.eachPair(func(x, y *node) { x.Add(y.name, deaf) })
+			w.between(w.nodes[stalls[0]], w.nodes[stalls[1]], func(p *proxy) { p.delay.Store(int64(2 * time.Second)) })
+			eventually(t, "a suspects its route, and dials", func() bool {
+				trunks, _ := a.count(b)
+				return !a.Reachable(b.name) && trunks > 1
+			})
+			a.Send(b.name, 1, []byte("late"))
+			b.expect(t, a, 1, []byte("late"))
+		})
+	}
+}

@@ -27,6 +27,7 @@ type beat struct {
 // pulse is what a trunk knows of its own health.
 type pulse struct {
 	heardBack   bool // the other end says that it hears us
+	worked      bool // at some time
 	toldHearing bool
 	spokeAt     time.Duration
 	beatAt      time.Duration

@@ -98,15 +98,20 @@ func (l *link) chooseTrunk(now time.Duration) {
 		nudge(l.mesh.changed)
 	}
 	if l.direct {
-		l.directAt = now
+		l.directAt, l.peerBorn, l.trunk.worked = now, l.trunk.peerBorn, true
 	}
 }
 
 // compare ranks trunks. Among those that work both ends come to the same order, and so share one.
-// If none works, the best bet is the one with the latest sign of life.
+// If none works, one that did may only have stalled, which makes it a better bet than a new attempt.
 func (l *link) compare(a, b *conn, now time.Duration) int {
 	if aWorks, bWorks := a.works(now), b.works(now); !aWorks || !bWorks {
-		return cmp.Or(prefer(aWorks, bWorks), prefer(a.hearing(now), b.hearing(now)), cmp.Compare(a.lastSign(), b.lastSign()))
+		return cmp.Or(
+			prefer(aWorks, bWorks),
+			cmp.Compare(a.peerBorn, b.peerBorn),
+			prefer(a.worked, b.worked),
+			cmp.Compare(a.lastSign(), b.lastSign()),
+		)
 	}
 	weAreFirst := l.mesh.config.Self < l.name
 	return cmp.Or(
@@ -126,11 +131,14 @@ func prefer(a, b bool) int {
 	return -1
 }
 
-// chooseRoute takes a trunk that works, else a relay, else a trunk that might.
+// chooseRoute takes a trunk that works, else a relay, else whichever might.
 func (l *link) chooseRoute(now time.Duration) {
 	route, via := l.trunk, l.chooseRelay()
-	if via != nil {
-		route = via.trunk
+	if via != nil || l.direct {
+		l.lastVia = via
+	}
+	if via != nil || l.lastRelayMayRecover(now) {
+		route = l.lastVia.trunk
 	}
 	if via != l.via {
 		l.via = via
@@ -141,6 +149,12 @@ func (l *link) chooseRoute(now time.Duration) {
 	if l.direct || via != nil {
 		l.reachedAt = now
 	}
+}
+
+// lastRelayMayRecover gives a relayed route the grace that a silent trunk gets, unless the node has restarted.
+func (l *link) lastRelayMayRecover(now time.Duration) bool {
+	restarted := l.trunk != nil && l.trunk.peerBorn > l.peerBorn
+	return l.lastVia != nil && l.lastVia.trunk != nil && l.lastVia.trunk.worked && now-l.reachedAt < closeAfter && !restarted
 }
 
 // chooseRelay prefers the third site: when a link between sites fails, this site's other nodes
