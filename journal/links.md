@@ -57,12 +57,13 @@ Each of these passed on a quiet machine. All are one mistake: taking lateness fo
 - **With TLS they took 39 s** on 8 cores, 74 CPU-seconds of it in handshakes, mostly given up or not needed. Dials now share a budget, smaller for links that never worked: 4.8 s.
 - **Large messages never arrived** on a starved machine. A lane that had not answered in a second was closed and dialled again, 32 at a time, which made the next ones late too.
   Lanes are now suspected long before they are closed, and after a failure one lane goes first. The very first test run showed this, and it then hid for 70 runs.
-  We blamed a frozen process, found and fixed a real fault there (it closed its only trunk as a spare), and could not make that explain the failure. Four suites at once under the race detector did.
+  We blamed a frozen process, found and fixed a real fault there (it closed its only trunk as a spare), and could not make that explain the failure. Four suites at once under the race detector gave the same symptom at will.
 - **A false suspicion lost messages.** With nothing working we preferred the newest attempt to the stalled route, and a relay dropped what it could not forward on a proven trunk.
   A route that worked is now kept until another does.
 
 ## Limits
 
-A stall of more than 4 s closes a trunk and loses what was in it, so this package's tests, which send each message once, can fail on a machine that starves them that long.
+A stall of more than 4 s closes a trunk and loses what was in it, and large messages are dropped after 6 s without a route. This package's tests send each message once, and some still fail when
+four suites run at once under the race detector at a load average of 140. Round trips on loopback were then 5 to 17 s; in the dumps we read, chunks kept moving until those limits passed.
 Acknowledgement of chunks is hop by hop: a relay that dies holding some loses the whole message, and the core must ask again.
 Lanes compete with the trunk for a narrow link; nothing gives acknowledgements priority on the wire, and we have not measured that. Streams (gossip's full sync) are never relayed.

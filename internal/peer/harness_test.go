@@ -2,15 +2,24 @@ package peer
 
 import (
 	"bytes"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 )
+
+// These tests mostly wait for timers, so even a small machine runs eight at once.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", strconv.Itoa(max(8, runtime.GOMAXPROCS(0))))
+	m.Run()
+}
 
 // proxy stands between a dialler and one node, and does to connections what a bad network would.
 type proxy struct {

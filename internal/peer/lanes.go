@@ -69,8 +69,8 @@ func (l *link) inFlight() (bytes int) {
 	return bytes
 }
 
-// patience is how long a lane may take to answer.
-func (l *link) patience() time.Duration { return max(time.Second, 4*l.roundTrip) }
+// patience is how long a lane may take to answer. It is capped, since one stall can leave a huge round trip behind.
+func (l *link) patience() time.Duration { return min(max(time.Second, 4*l.roundTrip), closeAfter) }
 
 // dispatch hands out the waiting chunks evenly, and sees to it that there are enough lanes.
 func (l *link) dispatch(now time.Duration) {
