@@ -36,7 +36,9 @@ records all that clients send and get back, and judges the record. docs/promises
 The folder keeps report.html, the nodes' logs, and the record of any round that broke a rule.
 Slow, full and failing disks are drawn only if the program was built with "-tags faults".`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, check, lateOK) },
+		// The judge holds a whole round in memory: do not let garbage double that.
+		PersistentPreRun: func(*cobra.Command, []string) { debug.SetMemoryLimit(3 << 30) },
+		RunE:             func(cmd *cobra.Command, _ []string) error { return runVerify(cmd, check, lateOK) },
 	}
 	verifyLoadFlags(cmd, &check.Load)
 	flags := cmd.Flags()

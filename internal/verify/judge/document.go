@@ -153,6 +153,11 @@ func (d *document) parse(text string) ([]word, error) {
 	}
 	words := make([]word, len(spelt))
 	for i, w := range spelt {
+		// Most words follow the one that was written before them, which spares the look-up.
+		if next := words[max(i-1, 0)] + 1; int(next) < len(d.words) && d.words[next].word == w {
+			words[i] = next
+			continue
+		}
 		var ok bool
 		if words[i], ok = d.index[w]; !ok {
 			return nil, fmt.Errorf("word %d is %v, which was neither in the opening text nor sent in this round", i, w)

@@ -18,7 +18,7 @@ type call struct {
 // load reads the recorders' main files, and indexes them by document.
 func load(files []record.File) (*trial, error) {
 	t := &trial{docs: map[string]*document{}, holds: map[string]*record.Hold{}, headers: make([]*record.Header, record.MaxRecorders)}
-	var reads, finals []func() *read // Their words can be looked up only once every edit is known.
+	var reads, finals []unparsed
 	for _, f := range files {
 		if f.Recorder < 0 || f.Recorder >= record.MaxRecorders {
 			return nil, fmt.Errorf("%s: no such recorder", f.Path)
@@ -42,9 +42,9 @@ func load(files []record.File) (*trial, error) {
 				if event.Read.Status == http.StatusNotFound { // Only documents whose creation was acknowledged are read.
 					t.report(lostDocument, event.Read.Done, "%s said 404 for %s", t.headers[f.Recorder].Nodes[event.Read.Node].Name, event.Read.Doc)
 				}
-				reads = append(reads, func() *read { return t.newRead(event.Read, f.Recorder) })
+				reads = append(reads, unparsed{event.Read, f.Recorder})
 			case event.Final != nil:
-				finals = append(finals, func() *read { return t.newRead(event.Final, f.Recorder) })
+				finals = append(finals, unparsed{event.Final, f.Recorder})
 			case event.End != nil:
 				ended, t.skipped = true, t.skipped+event.End.Skipped
 			default:
@@ -62,17 +62,22 @@ func load(files []record.File) (*trial, error) {
 		return nil, err
 	}
 	t.indexEdits()
-	t.reads, t.finals = parseAll(reads), parseAll(finals)
+	t.reads, t.finals = t.parseAll(reads), t.parseAll(finals)
 	t.indexReads()
 	return t, nil
 }
 
-func parseAll(unparsed []func() *read) (reads []*read) {
-	for i, parse := range unparsed {
-		if r := parse(); r != nil {
+// unparsed is a read whose words cannot be looked up until every edit is known.
+type unparsed struct {
+	read     *record.Read
+	recorder int
+}
+
+func (t *trial) parseAll(list []unparsed) (reads []*read) {
+	for _, u := range list {
+		if r := t.newRead(u.read, u.recorder); r != nil {
 			reads = append(reads, r)
 		}
-		unparsed[i] = nil
 	}
 	return reads
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 )
 
 const suffix = ".jsonl.zst"
@@ -101,13 +103,42 @@ func (f File) Each(visit func(Event)) error {
 		return err
 	}
 	defer zip.Close()
-	for lines := json.NewDecoder(zip); ; {
-		var event Event
-		if err := lines.Decode(&event); err == io.EOF {
-			return nil
-		} else if err != nil {
+	for lines := bufio.NewReaderSize(zip, 1<<20); ; {
+		events, err := decodeBatch(lines)
+		if err != nil {
 			return fmt.Errorf("%s: %w", f.Path, err)
 		}
-		visit(event)
+		if len(events) == 0 {
+			return nil
+		}
+		for _, event := range events {
+			visit(event)
+		}
 	}
+}
+
+// decodeBatch decodes the next few megabytes on several cores, since JSON is half the cost of judging.
+func decodeBatch(r *bufio.Reader) ([]Event, error) {
+	const batchBytes, workers = 8 << 20, 4
+	var lines [][]byte
+	for size := 0; size < batchBytes; {
+		line, err := r.ReadBytes('\n')
+		if err == io.EOF && len(line) == 0 {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		lines, size = append(lines, line), size+len(line)
+	}
+	events := make([]Event, len(lines))
+	var group errgroup.Group
+	for worker := range workers {
+		group.Go(func() (err error) {
+			for i := worker; i < len(lines) && err == nil; i += workers {
+				err = json.Unmarshal(lines[i], &events[i])
+			}
+			return err
+		})
+	}
+	return events, group.Wait()
 }

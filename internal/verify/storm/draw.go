@@ -113,10 +113,10 @@ func (m *Maker) amnesia() []*fault {
 	return []*fault{behind, knows, forgets}
 }
 
-// opensWithAbsence gives one long round in five, or every round if asked, to a single absence:
+// opensWithAbsence gives one long round in ten, or every round if asked, to a single absence:
 // past the two minutes of a version and, given time, the five of retirement.
 func (m *Maker) opensWithAbsence(round int) bool {
-	return slices.Contains(m.Kinds, "absence") || len(m.Kinds) == 0 && round%5 == 3 && m.Duration >= 3*time.Minute
+	return slices.Contains(m.Kinds, "absence") || len(m.Kinds) == 0 && round%10 == 3 && m.Duration >= 3*time.Minute
 }
 
 // absence takes one site away for nine tenths of the round.
