@@ -53,8 +53,9 @@ func (r *Replica) catchUp() {
 	var held, committed mesh.Vector
 	for s := range sites.All() {
 		p := &r.peers[s]
-		held, committed = held.Join(p.Held), committed.Join(p.Committed)
-		if epoch != r.epoch.Ballot || !have.Includes(p.Held) {
+		offered := r.offered(&p.Progress)
+		held, committed = held.Join(offered), committed.Join(p.Committed)
+		if epoch != r.epoch.Ballot || !have.Includes(offered) {
 			if donors = donors.With(s); have.Includes(p.Trimmed) {
 				withTail = withTail.With(s)
 			}

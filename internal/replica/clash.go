@@ -31,3 +31,19 @@ func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
 	}
 	return voided
 }
+
+// offered is how much of a peer's logs may be taken. A peer that is not live may have told a meeting
+// that this site was never sent some entry, which frees the meeting to void it. So while this process
+// can still witness in that epoch, it takes from such a peer only what is beyond voiding.
+func (r *Replica) offered(p *Progress) mesh.Vector {
+	if p.Live || r.promises == nil || r.promises.Meeting.Ballot != p.Epoch {
+		return p.Held
+	}
+	certain := p.Committed
+	for _, epoch := range []*roster.Epoch{&r.epoch, r.ahead} {
+		if epoch != nil && epoch.Ballot == p.Epoch {
+			certain = certain.Join(epoch.Start)
+		}
+	}
+	return p.Held.Meet(certain)
+}

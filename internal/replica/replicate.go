@@ -52,8 +52,12 @@ func (u *update) deliver(r *Replica, from Address) {
 		// The last one heard of, not the highest: the only holder of that may be gone.
 		r.ahead = u.epoch
 	}
+	offered := r.offered(&u.progress)
 	for _, run := range u.runs {
-		r.inbox.add(u.progress.Epoch, run)
+		if run.after < offered[run.site] {
+			run.entries = run.entries[:min(run.end(), offered[run.site])-run.after]
+			r.inbox.add(u.progress.Epoch, run)
+		}
 	}
 	if u.fetched {
 		r.fetching = errand{}

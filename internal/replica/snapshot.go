@@ -110,7 +110,11 @@ func (r *Replica) takeOrders() (fill func() (deliver func(), err error)) {
 	r.orders = nil
 	head := snapshot{epoch: r.epoch, applied: r.state.applied, stable: r.state.stable()}
 	if len(orders) > 0 {
-		head.tail = r.logs.runs(head.stable, r.logs.held(), unlimited)
+		through := r.logs.held()
+		if !r.live() {
+			through = r.committed.Join(r.epoch.Start) // for the reason given at offered
+		}
+		head.tail = r.logs.runs(head.stable, through, unlimited)
 	}
 	for _, o := range orders {
 		r.noteSent(o.to.Site, head.tail, 0)
