@@ -1,4 +1,4 @@
-.PHONY: build test lint soak
+.PHONY: build test lint soak sim mutants
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -22,3 +22,11 @@ include web/web.mk
 soak:
 	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
 	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)
+
+# The simulator's full count: about an hour of CPU. Pass more flags as SIM="-first 100001".
+sim:
+	go test ./internal/sim -run Seeds -v -timeout 0 -seeds 100000 $(SIM)
+
+# Takes out one safety rule at a time, and prints what notices.
+mutants:
+	go test ./internal/sim -run Mutants -timeout 0 -v -mutants 2000

@@ -128,6 +128,8 @@ func (w *World) act() {
 	case len(d.readings) == 0:
 		w.submit(w.anyProcess(), doc, &errand{request: &replica.Create{Doc: doc}})
 		w.submit(w.anyProcess(), doc, &errand{request: &replica.Read{Doc: doc}})
+	case w.chance(w.clashes):
+		w.clash(doc)
 	case n < 35:
 		read := &replica.Read{Doc: doc, Fresh: w.chance(0.3)}
 		if w.chance(0.2) {
@@ -140,13 +142,19 @@ func (w *World) act() {
 		w.usePool(doc)
 	case n < 85 || len(d.edits) == 0:
 		w.sendEdit(w.compose(doc, w.newID(), pick(w, 0, 1, 1+w.rand.Int64N(w.dearest))))
-	case n < 99 || !w.clashes:
-		w.sendEdit(d.edits[len(d.edits)-1-w.rand.IntN(min(len(d.edits), 1<<w.rand.IntN(9)))])
 	default:
-		id := pick(w, w.newID(), pick(w, d.edits...).request.ID)
-		for range 2 + w.rand.IntN(2) {
-			w.sendEdit(w.compose(doc, id, w.rand.Int64N(3)))
-		}
+		w.sendEdit(d.edits[len(d.edits)-1-w.rand.IntN(min(len(d.edits), 1<<w.rand.IntN(9)))])
+	}
+}
+
+// clash sends different contents under one ID, new or old.
+func (w *World) clash(doc string) {
+	id := w.newID()
+	if edits := w.docs[doc].edits; len(edits) > 0 && w.chance(0.3) {
+		id = pick(w, edits...).request.ID
+	}
+	for range 2 + w.rand.IntN(2) {
+		w.sendEdit(w.compose(doc, id, w.rand.Int64N(3)))
 	}
 }
 

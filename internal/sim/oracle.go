@@ -19,7 +19,7 @@ type oracle struct {
 	days     map[pool.Day]bool // that any process took for today
 	ids      int
 	dearest  int64   // the most that an edit costs
-	clashes  bool    // clients may send different contents under one ID
+	clashes  float64 // the share of acts that send different contents under one ID
 	reserves bool    // clients hold tokens, and change the limit
 	limits   []int64 // the founding one, and all that were asked for
 	founded  bool

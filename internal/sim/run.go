@@ -28,7 +28,10 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	}()
 
 	calm := seed%8 == 0
-	w.clashes, w.reserves, w.dearest = calm || w.chance(0.3), w.chance(0.5), 1+w.allotted()/20%50
+	w.reserves, w.dearest = w.chance(0.5), 1+w.allotted()/20%50
+	if calm || w.chance(0.4) {
+		w.clashes = pick(w, 0.01, 0.1)
+	}
 	if w.setup.AllShards {
 		w.dearest = w.setup.Limit / 4
 	}

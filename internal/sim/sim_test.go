@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 200, "how many seeds to run")
-	first = flag.Uint64("first", 1, "the first of them")
-	seed  = flag.Uint64("seed", 0, "run only this seed, with a trace")
+	seeds       = flag.Uint64("seeds", 200, "how many seeds to run")
+	first       = flag.Uint64("first", 1, "the first of them")
+	maxFailures = flag.Uint64("failures", 10, "stop after this many")
+	seed        = flag.Uint64("seed", 0, "run only this seed, with a trace")
 )
 
 func TestSeeds(t *testing.T) {
@@ -32,7 +33,7 @@ func TestSeeds(t *testing.T) {
 	sums := reflect.ValueOf(&total).Elem()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds && failures.Load() < 10; n = next.Add(1) - 1 {
+			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
 				coverage, err := Run(*first+n, trace)
 				if err != nil {
 					failures.Add(1)

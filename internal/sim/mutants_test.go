@@ -1,0 +1,104 @@
+package sim
+
+func one(name, file, from, to string) mutant {
+	return mutant{name: name, changes: []change{{file, from, to}}}
+}
+
+func all(name string, changes ...change) mutant { return mutant{name: name, changes: changes} }
+
+func (m mutant) isRedundant(why string) mutant {
+	m.redundant = why
+	return m
+}
+
+var (
+	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
+	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
+	anySeatAge   = change{"roster/meeting.go", "!card.Met.Less(seat.Since) && ", ""}
+	anyStamp     = change{"roster/card.go", "m.Stamps[site] != c.Stamp() ||", "m.Stamps[site].Process != c.Process ||"}
+)
+
+// mutants begin with the weakenings of the design's model, under its names.
+var mutants = []mutant{
+	one("nowitness", "replica/commit.go", "byTwo.Join(r.reported)", "byTwo.Join(r.witnessed).Join(r.reported)"),
+	one("nopromise", "replica/commit.go", "if r.live() && !r.clash {", "if r.installed() && !r.clash {"),
+	one("notail", "replica/meeting.go", "	promises := &roster.Promises{Meeting: m}\n",
+		"	own.Held[r.config.Site] = max(r.committed[r.config.Site], r.epoch.Start[r.config.Site])\n	promises := &roster.Promises{Meeting: m}\n"),
+	one("alltails", "roster/epoch.go", "base, start = promise.Epoch, promise.Held\n		case base == promise.Epoch:",
+		"base, start = promise.Epoch, start.Join(promise.Held)\n		default:"),
+	one("twodisks", "replica/commit.go", "	if p.Epoch != r.epoch.Ballot || p.foreign {",
+		"	if r.votes[site] = r.votes[site].Join(p.Held); p.Epoch != r.epoch.Ballot || p.foreign {"),
+	one("oldvotes", "replica/commit.go", "p.Epoch != r.epoch.Ballot || p.foreign", "p.foreign"),
+	one("keeptail", "replica/follow.go", "	keep := r.keptIn(&next)\n", "	keep := r.logs.held()\n"),
+	one("trustdisk", "replica/replica.go", "	r.syncedCard = r.card\n", "	if !r.epoch.Ballot.IsZero() && !config.Learner {\n"+
+		"r.card.Met, r.card.Process = r.card.Epoch, r.card.Seats[config.Site].Process\n}\n	r.syncedCard = r.card\n"),
+	one("anypair", "roster/meeting.go", "!card.Met.IsZero() && !card.Met.Less(seat.Since) && ", ""),
+	all("noseats", neverStop, meetUnseated, anySeatAge),
+	all("nofence", neverStop, meetUnseated),
+	all("noseatage", anySeatAge),
+	all("nocas", anyStamp),
+	one("cachedcards", "replica/call.go", "!r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at", "p.cardAsked.isZero()"),
+	one("anyprocess", "roster/card.go", "Stamp{c.Process, ", "Stamp{0, "),
+	one("nopledge", "roster/meeting.go", " && (card.Pledge == 0 || card.Pledge == m.Roster)", ""),
+	one("onestepretire", "replica/retire.go", "r.card.Voters.Sites != pair && together && partner.Pledged", "r.card.Voters.Sites != pair"),
+	all("lateunretire",
+		change{"roster/card.go", "	c.Promised, c.Seats, c.Voters = m.Ballot, m.Seats, m.Voters\n",
+			"	if c.Promised, c.Seats = m.Ballot, m.Seats; m.Roster != mesh.Everyone {\nc.Voters = m.Voters\n}\n"},
+		change{"roster/card.go", "		c.Pledge = 0\n", "		c.Pledge, c.Voters = 0, m.Voters\n"}),
+	one("nostamp", "roster/meeting.go", "if m.Voters.Since.Less(card.Voters.Since) {",
+		"if card.Voters.Sites == m.Roster || m.Voters.Sites != m.Roster && m.Voters.Since.Less(card.Voters.Since) {"),
+	one("noinherit", "roster/card.go", "} else if m.Voters.Sites == m.Roster {", "} else if false {"),
+	one("probeanyone", "replica/fresh.go", " || !peer.Live || peer.Epoch != r.epoch.Ballot", ""),
+	one("probenoowntail", "replica/fresh.go", "own.Join(peer.Witnessed)", "own.Meet(r.committed).Join(peer.Witnessed)"),
+	one("probenopeertail", "replica/fresh.go", "own.Join(peer.Witnessed)", "own.Join(peer.Committed)"),
+	one("todayonly", "pool/book.go", "		total, rank := sum(p.quota), 0\n", "		total, rank := sum(b.purses[later].quota), 0\n"),
+	one("oldtransfer", "pool/book.go", "		p.quota = [mesh.Sites]int64{}\n", "		p.quota, p.taken = [mesh.Sites]int64{}, [accounts]int64{}\n"),
+	one("bothrefund", "replica/receipt.go", "		r.state.account.Refund(loser.dot.Site, loser.op)\n",
+		"		r.state.account.Refund(loser.dot.Site, loser.op)\n		r.state.account.Refund(payer.dot.Site, payer.op)\n"),
+
+	// Disks.
+	one("witness-before-sync", "replica/commit.go", "r.witnessed.Join(r.durable)", "r.witnessed.Join(r.logs.held())"),
+	one("acknowledge-before-own-sync", "replica/apply.go", " || site == r.config.Site && seq > r.durable[site]", ""),
+	one("promise-before-sync", "replica/meeting.go", "r.saveCard(func() { promises.Add(r.config.Site, own) })", "r.saveCard(nil)\npromises.Add(r.config.Site, own)"),
+	one("install-before-sync", "replica/commit.go", "r.syncedCard.Met == r.epoch.Ballot", "r.card.Met == r.epoch.Ballot"),
+	one("pledge-before-sync", "replica/status.go", "r.pledged == r.epoch.Ballot", "r.pledging == r.epoch.Ballot"),
+	one("checkpoint-before-sync", "replica/checkpoint.go", "	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })", "	r.out.Jobs = append(r.out.Jobs, job)"),
+	one("two-lost-disks-meet", "roster/meeting.go", "lost >= 2", "lost >= 4"),
+	one("found-twice", "roster/meeting.go", "m.Founding && !mayFound", "m.Founding && !mayFound && false"),
+	one("strangers-meet", "replica/peers.go", "lineage != 0 && r.lineage != 0 && lineage != r.lineage", "false"),
+	one("abandoned-disk-joins", "replica/follow.go", "if overridden || !next.Start.Includes(r.committed) {", "if overridden && false {"),
+
+	// The horizon, and what may be forgotten.
+	one("horizon-on-one-promise", "replica/horizon.go", "horizon = horizon.Meet(d.promised[s])", "horizon = horizon.Join(d.promised[s])"),
+	one("promise-binds-once-applied", "replica/horizon.go", "base.Includes(w.logged.Join(w.promised[0])", "base.Includes(w.promised[0]"),
+	one("joiner-ignores-horizon", "replica/admit.go", "case !d.admits(base):", "case !base.Includes(d.logged.Join(d.promised[r.config.Site])):"),
+	one("window-ignores-time", "replica/horizon.go", "if age < tuning.WindowTime || ", "if "),
+	one("trim-applied", "replica/state.go", "		stable = stable.Meet(seen)\n", ""),
+	one("snapshot-drops-own-tail", "replica/install.go", "m.epoch.Ballot == r.epoch.Ballot && l.held() > longest.end()", "false"),
+	one("snapshot-goes-back", "replica/install.go", " && m.applied.Includes(r.state.applied)", ""),
+
+	// IDs, order and versions.
+	one("witness-a-clash", "replica/follow.go", "r.clash = true", "r.clash = false"),
+	one("void-nothing", "replica/clash.go", "if loses {", "if loses && false {"),
+	one("void-what-may-be-shown", "roster/epoch.go", "if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {", "if !p.remembers(other) {"),
+	one("ids-without-backfill", "replica/admit.go", "if !r.backfilled() {", "if false {"),
+	one("ledger-without-backfill", "replica/ledger.go", "if !r.backfilled() {", "if false {"),
+	one("no-refund", "replica/receipt.go", "loser.pays = false; loser.op.IsCharge()", "loser.pays = false; false"),
+	one("ignore-seen", "replica/apply.go", "if !r.state.applied.Includes(e.seen) {", "if false {"),
+	one("debit-once-applied", "replica/write.go", "	r.state.account.Logged(e.op)\n	r.unseen = 0", "	r.unseen = 0"),
+	one("unsigned-versions", "replica/seal.go", " && signature == s.sign(doc, v)", ""),
+	one("404-while-stale", "replica/read.go", "r.refuseOnceFresh(c, errNoDocument)", "r.refuse(c, errNoDocument)"),
+	one("one-clock-opens-a-day", "pool/gate.go", "days[mesh.Sites-2]", "days[mesh.Sites-1]"),
+
+	// The bugs that the simulator found, put back.
+	one("bug-seen-not-committed", "replica/apply.go", "known != r.committed {", "known != r.committed && false {"),
+	one("bug-unsound-donor", "replica/backfill.go", "donors = donors.Without(s)", "_ = s"),
+	all("bug-unsynced-disk-id", change{"replica/replica.go", "		r.saveCard(nil)\n", "		r.syncedCard = r.card\n"}),
+	one("bug-hole-in-log", "replica/persist.go", "	for i := range p.unsynced {",
+		"	for i := range p.records {\np.records[i].held = p.records[i].held.Meet(keep)\n}\n	for i := range p.unsynced {"),
+	one("bug-highest-epoch", "replica/replicate.go", "if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) {",
+		"if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {"),
+	one("bug-early-mark", "replica/horizon.go", " && r.state.stable().Includes(d.marked)", ""),
+	one("bug-sent-after-promise", "replica/clash.go", "if p.Live || r.promises == nil ||", "if true ||"),
+	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
+}
