@@ -6,11 +6,6 @@ func one(name, file, from, to string) mutant {
 
 func all(name string, changes ...change) mutant { return mutant{name: name, changes: changes} }
 
-func (m mutant) isRedundant(why string) mutant {
-	m.redundant = why
-	return m
-}
-
 var (
 	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
 	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
