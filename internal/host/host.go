@@ -32,6 +32,7 @@ const (
 	// maxQueuedBytes of messages wait for it. The replica fetches again what is dropped.
 	maxQueuedBytes = 128 << 20
 	describeEvery  = 50 * time.Millisecond
+	timerSlack     = 200 * time.Microsecond
 )
 
 // ErrStopped is the end of a host that was told to stop.
@@ -156,10 +157,12 @@ func (h *Host) run() (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var inputs []input
+	var armed time.Time // when the timer is due; zero once it has fired
 	for {
 		select {
 		case <-h.wake:
 		case <-timer.C:
+			armed = time.Time{}
 		}
 		clear(inputs)
 		inputs, err = h.take(inputs[:0])
@@ -176,7 +179,13 @@ func (h *Host) run() (err error) {
 			refuse(inputs)
 			return err
 		}
-		timer.Reset(wake)
+		// Moving a timer may wake another thread, so it is only ever brought forward.
+		if due := time.Now().Add(wake); wake == 0 {
+			signal(h.wake)
+		} else if armed.IsZero() || due.Before(armed.Add(-timerSlack)) {
+			armed = due
+			timer.Reset(wake)
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (r *Replica) cut(keep mesh.Vector) {
 		r.logs[s].cut(keep[s])
 	}
 	r.forgetBeyond(keep)
-	r.pushed = min(r.pushed, keep[r.config.Site])
+	r.pushed = r.pushed.Meet(forAll(keep[r.config.Site]))
 }
 
 func (r *Replica) void(dot roster.Dot) {

@@ -56,7 +56,7 @@ func (r *Replica) loadLogs() error {
 		r.holdAll(s, tail[s][applied:])
 	}
 	r.written, r.durable = r.logs.held(), r.logs.held()
-	r.pushed = r.written[r.config.Site]
+	r.pushed = forAll(r.written[r.config.Site])
 	if !r.written.Includes(r.epoch.Start.Join(r.committed)) {
 		return damaged("log", errors.New("it ends too soon"))
 	}

@@ -61,7 +61,7 @@ func encode(write func(*wire.Writer)) []byte {
 // persist writes whatever changed, in one atomic batch.
 func (r *Replica) persist() {
 	held := r.logs.held()
-	if held == r.written && !r.cardChanged && !r.epochChanged {
+	if !r.cardChanged && !r.epochChanged && (held == r.written || r.waits(!r.written.Includes(held.Meet(r.awaited)))) {
 		return
 	}
 	r.lastWrite++

@@ -67,6 +67,7 @@ type Replica struct {
 	started moment
 	latest  Progress
 	replication
+	pacing
 	catchingUp
 	freshness
 
@@ -189,6 +190,7 @@ func (r *Replica) advance(tick bool) {
 		r.evict()
 	}
 	r.catchUp()
+	r.pace(tick)
 	r.persist()
 	r.replicate()
 	r.install()

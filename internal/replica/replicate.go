@@ -13,9 +13,11 @@ const unlimited = math.MaxInt
 
 // replication is the sending side. Entries are pushed once; whoever misses some fetches them.
 type replication struct {
-	pushed uint64               // this site's entries
+	pushed mesh.Vector          // this site's entries, to each peer
 	told   [mesh.Sites]Progress // what each peer was last sent
 }
+
+func forAll(n uint64) mesh.Vector { return mesh.Vector{n, n, n} }
 
 // update carries a replica's progress, and entries as they are in its epoch.
 type update struct {
@@ -23,6 +25,7 @@ type update struct {
 	epoch    *roster.Epoch // when the receiver may not know it
 	runs     []run
 	fetched  bool // it answers a fetch
+	awaited  bool // acknowledgements wait for the receiver's vote on these entries
 }
 
 func (u *update) write(w *wire.Writer) {
@@ -30,6 +33,7 @@ func (u *update) write(w *wire.Writer) {
 	w.Byte(isUpdate)
 	u.progress.write(w)
 	w.Bool(u.fetched)
+	w.Bool(u.awaited)
 	writeRuns(w, u.runs)
 	if w.Bool(u.epoch != nil); u.epoch != nil {
 		u.epoch.Write(w)
@@ -37,7 +41,7 @@ func (u *update) write(w *wire.Writer) {
 }
 
 func readUpdate(r *wire.Reader) *update {
-	u := &update{progress: readProgress(r), fetched: r.Bool(), runs: readRuns(r)}
+	u := &update{progress: readProgress(r), fetched: r.Bool(), awaited: r.Bool(), runs: readRuns(r)}
 	if r.Bool() {
 		u.epoch = new(roster.ReadEpoch(r))
 	}
@@ -59,6 +63,9 @@ func (u *update) deliver(r *Replica, from Address) {
 			r.inbox.add(u.progress.Epoch, run)
 		}
 	}
+	if u.awaited {
+		r.awaited[from.Site] = u.progress.Held[from.Site]
+	}
 	if u.fetched {
 		r.fetching = errand{}
 	}
@@ -70,22 +77,35 @@ func (r *Replica) replicate() {
 	if r.config.Learner {
 		return
 	}
-	progress, site := r.progress(), r.config.Site
-	var runs []run
-	if r.pushed = max(r.pushed, r.logs[site].trimmed); r.pushed < progress.Held[site] {
-		runs = []run{r.logs[site].run(site, r.pushed, progress.Held[site], unlimited)}
-		r.pushed = progress.Held[site]
-	}
-	for s := range r.hears.All() {
-		if told := &r.told[s]; runs != nil || isNews(&progress, told, site, s) {
-			u := update{progress: progress, runs: runs}
-			if told.Epoch != progress.Epoch {
-				u.epoch = &r.epoch
-			}
-			*told = progress
-			r.sendUpdate(Address{Site: s}, &u)
+	progress := r.progress()
+	pushed := false
+	for s := range r.others().All() {
+		u := update{progress: progress, runs: r.unpushed(s)}
+		told := &r.told[s]
+		if !r.hears.Has(s) || u.runs == nil && (!isNews(&progress, told, r.config.Site, s) || r.waits(r.owes(s))) {
+			continue
 		}
+		if told.Epoch != progress.Epoch {
+			u.epoch = &r.epoch
+		}
+		u.awaited = u.runs != nil && r.reliesOn(s)
+		*told, pushed = progress, pushed || u.awaited
+		r.sendUpdate(Address{Site: s}, &u)
 	}
+	if pushed {
+		r.pushAt = r.after(r.config.Tuning.PushGap)
+	}
+}
+
+// unpushed takes those of this site's entries that are now to go to another.
+func (r *Replica) unpushed(to mesh.Site) []run {
+	l := &r.logs[r.config.Site]
+	after := max(r.pushed[to], l.trimmed)
+	if after >= l.held() || !r.mayPush(to) {
+		return nil
+	}
+	r.pushed[to] = l.held()
+	return []run{l.run(r.config.Site, after, l.held(), unlimited)}
 }
 
 // isNews reports whether a site should hear of a change now. The rest can wait for a probe.

@@ -8,6 +8,8 @@ type Tuning struct {
 	Tick     time.Duration // between timer checks, while anything is under way
 	IdleTick time.Duration
 	Patience time.Duration // of a request
+	Beat     time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
+	PushGap  time.Duration // between two messages of entries that acknowledgements do wait for
 
 	Silence     time.Duration // after which a site is not heard
 	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
@@ -36,6 +38,7 @@ type Tuning struct {
 // Standard is the tuning of every real node.
 var Standard = Tuning{
 	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3500 * time.Millisecond,
+	Beat: 5 * time.Millisecond, PushGap: 1 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
