@@ -111,6 +111,7 @@ func cause(ctx context.Context, err error) error {
 // begin starts or finds the cluster.
 func begin(ctx context.Context, options Options) (*run, error) {
 	r := &run{Options: options, id: strings.ToLower(rand.Text()[:5]), start: time.Now(), writers: map[string]*writer{}}
+	runs.Add(1)
 	r.Doc = cmp.Or(r.Doc, "bench")
 	r.loading, r.stopLoad = context.WithCancel(ctx)
 	r.watching, r.stopWatching = context.WithCancel(ctx)
@@ -184,6 +185,7 @@ func (r *run) report(scenario string) *Report {
 }
 
 func (r *run) close() {
+	defer runs.Add(-1)
 	r.stopLoad()
 	r.stopWatching()
 	r.load.Wait()

@@ -92,13 +92,16 @@ func (r *run) floor(s, away *site) time.Duration {
 	return 2 * r.delay(s, s.nearest[1])
 }
 
+// runs counts those under way in this process, which share its descriptors.
+var runs atomic.Int64
+
 // shareConnections divides the descriptors that watchers leave among the sites, by how long an edit holds one.
 func (r *run) shareConnections(watchers int) error {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	descriptors := int(min(limit.Cur, 1<<20))
+	descriptors := int(min(limit.Cur, 1<<20)) / int(runs.Load())
 	spare := descriptors - watchers - descriptors/10
 	if r.lab != nil {
 		spare -= 4 * len(r.lab.Nodes) * len(r.lab.Nodes) // its proxies
