@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -43,6 +44,11 @@ func (a *arrivals) add(tcp net.Conn) (remove func()) {
 }
 
 func (m *Mesh) acceptAll() {
+	if listener, ok := m.config.Listener.(syscall.Conn); ok {
+		if socket, err := listener.SyscallConn(); err == nil {
+			avoidBBR(socket) // and so do the connections that it accepts
+		}
+	}
 	for {
 		tcp, err := m.config.Listener.Accept()
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -71,7 +72,11 @@ func (l *link) dial(addr string, p purpose, number uint64, limit time.Duration) 
 
 // connect returns a socket whose other end, with TLS, has proved its name.
 func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		avoidBBR(socket)
+		return nil
+	}}
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil || m.config.TLS == nil {
 		return socket{tcp, tcp}, err
 	}

@@ -84,6 +84,7 @@ func (s *seal) key(e *Edit, base mesh.Vector) uint64 {
 	w := s.begin(sealsEdit)
 	w.Text(e.ID)
 	w.Vector(base)
+	w.Text(e.Author.Name) // or sites could differ on who wrote it
 	writePatches(w, e.Patches)
 	return s.sum()
 }
