@@ -7,6 +7,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { loadavg } from "node:os";
 import type { Page } from "playwright-core";
+import type { Reading } from "../src/client";
 import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { binary, type Site, startCluster } from "./cluster";
@@ -88,6 +89,24 @@ async function report(name: string, site: Site, work: () => Promise<number[]>): 
   console.log(`${name}: median ${at(0.5)} ms, p99 ${at(0.99)} ms, worst ${at(1)} ms (${times.length} times, at ${seen} edits/s)`);
 }
 
+/** Peak's 150 editors send no cursors, so these do: each moves once a second, and one in eight is in the hottest clause. */
+async function moveCursors(stop: AbortSignal): Promise<void> {
+  const random = new Random(2);
+  for (let turn = 0; !stop.aborted; turn++) {
+    const next = pause(100);
+    const { link } = cluster.sites[turn % 3].client;
+    const round = async () => {
+      const { version, length } = await link.json<Reading>(`/v1/docs/${doc}`, { query: { to: 0 } });
+      for (let n = (turn % 10) * 15; n < (turn % 10) * 15 + 15; n++) {
+        const head = n % 8 === 0 ? (length >> 1) + random.below(5000) : random.below(length);
+        await link.json(`/v1/docs/${doc}/cursors`, { body: { id: `editor-${n}`, name: `Editor ${n}`, version, anchor: head, head } });
+      }
+    };
+    round().catch(() => {});
+    await next;
+  }
+}
+
 async function wholeText(page: Page): Promise<string> {
   await page.keyboard.press("Control+a");
   return page.evaluate(() => {
@@ -98,15 +117,17 @@ async function wholeText(page: Page): Promise<string> {
 }
 
 const [browser, cluster] = await Promise.all([launch(), startCluster("--size=1000", "--pool-limit=1000000000000")]);
-const [site] = cluster.sites;
+const [site, witness] = cluster.sites;
+const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
 process.on("exit", () => load.kill());
 const loadEnded = once(load, "exit");
 try {
   await eventually(async () => assert.ok((await site.client.read(doc, { to: 0 })).length > 2_900_000));
+  void moveCursors(done.signal);
   await pause(10_000);
-  await report("open, with nothing cached", site, async () => {
+  await report("open, with nothing cached", witness, async () => {
     const times: number[] = [];
     while (times.length < opens) {
       const [person, ms] = await open(site);
@@ -121,20 +142,25 @@ try {
   await typist.page.click(`.outline button:text-matches("^${article}[.] ")`);
   await typist.page.keyboard.press("ArrowDown");
   await typist.page.keyboard.press("End");
-  await report("keystroke to paint", site, () => typeKeys(typist.page));
+  await report("keystroke to paint", witness, () => typeKeys(typist.page));
   await typist.page.click("text=Authors");
   await typist.page.focus(".cm-content");
-  await report("keystroke to paint, authors shown", site, () => typeKeys(typist.page));
+  await report("keystroke to paint, authors shown", witness, () => typeKeys(typist.page));
   if (process.env.SCREENSHOT) await typist.page.screenshot({ path: process.env.SCREENSHOT });
+  await typist.page.click("text=Authors");
+  await typist.page.focus(".cm-content");
+  void pause(3000).then(() => cluster.order("kill", site));
+  await report("keystroke to paint, as its site is killed", witness, () => typeKeys(typist.page));
 
   load.kill();
   await typist.indicates("saved");
   await eventually(async () =>
-    assert.ok((await wholeText(typist.page)) === (await site.client.read(doc, { fresh: true })).text, "the texts differ"),
+    assert.ok((await wholeText(typist.page)) === (await witness.client.read(doc, { fresh: true })).text, "the texts differ"),
   );
   assert.deepEqual(typist.troubles, []);
   console.log(`The editor ended with the cluster's text. Load average: ${loadavg()[0].toFixed(0)}.`);
 } finally {
+  done.abort();
   load.kill();
   await Promise.all([loadEnded, browser.close(), cluster.stop()]);
 }

@@ -79,6 +79,7 @@ test("three people type in one sentence through a cut, a reload and a killed sit
   await during(() => bo.computer.unrouteAll());
   await agreed("sentence", people);
 
+  await ada.page.evaluate(async () => void (await navigator.serviceWorker.ready));
   await during(() => cluster.order("kill", varnholm));
   await ada.indicates("saved");
   await ada.reload(); // Her page came from the dead site.

@@ -25,11 +25,11 @@ export function storeDraft(key: string, draft: Draft | undefined): boolean {
   }
 }
 
-/** Takes a key for the life of this page. It waits for the tab that has it, until `signal`. */
-export function claim(key: string, signal?: AbortSignal): Promise<boolean> {
+/** Takes a key for the life of this page. By default it waits for the tab that has it. */
+export function claim(key: string, options: LockOptions = {}): Promise<boolean> {
   if (!navigator.locks) return Promise.resolve(claimWithoutLocks(key));
   return new Promise((resolve) => {
-    navigator.locks.request(key, { signal }, () => (resolve(true), new Promise(() => {}))).catch(() => resolve(false));
+    navigator.locks.request(key, options, (lock) => (resolve(!!lock), lock && new Promise(() => {}))).catch(() => resolve(false));
   });
 }
 

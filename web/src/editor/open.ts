@@ -3,8 +3,7 @@ import type { Visit } from "../pages/connect";
 import type { Overlap } from "../sync/overlap";
 import { claim, draftKey, draftKeys, loadDraft, storeDraft } from "./drafts";
 
-/** How long the page before a reload may take to let go of its draft. */
-const handoverMs = 300;
+const patienceMs = 10_000;
 
 export interface Opened {
   sync: Sync;
@@ -16,19 +15,26 @@ export interface Opened {
 
 /** Opens a document: where an earlier page left off, if it left something unsaved. */
 export async function open({ client, me }: Visit, doc: string): Promise<Opened> {
-  const signal = AbortSignal.timeout(handoverMs);
-  for (const key of draftKeys(doc, me)) {
-    const draft = (await claim(key, signal)) && loadDraft(key);
+  const left: { key: string; latest: string } | null = JSON.parse(sessionStorage.getItem(`left ${doc}`) ?? "null");
+  sessionStorage.removeItem(`left ${doc}`); // A duplicate of this tab would inherit it.
+  for (const key of draftKeys(doc, me).sort((a, b) => Number(b === left?.key) - Number(a === left?.key))) {
+    // The page before a reload may not have let go of its draft yet.
+    const draft =
+      (await claim(key, key === left?.key ? { signal: AbortSignal.timeout(patienceMs) } : { ifAvailable: true })) && loadDraft(key);
     if (draft) return { sync: await Session.resume(client, doc, draft), key, draft };
   }
 
   // A reload shows what this tab has saved, even at a site that is behind, unless no such site can be found.
-  const latest = sessionStorage.getItem(`latest ${doc}`);
-  const caughtUp = latest ? await client.read(doc, { after: [latest], signal: AbortSignal.timeout(8000) }).catch(() => {}) : undefined;
+  const caughtUp = left && (await client.read(doc, { after: [left.latest], signal: AbortSignal.timeout(patienceMs) }).catch(() => null));
   const writer = newWriter(me.secure ? me.name : "editor");
   const key = draftKey(doc, me, writer);
   const [snapshot] = await Promise.all([caughtUp ?? client.read(doc), claim(key)]);
   return { sync: new Sync(writer, snapshot), key };
+}
+
+/** Tells this tab's next page where this one left off. */
+export function leave(doc: string, { key, sync }: Opened): void {
+  sessionStorage.setItem(`left ${doc}`, JSON.stringify({ key, latest: sync.latest }));
 }
 
 /** Finishes other tabs' drafts of the document as those tabs close. Their text arrives like anyone else's. */

@@ -19,6 +19,7 @@ const contextPoints = 48;
 interface Person {
   cursor: Cursor;
   heard: number;
+  moves: number;
   /** Whether `place` is of this cursor, and not of an earlier one. */
   current: boolean;
   place?: { anchor: number; head: number };
@@ -57,14 +58,9 @@ export class Presence {
     if (cursor.id === this.session.sync.writer) return;
     if (!this.people.has(cursor.id) && this.people.size < mostFaces) this.moved = true; // Greet a newcomer, unless it is crowded.
     if (cursor.gone) return void this.people.delete(cursor.id);
-    const person = {
-      cursor: { ...cursor, name: cursor.name || authorName(cursor.id) },
-      heard: Date.now(),
-      current: false,
-      place: this.people.get(cursor.id)?.place,
-    };
+    const { place, moves = 0 } = this.people.get(cursor.id) ?? {};
+    const person = { cursor: { ...cursor, name: cursor.name || authorName(cursor.id) }, heard: Date.now(), current: false, place, moves };
     this.people.set(cursor.id, person);
-    this.placeByVersion(person);
   }
 
   refresh(): void {
@@ -72,8 +68,8 @@ export class Presence {
     const ranges: Range<Decoration>[] = [];
     for (const [id, person] of this.people) {
       if (Date.now() - person.heard > forgetMs) this.people.delete(id);
-      else if (!person.current && !this.placeByVersion(person)) this.placeByContext(person);
-      if (person.place) ranges.push(...decorate(person.cursor.name, person.place));
+      else if (!person.current) this.place(person);
+      if (person.place) ranges.push(...decorate(person.cursor.name, person.moves, person.place));
     }
     cursorMarks.set(this.view, ranges);
     this.drawFaces();
@@ -89,17 +85,19 @@ export class Presence {
     client.link.json(`/v1/docs/${doc}/cursors`, { body, keepalive: gone }).catch(() => {});
   }
 
-  private placeByVersion(person: Person): boolean {
+  /** Only cursors near the screen are worth placing. */
+  private place(person: Person): void {
+    const { viewport } = this.view;
+    const rough = this.roughly(person);
+    if (rough < viewport.from - driftUnits || rough > viewport.to + driftUnits) return void (person.place = undefined);
     const position = this.session.sync.positionsAt(person.cursor.version);
-    if (position) person.place = { anchor: position(person.cursor.anchor), head: position(person.cursor.head) };
-    return (person.current = !!position);
+    if (!position) return this.placeByContext(person, rough);
+    settle(person, position(person.cursor.anchor), position(person.cursor.head));
   }
 
   /** Sites apply concurrent edits in different orders, so under load this stream never passes through another site's versions. */
-  private placeByContext(person: Person): void {
-    const { state, viewport } = this.view;
-    const rough = this.roughly(person);
-    if (rough < viewport.from - driftUnits || rough > viewport.to + driftUnits) return void (person.place = undefined);
+  private placeByContext(person: Person, rough: number): void {
+    const { state } = this.view;
     if (!person.context) void this.fetchContext(person);
     if (!Array.isArray(person.context)) return;
 
@@ -109,8 +107,7 @@ export class Presence {
     const found = nearest(text, before, before.length, rough - start) ?? nearest(text, after, 0, rough - start);
     if (found === undefined) return;
     const anchor = start + found + person.cursor.anchor - person.cursor.head;
-    person.place = { anchor: Math.min(Math.max(anchor, 0), state.doc.length), head: start + found };
-    person.current = true;
+    settle(person, Math.min(Math.max(anchor, 0), state.doc.length), start + found);
   }
 
   private async fetchContext(person: Person): Promise<void> {
@@ -145,6 +142,12 @@ export class Presence {
   }
 }
 
+function settle(person: Person, anchor: number, head: number): void {
+  if (person.place?.head !== head) person.moves++;
+  person.place = { anchor, head };
+  person.current = true;
+}
+
 export function face(name: string, title: string, onclick: () => void): HTMLElement {
   const initials = name.split(/\s+/, 2).map((part) => [...part][0] ?? "");
   return h("button", { class: "face", style: `--hue: ${hue(name)}`, title, "aria-label": title, onclick }, initials.join("").toUpperCase());
@@ -159,20 +162,24 @@ function nearest(text: string, sought: string, shift: number, near: number): num
   return found.sort((a, b) => Math.abs(a - near) - Math.abs(b - near))[0];
 }
 
-function decorate(name: string, { anchor, head }: { anchor: number; head: number }): Range<Decoration>[] {
-  const caret = Decoration.widget({ widget: new Caret(name), side: 1 }).range(head);
+function decorate(name: string, moves: number, { anchor, head }: { anchor: number; head: number }): Range<Decoration>[] {
+  const caret = Decoration.widget({ widget: new Caret(name, moves), side: 1 }).range(head);
   if (anchor === head) return [caret];
   const selection = Decoration.mark({ class: "their-selection", attributes: { style: `--hue: ${hue(name)}` } });
   return [caret, selection.range(Math.min(anchor, head), Math.max(anchor, head))];
 }
 
 class Caret extends WidgetType {
-  constructor(private name: string) {
+  /** A new element for each move, so that the name is shown afresh. */
+  constructor(
+    private name: string,
+    private moves: number,
+  ) {
     super();
   }
 
   eq(other: Caret): boolean {
-    return other.name === this.name;
+    return other.name === this.name && other.moves === this.moves;
   }
 
   toDOM(): HTMLElement {

@@ -1,7 +1,7 @@
 import { history, historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
-import { drawSelection, EditorView, highlightSpecialChars, keymap, placeholder } from "@codemirror/view";
+import { EditorView, highlightSpecialChars, keymap, placeholder } from "@codemirror/view";
 import { setting } from "../pages/dom";
 import type { Change } from "../sync/change";
 import { authorMarks } from "./authors";
@@ -23,7 +23,6 @@ export function createView(text: string, editable: boolean, typed: (changes: Cha
   const extensions = [
     faithfulText,
     history(),
-    drawSelection(),
     highlightSpecialChars(),
     search({ top: true, literal: true, scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }) }),
     // There is nothing to save by hand, and the browser's dialog would suggest that there is.

@@ -102,7 +102,7 @@ function drawPool(sites: string[], history: [number, Usage][]): HTMLElement[] {
   return [
     h("p", { class: "total" }, h("b", {}, number(now.spent)), rest),
     h("div", { class: "meter" }, ...sites.map((site, i) => share(spentAt(now, site), siteColour(i))), share(now.held, "var(--faint)")),
-    drawChart({ times: history.map(([time]) => time), series, format: compact, stacked: true, height: 150 }),
+    drawChart({ times: history.map(([time]) => time), series, format: compact, stacked: true, height: 200 }),
   ];
 }
 

@@ -6,7 +6,7 @@ import { remoteTransaction } from "../editor/binding";
 import { storeDraft } from "../editor/drafts";
 import { Indicator } from "../editor/indicator";
 import { inNextLull, noteTyping } from "../editor/lull";
-import { finishDrafts, open, type Opened } from "../editor/open";
+import { finishDrafts, leave, open, type Opened } from "../editor/open";
 import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
 import { Review } from "../editor/review";
@@ -68,7 +68,7 @@ class EditorPage implements Host {
     setInterval(() => inNextLull(() => this.presence.refresh()), 190);
     setInterval(() => document.hidden || inNextLull(() => this.outline.refresh()), 410);
     setInterval(() => document.hidden || this.authors.refresh(), 530);
-    addEventListener("pagehide", () => sessionStorage.setItem(`latest ${doc}`, session.sync.latest));
+    addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
     addEventListener("beforeunload", (event) => this.indicator.stored || event.preventDefault());
     finishDrafts(this.visit, doc, this.opened.key, session.author!, (overlaps) => this.review.add(overlaps));
