@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/prose"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/store"
 )
@@ -175,6 +177,29 @@ func TestBadRecordIsErasedOnlyIfOthersHoldTheShard(t *testing.T) {
 			t.Errorf("%s erased one of the last copies: %v", n, err)
 		}
 		disk.Close()
+	}
+}
+
+// A large value's file is read only once the node runs, which must then start afresh by itself.
+func TestDamageFoundWhileRunningIsSetAside(t *testing.T) {
+	t.Parallel()
+	v, ctx := start(t, 1, 1, 1).Nodes[0], within(t, patience)
+	c := connect(t, v)
+	base, err := c.Create(ctx, "deed")
+	must(t, err)
+	text := prose.New(1).Contract(6 << 20)
+	_, err = c.Edit(ctx, "deed", client.Edit{Base: base, Patches: []client.Patch{{Insert: text}}})
+	must(t, err)
+	v.Kill()
+	files, _ := filepath.Glob(filepath.Join(v.Data, "store", "files", "*"))
+	for _, file := range files {
+		must(t, os.WriteFile(file, []byte("rot"), 0o600))
+	}
+	must(t, v.Start())
+	read, err := c.Read(ctx, "deed", client.ReadOptions{})
+	aside, _ := filepath.Glob(filepath.Join(v.Data, "damaged-*"))
+	if read.Text != text || len(aside) != 1 || !strings.Contains(v.LogTail(100), "msg=stopped") {
+		t.Errorf("after %d files rotted, %d bytes were read (%v), and %v set aside", len(files), len(read.Text), err, aside)
 	}
 }
 
