@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -55,7 +56,7 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			binary := m.build(t)
-			broken, differs := failingScenarios(binary)
+			broken, differs := failingScenarios(t, binary)
 			seed := firstFailingSeed(binary, len(broken) > 0)
 			fmt.Printf("| %s | %s | %s | %s |\n", m.name, strings.Join(broken, " "), strings.Join(differs, " "), seed)
 			if killed := len(broken) > 0 || seed != ""; killed && m.redundant != "" {
@@ -89,16 +90,25 @@ func (m *mutant) build(t *testing.T) (binary string) {
 func output(binary string, args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
 	defer cancel()
-	out, _ := exec.CommandContext(ctx, binary, append(args, "-test.cpu=1")...).CombinedOutput()
+	cmd := exec.CommandContext(ctx, binary, append(args, "-test.cpu=1")...)
+	cmd.Dir = filepath.Dir(binary)
+	out, _ := cmd.CombinedOutput()
 	return string(out)
 }
 
 // failingScenarios tells the stories in which a promise is broken from those that only come out differently.
-func failingScenarios(binary string) (broken, differs []string) {
-	for _, failure := range strings.Split(output(binary, "-test.run=TestScenarios"), "--- FAIL: TestScenarios/")[1:] {
-		if name, _, _ := strings.Cut(failure, " "); strings.Contains(failure, "broken: ") {
+// It rewrites a copy of them, so that each is told to its end.
+func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
+	copied := filepath.Join(filepath.Dir(binary), scenarios)
+	if err := os.CopyFS(copied, os.DirFS(scenarios)); err != nil {
+		t.Fatal(err)
+	}
+	out := output(binary, "-test.run=TestScenarios", "-rewrite")
+	for _, file := range must(os.ReadDir(scenarios)) {
+		name := file.Name()
+		if strings.Contains(out, "--- FAIL: TestScenarios/"+name+" ") {
 			broken = append(broken, name)
-		} else {
+		} else if !bytes.Equal(must(os.ReadFile(filepath.Join(scenarios, name))), must(os.ReadFile(filepath.Join(copied, name)))) {
 			differs = append(differs, name)
 		}
 	}

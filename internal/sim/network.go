@@ -75,10 +75,13 @@ func (p *process) address() replica.Address {
 	return replica.Address{Site: p.site.id}
 }
 
-func (p *process) send(shard mesh.Shard, e replica.Envelope) {
-	from := p.address()
-	p.w.transmit(message{p, e.To, kinds[e.Data[0]], func(to *process) {
-		h := to.host(shard)
+func (p *process) send(sender *hosted, e replica.Envelope) {
+	from, kind := p.address(), kinds[e.Data[0]]
+	if kind == "promise" {
+		p.checkPromise(sender, e.Data)
+	}
+	p.w.transmit(message{p, e.To, kind, func(to *process) {
+		h := to.host(sender.shard)
 		if err := h.Step(from, e.Data); err != nil {
 			p.w.failf("%s cannot read a message: %v", to.name(), err)
 		}

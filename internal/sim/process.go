@@ -45,13 +45,14 @@ type process struct {
 // hosted is one replica in a process.
 type hosted struct {
 	*replica.Replica
-	shard    mesh.Shard
-	status   replica.Status
-	wakeAt   time.Duration
-	diskAt   time.Duration // when the writes so far will be synced
-	writes   []replica.Write
-	shown    map[string]mesh.Vector // the newest version of each document that it has shown
-	watchers map[string]*watcher
+	shard     mesh.Shard
+	status    replica.Status
+	wakeAt    time.Duration
+	diskAt    time.Duration // when the writes so far will be synced
+	writes    []replica.Write
+	shown     map[string]mesh.Vector // the newest version of each document that it has shown
+	unchecked int                    // steps taken while a write was under way
+	watchers  map[string]*watcher
 }
 
 const probeEvery = 100 * time.Millisecond
@@ -170,12 +171,15 @@ func (p *process) step(h *hosted) {
 		return
 	}
 	w.observe(p, h, &ready.Status)
+	was := h.status
 	if h.status = ready.Status; p.dead {
 		return
 	}
-	p.write(h, ready.Write)
+	if p.write(h, ready.Write); p.stalled || h.worthChecking(&was) {
+		p.checkDisk(h)
+	}
 	for _, m := range ready.Messages {
-		p.send(h.shard, m)
+		p.send(h, m)
 	}
 	for _, job := range ready.Jobs {
 		p.background(h, job)

@@ -16,10 +16,12 @@ import (
 	"quillmesh.dev/quillmesh/internal/roster"
 )
 
+const scenarios = "testdata/scenarios"
+
 // TestScenarios tells each story in testdata, whose README lists the commands.
 // The oracle of the random runs watches them too, so that -rewrite cannot bless a broken promise.
 func TestScenarios(t *testing.T) {
-	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+	datadriven.Walk(t, scenarios, func(t *testing.T, path string) {
 		s := &story{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}}
 		datadriven.RunTest(t, path, s.tell)
 	})
