@@ -61,6 +61,7 @@ func verifyLoadFlags(cmd *cobra.Command, load *drive.Config) {
 	flags.Uint64Var(&load.Seed, "seed", 0, "fixes the load and the faults, and names the documents (default: a new one)")
 	flags.DurationVar(&load.Duration, "duration", time.Minute, "length of a round's load")
 	flags.Float64Var(&load.Rate, "rate", 2000, "edits a second")
+	flags.Float64Var(&load.Clashes, "clashes", 0.5, "pairs of different contents sent under one ID, a second")
 	flags.IntVar(&load.Docs, "docs", 5, "documents: one large, the rest small")
 	flags.IntVar(&load.Size, "size", 3_000_000, "characters in the large document")
 	flags.IntVar(&load.Watchers, "watchers", 7, "watchers, each recorded in full")

@@ -21,7 +21,7 @@ import (
 func modelLoad(t *testing.T, bug string) drive.Config {
 	m := &model{bug: bug, limit: 20_000, docs: map[string]*modelDoc{}}
 	load := drive.Config{
-		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 3000, Duration: 100 * time.Millisecond, Clients: 8,
+		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 3000, Clashes: 30, Duration: 100 * time.Millisecond, Clients: 8,
 		Watchers: 4, Limit: m.limit, Period: 24 * time.Hour, Patience: time.Minute,
 	}
 	for _, site := range []string{"a", "b", "c"} {

@@ -68,7 +68,7 @@ func (c *client) work(ctx context.Context) {
 		c.node = c.random.IntN(len(c.Nodes)) // A base from any site will do.
 	}
 	switch roll := c.random.Float64(); {
-	case roll < 0.5/max(c.Rate, 100) && !base.read.Answer.Stale: // Each clash may cost a meeting, so they come by the second.
+	case roll < c.Clashes/c.Rate && !base.read.Answer.Stale:
 		c.sendRivals(ctx, base)
 	case roll > 0.995:
 		c.sendFlawed(ctx, base)
