@@ -59,11 +59,17 @@ func (t *trial) checkLedgers() days {
 	}
 	for _, e := range t.edits {
 		// An edit that only deletes leaves no word to know it by, so the ledger decides whether it can explain a missing one.
-		if e.inserts == 0 && e.Request.Tokens > 0 && !e.charged && !e.applied() {
+		if e.inserts == 0 && e.Request.Tokens > 0 && !e.charged && !e.applied() && !t.mayShareCharge(e) {
 			e.void = true
 		}
 	}
 	return all
+}
+
+// mayShareCharge says that a dearer rival was charged, and a site may have been lost during their race, so that both were kept.
+func (t *trial) mayShareCharge(e *edit) bool {
+	dearer := func(rival *edit) bool { return rival.charged && rival.Request.Tokens > e.Request.Tokens }
+	return e.Rival && slices.ContainsFunc(e.doc.ids[e.Request.ID], dearer) && !t.calm(e.sent.at, e.lastAnswer())
 }
 
 func (t *trial) checkCharge(d *day, row record.Charge) {
