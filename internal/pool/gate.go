@@ -63,6 +63,21 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	return g.day
 }
 
+// Wall is the time by which holds expire: the middle one of the sites' clocks, or of two the earlier.
+// By its maker's clock alone, a hold made while that was days fast would strand its tokens.
+func (g *Gate) Wall(now mesh.Instant, own time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	walls := append(make([]time.Time, 0, mesh.Sites), own)
+	for site := range mesh.Everyone.Without(g.site).All() {
+		if r := g.readings[site]; !r.wall.IsZero() && now.Sub(r.at) <= readingLife {
+			walls = append(walls, r.wall.Add(now.Sub(r.at)))
+		}
+	}
+	slices.SortFunc(walls, time.Time.Compare)
+	return walls[(len(walls)-1)/2]
+}
+
 // readingLag is the most by which a reading is late because of its journey.
 const readingLag = 250 * time.Millisecond
 

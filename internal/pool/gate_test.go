@@ -76,3 +76,17 @@ func TestABoardAndAGateAreShared(t *testing.T) {
 		t.Errorf("got %+v, %v", got, complete)
 	}
 }
+
+func TestOneFastClockDoesNotSetTheTimeOfHolds(t *testing.T) {
+	right := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+	fast := right.Add(72 * time.Hour)
+	g := NewGate(0, 24*time.Hour)
+	g.Heard(0, 1, right)
+	if got := g.Wall(0, fast); !got.Equal(right) {
+		t.Errorf("with two clocks: %v", got)
+	}
+	g.Heard(0, 2, right.Add(-time.Hour))
+	if got := g.Wall(0, fast); !got.Equal(right) {
+		t.Errorf("with three clocks: %v", got)
+	}
+}

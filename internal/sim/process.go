@@ -107,7 +107,7 @@ func (p *process) clock() replica.Clock {
 	p.gate.Opened(p.board.Day())
 	today := p.gate.Today(now, wall)
 	p.w.opened(today)
-	return replica.Clock{Now: now, Wall: wall, Today: today, Dawning: p.gate.Dawning(now, wall, today)}
+	return replica.Clock{Now: now, Wall: p.gate.Wall(now, wall), Today: today, Dawning: p.gate.Dawning(now, wall, today)}
 }
 
 // name is its site's, with "old" before it for a zombie and "new" for a learner.
