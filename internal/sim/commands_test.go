@@ -89,10 +89,16 @@ func (s *story) auditAll(c command) {
 	s.converge(30 * time.Second)
 	s.run(s.setup.Tuning.Patience)
 	s.converge(10 * time.Second)
+	if s.failure != nil {
+		return
+	}
 	if s.audit(slices.Contains(c.words, "a-site-was-lost")); s.failure == nil {
-		s.say("all sites: %q", string(s.newestAt(s.sites[0].process).text))
+		s.say("all sites: %q", letters(s.newestAt(s.sites[0].process)))
 	}
 }
+
+// letters are sorted, since the order of concurrent inserts depends on the shard's secret.
+func letters(r *reading) string { return string(slices.Sorted(slices.Values(r.text))) }
 
 // newestAt is what a process shows, or else the last text that any did.
 func (s *story) newestAt(p *process) *reading {
@@ -181,7 +187,7 @@ func (s *story) readText(c command) {
 	if name := c.options["as"]; name != "" {
 		s.versions[name] = r
 	}
-	s.say("%s reads %q", c.words[0], string(r.text))
+	s.say("%s reads %q", c.words[0], letters(r))
 }
 
 // ledger prints what each day has cost, counting days from 1.
