@@ -85,7 +85,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	streams, endStreams := context.WithCancel(context.Background())
 	server := api.Server(api.New(streams, n, options))
 	served := make(chan error, 1)
-	go func() { served <- serveOn(server, listener, clients) }()
+	go func() { served <- serveOn(server.Server, listener, clients) }()
 	select {
 	case err = <-served:
 	case <-n.Failed():

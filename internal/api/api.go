@@ -7,10 +7,12 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/express"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
@@ -118,14 +120,18 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Server returns an http.Server with the limits that keep slow clients from holding a node's memory.
-func Server(handler http.Handler) *http.Server {
-	return &http.Server{
+// Server has an express lane for edits, and the limits that keep slow clients from holding a node's memory.
+func Server(handler http.Handler) *express.Server {
+	return express.New(&http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 30 * time.Second, // also how long a client may keep a spare connection unused
 		WriteTimeout:      time.Minute,      // streams extend it as they go
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}
+	}, isEdit)
+}
+
+func isEdit(path string) bool {
+	return strings.HasPrefix(path, "/v1/docs/") && strings.HasSuffix(path, "/edits")
 }

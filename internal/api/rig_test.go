@@ -39,7 +39,7 @@ func newRig(t *testing.T, options Options) *rig {
 	r.put("contract", contract)
 	r.server = newServer(t.Context(), r.node, options)
 	listener := httptest.NewUnstartedServer(nil)
-	listener.Config = Server(r.server)
+	listener.Config = Server(r.server).Server
 	listener.Start()
 	t.Cleanup(listener.Close)
 	r.url = listener.URL
