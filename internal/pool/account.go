@@ -100,6 +100,13 @@ func (a *Account) Refund(site mesh.Site, op Op) {
 	}
 }
 
+// Assured is what this account may spend today even if an epoch begins first: however that
+// splits the shard's quota, each member gets at least a third of what this one has alone.
+func (a *Account) Assured(v View) (Day, int64) {
+	day := a.day(v)
+	return day, a.ahead.quota(a.self.Site, today, day) / mesh.Sites
+}
+
 // Totals is this shard's part of any day's totals, from the applied entries.
 // The sum over all shards is the pool's.
 func (a *Account) Totals(day Day) Totals {

@@ -33,7 +33,8 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 	if known, why := r.recognise(c, d, edit.ID, contentOf(c.key, edit.Tokens)); known {
 		return why
 	}
-	if why, wait := r.unwritable(); why != nil {
+	drafts := edit.Hold == "" && d.admits(base) && r.mayDraft()
+	if why, wait := r.unwritable(); why != nil && !drafts {
 		return r.awaitWritable(c, why, wait)
 	}
 	switch {

@@ -43,11 +43,13 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 		}
 		return false
 	}
-	if e.epoch > r.state.epoch {
-		r.state.begin(e.epoch, e.roster)
-	}
 	slot.entry, r.stirred = nil, true
-	r.state.applied[site], r.state.seen[site] = seq, e.seen
+	if e.kind == kindBegin {
+		r.state.begin(e.epoch, e.roster)
+		r.state.applied[site] = seq
+		return true
+	}
+	r.state.applied[site], r.state.seen[site] = seq, r.state.seen[site].Join(e.seen)
 	r.state.account.Apply(site, e.op)
 	if site != r.config.Site && (e.kind != kindNote || e.op != pool.Op{}) {
 		r.unseen += 1 + len(slot.data)/256
@@ -66,7 +68,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 			return false
 		}
 		if r.touch(d); e.kind == kindHorizon {
-			d.applyPromise(site, e.edit.Base, e.roster)
+			d.applyPromise(site, e.edit.Base, r.state.roster)
 		} else {
 			r.applyEdit(d, e)
 		}

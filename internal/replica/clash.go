@@ -9,7 +9,15 @@ import (
 // A copy that may be committed stays, since it may have been shown. Of the others, a
 // copy stays only if no different one does. Every participant comes to the same list.
 func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
-	mayBeCommitted := func(c *receipt) bool { return r.promises.MayBeCommitted(&r.epoch, c.dot) }
+	mayBeCommitted := func(c *receipt) bool {
+		var rivals mesh.Roster
+		for other := r.claims[c.claim]; other != nil; other = other.next {
+			if other.content != c.content && other.dot.Seq <= start[other.dot.Site] {
+				rivals = rivals.With(other.dot.Site)
+			}
+		}
+		return r.promises.MayBeCommitted(&r.epoch, c.dot, rivals)
+	}
 	kept := map[*receipt]bool{}
 	for s := range mesh.Everyone.All() {
 		for _, slot := range r.unapplied(s) {
@@ -36,7 +44,8 @@ func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
 // that this site was never sent some entry, which frees the meeting to void it. So while this process
 // can still witness in that epoch, it takes from such a peer only what is beyond voiding.
 func (r *Replica) offered(p *Progress) mesh.Vector {
-	if p.Live || r.promises == nil || r.promises.Meeting.Ballot != p.Epoch {
+	mayWitness := r.promises != nil && r.promises.Meeting.Ballot == p.Epoch || p.Epoch == r.epoch.Ballot && r.witnessing() != 0
+	if p.Live || !mayWitness {
 		return p.Held
 	}
 	certain := p.Committed

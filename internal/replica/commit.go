@@ -14,6 +14,8 @@ type commitment struct {
 	open      bool
 	clash     bool // two contents are held under one ID, so nothing more is witnessed until a meeting
 
+	carryOn mesh.Roster // see witnessing
+
 	committed mesh.Vector // never beyond the logs
 }
 
@@ -23,6 +25,21 @@ func (r *Replica) installed() bool {
 }
 
 func (r *Replica) live() bool { return r.installed() && r.card.Live() }
+
+// witnessing is the logs for which this process may still vote.
+//
+// A promise ends its votes, with one exception. When just two working sites carry on through
+// a meeting, each goes on witnessing the pair's own logs. Both stop writing in the epoch when
+// they promise, and each promise holds its maker's whole log, so the meeting cannot cut those entries.
+func (r *Replica) witnessing() mesh.Roster {
+	switch {
+	case !r.installed() || r.clash || r.gathered():
+		return 0
+	case r.card.Live():
+		return mesh.Everyone
+	}
+	return r.carryOn
+}
 
 // count takes in a peer's vote. Votes from other epochs say nothing about this one's logs.
 func (r *Replica) count(site mesh.Site) {
@@ -37,8 +54,8 @@ func (r *Replica) count(site mesh.Site) {
 }
 
 func (r *Replica) commit() {
-	if r.live() && !r.clash {
-		r.witnessed = r.witnessed.Join(r.durable)
+	for s := range r.witnessing().All() {
+		r.witnessed[s] = max(r.witnessed[s], r.durable[s])
 	}
 	votes, voted := r.votes, r.voted
 	if r.installed() {

@@ -16,26 +16,27 @@ const (
 	kindCreate                   // of a document
 	kindEdit                     // with its ID and its charge: one fact
 	kindHorizon                  // a promise to admit no base older than edit.Base
+	kindBegin                    // an epoch: each member's log opens with one, which has seen the whole starting state
 	entryKinds
 )
 
 // entry is one step of one site's log. Its dot is its place there.
 type entry struct {
 	kind   entryKind
-	epoch  uint64 // the Number of the epoch in which it was written
-	roster mesh.Roster
 	seen   mesh.Vector // what its site had applied: it is applied only after those
 	op     pool.Op
 	doc    string
 	id     string
 	edit   text.Edit
+	epoch  uint64 // the Number of the epoch that it begins
+	roster mesh.Roster
 
 	receipt *receipt // an edit's claim on its ID
 	call    *call    // the request to answer when it is applied
 }
 
 // voided is what remains of an edit that lost a clash: its dot.
-func (e *entry) voided() *entry { return &entry{epoch: e.epoch, roster: e.roster, seen: e.seen} }
+func (e *entry) voided() *entry { return &entry{seen: e.seen} }
 
 func (e *entry) encode() []byte {
 	size := 96 + len(e.doc) + len(e.id) + len(e.edit.Author.Name)
@@ -44,11 +45,13 @@ func (e *entry) encode() []byte {
 	}
 	w := make(wire.Writer, 0, size)
 	w.Byte(byte(e.kind))
-	w.Uint(e.epoch)
-	w.Byte(byte(e.roster))
 	w.Vector(e.seen)
 	e.op.Encode(&w)
-	if e.kind == kindNote {
+	if e.kind == kindBegin {
+		w.Uint(e.epoch)
+		w.Byte(byte(e.roster))
+	}
+	if e.kind == kindNote || e.kind == kindBegin {
 		return w
 	}
 	w.Text(e.doc)
@@ -78,8 +81,12 @@ func writePatches(w *wire.Writer, patches []text.Patch) {
 
 func decodeEntry(site mesh.Site, data []byte) (*entry, error) {
 	r := wire.NewReader(data)
-	e := &entry{kind: entryKind(r.Below(uint64(entryKinds))), epoch: r.Uint(), roster: r.Roster(), seen: r.Vector(), op: pool.DecodeOp(r)}
-	if e.kind != kindNote {
+	e := &entry{kind: entryKind(r.Below(uint64(entryKinds))), seen: r.Vector(), op: pool.DecodeOp(r)}
+	if e.kind == kindBegin {
+		if e.epoch, e.roster = r.Uint(), r.Roster(); !e.roster.Has(site) {
+			r.Fail()
+		}
+	} else if e.kind != kindNote {
 		e.doc, e.edit.Base = r.Text(), r.Vector()
 	}
 	if e.kind == kindEdit {
@@ -89,9 +96,6 @@ func decodeEntry(site mesh.Site, data []byte) (*entry, error) {
 		}
 		e.edit.Author = text.Author{Name: r.Text(), Agent: r.Bool()}
 		e.edit.Patches = readPatches(r)
-	}
-	if !e.roster.Has(site) {
-		r.Fail()
 	}
 	return e, r.End()
 }

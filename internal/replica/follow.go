@@ -45,10 +45,17 @@ func (r *Replica) holdAll(site mesh.Site, entries [][]byte) {
 
 // hold appends an entry to a site's log. An edit claims its ID from this moment.
 func (r *Replica) hold(site mesh.Site, s slot) {
-	r.logs[site].append(s)
-	if e, seq := s.entry, r.logs[site].held(); e.kind == kindEdit {
-		e.receipt = receiptOf(e, site, seq)
-		if clash := r.claims.add(e.receipt); clash && seq > r.epoch.Start[site] {
+	if r.logs[site].append(s); s.entry.kind == kindEdit {
+		r.claim(s.entry, site, r.logs[site].held())
+	}
+}
+
+// claim notices two contents under one ID, unless the meeting has already kept both.
+func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
+	e.receipt = receiptOf(e, site, seq)
+	r.claims.add(e.receipt)
+	for rival := e.receipt.next; rival != nil; rival = rival.next {
+		if rival.content != e.receipt.content && (seq > r.epoch.Start[site] || rival.dot.Seq > r.epoch.Start[rival.dot.Site]) {
 			r.clash = true
 		}
 	}
@@ -77,6 +84,19 @@ func (r *Replica) adopt(next roster.Epoch) {
 	}
 	r.enter(next)
 	r.epochChanged = true
+	r.settleIn()
+}
+
+// settleIn completes the logs of the epoch just entered. Every replica writes the same
+// begin entries for itself, so that a site's drafts can follow its own without waiting for it.
+func (r *Replica) settleIn() {
+	begin := (&entry{kind: kindBegin, seen: r.epoch.Start, epoch: r.epoch.Number, roster: r.epoch.Roster}).encode()
+	for s := range r.epoch.Roster.All() {
+		r.inbox.parcels = append(r.inbox.parcels, parcel{epoch: r.epoch.Ballot, run: run{s, r.epoch.Start[s], [][]byte{begin}}})
+	}
+	r.drainInbox()
+	r.land()
+	r.takeDrafts()
 	r.drainInbox()
 	r.relog()
 	r.takeSeat()

@@ -14,7 +14,7 @@ import (
 
 func sampleEntry() *entry {
 	return &entry{
-		kind: kindEdit, epoch: 3, roster: mesh.Everyone, seen: mesh.Vector{4, 5, 6}, doc: "contract", id: "agent:7",
+		kind: kindEdit, seen: mesh.Vector{4, 5, 6}, doc: "contract", id: "agent:7",
 		edit: text.Edit{Base: mesh.Vector{1, 2, 3}, Seen: mesh.Vector{2, 2, 4}, Key: 9, Patches: []text.Patch{{At: 1, Delete: 2, Insert: "§"}}},
 	}
 }
@@ -29,7 +29,7 @@ func sampleSnapshot() *snapshot {
 func FuzzMessage(f *testing.F) {
 	epoch := &roster.Epoch{Roster: mesh.Everyone, Voided: []roster.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
-		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
+		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &drafts{run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
 		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [][]byte{{1}}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {

@@ -94,6 +94,10 @@ func (r *Replica) resume(m *snapshot) {
 	}
 	r.installing, r.stirred, r.out.Jumped = false, true, true
 	r.counters.SnapshotsInstalled, r.counters.LastSnapshotBytes = r.counters.SnapshotsInstalled+1, m.size
-	r.fail(r.load())
-	r.takeSeat()
+	if d := r.draft; d != nil && !d.landed {
+		d.disown(r)
+	}
+	if r.fail(r.load()); r.out.Err == nil {
+		r.settleIn()
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -76,12 +77,24 @@ func (r *Replica) tell(sites mesh.Roster, m message) {
 
 // join promises, which stops this process witnessing. Its promise counts, and is sent, once it is on disk.
 func (r *Replica) join(m *roster.Meeting) bool {
-	if !r.card.Promise(r.config.Site, m) {
+	if !r.card.MayPromise(r.config.Site, m) {
 		return false
 	}
+	r.gathering = false
+	r.replicate() // What this site has written must be sent while it is still live: see offered.
+	working := r.writable()
+	r.card.Promise(m)
+	r.startDraft(m, working)
+	if r.carryOn = m.Members(r.epoch.Ballot); !working || r.carryOn.Len() != 2 {
+		r.carryOn = 0
+	}
+
 	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Witnessed: r.witnessed}
 	for s := range r.others().All() {
 		own.Sent[s] = r.peers[s].sent
+	}
+	for s := range r.carryOn.All() {
+		own.Witnessed[s] = math.MaxUint64 // for all that it can tell
 	}
 	promises := &roster.Promises{Meeting: m}
 	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}

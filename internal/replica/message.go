@@ -22,6 +22,7 @@ const (
 	isSnapshot
 	isReceiptsWanted
 	isReceipts
+	isDrafts
 	messageKinds
 )
 
@@ -45,6 +46,8 @@ func decodeMessage(data []byte) (message, error) {
 		m = readReceiptsWanted(r)
 	case isReceipts:
 		m = readReceipts(r)
+	case isDrafts:
+		m = readDrafts(r)
 	}
 	return m, r.End()
 }

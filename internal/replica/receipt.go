@@ -33,14 +33,7 @@ func receiptOf(e *entry, site mesh.Site, seq uint64) *receipt {
 // claims finds the copies of every edit that is held or applied, and not yet archived.
 type claims map[claim]*receipt
 
-// add reports whether the ID is already held with another content.
-func (cs claims) add(c *receipt) (clash bool) {
-	c.next, cs[c.claim] = cs[c.claim], c
-	for other := c.next; other != nil; other = other.next {
-		clash = clash || other.content != c.content
-	}
-	return clash
-}
+func (cs claims) add(c *receipt) { c.next, cs[c.claim] = cs[c.claim], c }
 
 func (cs claims) remove(c *receipt) {
 	first := cs[c.claim]
@@ -65,7 +58,7 @@ func (cs claims) payer(key claim) *receipt {
 	return c
 }
 
-// settle charges an ID once. Its copies are concurrent, so they come from one epoch and different
+// settle charges an ID once. Its copies are concurrent, so they come from different
 // sites. Whatever their order here, the dearest pays, and among equals the lowest site's.
 func (r *Replica) settle(c *receipt) (payer *receipt, duplicate bool) {
 	rival := r.claims.payer(c.claim)

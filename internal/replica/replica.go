@@ -57,6 +57,7 @@ type Replica struct {
 	seal       seal
 	lineage    uint64
 	meetings
+	drafting
 
 	logs  logs
 	inbox inbox
@@ -192,6 +193,7 @@ func (r *Replica) advance(tick bool) {
 	r.catchUp()
 	r.pace(tick)
 	r.persist()
+	r.sendDrafts()
 	r.replicate()
 	r.install()
 	r.checkpoint(tick)

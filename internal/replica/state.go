@@ -23,12 +23,16 @@ func (r *Replica) blankState() state {
 	return state{account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit)}
 }
 
-// begin starts an epoch, when the applied entries are exactly its starting state.
+// begin starts an epoch at the first of its begin entries, when the applied entries are exactly
+// its starting state. A site that joins writes nothing before it has applied that. The others may have drafts.
 func (s *state) begin(epoch uint64, roster mesh.Roster) {
-	s.epoch, s.roster = epoch, roster
-	for site := range s.seen {
+	if epoch <= s.epoch {
+		return
+	}
+	for site := range (roster &^ s.roster).All() {
 		s.seen[site] = s.applied
 	}
+	s.epoch, s.roster = epoch, roster
 	s.account.Begin(epoch, roster)
 }
 

@@ -32,6 +32,9 @@ func (r *Replica) poolView() pool.View {
 func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 	c := e.call
 	op, verdict := r.state.account.Admit(r.poolView(), request)
+	if !r.writable() && (verdict != pool.Paid || !r.draft.covers(op)) {
+		return errRejoining
+	}
 	switch verdict {
 	case pool.Paid:
 		e.op = op

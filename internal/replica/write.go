@@ -12,9 +12,6 @@ func (r *Replica) writable() bool {
 }
 
 func (r *Replica) prepareToWrite() bool {
-	if r.live() && r.open && r.state.epoch < r.epoch.Number && r.state.applied == r.epoch.Start {
-		r.state.begin(r.epoch.Number, r.epoch.Roster)
-	}
 	for s := range r.hears.All() {
 		if p := &r.peers[s]; p.Live && p.Epoch == r.epoch.Ballot || r.inMeeting() {
 			r.partnered = r.now()
@@ -77,8 +74,12 @@ func (r *Replica) awaitWritable(c *call, why *problem.Error, wait bool) *problem
 
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry) {
-	e.epoch, e.roster, e.seen = r.epoch.Number, r.epoch.Roster, r.state.applied
-	r.hold(r.config.Site, slot{e.encode(), e})
+	e.seen = r.state.applied
+	if s := (slot{e.encode(), e}); r.writable() {
+		r.hold(r.config.Site, s)
+	} else {
+		r.addDraft(s)
+	}
 	r.state.account.Logged(e.op)
 	r.unseen = 0
 	if e.call != nil {
@@ -92,7 +93,7 @@ func (r *Replica) relog() {
 	for _, slot := range r.unapplied(r.config.Site) {
 		e := slot.entry
 		r.state.account.Logged(e.op)
-		if e.kind == kindHorizon && e.epoch == r.epoch.Number && r.card.Met == r.epoch.Ballot {
+		if e.kind == kindHorizon && r.card.Met == r.epoch.Ballot {
 			if d := r.doc(e.doc); d != nil {
 				d.logged = d.logged.Join(e.edit.Base)
 			}

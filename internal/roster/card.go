@@ -67,15 +67,15 @@ type Stamp struct {
 
 func (c *Card) Stamp() Stamp { return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge} }
 
-// Promise joins meeting m if it names this process and the card is as its
-// caller saw it (rule 7). The record must be synced before anyone is told.
-func (c *Card) Promise(site mesh.Site, m *Meeting) bool {
-	if !m.Roster.Has(site) || m.Stamps[site] != c.Stamp() || !c.Promised.Less(m.Ballot) {
-		return false
-	}
+// MayPromise reports whether meeting m names this process, and the card is as its caller saw it (rule 7).
+func (c *Card) MayPromise(site mesh.Site, m *Meeting) bool {
+	return m.Roster.Has(site) && m.Stamps[site] == c.Stamp() && c.Promised.Less(m.Ballot)
+}
+
+// Promise joins a meeting. The record must be synced before anyone is told.
+func (c *Card) Promise(m *Meeting) {
 	c.Promised, c.Seats, c.Voters = m.Ballot, m.Seats, m.Voters
 	c.Whole = c.Whole || m.Founding
-	return true
 }
 
 // Install makes the process live in the epoch of m, to which it is still promised (rules 8 and 9).

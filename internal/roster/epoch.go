@@ -74,9 +74,10 @@ func (p *Promises) Next(base *Epoch) Epoch {
 
 // MayBeCommitted reports whether two sites can have witnessed an entry of base.
 // If not, nobody has shown it, and the meeting is free to void it.
-func (p *Promises) MayBeCommitted(base *Epoch, dot Dot) bool {
+// Rivals are the sites that logged another content under its ID, and so never witnessed it.
+func (p *Promises) MayBeCommitted(base *Epoch, dot Dot, rivals mesh.Roster) bool {
 	witnesses := 0
-	for s := range base.Roster.All() {
+	for s := range (base.Roster &^ rivals).All() {
 		if p.mayHaveWitnessed(s, base.Ballot, dot) {
 			witnesses++
 		}

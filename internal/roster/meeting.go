@@ -22,6 +22,16 @@ type Meeting struct {
 	Forced   bool   // an operator overrode the rules
 }
 
+// Members are the participants whose processes installed the given epoch, and no later one.
+func (m *Meeting) Members(epoch Ballot) (sites mesh.Roster) {
+	for s := range m.Roster.All() {
+		if m.Stamps[s].Met == epoch {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
 // Why a meeting cannot be called. Each says what the operator can do.
 var (
 	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits to meet both other sites: " +

@@ -10,13 +10,13 @@ var (
 	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
 	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
 	anySeatAge   = change{"roster/meeting.go", "!card.Met.Less(seat.Since) && ", ""}
-	anyStamp     = change{"roster/card.go", "m.Stamps[site] != c.Stamp() ||", "m.Stamps[site].Process != c.Process ||"}
+	anyStamp     = change{"roster/card.go", "m.Stamps[site] == c.Stamp() &&", "m.Stamps[site].Process == c.Process &&"}
 )
 
 // mutants begin with the weakenings of the design's model, under its names.
 var mutants = []mutant{
 	one("nowitness", "replica/commit.go", "byTwo.Join(r.reported)", "byTwo.Join(r.witnessed).Join(r.reported)"),
-	one("nopromise", "replica/commit.go", "if r.live() && !r.clash {", "if r.installed() && !r.clash {"),
+	one("nopromise", "replica/commit.go", "case r.card.Live():", "case true:"),
 	one("notail", "replica/meeting.go", "	promises := &roster.Promises{Meeting: m}\n",
 		"	own.Held[r.config.Site] = max(r.committed[r.config.Site], r.epoch.Start[r.config.Site])\n	promises := &roster.Promises{Meeting: m}\n"),
 	one("alltails", "roster/epoch.go", "base, start = promise.Epoch, promise.Held\n		case base == promise.Epoch:",
@@ -52,7 +52,7 @@ var mutants = []mutant{
 		"		r.state.account.Refund(loser.dot.Site, loser.op)\n		r.state.account.Refund(payer.dot.Site, payer.op)\n"),
 
 	// Disks.
-	one("witness-before-sync", "replica/commit.go", "r.witnessed.Join(r.durable)", "r.witnessed.Join(r.logs.held())"),
+	one("witness-before-sync", "replica/commit.go", "r.durable[s])", "r.logs[s].held())"),
 	one("acknowledge-before-own-sync", "replica/apply.go", " || site == r.config.Site && seq > r.durable[site]", ""),
 	one("promise-before-sync", "replica/meeting.go", "r.saveCard(func() { promises.Add(r.config.Site, own) })", "r.saveCard(nil)\npromises.Add(r.config.Site, own)"),
 	one("install-before-sync", "replica/commit.go", "r.syncedCard.Met == r.epoch.Ballot", "r.card.Met == r.epoch.Ballot"),
@@ -94,6 +94,6 @@ var mutants = []mutant{
 	one("bug-highest-epoch", "replica/replicate.go", "if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) {",
 		"if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {"),
 	one("bug-early-mark", "replica/horizon.go", " && r.state.stable().Includes(d.marked)", ""),
-	one("bug-sent-after-promise", "replica/clash.go", "if p.Live || r.promises == nil ||", "if true ||"),
+	one("bug-sent-after-promise", "replica/clash.go", "if p.Live || !mayWitness {", "if true || !mayWitness {"),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }
