@@ -23,14 +23,16 @@ func (r *Replica) call() {
 	if r.wantSince.isZero() {
 		r.wantSince = r.now()
 	}
-	// Writes are paused, so a site that has just kept two others waiting is left out, if the rules allow.
-	if pair := sites &^ r.defaulters(); pair.Len() == 2 && r.defaulters() != 0 && r.obstacle == nil {
+	// Writes are paused, so a site that would keep the other two waiting is left out, if the rules allow.
+	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil {
 		sites = pair
 	}
 	if r.since(r.wantSince) >= r.deference(sites) {
 		r.plan(sites)
 	}
 }
+
+func (r *Replica) laggards() mesh.Roster { return r.defaulters() | r.hears&^r.prompt() }
 
 func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
@@ -120,7 +122,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 			wait += step
 		}
 	}
-	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() && !r.defaulters().Has(third) {
+	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() && !r.laggards().Has(third) {
 		// The third site may be only a moment behind in being heard, or in catching up.
 		if partner := sites.Without(r.config.Site).First(); (r.hears | r.peers[partner].Hears).Has(third) {
 			wait += 2 * step

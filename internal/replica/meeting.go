@@ -105,11 +105,11 @@ func (r *Replica) join(m *roster.Meeting) bool {
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
-	return !r.refused && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
+	return !r.refused && r.defaulters()&^r.prompt() == 0 && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
 		(r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open)
 }
 
-// defaulters are the sites that did not answer a meeting which has just timed out.
+// defaulters is the one site, if any, that the other two are waiting for in a first meeting.
 func (r *Replica) defaulters() mesh.Roster {
 	if p := r.promises; p != nil && !r.refused && r.unopened == 1 && p.From.Len() == 2 {
 		return p.Meeting.Roster &^ p.From

@@ -85,6 +85,16 @@ func (r *Replica) listen() {
 	}
 }
 
+// prompt is the sites whose probes are not even late. Only they are worth pausing writes for.
+func (r *Replica) prompt() (sites mesh.Roster) {
+	for s := range r.hears.All() {
+		if r.since(r.peers[s].heard) < r.config.Tuning.Silence/3 {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
 // absence is how long a site has not been doing its share.
 func (r *Replica) absence(site mesh.Site) time.Duration { return r.since(r.peers[site].present) }
 
