@@ -83,9 +83,22 @@ func (r *run) measureSite(w window, s *site) SiteFigures {
 		waits, answers = append(waits, wait-floor), append(answers, rec.due+wait)
 		sightings = r.appendSightings(sightings, rec, s, w.away)
 	}
-	f.Rate = Number(math.Round(float64(f.Acknowledged) / (w.to - w.from).Seconds()))
+	f.Rate = w.rate(s)
 	f.Ack, f.Visible, f.Late, f.LongestGapMS = spread(waits), spread(sightings), spread(lateness), millis(longestGap(answers))
 	return f
+}
+
+// rate counts the acknowledgements that arrived within the window, whenever their edits were due.
+// Counted by when they were due, a cluster that falls ever further behind would seem to keep up.
+func (w window) rate(s *site) Number {
+	acks := 0
+	for rec := range s.records.between(w.from-giveUp, w.to) {
+		wait, _ := rec.answered.get()
+		if at := rec.due + wait; rec.ended() == acknowledged && w.from <= at && at < w.to && (w.keep == nil || w.keep(rec)) {
+			acks++
+		}
+	}
+	return Number(math.Round(float64(acks) / (w.to - w.from).Seconds()))
 }
 
 func (f *SiteFigures) count(rec *record) {

@@ -55,7 +55,7 @@ func TestAnEditThatWasNotAcknowledgedIsNotAFastOne(t *testing.T) {
 	}
 	for away, above := range map[*site]Number{nil: 170, r.sites[1]: 10, r.sites[2]: 170} {
 		f := r.measureSite(window{to: time.Second, away: away}, r.sites[0])
-		if f.Ack.P50 != above || f.Ack.P99 != millis(never) || f.Rate != 98 || f.LongestGapMS != 30 {
+		if f.Ack.P50 != above || f.Ack.P99 != millis(never) || f.Acknowledged != 98 || f.Rate != 73 || f.LongestGapMS != 30 {
 			t.Errorf("want p50 %v above the floor, got %+v", above, f)
 		}
 	}
