@@ -154,16 +154,8 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 
 // delete removes code points from..to of the base text. No part of that text lies between c and from.
 func (m *merge) delete(c cursor, from, to int) {
-	for idle := 0; from < to; {
-		n := m.deleteInLeaf(&c, to-from)
-		if from += n; n > 0 {
-			idle = 0
-		} else {
-			idle++
-		}
-		if idle < 2 {
-			m.nextLeaf(&c)
-		} else { // a long stretch that the author did not see
+	for from < to {
+		if from += m.deleteInLeaf(&c, to-from); from < to && !m.nextShown(&c, &m.base) {
 			c, _ = m.locate(&m.base, from)
 		}
 	}
@@ -172,7 +164,10 @@ func (m *merge) delete(c cursor, from, to int) {
 // deleteInLeaf deletes up to count code points of the base text, and returns how many.
 func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 	removed := 0
-	for l := m.leafAt(c.address); done < count && c.segment < len(l.segments); c.step(l) {
+	for l := m.leafAt(c.address); done < count; c.step(l) {
+		if c.passHidden(l, &m.base); c.segment == len(l.segments) {
+			break
+		}
 		s, body := &l.segments[c.segment], l.data[c.offset:]
 		n := min(count-done, m.lengthAt(&m.base, s, body))
 		if n == 0 {

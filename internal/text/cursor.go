@@ -19,6 +19,19 @@ func (c *cursor) step(l *leaf) {
 	c.segment++
 }
 
+// passHidden moves c over the segments of its leaf l that plainly have no text at v.
+func (c *cursor) passHidden(l *leaf, v *view) {
+	i, offset, newest := c.segment, c.offset, c.newest
+	for ; i < len(l.segments); i++ {
+		s := &l.segments[i]
+		if s.plainLength(v)|int(s.bits&copied) != 0 {
+			break
+		}
+		offset, newest = offset+int(s.size), newest+s.newest()
+	}
+	c.segment, c.offset, c.newest = i, offset, newest
+}
+
 // locate returns the cursor before the segment that holds code point k
 // of the text at v, and k's index in that segment.
 func (d *Doc) locate(v *view, k int) (c cursor, rest int) {
@@ -54,6 +67,20 @@ func (d *Doc) nextLeaf(c *cursor) bool {
 	}
 	c.address, c.place = next, place{}
 	return true
+}
+
+// nextShown moves c from the end of its leaf to the start of the next in its block
+// that has text at v, if there is one. It reads none of the leaves between.
+func (d *Doc) nextShown(c *cursor, v *view) bool {
+	h := &d.blocks[c.block].history
+	s := h.surveyAt(v)
+	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(h.order); c.leaf++ {
+		if s.length(h.order[c.leaf]) > 0 {
+			return true
+		}
+		c.newest += int(h.newest[h.order[c.leaf]])
+	}
+	return false
 }
 
 // skip moves c, from the start of a leaf, over the blocks and leaves that are

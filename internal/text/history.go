@@ -91,8 +91,10 @@ func (h *history) disown(rank int) {
 
 // add logs a change by a site's newest edit.
 func (h *history) add(d dot, c child, delta int) {
-	h.survey.valid = false // it may share the totals that change here
 	p := h.lastPage(d)
+	if s := &h.survey; s.valid && &s.totals[d.site()][0] == &p.totals[0] {
+		s.rest[c] -= int32(delta) // It shares these totals, but its version lacks the newest edit.
+	}
 	p.last = d
 	p.put(len(p.events), d, c, delta)
 	p.totals[c] += int32(delta)

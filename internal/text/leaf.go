@@ -152,7 +152,7 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 	for i := range l.segments {
 		s := &l.segments[i]
 		n := s.plainLength(v)
-		if s.is(copied | redeleted) {
+		if s.doubts(n) {
 			n = r.lengthAt(v, s, l.data[offset:])
 		}
 		if k < n {
@@ -171,7 +171,7 @@ func (r *register) appendText(out []byte, l *leaf, v *view, p place, skip, count
 	for body := l.data[p.offset:]; p.segment < len(l.segments) && count > 0; p.segment++ {
 		s := &l.segments[p.segment]
 		n := s.plainLength(v)
-		if s.is(copied | redeleted) {
+		if s.doubts(n) {
 			n = r.lengthAt(v, s, body)
 		}
 		if n > skip {

@@ -79,9 +79,15 @@ func (r *register) inserted(v *view, s *segment) bool {
 // It is for the hottest loops, and has no branch to mispredict.
 func (s *segment) plainLength(v *view) int { return s.length() & v.lacks(s.del) &^ v.lacks(s.ins) }
 
+// doubts reports whether a plain length may be wrong. It spares the loops a look at the
+// body of most redeleted segments, since further deletions can only hide what the first did not.
+func (s *segment) doubts(plain int) bool {
+	return int(s.bits&copied)|int(s.bits&redeleted)*plain != 0
+}
+
 // lengthAt is the length that s has in the text at v.
 func (r *register) lengthAt(v *view, s *segment, body []byte) int {
-	if r.inserted(v, s) && !v.hasAny(s.deletions(body)) {
+	if r.inserted(v, s) && !v.has(s.del) && !v.hasAny(s.deletions(body)) {
 		return s.length()
 	}
 	return 0
