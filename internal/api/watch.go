@@ -30,6 +30,10 @@ func (s *server) watch(c *call) error {
 	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Accel-Buffering", "no")
+	if c.r.ProtoMajor == 1 {
+		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
+		h.Set("Transfer-Encoding", "identity")
+	}
 	out := &stream{out: patientWriter{w: c.w}}
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
