@@ -17,8 +17,11 @@ var (
 	errTooLarge   = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
 )
 
-// try admits an edit. The order matters: a retry is recognised before anything can refuse it.
+// try admits an edit. The order matters: a retry is recognised before anything can refuse it for good.
 func (edit *Edit) try(r *Replica, c *call) *problem.Error {
+	if r.swamped() {
+		return r.refuse(c, errOverloaded)
+	}
 	d := r.doc(edit.Doc)
 	if d == nil {
 		return r.refuseOnceFresh(c, errNoDocument)
@@ -55,6 +58,16 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 		return nil
 	}
 	return r.pay(e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold})
+}
+
+// swamped reports whether committed entries arrive faster than they can be applied. Every site
+// applies all of them, so each can tell from its own backlog that all must admit fewer.
+func (r *Replica) swamped() bool {
+	backlog := 0
+	for s, committed := range r.committed {
+		backlog += int(committed - min(committed, r.state.applied[s]))
+	}
+	return backlog > r.config.Tuning.MaxBacklog && r.couldWrite
 }
 
 // recognise answers a call whose ID is in use, or has it wait until that can be told.

@@ -80,7 +80,7 @@ func (r *Replica) applyCreate(e *entry) {
 	d := r.doc(e.doc)
 	existed := d != nil
 	if !existed {
-		d = r.keep(&document{name: e.doc, text: text.New(), writers: writers{highest: map[string]uint64{}}})
+		d = r.keep(&document{name: e.doc, text: text.New(), writers: writers{used: map[string]numbers{}}})
 		r.touch(d)
 	}
 	r.answer(e.call, Answer{Version: r.version(d), Duplicate: existed})

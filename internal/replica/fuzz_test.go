@@ -53,7 +53,7 @@ func FuzzMessage(f *testing.F) {
 func FuzzRecords(f *testing.F) {
 	r := &Replica{}
 	blank, receipts := r.blankState(), []*receipt{receiptOf(sampleEntry(), 1, 8)}
-	doc := document{window: window{marks: []mark{{}}}, writers: writers{highest: map[string]uint64{"agent": 7}}}
+	doc := document{window: window{marks: []mark{{}}}, writers: writers{used: map[string]numbers{"agent": {highest: 7}}}}
 	f.Add(sampleEntry().encode())
 	f.Add((&record{runs: sampleRuns()}).encode())
 	f.Add(encode(blank.write))

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,9 +28,26 @@ func splitID(id string) (writer string, n uint64, counted bool) {
 // writers lets the common edit, a writer's next number, be known as new
 // without the archive, which is on disk and may still be backfilling.
 type writers struct {
-	highest  map[string]uint64
+	used     map[string]numbers
 	forgot   bool // the writers that came after the map was full
 	freeForm bool // some ID was not counted
+}
+
+// numbers are a writer's highest, and those just below it that are known to be free.
+// A writer with several edits in flight often overtakes itself.
+type numbers struct {
+	highest uint64
+	free    uint64 // bit i stands for highest-i; not saved
+}
+
+func (ns numbers) isFree(n uint64) bool { return n > ns.highest || ns.free>>(ns.highest-n)&1 != 0 }
+
+func (ns numbers) with(n uint64) numbers {
+	if n > ns.highest {
+		ns = numbers{n, ^(^ns.free << (n - ns.highest))}
+	}
+	ns.free &^= 1 << (ns.highest - n)
+	return ns
 }
 
 func (ws *writers) note(id string, limit int) {
@@ -38,12 +56,12 @@ func (ws *writers) note(id string, limit int) {
 		ws.freeForm = true
 		return
 	}
-	highest, known := ws.highest[writer]
-	if !known && len(ws.highest) >= limit {
-		ws.forgot = true
+	used, known := ws.used[writer]
+	if !known {
+		used, ws.forgot = numbers{n, math.MaxUint64}, ws.forgot || len(ws.used) >= limit
 	}
-	if known && n > highest || !known && !ws.forgot {
-		ws.highest[writer] = n
+	if known || !ws.forgot {
+		ws.used[writer] = used.with(n)
 	}
 }
 
@@ -52,24 +70,24 @@ func (ws *writers) surelyNew(id string) bool {
 	if !counted {
 		return !ws.freeForm
 	}
-	highest, known := ws.highest[writer]
-	return known && n > highest || !known && !ws.forgot
+	used, known := ws.used[writer]
+	return known && used.isFree(n) || !known && !ws.forgot
 }
 
 func (ws *writers) write(w *wire.Writer) {
 	w.Bool(ws.forgot)
 	w.Bool(ws.freeForm)
-	w.Count(len(ws.highest))
-	for _, writer := range slices.Sorted(maps.Keys(ws.highest)) {
+	w.Count(len(ws.used))
+	for _, writer := range slices.Sorted(maps.Keys(ws.used)) {
 		w.Text(writer)
-		w.Uint(ws.highest[writer])
+		w.Uint(ws.used[writer].highest)
 	}
 }
 
 func readWriters(r *wire.Reader) writers {
-	ws := writers{forgot: r.Bool(), freeForm: r.Bool(), highest: map[string]uint64{}}
+	ws := writers{forgot: r.Bool(), freeForm: r.Bool(), used: map[string]numbers{}}
 	for range r.Count() {
-		ws.highest[r.Text()] = r.Uint()
+		ws.used[r.Text()] = numbers{highest: r.Uint()}
 	}
 	return ws
 }
