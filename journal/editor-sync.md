@@ -20,7 +20,7 @@ own characters. A backspace typed meanwhile then has nothing to delete, the next
 rival's characters across gives the same text and none of that. (We argued this from examples, and did not build the obvious way.)
 
 **When it cannot know, it stops listening.** A catch-up that arrives while an edit is on its way is not applied. The editor resends until it has an answer, reads a
-text that includes that answer, and works out the difference itself. That costs one full read, and happens about once for each failover.
+text that includes that answer, and works out the difference itself. That costs one full read, and happens at most about once for each failover.
 
 **A redo keeps its ID.** A 410 says that *this* request was not applied. A copy at a site that the editor gave up on may still commit. Under a new ID that would double
 the text; under the same ID the cluster applies only one, and a 409 sends the editor back to the earlier wording. The simulation meets this 173 times in 1,500 runs.
@@ -52,8 +52,15 @@ itself shows a loss or a double. Requests and answers are lost, abandoned reques
 - **One fault no model found**, only reading the feed's code. Under load *every* stream opens with a catch-up. An editor that sent its next edit straight after a new read would be set adrift by that catch-up, read 3 MB again, and so on for as long
   as the person typed. Now a new edit waits until the stream has caught up. As a bonus, typing done offline is merged by the cluster's own difference, not ours.
 
+The final form passed 20,000 seeds in each of its three modes. `web/browser` then tests the whole editor in Chromium against real nodes. There a version cannot be aged by 250,000 edits, so the long-absence test
+answers 410 itself.
+
+- **That test was wrong at first**, and failed 5 runs in 20. It blocked edits by the browser's request interception, which lets a request go when its page is left. The edit was applied, and the test then answered its retry
+  with 410, which the contract forbids; the editor went round between that 410 and a true 409. Now the edits are held inside the page, and the test also asserts that none got out (3e674c7): 20 of 20.
+
 ## Limits
 
 - Where the editor has to work out a difference itself and a rival rewrote the very characters that the person had deleted but not yet sent, the deletion may not take effect. The place is then shown as an overlap. Inserts are never dropped.
 - A draft placed by likeness can land in the wrong copy of a repeated clause, if the document has shifted by more than half the distance between the copies.
 - A draft is stored under the origin of the node that served the page. A service worker loads the page while that node is down, but browsers allow one only over TLS or on loopback.
+- Without Web Locks (plain HTTP beyond loopback), a crashed tab's draft is taken up only after a day. That path has no test.
