@@ -14,7 +14,8 @@ type commitment struct {
 	open      bool
 	clash     bool // two contents are held under one ID, so nothing more is witnessed until a meeting
 
-	carryOn mesh.Roster // see witnessing
+	carryOn  mesh.Roster // see witnessing
+	formerly mesh.Vector // what this process witnessed in the epoch that this one carries on from
 
 	committed mesh.Vector // never beyond the logs
 }
@@ -41,9 +42,13 @@ func (r *Replica) witnessing() mesh.Roster {
 	return r.carryOn
 }
 
-// count takes in a peer's vote. Votes from other epochs say nothing about this one's logs.
+// count takes in a peer's vote. Two votes make a commit only if they were cast in the same epoch.
 func (r *Replica) count(site mesh.Site) {
 	p := &r.peers[site]
+	if p.Epoch == r.epoch.Base && p.Installed && !p.foreign {
+		// This site installs first, and its partner's votes from before are still on their way.
+		r.reported = r.reported.Join(p.Witnessed.Meet(r.formerly))
+	}
 	if p.Epoch != r.epoch.Ballot || p.foreign {
 		return
 	}

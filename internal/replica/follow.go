@@ -113,10 +113,14 @@ func (r *Replica) mayAdopt(next *roster.Epoch) bool {
 
 // enter forgets all that held only within the epoch before.
 func (r *Replica) enter(next roster.Epoch) {
+	var formerly mesh.Vector
+	if r.installed() && next.Base == r.epoch.Ballot {
+		formerly = r.witnessed
+	}
 	r.epoch, r.card.Epoch, r.syncedCard.Epoch = next, next.Ballot, next.Ballot
 	r.seal.secret = next.Secret
 	r.lineage = r.seal.lineage()
-	r.commitment = commitment{committed: r.committed}
+	r.commitment = commitment{committed: r.committed, formerly: formerly}
 	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
 		r.ahead = nil
 	}
