@@ -3,10 +3,20 @@ package host
 import (
 	"fmt"
 	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
+
+var syncSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name:    "quillmesh_log_sync_seconds",
+	Help:    "How long a replica's write took to become durable. An acknowledgement waits for one at each of two sites.",
+	Buckets: []float64{.0005, .001, .002, .005, .01, .02, .05, .2, 1},
+})
 
 // writer commits a replica's writes in order. Those that queue behind one commit share the next.
 type writer struct {
@@ -44,10 +54,12 @@ func (w *writer) run(h *Host) {
 		if len(batch) == 0 {
 			continue
 		}
+		start := time.Now()
 		if err := w.disk.Commit(batch); err != nil {
 			h.fail(fmt.Errorf("writing to disk: %w", err))
 			return
 		}
+		syncSeconds.Observe(time.Since(start).Seconds())
 		h.Do(func(r *replica.Replica) { r.Synced(through) })
 	}
 }
