@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,11 @@ import (
 
 // Get returns nil if the key is absent. The caller may keep the value.
 func (s *Store) Get(key []byte) ([]byte, error) {
+	if isRecord(key) {
+		v := s.View()
+		defer v.Close()
+		return v.Get(key)
+	}
 	era, err := s.users.enter()
 	if err != nil {
 		return nil, err
@@ -22,12 +28,9 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 // Scan visits the keys in [from, to) in order, until visit returns false.
 // Key and value are valid only during the visit.
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	era, err := s.users.enter()
-	if err != nil {
-		return err
-	}
-	defer s.users.leave(era)
-	return s.scan(s.db, from, to, visit)
+	v := s.View()
+	defer v.Close()
+	return v.Scan(from, to, visit)
 }
 
 func (s *Store) get(r pebble.Reader, key []byte) ([]byte, error) {
@@ -71,20 +74,17 @@ func (s *Store) View() kv.View {
 	if err != nil {
 		return closedView{}
 	}
-	return &view{store: s, snapshot: s.db.NewSnapshot(), era: era}
+	s.ring.mu.Lock()
+	defer s.ring.mu.Unlock()
+	return &view{store: s, snapshot: s.db.NewSnapshot(), segments: slices.Clone(s.ring.segments), era: era}
 }
 
 type view struct {
 	store    *Store
 	snapshot *pebble.Snapshot
+	segments []segment
 	era      era
 	closing  sync.Once
-}
-
-func (v *view) Get(key []byte) ([]byte, error) { return v.store.get(v.snapshot, key) }
-
-func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return v.store.scan(v.snapshot, from, to, visit)
 }
 
 func (v *view) Close() {
