@@ -25,11 +25,7 @@ func (s *Store) Backup(w io.Writer) error {
 	defer s.users.leave(era)
 	checkpoint := filepath.Join(s.scratch(), rand.Text())
 	defer s.fs.RemoveAll(checkpoint)
-	s.cutting.Lock()
-	segments := s.ring.all()
-	err = s.db.Checkpoint(checkpoint, pebble.WithFlushedWAL())
-	s.cutting.Unlock()
-	if err != nil {
+	if err := s.db.Checkpoint(checkpoint, pebble.WithFlushedWAL()); err != nil {
 		return s.health.judge(err)
 	}
 	packed, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))
@@ -44,28 +40,7 @@ func (s *Store) Backup(w io.Writer) error {
 	if err := s.archiveDir(archive, "files", s.files.dir); err != nil {
 		return err
 	}
-	if err := archiveRing(archive, segments); err != nil {
-		return err
-	}
 	return errors.Join(archive.Close(), packed.Close())
-}
-
-func archiveRing(archive *tar.Writer, segments []segment) error {
-	var files [ringFiles][]byte
-	for _, g := range segments {
-		files[g.number%ringFiles] = g.frames
-	}
-	for i, frames := range files {
-		content := make([]byte, max(len(frames), segmentBytes))
-		copy(content, frames)
-		if err := archive.WriteHeader(&tar.Header{Name: fmt.Sprint("log/", i), Size: int64(len(content)), Mode: 0o600}); err != nil {
-			return err
-		}
-		if _, err := archive.Write(content); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // scratch holds the checkpoints of backups in progress.
@@ -132,8 +107,8 @@ func unpack(root string, backup io.Reader) error {
 		return err
 	}
 	defer packed.Close()
-	db, files, log := filepath.Join(root, "db"), filepath.Join(root, "files"), filepath.Join(root, "log")
-	if err := errors.Join(makeDir(vfs.Default, db), makeDir(vfs.Default, files), makeDir(vfs.Default, log)); err != nil {
+	db, files := filepath.Join(root, "db"), filepath.Join(root, "files")
+	if err := errors.Join(makeDir(vfs.Default, db), makeDir(vfs.Default, files)); err != nil {
 		return err
 	}
 	archive := tar.NewReader(packed)
@@ -145,7 +120,7 @@ func unpack(root string, backup io.Reader) error {
 			return err
 		}
 		name := filepath.Join(root, header.Name)
-		if parent := filepath.Dir(name); parent != db && parent != files && parent != log {
+		if parent := filepath.Dir(name); parent != db && parent != files {
 			return fmt.Errorf("%q does not belong in a backup", header.Name)
 		}
 		if err := writeFile(vfs.Default, name, archive); err != nil {
@@ -153,7 +128,7 @@ func unpack(root string, backup io.Reader) error {
 		}
 	}
 	_, err = io.Copy(io.Discard, packed) // the checksum comes last
-	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files), syncDir(vfs.Default, log))
+	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files))
 }
 
 // check reads every value.

@@ -23,9 +23,6 @@ func (s *Store) Commit(batch kv.Batch) error {
 	if err := s.health.writable(); err != nil {
 		return err
 	}
-	if onlyRecords(batch) {
-		return s.appendRecords(batch)
-	}
 	refs, err := s.files.writeLarge(batch)
 	if err != nil {
 		return fmt.Errorf("write a large value: %w", err)
@@ -40,9 +37,7 @@ func (s *Store) Commit(batch kv.Batch) error {
 // apply writes the batch to Pebble. refs holds the file for each large op, by its index.
 func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 	defer s.health.catch(&err)
-	s.cutting.RLock()
-	defer s.cutting.RUnlock()
-	b, end := s.db.NewBatch(), s.ring.last().end()
+	b := s.db.NewBatch()
 	var key, value wire.Writer
 	for i, op := range batch {
 		key, value = append(append(key[:0], dataSpace), op.Key...), value[:0]
@@ -54,16 +49,12 @@ func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 		case kv.Set:
 			part{op.Value, ref}.write(&value)
 			b.Set(key, value, nil)
-			if isRecord(op.Key) {
-				b.Set(cut{end, op.Key, justAfter(op.Key)}.key(), nil, nil)
-			}
 		case kv.Append:
 			part{op.Value, ref}.write(&value)
 			b.Merge(key, value, nil)
 		case kv.DeleteRange:
 			if string(op.Key) < string(op.Value) {
 				b.DeleteRange(key, dataKey(op.Value), nil)
-				b.Set(cut{end, op.Key, op.Value}.key(), nil, nil)
 			}
 		default:
 			return fmt.Errorf("unknown verb %d", op.Verb)

@@ -20,11 +20,6 @@ func (fs unsyncedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCateg
 	return unsyncedFile{f}, err
 }
 
-func (fs unsyncedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.OpenReadWrite(name, category, options...)
-	return unsyncedFile{f}, err
-}
-
 type unsyncedFile struct{ vfs.File }
 
 func (unsyncedFile) Sync() error                { return nil }

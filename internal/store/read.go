@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,11 +11,6 @@ import (
 
 // Get returns nil if the key is absent. The caller may keep the value.
 func (s *Store) Get(key []byte) ([]byte, error) {
-	if isRecord(key) {
-		v := s.View()
-		defer v.Close()
-		return v.Get(key)
-	}
 	era, err := s.users.enter()
 	if err != nil {
 		return nil, err
@@ -28,9 +22,12 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 // Scan visits the keys in [from, to) in order, until visit returns false.
 // Key and value are valid only during the visit.
 func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	v := s.View()
-	defer v.Close()
-	return v.Scan(from, to, visit)
+	era, err := s.users.enter()
+	if err != nil {
+		return err
+	}
+	defer s.users.leave(era)
+	return s.scan(s.db, from, to, visit)
 }
 
 func (s *Store) get(r pebble.Reader, key []byte) ([]byte, error) {
@@ -74,17 +71,20 @@ func (s *Store) View() kv.View {
 	if err != nil {
 		return closedView{}
 	}
-	s.ring.mu.Lock()
-	defer s.ring.mu.Unlock()
-	return &view{store: s, snapshot: s.db.NewSnapshot(), segments: slices.Clone(s.ring.segments), era: era}
+	return &view{store: s, snapshot: s.db.NewSnapshot(), era: era}
 }
 
 type view struct {
 	store    *Store
 	snapshot *pebble.Snapshot
-	segments []segment
 	era      era
 	closing  sync.Once
+}
+
+func (v *view) Get(key []byte) ([]byte, error) { return v.store.get(v.snapshot, key) }
+
+func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.store.scan(v.snapshot, from, to, visit)
 }
 
 func (v *view) Close() {

@@ -3,7 +3,6 @@
 //
 //	DIR/store/db/      Pebble: 'k'+key -> parts, and 'f'+file ID -> the key that refers to it
 //	DIR/store/files/   one file for each large value
-//	DIR/store/log/     the ring: segments of batches that only add log records
 //	DIR/store/DAMAGED  left by a run that found damage
 package store
 
@@ -32,9 +31,6 @@ type Store struct {
 	files  *files
 	health *health
 	users  users
-
-	ring    ring
-	cutting sync.RWMutex // shared by commits to Pebble; a drain or a backup needs them to stand still
 
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
@@ -74,8 +70,7 @@ func (s *Store) load() (err error) {
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), s.options()); err != nil {
 		return s.health.judgeOpen(err)
 	}
-	if err := errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch()), s.openRing()); err != nil {
-		s.ring.close()
+	if err := errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch())); err != nil {
 		s.db.Close()
 		return s.health.judge(err)
 	}
@@ -107,7 +102,7 @@ func (s *Store) Close() (err error) {
 		<-s.swept
 		s.users.drain()
 		defer s.health.catch(&err)
-		err = errors.Join(s.ring.close(), s.db.Close())
+		err = s.db.Close()
 	})
 	return err
 }

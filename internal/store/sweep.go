@@ -24,7 +24,6 @@ func (s *Store) sweepUntilClosed() {
 			return
 		case <-tick.C:
 			s.sweep()
-			s.drainBefore(s.ring.last().number - 1) // else the commit that needs the file does, and reports the error
 		}
 	}
 }

@@ -8,8 +8,6 @@ import (
 
 // Pebble's keys begin with one of these.
 const (
-	baseSpace = 'b'
-	cutSpace  = 'c'
 	dataSpace = 'k'
 	fileSpace = 'f'
 )
