@@ -89,7 +89,7 @@ func (r *Replica) recognise(c *call, d *document, id string, content uint32) (kn
 	}
 	switch {
 	case same:
-		ack := acknowledgement(r.claims.payer(key), true)
+		ack := acknowledgement(r.claims.payer(key), !c.recalled)
 		ack.Version = r.version(d)
 		return true, r.answer(c, ack)
 	case applied && why == nil:

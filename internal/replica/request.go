@@ -79,12 +79,13 @@ type View struct {
 
 // call is a request on its way to an answer.
 type call struct {
-	request Request
-	tag     any
-	arrived mesh.Instant
-	probed  bool   // a probe was sent for its sake
-	logged  bool   // an entry stands for it
-	unpaid  bool   // it has had to wait for tokens
-	key     uint64 // of an edit, once worked out
-	done    bool
+	request  Request
+	tag      any
+	arrived  mesh.Instant
+	probed   bool   // a probe was sent for its sake
+	logged   bool   // an entry stands for it
+	recalled bool   // one did, so its ID was new here
+	unpaid   bool   // it has had to wait for tokens
+	key      uint64 // of an edit, once worked out
+	done     bool
 }

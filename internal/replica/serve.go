@@ -105,7 +105,8 @@ func (r *Replica) expireLogged() {
 // recall has the request behind an entry start again, as that entry may not be in the log any more.
 func (r *Replica) recall(e *entry) {
 	if c := e.call; c != nil {
-		e.call, c.logged, r.waiting, r.stirred = nil, false, append(r.waiting, c), true
+		e.call, c.logged, c.recalled = nil, false, true
+		r.waiting, r.stirred = append(r.waiting, c), true
 	}
 }
 
