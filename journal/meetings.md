@@ -16,6 +16,7 @@ In the design the caller gathers promises and then tells each participant what t
 Northmoor calling, Varnholm stops at 120 ms and hears the install at 360: a pause of 240 ms. Instead each participant sends its promise to every
 other, and the epoch is a pure function of the promises. Varnholm then has all three at 120 ms, installs, and hears Kestrel Bay's install at 200:
 a pause of 80 ms, one round trip to the *nearest* site, however far away the caller is. Promises carry vectors, not entries: the entries are already on their way.
+They are passed on, too, so two sites can finish a meeting whose caller has died. We later [removed that last pause](no-pause.md).
 
 ## One way to change epoch
 
@@ -31,6 +32,9 @@ A meeting follows at once anyway, so a replica that sees a clash now simply stop
 
 The design keeps both copies if an absent site *might* have witnessed them. Read literally, that keeps both for as long as a dead site is not yet dropped (10 s).
 So a promise also says the most that its process ever sent to each site, and nothing is pushed to a silent site. A site that was never sent an entry did not witness it.
+
+A clash pauses its shard, so it must not wait for a dead site. An independent check, which sends a clash about once a second, saw two healthy sites stall for 2 s
+when one coincided with the third's failure: the meeting had invited a site that was not yet known to be silent. A site whose probes are 400 ms late is now left out.
 
 ## Lost disks are recognised by name
 
