@@ -6,6 +6,11 @@ func one(name, file, from, to string) mutant {
 
 func all(name string, changes ...change) mutant { return mutant{name: name, changes: changes} }
 
+func (m mutant) because(redundant string) mutant {
+	m.redundant = redundant
+	return m
+}
+
 var (
 	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
 	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
@@ -20,7 +25,8 @@ var mutants = []mutant{
 	one("notail", "replica/meeting.go", "	promises := &roster.Promises{Meeting: m}\n",
 		"	own.Held[r.config.Site] = max(r.committed[r.config.Site], r.epoch.Start[r.config.Site])\n	promises := &roster.Promises{Meeting: m}\n"),
 	one("alltails", "roster/epoch.go", "base, start = promise.Epoch, promise.Held\n		case base == promise.Epoch:",
-		"base, start = promise.Epoch, start.Join(promise.Held)\n		default:"),
+		"base, start = promise.Epoch, start.Join(promise.Held)\n		default:").
+		because("promises carry vectors, and entries come only from the highest epoch: a longer start just cannot be installed (see keeptail)"),
 	one("twodisks", "replica/commit.go", "	if p.Epoch != r.epoch.Ballot || p.foreign {",
 		"	if r.votes[site] = r.votes[site].Join(p.Held); p.Epoch != r.epoch.Ballot || p.foreign {"),
 	one("oldvotes", "replica/commit.go", "p.Epoch != r.epoch.Ballot || p.foreign", "p.foreign"),
@@ -95,5 +101,6 @@ var mutants = []mutant{
 		"if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {"),
 	one("bug-early-mark", "replica/horizon.go", " && r.state.stable().Includes(d.marked)", ""),
 	one("bug-sent-after-promise", "replica/clash.go", "if p.Live || !mayWitness {", "if true || !mayWitness {"),
+	one("bug-early-409", "replica/admit.go", "applied && why == nil && !r.open:", "false:"),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }
