@@ -46,6 +46,16 @@ const (
 // IsCharge reports whether the op belongs in the ledger.
 func (op Op) IsCharge() bool { return op.kind == opCharge }
 
+// Voided is what must remain of a charge whose edit is struck from the log. If it closed
+// a hold, it still does: later ops may have spent the tokens that this freed.
+func (op Op) Voided() Op {
+	if op.frees == 0 {
+		return Op{}
+	}
+	op.kind, op.Tokens = opRelease, 0
+	return op
+}
+
 // Encode takes one byte for the zero Op, and about eight for a charge.
 func (op Op) Encode(w *wire.Writer) {
 	w.Byte(byte(op.kind))

@@ -92,8 +92,8 @@ func (r *Replica) recognise(c *call, d *document, id string, content uint32) (kn
 		ack := acknowledgement(r.claims.payer(key), !c.recalled)
 		ack.Version = r.version(d)
 		return true, r.answer(c, ack)
-	case applied && why == nil && !r.open:
-		return true, errUncommitted // an epoch that voided this very edit may yet lose to one that keeps it
+	case applied && why == nil && (!r.open || r.epoch.Ballot.Less(r.card.Promised)):
+		return true, errUncommitted // this very edit, voided or drafted, may yet be kept by the next epoch
 	case applied && why == nil:
 		return true, r.refuse(c, errReused)
 	case known && r.hears == 0:

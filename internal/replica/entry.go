@@ -35,8 +35,8 @@ type entry struct {
 	call    *call    // the request to answer when it is applied
 }
 
-// voided is what remains of an edit that lost a clash: its dot.
-func (e *entry) voided() *entry { return &entry{seen: e.seen} }
+// voided is what remains of an edit that lost a clash: its dot, and the end of its hold.
+func (e *entry) voided() *entry { return &entry{seen: e.seen, op: e.op.Voided()} }
 
 func (e *entry) encode() []byte {
 	size := 96 + len(e.doc) + len(e.id) + len(e.edit.Author.Name)
