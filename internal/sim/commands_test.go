@@ -22,12 +22,15 @@ var commands = map[string]func(*story, command){
 	"show":     each(func(s *story, name string) { s.say("%s: %s", name, strings.Join(facts(s.named(name)), ", ")) }),
 	"audit":    (*story).auditAll,
 
-	"send":   func(s *story, c command) { s.send(c) },
-	"edit":   func(s *story, c command) { s.await(s.send(c)) },
-	"type":   (*story).typeRun,
-	"spend":  (*story).spend,
-	"read":   (*story).readText,
-	"ledger": each((*story).ledger),
+	"send":    func(s *story, c command) { s.send(c) },
+	"edit":    func(s *story, c command) { s.await(s.send(c)) },
+	"type":    (*story).typeRun,
+	"reserve": (*story).reserve,
+	"stream":  each((*story).stream),
+	"slowest": (*story).slowest,
+	"spend":   (*story).spend,
+	"read":    (*story).readText,
+	"ledger":  each((*story).ledger),
 
 	"drop":    (*story).addRule,
 	"hold":    (*story).addRule,
@@ -98,7 +101,10 @@ func (s *story) auditAll(c command) {
 }
 
 // letters are sorted, since the order of concurrent inserts depends on the shard's secret.
-func letters(r *reading) string { return string(slices.Sorted(slices.Values(r.text))) }
+// What streams have inserted is left out.
+func letters(r *reading) string {
+	return string(slices.DeleteFunc(slices.Sorted(slices.Values(r.text)), func(c rune) bool { return c >= firstRune }))
+}
 
 // newestAt is what a process shows, or else the last text that any did.
 func (s *story) newestAt(p *process) *reading {
@@ -116,7 +122,7 @@ func (s *story) editOf(p *process, letter string, c command) *edit {
 		if base == nil {
 			base = s.newestAt(p)
 		}
-		request := replica.Edit{Doc: storyDoc, ID: cmp.Or(c.options["id"], fmt.Sprint("w:", len(s.edits))), Tokens: c.number("cost", 0)}
+		request := replica.Edit{Doc: storyDoc, ID: cmp.Or(c.options["id"], fmt.Sprint("w:", len(s.edits))), Tokens: c.number("cost", 0), Hold: c.options["hold"]}
 		s.edits[letter] = s.newEdit(base, len(base.text), len(base.text), []rune(letter), request)
 	}
 	return s.edits[letter]
@@ -168,6 +174,43 @@ func (s *story) spend(c command) {
 		s.docs[storyDoc].edits[len(s.docs[storyDoc].edits)-1].shown = true // a deletion leaves no sign of itself
 	}
 	s.say("%s spends %d", p.name(), spent)
+}
+
+func (s *story) reserve(c command) {
+	request := pool.Request{Kind: pool.Reserve, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: time.Hour}
+	if err := s.call(s.named(c.words[0]), storyDoc, &errand{request: &replica.PoolRequest{Request: request}}).Err; err != nil {
+		s.say("%s: hold refused: %s", c.words[0], err.Code)
+	}
+}
+
+// stream sends a paid edit every 10 ms, until slowest.
+func (s *story) stream(name string) {
+	base := s.newestAt(s.named(name))
+	s.waits[name] = 0
+	var again func()
+	again = func() {
+		if _, streaming := s.waits[name]; !streaming {
+			return
+		}
+		e := s.newEdit(base, 0, 0, []rune{firstRune + rune(len(s.byRune))}, replica.Edit{Doc: storyDoc, ID: s.newID(), Tokens: 1}).errand()
+		e.then = func(a replica.Answer) {
+			if a.Err != nil {
+				s.say("%s: a streamed edit refused: %s", name, a.Err.Code)
+			} else if longest, streaming := s.waits[name]; streaming {
+				s.waits[name] = max(longest, s.now-e.sent)
+			}
+		}
+		s.submit(s.named(name), storyDoc, e)
+		s.after(10*time.Millisecond, again)
+	}
+	again()
+}
+
+func (s *story) slowest(c command) {
+	for _, name := range c.words {
+		s.say("%s: the longest wait was %v", name, s.waits[name].Truncate(20*time.Millisecond))
+		delete(s.waits, name)
+	}
 }
 
 func (s *story) readText(c command) {

@@ -69,6 +69,15 @@ var mutants = []mutant{
 	one("strangers-meet", "replica/peers.go", "lineage != 0 && r.lineage != 0 && lineage != r.lineage", "false"),
 	one("abandoned-disk-joins", "replica/follow.go", "if overridden || !next.Start.Includes(r.committed) {", "if overridden && false {"),
 
+	// Working through a meeting.
+	one("carry-on-all-logs", "replica/commit.go", "	return r.carryOn\n", "	if r.carryOn != 0 {\nreturn mesh.Everyone\n}\nreturn 0\n"),
+	one("carry-on-after-two-promises", "replica/meeting.go", "!working || r.carryOn.Len() != 2", "r.carryOn.Len() != 2"),
+	one("carry-on-votes-unreported", "replica/meeting.go", "own.Witnessed[s] = math.MaxUint64", "_, _ = s, uint64(math.MaxUint64)"),
+	one("draft-whole-quota", "pool/account.go", "today, day) / mesh.Sites", "today, day)"),
+	one("draft-on-any-base", "replica/draft.go", " && m.base == r.epoch.Base", ""),
+	one("draft-lands-on-any-base", "replica/draft.go", "if d.base != r.epoch.Base {", "if false {"),
+	one("draft-is-stable-at-once", "replica/state.go", "(roster &^ s.roster).All()", "roster.All()"),
+
 	// The horizon, and what may be forgotten.
 	one("horizon-on-one-promise", "replica/horizon.go", "horizon = horizon.Meet(d.promised[s])", "horizon = horizon.Join(d.promised[s])"),
 	one("promise-binds-once-applied", "replica/horizon.go", "base.Includes(w.logged.Join(w.promised[0])", "base.Includes(w.promised[0]"),
@@ -101,6 +110,7 @@ var mutants = []mutant{
 		"if u.epoch != nil && r.epoch.Ballot.Less(u.epoch.Ballot) && (r.ahead == nil || r.ahead.Ballot.Less(u.epoch.Ballot)) {"),
 	one("bug-early-mark", "replica/horizon.go", " && r.state.stable().Includes(d.marked)", ""),
 	one("bug-sent-after-promise", "replica/clash.go", "if p.Live || !mayWitness {", "if true || !mayWitness {"),
-	one("bug-early-409", "replica/admit.go", "applied && why == nil && !r.open:", "false:"),
+	one("bug-early-409", "replica/admit.go", "applied && why == nil && (!r.open || r.epoch.Ballot.Less(r.card.Promised)):", "false:"),
+	one("bug-voided-settlement", "replica/entry.go", ", op: e.op.Voided()", ""),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }

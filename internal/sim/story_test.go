@@ -22,7 +22,7 @@ const scenarios = "testdata/scenarios"
 // The oracle of the random runs watches them too, so that -rewrite cannot bless a broken promise.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, scenarios, func(t *testing.T, path string) {
-		s := &story{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}}
+		s := &story{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}, waits: map[string]time.Duration{}}
 		datadriven.RunTest(t, path, s.tell)
 	})
 }
@@ -35,6 +35,7 @@ type story struct {
 	disks    map[string]*disk
 	edits    map[string]*edit
 	versions map[string]*reading
+	waits    map[string]time.Duration // the longest of each stream
 }
 
 // A story's one document is in the one shard that runs.

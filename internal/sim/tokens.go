@@ -54,7 +54,11 @@ func (w *World) usePool(doc string) {
 				w.askPool(doc, pool.Request{Kind: pool.Release, Hold: hold}, new(int))
 				return
 			}
-			e := w.compose(doc, w.newID(), w.rand.Int64N(2*w.dearest))
+			id := w.newID()
+			if w.chance(5 * w.clashes) {
+				w.sendEdit(w.compose(doc, id, 0))
+			}
+			e := w.compose(doc, id, w.rand.Int64N(2*w.dearest))
 			e.request.Hold = hold
 			w.sendEdit(e)
 		})
