@@ -95,7 +95,7 @@ func (r *Replica) recognise(c *call, d *document, id string, content uint32) (kn
 	case applied && why == nil && (!r.open || r.epoch.Ballot.Less(r.card.Promised)):
 		return true, errUncommitted // this very edit, voided or drafted, may yet be kept by the next epoch
 	case applied && why == nil:
-		return true, r.refuse(c, errReused)
+		return true, r.refuseOnceFresh(c, errReused) // a meeting without this site may have kept both
 	case known && r.hears == 0:
 		return true, r.refuse(c, errUncommitted)
 	case known:
