@@ -38,6 +38,7 @@ func (h *Host) Tap(ctx context.Context, doc string) (*Tap, Drawn, error) {
 		t.Close()
 		return nil, Drawn{}, err
 	}
+	a.View.Text.Release()
 	return t, Drawn{Head: feed.Mark{Vector: a.View.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
 }
 

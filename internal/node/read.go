@@ -60,6 +60,7 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 	if err != nil {
 		return Text{}, inTime(err)
 	}
+	defer a.View.Text.Release()
 	length := a.View.Text.Len(a.View.At)
 	from, to := 0, length
 	if read.Range != nil {

@@ -73,7 +73,9 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a host.Answer) 
 		if !r.includes(wanted) {
 			// Others wait too, and only the newest version is sure to suit them all.
 			a, err = n.ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version})
-			a.FreshAt = max(a.FreshAt, freshAt)
+			if a.FreshAt = max(a.FreshAt, freshAt); err == nil {
+				defer a.View.Text.Release()
+			}
 		}
 	}
 	defer func() { <-r.turn }()

@@ -128,6 +128,7 @@ func (n *Node) newestHere(ctx context.Context, q newest) (mark, error) {
 	if err != nil {
 		return mark{}, err
 	}
+	a.View.Text.Release()
 	return mark{Vector: a.View.At, Version: a.Version}, nil
 }
 
@@ -140,6 +141,7 @@ func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 		return nil, err
 	}
 	view := a.View
+	defer view.Text.Release()
 	length := view.Text.Len(view.At)
 	err = rendering(ctx, length, func() {
 		if b.Since == "" {

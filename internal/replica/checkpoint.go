@@ -40,6 +40,8 @@ func (r *Replica) checkpoint(tick bool) {
 		size := 0
 		for i, d := range docs {
 			image := texts[i].Encode()
+			texts[i].Release()
+			texts[i] = nil // Its leaves may go while the disk is written.
 			batch.Set(keys.named(tableTexts, d.name), image)
 			size += len(image)
 		}

@@ -71,6 +71,7 @@ type Answer struct {
 }
 
 // View is a document at one moment. It may be used on any goroutine.
+// Edits are cheaper once its Text has been released.
 type View struct {
 	Text  *text.Frozen
 	At    mesh.Vector // the version to show, which Answer.Version names

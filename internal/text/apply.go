@@ -10,20 +10,27 @@ type merge struct {
 	base, seen view
 
 	change   Change
-	growth   int       // of the newest text, by the patches so far
-	author   authorID  // set once the edit has added text
-	original dots      // set once the edit proves to be a copy: the copies that came before
-	rivals   []dot     // concurrent edits that deleted some of the same text
-	overfull []address // in order
+	growth   int        // of the newest text, by the patches so far
+	author   authorID   // set once the edit has added text
+	original dots       // set once the edit proves to be a copy: the copies that came before
+	rivals   []dot      // concurrent edits that deleted some of the same text
+	overfull []overfull // in order
+}
+
+// overfull is a leaf that must be divided once no cursor is in use.
+type overfull struct {
+	address
+	paste
 }
 
 // Apply merges an edit, which takes the next dot of its site.
 // The document must have applied everything in the edit's Base and Seen.
 func (d *Doc) Apply(e *Edit) Change {
+	d.generations.reclaim()
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
-	d.records[e.Site].push(record{}, d.generation)
+	d.records[e.Site].push(record{}, &d.generations)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
 	for rest := e.Patches; len(rest) > 0; {
 		var p Patch
@@ -108,7 +115,7 @@ func (m *merge) insert(c *cursor, left segment, text string) {
 	}
 	if m.author == 0 {
 		m.author = m.intern(m.edit.Author)
-		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), m.generation)
+		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
 	}
 	s := segment{ins: m.dot, del: never, bits: head}
 	if g.glued() {
@@ -116,14 +123,29 @@ func (m *merge) insert(c *cursor, left segment, text string) {
 	}
 	leftOrigin, rightOrigin := g.origins(c.address)
 	l, offset := m.ownLeaf(c.address), c.offset
-	length := l.insert(&c.place, s, leftOrigin, rightOrigin, text, m.shape.segmentBytes)
+	inLeaf := len(text)
+	if inLeaf > m.shape.leafBytes {
+		inLeaf = prefix(text, m.shape.segmentBytes)
+	}
+	length := l.insert(&c.place, s, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)
 	m.blocks[c.block].floors.note(&s, l.data[offset:])
+	if inLeaf < len(text) {
+		length += m.paste(c, text[inLeaf:])
+	}
 	m.grew(c.address, l)
 	m.credit(m.author, length)
 	m.log(c.address, length)
-	m.report(c.newest, 0, strings.Clone(text))
+	m.report(c.newest, 0, text)
 	m.growth += length
 	c.newest += length
+}
+
+// paste leaves the rest of an insert for split to put in at c, and returns its length.
+func (m *merge) paste(c *cursor, text string) int {
+	p, length := m.newPaste(m.dot, text)
+	p.at = c.place
+	m.toSplit(c.address).paste = p
+	return length
 }
 
 // addCopy notes that this edit, too, inserts the text that begins at c.
@@ -132,7 +154,7 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 	if !m.isCopy() {
 		m.original = m.copiesOf(name)
 		if !m.seen.hasAny(m.original) {
-			m.setCopies(m.original.with(m.dot), m.version, m.generation)
+			m.setCopies(m.original.with(m.dot), m.version, &m.generations)
 		}
 	}
 	if m.seen.hasAny(m.original) {
@@ -202,17 +224,14 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 
 // log tells both histories that this edit changed the length of a leaf.
 func (m *merge) log(a address, delta int) {
-	h := &m.blocks[a.block].history
-	h.add(m.dot, h.order[a.leaf], delta)
-	m.history.add(m.dot, m.history.order[a.block], delta)
+	m.blocks[a.block].history.add(m.dot, a.leaf, delta)
+	m.history.add(m.dot, a.block, delta)
 }
 
 // except is log for a change that the earlier, concurrent edits made too.
 func (m *merge) except(a address, earlier dots, delta int) {
-	h := &m.blocks[a.block].history
-	unless := [2]dot{earlier[0], earlier[1]}
-	h.except(exception{m.dot, unless, h.order[a.leaf], int32(delta)}, m.version)
-	m.history.except(exception{m.dot, unless, m.history.order[a.block], int32(delta)}, m.version)
+	m.blocks[a.block].history.except(m.dot, earlier, a.leaf, delta, m.version)
+	m.history.except(m.dot, earlier, a.block, delta, m.version)
 }
 
 // report adds to the Change, given an offset in the text as this edit has left it so far.
@@ -228,9 +247,16 @@ func (m *merge) report(newest, deleted int, inserted string) {
 }
 
 func (m *merge) grew(a address, l *leaf) {
-	if m.shape.overfull(l) && (len(m.overfull) == 0 || m.overfull[len(m.overfull)-1].before(a)) {
-		m.overfull = append(m.overfull, a)
+	if m.shape.overfull(l) {
+		m.toSplit(a)
 	}
+}
+
+func (m *merge) toSplit(a address) *overfull {
+	if n := len(m.overfull); n == 0 || m.overfull[n-1].before(a) {
+		m.overfull = append(m.overfull, overfull{address: a})
+	}
+	return &m.overfull[len(m.overfull)-1]
 }
 
 // split goes backwards, since a split moves the leaves after it.
@@ -238,11 +264,11 @@ func (m *merge) split() {
 	for len(m.overfull) > 0 {
 		last := len(m.overfull) - 1
 		blocks := len(m.blocks)
-		m.splitLeaf(m.overfull[last])
+		m.splitLeaf(m.overfull[last].address, m.overfull[last].paste)
 		m.overfull = m.overfull[:last]
 		if len(m.blocks) > blocks {
 			for i := range m.overfull {
-				m.overfull[i] = m.carry(m.overfull[i])
+				m.overfull[i].address = m.carry(m.overfull[i].address)
 			}
 		}
 	}
@@ -254,8 +280,8 @@ func (m *merge) markOverlaps() {
 		return
 	}
 	for _, d := range m.rivals {
-		m.markOverlap(d, m.generation)
+		m.markOverlap(d, &m.generations)
 	}
-	m.markOverlap(m.dot, m.generation)
+	m.markOverlap(m.dot, &m.generations)
 	m.change.Overlap = m.author != 0
 }

@@ -24,10 +24,10 @@ func (d *Doc) intern(a Author) authorID {
 	var id authorID
 	if last := len(d.authors.free) - 1; last >= 0 {
 		id, d.authors.free = d.authors.free[last], d.authors.free[:last]
-		d.names.set(uint32(id), a, d.generation)
+		d.names.set(uint32(id), a, &d.generations)
 	} else {
 		id = authorID(d.names.end())
-		d.names.push(a, d.generation)
+		d.names.push(a, &d.generations)
 		d.authors.chars = append(d.authors.chars, 0)
 	}
 	d.authors.ids[a] = id
@@ -40,7 +40,7 @@ func (d *Doc) credit(id authorID, chars int) {
 	d.authors.chars[id-1] += chars
 	if d.authors.chars[id-1] == 0 {
 		delete(d.authors.ids, d.names.get(uint32(id)))
-		d.names.set(uint32(id), Author{}, d.generation)
+		d.names.set(uint32(id), Author{}, &d.generations)
 		d.authors.free = append(d.authors.free, id)
 	}
 }

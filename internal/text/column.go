@@ -2,9 +2,11 @@ package text
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -15,10 +17,7 @@ const minPacked, maxPacked = 256, 4 << 20
 
 // The coders hold megabytes each. In a pool, they go soon after their work ends.
 var (
-	compressors = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true)))
-	}}
+	drafts        = sync.Pool{New: func() any { return new(draft) }}
 	decompressors = sync.Pool{New: func() any {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxMemory(2*maxPacked)))
@@ -32,21 +31,41 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// draft is some columns being written, with the means to compress them.
+type draft struct {
+	columns      [leafColumns]wire.Writer
+	zstd         *zstd.Encoder
+	huffman      *huff0.Scratch
+	packed, part wire.Writer
+}
+
 // pack writes each column as its length and then its bytes, compressed if that is shorter.
-func pack(columns []wire.Writer) (w wire.Writer) {
-	var packed []byte
-	z := compressors.Get().(*zstd.Encoder)
-	defer compressors.Put(z)
-	for _, column := range columns {
-		w.Count(len(column))
+// Numbers come first, and the columns after them are text. It puts d back in its pool.
+func (d *draft) pack(numbers, texts int) wire.Writer {
+	defer drafts.Put(d)
+	d.part = d.part[:0]
+	for i, column := range d.columns[:numbers+texts] {
+		d.columns[i] = column[:0]
+		d.part.Count(len(column))
 		if minPacked <= len(column) && len(column) <= maxPacked {
-			if packed = z.EncodeAll(column, packed[:0]); len(packed) < len(column) {
-				column = packed
+			if d.packed = d.compress(column, i >= numbers); len(d.packed) < len(column) {
+				column = d.packed
 			}
 		}
-		w.Bytes(column)
+		d.part.Bytes(column)
 	}
-	return w
+	return slices.Clone(d.part)
+}
+
+func (d *draft) compress(column []byte, isText bool) []byte {
+	if d.zstd == nil {
+		d.huffman, d.zstd = new(huff0.Scratch), must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
+	}
+	if isText {
+		return d.zstd.EncodeAll(column, d.packed[:0])
+	}
+	return appendHuffman(d.packed[:0], column, d.huffman)
 }
 
 // part is some columns being read. They fail together.

@@ -35,11 +35,14 @@ func (c *cursor) passHidden(l *leaf, v *view) {
 // locate returns the cursor before the segment that holds code point k
 // of the text at v, and k's index in that segment.
 func (d *Doc) locate(v *view, k int) (c cursor, rest int) {
-	var blocks, leaves, segments int
-	c.block, k, blocks = d.history.seek(v, k)
-	c.leaf, k, leaves = d.blocks[c.block].history.seek(v, k)
-	c.place, k, segments = d.seek(d.leafAt(c.address), v, k)
-	c.newest = blocks + leaves + segments
+	c.block, k = d.whole.take(&d.history, v).seek(k)
+	b := d.blocks[c.block]
+	b.prefetch()
+	c.leaf, k = d.part.take(&b.history, v).seek(k)
+	l := b.leaves[c.leaf]
+	l.prefetch()
+	c.place, k, c.newest = d.seek(l, v, k)
+	c.newest += d.startOf(c.address).newest
 	return c, k
 }
 
@@ -73,12 +76,12 @@ func (d *Doc) nextLeaf(c *cursor) bool {
 // that has text at v, if there is one. It reads none of the leaves between.
 func (d *Doc) nextShown(c *cursor, v *view) bool {
 	h := &d.blocks[c.block].history
-	s := h.surveyAt(v)
+	s := d.part.take(h, v)
 	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(h.order); c.leaf++ {
-		if s.length(h.order[c.leaf]) > 0 {
+		if s.lengthOf(c.leaf) > 0 {
 			return true
 		}
-		c.newest += int(h.newest[h.order[c.leaf]])
+		c.newest += int(h.newest[c.leaf])
 	}
 	return false
 }
@@ -89,7 +92,7 @@ func (d *Doc) skip(c *cursor, limit address, dull func(*floors) bool) {
 	for c.address.before(limit) {
 		b := d.blocks[c.block]
 		if c.leaf == 0 && c.block < limit.block && dull(&b.floors) {
-			c.newest += int(d.history.newest[d.history.order[c.block]])
+			c.newest += int(d.history.newest[c.block])
 			c.block++
 		} else if l := b.leaves[c.leaf]; dull(&l.floors) {
 			c.newest += l.newest

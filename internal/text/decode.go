@@ -69,7 +69,7 @@ func (d *Doc) decodeRegister(r *wire.Reader) error {
 		return err
 	}
 	for len(names[0].Rest()) > 0 {
-		d.names.push(Author{names[0].Text(), names[0].Bool()}, d.generation)
+		d.names.push(Author{names[0].Text(), names[0].Bool()}, &d.generations)
 	}
 	if err := names.end(); err != nil {
 		return err
@@ -97,10 +97,10 @@ func (d *Doc) decodeRecords(b []byte, site mesh.Site, from, to uint64) error {
 		}
 		rec := recordOf(key, authorID(who>>recordFlags))
 		rec.who |= who & overlapped
-		d.records[site].push(rec, d.generation)
+		d.records[site].push(rec, &d.generations)
 		if who&wasCopied != 0 {
 			second, third := d.dotAged(p[colCopies].Below(maxAge<<2)), d.dotAged(p[colCopies].Below(maxAge<<2))
-			d.setCopies(dots{dotOf(site, n), second, third}, d.version, d.generation)
+			d.setCopies(dots{dotOf(site, n), second, third}, d.version, &d.generations)
 		}
 	}
 	return p.end()
@@ -151,7 +151,7 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 		if len(dec.out.segments) == 0 && len(leaves) > 0 {
 			return nil, wire.ErrMalformed
 		}
-		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), dec.generation))
+		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), dec.generations.now))
 	}
 	if len(dec.live)+len(dec.deleted) > 0 {
 		return nil, wire.ErrMalformed
@@ -184,7 +184,8 @@ func (dec *leafDecoder) segment() {
 	size := dec.part[colSizes+dec.kind].Below(uint64(min(len(*source), maxLength)) + 1)
 	text := (*source)[:size]
 	*source = (*source)[size:]
-	if size > 0 && !utf8.RuneStart(text[0]) || s.ins == never || s.is(redeleted) && s.del == never {
+	if size > 0 && !utf8.RuneStart(text[0]) || s.ins == never || s.is(redeleted) && s.del == never ||
+		s.is(head|glued) && !s.ins.real() {
 		dec.part.fail()
 	}
 	dec.out.data = append(dec.out.data, text...)
@@ -275,7 +276,10 @@ func (d *Doc) plant(leaves []*leaf) {
 	groups := slices.Collect(slices.Chunk(leaves, d.shape.blockLeaves*3/4))
 	d.blocks = make([]*block, len(groups))
 	parts := make([]*tally, len(groups))
-	inParallel(len(groups), func(i int) { d.blocks[i], parts[i] = d.newBlock(groups[i]) })
+	inParallel(len(groups), func(i int) {
+		parts[i] = d.tally(groups[i]...)
+		d.blocks[i] = d.newBlock(groups[i], parts[i])
+	})
 	whole := d.newTally()
 	for _, t := range parts {
 		whole.include(t)

@@ -18,28 +18,27 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 type Doc struct {
 	version, horizon mesh.Vector
 	register
-	authors    authors
-	blocks     []*block
-	history    history // of the blocks
-	sweep      sweep
-	generation generation
-	shape      *shape
+	authors     authors
+	blocks      []*block
+	history     history // of the blocks
+	whole, part survey  // the last of that history, and of a block's
+	sweep       sweep
+	generations generations
+	shape       *shape
 }
 
 // New returns an empty document.
 func New() *Doc { return newDoc(mesh.Vector{}, &usualShape) }
 
 func newDoc(start mesh.Vector, shape *shape) *Doc {
-	d := &Doc{version: start, horizon: start, generation: 1, shape: shape}
+	d := &Doc{version: start, horizon: start, generations: generations{now: borrowed + 1}, shape: shape}
 	d.sweep = sweep{previous: start, done: start, target: start}
 	d.names.first = 1
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
 	}
-	b := &block{leaves: []*leaf{newLeaf(nil, nil, d.generation)}, owner: d.generation, floors: noFloors}
-	b.history.adopt(0)
-	d.blocks = []*block{b}
-	d.history.adopt(0)
+	b := &block{leaves: []*leaf{newLeaf(nil, nil, d.generations.now)}, owner: d.generations.now, history: newHistory(0), floors: noFloors}
+	d.blocks, d.history = []*block{b}, newHistory(0)
 	return d
 }
 
@@ -55,13 +54,13 @@ func (d *Doc) Len(at mesh.Vector) int {
 		return d.history.newestSum
 	}
 	v := viewOf(at)
-	return d.history.length(&v)
+	return d.whole.take(&d.history, &v).length
 }
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {
 	v := viewOf(at)
-	from, to = max(from, 0), min(to, d.history.length(&v))
+	from, to = max(from, 0), min(to, d.whole.take(&d.history, &v).length)
 	if from >= to {
 		return ""
 	}

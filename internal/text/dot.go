@@ -70,7 +70,10 @@ func (v *view) hasAny(ds dots) bool { return v.has(ds[0]) || v.has(ds[1]) || v.h
 // earliest keeps the first of the dots that it is shown, for each site.
 type earliest frontier
 
-var noEarliest = earliest{never, never, never, never}
+var (
+	noEarliest      = earliest{never, never, never, never}
+	settledEarliest = earliest{never, never, never, near}
+)
 
 func (e *earliest) note(d dot) {
 	if old := e[d&3]; old == never || old.after(d) {
@@ -91,6 +94,14 @@ var noLatest = latest{near, near, near, near}
 func (l *latest) note(d dot) {
 	if old := l[d&3]; d.real() && (old == near || d.after(old)) {
 		l[d&3] = d
+	}
+}
+
+func (l *latest) forget(v *view) {
+	for site, d := range l {
+		if v.has(d) {
+			l[site] = near
+		}
 	}
 }
 

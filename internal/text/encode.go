@@ -22,7 +22,7 @@ import (
 const (
 	format        = 1
 	recordsInPart = 1 << 17
-	bytesInPart   = 1 << 20
+	bytesInPart   = 1 << 19
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -126,18 +126,20 @@ func (f *Frozen) leafGroups() (groups [][]*leaf) {
 }
 
 func (f *Frozen) encodeNames() wire.Writer {
-	var w wire.Writer
+	d := drafts.Get().(*draft)
+	w := &d.columns[0]
 	for i := range f.names.count {
 		a := f.names.get(uint32(i + 1))
 		w.Text(a.Name)
 		w.Bool(a.Agent)
 	}
-	return pack([]wire.Writer{w})
+	return d.pack(0, 1)
 }
 
 // encodeRecords writes a site's edits after the first from, up to the first to.
 func (f *Frozen) encodeRecords(site mesh.Site, from, to uint64) wire.Writer {
-	columns := make([]wire.Writer, recordColumns)
+	out := drafts.Get().(*draft)
+	columns := &out.columns
 	for n := from + 1; n <= to; n++ {
 		d := dotOf(site, n)
 		rec := f.record(d)
@@ -151,7 +153,7 @@ func (f *Frozen) encodeRecords(site mesh.Site, from, to uint64) wire.Writer {
 			columns[colCopies].Uint(f.ageAndSite(copies[2]))
 		}
 	}
-	return pack(columns)
+	return out.pack(recordColumns, 0)
 }
 
 // ageAndSite is a small number for a real dot, and noSite for never.
@@ -164,29 +166,24 @@ func (f *Frozen) ageAndSite(d dot) uint64 {
 
 type leafEncoder struct {
 	*Frozen
-	columns [leafColumns]wire.Writer
+	*draft
 	recents recents
 	kind    int // of the last segment
 }
 
 func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
-	e := leafEncoder{Frozen: f, recents: noRecents()}
+	e := leafEncoder{Frozen: f, draft: drafts.Get().(*draft), recents: noRecents()}
 	for _, l := range leaves {
 		e.columns[colCounts].Count(len(l.segments))
 		for s, body := range l.all() {
 			e.segment(s, body)
 		}
 	}
-	return pack(e.columns[:])
+	return e.pack(colLive, leafColumns-colLive)
 }
 
-func flagsOf(s *segment) (flags int) {
-	for i, set := range [...]bool{s.is(head), s.del != never, s.is(glued), s.is(redeleted)} {
-		if set {
-			flags |= 1 << i
-		}
-	}
-	return flags
+func flagsOf(s *segment) int {
+	return bit(s.is(head))*flagHead | bit(s.del != never)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted
 }
 
 func rightColumn(flags int, left dot) int {

@@ -18,6 +18,7 @@ type Frozen struct {
 	blocks   []frozenBlock
 	measured mesh.Vector // the version at which the lengths hold
 	length   int
+	lease    *lease
 }
 
 type frozenBlock struct {
@@ -30,15 +31,25 @@ func (d *Doc) Freeze() *Frozen { return d.FreezeFor(d.version) }
 
 // FreezeFor is Freeze for a reader of one version, whose ranges are then quick to find.
 func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
-	d.generation++
 	v := viewOf(at)
-	lengths := d.history.surveyAt(&v)
-	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), sweep: d.sweep, measured: at, length: lengths.sum}
+	lengths := d.whole.take(&d.history, &v)
+	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
+	f.lease = d.generations.lease()
 	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
-		f.blocks[i] = frozenBlock{b.leaves, lengths.length(d.history.order[i])}
+		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i)}
 	}
 	return f
+}
+
+// Release says that f will not be read again, so that its Doc can stop copying. It is optional.
+func (f *Frozen) Release() { f.lease.released.Store(true) }
+
+func (f *Frozen) leasedBlocks() []frozenBlock {
+	if f.lease.released.Load() {
+		panic("text: a Frozen was read after its release")
+	}
+	return f.blocks
 }
 
 // Version counts the edits applied from each site.
@@ -49,7 +60,7 @@ func (f *Frozen) Horizon() mesh.Vector { return f.horizon }
 
 func (f *Frozen) leaves() iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
-		for _, b := range f.blocks {
+		for _, b := range f.leasedBlocks() {
 			for _, l := range b.leaves {
 				if !yield(l) {
 					return
@@ -86,7 +97,7 @@ func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
 func (f *Frozen) between(v *view, from, to int) iter.Seq2[*leaf, int] {
 	return func(yield func(*leaf, int) bool) {
 		start := 0
-		for _, b := range f.blocks {
+		for _, b := range f.leasedBlocks() {
 			if v.vector == f.measured && start+b.length <= from {
 				start += b.length
 				continue

@@ -7,34 +7,44 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// history knows the length of each of a node's children at every usable version.
+// history knows where each of a node's children ends at every usable version.
 //
-// A length is a constant plus the changes made by a prefix of each site's edits,
-// so each site has a log of them. A log is in pages that end with running
-// totals, and a query replays half a page at most.
+// An end is a constant plus the changes made by a prefix of each site's edits,
+// so each site has a log of them. A log is in pages that begin with running
+// totals, and a query (survey.go) replays part of one page.
 type history struct {
-	order      []child // in document order
-	free       []child
-	settled    []int32 // by child, as are the next two
-	newest     []int32
-	zeros      []int32
-	settledSum int
-	newestSum  int
-	logs       [mesh.Sites][]page
-	survey     survey
+	logs      [mesh.Sites][]page
+	order     []child  // in document order
+	ranks     []uint16 // by child; a retired one has the rank of the child that took it in
+	settled   ends
+	zeros     ends
+	newest    []int32 // lengths, by rank
+	newestSum int
+	revision  int // counts whatever spoils a survey
+	retired   []retiree
+	free      []child
 }
 
 // child names a leaf within its block, or a block. It stays the same as others come and go.
 type child uint16
 
+// retiree is a name that the logs use for no edit after a version.
+type retiree struct {
+	child   child
+	version mesh.Vector
+}
+
+// ends holds, for each child, a sum over it and all the children before it. Being
+// cumulative, it can be searched. Being by name, it keeps its order when a child splits.
+type ends []int32
+
 type page struct {
 	first      dot // the page is for dots from here to the next page's first
 	last       dot // the last that was added to it
 	events     []event
-	totals     []int32 // by child, up to the end of this page; only their sums must not overflow
-	sum        int     // of totals
-	exceptions []exception
+	before     ends        // of all the log's earlier events
 	upTo       mesh.Vector // at a version that includes this, no exception up to this page counts
+	exceptions []exception
 }
 
 type event struct {
@@ -54,73 +64,71 @@ type exception struct {
 
 func (x *exception) voidAt(v *view) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
 
-// adopt adds an empty child at a rank.
-func (h *history) adopt(rank int) child {
-	h.survey.valid = false
-	id := child(len(h.settled))
-	if last := len(h.free) - 1; last >= 0 {
-		id, h.free = h.free[last], h.free[:last]
-	} else {
-		h.settled, h.newest = append(h.settled, 0), append(h.newest, 0)
-		h.zeros = append(h.zeros, 0)
-		for _, log := range h.logs {
-			for i := range log {
-				log[i].widen()
-			}
-		}
+// newHistory starts from the children's lengths, and names them by their ranks.
+func newHistory(lengths ...int32) history {
+	n := len(lengths)
+	h := history{
+		order: make([]child, n), ranks: make([]uint16, n),
+		settled: make(ends, n), zeros: make(ends, n), newest: slices.Clone(lengths),
 	}
-	h.order = slices.Insert(h.order, rank, id)
-	return id
-}
-
-// widen makes room for one more child. Pages get unequal spare room,
-// or they would all need copying in the same call.
-func (p *page) widen() {
-	if n := len(p.totals); n == cap(p.totals) {
-		p.totals = roomy(p.totals, 1+int(p.first>>2)%(n/4+1))
+	for rank, length := range lengths {
+		h.newestSum += int(length)
+		h.order[rank], h.ranks[rank], h.settled[rank] = child(rank), uint16(rank), int32(h.newestSum)
 	}
-	p.totals = append(p.totals, 0)
-}
-
-// disown removes the child at a rank. It must be empty at every usable version,
-// so whatever the logs still say of it adds up to nothing, and its name can be used again.
-func (h *history) disown(rank int) {
-	h.free = append(h.free, h.order[rank])
-	h.order = slices.Delete(h.order, rank, rank+1)
+	return h
 }
 
 // add logs a change by a site's newest edit.
-func (h *history) add(d dot, c child, delta int) {
+func (h *history) add(d dot, rank, delta int) {
 	p := h.lastPage(d)
-	if s := &h.survey; s.valid && &s.totals[d.site()][0] == &p.totals[0] {
-		s.rest[c] -= int32(delta) // It shares these totals, but its version lacks the newest edit.
-	}
 	p.last = d
-	p.put(len(p.events), d, c, delta)
-	p.totals[c] += int32(delta)
-	p.sum += delta
-	h.newest[c] += int32(delta)
+	p.put(len(p.events), d, h.order[rank], delta)
+	h.newest[rank] += int32(delta)
 	h.newestSum += delta
 }
 
-// except logs an exception by a site's newest edit.
-func (h *history) except(x exception, now mesh.Vector) { h.lastPage(x.dot).except(x, now) }
+// except logs a change by a site's newest edit that the earlier, concurrent edits made too.
+func (h *history) except(d dot, earlier dots, rank, delta int, now mesh.Vector) {
+	h.lastPage(d).except(exception{d, [2]dot(earlier[:]), h.order[rank], int32(delta)}, now)
+}
 
 // lastPage returns the page for a site's newest dot. Pages grow with the number of
-// children, which keeps their totals a fixed share of the memory.
+// children, which bounds their totals' share of the memory.
 func (h *history) lastPage(d dot) *page {
 	log := &h.logs[d.site()]
 	if len(*log) == 0 {
-		*log = []page{{first: d, last: d, totals: slices.Clone(h.zeros)}}
+		*log = []page{{first: d, last: d, before: slices.Clone(h.zeros)}}
 	}
 	p := &(*log)[len(*log)-1]
-	if len(p.events)+len(p.exceptions) < 128+len(h.order) || p.last == d {
+	if len(p.events)+len(p.exceptions) < 128+len(h.order)/2 || p.last == d {
 		return p
 	}
-	next := page{first: d, last: d, events: p.events[:0], totals: slices.Clone(p.totals), sum: p.sum, upTo: p.upTo}
+	next := page{first: d, last: d, events: p.events[:0], before: p.roomyEnds(), upTo: p.upTo}
+	h.fold(next.before, p.events)
 	p.events = slices.Clone(p.events)
 	*log = append(*log, next)
 	return &(*log)[len(*log)-1]
+}
+
+// roomyEnds copies p.before. Pages get unequal spare room, or they would all outgrow it in the same call.
+func (p *page) roomyEnds() ends {
+	return roomy(p.before, 1+int(p.last>>2)%(len(p.before)/4+1))
+}
+
+// fold adds events to e.
+func (h *history) fold(e ends, events []event) {
+	if len(events) == 0 {
+		return
+	}
+	deltas := append(make([]int32, 0, 128), h.zeros[:len(h.order)]...)
+	for _, x := range events {
+		deltas[h.ranks[x.child]] += int32(x.delta)
+	}
+	var sum int32
+	for rank, c := range h.order {
+		sum += deltas[rank]
+		e[c] += sum
+	}
 }
 
 // put adds to the change that edit d made to c. The edit's events end at index end.
@@ -161,27 +169,28 @@ func (p *page) except(x exception, now mesh.Vector) {
 	p.exceptions = slices.Insert(p.exceptions, end, x)
 }
 
-// pageOf finds the page for d in a log that is not empty.
-func pageOf(log []page, d dot) int {
-	if last := len(log) - 1; !log[last].first.after(d) {
-		return last
-	}
-	i := 0
+// pageOf finds the page for d in a log that is not empty. It has no branch that
+// waits for memory, so the searches of the three logs overlap.
+func pageOf(log []page, d dot) (i int) {
 	for n := len(log); n > 1; n -= n / 2 {
-		if !log[i+n/2].first.after(d) {
-			i += n / 2
-		}
+		i += n / 2 &^ int(int32(d-log[i+n/2].first)>>31)
 	}
 	return i
 }
 
-// through counts the events up to and including d. It starts from a guess,
-// since each step of a bisection would miss the cache.
-func (p *page) through(d dot) int {
-	i := len(p.events)
-	if d-p.first < p.last-p.first {
-		i = i * int(d-p.first) / int(p.last-p.first)
+// guess is roughly how many of the events are up to d, found without reading them.
+func (p *page) guess(d dot) int {
+	if !p.last.after(d) {
+		return len(p.events)
+	} else if !d.after(p.first) {
+		return 0
 	}
+	return min(len(p.events), len(p.events)*int(d-p.first)/int(p.last-p.first))
+}
+
+// through counts the events up to and including d. Each step of a bisection would miss the cache.
+func (p *page) through(d dot) int {
+	i := p.guess(d)
 	for i < len(p.events) && !p.events[i].dot.after(d) {
 		i++
 	}
@@ -191,139 +200,73 @@ func (p *page) through(d dot) int {
 	return i
 }
 
-// replay adds to lengths the difference between a log at d, which is on page i,
-// and the nearer end of that page. It returns the page that ends there.
-// A plain scan beats bisecting first: these events are seldom in the cache.
-func replay(log []page, i int, d dot, lengths []int32) (base *page, sum int) {
-	p := &log[i]
-	if i > 0 && d-p.first < (p.last-p.first)/2 {
-		for _, e := range p.events {
-			if e.dot.after(d) {
-				break
-			}
-			lengths[e.child] += int32(e.delta)
-			sum += int(e.delta)
-		}
-		return &log[i-1], sum
-	}
-	events := p.events
-	for k := len(events) - 1; k >= 0 && events[k].dot.after(d); k-- {
-		e := events[k]
-		lengths[e.child] -= int32(e.delta)
-		sum -= int(e.delta)
-	}
-	return p, sum
-}
-
-// exceptionsAt visits the exceptions of these pages that count at v. There are few:
-// v must have one of two concurrent edits and lack the other.
-func exceptionsAt(pages []page, v *view, visit func(*exception)) {
-	for i := len(pages) - 1; i >= 0 && !v.vector.Includes(pages[i].upTo); i-- {
-		for k := range pages[i].exceptions {
-			x := &pages[i].exceptions[k]
-			if !v.has(x.dot) {
-				break
-			}
-			if !x.voidAt(v) {
-				visit(x)
-			}
-		}
-	}
-}
-
-// survey is the children's lengths at one version: each is the sum of its entries in rest and totals.
-// A history keeps its last, since an edit asks about its base at least twice.
-type survey struct {
-	at     mesh.Vector
-	valid  bool
-	sum    int
-	rest   []int32
-	totals [mesh.Sites][]int32
-}
-
-func (s *survey) length(c child) int {
-	return int(s.rest[c] + s.totals[0][c] + s.totals[1][c] + s.totals[2][c])
-}
-
-func (h *history) surveyAt(v *view) *survey {
-	s := &h.survey
-	if s.valid && s.at == v.vector {
-		return s
-	}
-	s.at, s.valid, s.sum, s.rest = v.vector, true, h.settledSum, append(s.rest[:0], h.settled...)
-	for site, log := range h.logs {
-		if s.totals[site] = h.zeros; len(log) == 0 {
-			continue
-		}
-		i := pageOf(log, v.last[site])
-		p, sum := replay(log, i, v.last[site], s.rest)
-		s.totals[site], s.sum = p.totals, s.sum+p.sum+sum
-		exceptionsAt(log[:i+1], v, func(x *exception) {
-			s.rest[x.child] += x.delta
-			s.sum += int(x.delta)
-		})
-	}
-	return s
-}
-
-// length is the length of all the children together at v.
-func (h *history) length(v *view) int { return h.surveyAt(v).sum }
-
-// seek finds the child that holds code point k of the text at v. It also returns
-// k's index in that child, and how much of the newest text comes before it.
-func (h *history) seek(v *view, k int) (rank, rest, newest int) {
-	if len(h.order) == 1 {
-		return 0, k, 0
-	}
-	s := h.surveyAt(v)
-	lengths, totals, n := s.rest, &s.totals, len(s.rest) // s.length, without its bounds checks
-	t0, t1, t2, now := totals[0][:n], totals[1][:n], totals[2][:n], h.newest[:n]
-	for rank, c := range h.order {
-		length := int(lengths[c] + t0[c] + t1[c] + t2[c])
-		if k < length {
-			return rank, k, newest
-		}
-		k -= length
-		newest += int(now[c])
-	}
-	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
-}
-
 // newestBefore is how much of the newest text comes before the child at a rank.
-func (h *history) newestBefore(rank int) (n int) {
-	for _, c := range h.order[:rank] {
-		n += int(h.newest[c])
+func (h *history) newestBefore(rank int) int { return total(h.newest[:rank]) }
+
+// initialEnd is where the child at a rank ended before all that the logs hold.
+func (h *history) initialEnd(rank int) int32 {
+	if rank < 0 {
+		return 0
 	}
-	return n
+	c := h.order[rank]
+	end := h.settled[c]
+	for _, log := range h.logs {
+		if len(log) > 0 {
+			end += log[0].before[c]
+		}
+	}
+	return end
 }
 
-// forget drops the events that every usable version includes.
-func (h *history) forget(horizon *view) {
-	h.survey = survey{rest: h.survey.rest}
-	for site := range h.logs {
-		log := h.logs[site]
-		if len(log) == 0 {
-			continue
+// join merges the child at a rank with the one before it. The logs stay as they are.
+func (h *history) join(rank int, now mesh.Vector) {
+	h.revision++
+	h.retired = append(h.retired, retiree{h.order[rank-1], now})
+	h.newest[rank] += h.newest[rank-1]
+	h.order, h.newest = slices.Delete(h.order, rank-1, rank), slices.Delete(h.newest, rank-1, rank)
+	for c, r := range h.ranks {
+		if int(r) >= rank {
+			h.ranks[c]--
 		}
-		n := 0
-		for ; ; n++ {
-			p := &log[n]
-			p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(horizon) })
-			if n+1 == len(log) || !horizon.has(log[n+1].first) || len(p.exceptions) > 0 {
-				break
-			}
-		}
-		log = slices.Delete(log, 0, n)
-		// The first page is only ever read from its end, so it can lose its start.
-		p := &log[0]
-		p.events = slices.Delete(p.events, 0, p.through(horizon.last[site]))
-		if len(log) == 1 && len(p.events)+len(p.exceptions) == 0 {
-			for c, total := range p.totals {
-				h.settled[c] += total
-			}
-			h.settledSum += p.sum
-			log = nil
-		}
-		h.logs[site] = log
 	}
+}
+
+// forget drops the events that every usable version includes, and frees the names that only they used.
+func (h *history) forget(horizon *view) {
+	h.revision++
+	wholly := true
+	for site, log := range h.logs {
+		if len(log) > 0 {
+			log = h.trim(log, horizon, horizon.last[site])
+			h.logs[site], wholly = log, wholly && (len(log) < 2 || !horizon.has(log[1].first))
+		}
+	}
+	for wholly && len(h.retired) > 0 && horizon.vector.Includes(h.retired[0].version) {
+		h.free, h.retired = append(h.free, h.retired[0].child), h.retired[1:]
+	}
+}
+
+// trim drops a log's events up to d, or up to an exception that still counts somewhere.
+func (h *history) trim(log []page, horizon *view, d dot) []page {
+	n := 0
+	for ; ; n++ {
+		p := &log[n]
+		p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(horizon) })
+		if n+1 == len(log) || log[n+1].first.after(d) || len(p.exceptions) > 0 {
+			break
+		}
+	}
+	log = slices.Delete(log, 0, n)
+	p := &log[0]
+	if n := p.through(d); n > 0 {
+		h.fold(p.before, p.events[:n])
+		p.first, p.events = p.events[n-1].dot, slices.Delete(p.events, 0, n)
+	}
+	if len(log) > 1 || len(p.events)+len(p.exceptions) > 0 {
+		return log
+	}
+	for c, end := range p.before {
+		h.settled[c] += end
+	}
+	return nil
 }

@@ -1,10 +1,5 @@
 package text
 
-import (
-	"slices"
-	"unicode/utf8"
-)
-
 // leaf is a stretch of the document: segments in order, and their bodies end to end.
 type leaf struct {
 	segments []segment
@@ -22,7 +17,11 @@ type floors struct {
 	parent earliest // of the right origins of glued heads, and the left origins of the rest
 }
 
-var noFloors = floors{noEarliest, noEarliest, noEarliest}
+var (
+	noFloors = floors{noEarliest, noEarliest, noEarliest}
+	// Every base has a settled segment, so no search passes over a stretch with one.
+	settledFloors = floors{settledEarliest, settledEarliest, settledEarliest}
+)
 
 func (f *floors) note(s *segment, body []byte) {
 	f.ins.note(s.ins)
@@ -69,18 +68,9 @@ func (l *leaf) clone(owner generation) *leaf {
 	return &c
 }
 
-// roomy copies s, with room for n more items and whatever the allocator adds.
-// Doubling, as append does, would cost a document megabytes.
-func roomy[T any](s []T, n int) []T { return append(slices.Grow([]T(nil), len(s)+n), s...) }
-
-// widen opens n items at index i.
-func widen[T any](s []T, i, n int) []T {
-	if len(s)+n > cap(s) {
-		s = roomy(s, n+len(s)/32)
-	}
-	s = s[:len(s)+n]
-	copy(s[i+n:], s[i:])
-	return s
+func (l *leaf) prefetch() {
+	prefetch(l.segments)
+	prefetch(l.data)
 }
 
 // cut splits the segment at p after k code points, unless that is its end.
@@ -111,21 +101,15 @@ func (l *leaf) insert(p *place, s segment, left, right dot, text string, limit i
 	copy(l.data[p.offset+pairSize:], text)
 	l.floors.note(&s, l.data[p.offset:])
 	l.touched.note(s.ins)
+	p.offset += pairSize + len(text)
 
-	pieces := make([]segment, 0, 4)
-	for ; text != ""; s.bits = 0 {
-		n := min(len(text), limit)
-		for n < len(text) && !utf8.RuneStart(text[n]) {
-			n--
-		}
-		s.size = uint16(s.textAt() + n)
-		s.bits |= uint16(countRunes(s.text(l.data[p.offset:])))
-		pieces, text = append(pieces, s), text[n:]
-		p.offset += int(s.size)
-		length += s.length()
-	}
+	pieces := appendSegments(make([]segment, 0, 4), s.ins, text, limit)
+	pieces[0].size, pieces[0].bits = pieces[0].size+pairSize, pieces[0].bits|s.bits
 	l.segments = widen(l.segments, p.segment, len(pieces))
 	p.segment += copy(l.segments[p.segment:], pieces)
+	for i := range pieces {
+		length += pieces[i].length()
+	}
 	l.newest += length
 	return length
 }

@@ -24,9 +24,17 @@ func TestAgreesWithModel(t *testing.T) {
 		t.Run(fmt.Sprint(lane), func(t *testing.T) {
 			t.Parallel()
 			for seed := lane; seed < *seeds; seed += lanes {
-				runHistory(t, *firstSeed+seed)
+				runHistory(t, *firstSeed+seed, func(*shape) {})
 			}
 		})
+	}
+}
+
+// With leaves this small, most inserts are pastes.
+func TestPastesAgreeWithModel(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 8 {
+		runHistory(t, *firstSeed+seed, func(s *shape) { s.segmentBytes, s.leafBytes = 4, 12 })
 	}
 }
 
@@ -55,7 +63,7 @@ type site struct {
 // habits vary from seed to seed, so that some histories crowd one spot, some lag, and so on.
 type habits struct{ spots, longest, deletes, retries, delivery, settling, staleness int }
 
-func runHistory(t *testing.T, seed uint64) {
+func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
 	finished := false
 	defer func() {
 		if !finished {
@@ -63,6 +71,7 @@ func runHistory(t *testing.T, seed uint64) {
 		}
 	}()
 	w := newWorld(t, seed)
+	reshape(&w.shape)
 	defer w.readers.Wait()
 	for range w.pick(30, 60, 60, 120, 300) {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -175,6 +184,9 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 		w.Fatalf("length at %v is %d, want %d", e.Base, got, want)
 	}
 	before := w.sites[s].text
+	if e.Key%3 == 0 {
+		d.Freeze().Release() // must not free what other readers hold
+	}
 	change, overlap := d.Apply(e), m.apply(e)
 	want := m.text(m.version)
 	w.sites[s].text = want
@@ -257,6 +269,13 @@ func (w *world) read(s mesh.Site) {
 		}
 	}
 	w.readers.Go(recheck)
+	brief := d.Freeze()
+	w.readers.Go(func() {
+		defer brief.Release()
+		if !bytes.Equal(brief.Encode(), encoded) {
+			w.Error("a Frozen changed before its release")
+		}
+	})
 	w.later = append(w.later, recheck)
 }
 

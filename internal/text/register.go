@@ -36,8 +36,8 @@ type copySet struct {
 
 func (r *register) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
 
-func (r *register) setRecord(d dot, rec record, now generation) {
-	r.records[d.site()].set(uint32(d>>2), rec, now)
+func (r *register) setRecord(d dot, rec record, g *generations) {
+	r.records[d.site()].set(uint32(d>>2), rec, g)
 }
 
 // copiesOf lists the edit that inserted under dot d, and its concurrent copies.
@@ -64,7 +64,7 @@ func (r *register) includes(v *view, d dot) bool {
 	return v.has(d) || r.copies.count > 0 && v.hasAny(r.copiesOf(d))
 }
 
-func (r *register) setCopies(ds dots, version mesh.Vector, now generation) {
+func (r *register) setCopies(ds dots, version mesh.Vector, g *generations) {
 	first := ds[0]
 	set := copySet{dots: ds, author: r.authorOf(first)}
 	if r.copies.count > 0 {
@@ -73,14 +73,14 @@ func (r *register) setCopies(ds dots, version mesh.Vector, now generation) {
 	set.upTo[first.site()] = max(set.upTo[first.site()], version[first.site()]-first.age(version))
 	rec := r.record(first)
 	rec.who = r.copies.end()<<recordFlags | wasCopied | rec.who&overlapped
-	r.copies.push(set, now)
-	r.setRecord(first, rec, now)
+	r.copies.push(set, g)
+	r.setRecord(first, rec, g)
 }
 
-func (r *register) markOverlap(d dot, now generation) {
+func (r *register) markOverlap(d dot, g *generations) {
 	if rec := r.record(d); rec.who != 0 && rec.who&overlapped == 0 {
 		rec.who |= overlapped
-		r.setRecord(d, rec, now)
+		r.setRecord(d, rec, g)
 	}
 }
 

@@ -2,7 +2,6 @@ package text
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"unicode/utf8"
 )
 
@@ -19,6 +18,9 @@ type segment struct {
 	size     uint16 // of the body, in bytes
 	bits     uint16 // length in code points, and flags
 }
+
+// fence is one that has lost its dot.
+var fence = segment{ins: near, del: never}
 
 const (
 	maxLength = 1<<10 - 1
@@ -109,17 +111,23 @@ func byteOffset(text []byte, length, k int) int {
 	return len(text)
 }
 
-// countRunes takes valid UTF-8, and so can count eight bytes at a time.
+// countRunes takes a segment's worth of valid UTF-8, and counts its continuation bytes in eight lanes.
 func countRunes(text []byte) int {
 	n := len(text)
-	for ; len(text) >= 8; text = text[8:] {
-		w := binary.LittleEndian.Uint64(text)
-		n -= bits.OnesCount64(w &^ (w << 1) & 0x8080808080808080)
+	var lanes uint64
+	for ; len(text) >= 32; text = text[32:] {
+		lanes += continuations(text) + continuations(text[8:]) + continuations(text[16:]) + continuations(text[24:])
+	}
+	for ; lanes != 0; lanes >>= 8 {
+		n -= int(byte(lanes))
 	}
 	for _, b := range text {
-		if !utf8.RuneStart(b) {
-			n--
-		}
+		n -= bit(!utf8.RuneStart(b))
 	}
 	return n
+}
+
+func continuations(b []byte) uint64 {
+	w := binary.LittleEndian.Uint64(b)
+	return w &^ (w << 1) >> 7 & 0x0101010101010101
 }

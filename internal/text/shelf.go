@@ -2,10 +2,6 @@ package text
 
 import "slices"
 
-// generation counts a Doc's freezes. Whatever bears an older generation may be
-// shared with a Frozen, and is copied before it is changed.
-type generation uint64
-
 const shelfPageSize = 512
 
 // shelf is an array that grows at one end, shrinks at the other, and is cheap
@@ -28,19 +24,19 @@ func (s *shelf[T]) get(i uint32) T {
 	return s.pages[i/shelfPageSize].items[i%shelfPageSize]
 }
 
-func (s *shelf[T]) set(i uint32, item T, now generation) {
+func (s *shelf[T]) set(i uint32, item T, g *generations) {
 	i = (i - s.first) & dotMask
 	p := &s.pages[i/shelfPageSize]
-	if p.owner != now {
-		p.items, p.owner = slices.Clone(p.items), now
+	if !g.owns(p.owner) {
+		p.items, p.owner = slices.Clone(p.items), g.now
 	}
 	p.items[i%shelfPageSize] = item
 }
 
 // push needs no copy, since a frozen shelf does not look past its own end.
-func (s *shelf[T]) push(item T, now generation) {
+func (s *shelf[T]) push(item T, g *generations) {
 	if s.count%shelfPageSize == 0 {
-		s.pages = append(s.pages, shelfPage[T]{owner: now})
+		s.pages = append(s.pages, shelfPage[T]{owner: g.now})
 	}
 	p := &s.pages[len(s.pages)-1]
 	if len(p.items) == cap(p.items) && s.count >= 32 {

@@ -9,11 +9,11 @@ import (
 )
 
 // tally is the part of a history that some leaves account for. Histories are
-// derived from segments through tallies, and never stored.
+// derived from segments or from each other through tallies, and never stored.
 type tally struct {
 	horizon    view
 	now        mesh.Vector
-	settled    []int // by child
+	settled    []int32 // by child
 	changes    [mesh.Sites][]change
 	exceptions []exception
 	spare      []change
@@ -63,9 +63,37 @@ func (d *Doc) tally(leaves ...*leaf) *tally {
 	return t
 }
 
+// tallyPart accounts for a range of a history's children. Its logs are much shorter than their segments.
+func (d *Doc) tallyPart(h *history, from, to int) *tally {
+	t := d.newTally()
+	for rank := from; rank < to; rank++ {
+		t.settled = append(t.settled, h.initialEnd(rank)-h.initialEnd(rank-1))
+	}
+	inPart := func(c child) (child, bool) {
+		rank := int(h.ranks[c])
+		return child(rank - from), from <= rank && rank < to
+	}
+	for _, log := range h.logs {
+		for _, p := range log {
+			for _, e := range p.events {
+				if c, ok := inPart(e.child); ok {
+					t.note(e.dot, c, int(e.delta))
+				}
+			}
+			for _, x := range p.exceptions {
+				if c, ok := inPart(x.child); ok && !x.voidAt(&t.horizon) {
+					t.exceptions = append(t.exceptions, exception{x.dot, x.unless, c, x.delta})
+				}
+			}
+		}
+	}
+	t.sort()
+	return t
+}
+
 func (t *tally) note(d dot, c child, delta int) {
 	if t.horizon.has(d) {
-		t.settled[c] += delta
+		t.settled[c] += int32(delta)
 		return
 	}
 	t.changes[d.site()] = append(t.changes[d.site()], change{uint32(d.age(t.now)), c, int32(delta)})
@@ -73,7 +101,7 @@ func (t *tally) note(d dot, c child, delta int) {
 
 func (t *tally) noteAll(ds dots, c child, delta int) {
 	if t.horizon.hasAny(ds) {
-		t.settled[c] += delta
+		t.settled[c] += int32(delta)
 		return
 	}
 	t.note(ds[0], c, delta)
@@ -87,7 +115,7 @@ func (t *tally) noteAll(ds dots, c child, delta int) {
 // include adds all of u as one more child.
 func (t *tally) include(u *tally) {
 	c := child(len(t.settled))
-	t.settled = append(t.settled, u.settledSum())
+	t.settled = append(t.settled, int32(total(u.settled)))
 	for site, changes := range u.changes {
 		for _, x := range changes {
 			t.changes[site] = append(t.changes[site], change{x.age, c, x.delta})
@@ -97,13 +125,6 @@ func (t *tally) include(u *tally) {
 		x.child = c
 		t.exceptions = append(t.exceptions, x)
 	}
-}
-
-func (t *tally) settledSum() (n int) {
-	for _, length := range t.settled {
-		n += length
-	}
-	return n
 }
 
 func (t *tally) dot(site int, x change) dot {
@@ -150,90 +171,15 @@ func (t *tally) oldestFirst(changes []change, ages uint64) []change {
 }
 
 // history builds the history of t's children.
-func (t *tally) history() (h history) {
-	for c, n := range t.settled {
-		h.adopt(c)
-		h.settled[c], h.newest[c] = int32(n), int32(n)
-		h.settledSum += n
-		h.newestSum += n
-	}
+func (t *tally) history() history {
+	h := newHistory(t.settled...)
 	for site, changes := range t.changes {
 		for _, x := range changes {
-			h.add(t.dot(site, x), x.child, int(x.delta))
+			h.add(t.dot(site, x), int(x.child), int(x.delta))
 		}
 	}
 	for _, x := range t.exceptions {
-		h.pageFor(x.dot).except(x, t.now)
-	}
-	for _, log := range h.logs {
-		for i := 1; i < len(log); i++ {
-			log[i].upTo = log[i].upTo.Join(log[i-1].upTo)
-		}
+		h.amend(x, t.now)
 	}
 	return h
-}
-
-func (h *history) pageFor(d dot) *page {
-	if log := h.logs[d.site()]; len(log) > 0 {
-		return &log[pageOf(log, d)]
-	}
-	return h.lastPage(d)
-}
-
-// move credits all that t accounts for to one child instead of another.
-// It costs a little for each change and for each page, but never reads a whole log.
-func (h *history) move(t *tally, from, to child) {
-	h.survey.valid = false
-	moved := int32(t.settledSum())
-	h.settled[from] -= moved
-	h.settled[to] += moved
-	for site := range t.changes {
-		moved += h.moveChanges(t, site, from, to)
-	}
-	h.newest[from] -= moved
-	h.newest[to] += moved
-	for _, x := range t.exceptions {
-		p := h.pageFor(x.dot)
-		p.except(exception{x.dot, x.unless, from, -x.delta}, t.now)
-		p.except(exception{x.dot, x.unless, to, x.delta}, t.now)
-	}
-}
-
-func (h *history) moveChanges(t *tally, site int, from, to child) (moved int32) {
-	changes := t.changes[site]
-	if len(changes) == 0 {
-		return 0
-	}
-	first := t.dot(site, changes[0])
-	h.pageFor(first) // changes that cancelled out may have left no page
-	log := h.logs[site]
-	for i := pageOf(log, first); i < len(log); i++ {
-		p := &log[i]
-		for len(changes) > 0 && (i+1 == len(log) || log[i+1].first.after(t.dot(site, changes[0]))) {
-			x := changes[0]
-			for changes = changes[1:]; len(changes) > 0 && changes[0].age == x.age; changes = changes[1:] {
-				x.delta += changes[0].delta
-			}
-			p.move(t.dot(site, x), from, to, int(x.delta))
-			moved += x.delta
-		}
-		p.totals[from] -= moved
-		p.totals[to] += moved
-	}
-	return moved
-}
-
-func (p *page) move(d dot, from, to child, delta int) {
-	if delta == 0 {
-		return
-	}
-	end := p.through(d)
-	for i := end - 1; i >= 0 && p.events[i].dot == d; i-- {
-		if e := &p.events[i]; e.child == from && int(e.delta) == delta {
-			e.child = to
-			return
-		}
-	}
-	p.put(end, d, from, -delta)
-	p.put(p.through(d), d, to, delta)
 }

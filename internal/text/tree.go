@@ -32,12 +32,10 @@ type block struct {
 	floors  floors
 }
 
-// newBlock also returns the block's tally, for the history above it.
-func (d *Doc) newBlock(leaves []*leaf) (*block, *tally) {
-	t := d.tally(leaves...)
-	b := &block{leaves: slices.Clone(leaves), owner: d.generation, history: t.history()}
+func (d *Doc) newBlock(leaves []*leaf, t *tally) *block {
+	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history()}
 	b.summarize()
-	return b, t
+	return b
 }
 
 func (b *block) summarize() {
@@ -45,6 +43,14 @@ func (b *block) summarize() {
 	for _, l := range b.leaves {
 		b.floors.absorb(&l.floors)
 	}
+}
+
+func (b *block) prefetch() {
+	prefetch(b.history.order)
+	prefetch(b.history.ranks)
+	prefetch(b.history.settled)
+	prefetch(b.history.newest)
+	prefetch(b.leaves)
 }
 
 // address names a leaf by its block's rank and its own.
@@ -59,8 +65,8 @@ func (d *Doc) leafAt(a address) *leaf { return d.blocks[a.block].leaves[a.leaf] 
 // ownBlock returns a block whose list of leaves may be changed.
 func (d *Doc) ownBlock(rank int) *block {
 	b := d.blocks[rank]
-	if b.owner != d.generation {
-		b.leaves, b.owner = slices.Clone(b.leaves), d.generation
+	if !d.generations.owns(b.owner) {
+		b.leaves, b.owner = slices.Clone(b.leaves), d.generations.now
 	}
 	return b
 }
@@ -68,64 +74,70 @@ func (d *Doc) ownBlock(rank int) *block {
 // ownLeaf returns a leaf that may be changed.
 func (d *Doc) ownLeaf(a address) *leaf {
 	l := d.leafAt(a)
-	if l.owner != d.generation {
-		l = l.clone(d.generation)
+	if !d.generations.owns(l.owner) {
+		l = l.clone(d.generations.now)
 		d.ownBlock(a.block).leaves[a.leaf] = l
 	}
 	return l
 }
 
-// splitLeaf divides an overfull leaf, and then its block if need be.
-func (d *Doc) splitLeaf(a address) {
+// splitLeaf divides a leaf that is overfull or takes a paste, and then its block if need be.
+func (d *Doc) splitLeaf(a address, p paste) {
 	b := d.ownBlock(a.block)
-	pieces := d.divide(b.leaves[a.leaf])
+	l := b.leaves[a.leaf]
+	pieces := slices.Concat(
+		d.divide(l.segments[:p.at.segment], l.data[:p.at.offset]), p.leaves,
+		d.divide(l.segments[p.at.segment:], l.data[p.at.offset:]))
 	b.leaves = slices.Replace(b.leaves, a.leaf, a.leaf+1, pieces...)
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
-	if len(b.leaves) > d.shape.blockLeaves {
-		d.splitBlock(a.block)
+	if len(pieces) > d.shape.blockLeaves {
+		d.splitBlock(a.block, func(from, to int) *tally { return d.tally(b.leaves[from:to]...) })
 		return
 	}
-	for i := 1; i < len(pieces); i++ {
+	for i := len(pieces) - 1; i > 0; i-- {
 		t := d.tally(pieces[i])
-		b.history.move(t, b.history.order[a.leaf], b.history.adopt(a.leaf+i))
+		b.history.split(a.leaf, t)
 		tallies.Put(t)
+	}
+	if len(b.leaves) > d.shape.blockLeaves {
+		d.splitBlock(a.block, func(from, to int) *tally { return d.tallyPart(&b.history, from, to) })
 	}
 }
 
-// divide cuts a leaf into pieces that are about half full.
-func (d *Doc) divide(l *leaf) (pieces []*leaf) {
-	const shared generation = 0 // no Doc's, so a piece is copied before it is changed
-	for segments, data := l.segments, l.data; len(segments) > 0; {
+// divide makes leaves that are about half full.
+func (d *Doc) divide(segments []segment, data []byte) (pieces []*leaf) {
+	for len(segments) > 0 {
 		n, size := len(segments), len(data)
 		if d.shape.fill(n, size) > 75 {
 			for n, size = 0, 0; n < len(segments) && 2*n < d.shape.leafSegments && 2*size < d.shape.leafBytes; n++ {
 				size += int(segments[n].size)
 			}
 		}
-		pieces = append(pieces, newLeaf(segments[:n:n], data[:size:size], shared))
+		pieces = append(pieces, newLeaf(segments[:n:n], data[:size:size], borrowed))
 		segments, data = segments[n:], data[size:]
 	}
 	// The pieces of a large paste share its memory until they are edited or settle.
 	if len(pieces) <= 3 {
 		for i := range pieces {
-			pieces[i] = pieces[i].clone(d.generation)
+			pieces[i] = pieces[i].clone(d.generations.now)
 		}
 	}
 	return pieces
 }
 
 // splitBlock divides a block into blocks that are half full, and gives each a new history.
-func (d *Doc) splitBlock(rank int) {
+func (d *Doc) splitBlock(rank int, tallyOf func(from, to int) *tally) {
 	leaves := d.blocks[rank].leaves
 	count := 2 * len(leaves) / d.shape.blockLeaves
 	blocks := make([]*block, count)
-	for i := range blocks {
-		var t *tally
-		blocks[i], t = d.newBlock(leaves[i*len(leaves)/count : (i+1)*len(leaves)/count])
+	for i := count - 1; i >= 0; i-- {
+		from, to := i*len(leaves)/count, (i+1)*len(leaves)/count
+		t := tallyOf(from, to)
+		blocks[i] = d.newBlock(leaves[from:to], t)
 		if i > 0 {
-			d.history.move(t, d.history.order[rank], d.history.adopt(rank+i))
+			d.history.split(rank, t)
 		}
 		tallies.Put(t)
 	}
@@ -157,16 +169,11 @@ func (d *Doc) joinLeaves(a address) bool {
 		return false
 	}
 	b := d.ownBlock(a.block)
-	t := d.tally(r)
-	b.history.move(t, b.history.order[a.leaf], b.history.order[before.leaf])
-	b.history.disown(a.leaf)
-	tallies.Put(t)
+	b.history.join(a.leaf, d.version)
 
-	segments := l.segments
-	if last := len(segments) - 1; segments[last].length() == 0 && !segments[last].ins.real() && !r.segments[0].ins.real() {
-		segments = segments[:last] // a fence is of no use before settled text
-	}
-	joined := newLeaf(slices.Concat(segments, r.segments), slices.Concat(l.data, r.data), d.generation)
+	out := packer{roomy(l.segments, len(r.segments)), roomy(l.data, len(r.data)), d.shape.segmentBytes}
+	out.addAll(r.segments, r.data)
+	joined := newLeaf(out.segments, out.data, d.generations.now)
 	b.leaves = slices.Replace(b.leaves, before.leaf, a.leaf+1, joined)
 	return true
 }
@@ -176,13 +183,10 @@ func (d *Doc) joinBlocks(rank int) bool {
 	if rank == 0 || 2*(len(d.blocks[rank-1].leaves)+len(d.blocks[rank].leaves)) > d.shape.blockLeaves {
 		return false
 	}
-	t := d.tally(d.blocks[rank].leaves...)
-	d.history.move(t, d.history.order[rank], d.history.order[rank-1])
-	d.history.disown(rank)
+	d.history.join(rank, d.version)
+	leaves := slices.Concat(d.blocks[rank-1].leaves, d.blocks[rank].leaves)
+	t := d.tally(leaves...)
+	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, d.newBlock(leaves, t))
 	tallies.Put(t)
-
-	joined, t := d.newBlock(slices.Concat(d.blocks[rank-1].leaves, d.blocks[rank].leaves))
-	tallies.Put(t)
-	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, joined)
 	return true
 }

@@ -1,0 +1,46 @@
+package text
+
+import (
+	"slices"
+	"unsafe"
+)
+
+// roomy copies s, with room for n more items and whatever the allocator adds.
+// Doubling, as append does, would cost a document megabytes.
+func roomy[T any](s []T, n int) []T { return append(slices.Grow([]T(nil), len(s)+n), s...) }
+
+// widen opens n items at index i.
+func widen[T any](s []T, i, n int) []T {
+	if len(s)+n > cap(s) {
+		s = roomy(s, n+len(s)/32)
+	}
+	s = s[:len(s)+n]
+	copy(s[i+n:], s[i:])
+	return s
+}
+
+// snug gives back spare room, if there is enough to be worth a copy.
+func snug[T any](s []T) []T {
+	if cap(s)-len(s) > len(s)/6+8 {
+		return roomy(s, 0)
+	}
+	return s
+}
+
+// prefetch asks for the start of s all at once. An edit reads a dozen short arrays that are
+// seldom in the cache, and would otherwise wait for their lines one after another.
+func prefetch[T any](s []T) {
+	if len(s) > 0 {
+		touch(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), min(4096, len(s)*int(unsafe.Sizeof(s[0])))))
+	}
+}
+
+// touch reads a byte of each cache line. Inlined, it would be optimized away.
+//
+//go:noinline
+func touch(b []byte) (sum byte) {
+	for i := 0; i < len(b); i += 64 {
+		sum += b[i]
+	}
+	return sum + b[len(b)-1]
+}

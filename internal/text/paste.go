@@ -1,0 +1,56 @@
+package text
+
+import (
+	"slices"
+	"unicode/utf8"
+	"unsafe"
+)
+
+// pasteChunk is how much of a paste one goroutine counts at a time.
+const pasteChunk = 1 << 19
+
+// paste is all of a long insert but its first segment, in leaves that wait to go in at a place.
+type paste struct {
+	at     place
+	leaves []*leaf
+}
+
+// newPaste does not copy a long text: its leaves read the string until they are edited or settle.
+func (d *Doc) newPaste(ins dot, text string) (p paste, length int) {
+	var chunks []string
+	for text != "" {
+		n := prefix(text, pasteChunk)
+		chunks, text = append(chunks, text[:n]), text[n:]
+	}
+	leaves := make([][]*leaf, len(chunks))
+	inParallel(len(chunks), func(i int) {
+		segments := make([]segment, 0, len(chunks[i])/d.shape.segmentBytes+2)
+		segments = appendSegments(segments, ins, chunks[i], d.shape.segmentBytes)
+		leaves[i] = d.divide(segments, readOnly(chunks[i]))
+	})
+	p.leaves = slices.Concat(leaves...)
+	for _, l := range p.leaves {
+		length += l.newest
+	}
+	return p, length
+}
+
+// appendSegments describes new text, in segments of at most limit bytes.
+func appendSegments(segments []segment, ins dot, text string, limit int) []segment {
+	for text != "" {
+		n := prefix(text, limit)
+		segments, text = append(segments, segment{ins, never, uint16(n), uint16(countRunes(readOnly(text[:n])))}), text[n:]
+	}
+	return segments
+}
+
+// prefix is the size of as many whole code points as fit in limit bytes.
+func prefix(text string, limit int) int {
+	n := min(len(text), limit)
+	for n < len(text) && !utf8.RuneStart(text[n]) {
+		n--
+	}
+	return n
+}
+
+func readOnly(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

@@ -1,0 +1,190 @@
+package text
+
+// purge is the state of one call of Tidy.
+//
+// A sweep changes about one segment in twenty. So it first sorts a leaf's segments into
+// lists, with no branch to mispredict, and then works only on those that it must.
+type purge struct {
+	*Doc
+	done, target view
+	reach        view // of target
+
+	names []dot      // of the settled segments, with those on either side of the leaf
+	heads []openHead // the heads that stay
+	due   []place    // the segments that may change
+}
+
+type openHead struct {
+	offset int
+	next   int // the index in names of the first settled segment after it
+}
+
+func (d *Doc) newPurge() *purge {
+	d.generations.reclaim()
+	p := &purge{Doc: d, done: viewOf(d.sweep.done), target: viewOf(d.sweep.target)}
+	p.reach = d.reach(&p.target)
+	return p
+}
+
+// leaf rewrites a leaf in place. No usable version reads differently afterwards,
+// so the histories need not hear of it.
+func (p *purge) leaf(a address) {
+	l := p.ownLeaf(a)
+	l.prefetch()
+	p.sort(l)
+	last := len(p.names) - 2
+	if last > 0 {
+		p.sweep.behind, p.sweep.ahead = p.names[last], never
+	}
+	if n := len(p.heads); n > 0 && p.heads[n-1].next > last {
+		p.names[last+1] = p.lookAhead(a)
+	}
+	for _, h := range p.heads {
+		left, right := origins(l.data[h.offset:])
+		putPair(l.data[h.offset:], p.rename(left, p.names[h.next-1]), p.rename(right, p.names[h.next]))
+	}
+	if last == 0 {
+		l.summarize()
+		return
+	}
+	l.floors = settledFloors
+	l.touched.forget(&p.target)
+	p.rewrite(l)
+}
+
+// sort fills the lists. It writes every segment to each, and counts only those that belong.
+func (p *purge) sort(l *leaf) {
+	if n := len(l.segments) + 2; cap(p.names) < n {
+		n = max(n, min(2*n, p.shape.leafSegments+2))
+		p.names, p.heads, p.due = make([]dot, n), make([]openHead, n), make([]place, n)
+	}
+	names, heads, due := p.names[:cap(p.names)], p.heads[:cap(p.heads)], p.due[:cap(p.due)]
+	names[0] = p.sweep.behind
+	offset, nameCount, headCount, dueCount := 0, 1, 0, 0
+	for i := range l.segments {
+		s := &l.segments[i]
+		settled, name := p.target.has(s.ins), s.ins
+		if p.done.has(name) {
+			name = near
+		}
+		if s.is(copied) {
+			settled, name = p.inserted(&p.target, s), p.originName(s, &p.done)
+		}
+		names[nameCount], heads[headCount], due[dueCount] = name, openHead{offset, nameCount}, place{i, offset}
+		nameCount += bit(settled)
+		headCount += bit(s.is(head)) &^ bit(settled)
+		dueCount += bit(settled) & (bit(s.ins.real()) | bit(p.target.has(s.del)) | bit(s.is(redeleted)))
+		offset += int(s.size)
+	}
+	p.names, p.heads, p.due = names[:nameCount+1], heads[:headCount], due[:dueCount]
+}
+
+func bit(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// rename gives near or far for an origin that has settled.
+func (p *purge) rename(origin, nearest dot) dot {
+	name := origin
+	if p.target.has(origin) {
+		name = far
+	}
+	if p.reach.lacks(origin) != p.target.lacks(origin) && p.includes(&p.target, origin) {
+		name = far
+	}
+	if origin == nearest {
+		name = near
+	}
+	return name
+}
+
+// lookAhead names the first settled segment after a leaf.
+func (p *purge) lookAhead(a address) dot {
+	if p.sweep.ahead == never {
+		c, s := cursor{address: a}, edge
+		if p.Doc.nextLeaf(&c) {
+			s = p.nextInserted(&c, &p.target)
+		}
+		p.sweep.ahead = p.originName(&s, &p.done)
+	}
+	return p.sweep.ahead
+}
+
+// rewrite settles the segments that are due, in a leaf that has a settled one, and closes up the rest.
+func (p *purge) rewrite(l *leaf) {
+	last := len(l.segments) - 1
+	for !p.inserted(&p.target, &l.segments[last]) {
+		last--
+	}
+	out := packer{segments: l.segments[:0], data: l.data[:0], limit: p.shape.segmentBytes}
+	var read place
+	for _, at := range p.due {
+		out.addAll(l.segments[read.segment:at.segment], l.data[read.offset:at.offset])
+		s := l.segments[at.segment]
+		read = place{at.segment + 1, at.offset + int(s.size)}
+		// Leaves yet to be swept may know the last settled segment by its dot.
+		keepDot := at.segment == last && p.sweep.behind != near
+		if keepDot {
+			l.touched.note(s.ins)
+		}
+		p.settle(&out, s, l.data[at.offset:], keepDot)
+	}
+	out.addAll(l.segments[read.segment:], l.data[read.offset:])
+	l.segments, l.data = snug(out.segments), snug(out.data)
+}
+
+// settle writes what must be kept of a segment that every usable version has inserted.
+func (p *purge) settle(out *packer, s segment, body []byte, keepDot bool) {
+	dead := s.length() == 0 || p.target.hasAny(s.deletions(body))
+	author := p.authorOf(s.ins)
+	if dead && s.length() > 0 {
+		p.credit(author, -s.length())
+	}
+	body = body[s.deletionsAt():s.size]
+	if dead {
+		// Without a fence, new inserts on the left could mingle with the unsettled ones on the right.
+		s.del, s.bits, body, author = never, s.bits&copied, nil, 0
+	}
+	s.size, s.bits = uint16(len(body)), s.bits&^(head|glued)
+	if !keepDot {
+		s.ins, s.bits = settledBy(author), s.bits&^copied
+	}
+	out.addSettled(s, body)
+}
+
+// packer writes segments end to end. It may write a leaf over itself, behind what is being read.
+type packer struct {
+	segments []segment
+	data     []byte
+	limit    int
+}
+
+// addAll adds segments that are already packed among themselves.
+func (p *packer) addAll(segments []segment, data []byte) {
+	if len(segments) > 0 && !segments[0].ins.real() {
+		s := segments[0]
+		p.addSettled(s, data[:s.size])
+		segments, data = segments[1:], data[s.size:]
+	}
+	p.segments, p.data = append(p.segments, segments...), append(p.data, data...)
+}
+
+// addSettled extends the last segment, if nothing tells the two apart.
+func (p *packer) addSettled(s segment, body []byte) {
+	p.data = append(p.data, body...)
+	k := len(p.segments) - 1
+	if k >= 0 && p.segments[k] == fence { // a fence is of no use before a settled segment
+		p.segments, k = p.segments[:k], k-1
+	}
+	if k >= 0 && !s.ins.real() {
+		last := &p.segments[k]
+		if last.ins == s.ins && last.del == s.del && (last.bits|s.bits)&redeleted == 0 && int(last.size+s.size) <= p.limit {
+			last.size, last.bits = last.size+s.size, last.bits+s.bits
+			return
+		}
+	}
+	p.segments = append(p.segments, s)
+}

@@ -1,0 +1,143 @@
+package text
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// survey is where a history's children end at one version: at the sum of four
+// totals that the history has ready, corrected by the changes replayed from there.
+// Later edits do not spoil it, so one serves all the questions about an edit's base.
+type survey struct {
+	of       *history
+	revision int
+	at       mesh.Vector
+	totals   [mesh.Sites]ends
+	replayed []int32 // by rank, and not cumulative
+	length   int
+}
+
+// take makes s a survey of h at v, unless it is one.
+func (s *survey) take(h *history, v *view) *survey {
+	if s.of == h && s.revision == h.revision && s.at == v.vector {
+		return s
+	}
+	s.of, s.revision, s.at = h, h.revision, v.vector
+	var pages [mesh.Sites]int
+	for site, log := range h.logs {
+		pages[site] = pageOf(log, v.last[site])
+	}
+	var stretches [mesh.Sites]stretch
+	for site, log := range h.logs {
+		if s.totals[site] = h.zeros; len(log) > 0 {
+			stretches[site], s.totals[site] = nearerEnd(log[pages[site]:], v.last[site])
+		}
+	}
+	s.replayed = append(s.replayed[:0], make([]int32, len(h.order))...)
+	s.length = s.roughEnd(len(h.order) - 1)
+	for site, log := range h.logs {
+		if len(log) > 0 {
+			s.replay(stretches[site], v.last[site])
+			s.replayExceptions(log[:pages[site]+1], v)
+		}
+	}
+	return s
+}
+
+// stretch is a page's events, and the end from which to replay them.
+type stretch struct {
+	events    []event
+	backwards bool
+}
+
+// nearerEnd chooses how to reach d on the first of some pages, and starts to fetch what that will read.
+func nearerEnd(pages []page, d dot) (stretch, ends) {
+	p := &pages[0]
+	i := p.guess(d)
+	if len(pages) > 1 && 2*i > len(p.events) {
+		prefetch(p.events[max(0, i-8):])
+		return stretch{p.events, true}, pages[1].before
+	}
+	prefetch(p.events[:min(len(p.events), i+8)])
+	return stretch{p.events, false}, p.before
+}
+
+func (s *survey) replay(from stretch, d dot) {
+	events, replayed, ranks, sum := from.events, s.replayed, s.of.ranks, 0
+	if from.backwards {
+		for i := len(events) - 1; i >= 0 && events[i].dot.after(d); i-- {
+			replayed[ranks[events[i].child]] -= int32(events[i].delta)
+			sum -= int(events[i].delta)
+		}
+	} else {
+		for i := 0; i < len(events) && !events[i].dot.after(d); i++ {
+			replayed[ranks[events[i].child]] += int32(events[i].delta)
+			sum += int(events[i].delta)
+		}
+	}
+	s.length += sum
+}
+
+// replayExceptions adds the exceptions of these pages that count at v. There are few:
+// v must have one of two concurrent edits and lack the other.
+func (s *survey) replayExceptions(pages []page, v *view) {
+	for i := len(pages) - 1; i >= 0 && !v.vector.Includes(pages[i].upTo); i-- {
+		for k := range pages[i].exceptions {
+			x := &pages[i].exceptions[k]
+			if !v.has(x.dot) {
+				break
+			}
+			if !x.voidAt(v) {
+				s.replayed[s.of.ranks[x.child]] += x.delta
+				s.length += int(x.delta)
+			}
+		}
+	}
+}
+
+// roughEnd is where the child at a rank ends, but for what was replayed.
+func (s *survey) roughEnd(rank int) int {
+	c := s.of.order[rank]
+	return int(s.of.settled[c] + s.totals[0][c] + s.totals[1][c] + s.totals[2][c])
+}
+
+// lengthOf is the length of the child at a rank.
+func (s *survey) lengthOf(rank int) int {
+	n := s.roughEnd(rank) + int(s.replayed[rank])
+	if rank > 0 {
+		n -= s.roughEnd(rank - 1)
+	}
+	return n
+}
+
+// seek finds the child that holds code point k, and k's index in it.
+// It strides to about the right place, and then walks.
+func (s *survey) seek(k int) (rank, rest int) {
+	for _, stride := range [...]int{64, 8} {
+		for rank+stride < len(s.replayed) && s.roughEnd(rank+stride-1) <= k {
+			rank += stride
+		}
+	}
+	if rank > 0 {
+		k -= s.roughEnd(rank-1) + total(s.replayed[:rank])
+	}
+	for ; k < 0; k += s.lengthOf(rank) {
+		rank--
+	}
+	for ; rank < len(s.replayed); rank++ {
+		n := s.lengthOf(rank)
+		if k < n {
+			return rank, k
+		}
+		k -= n
+	}
+	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
+}
+
+func total(s []int32) int {
+	var sum int32
+	for ; len(s) >= 4; s = s[4:] {
+		sum += s[0] + s[1] + (s[2] + s[3])
+	}
+	for _, n := range s {
+		sum += n
+	}
+	return int(sum)
+}
