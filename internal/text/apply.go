@@ -176,9 +176,15 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 
 // delete removes code points from..to of the base text. No part of that text lies between c and from.
 func (m *merge) delete(c cursor, from, to int) {
+	from += m.deleteInLeaf(&c, to-from)
 	for from < to {
-		if from += m.deleteInLeaf(&c, to-from); from < to && !m.nextShown(&c, &m.base) {
+		if shown := m.nextShown(&c, &m.base); shown > 0 {
+			rest := c // Only the leaf's share is asked for, so that the scan ends with its last.
+			from += m.deleteInLeaf(&rest, min(shown, to-from))
+			c.newest += m.leafAt(c.address).newest
+		} else {
 			c, _ = m.locate(&m.base, from)
+			from += m.deleteInLeaf(&c, to-from)
 		}
 	}
 }

@@ -73,17 +73,17 @@ func (d *Doc) nextLeaf(c *cursor) bool {
 }
 
 // nextShown moves c from the end of its leaf to the start of the next in its block
-// that has text at v, if there is one. It reads none of the leaves between.
-func (d *Doc) nextShown(c *cursor, v *view) bool {
+// that has text at v, and returns how much, or 0 if none has. It reads none of the leaves between.
+func (d *Doc) nextShown(c *cursor, v *view) int {
 	h := &d.blocks[c.block].history
 	s := d.part.take(h, v)
 	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(h.order); c.leaf++ {
-		if s.lengthOf(c.leaf) > 0 {
-			return true
+		if n := s.lengthOf(c.leaf); n > 0 {
+			return n
 		}
 		c.newest += int(h.newest[c.leaf])
 	}
-	return false
+	return 0
 }
 
 // skip moves c, from the start of a leaf, over the blocks and leaves that are
