@@ -19,7 +19,7 @@ const (
 	maxOtherBody = 16 << 10
 	// smallBody is the size of the pooled buffers. Anything larger is counted against bodyBudget.
 	smallBody  = 16 << 10
-	bodyBudget = 256 << 20
+	bodyBudget = 128 << 20
 	// A body has bodyWithin to arrive, and that long again after each bodyProgress bytes.
 	bodyWithin   = 4 * time.Second
 	bodyProgress = 256 << 10

@@ -40,6 +40,9 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
+	if !h.ration.admits(request, time.Now) {
+		return Answer{}, errRationed
+	}
 	return h.call(ctx, request, nil)
 }
 

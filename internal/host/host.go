@@ -53,6 +53,7 @@ type Host struct {
 	done      chan struct{}
 	freshAt   atomic.Int64
 	condition atomic.Pointer[replica.Condition]
+	ration    ration
 
 	mu                  sync.Mutex
 	inbox               []input
