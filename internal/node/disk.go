@@ -47,6 +47,7 @@ func (n *Node) openDisk() error {
 }
 
 func (n *Node) loadDisk() (err error) {
+	n.hadDisk = store.WasSetAside(n.config.Dir)
 	if n.disk, err = store.Open(n.config.Dir); err != nil {
 		return fmt.Errorf("--data %s: %w", n.config.Dir, err)
 	}

@@ -53,13 +53,14 @@ type Node struct {
 	workers sync.WaitGroup
 	wired   chan struct{} // closed once messages can be handled
 
-	disk  *store.Store
-	links *peer.Mesh
-	group *group.Group
-	calls *rpc.Exchange
-	feeds *feed.Hub
-	gate  *pool.Gate
-	board *pool.Board
+	hadDisk bool // one that it set aside as damaged, so this is no founding
+	disk    *store.Store
+	links   *peer.Mesh
+	group   *group.Group
+	calls   *rpc.Exchange
+	feeds   *feed.Hub
+	gate    *pool.Gate
+	board   *pool.Board
 
 	contacts contacts
 	layout   atomic.Pointer[layout]

@@ -203,6 +203,23 @@ func TestDamageFoundWhileRunningIsSetAside(t *testing.T) {
 	}
 }
 
+func TestThreeDamagedDisksDoNotFoundAnEmptyCluster(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 1, 1, 1)
+	c := connect(t, cluster.Nodes...)
+	_, err := c.Create(within(t, patience), "deed")
+	must(t, err)
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		_, err := store.SetAside(n.Data)
+		must(t, err)
+	}
+	must(t, cluster.Nodes.Start())
+	if _, err := c.Read(within(t, 5*time.Second), "deed", client.ReadOptions{}); err == nil || client.Code(err) == client.NoSuchDocument {
+		t.Errorf("with all three disks damaged, a read got %v", err)
+	}
+}
+
 func TestMistakenStartsAreRefusedAndHarmNobody(t *testing.T) {
 	t.Parallel()
 	other := start(t, 1, 1, 1)

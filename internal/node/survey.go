@@ -121,7 +121,7 @@ func (n *Node) standsIn() bool {
 // mayFound reports whether a shard has never existed, as far as most nodes of every site know.
 // Two foundings would need two such majorities, and they would have a node in common.
 func (n *Node) mayFound(shard mesh.Shard, layout *layout) bool {
-	if layout.table.Founded.Has(shard) || len(n.unmet()) > 0 {
+	if layout.table.Founded.Has(shard) || n.hadDisk || len(n.unmet()) > 0 {
 		return false
 	}
 	s := &n.steward

@@ -73,7 +73,10 @@ func (r *Replica) catchUp() {
 	case !r.lacking || patient || r.installing:
 	case withTail == 0:
 		r.wantSnapshot(donors)
-	case !r.pending(r.fetching, r.config.Tuning.Retry):
+	case !r.pending(r.fetching, r.config.Tuning.Retry) || r.fetching.donor&r.prompt() == 0 && withTail&r.prompt() != 0:
+		if withTail&r.prompt() != 0 {
+			withTail &= r.prompt()
+		}
 		donor := r.nearest(withTail, r.fetching.donor)
 		r.fetching = errand{mesh.RosterOf(donor), r.now()}
 		r.send(Address{Site: donor}, encodeMessage(&fetch{epoch, have}))

@@ -13,8 +13,9 @@ const unlimited = math.MaxInt
 
 // replication is the sending side. Entries are pushed once; whoever misses some fetches them.
 type replication struct {
-	pushed mesh.Vector          // this site's entries, to each peer
-	told   [mesh.Sites]Progress // what each peer was last sent
+	pushed  mesh.Vector          // this site's entries, to each peer
+	relayed mesh.Vector          // the third site's entries, to each peer
+	told    [mesh.Sites]Progress // what each peer was last sent
 }
 
 func forAll(n uint64) mesh.Vector { return mesh.Vector{n, n, n} }
@@ -80,7 +81,8 @@ func (r *Replica) replicate() {
 	progress := r.progress()
 	pushed := false
 	for s := range r.others().All() {
-		u := update{progress: progress, runs: r.unpushed(s)}
+		own := r.unpushed(s)
+		u := update{progress: progress, runs: append(own, r.unrelayed(s)...)}
 		told := &r.told[s]
 		if !r.hears.Has(s) || u.runs == nil && (!isNews(&progress, told, r.config.Site, s) || r.waits(r.owes(s))) {
 			continue
@@ -88,7 +90,7 @@ func (r *Replica) replicate() {
 		if told.Epoch != progress.Epoch {
 			u.epoch = &r.epoch
 		}
-		u.awaited = u.runs != nil && r.reliesOn(s)
+		u.awaited = own != nil && r.reliesOn(s)
 		*told, pushed = progress, pushed || u.awaited
 		r.sendUpdate(Address{Site: s}, &u)
 	}
@@ -111,7 +113,8 @@ func (r *Replica) unpushed(to mesh.Site) []run {
 // isNews reports whether a site should hear of a change now. The rest can wait for a probe.
 func isNews(now, told *Progress, from, to mesh.Site) bool {
 	return now.Epoch != told.Epoch || now.Installed != told.Installed || now.Pledged != told.Pledged ||
-		now.Retired != told.Retired || now.Witnessed[to] != told.Witnessed[to] || now.Witnessed[from] != told.Witnessed[from]
+		now.Retired != told.Retired || now.Timely != told.Timely ||
+		now.Witnessed[to] != told.Witnessed[to] || now.Witnessed[from] != told.Witnessed[from]
 }
 
 func (r *Replica) sendUpdate(to Address, u *update) {
@@ -151,9 +154,11 @@ func (r *Replica) trim() {
 	}
 }
 
+// mayNeed allows for a crash, after which a disk holds a little less than its site last reported.
 func (r *Replica) mayNeed(site mesh.Site, seq uint64) (needers mesh.Roster) {
+	unsynced := uint64(r.config.Tuning.TailBytes >> 11)
 	for s := range r.others().All() {
-		if r.peers[s].Committed[site] < seq {
+		if r.peers[s].Committed[site] < seq+unsynced {
 			needers = needers.With(s)
 		}
 	}

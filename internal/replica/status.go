@@ -21,6 +21,7 @@ type Progress struct {
 	Lineage uint64 // the same for all replicas of one cluster's shard; 0 before its first epoch
 	Roster  mesh.Roster
 	Hears   mesh.Roster
+	Timely  mesh.Roster // the sites whose entries it needs nobody to relay
 
 	Installed bool // this process has installed Epoch, and Witnessed is its vote
 	Live      bool // and it has promised nothing since
@@ -40,7 +41,7 @@ func (r *Replica) progress() Progress {
 	installed := r.installed()
 	p := Progress{
 		Process: r.card.Process, Serial: r.latest.Serial,
-		Epoch: r.epoch.Ballot, Lineage: r.lineage, Roster: r.epoch.Roster, Hears: r.hears,
+		Epoch: r.epoch.Ballot, Lineage: r.lineage, Roster: r.epoch.Roster, Hears: r.hears, Timely: r.timely(),
 		Installed: installed, Live: r.live(), Open: r.open,
 		Pledged:  installed && r.pledged == r.epoch.Ballot,
 		Retired:  installed && r.retired(),
@@ -69,7 +70,7 @@ func (p *Progress) write(w *wire.Writer) {
 			bits |= 1 << i
 		}
 	}
-	*w = append(*w, byte(p.Roster), byte(p.Hears), bits)
+	*w = append(*w, byte(p.Roster), byte(p.Hears), byte(p.Timely), bits)
 	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Witnessed, p.Committed} {
 		w.Vector(v)
 	}
@@ -78,7 +79,7 @@ func (p *Progress) write(w *wire.Writer) {
 func readProgress(r *wire.Reader) Progress {
 	p := Progress{
 		Process: r.Fixed64(), Serial: r.Uint(), Epoch: roster.ReadBallot(r), Lineage: r.Fixed64(),
-		Roster: r.Roster(), Hears: r.Roster(),
+		Roster: r.Roster(), Hears: r.Roster(), Timely: r.Roster(),
 	}
 	bits := r.Byte()
 	for i, flag := range p.flags() {

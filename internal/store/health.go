@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,12 @@ func SetAside(dir string) (string, error) {
 		return "", err
 	}
 	return aside, syncDir(vfs.Default, dir)
+}
+
+// WasSetAside reports whether a damaged store has been set aside in dir, and is still there.
+func WasSetAside(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), "damaged-") })
 }
 
 // health turns Pebble's many ways to fail into an error, ErrDamaged or a clear exit.

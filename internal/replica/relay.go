@@ -1,0 +1,33 @@
+package replica
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// When a site hears the third one late or not at all, its partner passes on the third's entries
+// as they come. Fetching would bring them too, but a round trip later each time, and meanwhile the
+// partner's own entries, which have seen them, could not be applied.
+
+// timely is the sites whose entries come here as fast as any other way could bring them.
+func (r *Replica) timely() (sites mesh.Roster) {
+	for s := range r.prompt().All() {
+		if r.peers[s].roundTrip < r.config.Tuning.Silence/3 {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// unrelayed takes those of the third site's entries that are now to go to a peer.
+func (r *Replica) unrelayed(to mesh.Site) []run {
+	third, p := r.others().Without(to).First(), &r.peers[to]
+	l := &r.logs[third]
+	if p.Timely.Has(third) || !p.Timely.Has(r.config.Site) || p.Epoch != r.epoch.Ballot || !p.CaughtUp || !r.live() {
+		r.relayed[to] = 0
+		return nil
+	}
+	after := max(r.relayed[to], p.Held[third], l.trimmed)
+	if after >= l.held() || r.waits(false) {
+		return nil
+	}
+	r.relayed[to] = l.held()
+	return []run{l.run(third, after, l.held(), unlimited)}
+}
