@@ -3,8 +3,12 @@
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
+# These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
+CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal/deploy ./internal/dev ./internal/mcp ./internal/node ./internal/peer ./internal/verify)
+
 test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
-	go test -race ./...
+	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
+	go test -race -p 1 $(CLUSTERED)
 	go test ./internal/pool # its loads and random faults are too slow under the race detector
 
 lint:
