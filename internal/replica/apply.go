@@ -99,7 +99,8 @@ func (r *Replica) applyEdit(d *document, e *entry) {
 		d.edits = append(d.edits, Edited{e.id, e.edit.Author, change.Patches, change.Overlap})
 	}
 	if e.call != nil {
-		ack := acknowledgement(payer, duplicate)
+		// Each site may apply another's copy first, yet one of the racing copies was new: the one that pays.
+		ack := acknowledgement(payer, payer != e.receipt)
 		ack.Overlap = change.Overlap
 		r.docs.acks = append(r.docs.acks, pendingAck{e.call, d, ack})
 	}
