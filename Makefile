@@ -1,4 +1,4 @@
-.PHONY: build test lint soak sim mutants
+.PHONY: performance build test lint soak sim mutants
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -34,3 +34,9 @@ sim:
 # Takes out one safety rule at a time, and prints what notices.
 mutants:
 	go test ./internal/sim -run Mutants -timeout 0 -v -mutants 2000
+
+# Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
+BASELINE ?= a0fbfdc
+RUNS ?= 3
+performance:
+	perf/run.sh $(BASELINE) $(RUNS)

@@ -165,3 +165,9 @@ func (l *line) takeDue() (due net.Buffers, last bool) {
 	l.changed.Broadcast()
 	return due, last
 }
+
+// Delay carries one connection to target over a link that takes so long each way, and returns when it ends.
+// It lets another system be measured on the same links.
+func Delay(conn *net.TCPConn, target string, oneWay time.Duration) {
+	carry(conn, target, newWire(oneWay), newWire(oneWay))
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/bench"
+)
+
+// play runs the job on a cluster of its own, which is gone afterwards.
+func (j job) play(build, cores string) (row, error) {
+	dir := filepath.Join(*workDir, j.name+"-"+build)
+	defer os.RemoveAll(dir)
+	return j.playIn(dir, build, cores)
+}
+
+// playIn puts a build's nodes under the final build's load, and records the outcome.
+// A run that breaks a promise or does not finish is a result too, and no error.
+func (j job) playIn(dir, build, cores string) (row, error) {
+	if err := j.layDisks(dir, build); err != nil {
+		return nil, err
+	}
+	nodes := build
+	if j.faults {
+		nodes += "-faults"
+	}
+	args := append([]string{"-c", cores, program(final), "bench"}, strings.Fields(j.args)...)
+	cmd := exec.Command("taskset", append(args, "--binary", program(nodes), "--data", dir, "--json")...)
+	var report, said bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &report, &said
+	began := time.Now()
+	failure := cmd.Run()
+	figures, broken := readOutcome(report.Bytes(), said.String())
+	log.Printf("%s, %s: %.0f s", j.name, build, time.Since(began).Seconds())
+	if failure != nil {
+		log.Printf("FAILED %s, %s: %s", j.name, build, orLastLine(broken, said.String()))
+	}
+	return figures, record(j.name, build, figures, strings.Fields(j.figures))
+}
+
+func program(name string) string { return filepath.Join(*workDir, name) }
+
+func (j job) layDisks(dir, build string) error {
+	if err := os.RemoveAll(dir); err != nil || j.fresh {
+		return err
+	}
+	// Unwritten pages of the copy would slow the syncs of every cluster on this disk.
+	said, err := exec.Command("sh", "-c", `cp -a "$0" "$1" && sync -f "$1"`, agedDir(build), dir).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("copying the aged cluster: %s", said)
+	}
+	return nil
+}
+
+// readOutcome takes the figures of the RESULT line, and adds two from the report's main window.
+func readOutcome(reportJSON []byte, said string) (figures row, broken []string) {
+	_, summary, _ := strings.Cut(said, "RESULT ")
+	summary, _, _ = strings.Cut(summary, "\n")
+	figures = parseRow(summary)
+	var report bench.Report
+	if json.Unmarshal(reportJSON, &report) != nil || len(report.Windows) == 0 {
+		return figures, nil
+	}
+	var slowest, resident bench.Number
+	unanswered := false
+	for _, s := range report.Windows[0].Sites {
+		slowest, unanswered = max(slowest, s.Ack.Max), unanswered || s.Acknowledged < s.Edits
+	}
+	for _, n := range report.Windows[0].Nodes {
+		if n.Node != "load" {
+			resident = max(resident, n.ResidentMB)
+		}
+	}
+	figures["ack_max_ms"], figures["resident_mb"] = slowest.String(), resident.String()
+	if unanswered {
+		figures["ack_max_ms"] = never
+	}
+	return figures, report.Failures
+}
+
+func orLastLine(reasons []string, said string) string {
+	if len(reasons) > 0 {
+		return strings.Join(reasons, "; ")
+	}
+	said = strings.TrimSpace(said)
+	return said[strings.LastIndex(said, "\n")+1:]
+}

@@ -1,0 +1,53 @@
+// Perf takes the figures of docs/performance.md, and draws its tables and plots from them.
+// It is a module of its own, so that the systems it compares with are not the product's dependencies.
+// The script run.sh builds the programs, and calls these steps in order.
+package main
+
+import (
+	"errors"
+	"flag"
+	"log"
+	"time"
+)
+
+const usage = `usage: perf [flags] STEP
+  age          both builds age documents with a site away, and time its return
+  round BUILD  plays every other scenario once against "baseline" or "final"
+  peers        runs etcd, Hocuspocus, Yjs and Loro once
+  report       rewrites the document's tables and plots from the results`
+
+// The two builds, in the order in which they take turns.
+const baseline, final = "baseline", "final"
+
+var builds = []string{baseline, final}
+
+var (
+	workDir    = flag.String("work", "../out/perf", "the `folder` with the programs, and for the clusters' disks")
+	resultsDir = flag.String("results", "results", "the `folder` of result files")
+	docsDir    = flag.String("docs", "../docs", "the `folder` with performance.md")
+	age        = flag.Int("age", 3_600_000, "the `edits` by which documents are aged")
+	ageTail    = flag.Duration("age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
+	runs       = flag.Int("runs", 3, "how many documents each build ages")
+)
+
+func main() {
+	log.SetFlags(log.Ltime)
+	flag.Parse()
+	if err := step(flag.Arg(0), flag.Arg(1)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func step(name, build string) error {
+	switch {
+	case name == "age":
+		return ageDocuments()
+	case name == "round" && (build == baseline || build == final):
+		return playRound(build)
+	case name == "peers":
+		return runPeers()
+	case name == "report":
+		return writeReport()
+	}
+	return errors.New(usage)
+}

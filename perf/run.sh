@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Takes every figure of docs/performance.md afresh. The arguments are the baseline, as for build.sh, and the number of runs.
+set -euo pipefail
+"$(dirname "$0")/build.sh" "$1"
+runs=$2
+cd "$(dirname "$0")"
+perf=../out/perf/perf
+
+rm -f results/*.csv
+$perf -runs "$runs" age
+for _ in $(seq "$runs"); do
+	$perf round baseline
+	$perf round final
+	$perf peers
+done
+$perf report
+rm -r ../out/perf
