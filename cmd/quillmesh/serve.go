@@ -112,7 +112,7 @@ func reportLiveHeap() {
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
 	if server.TLSConfig = config; config != nil {
-		return server.ServeTLS(listener, "", "")
+		return server.ServeTLS(api.Limit(listener), "", "")
 	}
 	return server.Serve(listener)
 }

@@ -5,11 +5,14 @@ package api
 import (
 	"context"
 	"io"
-	"log/slog"
+	"log"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/net/netutil"
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/express"
@@ -75,7 +78,7 @@ type server struct {
 	life context.Context // ends the streams and the background work
 	mux  *http.ServeMux
 
-	description func() object
+	description func() ([]byte, error)
 
 	revoked revocations
 	bodies  *budget
@@ -101,7 +104,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
 	s.members = &recent[[]member]{find: s.findMembers}
-	s.description = sync.OnceValue(s.describe)
+	s.description = sync.OnceValues(s.encodeDescription)
 	s.mux = s.newMux()
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
@@ -122,14 +125,31 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Server has an express lane for edits, and the limits that keep slow clients from holding a node's memory.
 func Server(handler http.Handler) *express.Server {
-	return express.New(&http.Server{
+	plain := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 30 * time.Second, // also how long a client may keep a spare connection unused
 		WriteTimeout:      time.Minute,      // streams extend it as they go
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}, isEdit)
+		ErrorLog:          log.New(newSparingLog(), "", 0),
+	}
+	if s, ok := handler.(*server); ok && s.Verifier != nil {
+		strangers := &lobby{size: min(lobbyPlaces, fileLimit()/4)}
+		plain.ConnContext, plain.Handler = strangers.arrive, strangers.serve(s, s.isGenuine)
+	}
+	return express.New(plain, isEdit)
+}
+
+const (
+	manyFiles = 1 << 20
+	// ownFiles is enough for a node's disk and its peer port.
+	ownFiles = 4096
+)
+
+// Limit keeps clients' connections from taking the file descriptors that a node needs for itself.
+func Limit(listener net.Listener) net.Listener {
+	files := fileLimit()
+	return netutil.LimitListener(listener, max(files/2, files-ownFiles))
 }
 
 func isEdit(path string) bool {

@@ -44,16 +44,9 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if s.Verifier == nil || needs.open() {
 		return caller{}, nil
 	}
-	scheme, token, _ := strings.Cut(first(r.Header["Authorization"]), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		token = ""
-	}
-	if token == "" && needs.tokenURLs {
-		token = r.URL.Query().Get("access_token")
-	}
 	// Ask this first: the list may arrive between the two questions.
 	listed := s.knowsRevocations()
-	credential, err := s.Verifier.Verify(token)
+	credential, err := s.Verifier.Verify(tokenOf(r, needs.tokenURLs))
 	if err != nil {
 		return caller{}, err
 	}
@@ -61,6 +54,20 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 		return caller{}, problem.New(problem.Recovering, "this node has not yet read which credentials are revoked: ask another")
 	}
 	return caller{credential}, credential.Enter()
+}
+
+func tokenOf(r *http.Request, inURL bool) string {
+	if scheme, token, _ := strings.Cut(first(r.Header["Authorization"]), " "); token != "" && strings.EqualFold(scheme, "Bearer") {
+		return token
+	} else if inURL {
+		return r.URL.Query().Get("access_token")
+	}
+	return ""
+}
+
+func (s *server) isGenuine(r *http.Request) bool {
+	_, err := s.Verifier.Verify(tokenOf(r, true))
+	return err == nil
 }
 
 func (who caller) leave() {

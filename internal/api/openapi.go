@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/google/jsonschema-go/jsonschema"
 )
 
@@ -53,7 +54,19 @@ const ledgerMedia media = "application/x-ndjson"
 
 type object = map[string]any
 
-func (s *server) openAPI(c *call) error { return c.reply(s.description()) }
+// openAPI needs no credential, so all who ask share one copy.
+func (s *server) openAPI(c *call) error {
+	description, err := s.description()
+	if err == nil {
+		c.begin()
+		c.w.Write(description)
+	}
+	return err
+}
+
+func (s *server) encodeDescription() ([]byte, error) {
+	return json.Marshal(s.describe(), json.Deterministic(true))
+}
 
 // describe builds the OpenAPI document from the routes, and the types that their handlers use.
 func (s *server) describe() object {

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func newLobbyServer(t *testing.T, size int, handler http.HandlerFunc) *httptest.Server {
+	l := &lobby{size: size}
+	server := httptest.NewUnstartedServer(l.serve(handler, func(r *http.Request) bool { return r.URL.Path == "/genuine" }))
+	server.Config.ConnContext = l.arrive
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestStrangersPushOutOnlyStrangers(t *testing.T) {
+	server := newLobbyServer(t, 8, func(http.ResponseWriter, *http.Request) {})
+	server.Start()
+	ask := func(conn net.Conn, path string) error {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", path)
+		_, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		return err
+	}
+	visit := func(path string) net.Conn {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+		if err == nil {
+			t.Cleanup(func() { conn.Close() })
+			err = ask(conn, path)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return conn
+	}
+	client, stranger, prober := visit("/genuine"), visit("/"), visit("/")
+	for range 20 {
+		if visit("/"); ask(prober, "/") != nil {
+			t.Fatal("a connection in use was closed before idle ones")
+		}
+	}
+	if _, err := stranger.Read(make([]byte, 1)); err == nil || err.Error() != "EOF" {
+		t.Errorf("the oldest stranger was not closed: %v", err)
+	}
+	if err := ask(client, "/"); err != nil {
+		t.Errorf("a client was closed: %v", err)
+	}
+}
+
+func TestStrangerCannotHoldManyRequestsOnOneConnection(t *testing.T) {
+	server := newLobbyServer(t, lobbyPlaces, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/stall" {
+			<-r.Context().Done()
+		}
+	})
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	client := server.Client()
+	client.Timeout = time.Minute
+	if _, err := client.Get(server.URL); err != nil {
+		t.Fatal(err)
+	}
+	var asking sync.WaitGroup
+	for range placesEach + 1 {
+		asking.Go(func() {
+			_, err := client.Post(server.URL+"/stall", "", nil)
+			if failure, ok := err.(net.Error); !ok || failure.Timeout() {
+				t.Errorf("the connection was not closed: %v", err)
+			}
+		})
+	}
+	asking.Wait()
+}
