@@ -19,11 +19,33 @@ type call struct {
 	r   *http.Request
 	who caller
 	doc string // checked, if the route has one
+
+	carried int // bytes counted against the credential
 }
 
 // deadline bounds a handler that calls the node more than once.
 func (c *call) deadline() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), answerWithin)
+}
+
+// carry counts the text of an answer against the caller, who might never read it.
+func (c *call) carry(bytes int) error {
+	if c.who.credential == nil {
+		return nil
+	}
+	err := c.who.credential.Carry(bytes)
+	if err == nil {
+		c.carried += bytes
+	}
+	return err
+}
+
+// leave ends a call that enter admitted.
+func (c *call) leave() {
+	if credential := c.who.credential; credential != nil {
+		credential.Drop(c.carried)
+		credential.Leave()
+	}
 }
 
 // Header values are shared between responses, to spare the edit's path an allocation each.

@@ -70,12 +70,6 @@ func (s *server) isGenuine(r *http.Request) bool {
 	return err == nil
 }
 
-func (who caller) leave() {
-	if who.credential != nil {
-		who.credential.Leave()
-	}
-}
-
 func (who caller) permit(needs right, doc string) error {
 	switch c := who.credential; {
 	case c == nil:

@@ -276,3 +276,15 @@ func TestRestartedNodeHonoursNoCredentialBeforeItHasTheRevocations(t *testing.T)
 	r.eventually("ready", func() bool { return r.do("GET /readyz", "").StatusCode == 200 })
 	r.wantAs(gone, "GET /v1/pool", "", 401)
 }
+
+func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
+	r := newSecureRig(t)
+	r.put("large", strings.Repeat("x", 32<<20)) // more than sockets hold
+	idler, _ := r.issue(r.authority, auth.Grant{Name: "idler", Role: auth.Reader, Docs: []string{"*"}, Connections: 8}, time.Hour)
+	unread := r.open("GET /v1/docs/large", nil, idler)
+	r.wantAs(idler, "GET /v1/docs/large", "", 503)
+	r.wantAs(idler, "GET /v1/docs/large?to=1000", "", 200)
+	r.wantAs(r.admin, "GET /v1/docs/large?to=1000000", "", 200)
+	unread.Body.Close()
+	r.eventually("served again", func() bool { return r.do("GET /v1/docs/large?to=1000000", "", idler).StatusCode == 200 })
+}

@@ -55,6 +55,9 @@ func (s *server) read(c *call) error {
 		return q.err
 	}
 	text, err := s.node.Read(c.r.Context(), read)
+	if err == nil {
+		err = c.carry(len(text.Text))
+	}
 	if err != nil {
 		return err
 	}
@@ -104,6 +107,9 @@ type passagesAnswer struct {
 	Passages []passage `json:"passages"`
 }
 
+// passageBytes is about what a passage takes in memory.
+const passageBytes = 40
+
 type passage struct {
 	From    int    `json:"from"`
 	To      int    `json:"to"`
@@ -120,6 +126,9 @@ func (s *server) passages(c *call) error {
 	}
 	read.Passages = true
 	text, err := s.node.Read(c.r.Context(), read)
+	if err == nil {
+		err = c.carry(len(text.Passages) * passageBytes)
+	}
 	if err != nil {
 		return err
 	}

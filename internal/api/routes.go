@@ -106,7 +106,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		if c.who, err = s.enter(c.r, route.needs); err != nil {
 			return err
 		}
-		defer c.who.leave()
+		defer c.leave()
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")
 			if err := checkName("document", c.doc); err != nil {

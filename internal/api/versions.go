@@ -75,6 +75,9 @@ func (s *server) version(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	version, err := s.readVersion(ctx, c.doc, c.r.PathValue("name"), true)
+	if err == nil {
+		err = c.carry(len(version.Text))
+	}
 	if err != nil {
 		return err
 	}
@@ -200,11 +203,11 @@ func (s *server) redline(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	old, err := s.resolve(ctx, c.doc, from)
+	old, err := s.resolve(ctx, c, from)
 	if err != nil {
 		return err
 	}
-	new, err := s.resolve(ctx, c.doc, to)
+	new, err := s.resolve(ctx, c, to)
 	if err != nil {
 		return err
 	}
@@ -220,10 +223,16 @@ func (s *server) redline(c *call) error {
 }
 
 // resolve reads @name, a version, or for nothing the newest text.
-func (s *server) resolve(ctx context.Context, doc, which string) (node.Text, error) {
+func (s *server) resolve(ctx context.Context, c *call, which string) (text node.Text, err error) {
 	if name, named := strings.CutPrefix(which, "@"); named {
-		version, err := s.readVersion(ctx, doc, name, true)
-		return node.Text{Text: version.Text, Version: version.Version}, err
+		var version versionAnswer
+		version, err = s.readVersion(ctx, c.doc, name, true)
+		text = node.Text{Text: version.Text, Version: version.Version}
+	} else {
+		text, err = s.node.Read(ctx, node.Read{Doc: c.doc, At: which})
 	}
-	return s.node.Read(ctx, node.Read{Doc: doc, At: which})
+	if err != nil {
+		return text, err
+	}
+	return text, c.carry(len(text.Text))
 }

@@ -121,6 +121,7 @@ type Credential struct {
 	verifier *Verifier
 	requests *rate.Limiter
 	open     atomic.Int64
+	carried  atomic.Int64
 }
 
 // Valid says whether the credential has since expired or been revoked. A stream asks now and then.
@@ -150,3 +151,19 @@ func (c *Credential) Enter() error {
 
 // Leave ends a request that Enter admitted.
 func (c *Credential) Leave() { c.open.Add(-1) }
+
+// bytesPerRequest is the text that a credential may be owed, for each request that it may have open.
+const bytesPerRequest = 256 << 10
+
+// Carry counts text that a node must keep until the client has read it. One answer may be
+// of any size. Unless it fails, call Drop with as much when the request ends.
+func (c *Credential) Carry(bytes int) error {
+	if before := c.carried.Add(int64(bytes)) - int64(bytes); bytes > bytesPerRequest && before/bytesPerRequest >= int64(c.Connections) {
+		c.Drop(bytes)
+		return problem.New(problem.Overloaded, "this credential has too many large answers on their way: read those first, or ask for a range")
+	}
+	return nil
+}
+
+// Drop ends what Carry counted.
+func (c *Credential) Drop(bytes int) { c.carried.Add(-int64(bytes)) }
