@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -16,6 +17,7 @@ type right struct {
 	roles     []auth.Role // none for a route that is open to all
 	everyDoc  bool        // the answer names or affects documents beyond any narrower scope
 	early     bool        // needed to mend a node that cannot read the revocations yet
+	risky     bool        // and while early, only for a credential too new to have been revoked long ago
 	tokenURLs bool        // the credential may come in the URL
 }
 
@@ -31,10 +33,16 @@ var (
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
 	toAdminister = right{roles: administrators, everyDoc: true}
-	toRepair     = right{roles: administrators, everyDoc: true, early: true}
+	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
 )
 
 func (r right) open() bool { return r.roles == nil }
+
+// newFor is how long a credential shows that its holder has just had the signing key.
+const newFor = 15 * time.Minute
+
+var errNotNew = problem.New(problem.Forbidden, "this node cannot read which credentials are revoked, so it takes this command only "+
+	`with one made in the last %.0f minutes: run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
 
 // caller is who sent a request. Without security it holds no credential, and may do anything.
 type caller struct{ credential *auth.Credential }
@@ -52,6 +60,9 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	}
 	if !listed && !needs.early {
 		return caller{}, problem.New(problem.Recovering, "this node has not yet read which credentials are revoked: ask another")
+	}
+	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
+		return caller{}, errNotNew
 	}
 	return caller{credential}, credential.Enter()
 }

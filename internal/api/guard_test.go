@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
@@ -271,10 +272,18 @@ func TestRestartedNodeHonoursNoCredentialBeforeItHasTheRevocations(t *testing.T)
 	r.wantAs("", "GET /readyz", "", 503)
 	r.wantAs(gone, "GET /v1/pool", "", 503)
 	r.wantAs(r.admin, "POST /v1/admin/override", `{"site":"west"}`, 204)
+	var old string
+	synctest.Test(t, func(*testing.T) { // where it is the year 2000
+		old, _ = r.issue(r.authority, auth.Grant{Name: "old", Role: auth.Administrator, Docs: []string{"*"}}, 200*365*24*time.Hour)
+	})
+	r.wantAs(old, "POST /v1/admin/override", `{"site":"west"}`, 403)
+	r.wantAs(old, "POST /v1/admin/retire", `{"site":"west"}`, 403)
+	r.wantAs(old, "GET /v1/status", "", 200)
 
 	r.node.with(func() { r.node.fault = nil })
 	r.eventually("ready", func() bool { return r.do("GET /readyz", "").StatusCode == 200 })
 	r.wantAs(gone, "GET /v1/pool", "", 401)
+	r.wantAs(old, "POST /v1/admin/override", `{"site":"west"}`, 204)
 }
 
 func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
