@@ -18,6 +18,7 @@ func init() {
 		described cluster.Cluster
 		nodes     []string
 		renew     bool
+		revoke    string
 	)
 	cmd := &cobra.Command{
 		Use:   "init DIR",
@@ -26,7 +27,10 @@ func init() {
 a first administrator's credential, and a directory for each node.
 
 To add a node later, add it to DIR/cluster.toml and run "quillmesh init DIR" again.
-Keys that exist are kept. Nodes' certificates last two years.`,
+Keys that exist are kept. Nodes' certificates last two years.
+
+If a node's keys are stolen, run "quillmesh init DIR --revoke SITE/NODE". Then copy every
+node's directory to its machine again, and restart the nodes one at a time.`,
 		Example: `  quillmesh init firm \
     --node varnholm/v1=v1.example.com:7501,https://v1.example.com:7401 \
     --node kestrel-bay/k1=k1.example.com:7501,https://k1.example.com:7401 \
@@ -41,6 +45,12 @@ Keys that exist are kept. Nodes' certificates last two years.`,
 			} else if cmd.Flags().Changed("pool-limit") || cmd.Flags().Changed("pool-period") {
 				return errors.New("the pool's flags go with --node: otherwise the cluster file decides")
 			}
+			if revoke != "" {
+				if err := deploy.Revoke(dir, revoke); err != nil {
+					return err
+				}
+				defer fmt.Fprintf(cmd.OutOrStdout(), "Each node refuses the old keys of %s once it has restarted with its new %s.\n", revoke, auth.RevokedFile)
+			}
 			enrolled, err := deploy.Complete(dir, renew)
 			if err == nil {
 				explainDeployment(cmd.OutOrStdout(), dir, enrolled)
@@ -53,6 +63,7 @@ Keys that exist are kept. Nodes' certificates last two years.`,
 	flags.Int64Var(&described.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the founding")
 	flags.DurationVar(&described.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
 	flags.BoolVar(&renew, "renew", false, "give every node a new certificate")
+	flags.StringVar(&revoke, "revoke", "", "SITE/NODE: end that node's certificates, and give it a new one")
 	root.AddCommand(cmd)
 }
 

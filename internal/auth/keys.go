@@ -38,6 +38,13 @@ func LoadKeys(dir, name string) (*Keys, error) {
 	if _, err := own.Leaf.Verify(x509.VerifyOptions{Roots: trust.RootCAs}); err != nil {
 		return nil, fmt.Errorf(`the certificate in %s needs "quillmesh init --renew": %w`, dir, err)
 	}
+	revoked, err := readRevokedNodes(dir)
+	if err == nil {
+		err = revoked.check(own.Leaf)
+	}
+	if err != nil {
+		return nil, err
+	}
 	signer, err := readKey[ed25519.PublicKey](dir, signerFile, x509.ParsePKIXPublicKey)
 	if err != nil {
 		return nil, err
@@ -50,7 +57,7 @@ func LoadKeys(dir, name string) (*Keys, error) {
 		Peers: &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own},
 			RootCAs: trust.RootCAs, ServerName: peerHost,
-			ClientCAs: trust.RootCAs, ClientAuth: tls.RequireAndVerifyClientCert,
+			ClientCAs: trust.RootCAs, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: revoked.checkPeer,
 			// Resuming would save no round trip, and small records only help a browser.
 			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		},

@@ -3,6 +3,7 @@
 //	cluster.toml       the nodes and the pool
 //	ca.pem             for clients, to trust the nodes
 //	ca.key signing.key secret, and on no node
+//	revoked.pem        nodes' certificates that were revoked, if any
 //	admin.credential   the first administrator's
 //	nodes/SITE/NODE/   all that one node needs: its keys, and a copy of cluster.toml
 package deploy
@@ -79,6 +80,10 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	revoked, err := os.ReadFile(filepath.Join(dir, auth.RevokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, n := range c.Nodes {
 		if strings.Trim(n.Site, ".") == "" || strings.Trim(n.Name, ".") == "" {
 			return nil, fmt.Errorf("%s cannot name a directory", n)
@@ -90,11 +95,26 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 			}
 			enrolled = append(enrolled, n)
 		}
-		if err := os.WriteFile(filepath.Join(home, ClusterFile), content, 0o644); err != nil {
+		err := os.WriteFile(filepath.Join(home, ClusterFile), content, 0o644)
+		if err == nil && revoked != nil {
+			err = os.WriteFile(filepath.Join(home, auth.RevokedFile), revoked, 0o644)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return enrolled, nil
+}
+
+// Revoke ends the certificates of the node named SITE/NODE. Call Complete next: it gives every
+// node the list, and this one new keys if it is still in the cluster file.
+func Revoke(dir, name string) error {
+	site, node, _ := strings.Cut(name, "/")
+	home := NodeDir(dir, cluster.Node{Site: site, Name: node})
+	if err := auth.RevokeNode(dir, home); err != nil {
+		return fmt.Errorf("revoke %q, which must be SITE/NODE: %w", name, err)
+	}
+	return os.Remove(filepath.Join(home, ClusterFile))
 }
 
 // authorityIn founds an authority, with its first administrator, unless dir has ever had one.

@@ -1,10 +1,13 @@
 package deploy
 
 import (
+	"crypto/tls"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/cluster"
@@ -75,6 +78,46 @@ func TestRunningAgainKeepsTheKeys(t *testing.T) {
 	os.Remove(filepath.Join(dir, "ca.key"))
 	if _, err := Complete(dir, true); err == nil {
 		t.Error("a lost authority was silently replaced")
+	}
+}
+
+func TestRevokedNodeIsRefusedInBothDirections(t *testing.T) {
+	dir, c := found(t)
+	keys := func(n cluster.Node) *tls.Config { return must(auth.LoadKeys(NodeDir(dir, n), n.String())).Peers }
+	connect := func(from, to *tls.Config) error {
+		listener := must(tls.Listen("tcp", "127.0.0.1:0", to))
+		defer listener.Close()
+		accepted := make(chan error)
+		go func() {
+			conn := must(listener.Accept())
+			defer conn.Close()
+			accepted <- conn.(*tls.Conn).Handshake()
+		}()
+		conn, err := tls.Dial("tcp", listener.Addr().String(), from)
+		if err == nil {
+			defer conn.Close()
+		}
+		return errors.Join(err, <-accepted)
+	}
+	earlier := keys(c.Nodes[0])
+	time.Sleep(time.Second) // A certificate's dates are in seconds.
+	must(Complete(dir, true))
+	stolen := keys(c.Nodes[0])
+	must(0, Revoke(dir, "a/1"))
+	if enrolled := must(Complete(dir, false)); len(enrolled) != 1 || enrolled[0].Site != "a" {
+		t.Errorf("enrolled %v, not just the revoked node", enrolled)
+	}
+	other := keys(c.Nodes[1])
+	for _, old := range []*tls.Config{earlier, stolen} {
+		if connect(old, other) == nil || connect(other, old) == nil {
+			t.Error("a revoked certificate was accepted")
+		}
+	}
+	if err := errors.Join(connect(keys(c.Nodes[0]), other), connect(other, keys(c.Nodes[0]))); err != nil {
+		t.Errorf("the new certificate: %v", err)
+	}
+	if Revoke(dir, "a/2") == nil {
+		t.Error("revoked a node that never was")
 	}
 }
 

@@ -1,0 +1,65 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// RevokedFile holds the certificates that nodes must no longer trust. It may be absent.
+const RevokedFile = "revoked.pem"
+
+// RevokeNode adds the certificate in a node's directory to the list in dir.
+func RevokeNode(dir, nodeDir string) error {
+	certificate, err := os.ReadFile(filepath.Join(nodeDir, nodeFile))
+	if err != nil {
+		return err
+	}
+	list, err := os.OpenFile(filepath.Join(dir, RevokedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = list.Write(certificate)
+	return errors.Join(err, list.Close())
+}
+
+type revokedNodes []*x509.Certificate
+
+func readRevokedNodes(dir string) (list revokedNodes, err error) {
+	path := filepath.Join(dir, RevokedFile)
+	rest, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for err == nil && len(rest) > 0 {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			return nil, fmt.Errorf("%s is not a PEM file", path)
+		}
+		var certificate *x509.Certificate
+		certificate, err = x509.ParseCertificate(block.Bytes)
+		list = append(list, certificate)
+	}
+	return list, err
+}
+
+// check also refuses the node's earlier certificates, which a renewal leaves valid.
+func (list revokedNodes) check(c *x509.Certificate) error {
+	if slices.ContainsFunc(list, func(revoked *x509.Certificate) bool {
+		return c.Equal(revoked) || c.Subject.CommonName == revoked.Subject.CommonName && c.NotBefore.Before(revoked.NotBefore)
+	}) {
+		return fmt.Errorf("this certificate of %s was revoked: give that node its new directory", c.Subject.CommonName)
+	}
+	return nil
+}
+
+// checkPeer runs after the chain is verified, so there is a certificate.
+func (list revokedNodes) checkPeer(state tls.ConnectionState) error {
+	return list.check(state.PeerCertificates[0])
+}
