@@ -9,7 +9,7 @@ CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal
 test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
 	go test -race -p 1 $(CLUSTERED)
-	go test ./internal/pool # its loads and random faults are too slow under the race detector
+	go test ./internal/pool ./internal/sim # their loads and random faults are too slow under the race detector
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
@@ -27,7 +27,7 @@ soak:
 	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
 	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)
 
-# The simulator's full count: about an hour of CPU. Pass more flags as SIM="-first 100001".
+# The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:
 	go test ./internal/sim -run Seeds -v -timeout 0 -seeds 100000 $(SIM)
 

@@ -22,7 +22,7 @@ var mutantSeeds = flag.Int("mutants", 0, "build every mutant, and give it the sc
 type mutant struct {
 	name      string
 	changes   []change
-	redundant string // why nothing can break without it, if so
+	redundant string // why nothing breaks without it, if so
 }
 
 // change replaces the one occurrence of a text in a file under internal/.

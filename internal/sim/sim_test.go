@@ -13,13 +13,14 @@ import (
 )
 
 var (
-	seeds       = flag.Uint64("seeds", 200, "how many seeds to run")
+	seeds       = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
 	first       = flag.Uint64("first", 1, "the first of them")
 	maxFailures = flag.Uint64("failures", 10, "stop after this many")
 	seed        = flag.Uint64("seed", 0, "run only this seed, with a trace")
 )
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	var trace io.Writer
 	if *seed != 0 {
 		*first, *seeds, trace = *seed, 1, os.Stdout
@@ -57,7 +58,8 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := uint64(1); seed <= 10; seed++ {
+	t.Parallel()
+	for seed := uint64(1); seed <= defaultSeeds/20; seed++ {
 		var a, b strings.Builder
 		once, _ := Run(seed, &a)
 		again, _ := Run(seed, &b)
