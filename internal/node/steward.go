@@ -15,6 +15,8 @@ const (
 	// reopenAfter is the first pause after a replica fails. It doubles while failures follow each other.
 	reopenAfter    = 500 * time.Millisecond
 	maxReopenAfter = 8 * time.Second
+	// awaitNeighboursFor is how long readiness waits for shards that this node only forwards to.
+	awaitNeighboursFor = 2500 * time.Millisecond
 )
 
 // steward opens, closes and erases this node's replicas, to match the table. It belongs to one goroutine.
@@ -155,6 +157,18 @@ func (n *Node) hasNeighbour() bool {
 	return slices.ContainsFunc(n.layout.Load().hosts[n.site][:], func(c *contact) bool { return c != nil && c.answering(n.now()) })
 }
 
+// neighbourRecovers reports whether a running neighbour has a shard that cannot answer yet.
+func (n *Node) neighbourRecovers(layout *layout) bool {
+	for shard, c := range layout.hosts[n.site] {
+		if c != nil && c.answering(n.now()) {
+			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Live || !status.Open {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // noteReadiness finds the moment when every shard has a host at this site, and those here may answer.
 func (n *Node) noteReadiness(layout *layout) {
 	if n.ready.Load() || layout.unclaimed[n.site] != 0 || layout.mine == 0 && !n.hasNeighbour() {
@@ -164,6 +178,9 @@ func (n *Node) noteReadiness(layout *layout) {
 		if h := n.hosts[shard].Load(); h == nil || !h.Condition().Serving {
 			return
 		}
+	}
+	if n.now().Sub(instantsStart) < awaitNeighboursFor && n.neighbourRecovers(layout) {
+		return
 	}
 	n.ready.Store(true)
 	slog.Info("ready", "shards", layout.mine.Len(), "after", time.Since(n.started).Round(time.Millisecond))

@@ -66,6 +66,9 @@ func (n *Node) decide(t *placement.Table) {
 func (n *Node) postMoves() {
 	s := &n.steward
 	moves := moves{Leaving: s.mover.Leaving, Watching: s.copies}
+	if !n.ready.Load() {
+		moves.Watching = placement.All
+	}
 	n.posting.Lock()
 	defer n.posting.Unlock()
 	for shard := range placement.All.Each() {
