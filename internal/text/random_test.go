@@ -316,9 +316,9 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	}
 	left := d.copies.count + len(d.authors.ids) - len(names) + d.authors.total - d.Len(d.version)
 	for site := range d.records {
-		left += d.records[site].count + len(d.history.logs[site])
+		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {
-			left += len(b.history.logs[site])
+			left += len(b.history.logs[site].pages)
 		}
 	}
 	for l := range d.Freeze().leaves() {

@@ -58,14 +58,14 @@ func (h *history) splitLog(t *tally, site int, from, to child) (moved int32) {
 		h.pageFor(t.dot(site, changes[0])) // changes that cancelled out may have left no page
 	}
 	// The first pass waits for nothing that it reads, so it fetches for the second.
-	log, rest := h.logs[site], changes
-	for i := range log {
-		p := &log[i]
+	log, rest := &h.logs[site], changes
+	for i := range log.pages {
+		p := &log.pages[i]
 		if int(to) == cap(p.before) {
 			p.before = p.roomyEnds()
 		}
 		p.before = p.before.split(from, to, moved)
-		for ; len(rest) > 0 && belongs(log, i, t.dot(site, rest[0])); rest = rest[1:] {
+		for ; len(rest) > 0 && log.reaches(i, t.dot(site, rest[0])); rest = rest[1:] {
 			at := p.guess(t.dot(site, rest[0]))
 			prefetch(p.events[max(0, at-4):min(at+4, len(p.events))])
 			moved += rest[0].delta
@@ -76,16 +76,13 @@ func (h *history) splitLog(t *tally, site int, from, to child) (moved int32) {
 		for changes = changes[1:]; len(changes) > 0 && changes[0].age == x.age; changes = changes[1:] {
 			x.delta += changes[0].delta
 		}
-		for !belongs(log, i, t.dot(site, x)) {
+		for !log.reaches(i, t.dot(site, x)) {
 			i++
 		}
-		h.relabel(&log[i], t.dot(site, x), from, to, int(x.delta))
+		h.relabel(&log.pages[i], t.dot(site, x), from, to, int(x.delta))
 	}
 	return moved
 }
-
-// belongs reports whether d is for page i or an earlier one.
-func belongs(log []page, i int, d dot) bool { return i+1 == len(log) || log[i+1].first.after(d) }
 
 func (h *history) relabel(p *page, d dot, from, to child, delta int) {
 	if delta == 0 {
@@ -105,15 +102,15 @@ func (h *history) relabel(p *page, d dot, from, to child, delta int) {
 // amend logs an exception by an edit of any age.
 func (h *history) amend(x exception, now mesh.Vector) {
 	h.pageFor(x.dot).except(x, now)
-	log := h.logs[x.dot.site()]
-	for i := pageOf(log, x.dot) + 1; i < len(log) && !log[i].upTo.Includes(log[i-1].upTo); i++ {
-		log[i].upTo = log[i].upTo.Join(log[i-1].upTo)
+	log := &h.logs[x.dot.site()]
+	for pages := log.pages[log.find(x.dot):]; len(pages) > 1 && !pages[1].upTo.Includes(pages[0].upTo); pages = pages[1:] {
+		pages[1].upTo = pages[1].upTo.Join(pages[0].upTo)
 	}
 }
 
 func (h *history) pageFor(d dot) *page {
-	if log := h.logs[d.site()]; len(log) > 0 {
-		return &log[pageOf(log, d)]
+	if log := &h.logs[d.site()]; len(log.pages) > 0 {
+		return &log.pages[log.find(d)]
 	}
 	return h.lastPage(d)
 }

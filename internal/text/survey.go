@@ -20,22 +20,29 @@ func (s *survey) take(h *history, v *view) *survey {
 		return s
 	}
 	s.of, s.revision, s.at = h, h.revision, v.vector
-	var pages [mesh.Sites]int
-	for site, log := range h.logs {
-		pages[site] = pageOf(log, v.last[site])
+
+	// Each step is taken for all three logs before the next, so that they wait for memory together.
+	var found [mesh.Sites]int
+	for site := range h.logs {
+		log := &h.logs[site]
+		found[site] = log.find(v.last[site])
+		prefetch(log.pages[found[site]:min(found[site]+2, len(log.pages))])
 	}
 	var stretches [mesh.Sites]stretch
-	for site, log := range h.logs {
-		if s.totals[site] = h.zeros; len(log) > 0 {
-			stretches[site], s.totals[site] = nearerEnd(log[pages[site]:], v.last[site])
+	for site := range h.logs {
+		if s.totals[site] = h.zeros; len(h.logs[site].pages) > 0 {
+			stretches[site], s.totals[site] = nearerEnd(h.logs[site].pages[found[site]:], v.last[site])
+		}
+		if len(h.zeros) <= 128 {
+			prefetch(s.totals[site])
 		}
 	}
 	s.replayed = append(s.replayed[:0], make([]int32, len(h.order))...)
 	s.length = s.roughEnd(len(h.order) - 1)
-	for site, log := range h.logs {
-		if len(log) > 0 {
+	for site := range h.logs {
+		if pages := h.logs[site].pages; len(pages) > 0 {
 			s.replay(stretches[site], v.last[site])
-			s.replayExceptions(log[:pages[site]+1], v)
+			s.replayExceptions(pages[:found[site]+1], v)
 		}
 	}
 	return s

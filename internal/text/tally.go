@@ -74,7 +74,7 @@ func (d *Doc) tallyPart(h *history, from, to int) *tally {
 		return child(rank - from), from <= rank && rank < to
 	}
 	for _, log := range h.logs {
-		for _, p := range log {
+		for _, p := range log.pages {
 			for _, e := range p.events {
 				if c, ok := inPart(e.child); ok {
 					t.note(e.dot, c, int(e.delta))
