@@ -37,7 +37,6 @@ func (c *cursor) passHidden(l *leaf, v *view) {
 func (d *Doc) locate(v *view, k int) (c cursor, rest int) {
 	c.block, k = d.whole.take(&d.history, v).seek(k)
 	b := d.blocks[c.block]
-	b.prefetch()
 	c.leaf, k = d.part.take(&b.history, v).seek(k)
 	l := b.leaves[c.leaf]
 	l.prefetch()

@@ -33,9 +33,6 @@ func (s *survey) take(h *history, v *view) *survey {
 		if s.totals[site] = h.zeros; len(h.logs[site].pages) > 0 {
 			stretches[site], s.totals[site] = nearerEnd(h.logs[site].pages[found[site]:], v.last[site])
 		}
-		if len(h.zeros) <= 128 {
-			prefetch(s.totals[site])
-		}
 	}
 	s.replayed = append(s.replayed[:0], make([]int32, len(h.order))...)
 	s.length = s.roughEnd(len(h.order) - 1)

@@ -45,19 +45,6 @@ func (b *block) summarize() {
 	}
 }
 
-func (b *block) prefetch() {
-	prefetch(b.history.order)
-	prefetch(b.history.ranks)
-	prefetch(b.history.settled)
-	prefetch(b.history.newest)
-	prefetch(b.leaves)
-	for site := range b.history.logs {
-		pages := b.history.logs[site].pages
-		prefetch(pages[max(0, len(pages)-1):])
-		prefetch(b.history.logs[site].firsts)
-	}
-}
-
 // address names a leaf by its block's rank and its own.
 type address struct{ block, leaf int }
 
