@@ -81,10 +81,10 @@ func (m *merge) patch(p Patch) {
 }
 
 // cutAfter returns the position after a code point of the base text, and the segment that ends there.
-func (m *merge) cutAfter(at int) (cursor, segment) {
+func (m *merge) cutAfter(at int) (cursor, insertion) {
 	c, k := m.locate(&m.base, at)
 	l := m.cut(&c, k+1)
-	left := l.segments[c.segment]
+	left := l.dots.insertion(&l.segments[c.segment])
 	c.step(l)
 	return c, left
 }
@@ -106,7 +106,7 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 }
 
 // insert places text after the segment left, which ends at c. It leaves c after the text.
-func (m *merge) insert(c *cursor, left segment, text string) {
+func (m *merge) insert(c *cursor, left insertion, text string) {
 	g := m.gapAfter(*c, left)
 	var found bool
 	if *c, found = g.position(); found {
@@ -117,18 +117,18 @@ func (m *merge) insert(c *cursor, left segment, text string) {
 		m.author = m.intern(m.edit.Author)
 		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
 	}
-	s := segment{ins: m.dot, del: never, bits: head}
+	in := insertion{m.dot, head}
 	if g.glued() {
-		s.bits |= glued
+		in.bits |= glued
 	}
 	leftOrigin, rightOrigin := g.origins(c.address)
-	l, offset := m.ownLeaf(c.address), c.offset
+	l, start := m.ownLeaf(c.address), c.place
 	inLeaf := len(text)
 	if inLeaf > m.shape.leafBytes {
 		inLeaf = prefix(text, m.shape.segmentBytes)
 	}
-	length := l.insert(&c.place, s, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)
-	m.blocks[c.block].floors.note(&s, l.data[offset:])
+	length := l.insert(&c.place, in, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)
+	m.blocks[c.block].floors.note(l.dots, &l.segments[start.segment], l.data[start.offset:])
 	if inLeaf < len(text) {
 		length += m.paste(c, text[inLeaf:])
 	}
@@ -150,7 +150,8 @@ func (m *merge) paste(c *cursor, text string) int {
 
 // addCopy notes that this edit, too, inserts the text that begins at c.
 func (m *merge) addCopy(c cursor, end *cursor) {
-	name := m.leafAt(c.address).segments[c.segment].ins
+	first := m.leafAt(c.address)
+	name := first.dots[first.segments[c.segment].ins]
 	if !m.isCopy() {
 		m.original = m.copiesOf(name)
 		if !m.seen.hasAny(m.original) {
@@ -166,7 +167,7 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 			m.nextLeaf(&c)
 			continue
 		}
-		if s := l.segments[c.segment]; s.ins == name {
+		if s := l.segments[c.segment]; l.dots[s.ins] == name {
 			m.ownLeaf(c.address).segments[c.segment].bits |= copied
 			m.except(c.address, m.original, s.length())
 		}
@@ -197,14 +198,15 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 			break
 		}
 		s, body := &l.segments[c.segment], l.data[c.offset:]
-		n := min(count-done, m.lengthAt(&m.base, s, body))
+		n := min(count-done, m.lengthAt(&m.base, l.dots, s, body))
 		if n == 0 {
 			continue
 		}
 		done += n
-		if s.del == never {
+		if s.del == refNever {
 			l = m.cut(c, n)
-			l.segments[c.segment].del = m.dot
+			l.segments[c.segment].del = l.dots.refer(m.dot)
+			m.grew(c.address, l)
 			l.touched.note(m.dot)
 			l.newest -= n
 			removed += n
@@ -212,13 +214,14 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 			m.growth -= n
 			continue
 		}
-		if k := len(m.rivals); k == 0 || m.rivals[k-1] != s.del {
-			m.rivals = append(m.rivals, s.del)
+		if k := len(m.rivals); k == 0 || m.rivals[k-1] != l.dots[s.del] {
+			m.rivals = append(m.rivals, l.dots[s.del])
 		}
 		// If this site had seen another deletion, no version has this one without it.
-		if earlier := s.deletions(body); !m.seen.hasAny(earlier) {
+		if earlier := l.dots.deletions(s, body); !m.seen.hasAny(earlier) {
 			l = m.cut(c, n)
 			l.redelete(c.place, m.dot)
+			m.grew(c.address, l)
 			m.except(c.address, earlier, -n)
 		}
 	}

@@ -24,7 +24,7 @@ func (c *cursor) passHidden(l *leaf, v *view) {
 	i, offset, newest := c.segment, c.offset, c.newest
 	for ; i < len(l.segments); i++ {
 		s := &l.segments[i]
-		if s.plainLength(v)|int(s.bits&copied) != 0 {
+		if l.dots.plainLength(v, s)|int(s.bits&copied) != 0 {
 			break
 		}
 		offset, newest = offset+int(s.size), newest+s.newest()
@@ -102,17 +102,17 @@ func (d *Doc) skip(c *cursor, limit address, dull func(*floors) bool) {
 	}
 }
 
-// edge stands for either end of the document, where a segment is wanted as a neighbour.
-var edge = segment{ins: near, del: never}
+// edge stands for either end of the document, where a neighbour is wanted.
+var edge = insertion{dot: near}
 
 // nextInserted moves c up to the next segment that had been inserted at v,
-// and returns that segment, or edge.
-func (d *Doc) nextInserted(c *cursor, v *view) segment {
+// and returns its insertion, or edge.
+func (d *Doc) nextInserted(c *cursor, v *view) insertion {
 	var reach view
 	for crossed := 0; ; crossed++ {
 		for l := d.leafAt(c.address); c.segment < len(l.segments); c.step(l) {
-			if s := &l.segments[c.segment]; d.inserted(v, s) {
-				return *s
+			if in := l.dots.insertion(&l.segments[c.segment]); d.inserted(v, in) {
+				return in
 			}
 		}
 		if !d.nextLeaf(c) {

@@ -121,7 +121,7 @@ func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
 	}
 	groups, errs := make([][]*leaf, len(parts)), make([]error, len(parts))
 	inParallel(len(parts), func(i int) {
-		dec := leafDecoder{Doc: d, recents: noRecents()}
+		dec := leafDecoder{Doc: d, recents: noRecents(), out: packer{dots: newTable(maxDots)}}
 		if dec.part, errs[i] = unpack(parts[i], leafColumns); errs[i] == nil {
 			groups[i], errs[i] = dec.leaves()
 		}
@@ -144,14 +144,16 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 		return nil, wire.ErrMalformed
 	}
 	for counts := dec.part[colCounts]; len(counts.Rest()) > 0 && !dec.part.failed(); {
-		dec.out.segments, dec.out.data = dec.out.segments[:0], dec.out.data[:0]
+		dec.out.segments, dec.out.data, dec.out.dots = dec.out.segments[:0], dec.out.data[:0], dec.out.dots[:fixedRefs]
 		for range counts.Below(uint64(2 * dec.shape.leafSegments)) {
-			dec.segment()
+			if dec.segment(); len(dec.out.dots) > maxDots-4 {
+				return nil, wire.ErrMalformed
+			}
 		}
 		if len(dec.out.segments) == 0 && len(leaves) > 0 {
 			return nil, wire.ErrMalformed
 		}
-		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), dec.generations.now))
+		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), roomy(dec.out.dots, 0), dec.generations.now))
 	}
 	if len(dec.live)+len(dec.deleted) > 0 {
 		return nil, wire.ErrMalformed
@@ -164,7 +166,8 @@ func (dec *leafDecoder) segment() {
 	flags := int(dec.part[colFlags+before].Below(flagLimit))
 	dec.kind = flags % kinds
 	both := before*kinds + dec.kind
-	s := segment{ins: dec.dot(colIns + both), del: never}
+	ins := dec.dot(colIns + both)
+	s := segment{ins: dec.out.dots.refer(ins)}
 	if flags&flagHead != 0 {
 		s.bits |= head
 		left := dec.origin(colLeft + before)
@@ -175,7 +178,7 @@ func (dec *leafDecoder) segment() {
 	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
-		s.del, source = dec.deletion(colDel+both), &dec.deleted
+		s.del, source = dec.out.dots.refer(dec.deletion(colDel+both)), &dec.deleted
 	}
 	if flags&flagRedeleted != 0 {
 		s.bits |= redeleted
@@ -184,8 +187,8 @@ func (dec *leafDecoder) segment() {
 	size := dec.part[colSizes+dec.kind].Below(uint64(min(len(*source), maxLength)) + 1)
 	text := (*source)[:size]
 	*source = (*source)[size:]
-	if size > 0 && !utf8.RuneStart(text[0]) || s.ins == never || s.is(redeleted) && s.del == never ||
-		s.is(head|glued) && !s.ins.real() {
+	if size > 0 && !utf8.RuneStart(text[0]) || ins == never || s.is(redeleted) && s.del == refNever ||
+		s.is(head|glued) && !ins.real() {
 		dec.part.fail()
 	}
 	dec.out.data = append(dec.out.data, text...)
@@ -194,9 +197,7 @@ func (dec *leafDecoder) segment() {
 }
 
 func (dec *leafDecoder) pair(first, second dot) {
-	n := len(dec.out.data)
-	dec.out.data = append(dec.out.data, make([]byte, pairSize)...)
-	putPair(dec.out.data[n:], first, second)
+	dec.out.data = append(dec.out.data, byte(dec.out.dots.refer(first)), byte(dec.out.dots.refer(second)))
 }
 
 func (dec *leafDecoder) origin(column int) dot {
@@ -240,16 +241,17 @@ func (d *Doc) sound(leaves []*leaf, swept int) bool {
 			forgotten = viewOf(d.sweep.done)
 		}
 		for s := range l.all() {
-			if s.ins.real() {
-				if forgotten.has(s.ins) {
+			ins := l.dots[s.ins]
+			if ins.real() {
+				if forgotten.has(ins) {
 					return false
 				}
-				if d.record(s.ins).who&wasCopied != 0 {
+				if d.record(ins).who&wasCopied != 0 {
 					s.bits |= copied
 				}
 			}
 			if s.length() > 0 {
-				author := int(d.authorOf(s.ins))
+				author := int(d.authorOf(ins))
 				if author == 0 || author > d.names.count {
 					return false
 				}

@@ -37,7 +37,7 @@ func newDoc(start mesh.Vector, shape *shape) *Doc {
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
 	}
-	b := &block{leaves: []*leaf{newLeaf(nil, nil, d.generations.now)}, owner: d.generations.now, history: newHistory(0), floors: noFloors}
+	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), floors: noFloors}
 	d.blocks, d.history = []*block{b}, newHistory(0)
 	return d
 }

@@ -176,14 +176,14 @@ func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
 	for _, l := range leaves {
 		e.columns[colCounts].Count(len(l.segments))
 		for s, body := range l.all() {
-			e.segment(s, body)
+			e.segment(l.dots, s, body)
 		}
 	}
 	return e.pack(colLive, leafColumns-colLive)
 }
 
 func flagsOf(s *segment) int {
-	return bit(s.is(head))*flagHead | bit(s.del != never)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted
+	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted
 }
 
 func rightColumn(flags int, left dot) int {
@@ -194,24 +194,24 @@ func rightColumn(flags int, left dot) int {
 	return column
 }
 
-func (e *leafEncoder) segment(s *segment, body []byte) {
+func (e *leafEncoder) segment(t table, s *segment, body []byte) {
 	flags, before := flagsOf(s), e.kind
 	e.kind = flags % kinds
 	both := before*kinds + e.kind
 	e.columns[colFlags+before].Byte(byte(flags))
-	e.dot(colIns+both, s.ins)
+	e.dot(colIns+both, t[s.ins])
 	if s.is(head) {
-		left, right := origins(body)
+		left, right := t.origins(body)
 		e.dot(colLeft+before, left)
 		e.dot(rightColumn(flags, left), right)
 	}
 	text := &e.columns[colLive]
-	if s.del != never {
-		e.dot(colDel+both, s.del)
+	if s.del != refNever {
+		e.dot(colDel+both, t[s.del])
 		text = &e.columns[colDeleted]
 	}
 	if s.is(redeleted) {
-		ds := s.deletions(body)
+		ds := t.deletions(s, body)
 		e.dot(colDel, ds[1])
 		e.dot(colDel, ds[2])
 	}

@@ -88,7 +88,7 @@ func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
 		return l.newest
 	}
 	for s, body := range l.all() {
-		n += f.lengthAt(v, s, body)
+		n += f.lengthAt(v, l.dots, s, body)
 	}
 	return n
 }
@@ -154,7 +154,7 @@ func (f *Frozen) Diff(from, to mesh.Vector) []Patch {
 			continue
 		}
 		for s, body := range l.all() {
-			was, is := f.lengthAt(&before, s, body), f.lengthAt(&after, s, body)
+			was, is := f.lengthAt(&before, l.dots, s, body), f.lengthAt(&after, l.dots, s, body)
 			if was > is {
 				patches.add(at, was, nil)
 			} else if is > was {
@@ -193,13 +193,14 @@ func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 	v, horizon := viewOf(at), viewOf(f.horizon)
 	for l, start := range f.between(&v, from, to) {
 		for s, body := range l.all() {
-			end := start + f.lengthAt(&v, s, body)
+			end := start + f.lengthAt(&v, l.dots, s, body)
 			p := Passage{From: max(start, from), To: min(end, to)}
 			if start = end; p.From >= p.To {
 				continue
 			}
-			p.Author = f.names.get(uint32(f.authorOf(s.ins)))
-			p.Overlap = !f.inserted(&horizon, s) && f.record(s.ins).who&overlapped != 0
+			in := l.dots.insertion(s)
+			p.Author = f.names.get(uint32(f.authorOf(in.dot)))
+			p.Overlap = !f.inserted(&horizon, in) && f.record(in.dot).who&overlapped != 0
 			if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {
 				passages[k].To = p.To
 			} else {

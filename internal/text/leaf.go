@@ -4,7 +4,9 @@ package text
 type leaf struct {
 	segments []segment
 	data     []byte
+	dots     table
 	owner    generation
+	stale    int32  // segments purged since the table was compacted
 	newest   int    // its length in the newest text
 	touched  latest // at a version with all of these, it reads as in the newest text
 	floors   floors
@@ -23,10 +25,10 @@ var (
 	settledFloors = floors{settledEarliest, settledEarliest, settledEarliest}
 )
 
-func (f *floors) note(s *segment, body []byte) {
-	f.ins.note(s.ins)
+func (f *floors) note(t table, s *segment, body []byte) {
+	f.ins.note(t[s.ins])
 	if s.is(head) {
-		left, parent := origins(body)
+		left, parent := t.origins(body)
 		if !s.is(glued) {
 			parent = left
 		}
@@ -43,8 +45,8 @@ func (f *floors) absorb(g *floors) {
 	}
 }
 
-func newLeaf(segments []segment, data []byte, owner generation) *leaf {
-	l := &leaf{segments: segments, data: data, owner: owner}
+func newLeaf(segments []segment, data []byte, t table, owner generation) *leaf {
+	l := &leaf{segments: segments, data: data, dots: t, owner: owner}
 	l.summarize()
 	return l
 }
@@ -55,20 +57,21 @@ func (l *leaf) summarize() {
 	for i := range l.segments {
 		s := &l.segments[i]
 		l.newest += s.newest()
-		l.touched.note(s.ins)
-		l.touched.note(s.del)
-		l.floors.note(s, l.data[offset:])
+		l.touched.note(l.dots[s.ins])
+		l.touched.note(l.dots[s.del])
+		l.floors.note(l.dots, s, l.data[offset:])
 		offset += int(s.size)
 	}
 }
 
 func (l *leaf) clone(owner generation) *leaf {
 	c := *l
-	c.segments, c.data, c.owner = roomy(l.segments, 2), roomy(l.data, 32), owner
+	c.segments, c.data, c.dots, c.owner = roomy(l.segments, 2), roomy(l.data, 32), roomy(l.dots, 1), owner
 	return &c
 }
 
 func (l *leaf) prefetch() {
+	prefetch(l.dots)
 	prefetch(l.segments)
 	prefetch(l.data)
 }
@@ -83,9 +86,8 @@ func (l *leaf) cut(p place, k int) {
 	size := first.textAt() + byteOffset(first.text(body), first.length(), k)
 	rest := segment{first.ins, first.del, first.size - uint16(size), first.bits&^(head|glued) - uint16(k)}
 	if first.is(redeleted) {
-		ds := first.deletions(body)
 		l.data = widen(l.data, p.offset+size, pairSize)
-		putPair(l.data[p.offset+size:], ds[1], ds[2])
+		copy(l.data[p.offset+size:][:pairSize], l.data[p.offset+first.deletionsAt():])
 		rest.size += pairSize
 	}
 	first.size, first.bits = uint16(size), first.bits&^maxLength|uint16(k)
@@ -95,16 +97,16 @@ func (l *leaf) cut(p place, k int) {
 
 // insert writes an insert at p, in segments of at most limit bytes, and returns its length.
 // It leaves p after the insert.
-func (l *leaf) insert(p *place, s segment, left, right dot, text string, limit int) (length int) {
+func (l *leaf) insert(p *place, in insertion, left, right dot, text string, limit int) (length int) {
 	l.data = widen(l.data, p.offset, pairSize+len(text))
-	putPair(l.data[p.offset:], left, right)
+	l.data[p.offset], l.data[p.offset+1] = byte(l.dots.refer(left)), byte(l.dots.refer(right))
 	copy(l.data[p.offset+pairSize:], text)
-	l.floors.note(&s, l.data[p.offset:])
-	l.touched.note(s.ins)
-	p.offset += pairSize + len(text)
 
-	pieces := appendSegments(make([]segment, 0, 4), s.ins, text, limit)
-	pieces[0].size, pieces[0].bits = pieces[0].size+pairSize, pieces[0].bits|s.bits
+	pieces := appendSegments(make([]segment, 0, 4), l.dots.refer(in.dot), text, limit)
+	pieces[0].size, pieces[0].bits = pieces[0].size+pairSize, pieces[0].bits|in.bits
+	l.floors.note(l.dots, &pieces[0], l.data[p.offset:])
+	l.touched.note(in.dot)
+	p.offset += pairSize + len(text)
 	l.segments = widen(l.segments, p.segment, len(pieces))
 	p.segment += copy(l.segments[p.segment:], pieces)
 	for i := range pieces {
@@ -117,13 +119,13 @@ func (l *leaf) insert(p *place, s segment, left, right dot, text string, limit i
 // redelete adds a concurrent deletion to the segment at p, which has one already.
 func (l *leaf) redelete(p place, d dot) {
 	s := &l.segments[p.segment]
-	ds := s.deletions(l.data[p.offset:]).with(d)
+	ds := l.dots.deletions(s, l.data[p.offset:]).with(d)
 	at := p.offset + s.deletionsAt()
 	if !s.is(redeleted) {
 		l.data = widen(l.data, at, pairSize)
 		s.size, s.bits = s.size+pairSize, s.bits|redeleted
 	}
-	putPair(l.data[at:], ds[1], ds[2])
+	l.data[at], l.data[at+1] = byte(l.dots.refer(ds[1])), byte(l.dots.refer(ds[2]))
 }
 
 // place is a position between two segments of a leaf.
@@ -135,9 +137,9 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 	offset := 0
 	for i := range l.segments {
 		s := &l.segments[i]
-		n := s.plainLength(v)
+		n := l.dots.plainLength(v, s)
 		if s.doubts(n) {
-			n = r.lengthAt(v, s, l.data[offset:])
+			n = r.lengthAt(v, l.dots, s, l.data[offset:])
 		}
 		if k < n {
 			return place{i, offset}, k, newest
@@ -154,9 +156,9 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 func (r *register) appendText(out []byte, l *leaf, v *view, p place, skip, count int) ([]byte, int) {
 	for body := l.data[p.offset:]; p.segment < len(l.segments) && count > 0; p.segment++ {
 		s := &l.segments[p.segment]
-		n := s.plainLength(v)
+		n := l.dots.plainLength(v, s)
 		if s.doubts(n) {
-			n = r.lengthAt(v, s, body)
+			n = r.lengthAt(v, l.dots, s, body)
 		}
 		if n > skip {
 			text, take := s.text(body), min(count, n-skip)

@@ -60,9 +60,10 @@ type exception struct {
 
 func (x *exception) voidAt(v *view) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
 
-// roomyEnds copies p.before. Pages get unequal spare room, or they would all outgrow it in the same call.
+// roomyEnds copies p.before. Pages get unequal spare room, to the item, or thousands would outgrow it in one call.
 func (p *page) roomyEnds() ends {
-	return roomy(p.before, 1+int(p.last>>2)%(len(p.before)/4+1))
+	n := len(p.before)
+	return append(make(ends, 0, n+1+int(p.last>>2)%(n/4+1)), p.before...)
 }
 
 // put adds to the change that edit d made to c. The edit's events end at index end.

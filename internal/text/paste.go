@@ -22,11 +22,10 @@ func (d *Doc) newPaste(ins dot, text string) (p paste, length int) {
 		n := prefix(text, pasteChunk)
 		chunks, text = append(chunks, text[:n]), text[n:]
 	}
+	t := append(newTable(1), ins)
 	leaves := make([][]*leaf, len(chunks))
 	inParallel(len(chunks), func(i int) {
-		segments := make([]segment, 0, len(chunks[i])/d.shape.segmentBytes+2)
-		segments = appendSegments(segments, ins, chunks[i], d.shape.segmentBytes)
-		leaves[i] = d.divide(segments, readOnly(chunks[i]))
+		leaves[i] = d.borrow(t, chunks[i])
 	})
 	p.leaves = slices.Concat(leaves...)
 	for _, l := range p.leaves {
@@ -35,11 +34,25 @@ func (d *Doc) newPaste(ins dot, text string) (p paste, length int) {
 	return p, length
 }
 
+// borrow makes half-full leaves of the text that the last dot of a table inserts.
+func (d *Doc) borrow(t table, text string) (leaves []*leaf) {
+	s := d.shape
+	segments := appendSegments(make([]segment, 0, len(text)/s.segmentBytes+2), ref(len(t)-1), text, s.segmentBytes)
+	for segments := range slices.Chunk(segments, max(1, min(s.leafSegments, s.leafBytes/s.segmentBytes)/2)) {
+		size := 0
+		for i := range segments {
+			size += int(segments[i].size)
+		}
+		leaves, text = append(leaves, newLeaf(segments, readOnly(text[:size]), t, borrowed)), text[size:]
+	}
+	return leaves
+}
+
 // appendSegments describes new text, in segments of at most limit bytes.
-func appendSegments(segments []segment, ins dot, text string, limit int) []segment {
+func appendSegments(segments []segment, ins ref, text string, limit int) []segment {
 	for text != "" {
 		n := prefix(text, limit)
-		segments, text = append(segments, segment{ins, never, uint16(n), uint16(countRunes(readOnly(text[:n])))}), text[n:]
+		segments, text = append(segments, segment{ins, refNever, uint16(n), uint16(countRunes(readOnly(text[:n])))}), text[n:]
 	}
 	return segments
 }

@@ -40,16 +40,20 @@ func (p *purge) leaf(a address) {
 		p.names[last+1] = p.lookAhead(a)
 	}
 	for _, h := range p.heads {
-		left, right := origins(l.data[h.offset:])
-		putPair(l.data[h.offset:], p.rename(left, p.names[h.next-1]), p.rename(right, p.names[h.next]))
+		origins := l.data[h.offset:][:pairSize]
+		origins[0], origins[1] = p.rename(l.dots, origins[0], p.names[h.next-1]), p.rename(l.dots, origins[1], p.names[h.next])
 	}
 	if last == 0 {
 		l.summarize()
-		return
+	} else {
+		l.floors = settledFloors
+		l.touched.forget(&p.target)
+		p.rewrite(l)
 	}
-	l.floors = settledFloors
-	l.touched.forget(&p.target)
-	p.rewrite(l)
+	// A dot that is no longer mentioned does no harm, so a few may stay.
+	if l.stale += int32(len(p.due)); l.stale > 16 || p.shape.fill(0, 0, len(l.dots)) > 75 {
+		l.compact()
+	}
 }
 
 // sort fills the lists. It writes every segment to each, and counts only those that belong.
@@ -63,17 +67,18 @@ func (p *purge) sort(l *leaf) {
 	offset, nameCount, headCount, dueCount := 0, 1, 0, 0
 	for i := range l.segments {
 		s := &l.segments[i]
-		settled, name := p.target.has(s.ins), s.ins
+		in := l.dots.insertion(s)
+		settled, name := p.target.has(in.dot), in.dot
 		if p.done.has(name) {
 			name = near
 		}
 		if s.is(copied) {
-			settled, name = p.inserted(&p.target, s), p.originName(s, &p.done)
+			settled, name = p.inserted(&p.target, in), p.originName(in, &p.done)
 		}
 		names[nameCount], heads[headCount], due[dueCount] = name, openHead{offset, nameCount}, place{i, offset}
 		nameCount += bit(settled)
 		headCount += bit(s.is(head)) &^ bit(settled)
-		dueCount += bit(settled) & (bit(s.ins.real()) | bit(p.target.has(s.del)) | bit(s.is(redeleted)))
+		dueCount += bit(settled) & (bit(in.dot.real()) | bit(p.target.has(l.dots[s.del])) | bit(s.is(redeleted)))
 		offset += int(s.size)
 	}
 	p.names, p.heads, p.due = names[:nameCount+1], heads[:headCount], due[:dueCount]
@@ -87,28 +92,28 @@ func bit(b bool) int {
 }
 
 // rename gives near or far for an origin that has settled.
-func (p *purge) rename(origin, nearest dot) dot {
-	name := origin
+func (p *purge) rename(t table, old byte, nearest dot) byte {
+	name, origin := ref(old), t[old]
 	if p.target.has(origin) {
-		name = far
+		name = refFar
 	}
 	if p.reach.lacks(origin) != p.target.lacks(origin) && p.includes(&p.target, origin) {
-		name = far
+		name = refFar
 	}
 	if origin == nearest {
-		name = near
+		name = refNear
 	}
-	return name
+	return byte(name)
 }
 
 // lookAhead names the first settled segment after a leaf.
 func (p *purge) lookAhead(a address) dot {
 	if p.sweep.ahead == never {
-		c, s := cursor{address: a}, edge
+		c, in := cursor{address: a}, edge
 		if p.Doc.nextLeaf(&c) {
-			s = p.nextInserted(&c, &p.target)
+			in = p.nextInserted(&c, &p.target)
 		}
-		p.sweep.ahead = p.originName(&s, &p.done)
+		p.sweep.ahead = p.originName(in, &p.done)
 	}
 	return p.sweep.ahead
 }
@@ -116,41 +121,46 @@ func (p *purge) lookAhead(a address) dot {
 // rewrite settles the segments that are due, in a leaf that has a settled one, and closes up the rest.
 func (p *purge) rewrite(l *leaf) {
 	last := len(l.segments) - 1
-	for !p.inserted(&p.target, &l.segments[last]) {
+	for !p.inserted(&p.target, l.dots.insertion(&l.segments[last])) {
 		last--
 	}
-	out := packer{segments: l.segments[:0], data: l.data[:0], limit: p.shape.segmentBytes}
+	out := packer{l.segments[:0], l.data[:0], l.dots, p.shape.segmentBytes}
 	var read place
 	for _, at := range p.due {
 		out.addAll(l.segments[read.segment:at.segment], l.data[read.offset:at.offset])
 		s := l.segments[at.segment]
 		read = place{at.segment + 1, at.offset + int(s.size)}
 		// Leaves yet to be swept may know the last settled segment by its dot.
-		keepDot := at.segment == last && p.sweep.behind != near
-		if keepDot {
-			l.touched.note(s.ins)
+		kept := near
+		if at.segment == last {
+			kept = p.sweep.behind
+			l.touched.note(kept)
 		}
-		p.settle(&out, s, l.data[at.offset:], keepDot)
+		p.settle(&out, s, l.data[at.offset:], kept)
 	}
 	out.addAll(l.segments[read.segment:], l.data[read.offset:])
-	l.segments, l.data = snug(out.segments), snug(out.data)
+	l.segments, l.data, l.dots = snug(out.segments), snug(out.data), out.dots
 }
 
 // settle writes what must be kept of a segment that every usable version has inserted.
-func (p *purge) settle(out *packer, s segment, body []byte, keepDot bool) {
-	dead := s.length() == 0 || p.target.hasAny(s.deletions(body))
-	author := p.authorOf(s.ins)
+// It goes by its author from now on, unless it is given a real dot to keep.
+func (p *purge) settle(out *packer, s segment, body []byte, kept dot) {
+	dead := s.length() == 0 || p.target.hasAny(out.dots.deletions(&s, body))
+	author := p.authorOf(out.dots[s.ins])
 	if dead && s.length() > 0 {
 		p.credit(author, -s.length())
 	}
 	body = body[s.deletionsAt():s.size]
 	if dead {
 		// Without a fence, new inserts on the left could mingle with the unsettled ones on the right.
-		s.del, s.bits, body, author = never, s.bits&copied, nil, 0
+		s.del, s.bits, body, author = refNever, s.bits&copied, nil, 0
 	}
 	s.size, s.bits = uint16(len(body)), s.bits&^(head|glued)
-	if !keepDot {
-		s.ins, s.bits = settledBy(author), s.bits&^copied
+	if kept.real() {
+		s.ins = out.dots.refer(kept)
+	} else {
+		// The edit's other segments are due too, and so is what it deleted: its author will do for them.
+		s.ins, s.bits = out.dots.succeed(s.ins, settledBy(author)), s.bits&^copied
 	}
 	out.addSettled(s, body)
 }
@@ -159,12 +169,13 @@ func (p *purge) settle(out *packer, s segment, body []byte, keepDot bool) {
 type packer struct {
 	segments []segment
 	data     []byte
+	dots     table
 	limit    int
 }
 
 // addAll adds segments that are already packed among themselves.
 func (p *packer) addAll(segments []segment, data []byte) {
-	if len(segments) > 0 && !segments[0].ins.real() {
+	if len(segments) > 0 && !p.dots[segments[0].ins].real() {
 		s := segments[0]
 		p.addSettled(s, data[:s.size])
 		segments, data = segments[1:], data[s.size:]
@@ -179,7 +190,7 @@ func (p *packer) addSettled(s segment, body []byte) {
 	if k >= 0 && p.segments[k] == fence { // a fence is of no use before a settled segment
 		p.segments, k = p.segments[:k], k-1
 	}
-	if k >= 0 && !s.ins.real() {
+	if k >= 0 && !p.dots[s.ins].real() {
 		last := &p.segments[k]
 		if last.ins == s.ins && last.del == s.del && (last.bits|s.bits)&redeleted == 0 && int(last.size+s.size) <= p.limit {
 			last.size, last.bits = last.size+s.size, last.bits+s.bits

@@ -9,18 +9,18 @@ package text
 type gap struct {
 	*merge
 	start, end     cursor
-	right          segment
+	right          insertion
 	swept, unswept [2]dot       // what the leaves on each side of the sweep call left and right
 	names          map[dot]bool // of the inserts in the gap, once they are needed
 }
 
 // gapAfter returns the gap after the segment left, which ends at c.
-func (m *merge) gapAfter(c cursor, left segment) gap {
+func (m *merge) gapAfter(c cursor, left insertion) gap {
 	g := gap{merge: m, start: c, end: c}
 	g.right = m.nextInserted(&g.end, &m.base)
 	target, done := viewOf(m.sweep.target), viewOf(m.sweep.done)
-	g.swept = [2]dot{m.originName(&left, &target), m.originName(&g.right, &target)}
-	g.unswept = [2]dot{m.originName(&left, &done), m.originName(&g.right, &done)}
+	g.swept = [2]dot{m.originName(left, &target), m.originName(g.right, &target)}
+	g.unswept = [2]dot{m.originName(left, &done), m.originName(g.right, &done)}
 	return g
 }
 
@@ -77,7 +77,7 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 	if !s.is(head) {
 		return follows
 	}
-	left, right := origins(l.data[c.offset:])
+	left, right := l.dots.origins(l.data[c.offset:])
 	ourLeft, ourRight := g.origins(c.address)
 	switch {
 	case left != ourLeft && g.includes(&g.base, left):
@@ -85,7 +85,7 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 	case left != ourLeft:
 		return follows
 	case right == ourRight:
-		return g.byKey(s)
+		return g.byKey(l.dots[s.ins])
 	case !g.includes(&g.base, right) && (s.is(glued) || g.holds(right)):
 		return undecided
 	}
@@ -93,8 +93,8 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 }
 
 // byKey orders inserts that have the same origins.
-func (g *gap) byKey(s *segment) verdict {
-	switch key := g.record(s.ins).key(); {
+func (g *gap) byKey(rival dot) verdict {
+	switch key := g.record(rival).key(); {
 	case key < g.edit.Key:
 		return precedes
 	case key > g.edit.Key:
@@ -113,19 +113,20 @@ func (g *gap) origins(a address) (left, right dot) {
 }
 
 // originName is what a leaf that has been purged up to swept calls a neighbour.
-func (r *register) originName(s *segment, swept *view) dot {
-	if r.inserted(swept, s) {
+func (r *register) originName(in insertion, swept *view) dot {
+	if r.inserted(swept, in) {
 		return near
 	}
-	return s.ins
+	return in.dot
 }
 
 // glued reports whether the right neighbour was itself inserted just after the left one.
 func (g *gap) glued() bool {
-	if !g.right.is(head) {
+	if g.right.bits&head == 0 {
 		return false
 	}
-	theirs, _ := origins(g.leafAt(g.end.address).data[g.end.offset:])
+	l := g.leafAt(g.end.address)
+	theirs, _ := l.dots.origins(l.data[g.end.offset:])
 	ours, _ := g.origins(g.end.address)
 	return theirs == ours
 }
@@ -136,7 +137,7 @@ func (g *gap) holds(d dot) bool {
 		g.names = map[dot]bool{}
 		for c := g.start; c.before(&g.end); {
 			if l := g.leafAt(c.address); c.segment < len(l.segments) {
-				g.names[l.segments[c.segment].ins] = true
+				g.names[l.dots[l.segments[c.segment].ins]] = true
 				c.step(l)
 			} else {
 				g.nextLeaf(&c)
@@ -178,8 +179,8 @@ func (g *gap) rivalPrecedes(a address) bool {
 	l := g.leafAt(a)
 	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {
 		if s := &l.segments[c.segment]; s.is(head) {
-			if left, right := origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
-				return g.byKey(s) == precedes
+			if left, right := l.dots.origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
+				return g.byKey(l.dots[s.ins]) == precedes
 			}
 		}
 	}

@@ -8,19 +8,19 @@ import (
 // segment is a run of characters that were inserted together and deleted together.
 // Its body lies in its leaf's data:
 //
-//	left origin, right origin       2 dots, if it is a head
-//	further concurrent deletions    2 dots, if it is redeleted
+//	left origin, right origin       2 refs, if it is a head
+//	further concurrent deletions    2 refs, if it is redeleted
 //	text                            UTF-8
 //
 // A segment without text is a fence: it stands for purged tombstones.
 type segment struct {
-	ins, del dot
+	ins, del ref
 	size     uint16 // of the body, in bytes
 	bits     uint16 // length in code points, and flags
 }
 
 // fence is one that has lost its dot.
-var fence = segment{ins: near, del: never}
+var fence = segment{ins: refNear}
 
 const (
 	maxLength = 1<<10 - 1
@@ -30,7 +30,7 @@ const (
 	copied    = 1 << 12 // the register lists further dots for ins
 	redeleted = 1 << 13 // the body lists further dots for del
 
-	pairSize = 8
+	pairSize = 2
 )
 
 func (s *segment) length() int          { return int(s.bits & maxLength) }
@@ -39,7 +39,7 @@ func (s *segment) is(flags uint16) bool { return s.bits&flags != 0 }
 // newest is the length that s has in the newest text.
 func (s *segment) newest() int {
 	n := s.length()
-	if s.del != never {
+	if s.del != refNever {
 		n = 0
 	}
 	return n
@@ -51,35 +51,27 @@ func (s *segment) textAt() int {
 	return s.deletionsAt() + int(s.bits&redeleted)/(redeleted/pairSize)
 }
 
-// text, origins and deletions take the leaf's data from the start of the body on.
+// text, like whatever reads a body, takes the leaf's data from the start of the body on.
 func (s *segment) text(body []byte) []byte { return body[s.textAt():s.size] }
 
-func origins(body []byte) (left, right dot) { return getDot(body), getDot(body[4:]) }
-
-func (s *segment) deletions(body []byte) dots {
-	if !s.is(redeleted) {
-		return only(s.del)
-	}
-	body = body[s.deletionsAt():]
-	return dots{s.del, getDot(body), getDot(body[4:])}
+// insertion is the insert that a segment is part of, in a form that outlasts its leaf.
+type insertion struct {
+	dot  dot
+	bits uint16 // the segment's
 }
 
-func getDot(b []byte) dot    { return dot(binary.LittleEndian.Uint32(b)) }
-func putDot(b []byte, d dot) { binary.LittleEndian.PutUint32(b, uint32(d)) }
+func (t table) insertion(s *segment) insertion { return insertion{t[s.ins], s.bits} }
 
-func putPair(b []byte, first, second dot) {
-	putDot(b, first)
-	putDot(b[4:], second)
-}
-
-// inserted reports whether s had been inserted at v. It may have been deleted too.
-func (r *register) inserted(v *view, s *segment) bool {
-	return v.has(s.ins) || s.is(copied) && v.hasAny(r.copiesOf(s.ins))
+// inserted reports whether v has an insertion. It may have deleted the text too.
+func (r *register) inserted(v *view, in insertion) bool {
+	return v.has(in.dot) || in.bits&copied != 0 && v.hasAny(r.copiesOf(in.dot))
 }
 
 // plainLength is lengthAt for a segment that is neither copied nor redeleted.
 // It is for the hottest loops, and has no branch to mispredict.
-func (s *segment) plainLength(v *view) int { return s.length() & v.lacks(s.del) &^ v.lacks(s.ins) }
+func (t table) plainLength(v *view, s *segment) int {
+	return s.length() & v.lacks(t[s.del]) &^ v.lacks(t[s.ins])
+}
 
 // doubts reports whether a plain length may be wrong. It spares the loops a look at the
 // body of most redeleted segments, since further deletions can only hide what the first did not.
@@ -88,8 +80,8 @@ func (s *segment) doubts(plain int) bool {
 }
 
 // lengthAt is the length that s has in the text at v.
-func (r *register) lengthAt(v *view, s *segment, body []byte) int {
-	if r.inserted(v, s) && !v.has(s.del) && !v.hasAny(s.deletions(body)) {
+func (r *register) lengthAt(v *view, t table, s *segment, body []byte) int {
+	if r.inserted(v, t.insertion(s)) && !v.has(t[s.del]) && !v.hasAny(t.deletions(s, body)) {
 		return s.length()
 	}
 	return 0

@@ -47,14 +47,14 @@ func (d *Doc) tally(leaves ...*leaf) *tally {
 		for i := range l.segments {
 			s := &l.segments[i]
 			if s.is(copied) {
-				t.noteAll(d.copiesOf(s.ins), child(c), s.length())
+				t.noteAll(d.copiesOf(l.dots[s.ins]), child(c), s.length())
 			} else {
-				t.note(s.ins, child(c), s.length())
+				t.note(l.dots[s.ins], child(c), s.length())
 			}
 			if s.is(redeleted) {
-				t.noteAll(s.deletions(body), child(c), -s.length())
-			} else if s.del != never {
-				t.note(s.del, child(c), -s.length())
+				t.noteAll(l.dots.deletions(s, body), child(c), -s.length())
+			} else if s.del != refNever {
+				t.note(l.dots[s.del], child(c), -s.length())
 			}
 			body = body[s.size:]
 		}

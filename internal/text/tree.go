@@ -8,19 +8,20 @@ type shape struct {
 	segmentBytes int
 	leafSegments int
 	leafBytes    int
+	leafDots     int
 	blockLeaves  int
 	tidySegments int // purged by one call of Tidy
 }
 
-var usualShape = shape{segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, blockLeaves: 96, tidySegments: 12_000}
+var usualShape = shape{segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000}
 
 // fill is how full a leaf of this size is, in percent.
-func (s *shape) fill(segments, bytes int) int {
-	return max(100*segments/s.leafSegments, 100*bytes/s.leafBytes)
+func (s *shape) fill(segments, bytes, dots int) int {
+	return max(100*segments/s.leafSegments, 100*bytes/s.leafBytes, 100*dots/s.leafDots)
 }
 
 func (s *shape) overfull(l *leaf) bool {
-	return len(l.segments) > s.leafSegments || len(l.data) > s.leafBytes
+	return len(l.segments) > s.leafSegments || len(l.data) > s.leafBytes || len(l.dots) > s.leafDots
 }
 
 // block is a run of leaves with their history. The tree has only these two levels,
@@ -77,9 +78,7 @@ func (d *Doc) ownLeaf(a address) *leaf {
 func (d *Doc) splitLeaf(a address, p paste) {
 	b := d.ownBlock(a.block)
 	l := b.leaves[a.leaf]
-	pieces := slices.Concat(
-		d.divide(l.segments[:p.at.segment], l.data[:p.at.offset]), p.leaves,
-		d.divide(l.segments[p.at.segment:], l.data[p.at.offset:]))
+	pieces := slices.Concat(d.divide(l, place{}, p.at), p.leaves, d.divide(l, p.at, place{len(l.segments), len(l.data)}))
 	b.leaves = slices.Replace(b.leaves, a.leaf, a.leaf+1, pieces...)
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
@@ -98,25 +97,24 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	}
 }
 
-// divide makes leaves that are about half full.
-func (d *Doc) divide(segments []segment, data []byte) (pieces []*leaf) {
-	for len(segments) > 0 {
-		n, size := len(segments), len(data)
-		if d.shape.fill(n, size) > 75 {
-			for n, size = 0, 0; n < len(segments) && 2*n < d.shape.leafSegments && 2*size < d.shape.leafBytes; n++ {
-				size += int(segments[n].size)
-			}
-		}
-		pieces = append(pieces, newLeaf(segments[:n:n], data[:size:size], borrowed))
-		segments, data = segments[n:], data[size:]
+// divide copies a part of l to leaves that are three quarters full at most.
+func (d *Doc) divide(l *leaf, from, to place) []*leaf {
+	if from == to {
+		return nil
 	}
-	// The pieces of a large paste share its memory until they are edited or settle.
-	if len(pieces) <= 3 {
-		for i := range pieces {
-			pieces[i] = pieces[i].clone(d.generations.now)
+	piece := &leaf{segments: l.segments[from.segment:to.segment], data: l.data[from.offset:to.offset], dots: l.dots}
+	if len(piece.segments) == 1 || d.shape.fill(len(piece.segments), len(piece.data), 0) <= 75 {
+		piece = piece.clone(d.generations.now)
+		if piece.compact(); len(piece.segments) == 1 || d.shape.fill(0, 0, len(piece.dots)) <= 75 {
+			piece.summarize()
+			return []*leaf{piece}
 		}
 	}
-	return pieces
+	middle := from
+	for middle.segment < (from.segment+to.segment)/2 {
+		middle = place{middle.segment + 1, middle.offset + int(l.segments[middle.segment].size)}
+	}
+	return append(d.divide(l, from, middle), d.divide(l, middle, to)...)
 }
 
 // splitBlock divides a block into blocks that are half full, and gives each a new history.
@@ -157,15 +155,15 @@ func (d *Doc) joinLeaves(a address) bool {
 	}
 	before := address{a.block, a.leaf - 1}
 	l, r := d.leafAt(before), d.leafAt(a)
-	if d.shape.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data)) > 70 {
+	if d.shape.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
 		return false
 	}
 	b := d.ownBlock(a.block)
 	b.history.join(a.leaf, d.version)
 
-	out := packer{roomy(l.segments, len(r.segments)), roomy(l.data, len(r.data)), d.shape.segmentBytes}
-	out.addAll(r.segments, r.data)
-	joined := newLeaf(out.segments, out.data, d.generations.now)
+	out := packer{roomy(l.segments, len(r.segments)), roomy(l.data, len(r.data)), slices.Clone(l.dots), d.shape.segmentBytes}
+	out.addAll(r.share(&out.dots))
+	joined := newLeaf(out.segments, out.data, out.dots, d.generations.now)
 	b.leaves = slices.Replace(b.leaves, before.leaf, a.leaf+1, joined)
 	return true
 }
