@@ -124,7 +124,7 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 	leftOrigin, rightOrigin := g.origins(c.address)
 	l, start := m.ownLeaf(c.address), c.place
 	inLeaf := len(text)
-	if inLeaf > m.shape.leafBytes {
+	if inLeaf > m.shape.leafBytes && !m.isCopy() { // a split must follow at once
 		inLeaf = prefix(text, m.shape.segmentBytes)
 	}
 	length := l.insert(&c.place, in, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)

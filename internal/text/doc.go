@@ -2,11 +2,11 @@
 // at any version from its horizon on. It has no clock, file or lasting goroutine.
 //
 // The document is a sequence of segments (segment.go), tombstones included, kept in
-// leaves (leaf.go) and blocks (tree.go). An edit names offsets in the text at its
-// base. Histories (history.go) turn those into positions, and the merge rule
+// leaves (leaf.go, table.go) and blocks (tree.go). An edit names offsets in the text at its
+// base. Histories (history.go, survey.go) turn those into positions, and the merge rule
 // (rule.go) orders an insert among those that its author had not seen. Once the
-// horizon has passed an edit, Tidy (tidy.go) removes what it deleted, and keeps
-// only the text and the author of what it inserted.
+// horizon has passed an edit, Tidy (tidy.go, purge.go) removes what it deleted,
+// and keeps only the text and the author of what it inserted.
 //
 // Every version given to this package must be one that some site really held,
 // and must lie between the horizon and the newest version.

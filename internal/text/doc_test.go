@@ -102,6 +102,72 @@ func TestLargePasteEditedAndDeleted(t *testing.T) {
 	}
 }
 
+// Typing that is deleted key by key names two edits in each segment, so its leaves run out of refs first.
+func TestLeavesFullOfDots(t *testing.T) {
+	const keys = 2000
+	d := New()
+	for i := range keys {
+		write(d, Patch{At: i, Insert: string(rune('a' + i%26))})
+	}
+	typed := d.Version()
+	want := d.Slice(typed, 0, keys)
+	for range keys {
+		write(d, Patch{Delete: 1})
+	}
+	for l := range d.Freeze().leaves() {
+		if len(l.dots) > usualShape.leafDots {
+			t.Fatalf("a leaf has %d dots", len(l.dots))
+		}
+	}
+	d.Settle(typed)
+	for _, d := range []*Doc{d, must(Decode(d.Freeze().Encode()))} {
+		if tidyAll(d); d.Slice(typed, 0, keys) != want || d.Slice(mesh.Vector{keys + 700}, 0, keys) != want[700:] {
+			t.Error("the text at an old version is wrong")
+		}
+	}
+}
+
+func TestReleaseEndsCopying(t *testing.T) {
+	d := New()
+	write(d, Patch{Insert: "text"})
+	copies := func() bool {
+		before := d.leafAt(address{})
+		write(d, Patch{Insert: "a"})
+		return d.leafAt(address{}) != before
+	}
+	if d.Freeze().Release(); copies() {
+		t.Error("an edit copied a leaf that nobody reads")
+	}
+	held := d.Freeze()
+	others := make([]*Frozen, 2*maxLeases)
+	for i := range others {
+		others[i] = d.Freeze()
+	}
+	for _, f := range others {
+		f.Release()
+	}
+	if !copies() || held.Text(held.Version(), 0, 9) != "atext" {
+		t.Error("an edit changed a leaf that is still read")
+	}
+}
+
+func TestHuffmanFramesAreZstd(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{minPacked, 1023, blockBytes, blockBytes + 1, blockBytes + 13, 5 * blockBytes} {
+		for _, values := range []int{1, 2, 40, 256} {
+			d := new(draft)
+			for range size {
+				d.columns[0].Byte(byte(r.IntN(values)))
+			}
+			want := slices.Clone(d.columns[0])
+			packed := d.pack(1, 0)
+			if p, err := unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
+				t.Errorf("%d bytes of %d values came to %d, and back with error %v", size, values, len(packed), err)
+			}
+		}
+	}
+}
+
 func TestNamesGoWithTheirText(t *testing.T) {
 	d := New()
 	write(d, Patch{Insert: "kept."})

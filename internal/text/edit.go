@@ -27,6 +27,7 @@ type Edit struct {
 	Key    uint64
 	Author Author
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
+	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
 }
 
