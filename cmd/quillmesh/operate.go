@@ -40,7 +40,7 @@ Given the node's own site, it moves the shards of that site's missing nodes with
 		if err := c.Override(ctx, args[0]); err != nil {
 			return err
 		}
-		fmt.Println(`The override stands for ten seconds. Check the outcome with "quillmesh status".`)
+		fmt.Println(`The override stands for ten seconds, where writes were already waiting. Check the outcome with "quillmesh status".`)
 		return nil
 	}).Flags().BoolVar(&sure, "yes", false, "accept that acknowledged edits may be lost")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/internal/api"
@@ -46,6 +47,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			heap.UseHugePages()
 			go heap.Pace(command.Context())
 			reportLiveHeap()
+			reportExpiry(keys)
 			for {
 				// A node that finds damage as it runs starts afresh, and then sets the damaged data aside.
 				if err := serve(command.Context(), config, keys); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
@@ -108,6 +110,14 @@ func reportLiveHeap() {
 	live := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/gc/heap/live:bytes$`)}
 	prometheus.Unregister(collectors.NewGoCollector())
 	prometheus.MustRegister(collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(live)))
+}
+
+func reportExpiry(keys *auth.Keys) {
+	if keys != nil {
+		promauto.NewGauge(prometheus.GaugeOpts{
+			Name: "quillmesh_certificate_expiry_timestamp_seconds", Help: "When this node needs a new certificate.",
+		}).Set(float64(keys.Expires.Unix()))
+	}
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -103,11 +102,4 @@ func (f *serveFlags) logHandler() slog.Handler {
 		return slog.NewJSONHandler(os.Stderr, nil)
 	}
 	return slog.NewTextHandler(os.Stderr, nil)
-}
-
-func build() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }

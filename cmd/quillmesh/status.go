@@ -50,6 +50,11 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		readiness = "not ready"
 	}
 	fmt.Fprintf(out, "%s/%s is %s.\n", s.Site, s.Node, readiness)
+	if s.Backfilled {
+		fmt.Fprintf(out, "%s holds a full copy.\n", s.Site)
+	} else {
+		fmt.Fprintf(out, "%s does not hold a full copy yet: restart no other site.\n", s.Site)
+	}
 	for _, why := range s.Waiting {
 		fmt.Fprintf(out, "Waiting: %s\n", why)
 	}
