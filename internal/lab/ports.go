@@ -9,10 +9,11 @@ import (
 )
 
 // A node must find its ports free again after a restart, so they lie below the range that the
-// kernel hands to outgoing connections, in blocks that labs claim from each other.
+// kernel hands to outgoing connections, which on some machines begins at 16384, in blocks that
+// labs claim from each other.
 const (
-	firstPort = 12000
-	lastPort  = 32000
+	firstPort = 10000
+	lastPort  = 16384
 	blockSize = 4
 )
 
