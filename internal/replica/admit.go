@@ -63,11 +63,7 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 // swamped reports whether committed entries arrive faster than they can be applied. Every site
 // applies all of them, so each can tell from its own backlog that all must admit fewer.
 func (r *Replica) swamped() bool {
-	backlog := 0
-	for s, committed := range r.committed {
-		backlog += int(committed - min(committed, r.state.applied[s]))
-	}
-	return backlog > r.config.Tuning.MaxBacklog && r.couldWrite
+	return r.backlog() > r.config.Tuning.MaxBacklog && r.couldWrite
 }
 
 // recognise answers a call whose ID is in use, or has it wait until that can be told.

@@ -13,10 +13,15 @@ func (r *Replica) apply() {
 	if r.installing {
 		return
 	}
-	budget := r.config.Tuning.ApplyBatch
+	budget, first := r.config.Tuning.ApplyBatch, mesh.Site(0)
+	if backlog := r.backlog(); backlog > budget {
+		// Acknowledgements wait only for this site's entries, and a long backlog deserves longer turns.
+		budget, first = min(max(budget, backlog/16), 8*budget), r.config.Site
+	}
 	for before := -1; before != budget; {
 		before = budget
-		for s := range mesh.Everyone.All() {
+		for i := range mesh.Site(mesh.Sites) {
+			s := (first + i) % mesh.Sites
 			for budget > 0 && r.out.Err == nil && r.applyNext(s) {
 				budget--
 			}
@@ -26,6 +31,14 @@ func (r *Replica) apply() {
 		r.out.Wake = 0
 	}
 	r.announce()
+}
+
+// backlog counts the entries that are committed and not yet applied.
+func (r *Replica) backlog() (entries int) {
+	for s, committed := range r.committed {
+		entries += int(committed - min(committed, r.state.applied[s]))
+	}
+	return entries
 }
 
 func (r *Replica) applyNext(site mesh.Site) bool {

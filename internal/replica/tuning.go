@@ -48,5 +48,5 @@ var Standard = Tuning{
 	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,
 
 	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveReceipts: 4096,
-	MaxWriters: 16384, MaxUnapplied: 50_000, MaxBacklog: 5000, ApplyBatch: 256,
+	MaxWriters: 16384, MaxUnapplied: 50_000, MaxBacklog: 5000, ApplyBatch: 32,
 }
