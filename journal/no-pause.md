@@ -32,3 +32,21 @@ Before any of them, the same scenario gave a p99 of 37-143 ms over the four kind
 
 **What it costs.** About 250 lines, and a subtler protocol. Watchers still wait: a draft is shown elsewhere only once its own site has installed and voted, up to a round trip later.
 Edits that settle a reservation, and every edit during a clash, still wait for the meeting.
+
+## An independent check
+
+We added both rules to a copy of the design's model (63 lines). A process that was live when it promised goes on witnessing the logs of the meeting's members, if there are exactly two, and may draft.
+A draft counts only in an epoch with its base, and commits on the votes of any two sites that installed, its author or not. Edits were free: the model has too few tokens for a third to mean anything, and it has no IDs or horizon.
+
+| run | result |
+| --- | --- |
+| exhaustive: 2 writes, 2 meetings, a catch-up | 2.6 million states, no violation |
+| exhaustive: 1 write, 3 meetings, a catch-up | 7.1 million states, no violation |
+| random, with restarts, bad disks, zombies and retirement | 727,504 runs, no violation |
+| witness every log after a promise | an acknowledged entry is lost |
+| carry on after a second promise | an acknowledged entry is lost |
+| drafts count whatever the base | one dot names two committed entries |
+| carry on with three members | no violation in 140,310 runs: that limit is only for clashes |
+
+Tokens, IDs and clashes are left to the [simulator](simulator.md): the stories `draft-*` and `carry-on-*`, with seven mutants. In the story `no-pause`, with an edit every 10 ms at each survivor,
+none waits 20 ms beyond the round trip through a drop and a return. Before step 3 it showed 60 to 80.
