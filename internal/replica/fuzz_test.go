@@ -30,7 +30,7 @@ func FuzzMessage(f *testing.F) {
 	epoch := &roster.Epoch{Roster: mesh.Everyone, Voided: []roster.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
 		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &drafts{run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
-		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [][]byte{{1}}},
+		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {
 			f.Fatalf("%T: %v", m, err)
