@@ -31,6 +31,7 @@ func TestCreateEditRead(t *testing.T) {
 	r.want("GET /v1/docs/a.b_c-1?from=1&to=2", "", 200, `{"text":"😀","length":4,`)
 	r.want("GET /v1/docs/a.b_c-1?from=9223372036854775807", "", 200, `{"text":"","length":4,`)
 	r.want("GET /v1/docs/a.b_c-1/passages", "", 200, `"passages":[{"from":0,"to":4,"author":"a \"b\"","agent":true}]`)
+	r.want("GET /v1/pool?day=2027-01-04", "", 200, `{"day":"2027-01-04T00:00:00Z","limit":1000000,"spent":7,"held":0,"stale":false}`)
 	r.want("GET /v1/pool?day=2027-01-04T01:00:00+01:00", "", 200, `{"day":"2027-01-04T00:00:00Z","limit":1000000,"spent":7,"held":0,"stale":false}`)
 	r.want("GET /v1/pool/charges", "", 200, `{"doc":"a.b_c-1","id":"a \"b\":1","tokens":7}`)
 	r.want("GET /v1/pool/usage", "", 200, `"sites":[{"name":"east","spent":7}],"agents":[{"name":"a \"b\"","spent":7}]`)

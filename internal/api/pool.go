@@ -32,6 +32,9 @@ func (c *call) day() (time.Time, error) {
 	}
 	// A '+' that the client did not escape arrives as a space.
 	day, err := time.Parse(time.RFC3339, strings.ReplaceAll(q.Get("day"), " ", "+"))
+	if err != nil {
+		day, err = time.Parse(time.DateOnly, q.Get("day"))
+	}
 	if err != nil || day.Unix() < 0 || day.Year() > 2200 {
 		return day, problem.New(problem.BadRequest, "day must be the start of a pool day in RFC 3339, as an acknowledgement gives it")
 	}
