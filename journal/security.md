@@ -48,7 +48,7 @@ Session resumption would not save it, since Go has no early data over TCP.
 ## Limits
 
 - Nodes trust each other. A node that is taken can read and alter every document, and as a relay it sees the messages of others and vouches for their origin.
-- A node's certificate cannot be revoked. After a theft, make a new authority and give every node new keys.
+- A node's certificate could not be revoked until [the review](review.md). `docs/security.md` has the limits as they now stand.
 - Bounds are counted at each node, so a credential gets them once for each node.
 - A forged token costs a node a signature check, and a stranger on either port a TLS handshake. Nothing bounds those by address.
 - `/metrics`, `/healthz` and `/readyz` need no credential.

@@ -30,7 +30,7 @@ To add a node later, add it to DIR/cluster.toml and run "quillmesh init DIR" aga
 Keys that exist are kept. Nodes' certificates last two years.
 
 If a node's keys are stolen, run "quillmesh init DIR --revoke SITE/NODE". Then copy every
-node's directory to its machine again, and restart the nodes one at a time.`,
+node's directory to its machine again, and restart the nodes one at a time, that one first.`,
 		Example: `  quillmesh init firm \
     --node varnholm/v1=v1.example.com:7501,https://v1.example.com:7401 \
     --node kestrel-bay/k1=k1.example.com:7501,https://k1.example.com:7401 \

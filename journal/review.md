@@ -1,0 +1,55 @@
+# An independent review: the contract from outside, and the trust boundaries
+
+By a reviewer who wrote none of the system. Figures are single runs on a shared machine, at load averages of 30 to 150.
+
+## The contract, sentence by sentence
+
+The first probes were written from the contract alone, in another language, with proxies of their own: one for each direction of each pair,
+which refused, reset, held or dropped, with no delay or 120 ms. They covered odd names; 1 to 3 nodes a site; limits from 0 to 10^15; days of 0.5 to 3 s;
+clocks 90 s out both ways; SIGTERM, kill -9 and SIGSTOP; wiped disks, and disks copied while running; the error rows but 410; the queries in
+combination; and 16 framings of a request. `internal/conformance` keeps the part that no test of real processes covered.
+
+**One answer differed from the text.** An edit sent to all three sites at once, over 120 ms links, was called a `duplicate` by all three, in 4 of 6 races.
+Each site applied another's copy before its own was committed. It was applied and charged once, but a client that counts its new edits would have missed it.
+We could have said `false` wherever the ID was new on arrival, which gives three. Instead the copy that *pays* says `false`: at least one always does, and in an even race just one.
+Three scenarios' transcripts had recorded the old answer, and changed by a line each.
+
+A bare date is now taken for `day`. These were left, since the contract allows them:
+
+- `from` beyond `to`, a negative offset, and `tokens` over 2^53 - 1 get 400.
+- Racing creations of a document may all get 200, and none 201.
+- While a dead node's shards move, its site answers 503 at once for them, rather than holding the request.
+- A node refuses to start with another `--pool-limit` than its disk's.
+- A site whose links take 1.5 s each way says `cut_off`.
+
+One run showed a read of 8 s and no convergence in 10. The nodes' logs had links failing that were never cut, all through the probe's one proxy process,
+so we put it down to that. Four more such cuts, beside a stall detector, each converged in 1.4 to 2.1 s.
+
+## Attacks on a secure cluster
+
+| attack | before | after |
+| --- | --- | --- |
+| a stranger opens 6,000 idle connections (file limit 4,096) | every descriptor taken: **the replica failed** on opening a file, clients were locked out, 3,949 log lines | 1,173 descriptors, clients served, 17 lines in the whole log |
+| a stranger opens 240 HTTP/2 streams of `/openapi.json` on each of 4 connections, and reads none | **+196 MB**, with no bound | +0.2 MB |
+| the same for `/metrics`, 60 streams on each of 200 connections | not tried | +231 MB at the peak, bounded by the lobby |
+| a reader asks for 3 MB 240 times on one connection, and reads none | +655 MB resident, all held | +375 MB resident, mostly garbage: 105 MB live in the whole node |
+| a revoked administrator sends `override` to a node that cannot read the list | accepted (a test showed it), and it can lose edits | 403, unless the credential is under 15 minutes old |
+| a stolen node's keys | good for two years | `init --revoke`; refused in both directions |
+
+**Strangers.** A plain cap on connections would protect the disk but hand the port to whoever fills it. So, as on the peer port, the longest idle stranger
+is closed (`api/lobby.go`), and a cap behind that keeps descriptors for the node itself. Requests take places too, since one HTTP/2 connection holds 250.
+
+**Unread answers** count against the credential, not the node: a shared budget would let one reader refuse everybody's large reads.
+The text is rendered before it is counted, which is where the garbage comes from.
+
+**Override.** It must work on a node that cannot read the revocations, because that is when it is needed. A copy of the list beside the store
+would be missing on the very disks concerned, the blank ones. A new credential proves the signing key, and needs no state.
+
+**Revoking a node** by restarting the other two first left the second waiting for the revoked site. Hence the order in `docs/security.md`.
+
+**Held:** `alg: none`, swapped and respelt tokens; `~` documents by name, escape, list, version name, redline and MCP; paths with `..`; a reader's
+calls on other documents, the ledger, the disk and pprof; foreign origins and host names; conflicting lengths; noise on the peer port; keys' and
+stores' file modes; an edit of 1.8 million empty patches (0.9 s). **Read, not attacked:** the editor's content policy and storage (no browser was used),
+the unpacking of backups, the express lane's parser after a connection's first request, and `dev`'s control port.
+
+What is left is under Limits in `docs/security.md`.
