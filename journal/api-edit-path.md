@@ -23,7 +23,7 @@ whose schemas come from the handlers' own types. A test calls every route and ho
 
 ## Memory and slow clients
 
-- A body up to 16 KB uses a pooled buffer and waits for nothing. Larger ones share a budget of 256 MB, and get 503 when it is gone.
+- A body up to 16 KB uses a pooled buffer and waits for nothing. Larger ones share a budget of 256 MB (later 128: [speed-overload.md](speed-overload.md)), and get 503 when it is gone.
 - The budget is taken as bytes arrive, growing fourfold, not by `Content-Length`. Otherwise 16 silent connections would block every paste. The price is that two large bodies may refuse each other half-way.
 - Each 256 KB has 4 s to arrive. One fixed deadline would have refused a 16 MiB paste on any link under 34 Mbit/s.
 - A body that is too large is read and dropped before the 413, because many clients look at no answer until they have sent everything.
