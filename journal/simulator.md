@@ -26,7 +26,7 @@ When such a zombie promises, its site's own disk counts as old until it has met 
 
 ## Bugs found
 
-Each has a mutant that puts it back, and all but the third and the seventh have a story.
+Each but the last has a mutant that puts it back. The third, the seventh and the last have no story, and the first one's story does not kill its mutant: seeds do.
 
 | what | found by | fix |
 | --- | --- | --- |
@@ -42,10 +42,11 @@ Each has a mutant that puts it back, and all but the third and the seventh have 
 | A 409, and then the edit was applied: the epoch that voided it was half installed, and lost | seeds 798, 1593, 2196 | edd35c2 |
 | **The pool was overspent.** A settlement freed its hold's tokens, they were spent at once, and the settlement was voided: the hold came back | reading, then a story | b90067b |
 | A 409 for the retry of an acknowledged edit, at a site that had missed the meeting that kept both contents | seed 2685 | 0a9aca5 |
+| Slow, not stuck: a backfill in tiny pieces took over 30 s, one log after another. It now fetches the three side by side | seed 2677 | 394c634 |
 
-Seeds are as of the commit before each fix; any change to the code reshuffles them, which is why each bug becomes a story.
+Seeds are as of the commit before each fix; any change to the code reshuffles them, which is why bugs become stories.
 
-The last four are all about ID clashes, which the design's model left out. Clashes were at first 1% of the acts in 3 of 10 seeds with faults, and none of the four showed.
+The four before the last are all about ID clashes, which the design's model left out. Clashes were at first 1% of the acts in 3 of 10 seeds with faults, and none of the four showed.
 Some seeds now have 10%, which found the two 409s. The two worst were found by asking what a promise or a void takes for granted, and we have not seen a seed find either. Random runs are not enough here.
 
 ## Mutants
@@ -138,3 +139,5 @@ The table is from 25f9e02, with three rows run again after their stories were re
 **What the first table taught.** Ten of the first 62 mutants survived 600 seeds and all the stories, and four more that skip a sync only changed a transcript. The second replica on the disk came from that,
 and so did the stories `cached-card` and `seat-without-install`, which replay the model's own counterexamples: it needed 759,000 random runs to find the first three times.
 Stories also rot. When ballots began to follow the middle clock, two stories that skewed one clock still passed and no longer set up their case. Only the mutants showed it, so run them after any change to meetings.
+
+Seeds 1 to 12,000 pass at 394c634.
