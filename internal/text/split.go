@@ -8,14 +8,22 @@ import (
 
 // split makes a new child of the end of the child at a rank, which t accounts for.
 // It costs a little for each change and for each page, but never reads a whole log.
-func (h *history) split(rank int, t *tally) {
+// Long logs are worth a goroutine each, since the work is all waiting for memory.
+func (h *history) split(rank int, t *tally, long bool) {
 	h.revision++
 	from, to := h.order[rank], h.adopt(rank+1)
 	moved := int32(total(t.settled))
 	h.settled = h.settled.split(from, to, moved)
-	for site := range t.changes {
-		moved += h.splitLog(t, site, from, to)
+	var bySite [mesh.Sites]int32
+	job := func(site int) { bySite[site] = h.splitLog(t, site, from, to) }
+	if long {
+		inParallel(mesh.Sites, job)
+	} else {
+		for site := range mesh.Sites {
+			job(site)
+		}
 	}
+	moved += int32(total(bySite[:]))
 	h.newest[rank] -= moved
 	h.newest[rank+1] = moved
 	for _, x := range t.exceptions {

@@ -55,6 +55,7 @@ type stretch struct {
 func nearerEnd(pages []page, d dot) (stretch, ends) {
 	p := &pages[0]
 	i := p.guess(d)
+	prefetch(p.exceptions)
 	if len(pages) > 1 && 2*i > len(p.events) {
 		prefetch(p.events[max(0, i-8):])
 		return stretch{p.events, true}, pages[1].before

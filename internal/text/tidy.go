@@ -13,8 +13,14 @@ type sweep struct {
 	ahead    dot // the same for the first one after them, or never if that is not known
 }
 
-// A sweep reads the whole document, so it waits until it can free this share of the window.
-const sweepShare = 16
+// sweepShare is how much of the window a sweep must free, since it reads the whole document.
+// A very long window means a very high rate, and then time is shorter than memory.
+func sweepShare(window uint64) uint64 {
+	if window > 1<<20 {
+		return window / 8
+	}
+	return window / 16
+}
 
 // Settle raises the horizon. Every later base must include h, and so must Version.
 func (d *Doc) Settle(h mesh.Vector) { d.horizon = d.horizon.Join(h) }
@@ -47,7 +53,7 @@ func (d *Doc) worthSweeping() bool {
 		// A document at rest gets one more sweep, for the names that the last one had to keep.
 		return s.done == d.version && s.previous != s.done
 	}
-	return sweepShare*(d.horizon.Sum()-s.done.Sum()) >= d.version.Sum()-s.done.Sum()
+	return d.horizon.Sum()-s.done.Sum() >= sweepShare(d.version.Sum()-s.done.Sum())
 }
 
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.

@@ -89,7 +89,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	}
 	for i := len(pieces) - 1; i > 0; i-- {
 		t := d.tally(pieces[i])
-		b.history.split(a.leaf, t)
+		b.history.split(a.leaf, t, false)
 		tallies.Put(t)
 	}
 	if len(b.leaves) > d.shape.blockLeaves {
@@ -127,7 +127,7 @@ func (d *Doc) splitBlock(rank int, tallyOf func(from, to int) *tally) {
 		t := tallyOf(from, to)
 		blocks[i] = d.newBlock(leaves[from:to], t)
 		if i > 0 {
-			d.history.split(rank, t)
+			d.history.split(rank, t, len(d.blocks) > 3*d.shape.blockLeaves)
 		}
 		tallies.Put(t)
 	}
