@@ -30,7 +30,7 @@ Three shapes of crowd, each linear in the prototype:
 - *Text that hangs from other unseen text* (everyone appends). Each leaf and block keeps its oldest origin for each site. If none is in the base, it cannot change the outcome.
 - *Chains to the left* (everyone inserts at one offset). One bit, set at insertion, says that an insert is glued to its right origin; then that origin is the one that counts.
 
-Edits/s for k inserts at one spot, `BenchmarkRivals`, on a very busy shared machine (load average over 100 on 32 cores). The prototype's row is the study's, from a quiet one.
+Edits/s for k inserts at one spot, `BenchmarkRivals` at b5aa7e4 (5-15% less since; see text-speed.md), on a very busy shared machine (load average over 100 on 32 cores). The prototype's row is the study's, from a quiet one.
 
 | k | 400 | 10,000 | 60,000 | 1,000,000 |
 | --- | --- | --- | --- | --- |

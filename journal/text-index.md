@@ -3,6 +3,8 @@
 **Problem.** Every edit gives offsets in a text that may be 120,000 edits old, or 3 million at Hot. The study's best index is two levels of per-site logs of length changes, with running totals.
 But its leaves cannot split: the whole index is rebuilt at each purge, in 100 ms (the design's figure), and Hot's window is 23 times as long. We wanted no step over 2 ms.
 
+This is the first engine, as of b5aa7e4. The shape stands, but [text-speed.md](text-speed.md) has since changed the totals, the segments and the purge, and has the present figures.
+
 ## The shape
 
 Splitting a node means telling its parent which of its past changes went to which half, so a split costs the size of the node. We weighed, on paper:
@@ -13,14 +15,14 @@ Splitting a node means telling its parent which of its past changes went to whic
 
 We built the third. What makes it work:
 
-- Children have lasting names, and totals are per child, not prefixes. A split relabels its own changes and corrects two numbers a page.
+- Children have lasting names, and totals are by name (each child's length then, and where it ends now). A split relabels its own changes and corrects two numbers a page.
 - Purging changes no length at any usable version, so it never touches the index, beyond dropping old pages.
 - The index is derived from the segments, by the same code for a split, a merge and a decode. It is not in a snapshot.
-- A segment is 12 bytes with no pointer or offset: its text lies in its leaf, in order. Once it settles, the field for its dot holds its author, so authors need no room of their own.
+- A segment was 12 bytes (now 6) with no pointer or offset: its text lies in its leaf, in order. Once it settles, the field for its dot holds its author, so authors need no room of their own.
 - Segments hold 1,000 bytes at most, so a paste is ordinary text, and code points are found by a short scan.
 - Freezing shares leaves, and the next edit to a leaf copies it.
 
-## Figures
+## Figures of the first engine
 
 All are from a very busy shared machine (load average 100 to 180 on 32 cores). Rates and pauses are in the thread's own CPU time, over the load of `BenchmarkPeak`: the Peak mix, a window of 260,000 edits, 550 authors,
 text from `internal/prose`. The prototype ran on the same machine in the same quarter of an hour, on its own trace; on a quiet one the study has it at 260,000 edits/s.
@@ -40,7 +42,7 @@ A 16 MiB paste takes 18-22 ms, an edit inside it 4.7 µs, and a replacement in 5
 
 **Hot** (a window of 6 million, 7 million edits, one run): 35,000 edits/s, 616 MB, purge steps of 1.8 ms at most, 0.24 ms to freeze, and 134 MB encoded, in about 5 s each way.
 With bases up to 3 million edits old so many rewrites are concurrent that *the text itself grew to 37 MB*, in spite of the generator's brake.
-The ten longest spans of ten edits took 14-45 ms, and we do not know why. Timed alone at that scale, a block's split takes 2.4 ms at the median and 3.9 at most; the collector's assists are the suspect.
+The ten longest spans of ten edits took 14-45 ms, and we do not know why. Timed alone at that scale, a block's split takes 2.4 ms at the median and 3.9 at most; the collector's assists were the suspect (wrongly, it seems: see text-speed.md).
 
 ## Misses, and what we would try
 
