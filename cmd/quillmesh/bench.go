@@ -75,6 +75,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&o.sites, "site", nil, "`NAME=URL[,URL...]`, three times: drive this cluster, whose faults must come from outside")
 	flags.StringVar(&o.From, "from", "", "send only this `site`'s share, as one of three load machines")
 	flags.Int64Var(&o.startAt, "start-at", 0, "start the load at this Unix `time`")
+	flags.StringVar(&o.Meet, "meet", "", "start once all three load machines with this new `name` are ready")
 	flags.StringVar(&o.access.credentialFile, "credential-file", "", "a `file` with an administrator's credential (or put it in $QUILLMESH_CREDENTIAL)")
 	flags.StringVar(&o.access.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the `file` with the cluster's CA certificate ($QUILLMESH_CA)")
 

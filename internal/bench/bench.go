@@ -37,6 +37,7 @@ type Options struct {
 	Delays     lab.Delays // what the links take: the floors follow from it
 	From       string     // send only this site's share, from a machine at that site
 	StartAt    time.Time  // for load machines to begin together
+	Meet       string     // or to begin once all that were given this name are ready
 	Credential string
 	CA         []byte
 	AnyNode    bool // do not send edits straight to the node that hosts their document

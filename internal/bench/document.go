@@ -214,7 +214,7 @@ func (r *run) findOwner(ctx context.Context, doc *document, s *site) {
 // each calls f for every number below n, many at a time, and stops at the first error.
 func each(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(256)
+	group.SetLimit(768)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error { return f(ctx, i) })
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"quillmesh.dev/quillmesh/client"
 )
 
 // Scenario is one story to play against a cluster.
@@ -72,8 +74,31 @@ func (r *run) warmUp(ctx context.Context, p pace) error {
 			return err
 		}
 	}
+	if err := r.meet(ctx); err != nil {
+		return err
+	}
 	_, err := r.hold(ctx, "warming up", p, r.WarmUp)
 	return err
+}
+
+// meet waits for the other load machines. Each says that it is ready by creating a document.
+func (r *run) meet(ctx context.Context) error {
+	if r.Meet == "" {
+		return nil
+	}
+	r.stage("waiting for the other load machines")
+	c, sign := r.homes[0].client, func(s *site) string { return fmt.Sprintf("%s-ready-%d", r.Meet, s.index) }
+	for _, s := range r.homes {
+		if _, err := c.Create(ctx, sign(s)); err != nil {
+			return err
+		}
+	}
+	return each(ctx, len(r.sites), func(ctx context.Context, i int) error {
+		return until(ctx, 20*time.Millisecond, func() error {
+			_, err := c.Read(ctx, sign(r.sites[i]), client.ReadOptions{})
+			return err
+		})
+	})
 }
 
 // age makes so many edits: at full speed, and then at Peak's pace for long enough that the

@@ -13,17 +13,21 @@ func dryPool() *Scenario {
 	s.play = func(ctx context.Context, r *run) error {
 		p := r.steady(peakRate)
 		p.agents = [3]float64{(1 - *share) / 2, (1 - *share) / 2, *share}
-		if err := r.prepare(ctx, r.peakCast(), p); err != nil {
-			return err
-		}
-		all, err := r.during(ctx, "spending the pool", func() error { return r.untilDry(ctx, r.homes, r.lasting(5*time.Second)) })
-		r.setPace(pace{})
-		if err = errors.Join(err, r.drained(ctx), sleep(ctx, settleTime)); err != nil {
-			return err
-		}
-		return r.showDryPool(ctx, all)
+		return r.playDryPool(ctx, r.peakCast(), p)
 	}
 	return s
+}
+
+func (r *run) playDryPool(ctx context.Context, c cast, p pace) error {
+	if err := r.prepare(ctx, c, p); err != nil {
+		return err
+	}
+	all, err := r.during(ctx, "spending the pool", func() error { return r.untilDry(ctx, r.homes, r.lasting(5*time.Second)) })
+	r.setPace(pace{})
+	if err = errors.Join(err, r.drained(ctx), sleep(ctx, settleTime)); err != nil {
+		return err
+	}
+	return r.showDryPool(ctx, all)
 }
 
 // untilDry waits until these sites' agents have had only refusals for a while.
