@@ -74,8 +74,10 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 
 	flags.StringArrayVar(&o.sites, "site", nil, "`NAME=URL[,URL...]`, three times: drive this cluster, whose faults must come from outside")
 	flags.StringVar(&o.From, "from", "", "send only this `site`'s share, as one of three load machines")
+	flags.IntVar(&o.Parts, "parts", 1, "load machines at each site, which split Firm's documents")
+	flags.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
 	flags.Int64Var(&o.startAt, "start-at", 0, "start the load at this Unix `time`")
-	flags.StringVar(&o.Meet, "meet", "", "start once all three load machines with this new `name` are ready")
+	flags.StringVar(&o.Meet, "meet", "", "start once all the load machines with this new `name` are ready")
 	flags.StringVar(&o.access.credentialFile, "credential-file", "", "a `file` with an administrator's credential (or put it in $QUILLMESH_CREDENTIAL)")
 	flags.StringVar(&o.access.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the `file` with the cluster's CA certificate ($QUILLMESH_CA)")
 
@@ -96,6 +98,9 @@ func (o *benchOptions) complete() (err error) {
 	}
 	if min(o.Rate, float64(o.Duration), float64(o.Age), float64(o.Size), float64(o.Watchers)) < 0 {
 		return errors.New("--rate, --duration, --age, --size and --watchers cannot be negative")
+	}
+	if o.Part < 0 || o.Part >= o.Parts {
+		return errors.New("--part counts from 0, and must be below --parts")
 	}
 	o.Delays = lab.Triangle(o.delays[0], o.delays[1], o.delays[2])
 	for _, site := range o.sites {

@@ -32,15 +32,16 @@ type Site struct {
 
 // Options are those that all scenarios share. The zero value of each means the scenario's own choice.
 type Options struct {
-	Sites      []Site     // the cluster to drive, in the order of Delays; if none, Lab starts one
-	Lab        lab.Config // Binary and Dir are required without Sites
-	Delays     lab.Delays // what the links take: the floors follow from it
-	From       string     // send only this site's share, from a machine at that site
-	StartAt    time.Time  // for load machines to begin together
-	Meet       string     // or to begin once all that were given this name are ready
-	Credential string
-	CA         []byte
-	AnyNode    bool // do not send edits straight to the node that hosts their document
+	Sites       []Site     // the cluster to drive, in the order of Delays; if none, Lab starts one
+	Lab         lab.Config // Binary and Dir are required without Sites
+	Delays      lab.Delays // what the links take: the floors follow from it
+	From        string     // send only this site's share, from a machine at that site
+	Part, Parts int        // of several load machines at that site, which split the documents
+	StartAt     time.Time  // for load machines to begin together
+	Meet        string     // or to begin once all that were given this name are ready
+	Credential  string
+	CA          []byte
+	AnyNode     bool // do not send edits straight to the node that hosts their document
 
 	Doc      string // the document, or the start of the documents' names
 	Size     int    // in characters
@@ -113,7 +114,7 @@ func cause(ctx context.Context, err error) error {
 func begin(ctx context.Context, options Options) (*run, error) {
 	r := &run{Options: options, id: strings.ToLower(rand.Text()[:5]), start: time.Now(), writers: map[string]*writer{}}
 	runs.Add(1)
-	r.Doc = cmp.Or(r.Doc, "bench")
+	r.Doc, r.Parts = cmp.Or(r.Doc, "bench"), max(r.Parts, 1)
 	r.loading, r.stopLoad = context.WithCancel(ctx)
 	r.watching, r.stopWatching = context.WithCancel(ctx)
 	r.pace.Store(&pace{})

@@ -46,6 +46,9 @@ func (r *run) drained(ctx context.Context) error {
 
 // agree returns nil once the sites and their watchers are all at one version.
 func (r *run) agree(ctx context.Context, doc *document) error {
+	if !r.plays(doc.index) {
+		return nil
+	}
 	var versions []string
 	for _, s := range r.sites {
 		read, err := s.client.Read(ctx, doc.name, client.ReadOptions{Range: &client.Range{}})
@@ -87,7 +90,7 @@ func (r *run) checkText(ctx context.Context, doc *document) {
 			}
 		}
 	}
-	if doc.index == 0 {
+	if doc.index == 0 && r.plays(0) {
 		r.figure("text_mb", megabytes(int64(len(read[0].Text))))
 	}
 }

@@ -22,7 +22,7 @@ func (r *run) watchEverywhere(n int) {
 
 // addWatchers starts watchers that cost the node as much as any, and us very little: they only drain.
 func (r *run) addWatchers(ctx context.Context, s *site, n int) {
-	if n <= 0 {
+	if n <= 0 || !r.plays(0) {
 		return
 	}
 	m, opened := r.docs[0].mirrors[s.index], make(chan tap)

@@ -98,8 +98,14 @@ func (r *run) docName(i int) string {
 	return fmt.Sprintf("%s-%d", r.Doc, i)
 }
 
+// plays reports whether a document falls to this one of its site's load machines.
+func (r *run) plays(doc int) bool { return doc%r.Parts == r.Part }
+
 func (r *run) newDocument(i int, c cast) *document {
 	doc := &document{index: i, name: r.docName(i), post: "POST /v1/docs/" + r.docName(i) + "/edits"}
+	if !r.plays(i) {
+		return doc
+	}
 	hire := func(s *site, kind string, inCluster int) (writers []*writer) {
 		for range max(1, int(math.Round(float64(inCluster)*r.zipf.share(i, c.active)/3))) {
 			w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), site: s}
@@ -127,8 +133,8 @@ func (d *document) followers() []*mirror {
 // seedAll splits the documents among the sites, and so among load machines too.
 func (r *run) seedAll(ctx context.Context, sizes []int) error {
 	return each(ctx, len(sizes), func(ctx context.Context, i int) error {
-		s := r.sites[i%3]
-		if !slices.Contains(r.homes, s) {
+		s := r.sites[i/r.Parts%3]
+		if !slices.Contains(r.homes, s) || !r.plays(i) {
 			return nil
 		}
 		if err := r.seed(ctx, s, i, sizes[i]); err != nil {
@@ -141,7 +147,7 @@ func (r *run) seedAll(ctx context.Context, sizes []int) error {
 func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	c, err := r.clientOf(s.lanes[i/3%len(s.lanes)])
+	c, err := r.clientOf(s.lanes[i/r.Parts/3%len(s.lanes)])
 	if err != nil {
 		return err
 	}

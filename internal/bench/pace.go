@@ -53,6 +53,9 @@ func (r *run) drive(ctx context.Context, home *site) {
 
 func (r *run) issue(a author, home *site, due time.Duration, agent, shed bool) {
 	doc := r.docs[r.zipf.draw(a.Rand, len(r.docs))]
+	if !r.plays(doc.index) {
+		return
+	}
 	to := doc.route(home, 0, due)
 	m := doc.source(to, due)
 	var d draft

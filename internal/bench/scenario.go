@@ -87,15 +87,15 @@ func (r *run) meet(ctx context.Context) error {
 		return nil
 	}
 	r.stage("waiting for the other load machines")
-	c, sign := r.homes[0].client, func(s *site) string { return fmt.Sprintf("%s-ready-%d", r.Meet, s.index) }
+	c, sign := r.homes[0].client, func(machine int) string { return fmt.Sprintf("%s-ready-%d", r.Meet, machine) }
 	for _, s := range r.homes {
-		if _, err := c.Create(ctx, sign(s)); err != nil {
+		if _, err := c.Create(ctx, sign(3*r.Part+s.index)); err != nil {
 			return err
 		}
 	}
-	return each(ctx, len(r.sites), func(ctx context.Context, i int) error {
+	return each(ctx, 3*r.Parts, func(ctx context.Context, i int) error {
 		return until(ctx, 20*time.Millisecond, func() error {
-			_, err := c.Read(ctx, sign(r.sites[i]), client.ReadOptions{})
+			_, err := c.Read(ctx, sign(i), client.ReadOptions{})
 			return err
 		})
 	})
