@@ -19,6 +19,7 @@ type slot struct {
 	host     *host.Host
 	role     *role
 	erased   chan error
+	meter    placement.Meter
 	mayFound bool
 	fenced   bool
 	damaged  bool

@@ -42,14 +42,14 @@ func (n *Node) steer() {
 	n.every(steerEvery, func() {
 		n.survey()
 		before := s.mover.Learning | n.layout.Load().mine
-		claimed := n.amend(n.decide)
+		amended := n.amend(n.decide)
 		layout := n.layout.Load()
 		s.outdated |= n.supplanted(layout, before)
 		for shard := range placement.All.Each() {
 			n.tend(shard, layout)
 		}
 		n.postMoves()
-		if claimed || s.opened != 0 {
+		if amended || s.opened != 0 {
 			n.probeAll(true)
 			n.warm(layout)
 			s.opened = 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,11 +45,59 @@ func TestPlansAreEvenAndMoveOnlyWhatTheyMust(t *testing.T) {
 	}
 }
 
+func TestTheHottestShardGetsANodeToItself(t *testing.T) {
+	table, nodes := &Table{}, strings.Split("abcdefghijklmnop", "")
+	follow(table, nodes)
+	table.Loads[0].Units, table.Loads[16].Units = 5, 2
+	if moved := follow(table, nodes); table.Hosted(0, "a") != 1 || moved > 6 {
+		t.Errorf("moved %d shards, and left %b with the hottest", moved, table.Hosted(0, "a"))
+	}
+}
+
+func TestPlansByLoadComeToRest(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	table := &Table{}
+	for step := range 2000 {
+		nodes := strings.Split("abcdefghijklmnopqrst", "")[random.IntN(3) : 3+step/120]
+		table.Loads[random.IntN(mesh.Shards)].Units = max(0, random.IntN(30)-20)
+		// Moves are made one at a time, in any order, and the plan is made again after each.
+		for moves := 0; ; moves++ {
+			plan, order := table.Plan(0, nodes), random.Perm(mesh.Shards)
+			i := slices.IndexFunc(order, func(shard int) bool { return table.Host(0, mesh.Shard(shard)) != plan[shard] })
+			if i < 0 {
+				break
+			}
+			if table.Give(0, mesh.Shard(order[i]), plan[order[i]]); plan[order[i]] == "" || moves > 2*mesh.Shards {
+				t.Fatalf("step %d: after %d moves the plan is %q", step, moves, plan)
+			}
+		}
+	}
+}
+
+func TestALoadRisesSoonAndFallsLate(t *testing.T) {
+	var table Table
+	var meter Meter
+	now, applied := mesh.Instant(time.Hour), uint64(0)
+	after := func(d time.Duration, rate uint64) int {
+		for range d / time.Second {
+			now, applied = now.Add(time.Second), applied+rate
+			meter.Read(&table, 7, now, applied)
+		}
+		return table.Loads[7].Units
+	}
+	got := []int{after(time.Minute, 2000), after(time.Second, 1e6), after(time.Minute, 0),
+		after(10*time.Second, 11_000), after(time.Hour, 6000), after(4*time.Minute, 0), after(2*time.Minute, 0)}
+	if want := []int{0, 0, 0, 4, 4, 4, 0}; !slices.Equal(got, want) {
+		t.Errorf("the loads were %v, want %v", got, want)
+	}
+}
+
 func TestTablesAgreeWhicheverWayTheyMerge(t *testing.T) {
 	a, b := Table{Founded: 1, Lineage: 7}, Table{Founded: 2}
 	a.Give(0, 0, "v1")
 	b.Give(0, 0, "v2")
 	b.Give(1, 5, "k1")
+	a.Loads[3], b.Loads[3] = Load{1, 4}, Load{1, 2}
 	ab, ba := a, b
 	ab.Merge(&b)
 	ba.Merge(&a)
@@ -132,6 +181,7 @@ func TestOneSiteHandsOverAtATime(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add((&Table{Founded: All}).Encode())
+	f.Add((&Table{Loads: [mesh.Shards]Load{{1, 2}}}).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if table, err := Decode(b); err == nil {
 			if again, err := Decode(table.Encode()); err != nil || *again != *table {

@@ -43,6 +43,7 @@ func (c Claim) beats(d Claim) bool { return c.Turn > d.Turn || c.Turn == d.Turn 
 // Table is what a node knows of the whole cluster's placement. It only grows, so tables merge in any order.
 type Table struct {
 	Claims [mesh.Sites][mesh.Shards]Claim
+	Loads  [mesh.Shards]Load
 	// Founded holds the shards that have ever had an epoch. Three blank replicas of such a shard must wait.
 	Founded Set
 	// Lineage tells this cluster from others with the same names. It is zero until the founding.
@@ -79,6 +80,11 @@ func (t *Table) Merge(other *Table) {
 	}
 	t.Lineage |= other.Lineage
 	t.Founded |= other.Founded
+	for shard, load := range other.Loads {
+		if load.beats(t.Loads[shard]) {
+			t.Loads[shard] = load
+		}
+	}
 	for site := range other.Claims {
 		for shard, claim := range other.Claims[site] {
 			if claim.beats(t.Claims[site][shard]) {
@@ -99,6 +105,12 @@ func (t *Table) Encode() []byte {
 			w.Text(claim.Node)
 		}
 	}
+	if t.Loads != [mesh.Shards]Load{} {
+		for _, load := range t.Loads {
+			w.Uint(load.Turn)
+			w.Uint(uint64(load.Units))
+		}
+	}
 	return w
 }
 
@@ -109,6 +121,11 @@ func Decode(b []byte) (*Table, error) {
 	for site := range t.Claims {
 		for shard := range t.Claims[site] {
 			t.Claims[site][shard] = Claim{r.Below(1 << 62), r.Text()}
+		}
+	}
+	if len(r.Rest()) > 0 {
+		for shard := range t.Loads {
+			t.Loads[shard] = Load{r.Below(1 << 62), int(r.Below(maxUnits + 1))}
 		}
 	}
 	return t, r.End()
