@@ -183,7 +183,9 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 		if err := until(ctx, 100*time.Millisecond, func() error { return r.hasText(ctx, m) }); err != nil {
 			return err
 		}
-		r.findOwner(ctx, doc, m.site)
+		if !r.AnyNode {
+			doc.owners[m.site.index] = r.ownerOf(ctx, doc, m.site)
+		}
 		c, err := r.clientOf(doc.lane(m.site))
 		if err != nil {
 			return err
@@ -206,15 +208,16 @@ func (r *run) hasText(ctx context.Context, m *mirror) error {
 	return err
 }
 
-// findOwner lets edits skip a hop, if the site says which of its nodes hosts the document.
-func (r *run) findOwner(ctx context.Context, doc *document, s *site) {
+// ownerOf returns the node that hosts a document at a site, or nil if the site does not say.
+func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *lane {
 	var owner struct{ URL string }
-	if len(s.lanes) == 1 || r.AnyNode || r.getJSON(ctx, doc.lane(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
-		return
+	if len(s.lanes) == 1 || r.getJSON(ctx, doc.lane(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
+		return nil
 	}
 	if i := slices.IndexFunc(s.lanes, func(l *lane) bool { return l.url == owner.URL }); i >= 0 {
-		doc.owners[s.index] = s.lanes[i]
+		return s.lanes[i]
 	}
+	return nil
 }
 
 // each calls f for every number below n, many at a time, and stops at the first error.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -59,14 +60,17 @@ func nodeFailure() *Scenario {
 	s.nodes = 4
 	s.play = func(ctx context.Context, r *run) error {
 		p := r.steady(100_000 * *scale)
-		if err := r.prepare(ctx, r.firmCast(*scale), p); err != nil {
+		if err := r.open(ctx, r.firmCast(*scale)); err != nil {
+			return err
+		}
+		victim, hosted := r.findVictim(ctx)
+		if err := r.warmUp(ctx, p); err != nil {
 			return err
 		}
 		before, err := r.hold(ctx, "before", p, r.lasting(20*time.Second)/2)
 		if err != nil {
 			return err
 		}
-		victim := r.docs[0].lane(r.sites[0]) // The hottest document's, if the site says which that is.
 		if r.lab != nil {
 			victim.node.Kill()
 		}
@@ -83,24 +87,25 @@ func nodeFailure() *Scenario {
 			return err
 		}
 		before.to, without.from = before.to-inTheAir, without.from-inTheAir
-		others := without.only("the documents of other nodes, meanwhile", r.spared())
-		r.show(without, others, before, back)
+		spared := func(rec *record) bool { return !hosted[rec.doc] }
+		others := without.only("the documents of other nodes, meanwhile", spared)
+		earlier := before.only("the documents of other nodes, before", spared)
+		r.show(without, others, earlier, before, back)
 		r.figure("longest_wait_ms", r.measure(without).worst(func(s SiteFigures) Number { return s.Ack.Max + s.FloorMS }))
 		r.figure("others_p99_ms", r.measure(others).ackP99())
-		r.figure("before_p99_ms", r.measure(before).ackP99())
+		r.figure("before_p99_ms", r.measure(earlier).ackP99())
 		return nil
 	}
 	return s
 }
 
-// spared keeps the edits of documents none of whose owners ever failed to answer.
-func (r *run) spared() func(*record) bool {
-	return func(rec *record) bool {
-		for _, owner := range r.docs[rec.doc].owners {
-			if owner != nil && owner.failed.Load() != 0 {
-				return false
-			}
-		}
-		return true
-	}
+// findVictim returns the node that hosts the hottest document at the first site, and which documents it hosts.
+func (r *run) findVictim(ctx context.Context) (victim *lane, hosted []bool) {
+	s := r.sites[0]
+	victim, hosted = cmp.Or(r.ownerOf(ctx, r.docs[0], s), s.lanes[0]), make([]bool, len(r.docs))
+	each(ctx, len(r.docs), func(ctx context.Context, i int) error {
+		hosted[i] = r.plays(i) && cmp.Or(r.ownerOf(ctx, r.docs[i], s), victim) == victim
+		return nil
+	})
+	return victim, hosted
 }
