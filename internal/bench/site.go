@@ -66,7 +66,10 @@ func (r *run) connect(targets []Site) error {
 
 func (r *run) newSite(index int, target Site, config *tls.Config) (s *site, err error) {
 	s = &site{index: index, name: target.Name}
-	if s.client, err = client.New(client.Config{URLs: target.URLs, Credential: r.Credential, HTTP: r.http}); err != nil {
+	// Each load machine prefers another node, or one would have to stream every ledger.
+	first := (3*r.Part + max(0, slices.IndexFunc(r.Sites, func(s Site) bool { return s.Name == r.From }))) % len(target.URLs)
+	urls := slices.Concat(target.URLs[first:], target.URLs[:first])
+	if s.client, err = client.New(client.Config{URLs: urls, Credential: r.Credential, HTTP: r.http}); err != nil {
 		return nil, err
 	}
 	for i, url := range target.URLs {
