@@ -13,6 +13,8 @@ const (
 	reportEvery = 40 * time.Millisecond
 	// repeatEvery is how many rounds pass between repeats of every report, which mend losses.
 	repeatEvery = 50
+	// While tokens are ample, routine reports wait one more round for every so many nodes that must hear them.
+	routineAudience = 4
 )
 
 // keepReporting tells every node's board what this node's accounts have posted on its own.
@@ -23,11 +25,13 @@ func (n *Node) keepReporting() {
 		n.gate.Opened(n.board.Day())
 		listening := n.answering()
 		repeat := round%repeatEvery == 0 || listening > audience
+		routineToo := round%(1+listening/routineAudience) == 0 || !n.board.Ample()
 		round, audience = round+1, listening
 		var w wire.Writer
 		for shard := range n.layout.Load().mine.Each() {
 			report, ok := n.board.Report(pool.Address{Shard: shard, Site: n.site})
-			if ok && n.hosts[shard].Load() != nil && (repeat || !report.Equal(told[shard])) {
+			news := !report.Equal(told[shard]) && (routineToo || !report.Routine(told[shard]))
+			if ok && n.hosts[shard].Load() != nil && (repeat || news) {
 				told[shard] = report
 				report.Encode(&w)
 			}

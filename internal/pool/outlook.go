@@ -56,6 +56,12 @@ func (b *Board) look(day Day) outlook {
 	return b.survey(day)
 }
 
+// Ample reports whether every account can hold all that it wants, with as much again to spare.
+func (b *Board) Ample() bool {
+	o := b.look(b.Day())
+	return !o.starving && o.runway() > 2*horizon
+}
+
 func (o *outlook) reaches(at Address) bool { return o.reachable[at.Shard].Has(at.Site) }
 
 // runway is how many seconds the free tokens will last.

@@ -63,6 +63,13 @@ func (r Report) Equal(o Report) bool {
 		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later])
 }
 
+// Routine reports whether r tells only of more spending than an earlier report did.
+// While the pool is [Board.Ample], nobody waits to hear that.
+func (r Report) Routine(earlier Report) bool {
+	r.Quota, r.Rate, r.spent, r.held, r.seq = earlier.Quota, earlier.Rate, earlier.spent, earlier.held, earlier.seq
+	return r.Equal(earlier)
+}
+
 // newer orders the reports of one account. A process that restarts, or takes
 // over from another, writes only in a new epoch, and only one writes in each.
 func (r *Report) newer(o *Report) bool {
