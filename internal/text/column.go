@@ -167,6 +167,7 @@ func (r *recents) promote(rank int, d dot) dot {
 }
 
 // inParallel runs jobs 0 to n-1 on a few goroutines, and waits for them.
+// It leaves half the cores alone: edits would queue behind a job for its whole time slice.
 func inParallel(n int, job func(int)) {
 	var next atomic.Int64
 	work := func() {
@@ -175,7 +176,7 @@ func inParallel(n int, job func(int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0), 4) - 1 {
+	for range min(n, (runtime.GOMAXPROCS(0)+1)/2, 4) - 1 {
 		others.Go(work)
 	}
 	work()
