@@ -76,6 +76,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.From, "from", "", "send only this `site`'s share, as one of three load machines")
 	flags.IntVar(&o.Parts, "parts", 1, "load machines at each site, which split Firm's documents")
 	flags.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
+	flags.BoolVar(&o.OwnLedger, "own-ledger", false, "with --from, read only that site's ledger, and compare the others' sums: long ones take minutes to cross a link")
 	flags.Int64Var(&o.startAt, "start-at", 0, "start the load at this Unix `time`")
 	flags.StringVar(&o.Meet, "meet", "", "start once all the load machines with this new `name` are ready")
 	flags.StringVar(&o.access.credentialFile, "credential-file", "", "a `file` with an administrator's credential (or put it in $QUILLMESH_CREDENTIAL)")

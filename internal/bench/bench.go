@@ -41,6 +41,7 @@ type Options struct {
 	Meet        string     // or to begin once all that were given this name are ready
 	Credential  string
 	CA          []byte
+	OwnLedger   bool // with From: leave the other sites' ledgers to the machines there, and compare only their sums
 	AnyNode     bool // do not send edits straight to the node that hosts their document
 
 	Doc      string // the document, or the start of the documents' names

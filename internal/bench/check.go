@@ -129,13 +129,29 @@ func (r *run) checkLedgers(ctx context.Context) {
 	var all sync.WaitGroup
 	totals := make([]int64, len(r.sites))
 	for i, s := range r.sites {
-		all.Go(func() { totals[i] = r.checkLedger(ctx, s) })
+		check := r.checkLedger
+		if r.OwnLedger && !slices.Contains(r.homes, s) {
+			check = r.spent
+		}
+		all.Go(func() { totals[i] = check(ctx, s) })
 	}
 	all.Wait()
 	if slices.Min(totals) != slices.Max(totals) {
 		r.fail("ledgers differ", "they sum to %d", totals)
 	}
 	r.figure("tokens_spent", Number(totals[0]))
+}
+
+// spent is what a site says that the run's days have cost.
+func (r *run) spent(ctx context.Context, s *site) (total int64) {
+	for _, day := range r.days.list() {
+		pool, err := s.client.Pool(ctx, day)
+		if err != nil {
+			r.fail("pool", "%s: %v", s.name, err)
+		}
+		total += pool.Spent
+	}
+	return total
 }
 
 func (r *run) noteToday(ctx context.Context) {
