@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +19,15 @@ const (
 	// The room for garbage is about a second's worth, within these bounds, and at least half the live heap.
 	minRoom = 12 << 20
 	maxRoom = 256 << 20
+	// A busy node gets busySeconds' worth, up to busyRoom: each collection is a tenth of a second of late edits.
+	busySeconds = 8
+	busyRoom    = 512 << 20
 )
+
+var busy atomic.Bool
+
+// Busy says whether the process has so much to do that rare collections are worth more memory.
+func Busy(is bool) { busy.Store(is) }
 
 // Pace adjusts the collector until ctx ends. It leaves an operator's GOGC alone.
 func Pace(ctx context.Context) {
@@ -49,5 +58,8 @@ func Pace(ctx context.Context) {
 
 func percent(live, perSecond uint64) int {
 	room := min(max(perSecond, minRoom), maxRoom)
+	if busy.Load() {
+		room = min(busySeconds*room, busyRoom)
+	}
 	return int(min(max(100*room/max(live, 1), 50), 800))
 }

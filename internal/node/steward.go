@@ -29,6 +29,7 @@ type steward struct {
 	copies, outdated placement.Set
 	opened           placement.Set // in this round
 	startedEmpty     bool
+	busy             bool
 	claimsAt         mesh.Instant // when this site's claims last changed
 	claims           [mesh.Shards]placement.Claim
 	failedAt         atomic.Int64                        // when a write last failed

@@ -63,18 +63,6 @@ func (n *Node) decide(t *placement.Table) {
 	n.weigh(t)
 }
 
-// weigh corrects the loads of the shards that this node hosts.
-func (n *Node) weigh(t *placement.Table) {
-	s := &n.steward
-	for shard := range placement.All.Each() {
-		if h, meter := n.hosts[shard].Load(), &s.slots[shard].meter; h != nil && h.Condition().Waiting == "" {
-			meter.Read(t, shard, s.scene.Now, h.Condition().Applied.Sum())
-		} else {
-			*meter = placement.Meter{}
-		}
-	}
-}
-
 // postMoves says what this node is doing about moves. A replica that has left has stopped by now.
 func (n *Node) postMoves() {
 	s := &n.steward

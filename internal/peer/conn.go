@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/alarm"
 )
 
 const (
@@ -27,6 +29,8 @@ type conn struct {
 	number  uint64 // from the dialler's hello
 	opened  time.Duration
 	heard   atomic.Int64 // when the last frame came, or 0
+
+	roundTrip atomic.Int64 // of a trunk
 
 	peerBorn int64
 	greeted  bool // the other end's hello has been accepted
@@ -77,7 +81,12 @@ func (c *conn) writeAll(h hello) {
 	defer c.socket.Close()
 	var f framer
 	var batch []byte
+	var turn time.Time
 	for out := h.seal(&f); ; <-c.wake {
+		if pause := c.pause(); pause > 0 {
+			alarm.SleepUntil(turn)
+			turn = time.Now().Add(pause)
+		}
 		c.mu.Lock()
 		batch, c.queue = c.queue, batch[:0]
 		closing := c.closing
@@ -96,6 +105,11 @@ func (c *conn) writeAll(h hello) {
 			batch = nil
 		}
 	}
+}
+
+// pause is the least time between two writes. It is never more than a small share of the round trip.
+func (c *conn) pause() time.Duration {
+	return time.Duration(min(c.link.mesh.gather.Load(), c.roundTrip.Load()/16))
 }
 
 // readAll returns when the connection has failed or been closed.

@@ -17,6 +17,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +58,7 @@ type Mesh struct {
 	changed  chan struct{}
 	arrivals arrivals
 	assembly assembly
+	gather   atomic.Int64
 
 	byName sync.Map // links again, so that Send need not take mu
 
@@ -116,6 +118,9 @@ func siteOf(name string) string {
 
 // now is never zero, so that zero can mean "never".
 func (m *Mesh) now() time.Duration { return time.Since(m.born) + time.Hour }
+
+// Gather has each trunk to a distant node write only so often, so that messages share packets. Zero ends that.
+func (m *Mesh) Gather(every time.Duration) { m.gather.Store(int64(every)) }
 
 // Add makes a node a peer, or changes its address. Without an address, that node must do the dialling.
 func (m *Mesh) Add(name, addr string) {

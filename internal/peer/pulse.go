@@ -77,6 +77,7 @@ func (c *conn) takeBeat(b beat) {
 	c.clockGap, c.stamped = b.stamp-now, true
 	if b.echo > 0 && b.echo <= now && c == l.trunk {
 		l.roundTrip = now - b.echo
+		c.roundTrip.Store(int64(l.roundTrip))
 	}
 	if c.heardBack != b.hearing {
 		c.heardBack = b.hearing

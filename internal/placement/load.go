@@ -12,9 +12,9 @@ const (
 	loadUnit = 2500
 	maxUnits = 255
 	// A load rises once riseAfter readings in a row say so, and falls only after fallAfter at under half.
-	readEvery = 3 * time.Second
-	riseAfter = 2
-	fallAfter = 100
+	readEvery = time.Second
+	riseAfter = 6
+	fallAfter = 300
 )
 
 // Load is how busy a shard is. All sites apply the same entries, so any of its hosts may say.
@@ -63,4 +63,12 @@ func (m *Meter) Read(t *Table, shard mesh.Shard, now mesh.Instant, applied uint6
 	case len(m.rates) == fallAfter && 2*most < float64(load.Units):
 		*load = Load{load.Turn + 1, int(most)}
 	}
+}
+
+// Rate is the entries a second that the shard has kept up lately.
+func (m *Meter) Rate() float64 {
+	if len(m.rates) < 2 {
+		return 0
+	}
+	return loadUnit * slices.Min(m.rates[len(m.rates)-2:])
 }

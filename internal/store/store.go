@@ -12,6 +12,8 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -31,6 +33,7 @@ type Store struct {
 	files  *files
 	health *health
 	users  users
+	gather atomic.Int64
 
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
@@ -88,12 +91,16 @@ func (s *Store) options() *pebble.Options {
 		// Logs are written once and seldom read: a deep level 0 is better than a stalled commit.
 		L0StopWritesThreshold:      200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		WALMinSyncInterval:         func() time.Duration { return time.Duration(s.gather.Load()) },
 		Logger:                     s.health,
 		EventListener:              s.health.listener(),
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the deeper levels inherit it
 	return o
 }
+
+// Gather leaves a pause between syncs, so that more commits share each. Zero ends that.
+func (s *Store) Gather(pause time.Duration) { s.gather.Store(int64(pause)) }
 
 // Close waits for the calls in progress and for every View to be closed.
 func (s *Store) Close() (err error) {

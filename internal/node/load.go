@@ -1,0 +1,43 @@
+package node
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/heap"
+	"quillmesh.dev/quillmesh/internal/placement"
+)
+
+// A busy node's time goes to packets and syncs more than to edits, so it makes fewer and
+// larger ones. That adds a few milliseconds to every edit, and takes more off the slowest.
+const (
+	busyRate   = 3500 // entries a second; a busy node stays so down to three quarters of it
+	writeEvery = 2500 * time.Microsecond
+	syncEvery  = time.Millisecond
+)
+
+// weigh corrects the loads of the shards that this node hosts, and notes whether it is busy.
+func (n *Node) weigh(t *placement.Table) {
+	s, rate := &n.steward, 0.0
+	for shard := range placement.All.Each() {
+		if h, meter := n.hosts[shard].Load(), &s.slots[shard].meter; h != nil && h.Condition().Waiting == "" {
+			meter.Read(t, shard, s.scene.Now, h.Condition().Applied.Sum())
+			rate += meter.Rate()
+		} else {
+			*meter = placement.Meter{}
+		}
+	}
+	if busy := rate > busyRate || s.busy && rate > 0.75*busyRate; busy != s.busy {
+		s.busy = busy
+		n.gather(busy)
+	}
+}
+
+func (n *Node) gather(busy bool) {
+	var writes, syncs time.Duration
+	if busy {
+		writes, syncs = writeEvery, syncEvery
+	}
+	n.links.Gather(writes)
+	n.disk.Gather(syncs)
+	heap.Busy(busy)
+}
