@@ -99,7 +99,7 @@ func (r *run) docName(i int) string {
 }
 
 // plays reports whether a document falls to this one of its site's load machines.
-func (r *run) plays(doc int) bool { return doc%r.Parts == r.Part }
+func (r *run) plays(doc int) bool { return doc%max(r.Parts, 1) == r.Part }
 
 func (r *run) newDocument(i int, c cast) *document {
 	doc := &document{index: i, name: r.docName(i), post: "POST /v1/docs/" + r.docName(i) + "/edits"}
