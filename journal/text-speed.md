@@ -40,7 +40,8 @@ We also weighed a third level, and totals for bands of blocks. Both make some sp
 
 **A table of dots in each leaf** (34.2 to 29.3 MB; 388 to 338 at Hot). A leaf of 120 segments names 66 dots, so a segment is now 6 bytes, not 12, and a pair of origins 2, not 8.
 This is a real trade: Apply is the same, but purging went from 1.3 to 1.9 µs an edit, **so the whole is about 9% slower** than 818f529, the last commit without it.
-We kept it because a node under `bench hot --rate 6000` had 48-50 MB live without it, against a limit of 50. Compacting the table at every sweep cost 0.6 µs; now a few dead dots may stay.
+We kept it because a node under `bench hot --rate 6000` had 48-50 MB live without it, against a limit of 50.
+With it, one such run ended with 44, 44 and 57 MB; we did not find out what the third node held (a checkpoint in progress is the suspect). Compacting the table at every sweep cost 0.6 µs; now a few dead dots may stay.
 
 **A paste keeps the caller's string.** Its leaves point into it until they are edited or settle, and four goroutines count its code points. The change reports the same string.
 
