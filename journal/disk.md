@@ -7,7 +7,7 @@ near the cost of one sync, whatever else the node writes. Figures are from a sha
 
 Each replica commits from its own goroutine and Pebble joins the syncs. `BenchmarkCommit`, with 150-byte values: 3,500 commits/s from one writer
 (0.28 ms each) and 65,000 from 64. We did not try a store for each shard, which would give up the shared sync. The cache is 8 MB and a memtable 4 MB:
-the texts are in memory, and the log is read back only at a start.
+the texts are in memory, and the log is read back only at a start. A plain segment log was [tried, and did not pay](disk-log.md).
 
 ## Large values stay out of the WAL
 
