@@ -3,6 +3,7 @@ module quillmesh.dev/quillmesh/perf
 go 1.26.0
 
 require (
+	github.com/dustin/go-humanize v1.0.0
 	go.etcd.io/etcd/client/v3 v3.5.37
 	go.uber.org/zap v1.17.0
 	quillmesh.dev/quillmesh v0.0.0

@@ -3,9 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"log"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -14,19 +12,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/bench"
 )
 
-// play runs the job on a cluster of its own, which is gone afterwards.
 func (j job) play(build, cores string) (row, error) {
-	dir := filepath.Join(*workDir, j.name+"-"+build)
-	defer os.RemoveAll(dir)
-	return j.playIn(dir, build, cores)
+	return j.playIn(filepath.Join(roundDir(), j.name), build, cores)
 }
 
 // playIn puts a build's nodes under the final build's load, and records the outcome.
 // A run that breaks a promise or does not finish is a result too, and no error.
 func (j job) playIn(dir, build, cores string) (row, error) {
-	if err := j.layDisks(dir, build); err != nil {
-		return nil, err
-	}
 	nodes := build
 	if j.faults {
 		nodes += "-faults"
@@ -46,18 +38,6 @@ func (j job) playIn(dir, build, cores string) (row, error) {
 }
 
 func program(name string) string { return filepath.Join(*workDir, name) }
-
-func (j job) layDisks(dir, build string) error {
-	if err := os.RemoveAll(dir); err != nil || j.fresh {
-		return err
-	}
-	// Unwritten pages of the copy would slow the syncs of every cluster on this disk.
-	said, err := exec.Command("sh", "-c", `cp -a "$0" "$1" && sync -f "$1"`, agedDir(build), dir).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("copying the aged cluster: %s", said)
-	}
-	return nil
-}
 
 // readOutcome takes the figures of the RESULT line, and adds two from the report's main window.
 func readOutcome(reportJSON []byte, said string) (figures row, broken []string) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
 )
 
 // A job is one scenario of "quillmesh bench", and the figures that we keep from it.
@@ -23,24 +23,28 @@ const (
 	returnFigures  = "caught_up_ms ack_p99_ms snapshot_mb"
 )
 
-// besideEachOther need few cores. The longest come first, so that the lanes end together.
-var besideEachOther = []job{
-	{name: "peak", args: "peak", figures: steadyFigures},
-	{name: "neighbours", args: "neighbours --duration 5s",
-		figures: "watchers_adds_ms paste_adds_ms replace_all_adds_ms one_sentence_adds_ms full_reads_adds_ms"},
-	{name: "empty-disk", args: "catch-up --fault wipe --retire --behind 10000 --duration 2s", figures: returnFigures},
-	{name: "kill", args: "site-failure --duration 12s --fault kill", figures: failureFigures},
-	{name: "pause", args: "site-failure --duration 12s --fault pause", figures: failureFigures},
-	{name: "cut", args: "site-failure --duration 12s --fault cut", figures: failureFigures},
-	{name: "slow-disk", args: "site-failure --duration 12s --fault slow-disk", figures: failureFigures, faults: true},
-	{name: "dry-pool", args: "dry-pool --pool-limit 5000000 --duration 3s", fresh: true,
-		figures: "tokens_over spent_percent first_429_percent last_edits_p90_ms refusal_p99_ms editors_p99_before_ms ack_p99_ms"},
-}
-
-// These have the machine to themselves.
+// A round has three parts. The first two run their jobs side by side, on separate cores but one disk,
+// so jobs that write in bursts have a part to themselves. The order lets the lanes end together.
 var (
-	hot      = job{name: "hot", args: "hot --duration 10s --warm-up 2s", figures: steadyFigures}
-	ceiling  = job{name: "ceiling", args: "ceiling --rate 25000 --duration 3s --warm-up 2s", figures: "ceiling rate node_cores"}
+	light = []job{
+		{name: "peak", args: "peak", figures: steadyFigures},
+		{name: "dry-pool", args: "dry-pool --pool-limit 5000000 --duration 3s", fresh: true,
+			figures: "tokens_over spent_percent first_429_percent last_edits_p90_ms refusal_p99_ms editors_p99_before_ms ack_p99_ms"},
+		{name: "kill", args: "site-failure --duration 12s --fault kill", figures: failureFigures},
+		{name: "pause", args: "site-failure --duration 12s --fault pause", figures: failureFigures},
+		{name: "neighbours", args: "neighbours --duration 5s --only watchers,replace-all,one-sentence,full-reads",
+			figures: "watchers_adds_ms replace_all_adds_ms one_sentence_adds_ms full_reads_adds_ms"},
+		{name: "cut", args: "site-failure --duration 12s --fault cut", figures: failureFigures},
+		{name: "slow-disk", args: "site-failure --duration 12s --fault slow-disk", figures: failureFigures, faults: true},
+	}
+	bursty = []job{
+		{name: "empty-disk", args: "catch-up --fault wipe --retire --behind 10000 --duration 2s", figures: returnFigures},
+		{name: "paste", args: "neighbours --duration 5s --only paste", figures: "paste_adds_ms"},
+	}
+
+	// These have the machine to themselves.
+	hot      = job{name: "hot", args: "hot --duration 15s --warm-up 2s", figures: steadyFigures}
+	ceiling  = job{name: "ceiling", args: "ceiling --rate 30000 --duration 3s --warm-up 2s", figures: "ceiling rate node_cores"}
 	overload = job{name: "overload", args: "overload --duration 6s --warm-up 2s", figures: "goodput_percent recovered_ms shed_unsent resident_mb"}
 )
 
@@ -57,7 +61,6 @@ func ageDocuments() error {
 				dir := agedDir(build)
 				if run > 0 {
 					dir = fmt.Sprint(dir, "-", run)
-					defer os.RemoveAll(dir)
 				}
 				_, err := staleDisk.playIn(dir, build, cores)
 				return err
@@ -67,17 +70,23 @@ func ageDocuments() error {
 	return inLanes(5, tasks)
 }
 
-func agedDir(build string) string { return filepath.Join(*workDir, "aged-"+build) }
-
+// playRound lays all the disks first and removes them last, so that neither disturbs a measurement.
 func playRound(build string) error {
+	if err := layDisks(build, slices.Concat(light, bursty, []job{hot, ceiling, overload})); err != nil {
+		return err
+	}
+	return errors.Join(playBeside(build, light), playBeside(build, bursty), playAlone(build), os.RemoveAll(roundDir()))
+}
+
+func playBeside(build string, jobs []job) error {
 	var tasks []task
-	for _, j := range besideEachOther {
+	for _, j := range jobs {
 		tasks = append(tasks, func(cores string) error {
 			_, err := j.play(build, cores)
 			return err
 		})
 	}
-	return errors.Join(inLanes(8, tasks), playAlone(build))
+	return inLanes(8, tasks)
 }
 
 func playAlone(build string) error {

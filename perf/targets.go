@@ -1,0 +1,100 @@
+package main
+
+import "github.com/dustin/go-humanize"
+
+// A target is one row of the document's tables.
+type target struct {
+	what         string
+	file, figure string
+	bound        bound
+}
+
+// A bound is a limit from above or below. The zero bound is for a figure that is only shown.
+type bound struct {
+	words string
+	limit float64
+}
+
+func atMost(x float64) bound  { return bound{"≤", x} }
+func atLeast(x float64) bound { return bound{"≥", x} }
+
+func (b bound) String() string {
+	if b.words == "" {
+		return ""
+	}
+	return b.words + " " + humanize.Commaf(b.limit)
+}
+
+func (b bound) holds(x float64) bool { return x == b.limit || x < b.limit == (b.words == "≤") }
+
+// judge says "met" only if every run met the target and passed its checks.
+func (b bound) judge(s sample) string {
+	switch {
+	case b.words == "":
+		return ""
+	case len(s.values) == 0 || !b.holds(s.median()):
+		return "**missed**"
+	case s.failed > 0 || !b.holds(s.least()) || !b.holds(s.most()):
+		return "**not in every run**"
+	}
+	return "met"
+}
+
+var targets = map[string][]target{
+	"peak": {
+		{"acknowledgement p50, ms", "peak", "ack_p50_ms", bound{}},
+		{"acknowledgement p99, ms", "peak", "ack_p99_ms", atMost(5)},
+		{"acknowledgement p99.9, ms", "peak", "ack_p999_ms", atMost(20)},
+		{"slowest acknowledgement, through purges and snapshots, ms", "peak", "ack_max_ms", atMost(10)},
+		{"seen at the other sites, p99, ms", "peak", "visible_p99_ms", atMost(25)},
+		{"cores a node", "peak", "node_cores", atMost(0.5)},
+		{"the load's own lateness, p99, ms", "peak", "late_p99_ms", bound{}},
+	},
+	"failure": {
+		{"killed: p99, ms", "kill", "ack_p99_ms", atMost(10)},
+		{"paused: p99, ms", "pause", "ack_p99_ms", atMost(10)},
+		{"silently cut off: p99, ms", "cut", "ack_p99_ms", atMost(10)},
+		{"slow disk: p99, ms", "slow-disk", "ack_p99_ms", atMost(10)},
+		{"killed: longest gap, ms", "kill", "longest_gap_ms", atMost(500)},
+		{"paused: longest gap, ms", "pause", "longest_gap_ms", atMost(500)},
+		{"silently cut off: longest gap, ms", "cut", "longest_gap_ms", atMost(500)},
+		{"slow disk: longest gap, ms", "slow-disk", "longest_gap_ms", atMost(500)},
+	},
+	"hot": {
+		{"50,000 edits/s offered: acknowledged a second", "hot", "rate", bound{}},
+		{"50,000 edits/s offered: p99, ms", "hot", "ack_p99_ms", atMost(25)},
+		{"50,000 edits/s offered: edits/s for each core", "hot", "rate/node_cores", atLeast(20_000)},
+		{"the ceiling, edits/s", "ceiling", "ceiling", atLeast(50_000)},
+		{"the ceiling, against the goal beyond", "ceiling", "ceiling", atLeast(200_000)},
+		{"at the ceiling: edits/s for each core", "ceiling", "rate/node_cores", atLeast(20_000)},
+		{"at twice the ceiling: goodput, %", "overload", "goodput_percent", atLeast(80)},
+		{"at twice the ceiling: resident, MB", "overload", "resident_mb", bound{}},
+		{"at twice the ceiling: edits that the load could not send", "overload", "shed_unsent", bound{}},
+		{"afterwards: latency is back in, ms", "overload", "recovered_ms", atMost(3000)},
+	},
+	"catch-up": {
+		{"stale disk: identical and not stale in, ms", "stale-disk", "caught_up_ms", atMost(3000)},
+		{"empty disk, retired: the same, ms", "empty-disk", "caught_up_ms", atMost(3000)},
+		{"stale disk: the others' p99 meanwhile, ms", "stale-disk", "ack_p99_ms", atMost(25)},
+		{"empty disk, retired: the same, ms", "empty-disk", "ack_p99_ms", atMost(25)},
+		{"live heap, MB", "stale-disk", "live_heap_mb", atMost(50)},
+		{"resident above an idle node's, MB", "stale-disk", "resident_above_idle_mb", atMost(150)},
+		{"the same, against the goal beyond", "stale-disk", "resident_above_idle_mb", atMost(30)},
+		{"snapshot on the wire, MB", "stale-disk", "snapshot_mb", atMost(8)},
+	},
+	"dry-pool": {
+		{"tokens over the limit", "dry-pool", "tokens_over", atMost(0)},
+		{"spent, %", "dry-pool", "spent_percent", atLeast(99.9)},
+		{"spent at the first 429, %", "dry-pool", "first_429_percent", atLeast(99)},
+		{"change in the editors' p99, ms (we read \"unchanged\" as 1 ms)", "dry-pool", "ack_p99_ms-editors_p99_before_ms", atMost(1)},
+		{"the agents' last edits, p90, ms", "dry-pool", "last_edits_p90_ms", atMost(10)},
+		{"refusals from the empty pool, p99, ms", "dry-pool", "refusal_p99_ms", atMost(5)},
+	},
+	"neighbours": {
+		{"5,000 watchers at one site", "neighbours", "watchers_adds_ms", atMost(10)},
+		{"16 MiB pastes", "paste", "paste_adds_ms", atMost(10)},
+		{"replace-all in 500 places", "neighbours", "replace_all_adds_ms", atMost(10)},
+		{"400 agents in one sentence", "neighbours", "one_sentence_adds_ms", atMost(10)},
+		{"a stream of full reads", "neighbours", "full_reads_adds_ms", atMost(10)},
+	},
+}
