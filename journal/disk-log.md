@@ -12,7 +12,7 @@ checksummed frame, written by the first committer for its whole group. All else 
 Appending was the easy part. A checkpoint or a snapshot changes the log and other tables in one atomic batch, so such a batch carried a *cut*
 ("the ring's records in this range, before this position, are gone"), and every read merged two stores. A quiet shard would pin an old segment for ever, so its records
 had to move to Pebble. Views, backups and damage each needed a second story. That came to 460 more lines, and up to 32 MB of segments kept in memory.
-It passed the store's tests and its own under power loss, which fails with the syncs taken out.
+It passed the store's tests and its own under power loss.
 
 ## Measured
 
@@ -42,8 +42,8 @@ The log's batches are already large when the load is high (`host/writer.go`), wh
 We had seen p99.9 near 20 ms on an aged document, and suspected them. We timed each sync (`quillmesh_log_sync_seconds` remains), and logged the slow ones beside the store's own work.
 
 - **Not at Peak.** In the three aged runs on Pebble, once started, six checkpoints of 150-180 ms and nine flushes went by. Two syncs took over 5 ms, and the longer took 8.
-  The slowest acknowledgement was 14 ms above the floor. Compactions ran only at the start there; on a shared machine none of five was followed by a slow sync.
-- **The 20 ms came back only on a busy shared machine** (p99.9 24 ms). Its slowest syncs, 10-42 ms, struck all three nodes in the same instant, every 5.12 s, with or without
+  The slowest acknowledgement was 14 ms above the floor. Compactions ran only at the start, so these runs say little about them.
+- **The 20 ms came back only on a busy shared machine** (p99.9 24 ms). Most of its slowest syncs, up to 42 ms, struck all three nodes in the same instant, every 5.12 s, with or without
   a checkpoint. That is the kernel's period for writing back dirty pages, so we blame other programs' writes to the same disk. Give a node its own.
 - **At 50,000/s**, 3-15 of about 5,000 syncs a run took over 10 ms on Pebble, and 0-2 on segments. At 20,000/s it was 0-2 of 18,000 for both.
 
