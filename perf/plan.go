@@ -52,7 +52,7 @@ var (
 // Each build's first cluster is kept, as the aged document of the other scenarios.
 func ageDocuments() error {
 	staleDisk := job{name: "stale-disk", fresh: true,
-		args:    fmt.Sprintf("catch-up --fault kill --behind %d --age-tail %v --duration 5s", *age, *ageTail),
+		args:    fmt.Sprintf("catch-up --fault kill --behind %d --age-tail %v", *age, *ageTail),
 		figures: returnFigures + " live_heap_mb resident_above_idle_mb ageing_rate"}
 	var tasks []task
 	for run := range *runs {

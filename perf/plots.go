@@ -31,7 +31,7 @@ func (all results) plots() map[string]string {
 			both("cut off", "cut", "ack_p99_ms"), both("slow disk", "slow-disk", "ack_p99_ms"),
 			other("etcd's leader killed", "etcd-kill", "varnholm", "ack_p99_ms")),
 		"img/perf-throughput.svg": plot("Edits a second on one document",
-			both("the ceiling", "ceiling", "ceiling"), both("for each core, at the ceiling", "ceiling", "rate/node_cores"),
+			both("the ceiling", "ceiling", "ceiling"), both("the same for each core", "ceiling", "rate/node_cores"),
 			other("Hocuspocus, saturated, one core", "hocuspocus", "4000", "rate")),
 		"img/perf-memory.svg": plot("A node after 3,600,000 edits with a site away (MB)",
 			both("resident above idle", "stale-disk", "resident_above_idle_mb"), both("live heap", "stale-disk", "live_heap_mb"),
