@@ -24,7 +24,7 @@ func (r *Replica) call() {
 		r.wantSince = r.now()
 	}
 	// Writes are paused, so a site that would keep the other two waiting is left out, if the rules allow.
-	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil {
+	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil && !r.wouldOust(pair) {
 		sites = pair
 	}
 	if r.since(r.wantSince) >= r.deference(sites) {
@@ -87,7 +87,8 @@ func (r *Replica) wouldOust(sites mesh.Roster) bool {
 		return false
 	}
 	partner, third := &r.peers[sites.Without(r.config.Site).First()], (mesh.Everyone &^ sites).First()
-	return partner.Live && !partner.Roster.Has(r.config.Site) && partner.Hears.Has(third) && !r.hears.Has(third)
+	failing := r.prompt().Has(third) && !(r.peers[third].Live && r.peers[third].CaughtUp)
+	return partner.Live && !partner.Roster.Has(r.config.Site) && partner.Hears.Has(third) && !failing
 }
 
 // absentee is a member of the roster whom it is time to drop, to free its tokens and the horizon.
