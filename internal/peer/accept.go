@@ -46,7 +46,7 @@ func (a *arrivals) add(tcp net.Conn) (remove func()) {
 func (m *Mesh) acceptAll() {
 	if listener, ok := m.config.Listener.(syscall.Conn); ok {
 		if socket, err := listener.SyscallConn(); err == nil {
-			avoidBBR(socket) // and so do the connections that it accepts
+			useReno(socket) // and so do the connections that it accepts
 		}
 	}
 	for {

@@ -4,4 +4,4 @@ package peer
 
 import "syscall"
 
-func avoidBBR(syscall.RawConn) {}
+func useReno(syscall.RawConn) {}

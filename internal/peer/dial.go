@@ -73,7 +73,7 @@ func (l *link) dial(addr string, p purpose, number uint64, limit time.Duration) 
 // connect returns a socket whose other end, with TLS, has proved its name.
 func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		avoidBBR(socket)
+		useReno(socket)
 		return nil
 	}}
 	tcp, err := dialer.DialContext(ctx, "tcp", addr)
