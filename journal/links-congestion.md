@@ -1,4 +1,4 @@
-# Links avoid BBR
+# Links use Reno
 
 **The problem.** On one machine, behind delaying proxies, Peak's p99 was floor + 5 ms. The first run on separate machines (real TCP, MTU 1500, standard links) gave
 floor + 113 ms at Varnholm and + 73 ms at Kestrel Bay, with an unchanged median. The slow edits came in bursts, many seconds apart.
@@ -13,5 +13,10 @@ but it has a hundred or more *small* packets in flight, so everything queues beh
 | BBR (the system's) | 2.4 / 113 / 168 ms | 2.3 / 73 / 83 | 2.3 / 4.9 / 10.6 | 2.16 s (7.0 MB) |
 | CUBIC | 1.9 / 3.4 / 5.4 | 1.9 / 3.3 / 4.7 | 2.0 / 3.5 / 6.6 | 2.06, 2.21, 2.26 s (7.9 MB and a second, smaller document) |
 
-One run of 20-25 s each. Sockets between nodes now choose CUBIC when the default is BBR, or Reno if an unprivileged process may not have CUBIC (not measured).
-What it may cost: on a link with steady random loss BBR keeps its rate and CUBIC does not. Snapshots are striped over 32 connections, which softens that.
+One run of 20-25 s each. 
+
+**Then CUBIC lost too.** An independent check found sites stale for a while after a heal. Tracing a healed 240 ms link showed probes taking 340-520 ms: the new connection's window, counted in packets,
+was too small for Peak's many small ones. Under CUBIC (4ec4add) that lasted 2.0 s after the link came up, and under Reno 1.3 s, which is plain slow start (one run each).
+We put the difference down to CUBIC's early exit from slow start, but did not confirm that. Reno is also the one algorithm that an unprivileged process may always choose, so sockets between nodes now use it.
+
+What it may cost: on a link with steady random loss BBR keeps its rate and Reno does not. Snapshots are striped over 32 connections, which softens that.
