@@ -38,7 +38,7 @@ We also expected the watchers and the collector to be large parts.
 
 ## What remains
 
-**Half a core is missed.** The profile is now flat (busy machine): Go's scheduler 21%, its monitor thread 12% (5,000 sleeps a second, kept awake by syncs),
+**Half a core is missed:** at `e7030fc` the three nodes take 0.68, 0.80 and 0.54 ([speed-fan-out.md](speed-fan-out.md) has the runs). The profile is now flat (busy machine): Go's scheduler 21%, its monitor thread 12% (5,000 sleeps a second, kept awake by syncs),
 the replica's goroutine 18%, the log 16%, watchers 10%, links 9%, edits' HTTP 8%. The middle site is the worst, since it is the nearest witness of both others.
 At 667 edits/s a site, a pause short enough for the latency target gathers almost nothing, so the remaining step is a different shape: one thread that reads, syncs and answers without handing over.
 We have not measured on bare metal, where waking a thread should cost less.
