@@ -82,6 +82,9 @@ func (c *conn) write() error {
 // read waits until unread begins with a whole request.
 func (c *conn) read() error {
 	for begun := false; ; {
+		if rest := bytes.TrimLeft(c.unread, "\r\n"); len(rest) < len(c.unread) { // net/http too allows this after a POST
+			c.unread = c.unread[:copy(c.unread, rest)]
+		}
 		err := c.request.parse(c.unread)
 		if err == nil && !c.server.takes(c.request.URL.Path) {
 			return errUnusual

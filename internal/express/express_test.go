@@ -134,6 +134,15 @@ func TestASlowRequestGoesBack(t *testing.T) {
 	}
 }
 
+// Some clients end a body with a line that they do not count, and net/http lets them.
+func TestAnEmptyLineAfterABodyIsIgnored(t *testing.T) {
+	c := connect(t, false)
+	for _, step := range [][2]string{{"/in", "1"}, {"/in", "2"}, {"/out", "3"}} {
+		c.send(post(step[0], step[1]), "\r\n")
+		c.want(" " + step[1])
+	}
+}
+
 func TestAPanicEndsOnlyItsConnection(t *testing.T) {
 	c := connect(t, false)
 	c.send(post("/in", "1"), post("/in", "panic"))
