@@ -11,8 +11,6 @@ const (
 	// takeAfter is how long both other sites must miss a replica before a neighbour starts
 	// another. Clients go to those sites meanwhile, so there is no hurry.
 	takeAfter = 2 * time.Second
-	// clearFor is how much longer a busy shard waits for its new node to pass on the shards that would suffer beside it.
-	clearFor = 5 * time.Second
 	// settleFor is how long a site's nodes must stay the same before shards are evened out.
 	settleFor = time.Second
 	// learnAtOnce bounds the copying that one node does.
@@ -67,7 +65,6 @@ func (m *Mover) Step(t *Table, s *Scene) {
 		missed := m.missedFor(shard, s)
 		switch {
 		case host == planned:
-		case planned == m.Self && missed > 0 && missed < takeAfter+clearFor && t.busy().Has(shard) && m.clearing(t, s):
 		case planned == m.Self && m.mayTake(host, missed, &s.Witnesses[shard], s):
 			t.Give(m.Site, shard, m.Self)
 		case planned == m.Self && host != "" && missed == 0:
@@ -81,16 +78,6 @@ func (m *Mover) Step(t *Table, s *Scene) {
 		}
 	}
 	m.Learning, m.Leaving = learning, leaving
-}
-
-// clearing reports whether this node hosts shards that are planned for others.
-func (m *Mover) clearing(t *Table, s *Scene) bool {
-	for shard := range t.Hosted(m.Site, m.Self).Each() {
-		if s.Plan[shard] != m.Self {
-			return true
-		}
-	}
-	return false
 }
 
 const unannounced = mesh.Instant(math.MaxInt64)

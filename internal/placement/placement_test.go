@@ -123,20 +123,6 @@ func takes(a, b Witness, forced bool) (after time.Duration) {
 	return after - time.Second
 }
 
-func TestABusyShardWaitsForRoomButNotForEver(t *testing.T) {
-	misses := Witness{Asked: 1, Sound: true, Misses: true}
-	table, mover := &Table{Loads: [mesh.Shards]Load{{1, 4}}}, &Mover{Self: "v2"}
-	table.Give(0, 0, "v1")
-	table.Give(0, 1, "v2")
-	scene := &Scene{Plan: [mesh.Shards]string{"v2", "v3"}, Witnesses: [mesh.Shards][2]Witness{{misses, misses}}}
-	for _, after := range []time.Duration{0, takeAfter, takeAfter + clearFor} {
-		scene.Now = mesh.Instant(time.Hour + after)
-		if mover.Step(table, scene); (table.Host(0, 0) == "v2") != (after > takeAfter) {
-			t.Fatalf("after %v its host is %s", after, table.Host(0, 0))
-		}
-	}
-}
-
 func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	const never = 59 * time.Second
 	misses := Witness{Asked: 1, Sound: true, Misses: true}
