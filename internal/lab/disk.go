@@ -78,12 +78,6 @@ func (n *Node) SetDisk(fault string) error {
 
 func (n *Node) diskFaults() string { return n.Data + ".faults" }
 
-// DiskBytes is the total size of the node's files.
-func (n *Node) DiskBytes() (int64, error) {
-	_, total, err := matchingFiles(n.Data, "*")
-	return total, err
-}
-
 type file struct {
 	path string
 	size int64

@@ -17,10 +17,6 @@ func (g Group) Kill()          { g.do((*Node).Kill) }
 func (g Group) Pause()         { g.do((*Node).Pause) }
 func (g Group) Resume()        { g.do((*Node).Resume) }
 
-func (g Group) SaveDisk(label string) error {
-	return g.try(func(n *Node) error { return n.SaveDisk(label) })
-}
-
 func (g Group) RestoreDisk(label string) error {
 	return g.try(func(n *Node) error { return n.RestoreDisk(label) })
 }

@@ -43,7 +43,7 @@ func Triangle(ab, bc, ac time.Duration) Delays {
 	return Delays{{0, ab, ac}, {ab, 0, bc}, {ac, bc, 0}}
 }
 
-// Standard is the design's links.
+// Standard is the links for which the targets are set.
 var Standard = Triangle(40*time.Millisecond, 80*time.Millisecond, 120*time.Millisecond)
 
 // Config describes a cluster. Only Binary and Dir are required.

@@ -9,9 +9,8 @@ import (
 
 // Usage is what a process has cost, as the kernel counts it. It needs Linux's /proc.
 type Usage struct {
-	CPU          time.Duration // user and system, since the process started
-	Resident     int64         // bytes now
-	PeakResident int64
+	CPU      time.Duration // user and system, since the process started
+	Resident int64         // bytes now
 }
 
 // Usage measures the node's current process from outside.
@@ -28,7 +27,7 @@ func ProcessUsage(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := p.NewStatus()
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS), int64(status.VmHWM)}, err
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS)}, err
 }
 
 // waitFrozen waits for a pause to reach threads that are in the middle of a write.

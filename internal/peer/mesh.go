@@ -137,16 +137,6 @@ func (m *Mesh) Add(name, addr string) {
 	l.review()
 }
 
-// Remove closes the link to a node. It may dial in again, if Admit lets it.
-func (m *Mesh) Remove(name string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if l := m.links[name]; l != nil {
-		l.remove()
-		m.review()
-	}
-}
-
 // Send queues a message and never blocks. It drops the message if the queue is full or the
 // name is no peer's. With no route yet the message waits up to a second, and leaves together
 // with the hello: do not ask Reachable first. A payload is copied, unless it is over 256 KB,

@@ -190,9 +190,9 @@ func TestNodeThatDialsInIsLearned(t *testing.T) {
 		t.Fatalf("the first change is %+v", s)
 	}
 	exchange(t, a, b)
-	b.Remove(a.name)
+	b.Close()
 	if s := <-changes; s.Reachable || len(b.Peers()) > 0 {
-		t.Fatalf("after the removal a sees %+v, and b has %v", s, b.Peers())
+		t.Fatalf("after b closed, a sees %+v, and b has %v", s, b.Peers())
 	}
 }
 

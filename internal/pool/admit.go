@@ -1,10 +1,6 @@
 package pool
 
-import (
-	"time"
-
-	"quillmesh.dev/quillmesh/internal/wire"
-)
+import "time"
 
 // Request is something that a client wants of the pool.
 type Request struct {
@@ -127,17 +123,4 @@ func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
 		t.Limit = max(t.Limit, a.applied.history.limit(day))
 	}
 	return p.needs[today] > max(t.Limit-t.Spent-t.Held, 0)
-}
-
-// Encode is for a node that forwards the request to the shard's host.
-func (req Request) Encode(w *wire.Writer) {
-	w.Byte(byte(req.Kind))
-	w.Int(req.Tokens)
-	w.Text(req.Hold)
-	w.Int(int64(req.TTL))
-}
-
-// DecodeRequest reads what Encode wrote. The caller checks r.Err.
-func DecodeRequest(r *wire.Reader) Request {
-	return Request{RequestKind(r.Below(uint64(SetLimit) + 1)), r.Int(), r.Text(), time.Duration(r.Int())}
 }

@@ -91,8 +91,13 @@ func FuzzAsk(f *testing.F) {
 }
 
 func FuzzRequest(f *testing.F) {
-	fuzz(f, DecodeRequest, func(req Request) { exercise(NewAccount(0, 0, 1000), NewBoard(0, 1000), req) },
-		charge(1), reserve("h", 1, time.Second), setLimit(5))
+	for _, req := range []Request{charge(1), reserve("h", 1, time.Second), setLimit(5)} {
+		f.Add(byte(req.Kind), req.Tokens, req.Hold, int64(req.TTL))
+	}
+	f.Fuzz(func(_ *testing.T, kind byte, tokens int64, hold string, ttl int64) {
+		req := Request{RequestKind(kind) % (SetLimit + 1), tokens, hold, time.Duration(ttl)}
+		exercise(NewAccount(0, 0, 1000), NewBoard(0, 1000), req)
+	})
 }
 
 func FuzzAccount(f *testing.F) {

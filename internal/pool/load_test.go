@@ -14,7 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-var fullSize = flag.Bool("full", false, "run the loads at the design's full size")
+var fullSize = flag.Bool("full", false, "run the loads at full size")
 
 // zipf spreads 10,000 documents over the shards, the nth getting 1/n of the first's edits.
 func zipf() func(*rand.Rand) mesh.Shard {

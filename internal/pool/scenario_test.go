@@ -121,7 +121,7 @@ func TestOneBrokenLinkStrandsNothing(t *testing.T) {
 	w.must(acknowledged, 2, charge(1000))
 }
 
-// The old tail, of DESIGN.md: a site logs a debit alone, and the others spend the same tokens.
+// The old tail: a site logs a debit alone, and the others spend the same tokens.
 func TestAnOldTailIsNotCharged(t *testing.T) {
 	w := newWorld(t, 1, 1000, longDay)
 	w.isolate(0)
@@ -134,7 +134,7 @@ func TestAnOldTailIsNotCharged(t *testing.T) {
 	}
 }
 
-// Tomorrow, of DESIGN.md: a meeting must re-split a day that only one site has begun.
+// Tomorrow: a meeting must re-split a day that only one site has begun.
 func TestAMeetingDoesNotRefillTomorrow(t *testing.T) {
 	w := newWorld(t, 1, 1000, 5*time.Second)
 	w.awaitMidnight()
@@ -144,7 +144,7 @@ func TestAMeetingDoesNotRefillTomorrow(t *testing.T) {
 	w.must(refused, 1, charge(1))
 }
 
-// Old credit, of DESIGN.md: a refund counts once, on whichever side of a meeting it falls.
+// Old credit: a refund counts once, on whichever side of a meeting it falls.
 func TestADuplicateIsChargedOnce(t *testing.T) {
 	for _, meetAfter := range []time.Duration{0, 50 * ms, 500 * ms} {
 		w := newWorld(t, 1, 192_000, longDay)

@@ -121,9 +121,6 @@ func (t *Tracker) Take(pong Pong) bool {
 // Sent is a moment before the copy was read.
 func (t *Tracker) Sent() mesh.Instant { return t.sent }
 
-// Hosted is the shards whose replicas the other node runs.
-func (t *Tracker) Hosted() placement.Set { return t.hosted }
-
 // Status is a replica's status, if the other node runs it and was asked about it.
 func (t *Tracker) Status(shard mesh.Shard) (replica.Status, bool) {
 	return t.statuses[shard], (t.copied & t.hosted).Has(shard)

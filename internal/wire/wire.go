@@ -133,5 +133,4 @@ func (r *Reader) Text() string  { return string(r.Bytes()) }
 
 func (r *Reader) Vector() mesh.Vector { return mesh.Vector{r.Uint(), r.Uint(), r.Uint()} }
 func (r *Reader) Site() mesh.Site     { return mesh.Site(r.Below(mesh.Sites)) }
-func (r *Reader) Shard() mesh.Shard   { return mesh.Shard(r.Below(mesh.Shards)) }
 func (r *Reader) Roster() mesh.Roster { return mesh.Roster(r.Below(1 << mesh.Sites)) }
