@@ -165,12 +165,37 @@ func (n *Node) hearPing(c *contact, message []byte) {
 	pong := n.statuses.Answer(ping)
 	self.moves = n.moves
 	n.posting.Unlock()
+	if c.repeats(pong, n.now()) {
+		return
+	}
 
 	var w wire.Writer
 	pong.Write(&w)
 	self.write(&w)
 	layout.writeGossip(&w, gossip.digest)
 	n.links.Send(c.id, topicPong, w)
+}
+
+// longPong is the last pong to a node that held many statuses.
+type longPong struct {
+	run   uint64
+	since probe.Place
+	at    mesh.Instant
+}
+
+// repeats reports whether a pong is long, and has just been sent already. A link that comes up
+// delivers a second's pings at once, and answering each in full would choke it while TCP is slow to start.
+func (c *contact) repeats(pong probe.Pong, now mesh.Instant) bool {
+	if len(pong.Statuses) < mesh.Shards/4 {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.longPong; last.run == pong.Ping.Run && last.since == pong.Ping.Since && now.Sub(last.at) < 3*probeEvery/2 {
+		return true
+	}
+	c.longPong = longPong{pong.Ping.Run, pong.Ping.Since, now}
+	return false
 }
 
 func (n *Node) hearPong(c *contact, message []byte) {

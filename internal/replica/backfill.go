@@ -64,7 +64,7 @@ func (m *receiptsWanted) deliver(r *Replica, from Address) {
 			err = errors.Join(err, reply.gather(disk, keys, s, room))
 		}
 		data := encodeMessage(reply)
-		return Result{err, func() { r.send(from, data) }}
+		return Result{err, func() { r.reply(from, data) }}
 	})
 }
 

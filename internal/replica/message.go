@@ -58,9 +58,17 @@ func encodeMessage(m message) []byte {
 	return w
 }
 
-// bulkBytes is the size from which a message would hold up acknowledgements.
-const bulkBytes = 256 << 10
+// The sizes from which a message would hold up acknowledgements. What was asked for goes to a site
+// that is catching up, whose link is new and slow to start, and must not delay its probes and meetings.
+const (
+	bulkBytes      = 256 << 10
+	bulkReplyBytes = 24 << 10
+)
 
-func (r *Replica) send(to Address, data []byte) {
-	r.out.Messages = append(r.out.Messages, Envelope{To: to, Bulk: len(data) >= bulkBytes, Data: data})
+func (r *Replica) send(to Address, data []byte) { r.post(to, data, len(data) >= bulkBytes) }
+
+func (r *Replica) reply(to Address, data []byte) { r.post(to, data, len(data) >= bulkReplyBytes) }
+
+func (r *Replica) post(to Address, data []byte, bulk bool) {
+	r.out.Messages = append(r.out.Messages, Envelope{To: to, Bulk: bulk, Data: data})
 }

@@ -119,7 +119,11 @@ func isNews(now, told *Progress, from, to mesh.Site) bool {
 
 func (r *Replica) sendUpdate(to Address, u *update) {
 	data := encodeMessage(u)
-	r.send(to, data)
+	if u.fetched {
+		r.reply(to, data)
+	} else {
+		r.send(to, data)
+	}
 	r.noteSent(to.Site, u.runs, len(data))
 }
 

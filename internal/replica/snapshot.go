@@ -131,7 +131,7 @@ func (r *Replica) takeOrders() (fill func() (deliver func(), err error)) {
 		}
 		return func() {
 			for _, e := range envelopes {
-				r.send(e.To, e.Data)
+				r.reply(e.To, e.Data)
 				r.counters.SnapshotsSent, r.counters.LastSnapshotBytes = r.counters.SnapshotsSent+1, len(e.Data)
 			}
 		}, nil
