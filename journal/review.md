@@ -53,3 +53,8 @@ stores' file modes; an edit of 1.8 million empty patches (0.9 s). **Read, not at
 the unpacking of backups, the express lane's parser after a connection's first request, and `dev`'s control port.
 
 What is left is under Limits in `docs/security.md`.
+
+## Afterwards: the lobby was too small
+
+The figures above are for a lobby of 2,048 places. The first Hot run with security on, on separate machines, opened about 3,000 connections to each node at once,
+and the lobby closed honest clients in mid-handshake. A site's failure would do the same. It now has 8,192 places, so the worst flood can hold up to four times as much (not measured again).

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// lobbyPlaces is far above the clients that can be between a dial and a first request.
-	lobbyPlaces = 2048
+	// lobbyPlaces is above the clients that may all dial at once, as when their own site fails.
+	lobbyPlaces = 8192
 	// placesEach is above the files of a page, which a browser asks for all at once.
 	placesEach = 64
 )
