@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -69,7 +71,10 @@ func addClientCommand(command *cobra.Command, timeout time.Duration, run func(co
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
-		return run(ctx, c, args)
+		if err = run(ctx, c, args); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w\nGave up after %v. Check that the cluster is running at --url, or give a longer --timeout", err, timeout)
+		}
+		return err
 	}
 	root.AddCommand(command)
 	return command
