@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
-// The trace is the design's mix as one sequence, each edit on the text that the one before left,
+// The trace is the benchmark's mix as one sequence, each edit on the text that the one before left,
 // which every engine can replay. It is the same every time.
 const agents, editors = 400, 150
 

@@ -1,5 +1,5 @@
 // Package alarm sleeps to within tens of microseconds. An idle Go program wakes from time.Sleep
-// up to a millisecond late, which would show in every latency that we report above the floor.
+// up to a millisecond late, which would show in a link's gathered writes, the lab's delays and the load's pace.
 package alarm
 
 import "time"

@@ -1,4 +1,4 @@
-// Package bench drives a cluster with the design's loads, through the contract alone, and checks every answer.
+// Package bench drives a cluster with the loads of docs/bench.md, through the public API alone, and checks every answer.
 //
 // The engine is open loop. For each site a driver (pace.go) draws arrival times and makes up edits (mix.go)
 // on versions that a watcher has shown (mirror.go). Lanes (lane.go) carry them, retrying until each is

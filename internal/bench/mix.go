@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-// The design's mix.
+// The mix, as docs/bench.md describes it.
 const (
 	agentShare               = 0.7
 	leastRewrite, topRewrite = 5, 60   // characters

@@ -24,7 +24,7 @@ func desk() (author, *document, *site, *mirror) {
 	return author{prose.New(2), r.zipf}, doc, r.sites[0], m
 }
 
-func TestRewritesFollowTheDesignsMix(t *testing.T) {
+func TestRewritesFollowTheMix(t *testing.T) {
 	const n = 50_000
 	a, doc, home, m := desk()
 	hottest := m.newest.Load().clauses[1500]

@@ -31,7 +31,7 @@ func newScenario(name, summary string) *Scenario {
 	return &Scenario{Name: name, Summary: summary, Flags: pflag.NewFlagSet(name, pflag.ContinueOnError)}
 }
 
-// The design's loads.
+// The standard loads.
 const (
 	peakRate = 2_000
 	hotRate  = 50_000

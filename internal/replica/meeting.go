@@ -10,8 +10,8 @@ import (
 )
 
 // meetings is this process's part in meetings. Every participant sends its
-// promise to every other and works out the same epoch by itself, so writes
-// pause for one round trip, however far away the caller is.
+// promise to every other and works out the same epoch by itself, so a meeting
+// takes one round trip, however far away the caller is. Writes go on meanwhile as drafts (draft.go).
 type meetings struct {
 	promises *roster.Promises // of the meeting that the card is promised to
 	joined   moment

@@ -5,7 +5,8 @@
 // Submit, Probed, Synced, Finish), then calls Ready and does what that says.
 // It reads its disk directly, but writes only through Ready. It is for one goroutine.
 //
-// An edit goes: admit.go, persist.go, replicate.go, commit.go, apply.go.
+// An edit goes: admit.go, tokens.go, write.go, persist.go, replicate.go, follow.go
+// (at the other sites), commit.go, apply.go. docs/architecture.md has the whole way.
 package replica
 
 import (

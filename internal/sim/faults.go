@@ -57,7 +57,7 @@ func (w *World) crashAll() {
 	}
 }
 
-// mayBreak keeps to the design's limit of one bad disk at a time. A disk is bad until its replica has
+// mayBreak keeps to the stated limit of one bad disk at a time. A disk is bad until its replica has
 // recovered and backfilled. A zombie counts as one if it is pledged or was never seated.
 func (w *World) mayBreak(id mesh.Site) bool {
 	for other := range mesh.Everyone.Without(id).All() {
@@ -213,7 +213,7 @@ func (w *World) slowDisk() {
 	w.after(w.outage(), func() { s.syncTime = time.Millisecond })
 }
 
-// skewClock keeps to the design's limit of one fast clock: only the first site's ever runs ahead.
+// skewClock keeps to the stated limit of one fast clock: only the first site's ever runs ahead.
 func (w *World) skewClock() {
 	s := w.sites[w.anySite()]
 	if s.skew = -w.spread(48 * time.Hour); s.id == 0 && w.chance(0.5) {

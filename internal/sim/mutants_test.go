@@ -18,7 +18,7 @@ var (
 	anyStamp     = change{"roster/card.go", "m.Stamps[site] == c.Stamp() &&", "m.Stamps[site].Process == c.Process &&"}
 )
 
-// mutants begin with the weakenings of the design's model, under its names.
+// mutants begin with the weakenings of the protocol's model, under its names (journal/simulator.md).
 var mutants = []mutant{
 	one("nowitness", "replica/commit.go", "byTwo.Join(r.reported)", "byTwo.Join(r.witnessed).Join(r.reported)"),
 	one("nopromise", "replica/commit.go", "case r.card.Live():", "case true:"),

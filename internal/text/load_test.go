@@ -11,7 +11,7 @@ import (
 
 const clauses = 3000
 
-// load is the design's mix of edits at some rate, with time counted in edits.
+// load is the benchmark's mix of edits at some rate, with time counted in edits.
 type load struct {
 	perSecond int
 	writers   int

@@ -53,7 +53,7 @@ func (t *trial) healthy(site string, from, to record.Time) bool {
 		if f.Link {
 			links++
 		}
-		// A node that is told to stop retires a site that is away, and while it is down the design lets writes wait.
+		// A node that is told to stop retires a site that is away, and while it is down writes may wait.
 		if f.Kind == "stop" {
 			for _, away := range t.during(f.From, f.From) {
 				if away.Over+time.Second > f.From {

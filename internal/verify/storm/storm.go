@@ -1,7 +1,7 @@
 // Package storm draws faults from a seed and does them to a lab cluster.
 //
 // A storm is a few faults that overlap. It has at most one bad disk and one wrong clock, and the next storm
-// waits until every node is ready and backfilled: those are the limits under which the design promises safety.
+// waits until every node is ready and backfilled: those are the limits under which safety is promised.
 // The seed fixes every storm and its inner timing; when each begins depends on how fast the nodes recover.
 package storm
 
