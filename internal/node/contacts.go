@@ -26,11 +26,11 @@ type contact struct {
 	foreign atomic.Bool  // it belongs to another cluster
 	linked  atomic.Bool  // the links know its name
 
-	mu       sync.Mutex
-	tracker  *probe.Tracker
-	longPong longPong
-	news     news
-	digest   uint64 // of its table
+	mu      sync.Mutex
+	tracker *probe.Tracker
+	pongs   pongs
+	news    news
+	digest  uint64 // of its table
 }
 
 // contacts only grows, and is copied when it does, so that reading it takes no lock.

@@ -176,25 +176,34 @@ func (n *Node) hearPing(c *contact, message []byte) {
 	n.links.Send(c.id, topicPong, w)
 }
 
-// longPong is the last pong to a node that held many statuses.
-type longPong struct {
-	run   uint64
-	since probe.Place
-	at    mesh.Instant
+// A link counts as new for warmsIn, from a ping that ends a silence of coolsIn.
+const coolsIn, warmsIn = time.Second, 5 * time.Second
+
+// pongs is what a node remembers of its answers to another.
+type pongs struct {
+	run            uint64
+	pingedAt, upAt mesh.Instant
+	long           probe.Ping // the last that was answered with many statuses
+	longAt         mesh.Instant
 }
 
-// repeats reports whether a pong is long, and has just been sent already. A link that comes up
+// repeats reports whether a pong is long, and has just been sent already on a new link. That
 // delivers a second's pings at once, and answering each in full would choke it while TCP is slow to start.
+// On a working link every ping is answered: staleness and fresh reads wait for it.
 func (c *contact) repeats(pong probe.Pong, now mesh.Instant) bool {
-	if len(pong.Statuses) < mesh.Shards/4 {
-		return false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := c.longPong; last.run == pong.Ping.Run && last.since == pong.Ping.Since && now.Sub(last.at) < 3*probeEvery/2 {
+	p, ping := &c.pongs, pong.Ping
+	if ping.Run != p.run || now.Sub(p.pingedAt) > coolsIn {
+		*p = pongs{run: ping.Run, upAt: now}
+	}
+	if p.pingedAt = now; now.Sub(p.upAt) > warmsIn || len(pong.Statuses) < mesh.Shards/4 {
+		return false
+	}
+	if p.long.Run == ping.Run && p.long.Since == ping.Since && ping.For&^p.long.For == 0 && now.Sub(p.longAt) < 3*probeEvery/2 {
 		return true
 	}
-	c.longPong = longPong{pong.Ping.Run, pong.Ping.Since, now}
+	p.long, p.longAt = ping, now
 	return false
 }
 

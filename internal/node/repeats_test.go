@@ -1,0 +1,40 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const everyShard = ^placement.Set(0)
+
+func busyPong(waiting placement.Set) probe.Pong {
+	return probe.Pong{Ping: probe.Ping{Run: 1, For: waiting}, Statuses: make([]replica.Status, mesh.Shards)}
+}
+
+func TestOnlyALinkThatHasJustComeUpSkipsPongs(t *testing.T) {
+	var c contact
+	now := mesh.Instant(0)
+	for range 2 {
+		if c.repeats(busyPong(everyShard), now) || !c.repeats(busyPong(everyShard), now) {
+			t.Error("a burst of pings should get one answer")
+		}
+		for up := now; now.Sub(up) < time.Minute; now = now.Add(probeEvery) {
+			if c.repeats(busyPong(everyShard), now) && now.Sub(up) > 10*time.Second {
+				t.Fatalf("a ping went unanswered after %v", now.Sub(up))
+			}
+		}
+		now = now.Add(2 * time.Second) // The link is cut.
+	}
+}
+
+func TestOneShardsProbeDoesNotStandForAll(t *testing.T) {
+	var c contact
+	if c.repeats(busyPong(1), 0) || c.repeats(busyPong(everyShard), 0) {
+		t.Error("replicas that wait for an answer got none")
+	}
+}
