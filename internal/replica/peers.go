@@ -85,7 +85,7 @@ func (r *Replica) listen() {
 	}
 }
 
-// prompt is the sites whose probes are not even late. Only they are worth pausing writes for.
+// prompt is the sites whose probes are not even late. Only they are worth waiting for.
 func (r *Replica) prompt() (sites mesh.Roster) {
 	for s := range r.hears.All() {
 		if r.since(r.peers[s].heard) < r.config.Tuning.Silence/3 {

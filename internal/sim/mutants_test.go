@@ -38,7 +38,7 @@ var mutants = []mutant{
 	all("nofence", neverStop, meetUnseated),
 	all("noseatage", anySeatAge),
 	all("nocas", anyStamp),
-	one("cachedcards", "replica/call.go", "!r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at", "p.cardAsked.isZero()"),
+	one("cachedcards", "replica/calling.go", "!r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at", "p.cardAsked.isZero()"),
 	one("anyprocess", "roster/card.go", "Stamp{c.Process, ", "Stamp{0, "),
 	one("nopledge", "roster/meeting.go", " && (card.Pledge == 0 || card.Pledge == m.Roster)", ""),
 	one("onestepretire", "replica/retire.go", "r.card.Voters.Sites != pair && together && partner.Pledged", "r.card.Voters.Sites != pair"),

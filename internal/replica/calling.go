@@ -23,7 +23,7 @@ func (r *Replica) call() {
 	if r.wantSince.isZero() {
 		r.wantSince = r.now()
 	}
-	// Writes are paused, so a site that would keep the other two waiting is left out, if the rules allow.
+	// Writes may be waiting, so a site that would keep the other two waiting is left out, if the rules allow.
 	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil && !r.wouldOust(pair) {
 		sites = pair
 	}
