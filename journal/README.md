@@ -1,0 +1,64 @@
+# Journal
+
+Why Quillmesh is built as it is: each problem, the options with their figures, and the wrong guesses. Entries are not rewritten when the code moves on,
+so for how things stand read [the architecture](../docs/architecture.md) and [performance](../docs/performance.md).
+
+*The contract* is the [promises](../docs/promises.md) and the [API](../docs/api.md). *Peak*, *Hot*, *Firm* and *the floor* are [defined with the benchmarks](../docs/bench.md).
+*The design*, with its *model*, *studies* and *prototype*, is the work that came before this code. It is not in the repository, and its figures are marked as its own.
+
+## The protocol
+
+- [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
+- [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
+- [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
+- [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
+
+## The text
+
+- [The merge rule](merge-rule.md): FugueMax, purged a leaf at a time.
+- [The index](text-index.md): finding an offset at an old version, with no rebuild.
+- [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
+
+## The pool
+
+- [Escrow](pool-escrow.md): the debit is the admission, and tokens move only by a give and a take.
+- [Steering](pool-steering.md): accounts pull quota ahead of demand, and run dry together.
+- [Holds and the limit](pool-holds-and-limit.md): one log closes each hold; how the limit changes within a day.
+
+## Disks, links and nodes
+
+- [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
+- [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
+- [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
+- [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
+- [Probes](node-probes.md): one for all the shards that two nodes share.
+- [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
+- [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
+- [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
+
+## What clients meet
+
+- [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
+- [Agents' tools](api-agents-tools.md): searches share the next copy of the text; a replace must name its base.
+- [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
+- [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.
+- [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
+- [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
+
+## Speed
+
+- [A load that can be believed](bench-load.md): open loop, with a record of every edit.
+- [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
+- [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
+- [The beat](speed-beat.md): what no acknowledgement waits for is gathered for 5 ms.
+- [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
+- [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
+- [One hot document](speed-hot.md): short turns, huge pages, and the one goroutine that is still the ceiling.
+- [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
+
+## How we know
+
+- [The simulator](simulator.md): seeds, stories and mutants, and the bugs that they found.
+- [The independent check](independent-check.md): a judge that sees only what clients see.
+- [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
+- [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
