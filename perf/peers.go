@@ -22,7 +22,7 @@ func runPeers() error {
 	}
 	return errors.Join(
 		recordEngine("quillmesh", replayTrace()),
-		inLanes(6, []task{npmEngine("yjs"), npmEngine("loro"), runEtcd, hocuspocus(2000, 3000), hocuspocus(4000, 8000)}))
+		inLanes(6, []task{npmEngine("yjs"), npmEngine("loro"), runEtcd, hocuspocus(2000, 3000), hocuspocus(4000)}))
 }
 
 func npmEngine(name string) task {

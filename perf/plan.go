@@ -43,7 +43,7 @@ var (
 	}
 
 	// These have the machine to themselves.
-	hot      = job{name: "hot", args: "hot --duration 15s --warm-up 2s", figures: steadyFigures}
+	hot      = job{name: "hot", args: "hot --duration 10s --warm-up 2s", figures: steadyFigures}
 	ceiling  = job{name: "ceiling", args: "ceiling --rate 30000 --duration 3s --warm-up 2s", figures: "ceiling rate node_cores"}
 	overload = job{name: "overload", args: "overload --duration 6s --warm-up 2s", figures: "goodput_percent recovered_ms shed_unsent resident_mb"}
 )

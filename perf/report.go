@@ -51,7 +51,7 @@ func (all results) tables() map[string]string {
 			"ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms"),
 		"etcd-kill": all.table("site", "etcd-kill", []string{"varnholm", "northmoor"},
 			"ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "longest_gap_ms: longest gap, ms"),
-		"hocuspocus": all.table("edits/s offered", "hocuspocus", []string{"2000", "3000", "4000", "8000"},
+		"hocuspocus": all.table("edits/s offered", "hocuspocus", []string{"2000", "3000", "4000"},
 			"rate: acknowledged", "ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "node_cores: cores"),
 		"engines": all.table("engine", "engines", []string{"quillmesh", "loro", "yjs"},
 			"edits: edits made", "rate: edits/s", "resident_mb: resident, MB", "snapshot_mb: snapshot, MB", "load_ms: load, ms"),
