@@ -20,3 +20,13 @@ was too small for Peak's many small ones. Under CUBIC (4ec4add) that lasted 2.0 
 We put the difference down to CUBIC's early exit from slow start, but did not confirm that. Reno is also the one algorithm that an unprivileged process may always choose, so sockets between nodes now use it.
 
 What it may cost: on a link with steady random loss BBR keeps its rate and Reno does not. Snapshots are striped over 32 connections, which softens that.
+
+## What must not be on a new link
+
+The same check then saw starts of 3.4 and 5.1 s, in which even idle shards met late. We could not reproduce it under the benchmark's load (1.3-1.5 s in four restarts), so these are fixes by reasoning,
+to things that a link in slow start was asked to carry ahead of probes and meetings:
+
+- Answers to fetches went on the trunk up to 256 KB, and were asked for again if they took 700 ms. From 24 KB they now take the lanes.
+- A link that comes up delivers a second's pings at once, and each was answered with all 64 statuses. Repeats are now skipped.
+  The first version of that also skipped pongs on a healthy, busy link, and could starve shards of probes; a second reader caught it within minutes (8ad2f66).
+- A returning site took a member whose probes were late *to it* for a laggard, and met the other without it. An outsider now never pushes out a member that its partner still hears.

@@ -43,3 +43,8 @@ The cost: ledgers are never deleted, and during a backfill an ID that is not its
 Each site marks its version about once a second, and promises a mark in its log when the *next* mark is two minutes and 250,000 edits old; the extra step is slack for other sites' versions.
 A site admits only bases above *all* promises that it has applied, so a returning site inherits the horizon with no special case. Ages are counted on the monotonic clock only,
 so a document that is out of memory does not age: it keeps at most 250,000 edits of window until it is used again.
+
+## Wrong guess: fetching is enough for a slow site
+
+With one site's links slowed by a second, the other two went stale (1,358 stale reads in one six-minute round of an independent check). Each one's entries had seen the slow site's, which the other had to wait for or fetch,
+a round trip each time. Now a site says whose entries reach it late, and its partner relays those as they come. The same seed then had 4 stale reads, though other fixes landed in between.
