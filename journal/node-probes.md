@@ -18,6 +18,9 @@ Pushing statuses would halve the messages, but a push proves nothing about time 
 
 `TestStatusesAreNeverOlderThanThePing` delivers any recent message any number of times, with restarts at both ends, over 3,000 seeds.
 
+**Skipping a pong is not free.** To spare a new link, 9bf474a left a ping unanswered if a long pong with the same counter had just gone. A second reader saw that with 16 busy shards this also holds on a working link.
+Worse, a pong is handed only to the replicas that asked, so one document's fresh reads could take every answer from the other shards. Now it is done only in a link's first 5 s, and only for the same askers (8ad2f66). Found by reading; we did not reproduce it under load.
+
 **Staleness across a hop.** A forwarded read's as-of time travels as its distance from the moment the question arrived, and is read as that distance from
 the moment it was sent. That can only make it earlier, whatever the clocks say, and it does not count a long poll's wait against the answer.
 

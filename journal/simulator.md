@@ -54,90 +54,91 @@ Some seeds now have 10%, which found the two 409s. The two worst were found by a
 The production code has no switches. A mutant is a substitution in its source, built with `go test -overlay`; `make test` checks that each still matches.
 The first 26 are the design model's weakenings, under its names (and `oldvotes`). Its `nopause` is now the rule, within the limits that the `carry-on` mutants test; `oldrefund` has no counterpart, since a refund changes the same book that an epoch splits.
 
-68 of 72 break a promise in front of the oracle. A story in brackets only comes out differently. Seeds were tried up to 75 for a mutant that a story had killed, and otherwise up to 1,500.
-The table is from 25f9e02, with three rows run again after their stories were repaired.
+68 of 72 break a promise in front of the oracle. A story in brackets only comes out differently. Seeds were tried up to 100 for a mutant that a story had killed, and otherwise up to 2,000.
+The table is from 7cd22e5.
 
 | without | story | first seed |
 | --- | --- | --- |
-| nowitness | bug-lost-ballot and 11 more | 2 |
-| nopromise | promise-stops-witnessing and 1 more |  |
-| notail | old-tail and 2 more | 3 |
+| nowitness | bug-lost-ballot and 12 more | 2 |
+| nopromise | promise-stops-witnessing and 1 more | 23 |
+| notail | old-tail and 2 more | 2 |
 | alltails | **survives** |  |
-| twodisks | two-disks and 9 more | 7 |
-| oldvotes | two-disks and 4 more | 13 |
-| keeptail | old-tail | 15 |
-| trustdisk | restart-needs-both and 7 more | 2 |
+| twodisks | two-disks and 9 more | 2 |
+| oldvotes | two-disks and 5 more | 10 |
+| keeptail | old-tail | 10 |
+| trustdisk | restart-needs-both and 7 more | 4 |
 | anypair | restart-needs-both and 9 more | 7 |
-| noseats | zombie-pair and 4 more | 7 |
-| nofence | zombie-trio and 2 more |  |
+| noseats | zombie-pair and 4 more | 26 |
+| nofence | zombie-trio and 2 more | 26 |
 | noseatage | seat-without-install |  |
 | nocas | (late-prepare) | 237 |
 | cachedcards | cached-card |  |
-| anyprocess |  | 54 |
+| anyprocess |  | 71 |
 | nopledge | pledge and 1 more |  |
 | onestepretire | half-retirement |  |
 | lateunretire | half-return |  |
 | nostamp | old-retirement |  |
 | noinherit | retirement-renewed |  |
-| probeanyone | restart-needs-both | 55 |
+| probeanyone | restart-needs-both and 1 more | 11 |
 | probenoowntail | probe |  |
 | probenopeertail | probe |  |
 | todayonly | tomorrow and 6 more | 2 |
-| oldtransfer | bug-voided-settlement and 3 more | 7 |
+| oldtransfer | bug-voided-settlement and 3 more | 2 |
 | bothrefund | old-refund and 2 more | 1 |
-| witness-before-sync | witness and 4 more | 1 |
-| acknowledge-before-own-sync | witness and 1 more | 3 |
-| promise-before-sync | backfill and 54 more | 1 |
-| install-before-sync | backfill and 54 more | 1 |
-| pledge-before-sync | pledge and 5 more | 5 |
-| checkpoint-before-sync | checkpoint | 7 |
+| witness-before-sync | witness and 4 more | 2 |
+| acknowledge-before-own-sync | witness and 1 more | 29 |
+| promise-before-sync | backfill and 55 more | 1 |
+| install-before-sync | backfill and 55 more | 1 |
+| pledge-before-sync | pledge and 5 more | 1 |
+| checkpoint-before-sync | checkpoint | 13 |
 | two-lost-disks-meet | two-blank-disks |  |
 | found-twice | three-blank-disks |  |
 | strangers-meet | foreign-disk |  |
 | abandoned-disk-joins | override |  |
-| carry-on-all-logs | promise-stops-witnessing |  |
+| carry-on-all-logs | promise-stops-witnessing | 23 |
 | carry-on-after-two-promises | carry-on-once |  |
 | carry-on-votes-unreported | carry-on-clash |  |
-| draft-whole-quota | draft-near-the-quota | 18 |
+| draft-whole-quota | draft-near-the-quota |  |
 | draft-on-any-base | draft-other-base |  |
 | draft-lands-on-any-base | draft-other-base |  |
-| draft-is-stable-at-once |  | 60 |
-| horizon-on-one-promise |  | 4 |
-| promise-binds-once-applied |  | 4 |
-| joiner-ignores-horizon |  | 28 |
-| window-ignores-time | too-old | 4 |
-| trim-applied |  | 2 |
-| snapshot-drops-own-tail |  | 313 |
+| draft-is-stable-at-once |  | 7 |
+| horizon-on-one-promise |  | 2 |
+| promise-binds-once-applied |  | 13 |
+| joiner-ignores-horizon |  | 2 |
+| window-ignores-time | too-old | 6 |
+| trim-applied |  | 1 |
+| snapshot-drops-own-tail |  | 17 |
 | snapshot-goes-back | **survives** |  |
 | witness-a-clash | clash and 6 more | 8 |
 | void-nothing | clash and 5 more | 8 |
 | void-what-may-be-shown | clash-lost-site and 1 more |  |
-| ids-without-backfill | backfill | 46 |
+| ids-without-backfill | backfill | 53 |
 | ledger-without-backfill | backfill |  |
 | no-refund | old-refund and 2 more | 1 |
 | ignore-seen | bug-seen-is-committed and 4 more | 1 |
-| debit-once-applied | tomorrow | 2 |
+| debit-once-applied | (bug-voided-settlement) | 2 |
 | unsigned-versions | too-old |  |
-| 404-while-stale |  | 4 |
-| one-clock-opens-a-day | fast-clock | 3 |
+| 404-while-stale |  | 9 |
+| one-clock-opens-a-day | fast-clock | 29 |
 | bug-seen-not-committed | bug-seen-is-committed |  |
-| bug-unsound-donor | (bug-unsound-donor) | 667 |
+| bug-unsound-donor | (bug-unsound-donor) |  |
 | bug-unsynced-disk-id | (bug-founding-crash) |  |
-| bug-hole-in-log |  | 13 |
+| bug-hole-in-log |  | 8 |
 | bug-highest-epoch | bug-lost-ballot |  |
-| bug-early-mark |  | 2 |
+| bug-early-mark |  | 41 |
 | bug-sent-after-promise | bug-sent-after-promise |  |
-| bug-early-409 | (draft-copy-and-rival) |  |
+| bug-early-409 | bug-early-409 |  |
 | bug-voided-settlement | bug-voided-settlement |  |
 | bug-stale-409 | bug-stale-409 |  |
 | bug-low-override | override-later-history |  |
 
 - `alltails` is redundant here: promises carry vectors, and entries come only from the highest epoch, so a longer start just cannot be installed. `keeptail` is the live form of that mistake.
 - `snapshot-goes-back` is a defence that we could not reach: the checks of epoch and usefulness beside it stopped every late snapshot that we built. That is not a proof.
-- `bug-early-409` is now mostly covered by the later fix, and `bug-unsynced-disk-id` needs a rarer crash than 1,500 seeds gave.
+- `bug-unsynced-disk-id` needs a rarer crash than 2,000 seeds gave. `bug-unsound-donor` only slows a backfill, and since the logs are fetched side by side no seed is slow enough to fail. Their stories' transcripts still catch both.
 
 **What the first table taught.** Ten of the first 62 mutants survived 600 seeds and all the stories, and four more that skip a sync only changed a transcript. The second replica on the disk came from that,
 and so did the stories `cached-card` and `seat-without-install`, which replay the model's own counterexamples: it needed 759,000 random runs to find the first three times.
 Stories also rot. When ballots began to follow the middle clock, two stories that skewed one clock still passed and no longer set up their case. Only the mutants showed it, so run them after any change to meetings.
+`bug-early-409` rotted too: its edit was now relayed to the lost site, so no meeting voided it, and a later fix hid the rest. It kills its mutant again.
 
-Seeds 1 to 12,000 pass at 394c634.
+Seeds 1 to 12,000 pass at 394c634, and 500,001 to 515,000 at 88268b1.
