@@ -20,4 +20,4 @@ what is being measured. The checks passed in all, apart from the one noted. Time
 
 While ageing at full speed on a starved machine, two sites with a sound link between them answered 503 `cut_off` 2,324 times in one run.
 
-Not yet run: 36,000,000 edits, Firm above 2%, overload at the true ceiling, and anything on separate machines.
+Not run then: 36,000,000 edits, Firm above 2% (since in [scale.md](scale.md)), overload at the true ceiling, and anything on separate machines.

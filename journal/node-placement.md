@@ -43,10 +43,4 @@ It is now erased only while the rest of its roster is seen running on whole disk
 `quillmesh bench node-failure --scale 0.03 --nodes 4` (3,000 edits/s, standard links, a shared machine at a load average of 35-55): with a node killed, the longest wait for any edit was 404 ms, retries included.
 The p99 of other nodes' documents was 30 ms above the floor, against 36 ms before. Nothing was lost or doubled. On an idle cluster of 3 a site, draining 22 shards took 2.3 s, and a killed node's 32 shards were live elsewhere within 4 s.
 
-## What would break first
-
-An idle node sends about 0.9 kB/s more for each other node (`node-probes.md`), since every node probes every other and sends it its pool reports. What follows is extrapolated from 1, 4 and 8 nodes a site.
-
-- **At 100 nodes a site** the 64 shards run out first: 36 nodes a site would only forward. Each node would hold 299 links and send about 270 kB/s idle, and under load 25 reports a second to each of them, 7,500 messages. Wasteful, but it would work.
-  More shards need wider sets than the one machine word that `placement.Set` is.
-- **At 1,000** the full mesh breaks: 2,999 links and 2.7 MB/s a node when idle, and 75,000 report messages a second under load. Probes would have to go only to nodes that share a shard, and the table and the reports by gossip or through one node a site.
+Spreading shards by load, runs on 48 machines, and what would break first at 100 and 1,000 nodes a site are in [scale.md](scale.md).
