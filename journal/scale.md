@@ -77,7 +77,7 @@ The 1.4 s that other sites once waited on a busy shared machine did not recur in
 ## A rolling restart, at 100,000 edits/s
 
 All 48 nodes in 2.5 minutes, each once its site said `backfilled`. All 24 million edits were acknowledged, 0.7% after a retry; p99 was 159, 176. Nodes were ready in about 1.5 s, and the slowest, the hot shard's, in 3.3 s.
-**The longest waits were 4.2-4.7 s.** A request passed to a node that is back within 0.9 s is lost without its link going down, and waits out its 4 s: four quick restarts on one machine gave the same 4.0 s. That is not mended.
+**The longest waits were 4.2-4.7 s.** A request passed to a node that is back within 0.9 s is lost without its link going down, and waits out its 4 s: four quick restarts on one machine gave the same 4.0 s. Such requests now fail when the node answers from a new process; that trial then gave 0.45 s. The 48 machines were not run again.
 In the runs at 16 nodes, apart from the pool's, each load machine read only its own site's ledger and compared the others' sums; a watcher that catches up by one difference leaves about 0.3% of edits to the ledger and the final text.
 
 ## What would break first

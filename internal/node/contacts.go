@@ -31,6 +31,7 @@ type contact struct {
 	pongs   pongs
 	news    news
 	digest  uint64 // of its table
+	run     uint64 // of its process, if it is at this site
 }
 
 // contacts only grows, and is copied when it does, so that reading it takes no lock.

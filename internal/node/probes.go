@@ -228,6 +228,10 @@ func (n *Node) hearPong(c *contact, message []byte) {
 	c.foreign.Store(false)
 	c.heardAt.Store(int64(now))
 	if c.site == n.site {
+		if c.run != 0 && c.run != pong.At.Run {
+			n.calls.Abandon(c.id) // It came back too soon to be missed, and knows nothing of them.
+		}
+		c.run = pong.At.Run
 		return
 	}
 	n.gate.Heard(now, c.site, news.Wall)
