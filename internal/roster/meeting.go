@@ -101,6 +101,15 @@ func Plan(call *Call) (*Meeting, error) {
 	return m, nil
 }
 
+func (call *Call) newestEpoch() (newest Ballot) {
+	for s := range call.Roster.All() {
+		if epoch := call.Cards[s].Epoch; newest.Less(epoch) {
+			newest = epoch
+		}
+	}
+	return newest
+}
+
 func (m *Meeting) merge(site mesh.Site, card *Card) {
 	m.Stamps[site] = card.Stamp()
 	m.Founding = m.Founding && card.Epoch.IsZero()
@@ -120,7 +129,8 @@ func (m *Meeting) check(call *Call) error {
 		card, seat := &call.Cards[s], m.Seats[s]
 		seated = seated && !card.Met.IsZero() && !card.Met.Less(seat.Since) && (card.Pledge == 0 || card.Pledge == m.Roster)
 		mayFound = mayFound && card.MayFound
-		if !card.Whole || card.Disk != seat.Disk {
+		// A meeting that came to nothing may have seated another disk.
+		if !card.Whole || card.Disk != seat.Disk && card.Installed != call.newestEpoch() {
 			lost++
 		}
 	}
