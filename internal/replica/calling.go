@@ -32,7 +32,17 @@ func (r *Replica) call() {
 	}
 }
 
-func (r *Replica) laggards() mesh.Roster { return r.defaulters() | r.hears&^r.prompt() }
+func (r *Replica) laggards() mesh.Roster {
+	return r.defaulters() | r.hears&^r.prompt()&^r.timelyElsewhere()
+}
+
+// timelyElsewhere is the sites that the remaining one hears well: it is only this site's link to them that fails.
+func (r *Replica) timelyElsewhere() (sites mesh.Roster) {
+	for s := range r.prompt().All() {
+		sites |= r.peers[s].Timely
+	}
+	return sites
+}
 
 func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}

@@ -105,7 +105,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
-	return !r.refused && r.defaulters()&^r.prompt() == 0 && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
+	return !r.refused && r.defaulters()&^r.prompt()&^r.timelyElsewhere() == 0 && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
 		(r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open)
 }
 
