@@ -47,3 +47,10 @@ waited for an operator (seed 4485 at the time). The ID is now synced before the 
 
 Losing a site needs no meeting. We drop it after 10 s, or after 1.2 s if its tokens are wanted. A site counts as absent if it is silent, but also if it is heard and
 not keeping up, which covers a slow or full disk. An override records where it cut the logs, so that a disk from the history that was given up refuses to start instead of diverging in silence.
+
+## Two late finds
+
+- **A lost disk that was not lost.** A meeting that came to nothing had seated a dead zombie's disk; when another site was then wiped, the shard counted two lost disks and waited for an operator
+  (seed 140906, the one failure in over 140,000 seeds). A disk that installed the newest epoch now never counts as lost. The price: with two bad disks, beyond the stated limits, we notice one case fewer.
+- **Giving up too soon.** Leaving out a site whose probes are late backfired when it was only the link between two sites that had failed: each gave the other up, and they duelled over the third for about 2 s
+  (an independent check saw 5 s). A site that the third still hears well is now waited for. We also tried passing on each promise as it arrives; it changed how several scenarios set up, and was left out.
