@@ -53,7 +53,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for 5 ms.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
-- [One hot document](speed-hot.md): short turns, huge pages, and the one goroutine that is still the ceiling.
+- [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that is still the ceiling.
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
 
 ## How we know

@@ -22,7 +22,7 @@ With a fixed turn of 32, a run on a busy machine collapsed. We suspect that requ
 
 ## Huge pages
 
-Merging is mostly cache and TLB misses. The kernel gave huge pages only on request, and Go never asks, so `heap.UseHugePages` does (`df04372`). At `a7a2e08`, one run each:
+Merging is mostly cache and TLB misses. The kernel gave huge pages only on request, and Go never asks, so we did (`df04372`). At `a7a2e08`, one run each:
 
 | | 40,000 for 19 s: p50 | p99 | cores | Peak: p99 | p99.9 | resident, MB |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -30,6 +30,9 @@ Merging is mostly cache and TLB misses. The kernel gave huge pages only on reque
 | **huge pages** | 19.8 | 76 | 2.72 | 4.55 | 14.3 | 95-104 |
 
 Merging alone went from 12 to 8 µs an edit in one trial on a shared machine. Whether Peak's worse p99.9 is chance or the price, one run cannot say.
+
+**Removed again.** An independent check found that about one start in nine stalled for 0.7-3.0 s before its first log line. The trick took a gigabyte from the runtime, and Go sometimes zeroes it all.
+A start within 3 s is a promise, and this was only speed. Figures taken between `df04372` and its removal had huge pages, and may flatter Hot.
 
 ## What did not help
 

@@ -44,7 +44,6 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 				return err
 			}
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
-			heap.UseHugePages()
 			go heap.Pace(command.Context())
 			reportLiveHeap()
 			reportExpiry(keys)
