@@ -15,7 +15,7 @@ Eight cores for the nodes, the load and the judge together; nine nodes use 80% o
 | --- | --- | --- | --- | --- | --- | --- |
 | 4ec4add | `--seed 898966004` | 3 × 6 min | 156 | 1,735,700 | 52 | 3,709, in 3 of 3 |
 | da2e0fd | `--seed 86675440` | 10 × 6 min | 702 | 5,709,831 | 1,157 | 5,672, in 9 of 10 |
-| 4948395 | `--seed 898966004` | 9 × 6 min | 646 | 5,091,811 | 0 | 2,039, in 4 of 9 |
+| 4948395 | `--seed 898966004` | 10 × 6 min | 712 | 5,660,722 | 0 | 2,039, in 4 of 10 |
 | 4ec4add | `--seed 239010546 --nodes 3 --docs 40 --secure` | 3 × 2 min | 82 | 606,732 | 0 | 350, in 2 of 3 |
 | 29d295f | `--seed 894480529 --nodes 2 --docs 200 --secure` | 4 × 2 min | 103 | 803,964 | 0 | 3,273, in 2 of 4 |
 | 79428c0 | `--seed 894480529 --nodes 2 --docs 200 --secure` | 3 × 2 min | 83 | 601,354 | 0 | 2, in 1 of 3 |
@@ -24,10 +24,10 @@ Eight cores for the nodes, the load and the judge together; nine nodes use 80% o
 | e87cfb4 | `--seed 151538176` | 5 × 3 min | 182 | 1,402,074 | 0 | 5,873, in 1 of 5 |
 | e87cfb4 | `--seed 238259211 --nodes 2 --docs 40 --secure` | 8 × 2 min | 217 | 1,553,765 | 0 | 2,498, in 3 of 8 |
 | e87cfb4 | `--seed 399335012 --clashes 8` | 8 × 2 min | 232 | 1,506,785 | 0 | 8,732, in 8 of 8 |
-| 0142130 | `--seed 151538176` | 3 × 3 min | 94 | 855,934 | 0 | 2,057, in 1 of 3 |
-| 0142130 | `--seed 632338768 --nodes 2 --docs 40 --secure` | 4 × 2 min | 101 | 765,721 | 0 | 2,086, in 4 of 4 |
-| 0142130 | `--seed 281550275 --clashes 8` | 4 × 2 min | 117 | 745,329 | 0 | 2,586, in 4 of 4 |
-| 52da34b | `--seed 583288231` | 3 × 2 min | 93 | 543,504 | 0 | 2,415, in 2 of 3 |
+| 0142130 | `--seed 151538176` | 4 × 3 min | 138 | 1,127,312 | 0 | 2,057, in 1 of 4 |
+| 0142130 | `--seed 632338768 --nodes 2 --docs 40 --secure` | 5 × 2 min | 125 | 974,630 | 0 | 3,228, in 5 of 5 |
+| 0142130 | `--seed 281550275 --clashes 8` | 5 × 2 min | 146 | 944,435 | 0 | 3,352, in 5 of 5 |
+| 52da34b | `--seed 583288231` | 4 × 2 min | 123 | 731,682 | 0 | 2,415, in 2 of 4 |
 
 The first soak was ended by our own test rig. That machine's kernel gives outgoing connections ports from 16384, and one took the port of a node that
 was down for five minutes. Its 52 "wrong" all say that the node did not come back. 4948395 moved the rig's ports, and the same seed was run again.
