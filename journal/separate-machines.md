@@ -4,8 +4,8 @@ An independent check, by someone who had read the documents and [the checker](in
 Everything ran on quiet virtual machines, at Peak (2,000 edits/s on a 3 MB document) and near the pool's limit.
 
 **No acknowledged edit was lost, nothing was charged twice or overspent, and no read was wrong.** Two kinds of answer were wrong (2 and 8 below).
-Promise 6 is kept most of the time, not always: about half the rounds have a moment, and a few have several seconds, in which a healthy site is stale.
-The last build checked is 52da34b. The clean hour is of an earlier one, 4948395.
+Promise 6 is kept most of the time, not always: 52 of 80 rounds missed a time limit, nearly always because a healthy site was stale, for a moment or for a few seconds.
+The last build checked is 52da34b. The hour with no wrong answer is of an earlier one, 4948395; its stale reads still make `verify` exit 1.
 
 ## On one machine
 
