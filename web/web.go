@@ -32,7 +32,7 @@ func Handler(origins func() []string) http.Handler {
 		h.Set("Cross-Origin-Resource-Policy", "same-origin")
 
 		switch f := embedded()[r.URL.Path]; {
-		case pagePath.MatchString(r.URL.Path):
+		case len(r.URL.Path) <= len("/d/")+128 && pagePath.MatchString(r.URL.Path):
 			reachable := []string{devControl}
 			if origins != nil {
 				reachable = append(reachable, origins()...)
@@ -52,7 +52,7 @@ func Handler(origins func() []string) http.Handler {
 }
 
 var (
-	pagePath  = regexp.MustCompile(`^/(|cluster|d/[a-z0-9][a-z0-9._-]{0,127})$`)
+	pagePath  = regexp.MustCompile(`^/(|cluster|d/[a-z0-9][a-z0-9._-]*)$`)
 	plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
 )
 

@@ -43,15 +43,16 @@ type Grant struct {
 	Connections int `json:"connections,omitempty"`
 }
 
+// Lengths are checked apart: a counted repeat compiles to a copy of its class for each count.
 var (
 	// A name has no ':' or '/', which end it in an ID, so no name owns another's IDs.
-	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+-]{0,63}$`)
-	scopePattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]{0,127}\*?)$`)
+	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+-]*$`)
+	scopePattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]*\*?)$`)
 )
 
 func (g Grant) check() error {
 	switch {
-	case !namePattern.MatchString(g.Name):
+	case len(g.Name) > 64 || !namePattern.MatchString(g.Name):
 		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", g.Name)
 	case !slices.Contains(Roles, g.Role):
 		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
@@ -61,7 +62,7 @@ func (g Grant) check() error {
 		return fmt.Errorf("the bounds on rate and connections cannot be negative")
 	}
 	for _, scope := range g.Docs {
-		if !scopePattern.MatchString(scope) {
+		if len(strings.TrimSuffix(scope, "*")) > 128 || !scopePattern.MatchString(scope) {
 			return fmt.Errorf(`the scope %q must be a document's name, or a prefix that ends in "*"`, scope)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -44,13 +45,17 @@ const MinPeriod = 100 * time.Millisecond
 // MaxPeriod is the longest. It keeps today from being day 0, which stands for "not known yet".
 const MaxPeriod = 10 * 365 * 24 * time.Hour
 
-var name = regexp.MustCompile(`^[^/=\pC]{1,100}$`)
+var notInName = regexp.MustCompile(`[/=\pC]`)
+
+func isName(s string) bool {
+	return s != "" && utf8.RuneCountInString(s) <= 100 && !notInName.MatchString(s)
+}
 
 // ParsePeer reads a --peer flag, SITE/NODE=HOST:PORT.
 func ParsePeer(flag string) (Node, error) {
 	id, addr, _ := strings.Cut(flag, "=")
 	site, node, _ := strings.Cut(id, "/")
-	if _, _, err := net.SplitHostPort(addr); err != nil || !name.MatchString(site) || !name.MatchString(node) {
+	if _, _, err := net.SplitHostPort(addr); err != nil || !isName(site) || !isName(node) {
 		return Node{}, fmt.Errorf("--peer %q: want SITE/NODE=HOST:PORT", flag)
 	}
 	return Node{Site: site, Name: node, Peer: addr}, nil
@@ -66,7 +71,7 @@ func (c Cluster) Check() error {
 	}
 	seen := map[string]bool{}
 	for _, n := range c.Nodes {
-		if !name.MatchString(n.Site) || !name.MatchString(n.Name) {
+		if !isName(n.Site) || !isName(n.Name) {
 			return fmt.Errorf("node %q: a site's or node's name is 1 to 100 characters, without '/' or '='", n)
 		}
 		if seen[n.String()] {
