@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -20,6 +21,7 @@ type archiving struct {
 	archiveWanted bool
 	unseen        int // others' entries applied since this site last logged anything; large ones count for more
 	backfilling   errand
+	mostClaims    int // since their map was made
 }
 
 // backfilled is false from the install of a snapshot until the receipts behind it have come.
@@ -60,6 +62,7 @@ func between(receipts []*receipt, after, through uint64) []*receipt {
 }
 
 func (r *Replica) dropFiled(through mesh.Vector) {
+	r.mostClaims = max(r.mostClaims, len(r.claims))
 	for s, receipts := range r.state.receipts {
 		filed := between(receipts, 0, through[s])
 		for _, c := range filed {
@@ -68,6 +71,11 @@ func (r *Replica) dropFiled(through mesh.Vector) {
 		r.state.receipts[s] = slices.Clone(receipts[len(filed):])
 	}
 	r.state.filed = r.state.filed.Join(through)
+
+	// A map never shrinks, and claims pile up while a site is silent and not yet dropped.
+	if chunk := r.config.Tuning.ArchiveReceipts; r.mostClaims > 2*chunk+4*len(r.claims) && len(r.claims) < chunk {
+		r.claims, r.mostClaims = maps.Collect(maps.All(r.claims)), 0
+	}
 }
 
 // fileInBackground extends the archive to through, with the receipts that gather returns.
