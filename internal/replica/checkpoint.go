@@ -35,11 +35,15 @@ func (r *Replica) checkpoint(tick bool) {
 	}
 	r.docs.dirty = nil
 
+	encodeText := (*text.Frozen).Encode
+	if len(r.orders) > 0 {
+		encodeText = (*text.Frozen).EncodeQuickly
+	}
 	disk, keys, applied, fill := r.config.Disk, r.keys, r.state.applied, r.takeOrders()
 	job := func() Result {
 		size := 0
 		for i, d := range docs {
-			image := texts[i].Encode()
+			image := encodeText(texts[i])
 			texts[i].Release()
 			texts[i] = nil // Its leaves may go while the disk is written.
 			batch.Set(keys.named(tableTexts, d.name), image)
@@ -68,7 +72,7 @@ func (r *Replica) dropRecords(batch *kv.Batch) {
 	for i, rec := range slices.Backward(r.records) {
 		if stable.Includes(rec.held) {
 			batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, rec.n+1))
-			r.records = slices.Delete(r.records, 0, i+1)
+			r.records = slices.Clone(r.records[i+1:])
 			return
 		}
 	}

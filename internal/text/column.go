@@ -2,7 +2,6 @@ package text
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -40,9 +39,8 @@ type draft struct {
 }
 
 // pack writes each column as its length and then its bytes, compressed if that is shorter.
-// Numbers come first, and the columns after them are text. It puts d back in its pool.
-func (d *draft) pack(numbers, texts int) wire.Writer {
-	defer drafts.Put(d)
+// Numbers come first, and the columns after them are text.
+func (d *draft) pack(numbers, texts int) []byte {
 	d.part = d.part[:0]
 	for i, column := range d.columns[:numbers+texts] {
 		d.columns[i] = column[:0]
@@ -54,7 +52,7 @@ func (d *draft) pack(numbers, texts int) wire.Writer {
 		}
 		d.part.Bytes(column)
 	}
-	return slices.Clone(d.part)
+	return d.part
 }
 
 func (d *draft) compress(column []byte, isText bool) []byte {

@@ -23,6 +23,8 @@ type Doc struct {
 	history     history // of the blocks
 	whole, part survey  // the last of that history, and of a block's
 	sweep       sweep
+	tidiedAt    uint64 // edits, at the last Tidy
+	widest      uint64 // the longest window, in edits, since the leaves were repacked
 	generations generations
 	shape       *shape
 }

@@ -2,6 +2,7 @@ package text
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -23,6 +24,7 @@ const (
 	format        = 1
 	recordsInPart = 1 << 17
 	bytesInPart   = 1 << 19
+	manyParts     = 64 // would take one core most of a second
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -74,26 +76,56 @@ const (
 	codeRecent
 )
 
-// Encode returns the whole document, with every usable version, for Decode.
-func (f *Frozen) Encode() []byte {
-	jobs := []func() wire.Writer{f.encodeNames}
+// Encode returns the whole document, with every usable version, for Decode. Unless the
+// document is huge it uses one core and one draft, and so is little felt by the edits beside it.
+func (f *Frozen) Encode() []byte { return f.encode(false) }
+
+// EncodeQuickly is Encode on several cores, for when someone is waiting.
+func (f *Frozen) EncodeQuickly() []byte { return f.encode(true) }
+
+// A writing writes one part. The result holds until the draft's next use.
+type writing func(*draft) []byte
+
+func (f *Frozen) encode(hurry bool) []byte {
+	parts := []writing{f.encodeNames}
 	for site := range mesh.Everyone.All() {
 		for n := f.sweep.previous[site]; n < f.version[site]; n += recordsInPart {
-			jobs = append(jobs, func() wire.Writer { return f.encodeRecords(site, n, min(n+recordsInPart, f.version[site])) })
+			parts = append(parts, func(d *draft) []byte { return f.encodeRecords(d, site, n, min(n+recordsInPart, f.version[site])) })
 		}
 	}
-	groups := f.leafGroups()
+	groups, size := f.leafGroups()
 	for _, leaves := range groups {
-		jobs = append(jobs, func() wire.Writer { return f.encodeLeaves(leaves) })
+		parts = append(parts, func(d *draft) []byte { return f.encodeLeaves(d, leaves) })
 	}
-	parts := make([]wire.Writer, len(jobs))
-	inParallel(len(jobs), func(i int) { parts[i] = jobs[i]() })
+	if hurry || len(parts) > manyParts {
+		writeAhead(parts)
+	}
 
-	size := 256
-	for _, p := range parts {
-		size += len(p) + 8
+	w := append(make(wire.Writer, 0, 256+size+9*int(f.version.Sum()-f.sweep.previous.Sum())), format)
+	f.writeHead(&w)
+	d := drafts.Get().(*draft)
+	defer drafts.Put(d)
+	for i, write := range parts {
+		if i == len(parts)-len(groups) {
+			w.Count(len(groups))
+		}
+		w.Bytes(write(d))
 	}
-	w := append(make(wire.Writer, 0, size), format)
+	w.Fixed32(crc32.Checksum(w, castagnoli))
+	return w
+}
+
+// writeAhead does the writings in parallel, and leaves each returning its result.
+func writeAhead(parts []writing) {
+	inParallel(len(parts), func(i int) {
+		d := drafts.Get().(*draft)
+		defer drafts.Put(d)
+		written := slices.Clone(parts[i](d))
+		parts[i] = func(*draft) []byte { return written }
+	})
+}
+
+func (f *Frozen) writeHead(w *wire.Writer) {
 	for _, v := range []mesh.Vector{f.version, f.horizon, f.sweep.target, f.sweep.done, f.sweep.previous} {
 		w.Vector(v)
 	}
@@ -103,17 +135,10 @@ func (f *Frozen) Encode() []byte {
 	}
 	w.Count(swept)
 	w.Uint(uint64(f.sweep.behind))
-	for i, p := range parts {
-		if i == len(parts)-len(groups) {
-			w.Count(len(groups))
-		}
-		w.Bytes(p)
-	}
-	w.Fixed32(crc32.Checksum(w, castagnoli))
-	return w
 }
 
-func (f *Frozen) leafGroups() (groups [][]*leaf) {
+// leafGroups also guesses how many bytes they will take, if they are prose.
+func (f *Frozen) leafGroups() (groups [][]*leaf, encoded int) {
 	size := bytesInPart
 	for l := range f.leaves() {
 		if size >= bytesInPart {
@@ -121,12 +146,12 @@ func (f *Frozen) leafGroups() (groups [][]*leaf) {
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], l)
 		size += len(l.data) + len(l.segments)
+		encoded += len(l.data)/3 + 5*len(l.segments)/2
 	}
-	return groups
+	return groups, encoded
 }
 
-func (f *Frozen) encodeNames() wire.Writer {
-	d := drafts.Get().(*draft)
+func (f *Frozen) encodeNames(d *draft) []byte {
 	w := &d.columns[0]
 	for i := range f.names.count {
 		a := f.names.get(uint32(i + 1))
@@ -137,8 +162,7 @@ func (f *Frozen) encodeNames() wire.Writer {
 }
 
 // encodeRecords writes a site's edits after the first from, up to the first to.
-func (f *Frozen) encodeRecords(site mesh.Site, from, to uint64) wire.Writer {
-	out := drafts.Get().(*draft)
+func (f *Frozen) encodeRecords(out *draft, site mesh.Site, from, to uint64) []byte {
 	columns := &out.columns
 	for n := from + 1; n <= to; n++ {
 		d := dotOf(site, n)
@@ -171,8 +195,8 @@ type leafEncoder struct {
 	kind    int // of the last segment
 }
 
-func (f *Frozen) encodeLeaves(leaves []*leaf) wire.Writer {
-	e := leafEncoder{Frozen: f, draft: drafts.Get().(*draft), recents: noRecents()}
+func (f *Frozen) encodeLeaves(d *draft, leaves []*leaf) []byte {
+	e := leafEncoder{Frozen: f, draft: d, recents: noRecents()}
 	for _, l := range leaves {
 		e.columns[colCounts].Count(len(l.segments))
 		for s, body := range l.all() {

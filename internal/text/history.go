@@ -141,7 +141,42 @@ func (h *history) forget(horizon *view) {
 	for wholly && len(h.retired) > 0 && horizon.vector.Includes(h.retired[0].version) {
 		h.free, h.retired = append(h.free, h.retired[0].child), h.retired[1:]
 	}
+	h.rename()
 }
+
+// rename gives each child its rank as its name, if many names are spare. Every page has
+// room for all of them, so a history that was once much wider would stay large for ever.
+func (h *history) rename() {
+	pages := len(h.logs[0].pages) + len(h.logs[1].pages) + len(h.logs[2].pages)
+	if 2*len(h.ranks) <= 3*len(h.order) || pages*len(h.order) > renamedAtOnce {
+		return
+	}
+	byRank := func(e ends) ends {
+		ranked := make(ends, len(h.order))
+		for rank, c := range h.order {
+			ranked[rank] = e[c]
+		}
+		return ranked
+	}
+	for _, log := range h.logs {
+		for i := range log.pages {
+			p := &log.pages[i]
+			p.before = byRank(p.before)
+			for k := range p.events {
+				p.events[k].child = child(h.ranks[p.events[k].child])
+			}
+			for k := range p.exceptions {
+				p.exceptions[k].child = child(h.ranks[p.exceptions[k].child])
+			}
+		}
+	}
+	renamed := newHistory(h.newest...)
+	renamed.logs, renamed.settled, renamed.revision = h.logs, byRank(h.settled), h.revision+1
+	*h = renamed
+}
+
+// renamedAtOnce totals take a millisecond or two. A larger history waits until it has shrunk.
+const renamedAtOnce = 1 << 19
 
 // trim drops a log's events up to d, or up to an exception that still counts somewhere.
 func (h *history) trim(l *log, horizon *view, d dot) {

@@ -32,6 +32,9 @@ func (l *log) push(p page) *page {
 
 func (l *log) drop(n int) {
 	l.pages, l.firsts = slices.Delete(l.pages, 0, n), slices.Delete(l.firsts, 0, n)
+	if cap(l.pages) > 2*len(l.pages) {
+		l.pages, l.firsts = roomy(l.pages, len(l.pages)/8), roomy(l.firsts, len(l.pages)/8)
+	}
 }
 
 type page struct {

@@ -273,7 +273,7 @@ func (w *world) read(s mesh.Site) {
 	brief := d.Freeze()
 	w.readers.Go(func() {
 		defer brief.Release()
-		if !bytes.Equal(brief.Encode(), encoded) {
+		if !bytes.Equal(brief.EncodeQuickly(), encoded) {
 			w.Error("a Frozen changed before its release")
 		}
 	})

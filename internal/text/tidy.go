@@ -9,8 +9,9 @@ type sweep struct {
 	done     mesh.Vector
 	target   mesh.Vector
 	next     address
-	behind   dot // what the leaves from next on call the last settled segment before them
-	ahead    dot // the same for the first one after them, or never if that is not known
+	behind   dot  // what the leaves from next on call the last settled segment before them
+	ahead    dot  // the same for the first one after them, or never if that is not known
+	repacks  bool // it moves every leaf in memory
 }
 
 // sweepShare is how much of the window a sweep must free, since it reads the whole document.
@@ -27,15 +28,16 @@ func (d *Doc) Settle(h mesh.Vector) { d.horizon = d.horizon.Join(h) }
 
 // Tidy does a short step of purging, and reports whether there is more to do now.
 func (d *Doc) Tidy() (more bool) {
-	s := &d.sweep
+	s, budget := &d.sweep, d.tidyBudget()
 	if s.next == (address{}) {
 		if !d.worthSweeping() {
 			return false
 		}
 		s.target, s.behind, s.ahead = d.horizon, near, never
+		s.repacks = d.hasShrunk()
 	}
 	p := d.newPurge()
-	for work := 0; work < d.shape.tidySegments; {
+	for work := 0; work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			d.history.forget(&p.target)
@@ -44,6 +46,25 @@ func (d *Doc) Tidy() (more bool) {
 			return d.worthSweeping()
 		}
 	}
+	return true
+}
+
+// tidyBudget is the work of one step. An acknowledgement waits for several steps at two sites, so they
+// are short, and lengthen only to keep ahead of the edits: a sweep has some 50 segments to read for each.
+func (d *Doc) tidyBudget() int {
+	most, edits := uint64(d.shape.tidySegments), d.version.Sum()-d.tidiedAt
+	d.tidiedAt += edits
+	return int(min(most/12+1+128*edits, most))
+}
+
+// hasShrunk reports that the window is much shorter than it has been. What is left of the leaves is then
+// strewn thinly over memory that the collector can neither compact nor give back, so a sweep copies them.
+func (d *Doc) hasShrunk() bool {
+	window := d.version.Sum() - d.horizon.Sum()
+	if d.widest = max(d.widest, window); 5*window >= 4*d.widest {
+		return false
+	}
+	d.widest = window
 	return true
 }
 
@@ -68,6 +89,11 @@ func (p *purge) nextLeaf() (work int) {
 	if p.joinLeaves(a) {
 		a.leaf--
 		work += 2 * p.shape.leafSegments
+	}
+	if p.sweep.repacks {
+		l := p.leafAt(a).clone(p.generations.now)
+		p.ownBlock(a.block).leaves[a.leaf] = l
+		work += len(l.data) / 64
 	}
 	p.sweep.next = p.following(a)
 	if p.sweep.next.block > a.block {
