@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/group"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/peer"
+	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
@@ -155,7 +156,15 @@ func (n *Node) welcomeBack(c *contact) {
 	layout := n.layout.Load()
 	if want := layout.wanted(c, n.watching()); want != 0 {
 		n.ping(c, layout, want, want)
-		n.links.Warm(c.id)
+		n.warmFor(c, want&layout.mine)
+	}
+}
+
+// warmFor opens lanes in proportion to the shards that may need them. Two sites then share one link's
+// worth however many nodes they have; a handshake for every lane of every link starved a start.
+func (n *Node) warmFor(c *contact, shards placement.Set) {
+	if shards != 0 {
+		n.links.Warm(c.id, float64(shards.Len())/mesh.Shards)
 	}
 }
 

@@ -75,8 +75,12 @@ func (n *Node) steer() {
 func (n *Node) warm(layout *layout) {
 	needy, small := n.steward.opened&layout.table.Founded, len(n.config.Cluster.Nodes) == mesh.Sites
 	for _, c := range n.contacts.all() {
-		if c.site != n.site && (small && n.steward.opened != 0 || layout.hostedBy(c)&needy != 0) {
-			n.links.Warm(c.id)
+		switch {
+		case c.site == n.site:
+		case small:
+			n.warmFor(c, n.steward.opened)
+		default:
+			n.warmFor(c, layout.hostedBy(c)&needy)
 		}
 	}
 }

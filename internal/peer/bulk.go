@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -55,9 +56,10 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 	l.dispatch(now)
 }
 
-// Warm dials lanes to a node ahead of need, which saves a large message one round trip, or
-// two with TLS. Lanes carry both ways, so either end may call it. Unused, they close in 15 s.
-func (m *Mesh) Warm(to string) {
+// Warm dials a share, up to 1, of a link's lanes ahead of need, which saves a large message one round
+// trip, or two with TLS. Lanes carry both ways, so either end may call it. Unused, they close in 15 s.
+func (m *Mesh) Warm(to string, share float64) {
+	count := int(math.Ceil(share * maxLanes))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l, now := m.links[to], m.now()
@@ -65,7 +67,7 @@ func (m *Mesh) Warm(to string) {
 		return
 	}
 	if l.via != nil {
-		l.via.askForLanes(to, maxLanes)
+		l.via.askForLanes(to, count)
 		l = l.via
 	}
 	for _, c := range l.lanes {
@@ -73,7 +75,7 @@ func (m *Mesh) Warm(to string) {
 			c.movedAt = now
 		}
 	}
-	l.provide(maxLanes, now)
+	l.provide(count, now)
 }
 
 // carrier is the link that takes this node's chunks for l. Lanes may come up before the trunk.

@@ -15,7 +15,7 @@ func TestLargeMessageIsSpreadOverLanes(t *testing.T) {
 	w := newNetwork(t, 20*time.Millisecond, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
 	w.settle(t)
-	b.Warm(a.name)
+	b.Warm(a.name, 1)
 	eventually(t, "the receiver's lanes reach the sender", func() bool { _, lanes := a.count(b); return lanes == maxLanes })
 	w.between(a, b, func(p *proxy) { p.delay.Store(int64(200 * time.Millisecond)) })
 	payload := noise(7<<20 + 1)

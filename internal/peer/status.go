@@ -10,8 +10,6 @@ import (
 // Status describes the link to one node.
 type Status struct {
 	Name string
-	// Addr is empty for a node known only from its dialling in.
-	Addr string
 	// Reachable means that messages pass both ways, directly or through the node named by Via.
 	Reachable bool
 	Via       string
@@ -34,7 +32,7 @@ func (m *Mesh) Peers() []Status {
 	defer m.mu.Unlock()
 	all := make([]Status, 0, len(m.links))
 	for _, l := range m.links {
-		s := Status{Name: l.name, Addr: l.addr, Reachable: l.reachable.Load(), Err: l.refusal}
+		s := Status{Name: l.name, Reachable: l.reachable.Load(), Err: l.refusal}
 		if l.via != nil {
 			s.Via = l.via.name
 		} else if l.direct {
