@@ -120,8 +120,9 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	if server.TLSConfig = config; config != nil {
-		return server.ServeTLS(api.Limit(listener), "", "")
+	if config != nil {
+		listener, server.TLSConfig = api.TakeTurns(api.Limit(listener), config)
+		return server.ServeTLS(listener, "", "")
 	}
 	return server.Serve(listener)
 }

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// turnstileFor serves handshakes in turns, calling during in the middle of each.
+func turnstileFor(t *testing.T, during func() error) (address string, turns int) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { plain.Close() })
+	listener, config := TakeTurns(plain, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &donor.TLS.Certificates[0], during()
+	}})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() { io.Copy(io.Discard, tls.Server(conn, config)); conn.Close() }()
+		}
+	}()
+	return plain.Addr().String(), cap(listener.(*turnstile).turns)
+}
+
+func shakeHands(address string) error {
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", address, &tls.Config{InsecureSkipVerify: true})
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}
+
+func TestHandshakesTakeTurns(t *testing.T) {
+	var inside, most atomic.Int64
+	address, turns := turnstileFor(t, func() error {
+		defer inside.Add(-1)
+		if now := inside.Add(1); now > most.Load() {
+			most.Store(now)
+		}
+		time.Sleep(5 * time.Millisecond)
+		return nil
+	})
+	var clients sync.WaitGroup
+	for range 8 * turns {
+		clients.Go(func() {
+			if err := shakeHands(address); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if clients.Wait(); most.Load() > int64(turns) {
+		t.Errorf("%d handshakes ran at once, with %d turns", most.Load(), turns)
+	}
+}
+
+// deaf sends a client's hello, and then neither reads nor hangs up.
+type deaf struct{ net.Conn }
+
+func (deaf) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
+
+func TestStalledAndFailedHandshakesKeepNoTurn(t *testing.T) {
+	var failing atomic.Bool
+	address, turns := turnstileFor(t, func() error {
+		if failing.Load() {
+			return errors.New("no certificate")
+		}
+		return nil
+	})
+	for range 2 * turns {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		tls.Client(deaf{conn}, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	}
+	failing.Store(true)
+	for range 2 * turns {
+		if err := shakeHands(address); err == nil || errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a handshake with no certificate got %v", err)
+		}
+	}
+	failing.Store(false)
+	if err := shakeHands(address); err != nil {
+		t.Error(err)
+	}
+}
