@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // Surroundings is a replica's world. Its functions are called on the host's goroutine, and must not block.
@@ -68,6 +69,7 @@ type Host struct {
 	taps        map[string]*Tap
 	status      replica.Status
 	describedAt mesh.Instant
+	votes       roster.Votes
 }
 
 // Start opens a replica in the background, and runs it until it fails or is stopped.
@@ -83,6 +85,7 @@ func Start(open func() (*replica.Replica, error), around Surroundings) *Host {
 		var err error
 		if h.replica, err = open(); err == nil {
 			err = h.run()
+			h.votes = h.replica.Votes()
 		}
 		h.finish(err)
 	}()
@@ -106,6 +109,9 @@ func (h *Host) Stop() { h.fail(ErrStopped) }
 
 // Done is closed once the replica has let go of its disk.
 func (h *Host) Done() <-chan struct{} { return h.done }
+
+// Votes is all that the replica witnessed. Call it only once the host is Done.
+func (h *Host) Votes() roster.Votes { return h.votes }
 
 // Err says why the host has stopped, or is stopping.
 func (h *Host) Err() error {

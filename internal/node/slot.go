@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // slot is one shard's place on this node. Only one host or eraser uses it at a time.
@@ -25,6 +26,7 @@ type slot struct {
 	damaged  bool
 	failures int
 	failedAt mesh.Instant
+	succession
 }
 
 // role is whether a host speaks for its site.
@@ -52,6 +54,7 @@ func (n *Node) open(shard mesh.Shard, seated bool) {
 	})
 	slot := &s.slots[shard]
 	slot.host, slot.role, slot.mayFound, slot.fenced, slot.damaged = h, role, false, false, false
+	slot.succession = succession{}
 	s.copies = s.copies.With(shard)
 	n.learners[shard].Store(h)
 	s.opened = s.opened.With(shard)
@@ -69,8 +72,12 @@ func (unguessable) Uint64() uint64 {
 // instruct tells a running replica what has changed around it.
 func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 	slot := &n.steward.slots[shard]
-	if layout.mine.Has(shard) && !slot.role.seated {
-		n.seat(shard)
+	if !layout.mine.Has(shard) {
+		slot.predecessor = layout.hosts[n.site][shard]
+	} else if !slot.role.seated {
+		if bequest, settled := slot.inherit(shard, n.now()); settled {
+			n.seat(shard, bequest)
+		}
 	}
 	if mayFound := slot.role.seated && n.mayFound(shard, layout); mayFound != slot.mayFound {
 		slot.mayFound = mayFound
@@ -79,7 +86,7 @@ func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 }
 
 // seat makes a replica the one that speaks for this site.
-func (n *Node) seat(shard mesh.Shard) {
+func (n *Node) seat(shard mesh.Shard, bequest roster.Votes) {
 	slot := &n.steward.slots[shard]
 	n.posting.Lock()
 	if slot.role.seated = true; slot.role.status != nil {
@@ -87,7 +94,7 @@ func (n *Node) seat(shard mesh.Shard) {
 	}
 	n.posting.Unlock()
 	slot.role.learner.Store(false)
-	slot.host.Do((*replica.Replica).Promote)
+	slot.host.Do(func(r *replica.Replica) { r.Promote(bequest) })
 	n.hosts[shard].Store(slot.host)
 	n.learners[shard].Store(nil)
 }
@@ -128,6 +135,9 @@ func (n *Node) bury(shard mesh.Shard) {
 		return
 	}
 	err := slot.host.Err()
+	if !slot.role.learner.Load() {
+		slot.left = new(slot.host.Votes())
+	}
 	if slot.host = nil; errors.Is(err, host.ErrStopped) {
 		return
 	}

@@ -75,7 +75,7 @@ func FuzzReadNewsAndGossip(f *testing.F) {
 		r := wire.NewReader(b)
 		heard, _ := readNews(r), readGossip(r)
 		var w wire.Writer
-		if heard.write(&w); r.Err() == nil && readNews(wire.NewReader(w)) != heard {
+		if heard.write(&w); r.Err() == nil && !reflect.DeepEqual(readNews(wire.NewReader(w)), heard) {
 			t.Fatalf("%+v changed on the way", heard)
 		}
 	})

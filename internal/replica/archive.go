@@ -132,7 +132,7 @@ func (c *receipt) charged() bool { return c.pays && c.op.IsCharge() && c.op.Toke
 func decodeChunk(site mesh.Site, chunk []byte) ([]*receipt, error) {
 	const largest = 1 << 28
 	if size, err := s2.DecodedLen(chunk); err != nil || size > largest {
-		return nil, damaged("receipts", errMalformed)
+		return nil, damaged("receipts", wire.ErrMalformed)
 	}
 	data, err := s2.Decode(nil, chunk)
 	if err != nil {

@@ -32,17 +32,8 @@ func (r *Replica) call() {
 	}
 }
 
-func (r *Replica) laggards() mesh.Roster {
-	return r.defaulters() | r.hears&^r.prompt()&^r.timelyElsewhere()
-}
-
-// timelyElsewhere is the sites that the remaining one hears well: it is only this site's link to them that fails.
-func (r *Replica) timelyElsewhere() (sites mesh.Roster) {
-	for s := range r.prompt().All() {
-		sites |= r.peers[s].Timely
-	}
-	return sites
-}
+// laggards would keep a meeting waiting.
+func (r *Replica) laggards() mesh.Roster { return r.defaulters() | r.hears&r.fading() }
 
 func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
@@ -70,7 +61,7 @@ func (r *Replica) wanted() mesh.Roster {
 	if r.inMeeting() || !r.caughtUp {
 		return 0
 	}
-	sites := mesh.RosterOf(r.config.Site)
+	sites := (r.arbiters() &^ r.defaulters()).With(r.config.Site)
 	for s := range r.hears.All() {
 		if r.peers[s].CaughtUp {
 			sites = sites.With(s)

@@ -10,10 +10,10 @@ import (
 // copy stays only if no different one does. Every participant comes to the same list.
 func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
 	mayBeCommitted := func(c *receipt) bool {
-		var rivals mesh.Roster
+		var rivals []roster.Dot
 		for other := r.claims[c.claim]; other != nil; other = other.next {
 			if other.content != c.content && other.dot.Seq <= start[other.dot.Site] {
-				rivals = rivals.With(other.dot.Site)
+				rivals = append(rivals, other.dot)
 			}
 		}
 		return r.promises.MayBeCommitted(&r.epoch, c.dot, rivals)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -15,13 +14,16 @@ import (
 type meetings struct {
 	promises *roster.Promises // of the meeting that the card is promised to
 	joined   moment
-	unopened int // meetings joined since an epoch was last open here: each gets longer than the last
+	unopened int             // meetings joined since an epoch was last open here: each gets longer than the last
+	skipped  []roster.Ballot // the last few that were promised since the last install
 	refused  bool
 	ownSent  moment
 	early    []earlyPromise // that came while a snapshot was being installed
 	calling
 	retirement
 }
+
+const maxSkipped = 16
 
 type earlyPromise struct {
 	*promise
@@ -75,7 +77,7 @@ func (r *Replica) tell(sites mesh.Roster, m message) {
 	}
 }
 
-// join promises, which stops this process witnessing. Its promise counts, and is sent, once it is on disk.
+// join promises, which ends this process's writing in its epoch. Its promise counts, and is sent, once it is on disk.
 func (r *Replica) join(m *roster.Meeting) bool {
 	if !r.card.MayPromise(r.config.Site, m) {
 		return false
@@ -89,29 +91,41 @@ func (r *Replica) join(m *roster.Meeting) bool {
 		r.carryOn = 0
 	}
 
-	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Witnessed: r.witnessed}
+	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Votes: r.Votes()}
+	own.Votes.CarriesOn = r.carryOn
 	for s := range r.others().All() {
 		own.Sent[s] = r.peers[s].sent
-	}
-	for s := range r.carryOn.All() {
-		own.Witnessed[s] = math.MaxUint64 // for all that it can tell
 	}
 	promises := &roster.Promises{Meeting: m}
 	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}
 	r.unopened++
+	r.skipped = append(r.skipped[max(0, len(r.skipped)-maxSkipped):], m.Ballot)
 	r.saveCard(func() { promises.Add(r.config.Site, own) })
 	return true
 }
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
-	return !r.refused && r.defaulters()&^r.prompt()&^r.timelyElsewhere() == 0 && r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8)) &&
-		(r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open)
+	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open
+	inTime := r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8))
+	return unfinished && inTime && !r.doomed() && r.defaulters()&r.fading() == 0
+}
+
+// doomed reports whether the last meeting was refused, or waits for a process that has since been replaced.
+func (r *Replica) doomed() bool {
+	if p := r.promises; p != nil {
+		for s := range (p.Meeting.Roster & r.others() &^ p.From).All() {
+			if peer := &r.peers[s]; peer.cardAsked.at > r.joined.at && peer.card.Process != p.Meeting.Stamps[s].Process {
+				return true
+			}
+		}
+	}
+	return r.refused
 }
 
 // defaulters is the one site, if any, that the other two are waiting for in a first meeting.
 func (r *Replica) defaulters() mesh.Roster {
-	if p := r.promises; p != nil && !r.refused && r.unopened == 1 && p.From.Len() == 2 {
+	if p := r.promises; p != nil && r.unopened == 1 && p.From.Len() == 2 && !r.doomed() {
 		return p.Meeting.Roster &^ p.From
 	}
 	return 0
@@ -157,7 +171,7 @@ func (r *Replica) takeSeat() {
 		return
 	}
 	r.card.Install(r.promises.Meeting)
-	r.witnessed, r.overriding = r.epoch.Start, moment{}
+	r.witnessed, r.skipped, r.overriding = r.epoch.Start, nil, moment{}
 	r.counters.Meetings++
 	r.saveCard(nil)
 }

@@ -4,8 +4,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-var errMalformed = wire.ErrMalformed
-
 // message is what one replica sends another. Each kind lives beside the code that acts on it.
 type message interface {
 	write(w *wire.Writer)

@@ -70,34 +70,6 @@ func (r *Replica) foreign() (sites mesh.Roster) {
 	return sites
 }
 
-// listen works out who is heard, and which members of the roster are doing their share.
-func (r *Replica) listen() {
-	r.hears = 0
-	for s := range r.others().All() {
-		p := &r.peers[s]
-		if r.since(p.heard) >= r.config.Tuning.Silence || p.foreign || r.isForeign(p.Lineage) {
-			continue
-		}
-		r.hears = r.hears.With(s)
-		if p.Live && p.CaughtUp && p.Epoch == r.epoch.Ballot && p.heard.at > p.present.at {
-			p.present = p.heard
-		}
-	}
-}
-
-// prompt is the sites whose probes are not even late. Only they are worth waiting for.
-func (r *Replica) prompt() (sites mesh.Roster) {
-	for s := range r.hears.All() {
-		if r.since(r.peers[s].heard) < r.config.Tuning.Silence/3 {
-			sites = sites.With(s)
-		}
-	}
-	return sites
-}
-
-// absence is how long a site has not been doing its share.
-func (r *Replica) absence(site mesh.Site) time.Duration { return r.since(r.peers[site].present) }
-
 // nearest picks the closest of the sites, avoiding one that just failed to answer if there is another.
 func (r *Replica) nearest(sites, failed mesh.Roster) mesh.Site {
 	if sites&^failed != 0 {

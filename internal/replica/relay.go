@@ -6,16 +6,6 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // as they come. Fetching would bring them too, but a round trip later each time, and meanwhile the
 // partner's own entries, which have seen them, could not be applied.
 
-// timely is the sites whose entries come here as fast as any other way could bring them.
-func (r *Replica) timely() (sites mesh.Roster) {
-	for s := range r.prompt().All() {
-		if r.peers[s].roundTrip < r.config.Tuning.Silence/3 {
-			sites = sites.With(s)
-		}
-	}
-	return sites
-}
-
 // unrelayed takes those of the third site's entries that are now to go to a peer.
 func (r *Replica) unrelayed(to mesh.Site) []run {
 	third, p := r.others().Without(to).First(), &r.peers[to]

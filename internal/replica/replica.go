@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -54,6 +55,7 @@ type Replica struct {
 
 	card       roster.Card
 	syncedCard roster.Card
+	bequest    roster.Votes
 	epoch      roster.Epoch
 	seal       seal
 	lineage    uint64
@@ -105,7 +107,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) Step(from Address, data []byte) error {
 	m, err := decodeMessage(data)
 	if err != nil || from.Site == r.config.Site || from.Site >= mesh.Sites {
-		return fmt.Errorf("message from site %d: %w", from.Site, errors.Join(err, errMalformed))
+		return fmt.Errorf("message from site %d: %w", from.Site, errors.Join(err, wire.ErrMalformed))
 	}
 	r.inputs = append(r.inputs, func() { m.deliver(r, from) })
 	return nil
@@ -137,8 +139,19 @@ func (r *Replica) Submit(request Request, tag any) {
 // MayFound says whether the node is sure that this shard has never existed (rule 10).
 func (r *Replica) MayFound(may bool) { r.card.MayFound, r.syncedCard.MayFound = may, may }
 
-// Promote lets a learner take its site's seat.
-func (r *Replica) Promote() { r.config.Learner = false }
+// Promote lets a learner take its site's seat. Bequest is the Votes of the process that had it, or zero
+// if that was lost: a meeting must then keep every copy of an ID that it may have witnessed.
+func (r *Replica) Promote(bequest roster.Votes) { r.config.Learner, r.bequest = false, bequest }
+
+// Votes is what this process has witnessed. It may be bequeathed once the last Ready is over.
+func (r *Replica) Votes() roster.Votes {
+	votes := roster.Votes{Met: r.card.Met, Witnessed: r.witnessed}
+	if votes.Met.IsZero() {
+		votes = r.bequest
+	}
+	votes.Skipped = slices.Concat(votes.Skipped, r.skipped)
+	return votes
+}
 
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {

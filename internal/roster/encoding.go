@@ -92,6 +92,24 @@ func readMeeting(r *wire.Reader) *Meeting {
 	return m
 }
 
+func (v *Votes) Write(w *wire.Writer) {
+	v.Met.Write(w)
+	w.Vector(v.Witnessed)
+	w.Byte(byte(v.CarriesOn))
+	w.Count(len(v.Skipped))
+	for _, ballot := range v.Skipped {
+		ballot.Write(w)
+	}
+}
+
+func ReadVotes(r *wire.Reader) Votes {
+	v := Votes{Met: ReadBallot(r), Witnessed: r.Vector(), CarriesOn: r.Roster()}
+	for range r.Count() {
+		v.Skipped = append(v.Skipped, ReadBallot(r))
+	}
+	return v
+}
+
 func (p *Promises) Write(w *wire.Writer) {
 	p.Meeting.write(w)
 	w.Byte(byte(p.From))
@@ -99,7 +117,7 @@ func (p *Promises) Write(w *wire.Writer) {
 		promise := &p.Of[s]
 		promise.Epoch.Write(w)
 		w.Vector(promise.Held)
-		w.Vector(promise.Witnessed)
+		promise.Votes.Write(w)
 		for _, sent := range promise.Sent {
 			w.Vector(sent)
 		}
@@ -109,7 +127,7 @@ func (p *Promises) Write(w *wire.Writer) {
 func ReadPromises(r *wire.Reader) Promises {
 	p := Promises{Meeting: readMeeting(r), From: r.Roster()}
 	for s := range p.From.All() {
-		p.Of[s] = Promise{ReadBallot(r), r.Vector(), r.Vector(), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
+		p.Of[s] = Promise{ReadBallot(r), r.Vector(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
 	}
 	if p.From&^p.Meeting.Roster != 0 {
 		r.Fail()

@@ -1,6 +1,10 @@
 package roster
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // Dot names one entry of a shard.
 type Dot struct {
@@ -26,10 +30,22 @@ type Epoch struct {
 
 // Promise is one participant's account of its log, at the moment that it stopped witnessing.
 type Promise struct {
-	Epoch     Ballot
-	Held      mesh.Vector
-	Witnessed mesh.Vector             // in the epoch that it last installed
-	Sent      [mesh.Sites]mesh.Vector // the most that this process ever sent to each site
+	Epoch Ballot
+	Held  mesh.Vector
+	Votes Votes                   // its own or, if it has never met, those that were bequeathed to it
+	Sent  [mesh.Sites]mesh.Vector // the most that this process ever sent to each site
+}
+
+// Votes is what a site has witnessed, as far as one of its processes knows.
+type Votes struct {
+	Met       Ballot
+	Witnessed mesh.Vector
+	CarriesOn mesh.Roster // the logs of which it may yet witness more
+	Skipped   []Ballot    // promised since, and not installed: no other process of the site can have, so it has no vote there
+}
+
+func (v *Votes) cover(epoch Ballot, dot Dot) bool {
+	return v.Met == epoch && dot.Seq <= v.Witnessed[dot.Site]
 }
 
 // Promises gathers a meeting's promises.
@@ -74,11 +90,12 @@ func (p *Promises) Next(base *Epoch) Epoch {
 
 // MayBeCommitted reports whether two sites can have witnessed an entry of base.
 // If not, nobody has shown it, and the meeting is free to void it.
-// Rivals are the sites that logged another content under its ID, and so never witnessed it.
-func (p *Promises) MayBeCommitted(base *Epoch, dot Dot, rivals mesh.Roster) bool {
+// Rivals are the entries with another content under its ID: whoever logged or witnessed one never witnessed this.
+func (p *Promises) MayBeCommitted(base *Epoch, dot Dot, rivals []Dot) bool {
 	witnesses := 0
-	for s := range (base.Roster &^ rivals).All() {
-		if p.mayHaveWitnessed(s, base.Ballot, dot) {
+	for s := range base.Roster.All() {
+		sided := func(rival Dot) bool { return rival.Site == s || p.Of[s].Votes.cover(base.Ballot, rival) }
+		if !slices.ContainsFunc(rivals, sided) && p.mayHaveWitnessed(s, base.Ballot, dot) {
 			witnesses++
 		}
 	}
@@ -86,8 +103,8 @@ func (p *Promises) MayBeCommitted(base *Epoch, dot Dot, rivals mesh.Roster) bool
 }
 
 func (p *Promises) mayHaveWitnessed(site mesh.Site, base Ballot, dot Dot) bool {
-	if p.remembers(site) {
-		return p.Meeting.Stamps[site].Met == base && dot.Seq <= p.Of[site].Witnessed[dot.Site]
+	if votes := &p.Of[site].Votes; p.remembers(site) || votes.Met == base || slices.Contains(votes.Skipped, base) {
+		return votes.cover(base, dot) || votes.Met == base && votes.CarriesOn.Has(dot.Site)
 	}
 	for other := range mesh.Everyone.Without(site).All() {
 		if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // faults each do their harm, and arrange for it to end.
@@ -150,10 +151,15 @@ func (w *World) promote(learner *process) {
 	w.tracef("%s takes over", learner.name())
 	w.Moves++
 	s := learner.site
+	old := s.process
 	w.stop(s.id)
 	s.process, s.learner, s.disk, s.bad = learner, nil, learner.disk, true
 	for _, h := range learner.hosted {
-		h.Promote()
+		var bequest roster.Votes
+		if old != nil {
+			bequest = old.host(h.shard).Votes()
+		}
+		h.Promote(bequest)
 	}
 }
 

@@ -72,7 +72,7 @@ var mutants = []mutant{
 	// Working through a meeting.
 	one("carry-on-all-logs", "replica/commit.go", "	return r.carryOn\n", "	if r.carryOn != 0 {\nreturn mesh.Everyone\n}\nreturn 0\n"),
 	one("carry-on-after-two-promises", "replica/meeting.go", "!working || r.carryOn.Len() != 2", "r.carryOn.Len() != 2"),
-	one("carry-on-votes-unreported", "replica/meeting.go", "own.Witnessed[s] = math.MaxUint64", "_, _ = s, uint64(math.MaxUint64)"),
+	one("carry-on-votes-unreported", "replica/meeting.go", "own.Votes.CarriesOn = r.carryOn", ""),
 	one("draft-whole-quota", "pool/account.go", "today, day) / mesh.Sites", "today, day)"),
 	one("draft-on-any-base", "replica/draft.go", " && m.base == r.epoch.Base", ""),
 	one("draft-lands-on-any-base", "replica/draft.go", "if d.base != r.epoch.Base {", "if false {"),
@@ -93,6 +93,8 @@ var mutants = []mutant{
 	one("witness-a-clash", "replica/follow.go", "r.clash = true", "r.clash = false"),
 	one("void-nothing", "replica/clash.go", "if loses {", "if loses && false {"),
 	one("void-what-may-be-shown", "roster/epoch.go", "if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {", "if !p.remembers(other) {"),
+	one("no-bequest", "replica/replica.go", "votes = r.bequest", ""),
+	one("bequest-of-any-epoch", "roster/epoch.go", "votes.Met == base || slices.Contains(votes.Skipped, base) {", "!votes.Met.IsZero() {"),
 	one("ids-without-backfill", "replica/admit.go", "if !r.backfilled() {", "if false {"),
 	one("ledger-without-backfill", "replica/ledger.go", "if !r.backfilled() {", "if false {"),
 	one("no-refund", "replica/receipt.go", "loser.pays = false; loser.op.IsCharge()", "loser.pays = false; false"),

@@ -22,6 +22,8 @@ type network struct {
 	repeats float64
 	strays  float64 // the share of messages that are held up for seconds
 	jitter  time.Duration
+	// detours are added to a link's delay: it is slow, or its messages go round by the third site.
+	detours [mesh.Sites][mesh.Sites]time.Duration
 }
 
 // message is on its way between two processes.
@@ -51,7 +53,7 @@ func (w *World) transmit(m message) {
 	if w.cuts[m.from.site.id][m.to.Site] > 0 || m.from.blind.Has(m.to.Site) || w.chance(w.loss) || w.intercept != nil && w.intercept(m) {
 		return
 	}
-	delay := standardDelay[m.from.site.id][m.to.Site] + w.upTo(w.jitter)
+	delay := standardDelay[m.from.site.id][m.to.Site] + w.detours[m.from.site.id][m.to.Site] + w.upTo(w.jitter)
 	if w.chance(w.strays) {
 		delay += w.spread(8 * time.Second)
 	}

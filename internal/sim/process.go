@@ -47,6 +47,7 @@ type hosted struct {
 	*replica.Replica
 	shard     mesh.Shard
 	status    replica.Status
+	freshAt   time.Duration
 	wakeAt    time.Duration
 	diskAt    time.Duration // when the writes so far will be synced
 	writes    []replica.Write
@@ -171,6 +172,7 @@ func (p *process) step(h *hosted) {
 		return
 	}
 	w.observe(p, h, &ready.Status)
+	h.freshAt = p.started + time.Duration(ready.FreshAt)
 	was := h.status
 	if h.status = ready.Status; p.dead {
 		return
@@ -186,7 +188,7 @@ func (p *process) step(h *hosted) {
 	}
 	p.watch(h, ready)
 	for _, answer := range ready.Answers {
-		w.answered(p, h, answer, p.started+time.Duration(ready.FreshAt))
+		w.answered(p, h, answer, h.freshAt)
 	}
 	for _, ask := range ready.Asks {
 		p.ask(ask)

@@ -86,7 +86,10 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	}
 	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
-	if !calm && len(chosen) > 0 {
+	if calm {
+		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site
+	}
+	if len(chosen) > 0 {
 		w.run(w.upTo(2 * time.Second))
 		every(pick(w, 300*time.Millisecond, time.Second, 2*time.Second), func() { pick(w, chosen...)(w) })
 	}
