@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -109,6 +111,30 @@ func TestRestartOfEverythingWaitsForTheNodeThatHasTheData(t *testing.T) {
 		t.Errorf("shards moved from %v to %v", before, after)
 	}
 	f.audit(cluster.Nodes)
+}
+
+// All that is left of the cluster is one node's ruined store. That must stop even the shards that it would not host.
+func TestOneDamagedDiskAmongBlankOnesFoundsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 2, 2)
+	must(t, cluster.Nodes[1:].Wipe())
+	damaged := cluster.Nodes[0]
+	damaged.Kill()
+	manifests, _ := filepath.Glob(filepath.Join(damaged.Data, "store", "db", "MANIFEST-*"))
+	for _, manifest := range manifests {
+		must(t, os.WriteFile(manifest, []byte("rot, and more rot"), 0o600))
+	}
+	must(t, cluster.Nodes.Start())
+	eventually(t, func() error {
+		return complain(!strings.Contains(damaged.LogTail(100), "data on disk is damaged"), "the damage was not reported")
+	})
+	for begun := time.Now(); time.Since(begun) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
+		for _, shard := range statusOf(t, damaged).Shards {
+			if shard.Epoch != 0 {
+				t.Fatalf("a shard was founded again: %+v", shard)
+			}
+		}
+	}
 }
 
 func TestShardIsNeverFoundedTwice(t *testing.T) {

@@ -35,6 +35,7 @@ type news struct {
 	Wall      time.Time
 	Lineage   uint64
 	Unwilling bool // it is draining, or its disk fails
+	HadDisk   bool // one that it set aside as damaged
 	URL       string
 	Build     string
 }
@@ -46,6 +47,7 @@ func (s *news) write(w *wire.Writer) {
 	w.Int(s.Wall.UnixMicro())
 	w.Fixed64(s.Lineage)
 	w.Bool(s.Unwilling)
+	w.Bool(s.HadDisk)
 	w.Text(s.URL)
 	w.Text(s.Build)
 }
@@ -53,7 +55,7 @@ func (s *news) write(w *wire.Writer) {
 func readNews(r *wire.Reader) news {
 	return news{
 		moves: moves{Leaving: placement.Set(r.Uint()), Learned: placement.Set(r.Uint()), Bequests: readBequests(r)},
-		Wall:  time.UnixMicro(r.Int()), Lineage: r.Fixed64(), Unwilling: r.Bool(), URL: r.Text(), Build: r.Text(),
+		Wall:  time.UnixMicro(r.Int()), Lineage: r.Fixed64(), Unwilling: r.Bool(), HadDisk: r.Bool(), URL: r.Text(), Build: r.Text(),
 	}
 }
 
@@ -162,7 +164,10 @@ func (n *Node) hearPing(c *contact, message []byte) {
 	}
 	n.hearGossip(gossip)
 	layout := n.layout.Load()
-	self := news{Wall: n.wall(), Lineage: layout.table.Lineage, Unwilling: n.unwilling(), URL: n.config.Self.URL, Build: n.config.Build}
+	self := news{
+		Wall: n.wall(), Lineage: layout.table.Lineage, Unwilling: n.unwilling(), HadDisk: n.hadDisk,
+		URL: n.config.Self.URL, Build: n.config.Build,
+	}
 	n.posting.Lock()
 	pong := n.statuses.Answer(ping)
 	self.moves = n.moves

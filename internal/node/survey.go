@@ -125,11 +125,21 @@ func (n *Node) standsIn() bool {
 // mayFound reports whether a shard has never existed, as far as most nodes of every site know.
 // Two foundings would need two such majorities, and they would have a node in common.
 func (n *Node) mayFound(shard mesh.Shard, layout *layout) bool {
-	if layout.table.Founded.Has(shard) || n.hadDisk || len(n.unmet()) > 0 {
+	if layout.table.Founded.Has(shard) || len(n.unmet()) > 0 || n.anyHadDisk() {
 		return false
 	}
 	s := &n.steward
 	return layout.mine == placement.All || s.scene.Now.Sub(s.claimsAt) >= claimsSettle
+}
+
+// anyHadDisk reports whether some node has set a damaged disk aside: then there was a cluster before.
+func (n *Node) anyHadDisk() bool {
+	for _, c := range n.contacts.all() {
+		if c.latest().HadDisk {
+			return true
+		}
+	}
+	return n.hadDisk
 }
 
 // unmet lists the nodes not yet heard from, at the sites where they are not a minority.
