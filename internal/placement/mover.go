@@ -39,6 +39,12 @@ type Scene struct {
 	Learned Set
 }
 
+// calm reports whether a copy is worth starting. It could not take over before the other
+// sites are sound, and would meanwhile compete with whatever is recovering.
+func (s *Scene) calm(shard mesh.Shard) bool {
+	return s.Now.Sub(s.Settled) >= settleFor && s.Witnesses[shard][0].Sound && s.Witnesses[shard][1].Sound
+}
+
 // Mover decides one node's part in moving shards.
 //
 // A shard survives one bad disk at a time, and a moved replica starts as one.
@@ -68,7 +74,7 @@ func (m *Mover) Step(t *Table, s *Scene) {
 		case planned == m.Self && m.mayTake(host, missed, &s.Witnesses[shard], s):
 			t.Give(m.Site, shard, m.Self)
 		case planned == m.Self && host != "" && missed == 0:
-			if m.Learning.Has(shard) || s.Now.Sub(s.Settled) >= settleFor && (learning|m.Learning).Len() < learnAtOnce {
+			if m.Learning.Has(shard) || s.calm(shard) && (learning|m.Learning).Len() < learnAtOnce {
 				learning = learning.With(shard)
 			}
 		case host == m.Self && s.Learned.Has(shard):

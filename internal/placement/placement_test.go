@@ -123,6 +123,22 @@ func takes(a, b Witness, forced bool) (after time.Duration) {
 	return after - time.Second
 }
 
+// Just after a restart of everything, a node may think itself alone at its site.
+func TestNothingIsCopiedUntilTheOtherSitesAreSound(t *testing.T) {
+	table, mover := &Table{}, &Mover{Self: "v2"}
+	table.Give(0, 0, "v1")
+	scene := &Scene{Now: mesh.Instant(time.Hour), Plan: [mesh.Shards]string{"v2"}}
+	for i := range 2 {
+		if mover.Step(table, scene); mover.Learning != 0 {
+			t.Fatalf("a copy began with %d other sites sound", i)
+		}
+		scene.Witnesses[0][i] = Witness{Asked: 1, Sound: true}
+	}
+	if mover.Step(table, scene); !mover.Learning.Has(0) {
+		t.Error("no copy began")
+	}
+}
+
 func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	const never = 59 * time.Second
 	misses := Witness{Asked: 1, Sound: true, Misses: true}
