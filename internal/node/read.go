@@ -56,7 +56,8 @@ func (n *Node) Read(ctx context.Context, read Read) (Text, error) {
 func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	a, err := n.ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh})
+	// A read that waits holds a client's connection, and makes it dial another; some other site can answer now.
+	a, err := n.ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true})
 	if err != nil {
 		return Text{}, inTime(err)
 	}

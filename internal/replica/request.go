@@ -33,6 +33,7 @@ type Read struct {
 	Doc              string
 	After, At, Since string
 	Fresh            bool
+	Brief            bool // wait for half the usual patience
 }
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.

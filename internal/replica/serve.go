@@ -85,7 +85,11 @@ func (r *Replica) try(c *call) {
 }
 
 func (r *Replica) outOfPatience(c *call) bool {
-	return r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience
+	patience := r.config.Tuning.Patience
+	if read, ok := c.request.(*Read); ok && read.Brief {
+		patience /= 2
+	}
+	return r.clock.Now.Sub(c.arrived) >= patience
 }
 
 // expireLogged gives up on entries that are slow to commit. They stay in the log.
