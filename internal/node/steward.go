@@ -15,7 +15,7 @@ const (
 	// reopenAfter is the first pause after a replica fails. It doubles while failures follow each other.
 	reopenAfter    = 500 * time.Millisecond
 	maxReopenAfter = 8 * time.Second
-	// awaitNeighboursFor is how long readiness waits for shards that this node only forwards to.
+	// awaitNeighboursFor is how long readiness waits for shards that this node only forwards to, if all sites answer.
 	awaitNeighboursFor = 2500 * time.Millisecond
 )
 
@@ -166,12 +166,22 @@ func (n *Node) hasNeighbour() bool {
 func (n *Node) neighbourRecovers(layout *layout) bool {
 	for shard, c := range layout.hosts[n.site] {
 		if c != nil && c.answering(n.now()) {
-			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Live || !status.Open {
+			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Sound && !(status.Live && status.Open) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (n *Node) hearsEverySite() bool {
+	heard, now := mesh.RosterOf(n.site), n.now()
+	for _, c := range n.contacts.all() {
+		if c.answering(now) {
+			heard = heard.With(c.site)
+		}
+	}
+	return heard == mesh.Everyone
 }
 
 // noteReadiness finds the moment when every shard has a host at this site, and those here may answer.
@@ -184,7 +194,7 @@ func (n *Node) noteReadiness(layout *layout) {
 			return
 		}
 	}
-	if n.now().Sub(instantsStart) < awaitNeighboursFor && n.neighbourRecovers(layout) {
+	if n.neighbourRecovers(layout) && (n.now().Sub(instantsStart) < awaitNeighboursFor || !n.hearsEverySite()) {
 		return
 	}
 	n.ready.Store(true)
