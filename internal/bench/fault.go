@@ -163,6 +163,8 @@ func (o outage) comeBack(ctx context.Context) (window, error) {
 	if mended != never {
 		w.from = mended
 		r.figure("caught_up_ms", millis(well-mended))
+	} else { // The wait for an unseen heal would dilute the figures.
+		w.from = max(w.from, well-3*time.Second)
 	}
 	return w, err
 }

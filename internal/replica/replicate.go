@@ -162,7 +162,9 @@ func (r *Replica) trim() {
 func (r *Replica) mayNeed(site mesh.Site, seq uint64) (needers mesh.Roster) {
 	unsynced := uint64(r.config.Tuning.TailBytes >> 11)
 	for s := range r.others().All() {
-		if r.peers[s].Committed[site] < seq+unsynced {
+		p := &r.peers[s]
+		needsSnapshot := !r.hears.Has(s) && p.Held[site]+unsynced < r.logs[site].trimmed
+		if p.Committed[site] < seq+unsynced && !needsSnapshot {
 			needers = needers.With(s)
 		}
 	}

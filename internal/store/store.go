@@ -86,8 +86,8 @@ func (s *Store) options() *pebble.Options {
 		// From this format on, the WAL tells damage in its middle from a torn tail.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   8 << 20,
-		MemTableSize:                4 << 20,
-		MemTableStopWritesThreshold: 8,
+		MemTableSize:                2 << 20,
+		MemTableStopWritesThreshold: 16,
 		// Logs are written once and seldom read: a deep level 0 is better than a stalled commit.
 		L0StopWritesThreshold:      200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },

@@ -104,7 +104,9 @@ func (f *Frozen) encode(hurry bool) []byte {
 	w := append(make(wire.Writer, 0, 256+size+9*int(f.version.Sum()-f.sweep.previous.Sum())), format)
 	f.writeHead(&w)
 	d := drafts.Get().(*draft)
-	defer drafts.Put(d)
+	if len(groups) == 1 { // else it grows to megabytes, and is seldom wanted again soon
+		defer drafts.Put(d)
+	}
 	for i, write := range parts {
 		if i == len(parts)-len(groups) {
 			w.Count(len(groups))

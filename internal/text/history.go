@@ -141,14 +141,16 @@ func (h *history) forget(horizon *view) {
 	for wholly && len(h.retired) > 0 && horizon.vector.Includes(h.retired[0].version) {
 		h.free, h.retired = append(h.free, h.retired[0].child), h.retired[1:]
 	}
-	h.rename()
+	// Every page has room for all the names, so a history that was once much wider would stay large for ever.
+	if 2*len(h.ranks) > 3*len(h.order) {
+		h.repack()
+	}
 }
 
-// rename gives each child its rank as its name, if many names are spare. Every page has
-// room for all of them, so a history that was once much wider would stay large for ever.
-func (h *history) rename() {
+// repack copies the pages, and gives each child its rank as its name.
+func (h *history) repack() {
 	pages := len(h.logs[0].pages) + len(h.logs[1].pages) + len(h.logs[2].pages)
-	if 2*len(h.ranks) <= 3*len(h.order) || pages*len(h.order) > renamedAtOnce {
+	if pages*len(h.order) > repackedAtOnce {
 		return
 	}
 	byRank := func(e ends) ends {
@@ -161,7 +163,7 @@ func (h *history) rename() {
 	for _, log := range h.logs {
 		for i := range log.pages {
 			p := &log.pages[i]
-			p.before = byRank(p.before)
+			p.before, p.events = byRank(p.before), slices.Clone(p.events)
 			for k := range p.events {
 				p.events[k].child = child(h.ranks[p.events[k].child])
 			}
@@ -175,8 +177,8 @@ func (h *history) rename() {
 	*h = renamed
 }
 
-// renamedAtOnce totals take a millisecond or two. A larger history waits until it has shrunk.
-const renamedAtOnce = 1 << 19
+// repackedAtOnce totals take a millisecond or two. A larger history waits until it has shrunk.
+const repackedAtOnce = 1 << 19
 
 // trim drops a log's events up to d, or up to an exception that still counts somewhere.
 func (h *history) trim(l *log, horizon *view, d dot) {

@@ -11,7 +11,7 @@ type sweep struct {
 	next     address
 	behind   dot  // what the leaves from next on call the last settled segment before them
 	ahead    dot  // the same for the first one after them, or never if that is not known
-	repacks  bool // it moves every leaf in memory
+	repacks  bool // it moves every leaf and page in memory
 }
 
 // sweepShare is how much of the window a sweep must free, since it reads the whole document.
@@ -40,7 +40,7 @@ func (d *Doc) Tidy() (more bool) {
 	for work := 0; work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
-			d.history.forget(&p.target)
+			p.trim(&d.history)
 			d.forget(s.done)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
 			return d.worthSweeping()
@@ -98,7 +98,7 @@ func (p *purge) nextLeaf() (work int) {
 	p.sweep.next = p.following(a)
 	if p.sweep.next.block > a.block {
 		b := p.blocks[a.block]
-		b.history.forget(&p.target)
+		p.trim(&b.history)
 		b.summarize()
 		if p.joinBlocks(a.block) {
 			p.sweep.next.block--
@@ -106,4 +106,10 @@ func (p *purge) nextLeaf() (work int) {
 		}
 	}
 	return work + 2
+}
+
+func (p *purge) trim(h *history) {
+	if h.forget(&p.target); p.sweep.repacks {
+		h.repack()
+	}
 }
