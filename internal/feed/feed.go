@@ -67,7 +67,6 @@ type batch struct {
 // Feed is one document's changes at one node.
 type Feed struct {
 	source  Source
-	resets  resets
 	crowded chan struct{} // closed with the first cohort
 
 	mu       sync.RWMutex
@@ -80,6 +79,7 @@ type Feed struct {
 	changed  chan struct{} // closed and replaced with every update
 	front    int           // watchers in no cohort
 	cohorts  []*cohort
+	bridges  map[string]*shared // being made, by where they lead from
 	audience int
 	lastSeen time.Time // when the audience last shrank
 }

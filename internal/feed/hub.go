@@ -7,8 +7,9 @@ import (
 
 // Hub keeps one feed for each document that is being watched at this node.
 type Hub struct {
-	ctx  context.Context
-	open func(doc string) Source
+	ctx   context.Context
+	open  func(doc string) Source
+	turns turns
 
 	mu    sync.Mutex
 	feeds map[string]*Feed
@@ -16,7 +17,7 @@ type Hub struct {
 
 // NewHub returns a hub whose feeds and watchers end with ctx. Open must not block.
 func NewHub(ctx context.Context, open func(doc string) Source) *Hub {
-	return &Hub{ctx: ctx, open: open, feeds: map[string]*Feed{}}
+	return &Hub{ctx: ctx, open: open, turns: make(turns, turnsAtOnce), feeds: map[string]*Feed{}}
 }
 
 // Watch returns a watcher whose first event leads from since, or from nothing, to a
@@ -28,9 +29,15 @@ func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 		f.count(-1)
 		return nil, first.err
 	}
-	w := &Watcher{feed: f, cohort: f.enlist(), statusDue: true, catching: make(chan bridge, 1)}
+	w := &Watcher{feed: f, cohort: f.enlist(), turns: h.turns, statusDue: true}
 	w.life, w.end = context.WithCancel(h.ctx)
-	w.catching <- first
+	if len(first.event) < largeCatchUp {
+		w.catching = make(chan bridge, 1)
+		w.catching <- first
+		return w, nil
+	}
+	w.at.Version = since // for statuses, while it waits its turn
+	w.await(func() bridge { return first })
 	return w, nil
 }
 
@@ -58,7 +65,7 @@ func (h *Hub) join(doc string) *Feed {
 	defer h.mu.Unlock()
 	f := h.feeds[doc]
 	if f == nil {
-		f = &Feed{source: h.open(doc), changed: make(chan struct{}), crowded: make(chan struct{})}
+		f = &Feed{source: h.open(doc), changed: make(chan struct{}), crowded: make(chan struct{}), bridges: map[string]*shared{}}
 		h.feeds[doc] = f
 		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
 	}

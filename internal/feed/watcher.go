@@ -17,6 +17,7 @@ var errStopping = problem.New(problem.Recovering, "this node is stopping: watch 
 type Watcher struct {
 	feed   *Feed
 	cohort *cohort
+	turns  turns
 	life   context.Context
 	end    context.CancelFunc
 
@@ -25,15 +26,17 @@ type Watcher struct {
 	beats     uint64
 	statusDue bool
 	catching  chan bridge // set while a catch-up is being made
+	endTurn   func()      // set while a large one is being written
 	chunks    [][]byte
 	status    []byte
 }
 
 // bridge is the outcome of a catch-up.
 type bridge struct {
-	event []byte
-	to    Mark
-	err   error
+	event   []byte
+	to      Mark
+	err     error
+	endTurn func()
 }
 
 // Next waits for events, and returns them as server-sent events ready to write: reset,
@@ -42,6 +45,10 @@ type bridge struct {
 // It returns within a second, and after an error the stream should end.
 func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 	clear(w.chunks)
+	if w.endTurn != nil {
+		w.endTurn()
+		w.endTurn = nil
+	}
 	for {
 		g := w.feed.look(w.at, w.cohort, w.chunks[:0])
 		if g.beats != w.beats {
@@ -69,7 +76,7 @@ func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 		case <-g.changed:
 		case b := <-w.catching:
 			if w.catching = nil; b.err == nil {
-				if w.at = b.to; len(b.event) > 0 {
+				if w.at, w.endTurn = b.to, b.endTurn; len(b.event) > 0 {
 					return w.only(b.event), nil
 				}
 			}
@@ -93,16 +100,29 @@ func (w *Watcher) only(event []byte) [][]byte {
 	return w.chunks
 }
 
-// startCatchUp works in the background, so that statuses go on while the source is away.
 func (w *Watcher) startCatchUp() {
-	done, since := make(chan bridge, 1), w.at.Version
-	w.catching = done
-	go func() {
+	since := w.at.Version
+	w.await(func() bridge {
 		ctx, cancel := context.WithTimeout(w.life, catchUpWithin)
 		defer cancel()
 		b := w.feed.catchUp(ctx, since)
 		if b.err != nil {
 			time.Sleep(4 * retryAfter)
+		}
+		return b
+	})
+}
+
+// await works in the background, so that statuses go on while the source is away or others have the turns.
+func (w *Watcher) await(catchUp func() bridge) {
+	done, patience := make(chan bridge, 1), longestQueue
+	if w.catching = done; w.at.Version == "" {
+		patience = longestFirstQueue
+	}
+	go func() {
+		b := catchUp()
+		if len(b.event) >= largeCatchUp {
+			b.endTurn = w.turns.take(patience, w.life.Done())
 		}
 		done <- b
 	}()
@@ -115,7 +135,7 @@ func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 		return bridge{err: err}
 	}
 	if since == "" {
-		return f.resets.including(ctx, f, newest)
+		return f.bridge(ctx, "", newest)
 	}
 	if b.to, b.err = f.reach(ctx, newest.Vector); b.err != nil || b.to.Version == since {
 		return b
@@ -123,37 +143,42 @@ func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 	if place, ok := f.recall(since); ok {
 		return bridge{to: place} // The edits themselves say more than their difference.
 	}
-	b.event, b.err = f.source.Bridge(ctx, since, b.to)
-	return b
+	return f.bridge(ctx, since, newest)
 }
 
-// resets makes one reset at a time, and shares it among all who asked while the last was being made.
-type resets struct {
+// shared is the last bridge from one version, for all who asked while it was being made.
+type shared struct {
 	mu      sync.Mutex
 	last    bridge
-	waiting int
+	waiting int // under the feed's lock
 }
 
-func (r *resets) including(ctx context.Context, f *Feed, newest Mark) bridge {
-	f.mu.Lock()
-	r.waiting++
-	f.mu.Unlock()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	b := r.last
-	if b.event == nil || !b.to.Vector.Includes(newest.Vector) {
+// bridge leads from since to a version that includes newest. It makes one from there at a time.
+func (f *Feed) bridge(ctx context.Context, since string, newest Mark) bridge {
+	s := f.share(since, +1)
+	defer f.share(since, -1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := &s.last; b.event == nil || b.err != nil || !b.to.Vector.Includes(newest.Vector) {
 		if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil {
-			b.event, b.err = f.source.Bridge(ctx, "", b.to)
+			b.event, b.err = f.source.Bridge(ctx, since, b.to)
 		}
 	}
+	return s.last
+}
+
+func (f *Feed) share(since string, change int) *shared {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.waiting--; r.waiting > 0 && b.err == nil {
-		r.last = b
-	} else {
-		r.last = bridge{}
+	s := f.bridges[since]
+	if s == nil {
+		s = new(shared)
+		f.bridges[since] = s
 	}
-	return b
+	if s.waiting += change; s.waiting == 0 {
+		delete(f.bridges, since)
+	}
+	return s
 }
 
 func later(a, b time.Time) time.Time {
