@@ -17,8 +17,9 @@ import (
 const (
 	adjustEvery = 250 * time.Millisecond
 	// The room for garbage is about a second's worth, within these bounds, and at least half the live heap.
-	minRoom = 12 << 20
-	maxRoom = 256 << 20
+	minRoom      = 12 << 20
+	maxRoom      = 256 << 20
+	leastPercent = 50
 	// A busy node gets busySeconds' worth, up to busyRoom: each collection is a tenth of a second of late edits.
 	busySeconds = 8
 	busyRoom    = 512 << 20
@@ -48,8 +49,8 @@ func Pace(ctx context.Context) {
 		// An average over two seconds, so that one snapshot does not pass for a load.
 		perSecond = (7*perSecond + (total-allocated)*uint64(time.Second/adjustEvery)) / 8
 		allocated = total
-		// A change stops the world for a moment, so small ones are not made.
-		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set {
+		// A change stops the world for a moment, so small ones are not made, but for the last step down.
+		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
 			set = want
 			debug.SetGCPercent(set)
 		}
@@ -61,5 +62,5 @@ func percent(live, perSecond uint64) int {
 	if busy.Load() {
 		room = min(busySeconds*room, busyRoom)
 	}
-	return int(min(max(100*room/max(live, 1), 50), 800))
+	return int(min(max(100*room/max(live, 1), leastPercent), 800))
 }
