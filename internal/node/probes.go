@@ -32,13 +32,16 @@ type moves struct {
 // news is what a node says of itself in every pong.
 type news struct {
 	moves
-	Wall      time.Time
-	Lineage   uint64
-	Unwilling bool // it is draining, or its disk fails
-	HadDisk   bool // one that it set aside as damaged
-	URL       string
-	Build     string
+	Wall     time.Time
+	Lineage  uint64
+	Draining bool
+	Failing  bool // a write to its disk has failed lately
+	HadDisk  bool // one that it set aside as damaged
+	URL      string
+	Build    string
 }
+
+func (s news) unwilling() bool { return s.Draining || s.Failing }
 
 func (s *news) write(w *wire.Writer) {
 	w.Uint(uint64(s.Leaving))
@@ -46,7 +49,8 @@ func (s *news) write(w *wire.Writer) {
 	s.Bequests.write(w)
 	w.Int(s.Wall.UnixMicro())
 	w.Fixed64(s.Lineage)
-	w.Bool(s.Unwilling)
+	w.Bool(s.Draining)
+	w.Bool(s.Failing)
 	w.Bool(s.HadDisk)
 	w.Text(s.URL)
 	w.Text(s.Build)
@@ -55,7 +59,8 @@ func (s *news) write(w *wire.Writer) {
 func readNews(r *wire.Reader) news {
 	return news{
 		moves: moves{Leaving: placement.Set(r.Uint()), Learned: placement.Set(r.Uint()), Bequests: readBequests(r)},
-		Wall:  time.UnixMicro(r.Int()), Lineage: r.Fixed64(), Unwilling: r.Bool(), HadDisk: r.Bool(), URL: r.Text(), Build: r.Text(),
+		Wall:  time.UnixMicro(r.Int()), Lineage: r.Fixed64(), Draining: r.Bool(), Failing: r.Bool(), HadDisk: r.Bool(),
+		URL: r.Text(), Build: r.Text(),
 	}
 }
 
@@ -165,7 +170,7 @@ func (n *Node) hearPing(c *contact, message []byte) {
 	n.hearGossip(gossip)
 	layout := n.layout.Load()
 	self := news{
-		Wall: n.wall(), Lineage: layout.table.Lineage, Unwilling: n.unwilling(), HadDisk: n.hadDisk,
+		Wall: n.wall(), Lineage: layout.table.Lineage, Draining: n.draining.Load(), Failing: n.failing(), HadDisk: n.hadDisk,
 		URL: n.config.Self.URL, Build: n.config.Build,
 	}
 	n.posting.Lock()

@@ -115,7 +115,7 @@ func (n *Node) describeNodes(layout *layout) []NodeStatus {
 		news := c.latest()
 		node := NodeStatus{
 			Site: n.sites[c.site], Node: c.name, URL: news.URL, Build: news.Build,
-			Up: link.Reachable && c.answering(now), Relayed: link.Via != "", Draining: news.Unwilling,
+			Up: link.Reachable && c.answering(now), Relayed: link.Via != "", Draining: news.unwilling(),
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.hostedBy(c).Len(),
 		}
 		if link.Err != nil {

@@ -84,14 +84,14 @@ func (n *Node) postMoves() {
 	s.mover.Announced(n.now())
 }
 
-func (n *Node) unwilling() bool {
-	return n.draining.Load() || n.now().Sub(mesh.Instant(n.steward.failedAt.Load())) < shunFor
-}
+func (n *Node) failing() bool { return n.now().Sub(mesh.Instant(n.steward.failedAt.Load())) < shunFor }
+
+func (n *Node) unwilling() bool { return n.draining.Load() || n.failing() }
 
 func (n *Node) willingOf(alive []string) []string {
 	return slices.DeleteFunc(slices.Clone(alive), func(name string) bool {
 		if c := n.mate(name); c != nil {
-			return !c.met() || c.latest().Unwilling
+			return !c.met() || c.latest().unwilling()
 		}
 		return n.unwilling()
 	})
@@ -168,7 +168,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 	for site := range mesh.Everyone.Without(n.site).All() {
 		if status, word, ok := n.statusAt(layout.hosts[site][shard], shard); ok {
 			others[i] = placement.Witness{
-				Asked: word.asked, Sound: status.Sound,
+				Asked: word.asked, Sound: status.Sound && !word.failing,
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
 			}
 		}
@@ -181,6 +181,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 type word struct {
 	asked   mesh.Instant
 	leaving bool
+	failing bool // so the replica may stop before a new one has met it
 }
 
 // statusAt is the status of another node's replica, if that node has given it lately.
@@ -191,5 +192,5 @@ func (n *Node) statusAt(c *contact, shard mesh.Shard) (replica.Status, word, boo
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status, runs := c.tracker.Status(shard)
-	return status, word{c.tracker.Sent(), c.news.Leaving.Has(shard)}, runs && n.now().Sub(c.tracker.Sent()) < 2*silentAfter
+	return status, word{c.tracker.Sent(), c.news.Leaving.Has(shard), c.news.Failing}, runs && n.now().Sub(c.tracker.Sent()) < 2*silentAfter
 }
