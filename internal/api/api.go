@@ -69,8 +69,8 @@ type Options struct {
 	Origins []string
 }
 
-// answerWithin leaves half a second of the contract's five for the way back.
-const answerWithin = 4500 * time.Millisecond
+// answerWithin leaves a second of the contract's five for connecting, and for the way back.
+const answerWithin = 4 * time.Second
 
 type server struct {
 	Options

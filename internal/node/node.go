@@ -1,7 +1,7 @@
 // Package node runs one process of a cluster: it hosts replicas, gives them
 // their disk, links and clocks, and takes any request to the replica that can answer it.
 //
-// Every method is safe for concurrent use and returns within about four seconds.
+// Every method is safe for concurrent use and returns within about three and a half seconds.
 // Every error is a *problem.Error, or the context's own.
 package node
 

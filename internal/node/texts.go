@@ -17,7 +17,7 @@ const (
 	// smallText is as many code points as can be rendered without taking turns.
 	smallText  = 64 << 10
 	keepText   = 2 * time.Second
-	readWithin = 3900 * time.Millisecond
+	readWithin = 3400 * time.Millisecond
 )
 
 // renderers keeps large reads to a quarter of the cores, and leaves the rest to edits.

@@ -38,7 +38,7 @@ type Tuning struct {
 
 // Standard is the tuning of every real node.
 var Standard = Tuning{
-	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3500 * time.Millisecond,
+	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3 * time.Second,
 	Beat: 5 * time.Millisecond, PushGap: 1 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,

@@ -13,7 +13,7 @@ import (
 )
 
 // Within is the longest that a call waits.
-const Within = 4 * time.Second
+const Within = 3500 * time.Millisecond
 
 // maxCalls bounds the calls under way, each way.
 const maxCalls = 1 << 15

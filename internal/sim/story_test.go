@@ -118,6 +118,7 @@ func (s *story) named(name string) *process {
 
 func storySetup(c command) Setup {
 	t := replica.Standard
+	t.Patience = 3500 * time.Millisecond // The stories hold messages back for nearly that long.
 	t.DropAfter, t.WindowTime = c.duration("drop-after", t.DropAfter), c.duration("window", t.WindowTime)
 	t.WindowEdits, t.MarkEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
 	if slices.Contains(c.words, "forgetful") {
