@@ -2,6 +2,8 @@
 // batches that are written whole or not at all.
 package kv
 
+import "io"
+
 // Reader reads what has been committed.
 type Reader interface {
 	// Get returns nil if the key is absent. The caller may keep the value.
@@ -39,14 +41,21 @@ const (
 type Op struct {
 	Verb       Verb
 	Key, Value []byte
+	// Write stands for the Value of a Set, if that is too large to hold. Commit calls it once at most.
+	Write func(io.Writer) error
 }
 
 // Batch is applied in order, and atomically.
 type Batch []Op
 
-func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, value}) }
-func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value}) }
-func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to}) }
+func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, value, nil}) }
+func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value, nil}) }
+func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to, nil}) }
+
+// Stream is Set for a value that is made as it is written.
+func (b *Batch) Stream(key []byte, write func(io.Writer) error) {
+	*b = append(*b, Op{Set, key, nil, write})
+}
 
 // After returns the first key beyond all those that begin with prefix,
 // which must hold a byte below 0xff.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"io"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -28,34 +29,27 @@ func (r *Replica) checkpoint(tick bool) {
 	var batch kv.Batch
 	batch.Set(r.keys.of(tableState), encode(r.state.write))
 	r.dropRecords(&batch)
-	docs, texts := r.docs.dirty, make([]*text.Frozen, len(r.docs.dirty))
+	docs, images := r.docs.dirty, make([]image, len(r.docs.dirty))
 	for i, d := range docs {
 		batch.Set(r.keys.named(tableDocs, d.name), encode(func(w *wire.Writer) { d.writeRow(w, r.clock.Now) }))
-		d.dirty, d.saving, texts[i] = false, true, d.text.Freeze()
+		d.dirty, d.saving = false, true
+		images[i] = image{text: d.text.Freeze(), streamed: len(r.orders) == 0 && d.text.Size() > r.config.Tuning.CheckpointBytes/4}
 	}
 	r.docs.dirty = nil
 
-	encodeText := (*text.Frozen).Encode
-	if len(r.orders) > 0 {
-		encodeText = (*text.Frozen).EncodeQuickly
-	}
 	disk, keys, applied, fill := r.config.Disk, r.keys, r.state.applied, r.takeOrders()
 	job := func() Result {
-		size := 0
 		for i, d := range docs {
-			image := encodeText(texts[i])
-			texts[i].Release()
-			texts[i] = nil // Its leaves may go while the disk is written.
-			batch.Set(keys.named(tableTexts, d.name), image)
-			size += len(image)
+			images[i].addTo(&batch, keys.named(tableTexts, d.name))
 		}
 		if err := disk.Commit(batch); err != nil {
 			return Result{err: err}
 		}
 		deliver, err := fill()
 		return Result{err, func() {
-			for _, d := range docs {
-				d.saving = false
+			size := 0
+			for i, d := range docs {
+				d.saving, size = false, size+images[i].size
 			}
 			r.checkpointed, r.checkpointBusy, r.counters.LastCheckpointBytes = applied, false, size
 			r.counters.Checkpoints++
@@ -64,6 +58,33 @@ func (r *Replica) checkpoint(tick bool) {
 	}
 	// A checkpoint that got ahead of its epoch's record would sit beside another epoch's log.
 	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })
+}
+
+// image is a text on its way to the disk. A large one is streamed, unless a site is waiting for it.
+type image struct {
+	text     *text.Frozen
+	streamed bool
+	size     int
+}
+
+func (m *image) addTo(batch *kv.Batch, key []byte) {
+	if !m.streamed {
+		data := m.text.Encode()
+		batch.Set(key, data)
+		m.done(len(data))
+		return
+	}
+	batch.Stream(key, func(w io.Writer) error {
+		size, err := m.text.WriteTo(w)
+		m.done(int(size))
+		return err
+	})
+}
+
+// done lets the leaves go while the disk is written.
+func (m *image) done(size int) {
+	m.text.Release()
+	m.text, m.size = nil, size
 }
 
 // dropRecords deletes the log up to the last record that left nothing in it but stable entries.

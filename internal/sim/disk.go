@@ -43,7 +43,11 @@ func (d *disk) Commit(batch kv.Batch) error {
 	for _, op := range batch {
 		switch op.Verb {
 		case kv.Set:
-			d.rows[string(op.Key)] = op.Value
+			value := bytes.NewBuffer(op.Value)
+			if op.Write != nil {
+				op.Write(value)
+			}
+			d.rows[string(op.Key)] = value.Bytes()
 		case kv.Append:
 			d.rows[string(op.Key)] = slices.Concat(d.rows[string(op.Key)], op.Value)
 		case kv.DeleteRange:

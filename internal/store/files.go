@@ -35,6 +35,12 @@ type fileRef struct {
 	sum  uint32
 }
 
+// Write takes account of more of the file's content.
+func (r *fileRef) Write(b []byte) (int, error) {
+	r.size, r.sum = r.size+uint64(len(b)), crc32.Update(r.sum, castagnoli, b)
+	return len(b), nil
+}
+
 // claim says that a key referred to a file when it was committed. No other key ever does.
 type claim struct {
 	key string
@@ -90,14 +96,13 @@ func (f *files) load(db *pebble.DB) error {
 // writeLarge makes a batch's large values durable, and returns their files by the op's index.
 func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 	for i, op := range batch {
-		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue {
+		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue && op.Write == nil {
 			continue
 		}
 		if refs == nil {
 			refs = map[int]fileRef{}
 		}
-		refs[i] = fileRef{fileID(rand.Uint64() | 1), uint64(len(op.Value)), crc32.Checksum(op.Value, castagnoli)}
-		if err = writeFile(f.fs, f.path(refs[i].id), bytes.NewReader(op.Value)); err != nil {
+		if refs[i], err = f.write(op); err != nil {
 			break
 		}
 	}
@@ -110,6 +115,19 @@ func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 		}
 	}
 	return refs, err
+}
+
+func (f *files) write(op kv.Op) (fileRef, error) {
+	var content io.Reader = bytes.NewReader(op.Value)
+	if op.Write != nil {
+		r, w := io.Pipe()
+		defer r.Close()
+		go func() { w.CloseWithError(op.Write(w)) }()
+		content = r
+	}
+	ref := fileRef{id: fileID(rand.Uint64() | 1)}
+	err := writeFile(f.fs, f.path(ref.id), io.TeeReader(content, &ref))
+	return ref, err
 }
 
 // read appends a file's content to dst.

@@ -74,7 +74,7 @@ func measure(b *testing.B, l load, edits []*Edit) {
 	var encoded []byte
 	b.ReportMetric(fastest(func() { f = d.Freeze() }), "freeze-ms")
 	b.ReportMetric(fastest(func() { f.Text(f.Version(), 0, 1<<30) }), "read-ms")
-	b.ReportMetric(fastest(func() { encoded = f.EncodeQuickly() }), "encode-ms")
+	b.ReportMetric(fastest(func() { encoded = f.Encode() }), "encode-ms")
 	b.ReportMetric(fastest(func() { must(Decode(encoded)) }), "decode-ms")
 	b.ReportMetric(float64(len(encoded))/1e6, "encoded-MB")
 	b.ReportMetric(float64(d.Size())/1e6, "guessed-MB")

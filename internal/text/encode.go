@@ -1,8 +1,11 @@
 package text
 
 import (
+	"bytes"
 	"hash/crc32"
+	"io"
 	"slices"
+	"sync/atomic"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -76,55 +79,78 @@ const (
 	codeRecent
 )
 
-// Encode returns the whole document, with every usable version, for Decode. Unless the
-// document is huge it uses one core and one draft, and so is little felt by the edits beside it.
-func (f *Frozen) Encode() []byte { return f.encode(false) }
+// Encode returns the whole document, with every usable version, for Decode. It uses several cores.
+func (f *Frozen) Encode() []byte {
+	parts, leaves := f.parts()
+	image := bytes.NewBuffer(make([]byte, 0, 256+writeAhead(parts)))
+	f.write(image, parts, leaves) // which cannot fail
+	return image.Bytes()
+}
 
-// EncodeQuickly is Encode on several cores, for when someone is waiting.
-func (f *Frozen) EncodeQuickly() []byte { return f.encode(true) }
+// WriteTo writes what Encode returns. Unless the document is huge it uses one
+// core and holds one part at a time, and so is little felt by the edits beside it.
+func (f *Frozen) WriteTo(out io.Writer) (int64, error) {
+	parts, leaves := f.parts()
+	if len(parts) > manyParts {
+		writeAhead(parts)
+	}
+	return f.write(out, parts, leaves)
+}
 
 // A writing writes one part. The result holds until the draft's next use.
 type writing func(*draft) []byte
 
-func (f *Frozen) encode(hurry bool) []byte {
-	parts := []writing{f.encodeNames}
+// parts also says how many of them, at the end, are of leaves.
+func (f *Frozen) parts() (parts []writing, ofLeaves int) {
+	parts = []writing{f.encodeNames}
 	for site := range mesh.Everyone.All() {
 		for n := f.sweep.previous[site]; n < f.version[site]; n += recordsInPart {
 			parts = append(parts, func(d *draft) []byte { return f.encodeRecords(d, site, n, min(n+recordsInPart, f.version[site])) })
 		}
 	}
-	groups, size := f.leafGroups()
+	groups := f.leafGroups()
 	for _, leaves := range groups {
 		parts = append(parts, func(d *draft) []byte { return f.encodeLeaves(d, leaves) })
 	}
-	if hurry || len(parts) > manyParts {
-		writeAhead(parts)
-	}
-
-	w := append(make(wire.Writer, 0, 256+size+9*int(f.version.Sum()-f.sweep.previous.Sum())), format)
-	f.writeHead(&w)
-	d := drafts.Get().(*draft)
-	if len(groups) == 1 { // else it grows to megabytes, and is seldom wanted again soon
-		defer drafts.Put(d)
-	}
-	for i, write := range parts {
-		if i == len(parts)-len(groups) {
-			w.Count(len(groups))
-		}
-		w.Bytes(write(d))
-	}
-	w.Fixed32(crc32.Checksum(w, castagnoli))
-	return w
+	return parts, len(groups)
 }
 
-// writeAhead does the writings in parallel, and leaves each returning its result.
-func writeAhead(parts []writing) {
+func (f *Frozen) write(out io.Writer, parts []writing, ofLeaves int) (size int64, err error) {
+	var sum uint32
+	put := func(b []byte) {
+		if size, sum = size+int64(len(b)), crc32.Update(sum, castagnoli, b); err == nil {
+			_, err = out.Write(b)
+		}
+	}
+	var d draft // not from the pool, where its megabytes would linger
+	w := wire.Writer{format}
+	f.writeHead(&w)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if i == len(parts)-ofLeaves {
+			w.Count(ofLeaves)
+		}
+		part := parts[i](&d)
+		w.Count(len(part))
+		put(w)
+		put(part)
+		w, parts[i] = w[:0], nil
+	}
+	w.Fixed32(sum)
+	put(w)
+	return size, err
+}
+
+// writeAhead does the writings in parallel, and leaves each returning its result. It says how much room they need.
+func writeAhead(parts []writing) int {
+	var size atomic.Int64
 	inParallel(len(parts), func(i int) {
 		d := drafts.Get().(*draft)
 		defer drafts.Put(d)
 		written := slices.Clone(parts[i](d))
 		parts[i] = func(*draft) []byte { return written }
+		size.Add(int64(len(written) + 8))
 	})
+	return int(size.Load())
 }
 
 func (f *Frozen) writeHead(w *wire.Writer) {
@@ -139,8 +165,7 @@ func (f *Frozen) writeHead(w *wire.Writer) {
 	w.Uint(uint64(f.sweep.behind))
 }
 
-// leafGroups also guesses how many bytes they will take, if they are prose.
-func (f *Frozen) leafGroups() (groups [][]*leaf, encoded int) {
+func (f *Frozen) leafGroups() (groups [][]*leaf) {
 	size := bytesInPart
 	for l := range f.leaves() {
 		if size >= bytesInPart {
@@ -148,9 +173,8 @@ func (f *Frozen) leafGroups() (groups [][]*leaf, encoded int) {
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], l)
 		size += len(l.data) + len(l.segments)
-		encoded += len(l.data)/3 + 5*len(l.segments)/2
 	}
-	return groups, encoded
+	return groups
 }
 
 func (f *Frozen) encodeNames(d *draft) []byte {

@@ -273,7 +273,8 @@ func (w *world) read(s mesh.Site) {
 	brief := d.Freeze()
 	w.readers.Go(func() {
 		defer brief.Release()
-		if !bytes.Equal(brief.EncodeQuickly(), encoded) {
+		var written bytes.Buffer
+		if n, err := brief.WriteTo(&written); err != nil || int(n) != len(encoded) || !bytes.Equal(written.Bytes(), encoded) {
 			w.Error("a Frozen changed before its release")
 		}
 	})
