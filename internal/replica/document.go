@@ -100,6 +100,9 @@ func (r *Replica) evict() {
 		return
 	}
 	r.docs.swept = r.now()
+	// These are reused, and would stay as large as the worst burst made them.
+	r.inputs, r.submitted, r.docs.acks = slices.Clone(r.inputs), slices.Clone(r.submitted), slices.Clone(r.docs.acks)
+	r.out.Answers = slices.Clone(r.out.Answers)
 	r.docs.loaded = slices.DeleteFunc(r.docs.loaded, func(d *document) bool {
 		if r.since(d.used) < idle || d.saving || d.promising() {
 			return false
