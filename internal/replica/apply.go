@@ -83,6 +83,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 		if r.touch(d); e.kind == kindHorizon {
 			d.applyPromise(site, e.edit.Base, r.state.roster)
 		} else {
+			r.lookAhead(d, e, site, seq)
 			r.applyEdit(d, e)
 		}
 	}

@@ -36,6 +36,8 @@ type documents struct {
 	changed []*document
 	acks    []pendingAck
 	swept   moment
+
+	lookahead *text.Lookahead // made when first needed
 }
 
 // doc returns a document, from the disk if need be, or nil if it is not known here.

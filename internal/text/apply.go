@@ -27,11 +27,13 @@ type overfull struct {
 // The document must have applied everything in the edit's Base and Seen.
 func (d *Doc) Apply(e *Edit) Change {
 	d.generations.reclaim()
+	d.takeSurveys(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
 	d.records[e.Site].push(record{}, &d.generations)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
+	m.rivals = d.rivals[:0]
 	for rest := e.Patches; len(rest) > 0; {
 		var p Patch
 		p, rest = firstPatch(rest)
@@ -43,6 +45,9 @@ func (d *Doc) Apply(e *Edit) Change {
 	}
 	m.split()
 	m.markOverlaps()
+	if cap(m.rivals) <= 64 {
+		d.rivals = m.rivals
+	}
 	return m.change
 }
 
@@ -179,15 +184,33 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 func (m *merge) delete(c cursor, from, to int) {
 	from += m.deleteInLeaf(&c, to-from)
 	for from < to {
-		if shown := m.nextShown(&c, &m.base); shown > 0 {
-			rest := c // Only the leaf's share is asked for, so that the scan ends with its last.
-			from += m.deleteInLeaf(&rest, min(shown, to-from))
-			c.newest += m.leafAt(c.address).newest
+		if shares := m.shares(c, &m.base, to-from, make([]share, 0, 24)); len(shares) > 0 {
+			from += m.deleteShares(shares)
+			c = shares[len(shares)-1].cursor
+			c.newest = m.startOf(c.address).newest + m.leafAt(c.address).newest
 		} else {
 			c, _ = m.locate(&m.base, from)
 			from += m.deleteInLeaf(&c, to-from)
 		}
 	}
+}
+
+// deleteShares keeps a few leaves on their way from memory. In a busy clause,
+// the letters of an old base have been driven apart into a leaf each.
+func (m *merge) deleteShares(shares []share) (done int) {
+	const ahead = 3
+	growth := m.growth
+	for i := -ahead; i < len(shares); i++ {
+		if i+ahead < len(shares) {
+			m.leafAt(shares[i+ahead].address).prefetch()
+		}
+		if i >= 0 {
+			c := shares[i].cursor
+			c.newest += m.growth - growth
+			done += m.deleteInLeaf(&c, shares[i].length)
+		}
+	}
+	return done
 }
 
 // deleteInLeaf deletes up to count code points of the base text, and returns how many.
@@ -216,8 +239,12 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 		}
 		if k := len(m.rivals); k == 0 || m.rivals[k-1] != l.dots[s.del] {
 			m.rivals = append(m.rivals, l.dots[s.del])
+			m.prefetchRecord(l.dots[s.del])
 		}
 		// If this site had seen another deletion, no version has this one without it.
+		if m.seen.has(l.dots[s.del]) {
+			continue
+		}
 		if earlier := l.dots.deletions(s, body); !m.seen.hasAny(earlier) {
 			l = m.cut(c, n)
 			l.redelete(c.place, m.dot)

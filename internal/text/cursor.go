@@ -22,9 +22,10 @@ func (c *cursor) step(l *leaf) {
 // passHidden moves c over the segments of its leaf l that plainly have no text at v.
 func (c *cursor) passHidden(l *leaf, v *view) {
 	i, offset, newest := c.segment, c.offset, c.newest
-	for ; i < len(l.segments); i++ {
-		s := &l.segments[i]
-		if l.dots.plainLength(v, s)|int(s.bits&copied) != 0 {
+	segments, dots := l.segments, l.dots
+	for ; i < len(segments); i++ {
+		s := &segments[i]
+		if s.is(copied) || v.has(dots[s.ins]) && dots.plainLength(v, s) != 0 {
 			break
 		}
 		offset, newest = offset+int(s.size), newest+s.newest()
@@ -71,18 +72,25 @@ func (d *Doc) nextLeaf(c *cursor) bool {
 	return true
 }
 
-// nextShown moves c from the end of its leaf to the start of the next in its block
-// that has text at v, and returns how much, or 0 if none has. It reads none of the leaves between.
-func (d *Doc) nextShown(c *cursor, v *view) int {
-	h := &d.blocks[c.block].history
-	s := d.part.take(h, v)
-	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(h.order); c.leaf++ {
-		if n := s.lengthOf(c.leaf); n > 0 {
-			return n
+// share is what one leaf has of a range of text, from the leaf's start.
+type share struct {
+	cursor
+	length int
+}
+
+// shares lists, as far as there is room, the leaves that hold the next count code points of the text
+// at v. It starts from c, at the end of a leaf, and stops at the end of its block. It reads none of them.
+func (d *Doc) shares(c cursor, v *view, count int, room []share) []share {
+	b := d.blocks[c.block]
+	s := d.part.take(&b.history, v)
+	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(b.leaves) && count > 0 && len(room) < cap(room); c.leaf++ {
+		if n := min(count, s.lengthOf(c.leaf)); n > 0 {
+			room, count = append(room, share{c, n}), count-n
+			prefetchAt(b.leaves[c.leaf])
 		}
-		c.newest += int(h.newest[c.leaf])
+		c.newest += int(b.history.newest[c.leaf])
 	}
-	return 0
+	return room
 }
 
 // skip moves c, from the start of a leaf, over the blocks and leaves that are

@@ -31,16 +31,11 @@ func snug[T any](s []T) []T {
 // seldom in the cache, and would otherwise wait for their lines one after another.
 func prefetch[T any](s []T) {
 	if len(s) > 0 {
-		touch(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), min(4096, len(s)*int(unsafe.Sizeof(s[0])))))
+		fetch(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), min(4096, len(s)*int(unsafe.Sizeof(s[0])))))
 	}
 }
 
-// touch reads a byte of each cache line. Inlined, it would be optimized away.
-//
-//go:noinline
-func touch(b []byte) (sum byte) {
-	for i := 0; i < len(b); i += 64 {
-		sum += b[i]
-	}
-	return sum + b[len(b)-1]
+// prefetchAt is prefetch for one item.
+func prefetchAt[T any](item *T) {
+	fetch(unsafe.Slice((*byte)(unsafe.Pointer(item)), unsafe.Sizeof(*item)))
 }

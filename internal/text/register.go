@@ -36,6 +36,8 @@ type copySet struct {
 
 func (r *register) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
 
+func (r *register) prefetchRecord(d dot) { prefetchAt(r.records[d.site()].at(uint32(d >> 2))) }
+
 func (r *register) setRecord(d dot, rec record, g *generations) {
 	r.records[d.site()].set(uint32(d>>2), rec, g)
 }

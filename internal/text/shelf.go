@@ -19,9 +19,12 @@ type shelfPage[T any] struct {
 
 func (s *shelf[T]) end() uint32 { return (s.first + uint32(s.count)) & dotMask }
 
-func (s *shelf[T]) get(i uint32) T {
+func (s *shelf[T]) get(i uint32) T { return *s.at(i) }
+
+// at is only for reading.
+func (s *shelf[T]) at(i uint32) *T {
 	i = (i - s.first) & dotMask
-	return s.pages[i/shelfPageSize].items[i%shelfPageSize]
+	return &s.pages[i/shelfPageSize].items[i%shelfPageSize]
 }
 
 func (s *shelf[T]) set(i uint32, item T, g *generations) {

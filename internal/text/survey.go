@@ -12,37 +12,55 @@ type survey struct {
 	totals   [mesh.Sites]ends
 	replayed []int32 // by rank, and not cumulative
 	length   int
+
+	pages     [mesh.Sites]int // that hold the version
+	stretches [mesh.Sites]stretch
+	aim, near int // a code point, and about the rank of its child
 }
 
-// take makes s a survey of h at v, unless it is one.
+// take makes s a survey of h at v, unless it is one. Each step asks
+// for the memory that the next will read, so a Lookahead takes them apart.
 func (s *survey) take(h *history, v *view) *survey {
-	if s.of == h && s.revision == h.revision && s.at == v.vector {
-		return s
+	if s.of != h || s.revision != h.revision || s.at != v.vector {
+		s.findPages(h, v)
+		s.findStretches(v)
+		s.finish(v)
 	}
-	s.of, s.revision, s.at = h, h.revision, v.vector
+	return s
+}
 
-	// Each step is taken for all three logs before the next, so that they wait for memory together.
-	var found [mesh.Sites]int
+func (s *survey) findPages(h *history, v *view) {
+	s.of, s.revision, s.at, s.aim, s.near = h, h.revision, v.vector, 0, 0
 	for site := range h.logs {
 		log := &h.logs[site]
-		found[site] = log.find(v.last[site])
-		prefetch(log.pages[found[site]:min(found[site]+2, len(log.pages))])
+		s.pages[site] = log.find(v.last[site])
+		prefetch(log.pages[s.pages[site]:min(s.pages[site]+2, len(log.pages))])
 	}
-	var stretches [mesh.Sites]stretch
-	for site := range h.logs {
-		if s.totals[site] = h.zeros; len(h.logs[site].pages) > 0 {
-			stretches[site], s.totals[site] = nearerEnd(h.logs[site].pages[found[site]:], v.last[site])
+}
+
+func (s *survey) findStretches(v *view) {
+	for site := range s.of.logs {
+		s.stretches[site], s.totals[site] = stretch{}, s.of.zeros
+		if pages := s.of.logs[site].pages; len(pages) > 0 {
+			s.stretches[site], s.totals[site] = nearerEnd(pages[s.pages[site]:], v.last[site])
+			prefetchAt(&s.totals[site][s.of.order[len(s.of.order)-1]])
+			if i := s.pages[site]; i > 0 && !v.vector.Includes(pages[i].upTo) {
+				prefetchAt(&pages[i-1])
+			}
 		}
 	}
+}
+
+func (s *survey) finish(v *view) {
+	h := s.of
 	s.replayed = append(s.replayed[:0], make([]int32, len(h.order))...)
 	s.length = s.roughEnd(len(h.order) - 1)
 	for site := range h.logs {
 		if pages := h.logs[site].pages; len(pages) > 0 {
-			s.replay(stretches[site], v.last[site])
-			s.replayExceptions(pages[:found[site]+1], v)
+			s.replay(s.stretches[site], v.last[site])
+			s.replayExceptions(pages[:s.pages[site]+1], v)
 		}
 	}
-	return s
 }
 
 // stretch is a page's events, and the end from which to replay them.
@@ -115,12 +133,10 @@ func (s *survey) lengthOf(rank int) int {
 // seek finds the child that holds code point k, and k's index in it.
 // It strides to about the right place, and then walks.
 func (s *survey) seek(k int) (rank, rest int) {
-	for _, stride := range [...]int{64, 8} {
-		for rank+stride < len(s.replayed) && s.roughEnd(rank+stride-1) <= k {
-			rank += stride
-		}
+	if k != s.aim {
+		s.stride(k)
 	}
-	if rank > 0 {
+	if rank = s.near; rank > 0 {
 		k -= s.roughEnd(rank-1) + total(s.replayed[:rank])
 	}
 	for ; k < 0; k += s.lengthOf(rank) {
@@ -134,6 +150,21 @@ func (s *survey) seek(k int) (rank, rest int) {
 		k -= n
 	}
 	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
+}
+
+func (s *survey) stride(k int) {
+	s.aim, s.near = k, 0
+	for _, stride := range [...]int{64, 8} {
+		for s.near+stride < len(s.replayed) && s.roughEnd(s.near+stride-1) <= k {
+			s.near += stride
+		}
+	}
+}
+
+// bisect is one step of the other way to aim, within the n ranks from near on. It reads
+// less than stride, and has no branch, so that the steps of several surveys overlap.
+func (s *survey) bisect(n int) {
+	s.near += n / 2 &^ ((s.aim - s.roughEnd(s.near+n/2-1)) >> 31)
 }
 
 func total(s []int32) int {
