@@ -29,6 +29,7 @@ type Answer struct {
 type call struct {
 	request replica.Request
 	tap     *Tap // to attach at the very version answered
+	index   int  // in its host's calls
 	answer  Answer
 	done    chan struct{}
 	timer   *time.Timer
@@ -40,6 +41,9 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
+	if _, edit := request.(*replica.Edit); edit && h.swamped.Load() {
+		return Answer{}, errBusy // Clients that retry at once must not take the time that would end the backlog.
+	}
 	if !h.ration.admits(request, time.Now) {
 		return Answer{}, errRationed
 	}
@@ -80,14 +84,41 @@ func (c *call) refuse(why *problem.Error) {
 	c.done <- struct{}{}
 }
 
-func (h *Host) answer(a *replica.Answer, freshAt mesh.Instant) {
-	c := a.Tag.(*call)
-	delete(h.calls, c)
-	if c.tap != nil && a.Err == nil {
-		h.attach(c.tap, a)
+// manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
+const manyAnswers = 8
+
+func (h *Host) answer(answers []replica.Answer, freshAt mesh.Instant) {
+	var later []*call
+	if len(answers) >= manyAnswers {
+		later = make([]*call, 0, len(answers))
 	}
-	c.answer = Answer{*a, freshAt}
-	c.done <- struct{}{}
+	for i := range answers {
+		a := &answers[i]
+		c := a.Tag.(*call)
+		if h.forget(c); c.tap != nil && a.Err == nil {
+			h.attach(c.tap, a)
+		}
+		if c.answer = (Answer{*a, freshAt}); later != nil {
+			later = append(later, c)
+		} else {
+			c.done <- struct{}{}
+		}
+	}
+	if later != nil {
+		go wake(later)
+	}
+}
+
+func wake(calls []*call) {
+	for _, c := range calls {
+		c.done <- struct{}{}
+	}
+}
+
+func (h *Host) forget(c *call) {
+	last := len(h.calls) - 1
+	h.calls[last].index, h.calls[c.index] = c.index, h.calls[last]
+	h.calls[last], h.calls = nil, h.calls[:last]
 }
 
 // Inspect returns what look finds, on the replica's goroutine.

@@ -54,6 +54,7 @@ type Host struct {
 	done      chan struct{}
 	freshAt   atomic.Int64
 	condition atomic.Pointer[replica.Condition]
+	swamped   atomic.Bool
 	ration    ration
 
 	mu                  sync.Mutex
@@ -65,7 +66,7 @@ type Host struct {
 	replica     *replica.Replica
 	writer      *writer
 	background  sync.WaitGroup
-	calls       map[*call]struct{}
+	calls       []*call // that the replica has
 	taps        map[string]*Tap
 	status      replica.Status
 	describedAt mesh.Instant
@@ -76,7 +77,7 @@ type Host struct {
 func Start(open func() (*replica.Replica, error), around Surroundings) *Host {
 	h := &Host{
 		around: around, wake: make(chan struct{}, 1), done: make(chan struct{}),
-		calls: map[*call]struct{}{}, taps: map[string]*Tap{},
+		taps: map[string]*Tap{},
 	}
 	h.condition.Store(&replica.Condition{Waiting: "reading its disk"})
 	h.writer = newWriter(around.Disk)
@@ -200,7 +201,7 @@ func (h *Host) run() (err error) {
 func (h *Host) feed(in *input) {
 	switch {
 	case in.call != nil:
-		h.calls[in.call] = struct{}{}
+		in.call.index, h.calls = len(h.calls), append(h.calls, in.call)
 		h.replica.Submit(in.call.request, in.call)
 	case in.do != nil:
 		in.do(h.replica)
@@ -233,9 +234,8 @@ func (h *Host) turn() (wake time.Duration, err error) {
 	}
 	h.tell(ready.Jumped, ready.Changes)
 	h.freshAt.Store(int64(ready.FreshAt))
-	for i := range ready.Answers {
-		h.answer(&ready.Answers[i], ready.FreshAt)
-	}
+	h.swamped.Store(ready.Swamped)
+	h.answer(ready.Answers, ready.FreshAt)
 	for _, ask := range ready.Asks {
 		h.around.Ask(ask)
 	}
@@ -252,9 +252,10 @@ func (h *Host) turn() (wake time.Duration, err error) {
 // finish ends everything that waits on the replica, and waits for all that uses its disk.
 func (h *Host) finish(err error) {
 	h.fail(err)
+	h.swamped.Store(false)
 	inputs, _ := h.take(nil)
 	refuse(inputs)
-	for c := range h.calls {
+	for _, c := range h.calls {
 		c.refuse(errGone)
 	}
 	h.tell(true, nil)

@@ -38,6 +38,8 @@ type Ready struct {
 	FreshAt mesh.Instant
 	Answers []Answer
 	Asks    []pool.Ask
+	// Swamped means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
+	Swamped bool
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
 	// Wake is how soon Ready wants to be called again, even without input.

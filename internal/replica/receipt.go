@@ -19,6 +19,7 @@ type receipt struct {
 	content uint32
 	applied bool
 	pays    bool // it is applied, and no other copy pays instead
+	covered bool // another copy has come after it
 	op      pool.Op
 	next    *receipt // another copy under the same claim
 }
@@ -33,7 +34,11 @@ func receiptOf(e *entry, site mesh.Site, seq uint64) *receipt {
 // claims finds the copies of every edit that is held or applied, and not yet archived.
 type claims map[claim]*receipt
 
-func (cs claims) add(c *receipt) { c.next, cs[c.claim] = cs[c.claim], c }
+func (cs claims) add(c *receipt) {
+	if c.next, cs[c.claim] = cs[c.claim], c; c.next != nil {
+		c.next.covered = true
+	}
+}
 
 func (cs claims) remove(c *receipt) {
 	first := cs[c.claim]
@@ -61,7 +66,10 @@ func (cs claims) payer(key claim) *receipt {
 // settle charges an ID once. Its copies are concurrent, so they come from different
 // sites. Whatever their order here, the dearest pays, and among equals the lowest site's.
 func (r *Replica) settle(c *receipt) (payer *receipt, duplicate bool) {
-	rival := r.claims.payer(c.claim)
+	var rival *receipt
+	if c.covered || c.next != nil { // Most have no other copy, and the map is seldom in the cache.
+		rival = r.claims.payer(c.claim)
+	}
 	c.applied, c.pays = true, true
 	r.state.receipts[c.dot.Site] = append(r.state.receipts[c.dot.Site], c)
 	if rival == nil {

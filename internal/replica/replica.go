@@ -216,6 +216,7 @@ func (r *Replica) advance(tick bool) {
 	r.report()
 
 	r.out.Status, r.out.FreshAt = Status{r.progress(), r.syncedCard}, r.freshAt
+	r.out.Swamped = r.swamped()
 	if r.busy() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick)
 	}
