@@ -42,3 +42,8 @@ func (t *timer) wait(d time.Duration) error {
 	_, err := t.file.Read(expirations[:])
 	return err
 }
+
+const canDoze = true
+
+// doze sleeps in the kernel, and so keeps its thread and its processor.
+func doze(d time.Duration) { unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }

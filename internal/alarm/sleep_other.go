@@ -5,3 +5,7 @@ package alarm
 import "time"
 
 func sleep(d time.Duration) { time.Sleep(d) }
+
+const canDoze = false
+
+func doze(time.Duration) {}

@@ -15,6 +15,9 @@ const (
 	syncEvery  = time.Millisecond
 )
 
+// vigilRate is the entries a second from which a vigil saves more than it costs.
+const vigilRate = 200
+
 // weigh corrects the loads of the shards that this node hosts, and notes whether it is busy.
 func (n *Node) weigh(t *placement.Table) {
 	s, rate := &n.steward, 0.0
@@ -26,6 +29,7 @@ func (n *Node) weigh(t *placement.Table) {
 			*meter = placement.Meter{}
 		}
 	}
+	s.vigil.Keep(rate > vigilRate)
 	if busy := rate > busyRate || s.busy && rate > 0.75*busyRate; busy != s.busy {
 		s.busy = busy
 		n.gather(busy)

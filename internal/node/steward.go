@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/alarm"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 )
@@ -30,6 +31,7 @@ type steward struct {
 	opened           placement.Set // in this round
 	startedEmpty     bool
 	busy             bool
+	vigil            alarm.Vigil
 	claimsAt         mesh.Instant // when this site's claims last changed
 	claims           [mesh.Shards]placement.Claim
 	failedAt         atomic.Int64                        // when a write last failed

@@ -1,0 +1,37 @@
+package alarm
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// A Vigil keeps Go's monitor thread quiet in a process that is often woken and seldom busy.
+//
+// Whenever every processor has been idle, the next system call sets the monitor polling every
+// 20 µs. At thousands of wake-ups a second that is a sixth of a node's time. While some processor
+// is held, it backs off to 10 ms, as in any busy program. So a vigil holds one, asleep in the kernel.
+type Vigil struct{ kept atomic.Pointer[atomic.Bool] }
+
+const (
+	// dozeFor is less than the 10 ms after which the monitor would take the processor back.
+	dozeFor = 8 * time.Millisecond
+	// With fewer processors than this, none can be spared.
+	minProcessors = 4
+)
+
+// Keep begins or ends the vigil.
+func (v *Vigil) Keep(keep bool) {
+	if !keep || !canDoze || runtime.GOMAXPROCS(0) < minProcessors {
+		if ended := v.kept.Swap(nil); ended != nil {
+			ended.Store(true)
+		}
+	} else if ended := new(atomic.Bool); v.kept.CompareAndSwap(nil, ended) {
+		go func() {
+			for !ended.Load() {
+				doze(dozeFor)
+				runtime.Gosched()
+			}
+		}()
+	}
+}
