@@ -20,6 +20,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/api"
 	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/eager"
 	"quillmesh.dev/quillmesh/internal/heap"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/store"
@@ -120,6 +121,7 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
+	listener = eager.Listen(listener)
 	if config != nil {
 		listener, server.TLSConfig = api.TakeTurns(api.Limit(listener), config)
 		return server.ServeTLS(listener, "", "")

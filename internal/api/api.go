@@ -52,6 +52,7 @@ type Node interface {
 // Watcher is what the API needs of a *node.Watcher.
 type Watcher interface {
 	Next(ctx context.Context) ([][]byte, error)
+	Lend(ctx context.Context, offer func([][]byte) bool)
 	Close()
 }
 

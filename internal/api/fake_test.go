@@ -174,7 +174,8 @@ func (w *fakeWatcher) Next(ctx context.Context) ([][]byte, error) {
 	return [][]byte{[]byte("event: reset\n"), fmt.Appendf(nil, "data: %s\n\n", data)}, err
 }
 
-func (w *fakeWatcher) Close() {}
+func (w *fakeWatcher) Lend(context.Context, func([][]byte) bool) {}
+func (w *fakeWatcher) Close()                                    {}
 
 func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []node.Listed, err error) {
 	n.mu.Lock()

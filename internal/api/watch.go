@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/eager"
 )
 
 // unreadFor is how long a stream may go unread before it is dropped.
@@ -42,9 +44,14 @@ func (s *server) watch(c *call) error {
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
+	socket := eager.Under(c.r)
+	offer := func(events [][]byte) bool { return !c.who.lapsed() && out.send(events...) == nil && socket.KeepsUp() }
 	for !c.who.lapsed() {
 		events, err := watcher.Next(ctx)
 		if err != nil || out.send(events...) != nil {
+			break
+		}
+		if socket != nil && socket.Hurry(func() { watcher.Lend(ctx, offer) }) != nil {
 			break
 		}
 	}

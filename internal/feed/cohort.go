@@ -17,8 +17,10 @@ const (
 	maxCohorts = 128
 )
 
-// cohort is guarded by its feed's lock.
 type cohort struct {
+	round round
+
+	// The rest is guarded by the feed's lock.
 	members int
 	woken   chan struct{} // closed and replaced at its turn
 }
@@ -82,6 +84,7 @@ func (f *Feed) wake(c *cohort) {
 		return
 	}
 	time.Sleep(cohortGap)
+	go c.round.make()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	close(c.woken)

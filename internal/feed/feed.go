@@ -68,6 +68,7 @@ type batch struct {
 type Feed struct {
 	source  Source
 	crowded chan struct{} // closed with the first cohort
+	round   round         // of the watchers in none
 
 	mu       sync.RWMutex
 	backlog  []batch
@@ -109,14 +110,16 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 			time.Sleep(retryAfter)
 			continue
 		}
-		if audience := f.publish(update); len(update.Events) > 0 {
-			time.Sleep(pace(audience))
+		next := time.Now().Add(pace(f.publish(update)))
+		if f.round.make(); len(update.Events) > 0 {
+			time.Sleep(time.Until(next))
 		}
 		if update.Beat {
 			return
 		}
 	}
 	f.publish(Update{Head: f.head, AsOf: f.asOf, Beat: true})
+	f.round.make()
 }
 
 func (f *Feed) publish(u Update) (audience int) {

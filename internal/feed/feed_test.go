@@ -122,6 +122,10 @@ func (r *reader) next() {
 	if err != nil || time.Since(start) > time.Second {
 		r.t.Fatalf("Next took %v: %v", time.Since(start), err)
 	}
+	r.apply(chunks)
+}
+
+func (r *reader) apply(chunks [][]byte) {
 	for event := range strings.SplitSeq(strings.TrimSpace(string(bytes.Join(chunks, nil))), "\n\n") {
 		kind, data, _ := strings.Cut(event, "\ndata: ")
 		var e struct {

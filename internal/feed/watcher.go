@@ -51,23 +51,8 @@ func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 	}
 	for {
 		g := w.feed.look(w.at, w.cohort, w.chunks[:0])
-		if g.beats != w.beats {
-			w.beats, w.statusDue = g.beats, true
-		}
-		following := !g.gap && w.catching == nil
-		if following && len(g.events) == 0 {
-			w.asOf = later(w.asOf, g.asOf)
-		}
-		// A status goes alone, so that it cannot grow old behind a long write.
-		// The first waits until there is something true to say.
-		if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.events) == 0) {
-			w.statusDue = false
-			w.status = appendStatus(w.status[:0], w.at.Version, w.asOf)
-			return w.only(w.status), nil
-		}
-		if following && len(g.events) > 0 {
-			w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), g.events
-			return w.chunks, nil
+		if chunks := w.take(&g); chunks != nil {
+			return chunks, nil
 		}
 		if g.gap && w.catching == nil {
 			w.startCatchUp()
@@ -86,6 +71,29 @@ func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// take moves the watcher past what is to be written next, and returns that. It may be nothing.
+func (w *Watcher) take(g *glance) [][]byte {
+	if g.beats != w.beats {
+		w.beats, w.statusDue = g.beats, true
+	}
+	following := !g.gap && w.catching == nil
+	if following && len(g.events) == 0 {
+		w.asOf = later(w.asOf, g.asOf)
+	}
+	// A status goes alone, so that it cannot grow old behind a long write.
+	// The first waits until there is something true to say.
+	if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.events) == 0) {
+		w.statusDue = false
+		w.status = appendStatus(w.status[:0], w.at.Version, w.asOf)
+		return w.only(w.status)
+	}
+	if following && len(g.events) > 0 {
+		w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), g.events
+		return w.chunks
+	}
+	return nil
 }
 
 // Close leaves the feed.
