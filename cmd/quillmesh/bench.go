@@ -152,6 +152,7 @@ func (o *benchOptions) run(cmd *cobra.Command, scenario *bench.Scenario) (err er
 	ballast := make([]byte, 256<<20)
 	defer runtime.KeepAlive(ballast)
 	debug.SetGCPercent(200)
+	reserveDescriptors()
 
 	report, err := bench.Run(cmd.Context(), scenario, o.Options)
 	if err != nil {

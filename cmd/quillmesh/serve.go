@@ -45,6 +45,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 				return err
 			}
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
+			go reserveDescriptors()
 			go heap.Pace(command.Context())
 			reportLiveHeap()
 			reportExpiry(keys)
