@@ -33,12 +33,11 @@ type Drawn struct {
 // A document has one tap: an earlier one breaks.
 func (h *Host) Tap(ctx context.Context, doc string) (*Tap, Drawn, error) {
 	t := &Tap{host: h, doc: doc, wake: make(chan struct{}, 1)}
-	a, err := h.call(ctx, &replica.Read{Doc: doc}, t)
+	a, err := h.call(ctx, &replica.Read{Doc: doc, Bare: true}, t)
 	if err != nil {
 		t.Close()
 		return nil, Drawn{}, err
 	}
-	a.View.Text.Release()
 	return t, Drawn{Head: feed.Mark{Vector: a.View.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
 }
 

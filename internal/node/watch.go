@@ -124,11 +124,10 @@ func (n *Node) pullHere(ctx context.Context, p pull) (update, error) {
 }
 
 func (n *Node) newestHere(ctx context.Context, q newest) (mark, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After})
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, Bare: true})
 	if err != nil {
 		return mark{}, err
 	}
-	a.View.Text.Release()
 	return mark{Vector: a.View.At, Version: a.Version}, nil
 }
 

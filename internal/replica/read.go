@@ -33,7 +33,11 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 	if at != newest {
 		version = r.seal.version(d.name, at)
 	}
-	return r.answer(c, Answer{Version: version, View: &View{d.text.FreezeFor(at), at, since}})
+	view := &View{At: at, Since: since}
+	if !read.Bare {
+		view.Text = d.text.FreezeFor(at)
+	}
+	return r.answer(c, Answer{Version: version, View: view})
 }
 
 // parseInto leaves v as it is if there is no version.

@@ -34,6 +34,7 @@ type Read struct {
 	After, At, Since string
 	Fresh            bool
 	Brief            bool // wait for half the usual patience
+	Bare             bool // only the version is wanted, so the View has no Text
 }
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
