@@ -12,14 +12,35 @@ import (
 type pacing struct {
 	gathering bool // this Ready does only what is urgent
 	beatAt    mesh.Instant
-	pushAt    mesh.Instant // before which even urgent entries are gathered
-	awaited   mesh.Vector  // the entries whose sites wait for this one's vote
+	awaited   mesh.Vector // the entries whose sites wait for this one's vote
+
+	lastVote mesh.Vector              // each site's, on this one's entries
+	voteDue  [mesh.Sites]mesh.Instant // after which its next is overdue
+	alarmed  bool
 }
 
+// overdueBeats without a new vote, when one is expected, are taken for the start of a failure.
+const overdueBeats = 3
+
 func (r *Replica) pace(tick bool) {
-	steady := r.live() && r.open && !r.installing && len(r.orders) == 0
+	r.noteVotes()
+	steady := r.live() && r.open && !r.installing && len(r.orders) == 0 && !r.alarmed
 	if r.gathering = steady && !tick && r.clock.Now < r.beatAt; !r.gathering {
 		r.beatAt = r.after(r.config.Tuning.Beat)
+	}
+}
+
+// noteVotes raises the alarm while the quickest witness is overdue. If it has failed, the other two
+// sites now wait for each other, and each learns so about when the first such entries reach it.
+// A false alarm costs a few syncs.
+func (r *Replica) noteVotes() {
+	r.alarmed = false
+	for s := range r.others().All() {
+		vote := r.votes[s][r.config.Site]
+		if vote != r.lastVote[s] {
+			r.lastVote[s], r.voteDue[s] = vote, r.clock.Now.Add(overdueBeats*r.config.Tuning.Beat)
+		}
+		r.alarmed = r.alarmed || vote < r.pushed[s] && r.clock.Now > r.voteDue[s] && r.leads(s)
 	}
 }
 
@@ -42,24 +63,25 @@ func (r *Replica) waits(urgent bool) bool {
 
 func (r *Replica) wakeAt(at mesh.Instant) { r.out.Wake = min(r.out.Wake, at.Sub(r.clock.Now)) }
 
-// reliesOn reports whether no other site has witnessed more of this one's entries. If the
+// leads reports whether no other site has witnessed more of this one's entries. If the
 // nearest site fails or its disk slows, the third overtakes it within a round trip.
-func (r *Replica) reliesOn(site mesh.Site) bool {
+func (r *Replica) leads(site mesh.Site) bool {
 	own, third := r.config.Site, r.others().Without(site).First()
 	return !r.hears.Has(third) || r.votes[site][own] >= r.votes[third][own]
 }
 
-// mayPush reports whether a site is to get this one's new entries now.
-func (r *Replica) mayPush(site mesh.Site) bool {
-	if !r.reliesOn(site) {
-		return !r.waits(false)
+// reliesOn reports whether acknowledgements may be waiting for a site's vote.
+func (r *Replica) reliesOn(site mesh.Site) bool { return r.alarmed || r.leads(site) }
+
+// expectVote notes that entries are about to go to a site. If it owes no vote yet, the next takes a round trip.
+func (r *Replica) expectVote(site mesh.Site) {
+	if r.votes[site][r.config.Site] >= r.pushed[site] {
+		r.voteDue[site] = r.clock.Now.Add(r.peers[site].roundTrip + overdueBeats*r.config.Tuning.Beat)
 	}
-	if r.gathering && r.clock.Now < r.pushAt {
-		r.wakeAt(r.pushAt)
-		return false
-	}
-	return true
 }
+
+// mayPush reports whether a site is to get this one's new entries now.
+func (r *Replica) mayPush(site mesh.Site) bool { return !r.waits(r.reliesOn(site)) }
 
 // owes reports whether a site waits for a vote that it has not been told of.
 func (r *Replica) owes(site mesh.Site) bool {

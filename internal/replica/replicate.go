@@ -79,7 +79,6 @@ func (r *Replica) replicate() {
 		return
 	}
 	progress := r.progress()
-	pushed := false
 	for s := range r.others().All() {
 		own := r.unpushed(s)
 		u := update{progress: progress, runs: append(own, r.unrelayed(s)...)}
@@ -91,11 +90,8 @@ func (r *Replica) replicate() {
 			u.epoch = &r.epoch
 		}
 		u.awaited = own != nil && r.reliesOn(s)
-		*told, pushed = progress, pushed || u.awaited
+		*told = progress
 		r.sendUpdate(Address{Site: s}, &u)
-	}
-	if pushed {
-		r.pushAt = r.after(r.config.Tuning.PushGap)
 	}
 }
 
@@ -106,6 +102,7 @@ func (r *Replica) unpushed(to mesh.Site) []run {
 	if after >= l.held() || !r.mayPush(to) {
 		return nil
 	}
+	r.expectVote(to)
 	r.pushed[to] = l.held()
 	return []run{l.run(r.config.Site, after, l.held(), unlimited)}
 }

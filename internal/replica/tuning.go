@@ -9,7 +9,6 @@ type Tuning struct {
 	IdleTick time.Duration
 	Patience time.Duration // of a request
 	Beat     time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
-	PushGap  time.Duration // between two messages of entries that acknowledgements do wait for
 
 	Silence     time.Duration // after which a site is not heard
 	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
@@ -39,7 +38,7 @@ type Tuning struct {
 // Standard is the tuning of every real node.
 var Standard = Tuning{
 	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3 * time.Second,
-	Beat: 5 * time.Millisecond, PushGap: 1 * time.Millisecond,
+	Beat: 5 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
