@@ -30,7 +30,7 @@ soak:
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:
-	go test ./internal/sim -run Seeds -v -timeout 0 -seeds 100000 $(SIM)
+	go test ./internal/sim -run "Seeds|StayFresh" -v -timeout 0 -seeds 100000 $(SIM)
 
 # Takes out one safety rule at a time, and prints what notices.
 mutants:

@@ -70,11 +70,12 @@ func (r *Replica) swamped() bool {
 func (r *Replica) recognise(c *call, d *document, id string, content uint32) (known bool, why *problem.Error) {
 	key, applied, same := claim{d.name, id}, false, false
 	for held := r.claims[key]; held != nil; held = held.next {
-		if !held.applied && held.content == content {
+		sound := held.applied && r.vouchedFor(held.dot)
+		if !sound && held.content == content {
 			// It may yet be cut or voided. A 409 now could be followed by this very edit's being applied.
 			why = errUncommitted
 		}
-		known, applied, same = true, applied || held.applied, same || held.applied && held.content == content
+		known, applied, same = true, applied || held.applied, same || sound && held.content == content
 	}
 	if !applied && !d.writers.surelyNew(id) || applied && !same {
 		if !r.backfilled() {

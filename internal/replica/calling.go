@@ -11,10 +11,13 @@ import (
 type calling struct {
 	wantSince     moment
 	cardChangedAt moment
-	obstacle      error // why the last plan failed
+	obstacle      error       // why the last plan failed
+	shunned       mesh.Roster // has lately held up a meeting
+	shunnedAt     moment
 }
 
 func (r *Replica) call() {
+	r.review()
 	sites := r.wanted()
 	if sites == 0 {
 		r.wantSince, r.obstacle = moment{}, nil
@@ -27,25 +30,50 @@ func (r *Replica) call() {
 	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil && !r.wouldOust(pair) {
 		sites = pair
 	}
-	if r.since(r.wantSince) >= r.deference(sites) {
+	waited := r.since(r.wantSince)
+	if unread := r.unread(sites); unread == 0 && waited >= r.deference(sites) {
 		r.plan(sites)
+	} else if unread.Len() == 1 && sites == mesh.Everyone && waited >= r.config.Tuning.MeetingTime {
+		r.shunned = unread
 	}
 }
 
+// review keeps shunned up to date. It lasts a little beyond the meeting, in case another is needed at once.
+func (r *Replica) review() {
+	switch {
+	case r.unopened > 0 && r.refused && r.promises.Meeting.Roster != mesh.Everyone:
+		r.shunned &^= r.timely() // The partner knows better.
+	case r.unopened > 0 && !r.inMeeting():
+		r.shunned, r.shunnedAt = r.shunned&^r.promises.Meeting.Roster|r.defaulters(), r.now()
+	case r.unopened > 0 || !r.wantSince.isZero():
+		r.shunnedAt = r.now()
+	case r.since(r.shunnedAt) >= r.config.Tuning.Silence:
+		r.shunned = 0
+	}
+}
+
+// unread is the other sites whose cards may not be used (rule 3), or are about to change, so that a call would be refused.
+func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
+	for s := range sites.Without(r.config.Site).All() {
+		p := &r.peers[s]
+		old := !r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at
+		nameless := p.card.Disk == 0 // a seat must name a disk that will still be known after a crash
+		installing := r.live() && p.card.Promised == r.epoch.Ballot && p.card.Met != r.epoch.Ballot && r.since(r.cardChangedAt) < r.config.Tuning.MeetingTime
+		if old || nameless || installing || p.cardSaving {
+			unread = unread.With(s)
+		}
+	}
+	return unread
+}
+
 // laggards would keep a meeting waiting.
-func (r *Replica) laggards() mesh.Roster { return r.defaulters() | r.hears&r.fading() }
+func (r *Replica) laggards() mesh.Roster { return r.shunned | r.hears&r.fading() }
 
 func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
 	call.Cards[call.Caller] = r.card
 	for s := range sites.Without(call.Caller).All() {
-		p := &r.peers[s]
-		if !r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at { // rule 3
-			return
-		}
-		if call.Cards[s] = p.card; p.card.Disk == 0 { // a seat must name a disk that will still be known after a crash
-			return
-		}
+		call.Cards[s] = r.peers[s].card
 	}
 	if r.epoch.Ballot.IsZero() {
 		call.Secret = roster.Secret{r.random(), r.random()}
@@ -61,7 +89,7 @@ func (r *Replica) wanted() mesh.Roster {
 	if r.inMeeting() || !r.caughtUp {
 		return 0
 	}
-	sites := (r.arbiters() &^ r.defaulters()).With(r.config.Site)
+	sites := (r.arbiters() &^ r.shunned).With(r.config.Site)
 	for s := range r.hears.All() {
 		if r.peers[s].CaughtUp {
 			sites = sites.With(s)
@@ -116,17 +144,39 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 	return 0, false
 }
 
+// illChosen reports whether a meeting would leave out a member that, as far as this site can tell, is working.
+// It is then more likely the caller that is in trouble.
+func (r *Replica) illChosen(m *roster.Meeting) bool {
+	for s := range (r.timely() &^ m.Roster &^ r.shunned).All() {
+		if p := &r.peers[s]; p.CaughtUp && !p.Saving && p.card.Met == r.epoch.Ballot {
+			return !m.Forced
+		}
+	}
+	return false
+}
+
 // deference is how long to leave the call to others, so that two callers do not duel.
 func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	step, wait := r.config.Tuning.MeetingTime/3, time.Duration(0)
-	for s := range sites.All() {
+	// Writes wait for a clash, and live sites that see it at once call one and the same meeting.
+	together := r.clash && r.card.Live()
+	for s := range sites.Without(r.config.Site).All() {
+		together = together && !r.peers[s].card.Met.IsZero()
 		if s < r.config.Site && (!r.peers[s].Live || r.card.Live()) {
-			wait += step
+			wait += step * time.Duration(min(1+r.unopened, 2))
 		}
 	}
-	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() && !r.laggards().Has(third) {
-		// The third site may be only a moment behind in being heard, or in catching up.
-		if partner := sites.Without(r.config.Site).First(); (r.hears | r.peers[partner].Hears).Has(third) {
+	if together {
+		return 0
+	}
+	if r.refused {
+		wait += step / 2 * time.Duration(r.config.Site) // The others may have another roster in mind, and so another order.
+	}
+	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() {
+		switch partner := &r.peers[sites.Without(r.config.Site).First()]; {
+		case r.refused && partner.Timely.Has(third): // The partner will want it there.
+			wait += 4 * step
+		case !r.laggards().Has(third) && (r.hears | partner.Hears).Has(third): // It may be only a moment behind.
 			wait += 2 * step
 		}
 	}

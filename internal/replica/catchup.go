@@ -73,14 +73,19 @@ func (r *Replica) catchUp() {
 	case !r.lacking || patient || r.installing:
 	case withTail == 0:
 		r.wantSnapshot(donors)
-	case !r.pending(r.fetching, r.config.Tuning.Retry) || r.fetching.donor&r.prompt() == 0 && withTail&r.prompt() != 0:
-		if withTail&r.prompt() != 0 {
-			withTail &= r.prompt()
-		}
-		donor := r.nearest(withTail, r.fetching.donor)
+	case !r.pending(r.fetching, r.fetchPatience()) || r.fetching.donor&r.best(withTail|r.fetching.donor) == 0:
+		donor := r.nearest(r.best(withTail), r.fetching.donor)
 		r.fetching = errand{mesh.RosterOf(donor), r.now()}
 		r.send(Address{Site: donor}, encodeMessage(&fetch{epoch, have}))
 	}
+}
+
+// fetchPatience is short for a replica that keeps up: it lacks little, and grows stale while it waits.
+func (r *Replica) fetchPatience() time.Duration {
+	if r.caughtUp && r.serving && r.fetching.donor != 0 {
+		return min(r.config.Tuning.Retry, r.peers[r.fetching.donor.First()].roundTrip+r.config.Tuning.FetchAfter/2)
+	}
+	return r.config.Tuning.Retry
 }
 
 // newestEpoch is the latest epoch within hearing, and the other sites that are in it.

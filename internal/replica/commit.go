@@ -12,7 +12,8 @@ type commitment struct {
 	voted     mesh.Roster             // the others that have installed the epoch
 	reported  mesh.Vector             // what others in this epoch know to be committed
 	open      bool
-	clash     bool // two contents are held under one ID, so nothing more is witnessed until a meeting
+	clash     bool        // two contents are held under one ID: see witnessing
+	neutral   mesh.Roster // the sites that logged neither side of some such clash
 
 	carryOn  mesh.Roster // see witnessing
 	formerly mesh.Vector // what this process witnessed in the epoch that this one carries on from
@@ -29,7 +30,8 @@ func (r *Replica) live() bool { return r.installed() && r.card.Live() }
 
 // witnessing is the logs for which this process may still vote.
 //
-// A promise ends its votes, with one exception. When just two working sites carry on through
+// A clash ends its votes until a meeting has settled it. So does a promise, with one exception.
+// When just two working sites carry on through
 // a meeting, each goes on witnessing the pair's own logs. Both stop writing in the epoch when
 // they promise, and each promise holds its maker's whole log, so the meeting cannot cut those entries.
 func (r *Replica) witnessing() mesh.Roster {
@@ -40,6 +42,20 @@ func (r *Replica) witnessing() mesh.Roster {
 		return mesh.Everyone
 	}
 	return r.carryOn
+}
+
+// second casts the votes that neither a clash nor a promise forbids: for an entry that one other site logged
+// and the third witnessed. The third's promise holds that entry, and has the meeting keep it against any rival.
+// Otherwise, if its own site were lost, it could be neither shown nor ruled out until the meeting had ended.
+func (r *Replica) second() {
+	if !r.installed() || r.gathered() || len(r.skipped) > 1 {
+		return
+	}
+	for s := range r.others().All() {
+		if witness := r.others().Without(s).First(); r.card.Live() || r.promises.Meeting.Members(r.epoch.Ballot).Has(witness) {
+			r.witnessed[s] = max(r.witnessed[s], min(r.durable[s], r.votes[witness][s]))
+		}
+	}
 }
 
 // count takes in a peer's vote. Two votes make a commit only if they were cast in the same epoch.
@@ -62,6 +78,7 @@ func (r *Replica) commit() {
 	for s := range r.witnessing().All() {
 		r.witnessed[s] = max(r.witnessed[s], r.durable[s])
 	}
+	r.second()
 	votes, voted := r.votes, r.voted
 	if r.installed() {
 		votes[r.config.Site], voted = r.witnessed, voted.With(r.config.Site)

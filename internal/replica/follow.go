@@ -57,6 +57,7 @@ func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
 	for rival := e.receipt.next; rival != nil; rival = rival.next {
 		if rival.content != e.receipt.content && (seq > r.epoch.Start[site] || rival.dot.Seq > r.epoch.Start[rival.dot.Site]) {
 			r.clash = true
+			r.neutral |= mesh.Everyone.Without(site).Without(rival.dot.Site)
 		}
 	}
 }
@@ -121,6 +122,7 @@ func (r *Replica) enter(next roster.Epoch) {
 	r.seal.secret = next.Secret
 	r.lineage = r.seal.lineage()
 	r.commitment = commitment{committed: r.committed, formerly: formerly}
+	r.relayed, r.shunned = mesh.Vector{}, r.shunned&^next.Roster
 	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
 		r.ahead = nil
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -39,12 +40,17 @@ func (r *Replica) prompt() (sites mesh.Roster) {
 
 // timely is the sites whose entries come here as fast as any other way could bring them.
 func (r *Replica) timely() (sites mesh.Roster) {
-	for s := range r.prompt().All() {
-		if r.peers[s].roundTrip < r.config.Tuning.Silence/3 {
+	for s := range r.hears.All() {
+		if p := &r.peers[s]; r.since(p.heard) < r.config.Tuning.Silence/5 && p.roundTrip < r.config.Tuning.Silence/3 {
 			sites = sites.With(s)
 		}
 	}
 	return sites
+}
+
+// best narrows some sites to those that are heard best.
+func (r *Replica) best(sites mesh.Roster) mesh.Roster {
+	return cmp.Or(sites&r.timely(), sites&r.prompt(), sites)
 }
 
 // fading is the sites that a meeting should not wait for. One that the third site still
@@ -59,9 +65,4 @@ func (r *Replica) fading() mesh.Roster {
 
 // arbiters is the members whose promise may be the only word on which of two clashing copies they
 // witnessed. Meeting without one may keep both, which only the loss of its site excuses.
-func (r *Replica) arbiters() mesh.Roster {
-	if !r.clash {
-		return 0
-	}
-	return r.epoch.Roster & r.hears
-}
+func (r *Replica) arbiters() mesh.Roster { return r.neutral & r.epoch.Roster & r.hears }

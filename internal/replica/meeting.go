@@ -18,6 +18,7 @@ type meetings struct {
 	skipped  []roster.Ballot // the last few that were promised since the last install
 	refused  bool
 	ownSent  moment
+	briefed  mesh.Roster    // the participants that have been sent all the promises
 	early    []earlyPromise // that came while a snapshot was being installed
 	calling
 	retirement
@@ -47,7 +48,7 @@ func (p *promise) deliver(r *Replica, from Address) {
 	case r.config.Learner || !m.Roster.Has(from.Site):
 	case r.installing:
 		r.early = append(r.early, earlyPromise{p, from})
-	case r.promises != nil && r.promises.Meeting.Ballot == m.Ballot || r.join(m):
+	case r.promises != nil && r.promises.Meeting.Ballot == m.Ballot || !r.illChosen(m) && r.join(m):
 		for s := range p.From.Without(r.config.Site).All() {
 			r.promises.Add(s, p.Of[s])
 		}
@@ -98,6 +99,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	}
 	promises := &roster.Promises{Meeting: m}
 	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}
+	r.briefed = 0
 	r.unopened++
 	r.skipped = append(r.skipped[max(0, len(r.skipped)-maxSkipped):], m.Ballot)
 	r.saveCard(func() { promises.Add(r.config.Site, own) })
@@ -107,8 +109,16 @@ func (r *Replica) join(m *roster.Meeting) bool {
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
 	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open
-	inTime := r.since(r.joined) < r.config.Tuning.MeetingTime*time.Duration(min(r.unopened, 8))
-	return unfinished && inTime && !r.doomed() && r.defaulters()&r.fading() == 0
+	return unfinished && r.since(r.joined) < r.meetingTime() && !r.doomed() && r.defaulters()&r.fading() == 0
+}
+
+// meetingTime grows with each failure, so that even slow sites meet in the end, unless two can do without the third.
+func (r *Replica) meetingTime() time.Duration {
+	if partner := r.others() &^ r.defaulters(); partner.Len() == 1 &&
+		roster.MayPair(r.config.Site, partner.First(), &r.card, &r.peers[partner.First()].card) {
+		return r.config.Tuning.MeetingTime
+	}
+	return r.config.Tuning.MeetingTime * time.Duration(min(r.unopened, 8))
 }
 
 // doomed reports whether the last meeting was refused, or waits for a process that has since been replaced.
@@ -123,9 +133,9 @@ func (r *Replica) doomed() bool {
 	return r.refused
 }
 
-// defaulters is the one site, if any, that the other two are waiting for in a first meeting.
+// defaulters is the one site, if any, that the other two are waiting for.
 func (r *Replica) defaulters() mesh.Roster {
-	if p := r.promises; p != nil && r.unopened == 1 && p.From.Len() == 2 && !r.doomed() {
+	if p := r.promises; r.unopened > 0 && p.From.Len() == 2 && !r.doomed() {
 		return p.Meeting.Roster &^ p.From
 	}
 	return 0
@@ -154,6 +164,7 @@ func (r *Replica) meet() {
 		r.ownSent = r.now()
 		r.tell(p.Meeting.Roster, &promise{*p})
 	}
+	r.relayPromises()
 	if r.gathered() {
 		if base, start := r.promises.Start(); base == r.epoch.Ballot && r.logs.held().Includes(start) {
 			next := r.promises.Next(&r.epoch)

@@ -10,16 +10,17 @@ import (
 // peer is what this replica knows of another site's.
 type peer struct {
 	Progress
-	foreign   bool
-	heard     moment // its last answer to a probe, which shows that both directions work
-	present   moment // when it last did its share as a member of the roster
-	roundTrip time.Duration
-	card      roster.Card
-	cardAsked moment
-	sent      mesh.Vector
-	ordered   uint64       // the nonce of its last snapshot
-	bulk      mesh.Vector  // the end of the last large message to it
-	busyUntil mesh.Instant // until when that may be on its way
+	foreign    bool
+	heard      moment // its last answer to a probe, which shows that both directions work
+	present    moment // when it last did its share as a member of the roster
+	roundTrip  time.Duration
+	card       roster.Card
+	cardAsked  moment
+	cardSaving bool
+	sent       mesh.Vector
+	ordered    uint64       // the nonce of its last snapshot
+	bulk       mesh.Vector  // the end of the last large message to it
+	busyUntil  mesh.Instant // until when that may be on its way
 }
 
 func (r *Replica) startClocks(now mesh.Instant) {
@@ -36,12 +37,12 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	p := &r.peers[site]
 	p.heard, p.roundTrip = r.now(), r.clock.Now.Sub(sentAt)
 	if p.cardAsked.isZero() || sentAt >= p.cardAsked.at {
-		p.card, p.cardAsked = status.Card, moment{sentAt, true}
+		p.card, p.cardAsked, p.cardSaving = status.Card, moment{sentAt, true}, status.Saving
 	}
 	if r.card.Unseated(r.config.Site, &status.Card) {
 		r.fail(ErrFenced)
 	}
-	r.awaitFresh(&status.Progress, sentAt)
+	r.awaitFresh(site, status, sentAt)
 }
 
 // hear records a peer's progress, unless it belongs to another cluster.
@@ -53,6 +54,9 @@ func (r *Replica) hear(site mesh.Site, progress *Progress) bool {
 	if progress.Process != p.Process || progress.Serial > p.Serial {
 		p.Progress = *progress
 		r.count(site)
+	}
+	if progress.Process == r.card.Seats[site].Process {
+		r.echoed = r.echoed.Join(progress.Committed)
 	}
 	return true
 }

@@ -20,7 +20,7 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 		return r.refuse(c, errForged)
 	}
 	switch {
-	case read.Fresh && !r.freshFor(c):
+	case read.Fresh && !r.sureFor(c):
 		return r.awaitNews(c, errUnsure)
 	case !newest.Includes(after.Join(at).Join(since)):
 		return r.awaitNews(c, errBehind)

@@ -6,11 +6,27 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // as they come. Fetching would bring them too, but a round trip later each time, and meanwhile the
 // partner's own entries, which have seen them, could not be applied.
 
+// relayPromises sends a participant the third's promise, which it may not get in time to install with the others.
+func (r *Replica) relayPromises() {
+	p := r.promises
+	if p == nil || !p.Complete() || p.From != mesh.Everyone {
+		return
+	}
+	for s := range (r.hears &^ r.briefed).All() {
+		peer, third := &r.peers[s], r.others().Without(s).First()
+		if !peer.Timely.Has(third) && peer.Epoch.Less(p.Meeting.Ballot) {
+			r.briefed = r.briefed.With(s)
+			r.tell(mesh.RosterOf(s), &promise{*p})
+		}
+	}
+}
+
 // unrelayed takes those of the third site's entries that are now to go to a peer.
 func (r *Replica) unrelayed(to mesh.Site) []run {
 	third, p := r.others().Without(to).First(), &r.peers[to]
 	l := &r.logs[third]
-	if p.Timely.Has(third) || !p.Timely.Has(r.config.Site) || p.Epoch != r.epoch.Ballot || !p.CaughtUp || !r.live() {
+	inStep := p.CaughtUp && (p.Epoch == r.epoch.Ballot || p.Epoch == r.epoch.Base)
+	if p.Timely.Has(third) || !p.Timely.Has(r.config.Site) || !inStep {
 		r.relayed[to] = 0
 		return nil
 	}

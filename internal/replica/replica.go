@@ -215,7 +215,7 @@ func (r *Replica) advance(tick bool) {
 	r.tidy()
 	r.report()
 
-	r.out.Status, r.out.FreshAt = Status{r.progress(), r.syncedCard}, r.freshAt
+	r.out.Status, r.out.FreshAt = Status{r.progress(), r.syncedCard}, r.freshAt()
 	r.out.Swamped = r.swamped()
 	if r.busy() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick)

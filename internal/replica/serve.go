@@ -129,7 +129,7 @@ func (r *Replica) refuse(c *call, why *problem.Error) *problem.Error {
 
 // refuseOnceFresh is for refusals that news from another site might overturn.
 func (r *Replica) refuseOnceFresh(c *call, why *problem.Error) *problem.Error {
-	if r.freshFor(c) {
+	if r.sureFor(c) {
 		return r.refuse(c, why)
 	}
 	return r.awaitNews(c, errUnsure)

@@ -29,6 +29,7 @@ type Progress struct {
 	Pledged   bool // not to meet the third site as a pair
 	Retired   bool // the third site, so that this one may restart without it
 	CaughtUp  bool // it could join a meeting without holding anyone up
+	Saving    bool // its card has changed, and is not yet on disk
 	Sound     bool // its disk is a full copy: it has met the others, and backfilled
 
 	Trimmed   mesh.Vector // it can send the entries beyond these
@@ -45,7 +46,7 @@ func (r *Replica) progress() Progress {
 		Installed: installed, Live: r.live(), Open: r.open,
 		Pledged:  installed && r.pledged == r.epoch.Ballot,
 		Retired:  installed && r.retired(),
-		CaughtUp: r.caughtUp, Sound: r.serving && r.backfilled(),
+		CaughtUp: r.caughtUp, Sound: r.serving && r.backfilled(), Saving: r.card.Stamp() != r.syncedCard.Stamp(),
 		Trimmed: r.logs.trimmed(), Held: r.logs.held(), Witnessed: r.witnessed, Committed: r.committed,
 	}
 	if p != r.latest {
@@ -55,8 +56,8 @@ func (r *Replica) progress() Progress {
 	return p
 }
 
-func (p *Progress) flags() [7]*bool {
-	return [...]*bool{&p.Installed, &p.Live, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound}
+func (p *Progress) flags() [8]*bool {
+	return [...]*bool{&p.Installed, &p.Live, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving}
 }
 
 func (p *Progress) write(w *wire.Writer) {

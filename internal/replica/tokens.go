@@ -50,7 +50,7 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 	}
 	r.steerSoon = r.steerSoon || len(r.unpaid) == 0 && !c.unpaid
 	r.unpaid, c.unpaid = append(r.unpaid, request), true
-	if r.freshAt <= c.arrived {
+	if r.sure.at <= c.arrived {
 		return errUnsure // another site may have applied this very edit
 	}
 	return errNoHeadroom

@@ -18,7 +18,7 @@ func (r *Replica) prepareToWrite() bool {
 		}
 	}
 	writable := r.writable()
-	r.serving = r.serving || writable && r.everFresh
+	r.serving = r.serving || writable && !r.sure.isZero()
 	return writable
 }
 

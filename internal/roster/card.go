@@ -7,14 +7,14 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 
 // Ballot orders meetings, and names the epoch that one makes. The zero ballot means none.
 type Ballot struct {
-	Round  uint64
-	Caller uint64 // a process ID, to break ties
+	Round uint64
+	Mark  uint64 // differs between any two meetings of one round
 }
 
 func (b Ballot) IsZero() bool { return b.Round == 0 }
 
 func (b Ballot) Less(c Ballot) bool {
-	return b.Round < c.Round || b.Round == c.Round && b.Caller < c.Caller
+	return b.Round < c.Round || b.Round == c.Round && b.Mark < c.Mark
 }
 
 // Seat says which process speaks for a site, from which disk, and since when.

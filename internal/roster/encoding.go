@@ -7,7 +7,7 @@ import (
 
 func (b Ballot) Write(w *wire.Writer) {
 	w.Uint(b.Round)
-	w.Uint(b.Caller)
+	w.Uint(b.Mark)
 }
 
 func ReadBallot(r *wire.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }

@@ -88,18 +88,17 @@ func (p *Promises) Next(base *Epoch) Epoch {
 	return next
 }
 
-// MayBeCommitted reports whether two sites can have witnessed an entry of base.
+// MayBeCommitted reports whether a site other than its own can have witnessed an entry of base.
 // If not, nobody has shown it, and the meeting is free to void it.
-// Rivals are the entries with another content under its ID: whoever logged or witnessed one never witnessed this.
+// Rivals are the entries with another content under its ID: whoever logged or witnessed one did not witness this first.
 func (p *Promises) MayBeCommitted(base *Epoch, dot Dot, rivals []Dot) bool {
-	witnesses := 0
-	for s := range base.Roster.All() {
+	for s := range base.Roster.Without(dot.Site).All() {
 		sided := func(rival Dot) bool { return rival.Site == s || p.Of[s].Votes.cover(base.Ballot, rival) }
 		if !slices.ContainsFunc(rivals, sided) && p.mayHaveWitnessed(s, base.Ballot, dot) {
-			witnesses++
+			return true
 		}
 	}
-	return witnesses >= 2 || dot.Seq <= base.Start[dot.Site]
+	return dot.Seq <= base.Start[dot.Site]
 }
 
 func (p *Promises) mayHaveWitnessed(site mesh.Site, base Ballot, dot Dot) bool {
@@ -111,7 +110,7 @@ func (p *Promises) mayHaveWitnessed(site mesh.Site, base Ballot, dot Dot) bool {
 			return true
 		}
 	}
-	return site == dot.Site
+	return false
 }
 
 // remembers is false for a site that is absent or has restarted.

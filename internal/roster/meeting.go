@@ -1,9 +1,12 @@
 package roster
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Secret is drawn when a shard is founded. It keys versions and edits, and
@@ -85,8 +88,11 @@ func Plan(call *Call) (*Meeting, error) {
 	if m.Forced {
 		round += era - round%era
 	}
-	round = max(round, round-round%era+call.WallMS%era)
-	m.Ballot = Ballot{round, call.Cards[call.Caller].Process}
+	if call.Shared() && !m.Forced {
+		m.Ballot = Ballot{round, m.digest()}
+	} else {
+		m.Ballot = Ballot{max(round, round-round%era+call.WallMS%era), call.Cards[call.Caller].Process}
+	}
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
 			m.Seats[s] = Seat{card.Process, card.Disk, m.Ballot}
@@ -99,6 +105,24 @@ func Plan(call *Call) (*Meeting, error) {
 		m.Secret = call.Secret
 	}
 	return m, nil
+}
+
+// Shared reports whether the meeting is the same whoever calls it, so that two callers do not duel:
+// each takes the other's call for a promise. It is, unless it seats a new process.
+func (call *Call) Shared() bool {
+	for s := range call.Roster.All() {
+		if call.Cards[s].Met.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Meeting) digest() uint64 {
+	var w wire.Writer
+	m.write(&w)
+	sum := sha256.Sum256(w)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (call *Call) newestEpoch() (newest Ballot) {
@@ -123,11 +147,24 @@ func (m *Meeting) merge(site mesh.Site, card *Card) {
 	}
 }
 
+func (m *Meeting) seated(site mesh.Site, card *Card) bool {
+	return !card.Met.IsZero() && !card.Met.Less(m.Seats[site].Since) && (card.Pledge == 0 || card.Pledge == m.Roster)
+}
+
+// MayPair reports whether two processes may meet on the strength of their seats (rule 5).
+// If so, nothing has been committed that neither of them has witnessed (rule 12).
+func MayPair(a, b mesh.Site, ofA, ofB *Card) bool {
+	m := Meeting{Roster: mesh.RosterOf(a).With(b)}
+	m.merge(a, ofA)
+	m.merge(b, ofB)
+	return m.Seats[a].Process == ofA.Process && m.Seats[b].Process == ofB.Process && m.seated(a, ofA) && m.seated(b, ofB)
+}
+
 func (m *Meeting) check(call *Call) error {
 	seated, mayFound, lost := true, true, 0
 	for s := range m.Roster.All() {
 		card, seat := &call.Cards[s], m.Seats[s]
-		seated = seated && !card.Met.IsZero() && !card.Met.Less(seat.Since) && (card.Pledge == 0 || card.Pledge == m.Roster)
+		seated = seated && m.seated(s, card)
 		mayFound = mayFound && card.MayFound
 		// A meeting that came to nothing may have seated another disk.
 		if !card.Whole || card.Disk != seat.Disk && card.Installed != call.newestEpoch() {

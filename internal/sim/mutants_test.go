@@ -14,7 +14,7 @@ func (m mutant) because(redundant string) mutant {
 var (
 	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
 	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
-	anySeatAge   = change{"roster/meeting.go", "!card.Met.Less(seat.Since) && ", ""}
+	anySeatAge   = change{"roster/meeting.go", "!card.Met.Less(m.Seats[site].Since) && ", ""}
 	anyStamp     = change{"roster/card.go", "m.Stamps[site] == c.Stamp() &&", "m.Stamps[site].Process == c.Process &&"}
 )
 
@@ -33,7 +33,7 @@ var mutants = []mutant{
 	one("keeptail", "replica/follow.go", "	keep := r.keptIn(&next)\n", "	keep := r.logs.held()\n"),
 	one("trustdisk", "replica/replica.go", "	r.syncedCard = r.card\n", "	if !r.epoch.Ballot.IsZero() && !config.Learner {\n"+
 		"r.card.Met, r.card.Process = r.card.Epoch, r.card.Seats[config.Site].Process\n}\n	r.syncedCard = r.card\n"),
-	one("anypair", "roster/meeting.go", "!card.Met.IsZero() && !card.Met.Less(seat.Since) && ", ""),
+	one("anypair", "roster/meeting.go", "!card.Met.IsZero() && !card.Met.Less(m.Seats[site].Since) && ", ""),
 	all("noseats", neverStop, meetUnseated, anySeatAge),
 	all("nofence", neverStop, meetUnseated),
 	all("noseatage", anySeatAge),
@@ -49,9 +49,9 @@ var mutants = []mutant{
 	one("nostamp", "roster/meeting.go", "if m.Voters.Since.Less(card.Voters.Since) {",
 		"if card.Voters.Sites == m.Roster || m.Voters.Sites != m.Roster && m.Voters.Since.Less(card.Voters.Since) {"),
 	one("noinherit", "roster/card.go", "} else if m.Voters.Sites == m.Roster {", "} else if false {"),
-	one("probeanyone", "replica/fresh.go", " || !peer.Live || peer.Epoch != r.epoch.Ballot", ""),
-	one("probenoowntail", "replica/fresh.go", "own.Join(peer.Witnessed)", "own.Meet(r.committed).Join(peer.Witnessed)"),
-	one("probenopeertail", "replica/fresh.go", "own.Join(peer.Witnessed)", "own.Join(peer.Committed)"),
+	one("probeanyone", "replica/fresh.go", "if !roster.MayPair(r.config.Site, site, &r.card, &status.Card) {", "if false {"),
+	one("probenoowntail", "replica/fresh.go", "own.witnessed.Join(peer.witnessed)", "own.committed.Join(peer.witnessed)"),
+	one("probenopeertail", "replica/fresh.go", "own.witnessed.Join(peer.witnessed)", "own.witnessed.Join(peer.committed)"),
 	one("todayonly", "pool/book.go", "		total, rank := sum(p.quota), 0\n", "		total, rank := sum(b.purses[later].quota), 0\n"),
 	one("oldtransfer", "pool/book.go", "		p.quota = [mesh.Sites]int64{}\n", "		p.quota, p.taken = [mesh.Sites]int64{}, [accounts]int64{}\n"),
 	one("bothrefund", "replica/receipt.go", "		r.state.account.Refund(loser.dot.Site, loser.op)\n",
@@ -77,6 +77,15 @@ var mutants = []mutant{
 	one("draft-on-any-base", "replica/draft.go", " && m.base == r.epoch.Base", ""),
 	one("draft-lands-on-any-base", "replica/draft.go", "if d.base != r.epoch.Base {", "if false {"),
 	one("draft-is-stable-at-once", "replica/state.go", "(roster &^ s.roster).All()", "roster.All()"),
+
+	// Staying fresh while entries are stuck.
+	one("second-unwitnessed", "replica/commit.go", "min(r.durable[s], r.votes[witness][s])", "r.durable[s]"),
+	one("second-without-its-witness", "replica/commit.go", "r.card.Live() || r.promises.Meeting.Members(r.epoch.Ballot).Has(witness)", "true"),
+	one("acknowledge-unvouched", "replica/admit.go", " && r.vouchedFor(held.dot)", ""),
+	one("zombie-vouches", "replica/peers.go", "if progress.Process == r.card.Seats[site].Process {", "if true {"),
+	one("fresh-without-third-tail", "replica/fresh.go", "max(acknowledged[third], witnessed[third])", "acknowledged[third]"),
+	one("fresh-by-a-restarted-peer", "replica/fresh.go", "if !status.Sound {", "if false {"),
+	one("probe-an-unseated-peer", "roster/meeting.go", "m.Seats[a].Process == ofA.Process && m.Seats[b].Process == ofB.Process && ", ""),
 
 	// The horizon, and what may be forgotten.
 	one("horizon-on-one-promise", "replica/horizon.go", "horizon = horizon.Meet(d.promised[s])", "horizon = horizon.Join(d.promised[s])"),

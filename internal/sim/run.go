@@ -74,6 +74,13 @@ func drawSetup(seed uint64) Setup {
 	return setup
 }
 
+// found waits for the three sites to meet, and creates the first document.
+func (w *World) found() {
+	w.converge(10 * time.Second)
+	w.call(w.sites[0].process, w.setup.Docs[0], &errand{request: &replica.Create{Doc: w.setup.Docs[0]}})
+	w.converge(10 * time.Second)
+}
+
 // chaos runs clients, and a few kinds of fault: runs that each leave some kinds out reach further than runs of all.
 func (w *World) chaos(d time.Duration, calm bool) {
 	w.chaosEnds = w.now + d

@@ -57,6 +57,31 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestHealthySitesStayFresh(t *testing.T) {
+	t.Parallel()
+	if *seed != 0 {
+		if err := Vigil(*seed, os.Stdout); err != nil {
+			t.Error(err)
+		}
+		return
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
+				if err := Vigil(*first+n, nil); err != nil {
+					failures.Add(1)
+					t.Errorf("%v\nreplay with: go test ./internal/sim -run StayFresh -seed %d", err, *first+n)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= defaultSeeds/20; seed++ {

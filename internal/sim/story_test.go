@@ -136,12 +136,6 @@ func (s *story) begin(c command) {
 	}
 }
 
-func (w *World) found() {
-	w.converge(10 * time.Second)
-	w.call(w.sites[0].process, storyDoc, &errand{request: &replica.Create{Doc: storyDoc}})
-	w.converge(10 * time.Second)
-}
-
 // reason shortens what a replica tells its operator.
 func reason(err error) string {
 	for _, known := range []struct {
