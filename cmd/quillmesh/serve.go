@@ -26,8 +26,12 @@ import (
 	"quillmesh.dev/quillmesh/internal/store"
 )
 
-// finishWithin is how long requests in flight may hold up a clean stop.
-const finishWithin = time.Second
+const (
+	// openWithin is how long the reading of the disk may keep the client port shut.
+	openWithin = time.Second
+	// finishWithin is how long requests in flight may hold up a clean stop.
+	finishWithin = time.Second
+)
 
 func init() {
 	var flags serveFlags
@@ -65,12 +69,11 @@ var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
 func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
-	listener, err := net.Listen("tcp", config.Self.Listen)
+	address, err := freeAddress(config.Self.Listen)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener, keys != nil))
+	config.Self.URL = cmp.Or(config.Self.URL, urlOf(address, keys != nil))
 	var options api.Options
 	var clients *tls.Config
 	if keys != nil {
@@ -82,6 +85,13 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	if err != nil {
 		return err
 	}
+	// Clients that are kept waiting dial again and again, and each handshake would hold up the start. A refusal costs nothing.
+	n.AwaitDisk(openWithin)
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return errors.Join(err, n.Close())
+	}
+	defer listener.Close()
 	prometheus.MustRegister(n.Metrics())
 	defer prometheus.Unregister(n.Metrics())
 	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "build", config.Build)
@@ -130,9 +140,17 @@ func serveOn(server *http.Server, listener net.Listener, config *tls.Config) err
 	return server.Serve(listener)
 }
 
-// urlOf guesses where clients reach a listener.
-func urlOf(listener net.Listener, secure bool) string {
-	address := listener.Addr().(*net.TCPAddr)
+// freeAddress checks that an address can be listened on, before anything else is touched.
+func freeAddress(address string) (*net.TCPAddr, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr().(*net.TCPAddr), listener.Close()
+}
+
+// urlOf guesses where clients reach an address.
+func urlOf(address *net.TCPAddr, secure bool) string {
 	host := address.IP.String()
 	if name, err := os.Hostname(); err == nil && address.IP.IsUnspecified() {
 		host = name
