@@ -88,8 +88,16 @@ func (n *Node) failing() bool { return n.now().Sub(mesh.Instant(n.steward.failed
 
 func (n *Node) unwilling() bool { return n.draining.Load() || n.failing() }
 
+// willingOf also counts a neighbour that answers and is not yet back in the group, so that it keeps its shards.
 func (n *Node) willingOf(alive []string) []string {
-	return slices.DeleteFunc(slices.Clone(alive), func(name string) bool {
+	names, now := slices.Clone(alive), n.now()
+	for _, c := range n.contacts.all() {
+		if c.site == n.site && c.answering(now) {
+			names = append(names, c.name)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
 		if c := n.mate(name); c != nil {
 			return !c.met() || c.latest().unwilling()
 		}

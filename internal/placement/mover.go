@@ -71,7 +71,7 @@ func (m *Mover) Step(t *Table, s *Scene) {
 		missed := m.missedFor(shard, s)
 		switch {
 		case host == planned:
-		case planned == m.Self && m.mayTake(host, missed, &s.Witnesses[shard], s):
+		case planned == m.Self && m.mayTake(host, shard, missed, s):
 			t.Give(m.Site, shard, m.Self)
 		case planned == m.Self && host != "" && missed == 0:
 			if m.Learning.Has(shard) || s.calm(shard) && (learning|m.Learning).Len() < learnAtOnce {
@@ -109,12 +109,14 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
 	return s.Now.Sub(m.missedSince[shard])
 }
 
-func (m *Mover) mayTake(host string, missed time.Duration, others *[2]Witness, s *Scene) bool {
+// mayTake wants the word of both other sites from after the wait. One that has failed meanwhile would leave
+// the new replica nobody to meet, while the old one, if it is only paused or cut off, could have carried on.
+func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Scene) bool {
 	if host == "" {
 		return s.Informed
 	}
-	a, b := others[0], others[1]
-	return missed >= takeAfter && (s.Forced || a.Sound && b.Sound && !a.Leaving && !b.Leaving)
+	agrees := func(w Witness) bool { return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter }
+	return missed >= takeAfter && (s.Forced || agrees(s.Witnesses[shard][0]) && agrees(s.Witnesses[shard][1]))
 }
 
 // leave hands a shard over once both other sites, asked after this one said that it was

@@ -111,6 +111,9 @@ func TestTablesAgreeWhicheverWayTheyMerge(t *testing.T) {
 	}
 }
 
+// silentSince marks a witness that is never heard from again.
+const silentSince = mesh.Instant(time.Hour - time.Millisecond)
+
 // takes says how long v2 waits before it takes shard 0 from v1.
 func takes(a, b Witness, forced bool) (after time.Duration) {
 	table, mover := &Table{}, &Mover{Self: "v2"}
@@ -118,6 +121,11 @@ func takes(a, b Witness, forced bool) (after time.Duration) {
 	scene := &Scene{Plan: [mesh.Shards]string{"v2"}, Forced: forced, Witnesses: [mesh.Shards][2]Witness{{a, b}}}
 	for ; after < time.Minute && table.Host(0, 0) == "v1"; after += time.Second {
 		scene.Now = mesh.Instant(time.Hour + after)
+		for i := range 2 {
+			if w := &scene.Witnesses[0][i]; w.Asked != 0 && w.Asked != silentSince {
+				w.Asked = scene.Now
+			}
+		}
 		mover.Step(table, scene)
 	}
 	return after - time.Second
@@ -152,6 +160,7 @@ func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 		"one is down too":           {Witness{}, false, never},
 		"one is down for good":      {Witness{}, true, takeAfter},
 		"one has only just started": {Witness{Asked: 1, Misses: true}, false, never},
+		"one has just failed":       {Witness{Asked: silentSince, Sound: true, Misses: true}, false, never},
 		"one is moving":             {Witness{Asked: 1, Sound: true, Leaving: true, Misses: true}, false, never},
 	} {
 		if got := takes(misses, c.other, c.forced); got != c.want {
