@@ -7,7 +7,7 @@ import (
 // commitment counts votes in the current epoch. An entry is committed once two
 // sites have witnessed it: each synced it while live in that epoch.
 type commitment struct {
-	witnessed mesh.Vector
+	witnessed mesh.Vector             // in the last epoch that this process installed, though it may have adopted a later
 	votes     [mesh.Sites]mesh.Vector // the others' witnessed
 	voted     mesh.Roster             // the others that have installed the epoch
 	reported  mesh.Vector             // what others in this epoch know to be committed

@@ -121,7 +121,7 @@ func (r *Replica) enter(next roster.Epoch) {
 	r.epoch, r.card.Epoch, r.syncedCard.Epoch = next, next.Ballot, next.Ballot
 	r.seal.secret = next.Secret
 	r.lineage = r.seal.lineage()
-	r.commitment = commitment{committed: r.committed, formerly: formerly}
+	r.commitment = commitment{witnessed: r.witnessed, committed: r.committed, formerly: formerly}
 	r.relayed, r.shunned = mesh.Vector{}, r.shunned&^next.Roster
 	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
 		r.ahead = nil

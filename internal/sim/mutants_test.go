@@ -126,5 +126,6 @@ var mutants = []mutant{
 	one("bug-early-409", "replica/admit.go", "applied && why == nil && (!r.open || r.epoch.Ballot.Less(r.card.Promised)):", "false:"),
 	one("bug-voided-settlement", "replica/entry.go", ", op: e.op.Voided()", ""),
 	one("bug-stale-409", "replica/admit.go", "r.refuseOnceFresh(c, errReused)", "r.refuse(c, errReused)"),
+	one("bug-forgotten-votes", "replica/follow.go", "witnessed: r.witnessed, ", ""),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }
