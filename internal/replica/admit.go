@@ -22,6 +22,9 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 	if r.swamped() {
 		return r.refuse(c, errOverloaded)
 	}
+	if r.travelling(c) {
+		return errTravelling
+	}
 	d := r.doc(edit.Doc)
 	if d == nil {
 		return r.refuseOnceFresh(c, errNoDocument)
@@ -31,6 +34,9 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 		return r.refuse(c, errForged)
 	}
 	if c.key == 0 {
+		if r.prepare(c, edit, base) {
+			return errTravelling
+		}
 		c.key = r.seal.key(edit, base)
 	}
 	if known, why := r.recognise(c, d, edit.ID, contentOf(c.key, edit.Tokens)); known {
@@ -48,6 +54,9 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 	}
 	if why := checkRange(d.text.Len(base), d.text.Len(d.text.Version()), edit.Patches); why != nil {
 		return r.refuse(c, why)
+	}
+	if r.sendAhead(c.payload) {
+		return errTravelling
 	}
 
 	e := &entry{kind: kindEdit, doc: d.name, id: edit.ID, call: c, edit: text.Edit{

@@ -93,6 +93,7 @@ func (r *Replica) dropRecords(batch *kv.Batch) {
 	for i, rec := range slices.Backward(r.records) {
 		if stable.Includes(rec.held) {
 			batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, rec.n+1))
+			r.dropPayloads(batch, rec.n)
 			r.records = slices.Clone(r.records[i+1:])
 			return
 		}

@@ -39,11 +39,16 @@ type entry struct {
 func (e *entry) voided() *entry { return &entry{seen: e.seen, op: e.op.Voided()} }
 
 func (e *entry) encode() []byte {
-	size := 96 + len(e.doc) + len(e.id) + len(e.edit.Author.Name)
-	for _, p := range e.edit.Patches {
-		size += 8 + len(p.Insert)
+	w := e.encodeHead(patchesSize(e.edit.Patches))
+	if e.kind == kindEdit {
+		writePatches(&w, e.edit.Patches)
 	}
-	w := make(wire.Writer, 0, size)
+	return w
+}
+
+// encodeHead writes all but an edit's patches, which come last, and leaves some room.
+func (e *entry) encodeHead(room int) wire.Writer {
+	w := make(wire.Writer, 0, 96+len(e.doc)+len(e.id)+len(e.edit.Author.Name)+room)
 	w.Byte(byte(e.kind))
 	w.Vector(e.seen)
 	e.op.Encode(&w)
@@ -66,8 +71,15 @@ func (e *entry) encode() []byte {
 	}
 	w.Text(e.edit.Author.Name)
 	w.Bool(e.edit.Author.Agent)
-	writePatches(&w, e.edit.Patches)
 	return w
+}
+
+// patchesSize is about the length of their encoding.
+func patchesSize(patches []text.Patch) (size int) {
+	for _, p := range patches {
+		size += 12 + len(p.Insert)
+	}
+	return size
 }
 
 func writePatches(w *wire.Writer, patches []text.Patch) {

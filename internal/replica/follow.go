@@ -34,7 +34,7 @@ func (r *Replica) drainInbox() {
 
 func (r *Replica) holdAll(site mesh.Site, entries [][]byte) {
 	for _, data := range entries {
-		e, err := decodeEntry(site, data)
+		e, err := r.payloads.decode(site, data)
 		if err != nil {
 			r.fail(damaged("entry", err))
 			return

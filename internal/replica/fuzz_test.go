@@ -29,7 +29,7 @@ func sampleSnapshot() *snapshot {
 func FuzzMessage(f *testing.F) {
 	epoch := &roster.Epoch{Roster: mesh.Everyone, Voided: []roster.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
-		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &drafts{run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
+		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &ahead{7, []byte{0}}, &kept{7}, &drafts{run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
 		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {

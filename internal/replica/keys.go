@@ -11,9 +11,10 @@ import (
 type table byte
 
 const (
-	tableCard  table = 'c' // the roster.Record
-	tableEpoch table = 'e' // the epoch that the log belongs to
-	tableLog   table = 'l' // by write number: a record of what that write cut and added
+	tableCard     table = 'c' // the roster.Record
+	tableEpoch    table = 'e' // the epoch that the log belongs to
+	tableLog      table = 'l' // by write number: a record of what that write cut and added
+	tablePayloads table = 'p' // by a random number: the patches of a large edit, which records may refer to
 
 	// The checkpoint. A snapshot is these rows, and the log beyond them.
 	tableState table = 's' // everything applied that is not in a document

@@ -66,6 +66,9 @@ func (r *Replica) loadLogs() error {
 
 func (r *Replica) replay(n uint64, data []byte, floor mesh.Vector, tail *[mesh.Sites][][]byte) error {
 	rec, err := decodeRecord(data)
+	if err == nil {
+		err = r.unstubRecord(n, rec.runs)
+	}
 	if err != nil {
 		return damaged("log", err)
 	}

@@ -21,6 +21,8 @@ const (
 	isReceiptsWanted
 	isReceipts
 	isDrafts
+	isAhead
+	isKept
 	messageKinds
 )
 
@@ -46,6 +48,10 @@ func decodeMessage(data []byte) (message, error) {
 		m = readReceipts(r)
 	case isDrafts:
 		m = readDrafts(r)
+	case isAhead:
+		m = readAhead(r)
+	case isKept:
+		m = readKept(r)
 	}
 	return m, r.End()
 }

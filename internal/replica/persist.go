@@ -68,6 +68,7 @@ func (r *Replica) persist() {
 	var batch kv.Batch
 	if held != r.written || r.epochChanged {
 		rec := record{r.written, r.committed, r.logs.runs(r.written, held, unlimited)}
+		r.stubRecord(rec.runs)
 		data := rec.encode()
 		batch.Set(r.keys.of(tableLog, r.lastWrite), data)
 		r.records = append(r.records, logEnd{r.lastWrite, held})

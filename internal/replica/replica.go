@@ -62,8 +62,9 @@ type Replica struct {
 	meetings
 	drafting
 
-	logs  logs
-	inbox inbox
+	logs     logs
+	inbox    inbox
+	payloads payloads
 	persistence
 	commitment
 	peers   [mesh.Sites]peer
@@ -91,7 +92,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, keys: keys(config.Shard)}
 	r.card.Process = r.random()
 	err := r.loadRow(tableCard, "card", func(rd *wire.Reader) { r.card.Record = roster.ReadRecord(rd) })
-	if err = errors.Join(err, r.load()); err != nil {
+	if err = errors.Join(err, r.loadPayloads(), r.load()); err != nil {
 		return nil, err
 	}
 	r.syncedCard = r.card
@@ -203,6 +204,7 @@ func (r *Replica) advance(tick bool) {
 		r.archive()
 		r.backfill()
 		r.evict()
+		r.expirePayloads()
 	}
 	r.catchUp()
 	r.pace(tick)

@@ -61,7 +61,9 @@ func (u *update) deliver(r *Replica, from Address) {
 	for _, run := range u.runs {
 		if run.after < offered[run.site] {
 			run.entries = run.entries[:min(run.end(), offered[run.site])-run.after]
-			r.inbox.add(u.progress.Epoch, run)
+			if run.entries = r.unstubPush(run.entries, u, from); len(run.entries) > 0 {
+				r.inbox.add(u.progress.Epoch, run)
+			}
 		}
 	}
 	if u.awaited {
@@ -91,6 +93,7 @@ func (r *Replica) replicate() {
 		}
 		u.awaited = own != nil && r.reliesOn(s)
 		*told = progress
+		r.stubPush(s, own)
 		r.sendUpdate(Address{Site: s}, &u)
 	}
 }

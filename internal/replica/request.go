@@ -85,10 +85,11 @@ type call struct {
 	request  Request
 	tag      any
 	arrived  mesh.Instant
-	probed   bool   // a probe was sent for its sake
-	logged   bool   // an entry stands for it
-	recalled bool   // one did, so its ID was new here
-	unpaid   bool   // it has had to wait for tokens
-	key      uint64 // of an edit, once worked out
+	probed   bool     // a probe was sent for its sake
+	logged   bool     // an entry stands for it
+	recalled bool     // one did, so its ID was new here
+	unpaid   bool     // it has had to wait for tokens
+	key      uint64   // of an edit, once worked out
+	payload  *payload // of a large edit
 	done     bool
 }

@@ -14,6 +14,7 @@ type Tuning struct {
 	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
 	Retry       time.Duration // of a message that had no answer
 	BulkRetry   time.Duration
+	PayloadWait time.Duration // after which a large edit is logged, though its payload is not everywhere yet
 	MeetingTime time.Duration // after which a first meeting is given up
 	DropAfter   time.Duration // of absence, unless a site's tokens are wanted sooner
 	RetireAfter time.Duration
@@ -26,6 +27,7 @@ type Tuning struct {
 	MarkEdits               uint64 // between two steps of the horizon
 
 	TailBytes       int // of applied entries, kept for a site that lags
+	PayloadBytes    int // of patches, from which they go ahead of their entry
 	FetchBytes      int
 	CheckpointBytes int // of log, at least, between checkpoints
 	ArchiveReceipts int // in one chunk
@@ -46,6 +48,7 @@ var Standard = Tuning{
 
 	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,
 
+	PayloadBytes: bulkBytes, PayloadWait: 1500 * time.Millisecond,
 	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveReceipts: 4096,
 	MaxWriters: 16384, MaxUnapplied: 50_000, MaxBacklog: 5000, ApplyBatch: 32,
 }

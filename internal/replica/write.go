@@ -75,7 +75,7 @@ func (r *Replica) awaitWritable(c *call, why *problem.Error, wait bool) *problem
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry) {
 	e.seen = r.state.applied
-	if s := (slot{e.encode(), e}); r.writable() {
+	if s := (slot{encodeOwn(e), e}); r.writable() {
 		r.hold(r.config.Site, s)
 	} else {
 		r.addDraft(s)

@@ -112,6 +112,9 @@ var mutants = []mutant{
 	one("unsigned-versions", "replica/seal.go", " && signature == s.sign(doc, v)", ""),
 	one("404-while-stale", "replica/read.go", "r.refuseOnceFresh(c, errNoDocument)", "r.refuse(c, errNoDocument)"),
 	one("one-clock-opens-a-day", "pool/gate.go", "days[mesh.Sites-2]", "days[mesh.Sites-1]"),
+	one("early-payload-drop", "replica/payload.go", "p.record != 0 && p.record <= n", "p.record != 0"),
+	one("expire-recorded-payload", "replica/payload.go", "p.stored && p.record == 0", "p.stored"),
+	one("skip-missing-payload", "replica/stub.go", "return entries[:i:i]", "return slices.Concat(entries[:i], entries[i+1:])"),
 
 	// The bugs that the simulator found, put back.
 	one("bug-seen-not-committed", "replica/apply.go", "known != r.committed {", "known != r.committed && false {"),

@@ -52,6 +52,9 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 // allShardsEvery says which seeds run all 64 shards, so that the whole pool can be emptied. Each costs as much as 50 others.
 const allShardsEvery = 199
 
+// payloadSeeds is the first of the seeds in which edits count as large, so that their patches go ahead of them.
+const payloadSeeds = 1_000_000_000_000
+
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
@@ -61,6 +64,9 @@ func drawSetup(seed uint64) Setup {
 	t.WindowTime, t.WindowEdits, t.MarkEdits = pick(w, 300*time.Millisecond, 3*time.Second), pick[uint64](w, 1, 20), 2
 	t.TailBytes, t.FetchBytes, t.CheckpointBytes = pick(w, 16, 400, 1<<20), pick(w, 200, 1<<20), pick(w, 500, 4000, 1<<20)
 	t.ArchiveReceipts, t.MaxWriters, t.ApplyBatch = pick(w, 4, 32, 4096), pick(w, 2, 100), pick(w, 2, 256)
+	if seed >= payloadSeeds {
+		t.PayloadBytes = pick(w, 1, 18) // every edit, or those of two characters
+	}
 	a := docIn[pool.LimitShard]
 	setup := Setup{
 		Docs:   pick(w, []string{a}, []string{a}, []string{a, a + "~b"}, []string{a, docIn[1]}),

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"reflect"
@@ -80,6 +81,19 @@ func TestHealthySitesStayFresh(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestLargeEditsUnderFaults(t *testing.T) {
+	t.Parallel()
+	for n := range *seeds / 5 {
+		seed := payloadSeeds + *first + n
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := Run(seed, nil); err != nil {
+				t.Errorf("%v\nreplay with: go test ./internal/sim -run Seeds -seed %d", err, seed)
+			}
+		})
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -124,6 +124,9 @@ func storySetup(c command) Setup {
 	if slices.Contains(c.words, "forgetful") {
 		t.TailBytes, t.CheckpointBytes, t.ArchiveReceipts = 16, 1, 4
 	}
+	if slices.Contains(c.words, "large") {
+		t.PayloadBytes = 1
+	}
 	return Setup{Docs: []string{storyDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t}
 }
 

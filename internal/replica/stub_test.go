@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+func samplePayload() *payload {
+	body := encode(func(w *wire.Writer) { writePatches(w, sampleEntry().edit.Patches) })
+	return &payload{row: 5, size: len(body), buffer: withHeadroom(body)}
+}
+
+// An edit may be logged while a slow disk is still writing its payload.
+func TestARecordRefersOnlyToAStoredPayload(t *testing.T) {
+	p := samplePayload()
+	r, whole := &Replica{payloads: payloads{p}}, p.join(sampleEntry().encodeHead(0))
+	for _, p.stored = range []bool{false, true} {
+		runs := []run{{entries: [][]byte{whole}}}
+		r.stubRecord(runs)
+		if _, _, isStub := readStub(runs[0].entries[0]); isStub != p.stored {
+			t.Errorf("stored is %v, and stub is %v", p.stored, isStub)
+		}
+		if err := r.unstubRecord(1, runs); err != nil || !bytes.Equal(runs[0].entries[0], sampleEntry().encode()) {
+			t.Errorf("it reads back as %q, %v", runs[0].entries[0], err)
+		}
+	}
+}
+
+// An edit that a meeting cut is logged again, while its first entry may still be in use.
+func TestASecondEntryLeavesTheFirstAlone(t *testing.T) {
+	p, again := samplePayload(), sampleEntry()
+	again.seen[0]++
+	first, second := p.join(sampleEntry().encodeHead(0)), p.join(again.encodeHead(0))
+	if !bytes.Equal(first, sampleEntry().encode()) || !bytes.Equal(second, again.encode()) {
+		t.Errorf("the entries are %q and %q", first, second)
+	}
+}
