@@ -15,6 +15,8 @@ type merge struct {
 	original dots       // set once the edit proves to be a copy: the copies that came before
 	rivals   []dot      // concurrent edits that deleted some of the same text
 	overfull []overfull // in order
+	dense    bool
+	bookmark bookmark
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.
@@ -34,16 +36,22 @@ func (d *Doc) Apply(e *Edit) Change {
 	d.records[e.Site].push(record{}, &d.generations)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
 	m.rivals = d.rivals[:0]
+	if m.dense = d.isDense(e); m.dense {
+		m.change.Patches = make([]Patch, 0, len(e.Patches))
+	}
 	for rest := e.Patches; len(rest) > 0; {
 		var p Patch
 		p, rest = firstPatch(rest)
 		m.patch(p)
-		// A split reads the register, which agrees with a copy's segments only after its last patch.
-		if !m.isCopy() {
+		if m.splitsAtOnce() {
 			m.split()
 		}
 	}
-	m.split()
+	if m.dense {
+		d.replant()
+	} else {
+		m.split()
+	}
 	m.markOverlaps()
 	if cap(m.rivals) <= 64 {
 		d.rivals = m.rivals
@@ -71,6 +79,9 @@ func firstPatch(patches []Patch) (first Patch, rest []Patch) {
 
 func (m *merge) isCopy() bool { return m.original != dots{} }
 
+// splitsAtOnce is false for a copy, since a split reads the register, which agrees with its segments only after its last patch.
+func (m *merge) splitsAtOnce() bool { return !m.isCopy() && !m.dense }
+
 func (m *merge) patch(p Patch) {
 	var c cursor
 	if p.Insert != "" {
@@ -87,7 +98,7 @@ func (m *merge) patch(p Patch) {
 
 // cutAfter returns the position after a code point of the base text, and the segment that ends there.
 func (m *merge) cutAfter(at int) (cursor, insertion) {
-	c, k := m.locate(&m.base, at)
+	c, k := m.find(at)
 	l := m.cut(&c, k+1)
 	left := l.dots.insertion(&l.segments[c.segment])
 	c.step(l)
@@ -96,7 +107,7 @@ func (m *merge) cutAfter(at int) (cursor, insertion) {
 
 // cutBefore returns the position before a code point of the base text.
 func (m *merge) cutBefore(at int) cursor {
-	c, k := m.locate(&m.base, at)
+	c, k := m.find(at)
 	if k > 0 {
 		c.step(m.cut(&c, k))
 	}
@@ -129,7 +140,7 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 	leftOrigin, rightOrigin := g.origins(c.address)
 	l, start := m.ownLeaf(c.address), c.place
 	inLeaf := len(text)
-	if inLeaf > m.shape.leafBytes && !m.isCopy() { // a split must follow at once
+	if inLeaf > m.shape.leafBytes && m.splitsAtOnce() {
 		inLeaf = prefix(text, m.shape.segmentBytes)
 	}
 	length := l.insert(&c.place, in, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)
@@ -189,7 +200,7 @@ func (m *merge) delete(c cursor, from, to int) {
 			c = shares[len(shares)-1].cursor
 			c.newest = m.startOf(c.address).newest + m.leafAt(c.address).newest
 		} else {
-			c, _ = m.locate(&m.base, from)
+			c, _ = m.find(from)
 			from += m.deleteInLeaf(&c, to-from)
 		}
 	}

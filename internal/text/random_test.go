@@ -83,7 +83,10 @@ func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500)}
+	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0}
+	if seed%3 == 0 {
+		w.shape.densePatches = 1 + int(seed%2)
+	}
 	w.shape.leafDots = 8 + w.shape.leafSegments
 	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
 		w.pick(2, 10, 30), w.pick(0, 3, 10), w.pick(1, 10, 1000)}

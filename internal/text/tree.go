@@ -11,9 +11,14 @@ type shape struct {
 	leafDots     int
 	blockLeaves  int
 	tidySegments int // purged by one call of Tidy
+	// An edit is dense if it has densePatches, and denseShare for each leaf.
+	densePatches, denseShare int
 }
 
-var usualShape = shape{segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000}
+var usualShape = shape{
+	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
+	densePatches: 2000, denseShare: 6,
+}
 
 // fill is how full a leaf of this size is, in percent.
 func (s *shape) fill(segments, bytes, dots int) int {
