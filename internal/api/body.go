@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -117,7 +118,7 @@ func (s *server) grow(b *body, declared int64, limit int) bool {
 	if !s.bodies.take(size - b.taken) {
 		return false
 	}
-	larger := append(make([]byte, 0, size), b.bytes...)
+	larger := wire.Append(make([]byte, 0, size), b.bytes)
 	b.recycle()
 	b.bytes, b.taken = larger, size
 	return true

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // parser reads an edit token by token, without reflection. The tokenizer refuses bad
@@ -127,7 +128,7 @@ func (p *parser) value() jsontext.Value {
 
 func (p *parser) name() []byte { return p.unquote(p.value(), "a name") }
 
-func (p *parser) text(field string) string { return string(p.unquote(p.value(), field)) }
+func (p *parser) text(field string) string { return wire.String(p.unquote(p.value(), field)) }
 
 func (p *parser) unquote(v jsontext.Value, field string) []byte {
 	switch {

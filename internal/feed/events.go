@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // StaleAfter is the staleness beyond which a text is called stale.
@@ -27,7 +28,14 @@ func ResetEvent(version, content string) []byte {
 
 // ChangeEvent tells a watcher to apply edits, in order, to reach a version.
 func ChangeEvent(version string, edits []Edit) []byte {
-	b := appendHead(make([]byte, 0, 128*(1+len(edits))), "change", version)
+	size := 128
+	for i := range edits {
+		size += 80
+		for _, p := range edits[i].Patches {
+			size += 48 + len(p.Insert) + len(p.Insert)/32
+		}
+	}
+	b := appendHead(make([]byte, 0, size), "change", version)
 	b = append(b, `,"edits":[`...)
 	for i := range edits {
 		if i > 0 {
@@ -96,7 +104,7 @@ func appendString(b []byte, s string) []byte {
 		if c >= ' ' && c != '"' && c != '\\' {
 			continue
 		}
-		b, plain = append(b, s[plain:i]...), i+1
+		b, plain = wire.Append(b, s[plain:i]), i+1
 		switch c {
 		case '"', '\\':
 			b = append(b, '\\', c)
@@ -106,5 +114,5 @@ func appendString(b []byte, s string) []byte {
 			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
 		}
 	}
-	return append(append(b, s[plain:]...), '"')
+	return append(wire.Append(b, s[plain:]), '"')
 }

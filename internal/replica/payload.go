@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -70,7 +69,7 @@ func (r *Replica) prepare(c *call, edit *Edit, base mesh.Vector) bool {
 	r.out.Jobs = append(r.out.Jobs, func() Result {
 		buffer := make(wire.Writer, headroom, headroom+size)
 		writePatches(&buffer, edit.Patches)
-		key, message := own.key(edit, base), encodeMessage(&ahead{p.name, buffer[headroom:]})
+		key, message := own.keyOfEncoded(edit, base, buffer[headroom:]), encodeMessage(&ahead{p.name, buffer[headroom:]})
 		return Result{then: func() {
 			c.key, p.buffer, p.size, p.message, r.stirred = key, buffer, len(buffer)-headroom, message, true
 		}}
@@ -151,7 +150,9 @@ func (m *ahead) deliver(r *Replica, from Address) {
 	})
 }
 
-func withHeadroom(body []byte) []byte { return bytes.Join([][]byte{make([]byte, headroom), body}, nil) }
+func withHeadroom(body []byte) []byte {
+	return wire.Append(make([]byte, headroom, headroom+len(body)), body)
+}
 
 // expect returns the place for another site's payload, or nil if too many still wait for their entries.
 func (r *Replica) expect(name uint64) *payload {

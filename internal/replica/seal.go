@@ -3,6 +3,8 @@ package replica
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"runtime"
+	"slices"
 
 	"github.com/dchest/siphash"
 
@@ -81,12 +83,27 @@ func (s *seal) parse(doc, version string) (v mesh.Vector, ok bool) {
 
 // key is the same for every copy of a request, wherever it was logged.
 func (s *seal) key(e *Edit, base mesh.Vector) uint64 {
+	writePatches(s.beginKey(e, base), e.Patches)
+	return s.sum()
+}
+
+// keyOfEncoded is key for large patches that are already encoded.
+func (s *seal) keyOfEncoded(e *Edit, base mesh.Vector, patches []byte) uint64 {
+	hash := siphash.New(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.secret[0]), s.secret[1]))
+	hash.Write(*s.beginKey(e, base))
+	for piece := range slices.Chunk(patches, wire.Piece) {
+		hash.Write(piece)
+		runtime.Gosched()
+	}
+	return hash.Sum64()
+}
+
+func (s *seal) beginKey(e *Edit, base mesh.Vector) *wire.Writer {
 	w := s.begin(sealsEdit)
 	w.Text(e.ID)
 	w.Vector(base)
 	w.Text(e.Author.Name) // or sites could differ on who wrote it
-	writePatches(w, e.Patches)
-	return s.sum()
+	return w
 }
 
 // contentOf tells a retry from a different edit under the same ID.

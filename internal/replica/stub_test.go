@@ -2,8 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -35,5 +39,14 @@ func TestASecondEntryLeavesTheFirstAlone(t *testing.T) {
 	first, second := p.join(sampleEntry().encodeHead(0)), p.join(again.encodeHead(0))
 	if !bytes.Equal(first, sampleEntry().encode()) || !bytes.Equal(second, again.encode()) {
 		t.Errorf("the entries are %q and %q", first, second)
+	}
+}
+
+func TestALargeEditHasTheUsualKey(t *testing.T) {
+	s := seal{secret: roster.Secret{1, 2}}
+	edit := &Edit{ID: "a:1", Patches: []text.Patch{{At: 3, Insert: strings.Repeat("shall ", wire.Piece)}}}
+	patches, base := encode(func(w *wire.Writer) { writePatches(w, edit.Patches) }), mesh.Vector{1, 2, 3}
+	if got, want := s.keyOfEncoded(edit, base, patches), s.key(edit, base); got != want {
+		t.Errorf("its key is %x, not %x", got, want)
 	}
 }

@@ -218,7 +218,11 @@ func (m *merge) deleteShares(shares []share) (done int) {
 		if i >= 0 {
 			c := shares[i].cursor
 			c.newest += m.growth - growth
-			done += m.deleteInLeaf(&c, shares[i].length)
+			if m.deletePasted(c, shares[i].length) {
+				done += shares[i].length
+			} else {
+				done += m.deleteInLeaf(&c, shares[i].length)
+			}
 		}
 	}
 	return done

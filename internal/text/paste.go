@@ -48,6 +48,27 @@ func (d *Doc) borrow(t table, text string) (leaves []*leaf) {
 	return leaves
 }
 
+// deletePasted deletes the leaf that begins at c without copying its text, if it
+// is an untouched part of a paste and count code points of the base text are all of it.
+func (m *merge) deletePasted(c cursor, count int) bool {
+	l := m.leafAt(c.address)
+	if l.owner != borrowed || l.newest != count {
+		return false
+	}
+	gone := *l // It stays borrowed, so any other change will copy it.
+	gone.segments, gone.dots, gone.newest = slices.Clone(l.segments), roomy(l.dots, 1), 0
+	del := gone.dots.refer(m.dot)
+	for i := range gone.segments {
+		gone.segments[i].del = del
+	}
+	gone.touched.note(m.dot)
+	m.ownBlock(c.block).leaves[c.leaf] = &gone
+	m.report(c.newest, count, "")
+	m.growth -= count
+	m.log(c.address, -count)
+	return true
+}
+
 // appendSegments describes new text, in segments of at most limit bytes.
 func appendSegments(segments []segment, ins ref, text string, limit int) []segment {
 	for text != "" {

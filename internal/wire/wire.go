@@ -32,12 +32,12 @@ func (w *Writer) Bool(b bool) {
 
 func (w *Writer) Bytes(b []byte) {
 	w.Count(len(b))
-	*w = append(*w, b...)
+	*w = Append(*w, b)
 }
 
 func (w *Writer) Text(s string) {
 	w.Count(len(s))
-	*w = append(*w, s...)
+	*w = Append(*w, s)
 }
 
 func (w *Writer) Vector(v mesh.Vector) {
@@ -129,7 +129,7 @@ func (r *Reader) Count() int {
 
 // Bytes aliases the input.
 func (r *Reader) Bytes() []byte { return r.take(r.Count()) }
-func (r *Reader) Text() string  { return string(r.Bytes()) }
+func (r *Reader) Text() string  { return String(r.Bytes()) }
 
 func (r *Reader) Vector() mesh.Vector { return mesh.Vector{r.Uint(), r.Uint(), r.Uint()} }
 func (r *Reader) Site() mesh.Site     { return mesh.Site(r.Below(mesh.Sites)) }
