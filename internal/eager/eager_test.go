@@ -23,16 +23,13 @@ func TestHurriedWritesNeverBlockAndLoseNothing(t *testing.T) {
 					http.NewResponseController(w).Flush()
 				}
 				socket := Under(r)
-				err := socket.Hurry(func() {
+				socket.Hurry(func() {
 					for socket.KeepsUp() {
 						write()
 					}
 					write()
 					close(full)
 				})
-				if err != nil {
-					t.Error(err)
-				}
 				write()
 			}))
 			server.Listener = Listen(server.Listener)

@@ -31,7 +31,9 @@ func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) 
 	if kind != kindMessage {
 		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
 	}
-	c.enqueue(binary.AppendUvarint(head, uint64(topic)), payload)
+	if c.add(binary.AppendUvarint(head, uint64(topic)), payload); !c.writeNow() {
+		nudge(c.wake)
+	}
 }
 
 func readTopic(r *wire.Reader) Topic { return Topic(r.Below(math.MaxUint32 + 1)) }
