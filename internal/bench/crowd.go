@@ -26,41 +26,41 @@ func (r *run) addWatchers(ctx context.Context, s *site, n int) {
 		return
 	}
 	m, opened := r.docs[0].mirrors[s.index], make(chan tap)
-	r.watchers.Go(func() { sweep(ctx, opened) })
-	for i := range n {
-		r.watchers.Go(func() {
-			for wait := time.Duration(i) * 200 * time.Microsecond; sleep(ctx, wait) == nil; wait = time.Second {
-				if err := m.keepTap(ctx, opened); err != nil {
-					r.retries.count("a draining watcher connected again")
-				}
-			}
+	open := func(wait time.Duration) { r.watchers.Go(func() { m.openTap(ctx, wait, opened) }) }
+	r.watchers.Go(func() {
+		sweep(ctx, opened, func() {
+			r.retries.count(reconnected)
+			open(time.Second)
 		})
-	}
+	})
+	// They are started in turn, and keep no goroutine. Thousands at once would stall the proxies in this process.
+	r.watchers.Go(func() {
+		for i, began := 0, time.Now(); i < n && ctx.Err() == nil; i++ {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * 200 * time.Microsecond)))
+			open(0)
+		}
+	})
 }
+
+const reconnected = "a draining watcher connected again"
 
 // A tap is the socket of a watch, taken out of Go's hands so that no arrival wakes anything.
-type tap struct {
-	fd    int
-	ended chan struct{}
-}
+type tap int
 
-// keepTap opens one watch, has it swept, and returns when it or ctx ends.
-func (m *mirror) keepTap(ctx context.Context, opened chan<- tap) error {
-	fd, err := m.openWatch()
-	if err != nil {
-		return err
-	}
-	t := tap{fd, make(chan struct{})}
-	select {
-	case opened <- t:
-	case <-ctx.Done():
-		return syscall.Close(fd)
-	}
-	select {
-	case <-t.ended:
-		return errors.New("the stream ended")
-	case <-ctx.Done():
-		return nil
+// openTap tries to open a watch until it can hand one over, or ctx ends.
+func (m *mirror) openTap(ctx context.Context, wait time.Duration, opened chan<- tap) {
+	for ; sleep(ctx, wait) == nil; wait = time.Second {
+		fd, err := m.openWatch()
+		if err != nil {
+			m.run.retries.count(reconnected)
+			continue
+		}
+		select {
+		case opened <- tap(fd):
+		case <-ctx.Done():
+			syscall.Close(fd)
+		}
+		return
 	}
 }
 
@@ -89,8 +89,8 @@ func (m *mirror) openWatch() (fd int, err error) {
 	return fd, errors.Join(err, dupErr)
 }
 
-// sweep empties every tap in turn, many times a second, until ctx ends.
-func sweep(ctx context.Context, opened <-chan tap) {
+// sweep empties every tap in turn, many times a second, until ctx ends. It calls lost for each whose stream ends.
+func sweep(ctx context.Context, opened <-chan tap, lost func()) {
 	var taps []tap
 	scratch := make([]byte, 1<<20)
 	for next := time.After(0); ; {
@@ -98,11 +98,17 @@ func sweep(ctx context.Context, opened <-chan tap) {
 		case t := <-opened:
 			taps = append(taps, t)
 		case <-next:
-			taps = slices.DeleteFunc(taps, func(t tap) bool { return !t.empty(scratch) })
+			taps = slices.DeleteFunc(taps, func(t tap) bool {
+				ended := !t.empty(scratch)
+				if ended {
+					lost()
+				}
+				return ended
+			})
 			next = time.After(20*time.Millisecond + time.Duration(len(taps))*10*time.Microsecond)
 		case <-ctx.Done():
 			for _, t := range taps {
-				syscall.Close(t.fd)
+				syscall.Close(int(t))
 			}
 			return
 		}
@@ -112,13 +118,12 @@ func sweep(ctx context.Context, opened <-chan tap) {
 // empty throws away what has arrived, which Linux does without copying it. It reports whether the stream goes on.
 func (t tap) empty(scratch []byte) bool {
 	for {
-		n, _, err := unix.Recvfrom(t.fd, scratch, unix.MSG_TRUNC|unix.MSG_DONTWAIT)
+		n, _, err := unix.Recvfrom(int(t), scratch, unix.MSG_TRUNC|unix.MSG_DONTWAIT)
 		switch {
 		case err == unix.EAGAIN || err == unix.EINTR || 0 < n && n < len(scratch):
 			return true
 		case n <= 0:
-			syscall.Close(t.fd)
-			close(t.ended)
+			syscall.Close(int(t))
 			return false
 		}
 	}

@@ -48,6 +48,7 @@ func neighbours() *Scenario {
 			return err
 		}
 		alone, err := r.hold(ctx, "alone", p, r.lasting(10*time.Second))
+		alone.to -= inTheAir // The first neighbour catches those.
 		r.show(alone)
 		for _, n := range chosen {
 			if err == nil {
