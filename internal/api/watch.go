@@ -51,10 +51,7 @@ func (s *server) watch(c *call) error {
 		if err != nil || out.send(events...) != nil {
 			break
 		}
-		if socket == nil {
-			continue
-		}
-		if socket.Hurry(func() { watcher.Lend(ctx, offer) }); socket.Flush() != nil {
+		if socket != nil && socket.Hurry(func() { watcher.Lend(ctx, offer) }) != nil {
 			break
 		}
 	}

@@ -16,20 +16,12 @@ type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if c := Wrap(conn); c != nil {
-		return c, nil
-	}
-	return conn, err
-}
-
-// Wrap returns nil unless conn is a TCP connection, on a system where it can be hurried.
-func Wrap(conn net.Conn) *Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok && canHurry {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &Conn{Conn: tcp, tcp: tcp, raw: raw}
+			return &Conn{Conn: tcp, tcp: tcp, raw: raw}, nil
 		}
 	}
-	return nil
+	return conn, err
 }
 
 // Conn is an ordinary connection, except during Hurry.
@@ -63,40 +55,27 @@ func Under(r *http.Request) *Conn {
 	return nil
 }
 
-// Hurry calls f, during which no Write blocks: what cannot be sent is kept, for Flush or the next Write.
+// Hurry calls f, during which no Write blocks: what cannot be sent is kept. Afterwards it waits to send that.
 // Whoever writes must stop once KeepsUp is false, for nothing else bounds what is kept.
-func (c *Conn) Hurry(f func()) {
-	c.setHurried(true)
-	defer c.setHurried(false)
+func (c *Conn) Hurry(f func()) error {
+	c.mu.Lock()
+	c.hurried = true
+	c.mu.Unlock()
 	f()
-}
-
-func (c *Conn) setHurried(hurried bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hurried = hurried
-}
-
-// Flush waits to send what was kept.
-func (c *Conn) Flush() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.flush()
-}
-
-func (c *Conn) flush() error {
 	if len(c.kept) > 0 && c.failure == nil {
 		_, c.failure = c.Conn.Write(c.kept)
 	}
-	c.kept = nil
+	c.hurried, c.kept = false, nil
 	return c.failure
 }
 
-// KeepsUp reports whether all that was written has been sent.
+// KeepsUp reports whether all that was written has been sent. Call it only during Hurry.
 func (c *Conn) KeepsUp() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.kept) == 0 && c.failure == nil
+	return len(c.kept) == 0
 }
 
 func (c *Conn) Write(b []byte) (int, error) {
@@ -106,9 +85,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 	switch {
 	case c.failure != nil:
 	case !c.hurried:
-		if c.flush() == nil {
-			return c.Conn.Write(b)
-		}
+		return c.Conn.Write(b)
 	case len(c.kept) == 0:
 		sent, c.failure = writeNow(c.raw, b)
 	}

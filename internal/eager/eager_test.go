@@ -23,13 +23,16 @@ func TestHurriedWritesNeverBlockAndLoseNothing(t *testing.T) {
 					http.NewResponseController(w).Flush()
 				}
 				socket := Under(r)
-				socket.Hurry(func() {
+				err := socket.Hurry(func() {
 					for socket.KeepsUp() {
 						write()
 					}
 					write()
 					close(full)
 				})
+				if err != nil {
+					t.Error(err)
+				}
 				write()
 			}))
 			server.Listener = Listen(server.Listener)

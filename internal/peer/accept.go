@@ -82,8 +82,8 @@ func (m *Mesh) identify(tcp net.Conn) (s socket, h hello, in *unframer, err erro
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 
-	if s = newSocket(tcp); m.config.TLS != nil {
-		s.Conn = tls.Server(s.Conn, m.config.TLS)
+	if s = (socket{tcp, tcp}); m.config.TLS != nil {
+		s.Conn = tls.Server(tcp, m.config.TLS)
 	}
 	if h, in, err = readHello(s); err != nil {
 		return s, h, nil, err

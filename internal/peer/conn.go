@@ -2,7 +2,6 @@ package peer
 
 import (
 	"encoding/binary"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,11 +37,6 @@ type conn struct {
 	pulse
 	flight
 
-	writing sync.Mutex // guards the next three
-	framer  framer
-	sealed  []byte // nil until the hello has gone
-	batch   []byte
-
 	wake    chan struct{}
 	mu      sync.Mutex // guards the rest
 	queue   []byte
@@ -61,19 +55,15 @@ func (l *link) newConn(s socket, p purpose, dialled bool, number uint64) *conn {
 
 // enqueue adds a record made of two parts, and reports whether there was room.
 func (c *conn) enqueue(head, payload []byte) bool {
-	defer nudge(c.wake)
-	return c.add(head, payload)
-}
-
-func (c *conn) add(head, payload []byte) bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	fits := !c.closing && len(c.queue)+len(payload) <= maxQueued
 	if fits {
 		c.queue = binary.AppendUvarint(c.queue, uint64(len(head)+len(payload)))
 		c.queue = append(append(c.queue, head...), payload...)
 		c.spoke = true
 	}
+	c.mu.Unlock()
+	nudge(c.wake)
 	return fits
 }
 
@@ -89,59 +79,32 @@ func (c *conn) finish() {
 // writeAll sends the hello, and from then on whatever gathered during the previous write.
 func (c *conn) writeAll(h hello) {
 	defer c.socket.Close()
-	c.writing.Lock()
-	c.sealed = h.seal(&c.framer)
-	for turn := (time.Time{}); ; {
+	var f framer
+	var batch []byte
+	var turn time.Time
+	for out := h.seal(&f); ; <-c.wake {
 		if pause := c.pause(); pause > 0 {
 			alarm.SleepUntil(turn)
 			turn = time.Now().Add(pause)
 		}
-		if c.writeQueue() != nil || c.socket.eager != nil && c.socket.eager.Flush() != nil {
-			return // It keeps the lock, so that nothing more is written.
+		c.mu.Lock()
+		batch, c.queue = c.queue, batch[:0]
+		closing := c.closing
+		c.mu.Unlock()
+		for rest := batch; len(rest) > 0 || len(out) > 0; out = out[:0] {
+			n := min(len(rest), maxWrite)
+			out, rest = f.seal(out, rest[:n]), rest[n:]
+			if _, err := c.socket.Write(out); err != nil {
+				return
+			}
 		}
-		c.writing.Unlock()
-		<-c.wake
-		c.writing.Lock()
-	}
-}
-
-// writeNow spares a message the wait for another thread, if the socket is idle. It never blocks,
-// and reports whether nothing is left for writeAll to do.
-func (c *conn) writeNow() (done bool) {
-	e := c.socket.eager
-	if e == nil || c.pause() > 0 || !c.writing.TryLock() {
-		return false
-	}
-	defer c.writing.Unlock()
-	c.mu.Lock()
-	small := len(c.queue) <= maxContent
-	c.mu.Unlock()
-	if c.sealed != nil && small && e.KeepsUp() {
-		e.Hurry(func() { done = c.writeQueue() == nil })
-	}
-	return done && e.KeepsUp()
-}
-
-// writeQueue fails once the connection is to close.
-func (c *conn) writeQueue() error {
-	c.mu.Lock()
-	c.batch, c.queue = c.queue, c.batch[:0]
-	closing := c.closing
-	c.mu.Unlock()
-	for rest := c.batch; len(rest) > 0 || len(c.sealed) > 0; c.sealed = c.sealed[:0] {
-		n := min(len(rest), maxWrite)
-		c.sealed, rest = c.framer.seal(c.sealed, rest[:n]), rest[n:]
-		if _, err := c.socket.Write(c.sealed); err != nil {
-			return err
+		if closing {
+			return
+		}
+		if cap(batch) > maxWrite {
+			batch = nil
 		}
 	}
-	if cap(c.batch) > maxWrite {
-		c.batch = nil
-	}
-	if closing {
-		return net.ErrClosed
-	}
-	return nil
 }
 
 // pause is the least time between two writes. It is never more than a small share of the round trip.

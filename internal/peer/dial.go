@@ -77,12 +77,11 @@ func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
 		return nil
 	}}
 	tcp, err := dialer.DialContext(ctx, "tcp", addr)
-	s := newSocket(tcp)
 	if err != nil || m.config.TLS == nil {
-		return s, err
+		return socket{tcp, tcp}, err
 	}
-	secure := tls.Client(s.Conn, m.config.TLS)
-	s.Conn = secure
+	secure := tls.Client(tcp, m.config.TLS)
+	s := socket{secure, tcp}
 	if err = secure.HandshakeContext(ctx); err == nil {
 		err = s.proves(name)
 	}

@@ -63,7 +63,7 @@ func FuzzRecords(f *testing.F) {
 		records.Bytes(second)
 		near, far := net.Pipe()
 		far.Close()
-		a.acceptConn(newSocket(near), hello{from: "b/1"}, newUnframer(bytes.NewReader(new(framer).seal(nil, records))))
+		a.acceptConn(socket{near, near}, hello{from: "b/1"}, newUnframer(bytes.NewReader(new(framer).seal(nil, records))))
 		if a.assembly.bytes > maxAssembling {
 			t.Fatalf("%d bytes are held", a.assembly.bytes)
 		}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 
-	"quillmesh.dev/quillmesh/internal/eager"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -126,15 +125,7 @@ func (m *Mesh) checkAnswer(h hello, want string) error {
 // socket is a connection, with TLS if the mesh has it.
 type socket struct {
 	net.Conn
-	tcp   net.Conn
-	eager *eager.Conn // below Conn, unless it is nil
-}
-
-func newSocket(tcp net.Conn) socket {
-	if e := eager.Wrap(tcp); e != nil {
-		return socket{e, tcp, e}
-	}
-	return socket{Conn: tcp, tcp: tcp}
+	tcp net.Conn
 }
 
 // Close does not say goodbye in TLS, which on a dead connection would block.

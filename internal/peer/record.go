@@ -31,9 +31,7 @@ func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) 
 	if kind != kindMessage {
 		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
 	}
-	if c.add(binary.AppendUvarint(head, uint64(topic)), payload); !c.writeNow() {
-		nudge(c.wake)
-	}
+	c.enqueue(binary.AppendUvarint(head, uint64(topic)), payload)
 }
 
 func readTopic(r *wire.Reader) Topic { return Topic(r.Below(math.MaxUint32 + 1)) }
