@@ -18,9 +18,6 @@ const (
 // vigilRate is the entries a second from which a vigil saves more than it costs.
 const vigilRate = 200
 
-// crowd is the watchers beyond which scanning their stacks makes each collection long.
-const crowd = 300
-
 // weigh corrects the loads of the shards that this node hosts, and notes whether it is busy.
 func (n *Node) weigh(t *placement.Table) {
 	s, rate := &n.steward, 0.0
@@ -37,8 +34,6 @@ func (n *Node) weigh(t *placement.Table) {
 		s.busy = busy
 		n.gather(busy)
 	}
-	_, watchers := n.feeds.Audience()
-	heap.Busy(s.busy || watchers > crowd)
 }
 
 func (n *Node) gather(busy bool) {
@@ -48,4 +43,5 @@ func (n *Node) gather(busy bool) {
 	}
 	n.links.Gather(writes)
 	n.disk.Gather(syncs)
+	heap.Busy(busy)
 }
