@@ -18,7 +18,7 @@ type freshness struct {
 	sure    watermark             // of every commit
 	fresh   [mesh.Sites]watermark // of the acknowledged entries of each log
 	history []tally               // this site's, at recent ticks
-	echoed  mesh.Vector           // what the other seated processes know to be committed
+	echoed  mesh.Vector           // what other processes have known to be committed, in epochs that they installed
 }
 
 // watermark is the last moment whose entries are all applied here.
@@ -44,7 +44,7 @@ func (r *Replica) awaitFresh(site mesh.Site, status *Status, sentAt mesh.Instant
 	}
 	own, peer := r.tallySince(sentAt), tally{witnessed: status.Witnessed, committed: status.Committed}
 	if !status.Sound {
-		peer.committed = peer.witnessed // An earlier process may have known more.
+		peer.committed = peer.committed.Join(peer.witnessed) // An earlier process may have known more.
 	}
 	// A later epoch starts with all that an earlier one committed, and may have cut the rest.
 	if r.card.Met.Less(status.Card.Met) {
@@ -76,16 +76,17 @@ func (r *Replica) tallySince(sentAt mesh.Instant) tally {
 func (r *Replica) tally() tally {
 	t := tally{r.clock.Now, r.witnessed, r.committed}
 	if !r.serving {
-		t.committed = t.witnessed
+		t.committed = t.committed.Join(t.witnessed)
 	}
 	return t
 }
 
 // vouchedFor reports whether a committed entry may be acknowledged here. Its own site may, and another
 // only once a second site knows that it is committed. So of any two sites, one knows that of every
-// acknowledged entry in either's log.
+// acknowledged entry in either's log. A process speaks for its site only in an epoch that it installed:
+// any successor starts from all of that, but knows nothing of what a zombie has caught up with.
 func (r *Replica) vouchedFor(dot roster.Dot) bool {
-	return dot.Site == r.config.Site || dot.Seq <= r.echoed[dot.Site]
+	return r.installed() && (dot.Site == r.config.Site || dot.Seq <= r.echoed[dot.Site])
 }
 
 func (r *Replica) freshen(tick bool) {

@@ -55,7 +55,7 @@ func (r *Replica) hear(site mesh.Site, progress *Progress) bool {
 		p.Progress = *progress
 		r.count(site)
 	}
-	if progress.Process == r.card.Seats[site].Process {
+	if progress.Installed {
 		r.echoed = r.echoed.Join(progress.Committed)
 	}
 	return true

@@ -287,6 +287,7 @@ func (s *story) override(c command) {
 	}
 	clear(d.spellings) // their versions will be used again
 	clear(d.texts)
+	d.news = nil
 }
 
 func (s *story) startOn(c command) {

@@ -197,6 +197,9 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 		w.failf("%s went back from %v to %v", request.Doc, h.shown[request.Doc], r.at)
 	}
 	h.shown[request.Doc] = r.at
+	if shown := d.shownBefore(sent); request.Fresh && !r.at.Includes(shown) {
+		w.failf("stale: a fresh read of %s gives %v, though %v had been shown", request.Doc, r.at, shown)
+	}
 	for _, ack := range d.acks {
 		if (ack.at < freshAt || ack.version == request.After) && !w.holds(r, ack.edit) {
 			w.failf("stale: %s at %v claims to be fresh as of %v, and lacks edit %s of %v", request.Doc, r.at, freshAt, ack.edit.request.ID, ack.at)

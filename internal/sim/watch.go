@@ -12,7 +12,8 @@ import (
 // watcher keeps a document's text from one replica's changes alone.
 type watcher struct {
 	reading
-	adrift bool // after a snapshot, until the difference has been read
+	adrift  bool          // after a snapshot, until the difference has been read
+	freshAt time.Duration // the text has been held against the acknowledgements before this
 }
 
 // watching is what the replicas have announced of one document.
@@ -48,6 +49,22 @@ func (p *process) watch(h *hosted, ready *replica.Ready) {
 			w.checkSpelling(change.Doc, &watcher.reading)
 		}
 	}
+	for _, doc := range w.setup.Docs {
+		if watcher := h.watchers[doc]; watcher != nil && !watcher.adrift && h.freshAt > watcher.freshAt {
+			w.checkFresh(p, doc, watcher, h.freshAt)
+		}
+	}
+}
+
+// checkFresh holds every claim of freshness against the acknowledgements, whether or not a client reads just then.
+func (w *World) checkFresh(p *process, doc string, watcher *watcher, freshAt time.Duration) {
+	acks := w.docs[doc].acks
+	for i := len(acks) - 1; i >= 0 && acks[i].at >= watcher.freshAt; i-- {
+		if ack := acks[i]; ack.at < freshAt && !w.holds(&watcher.reading, ack.edit) {
+			w.failf("stale: %s claims to be fresh as of %v, and lacks edit %s of %v", p.name(), freshAt, ack.edit.request.ID, ack.at)
+		}
+	}
+	watcher.freshAt = freshAt
 }
 
 // rejoin carries a watcher over a snapshot. If it cannot, the next read starts a new one.
@@ -75,6 +92,16 @@ func (d *watching) newest() mesh.Vector {
 		return mesh.Vector{}
 	}
 	return d.news[len(d.news)-1].edits
+}
+
+// shownBefore is what a fresh read must include (rule 12). That is more than was acknowledged, and 404, 409 and 410 rest on it.
+func (d *watching) shownBefore(at time.Duration) mesh.Vector {
+	for _, n := range slices.Backward(d.news) {
+		if n.at < at {
+			return n.edits
+		}
+	}
+	return mesh.Vector{}
 }
 
 // checkSpelling is the promise that one version means one text, to readers and watchers at every site.
