@@ -14,6 +14,9 @@ func (r *Replica) apply() {
 		return
 	}
 	budget, first := r.config.Tuning.ApplyBatch, mesh.Site(0)
+	if r.docs.long {
+		budget *= 4 // Its edits are merged on several cores, and the more at once the better.
+	}
 	if backlog := r.backlog(); backlog > budget {
 		// Acknowledgements wait only for this site's entries, and a long backlog deserves longer turns.
 		budget, first = min(max(budget, backlog/16), 8*budget), r.config.Site
@@ -27,6 +30,7 @@ func (r *Replica) apply() {
 			}
 		}
 	}
+	r.merge()
 	if budget == 0 {
 		r.out.Wake = 0
 	}
@@ -56,6 +60,9 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 		}
 		return false
 	}
+	if !r.joinsQueue(e) {
+		r.merge()
+	}
 	slot.entry, r.stirred = nil, true
 	if e.kind == kindBegin {
 		r.state.begin(e.epoch, e.roster)
@@ -83,7 +90,6 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 		if r.touch(d); e.kind == kindHorizon {
 			d.applyPromise(site, e.edit.Base, r.state.roster)
 		} else {
-			r.lookAhead(d, e, site, seq)
 			r.applyEdit(d, e)
 		}
 	}
@@ -98,26 +104,6 @@ func (r *Replica) applyCreate(e *entry) {
 		r.touch(d)
 	}
 	r.answer(e.call, Answer{Version: r.version(d), Duplicate: existed})
-}
-
-func (r *Replica) applyEdit(d *document, e *entry) {
-	change := d.text.Apply(&e.edit)
-	d.writers.note(e.id, r.config.Tuning.MaxWriters)
-	r.mark(d)
-	payer, duplicate := r.settle(e.receipt)
-
-	if !d.changed {
-		d.changed, r.docs.changed = true, append(r.docs.changed, d)
-	}
-	if !duplicate || len(change.Patches) > 0 {
-		d.edits = append(d.edits, Edited{e.id, e.edit.Author, change.Patches, change.Overlap})
-	}
-	if e.call != nil {
-		// Each site may apply another's copy first, yet one of the racing copies was new: the one that pays.
-		ack := acknowledgement(payer, payer != e.receipt)
-		ack.Overlap = change.Overlap
-		r.docs.acks = append(r.docs.acks, pendingAck{e.call, d, ack})
-	}
 }
 
 // pendingAck waits for the end of the batch, so that one version string serves all its edits.

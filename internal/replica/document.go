@@ -36,8 +36,7 @@ type documents struct {
 	changed []*document
 	acks    []pendingAck
 	swept   moment
-
-	lookahead *text.Lookahead // made when first needed
+	merging
 }
 
 // doc returns a document, from the disk if need be, or nil if it is not known here.

@@ -8,6 +8,7 @@ type merge struct {
 	edit       *Edit
 	dot        dot
 	base, seen view
+	draft      *draftMerge // if it is made in a lane
 
 	change   Change
 	growth   int        // of the newest text, by the patches so far
@@ -29,7 +30,6 @@ type overfull struct {
 // The document must have applied everything in the edit's Base and Seen.
 func (d *Doc) Apply(e *Edit) Change {
 	d.generations.reclaim()
-	d.takeSurveys(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
@@ -93,7 +93,9 @@ func (m *merge) patch(p Patch) {
 	} else if p.Delete > 0 {
 		c = m.cutBefore(p.At)
 	}
-	m.delete(c, p.At, p.At+p.Delete)
+	if m.draft == nil || !m.draft.abandoned {
+		m.delete(c, p.At, p.At+p.Delete)
+	}
 }
 
 // cutAfter returns the position after a code point of the base text, and the segment that ends there.
@@ -125,13 +127,12 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 func (m *merge) insert(c *cursor, left insertion, text string) {
 	g := m.gapAfter(*c, left)
 	var found bool
-	if *c, found = g.position(); found {
+	if *c, found = g.position(); found && m.draft != nil {
+		m.draft.abandoned = true
+		return
+	} else if found {
 		m.addCopy(*c, &g.end)
 		return
-	}
-	if m.author == 0 {
-		m.author = m.intern(m.edit.Author)
-		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
 	}
 	in := insertion{m.dot, head}
 	if g.glued() {
@@ -149,11 +150,24 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 		length += m.paste(c, text[inLeaf:])
 	}
 	m.grew(c.address, l)
-	m.credit(m.author, length)
+	m.sign(length)
 	m.log(c.address, length)
 	m.report(c.newest, 0, text)
 	m.growth += length
 	c.newest += length
+}
+
+// sign gives the edit's author the text that it has added.
+func (m *merge) sign(length int) {
+	if m.draft != nil {
+		m.draft.added = length
+		return
+	}
+	if m.author == 0 {
+		m.author = m.intern(m.edit.Author)
+		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
+	}
+	m.credit(m.author, length)
 }
 
 // paste leaves the rest of an insert for split to put in at c, and returns its length.
@@ -276,13 +290,31 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 // log tells both histories that this edit changed the length of a leaf.
 func (m *merge) log(a address, delta int) {
 	m.blocks[a.block].history.add(m.dot, a.leaf, delta)
-	m.history.add(m.dot, a.block, delta)
+	m.logAtRoot(rootChange{a.block, delta, only(never)})
 }
 
 // except is log for a change that the earlier, concurrent edits made too.
 func (m *merge) except(a address, earlier dots, delta int) {
 	m.blocks[a.block].history.except(m.dot, earlier, a.leaf, delta, m.version)
-	m.history.except(m.dot, earlier, a.block, delta, m.version)
+	m.logAtRoot(rootChange{a.block, delta, earlier})
+}
+
+// rootChange is one to the length of a block. It is an exception if there are earlier edits.
+type rootChange struct {
+	block, delta int
+	earlier      dots
+}
+
+func (m *merge) logAtRoot(c rootChange) {
+	switch plain := c.earlier[0] == never; {
+	case m.draft != nil:
+		m.draft.changes = append(m.draft.changes, c)
+		m.history.newest[c.block] += int32(c.delta * bit(plain))
+	case plain:
+		m.history.add(m.dot, c.block, c.delta)
+	default:
+		m.history.except(m.dot, c.earlier, c.block, c.delta, m.version)
+	}
 }
 
 // report adds to the Change, given an offset in the text as this edit has left it so far.

@@ -29,8 +29,6 @@ type Edit struct {
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
-
-	scout *scout // set by a Lookahead
 }
 
 // Change is what an edit did to the newest text.

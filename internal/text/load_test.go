@@ -42,14 +42,14 @@ type logged struct {
 // trail settles a document a fixed number of edits behind, and tidies it as a replica would.
 type trail struct{ versions []mesh.Vector }
 
-const batch = 250
+const tidyEvery = 250
 
 // follow reports whether a batch has ended, so that it is time to tidy.
 func (t *trail) follow(d *Doc, window int) bool {
-	if d.Version().Sum()%batch != 0 {
+	if d.Version().Sum()%tidyEvery != 0 {
 		return false
 	}
-	if t.versions = append(t.versions, d.Version()); len(t.versions) > window/batch {
+	if t.versions = append(t.versions, d.Version()); len(t.versions) > window/tidyEvery {
 		d.Settle(t.versions[0])
 		t.versions = t.versions[1:]
 	}

@@ -58,7 +58,6 @@ type site struct {
 	doc   *Doc
 	model *model
 	text  string // the model's newest
-	ahead *Lookahead
 }
 
 // habits vary from seed to seed, so that some histories crowd one spot, some lag, and so on.
@@ -83,7 +82,7 @@ func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0}
+	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0}
 	if seed%3 == 0 {
 		w.shape.densePatches = 1 + int(seed%2)
 	}
@@ -94,7 +93,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 		w.start[s] = uint64(w.pick(0, 1<<29-20, 1<<30-20, 1<<32-20, 1<<50-20))
 	}
 	for s := range w.sites {
-		w.sites[s] = site{newDoc(w.start, &w.shape), newModel(w.start), "", new(Lookahead)}
+		w.sites[s] = site{newDoc(w.start, &w.shape), newModel(w.start), ""}
 	}
 	w.held, w.horizon = []mesh.Vector{w.start}, w.start
 	return w
@@ -191,9 +190,6 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 	before := w.sites[s].text
 	if e.Key%3 == 0 {
 		d.Freeze().Release() // must not free what other readers hold
-	}
-	if e.Key%5 < 3 { // The rest of these wait through other edits, purges and restarts, or lose their scouts.
-		w.sites[s].ahead.Prepare(d, slices.Concat(w.pending(e.Site, s), w.pending((e.Site+1)%mesh.Sites, s)))
 	}
 	change, overlap := d.Apply(e), m.apply(e)
 	want := m.text(m.version)

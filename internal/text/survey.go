@@ -19,7 +19,7 @@ type survey struct {
 }
 
 // take makes s a survey of h at v, unless it is one. Each step asks
-// for the memory that the next will read, so a Lookahead takes them apart.
+// for the memory that the next will read, so a scout takes them apart.
 func (s *survey) take(h *history, v *view) *survey {
 	if s.of != h || s.revision != h.revision || s.at != v.vector {
 		s.findPages(h, v)

@@ -13,11 +13,14 @@ type shape struct {
 	tidySegments int // purged by one call of Tidy
 	// An edit is dense if it has densePatches, and denseShare for each leaf.
 	densePatches, denseShare int
+
+	shortBlocks  int // in a document that is not worth scouting
+	abreastEdits int // in a batch that is worth waking other cores for
 }
 
 var usualShape = shape{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
-	densePatches: 2000, denseShare: 6,
+	densePatches: 2000, denseShare: 6, shortBlocks: 8, abreastEdits: 32,
 }
 
 // fill is how full a leaf of this size is, in percent.
@@ -88,7 +91,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
-	if len(pieces) > d.shape.blockLeaves {
+	if len(pieces) > d.shape.blockLeaves && !d.pinned {
 		d.splitBlock(a.block, func(from, to int) *tally { return d.tally(b.leaves[from:to]...) })
 		return
 	}
@@ -97,8 +100,12 @@ func (d *Doc) splitLeaf(a address, p paste) {
 		b.history.split(a.leaf, t, false)
 		tallies.Put(t)
 	}
-	if len(b.leaves) > d.shape.blockLeaves {
-		d.splitBlock(a.block, func(from, to int) *tally { return d.tallyPart(&b.history, from, to) })
+	d.splitIfFull(a.block)
+}
+
+func (d *Doc) splitIfFull(rank int) {
+	if b := d.blocks[rank]; len(b.leaves) > d.shape.blockLeaves && !d.pinned {
+		d.splitBlock(rank, func(from, to int) *tally { return d.tallyPart(&b.history, from, to) })
 	}
 }
 

@@ -1,0 +1,153 @@
+package text
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The model vouches for Apply, and Apply for ApplyAll: three sites make a history one edit at a time,
+// and a twin of the first takes the same edits in batches, through purges, freezes and restarts.
+func TestBatchesAgreeWithApply(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
+			t.Parallel()
+			runBatches(t, *firstSeed+seed)
+		})
+	}
+}
+
+type twins struct {
+	*world
+	twin    *Doc
+	narrow  shape
+	waiting []*Edit
+	want    []Change
+}
+
+func runBatches(t *testing.T, seed uint64) {
+	w := twins{world: newWorld(t, seed)}
+	w.shape.densePatches = usualShape.densePatches
+	w.narrow = w.shape
+	w.narrow.abreastEdits = w.pick(2, 2, 6, 1000)
+	w.twin = newDoc(w.start, &w.narrow)
+	w.log(0, Edit{Base: w.start, Patches: []Patch{{Insert: strings.Repeat("abcdéfg ", w.pick(0, 4, 100))}}})
+	for length := w.pick(10, 40, 300); len(w.requests) < 400; {
+		for range 1 + w.IntN(length) {
+			w.edit(mesh.Site(w.IntN(mesh.Sites)))
+		}
+		w.compare()
+		w.age()
+	}
+}
+
+// edit has a site log an edit or a copy, mostly on a base that the twin has, and take some of the others'.
+func (w *twins) edit(s mesh.Site) {
+	base := w.usable(s, w.horizon)
+	for try := 0; try < 3 && !w.twin.Version().Includes(base); try++ {
+		base = w.held[w.IntN(len(w.held))]
+	}
+	if w.IntN(60) < w.habits.retries {
+		w.log(s, *w.requests[max(0, len(w.requests)-1-w.IntN(20))])
+	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.horizon) {
+		w.log(s, Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)})
+	}
+	for range w.IntN(w.habits.delivery + 1) {
+		from, to := mesh.Site(w.IntN(mesh.Sites)), mesh.Site(w.IntN(mesh.Sites))
+		if next := w.pending(from, to); len(next) > 0 && w.sites[to].doc.Version().Includes(next[0].Seen) {
+			w.take(to, next[0])
+		}
+	}
+}
+
+func randomPatch(r *rand.Rand, length int, h habits) []Patch {
+	p := Patch{At: r.IntN(length + 1), Insert: strings.Repeat(string(rune('a'+r.IntN(200))), r.IntN(h.longest+2))}
+	if r.IntN(8) == 0 {
+		p.At = []int{0, length / 2, length}[r.IntN(3)]
+	}
+	if r.IntN(8) < h.deletes+1 || p.Insert == "" {
+		p.Delete = min(length-p.At, r.IntN([]int{2, 5, 5, 30}[r.IntN(4)]))
+	}
+	return []Patch{p}
+}
+
+func (w *twins) log(s mesh.Site, e Edit) {
+	if e.Site, e.Seen = s, w.sites[s].doc.Version(); e.Seen.Includes(e.Base) && e.Base.Includes(w.horizon) {
+		w.logs[s], w.requests = append(w.logs[s], &e), append(w.requests, &e)
+		w.take(s, &e)
+	}
+}
+
+func (w *twins) take(s mesh.Site, e *Edit) {
+	d := w.sites[s].doc
+	if change := d.Apply(e); s == 0 {
+		w.waiting, w.want = append(w.waiting, e), append(w.want, change)
+	}
+	if d.Version().Includes(w.horizon) {
+		w.held = append(w.held, d.Version())
+	}
+}
+
+func (w *twins) compare() {
+	d, earlier := w.sites[0].doc, w.twin.Freeze()
+	was := earlier.Text(earlier.Version(), 0, 1<<30)
+	if w.IntN(2) == 0 {
+		earlier.Release()
+		earlier = nil
+	}
+	swept := sweptLength(w.twin)
+	for i, got := range w.twin.ApplyAll(w.waiting, nil) {
+		if want := w.want[i]; got.Overlap != want.Overlap || !slices.Equal(got.Patches, want.Patches) {
+			w.Fatalf("edit %d of %d, %+v, gave %+v, want %+v", i, len(w.want), w.waiting[i], got, want)
+		}
+	}
+	w.waiting, w.want = nil, nil
+	if sweptLength(w.twin) != swept {
+		w.Fatal("the sweep lost its place")
+	}
+	if earlier != nil && earlier.Text(earlier.Version(), 0, 1<<30) != was {
+		w.Fatal("a Frozen changed")
+	}
+	got, want := w.twin.Freeze(), d.Freeze()
+	defer got.Release()
+	for _, v := range []mesh.Vector{d.Version(), w.usable(0, d.Horizon()), d.Horizon()} {
+		if w.twin.Slice(v, 0, 1<<30) != d.Slice(v, 0, 1<<30) || !slices.Equal(got.Passages(v, 0, 1<<30), want.Passages(v, 0, 1<<30)) {
+			w.Fatalf("the twins differ at %v", v)
+		}
+	}
+	for _, b := range w.twin.blocks {
+		if len(b.leaves) > w.shape.blockLeaves {
+			w.Fatalf("a block was left with %d leaves", len(b.leaves))
+		}
+	}
+}
+
+// sweptLength is how much of the horizon's text lies behind the sweep.
+func sweptLength(d *Doc) (n int) {
+	v := viewOf(d.horizon)
+	for a := (address{}); a.before(d.sweep.next); a = d.following(a) {
+		for s, body := range d.leafAt(a).all() {
+			n += d.lengthAt(&v, d.leafAt(a).dots, s, body)
+		}
+	}
+	return n
+}
+
+// age leaves a sweep half done, as often as not.
+func (w *twins) age() {
+	if w.IntN(12) < w.habits.settling {
+		w.raiseHorizon()
+	}
+	for _, d := range []*Doc{w.twin, w.sites[0].doc} {
+		for d.Settle(w.safeHorizon(0)); w.IntN(12) > 0 && d.Tidy(); {
+		}
+	}
+	if w.IntN(25) == 0 {
+		w.twin = must(decode(w.twin.Freeze().Encode(), &w.narrow))
+	}
+}
