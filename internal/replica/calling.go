@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -44,7 +45,7 @@ func (r *Replica) review() {
 	case r.unopened > 0 && r.refused && r.promises.Meeting.Roster != mesh.Everyone:
 		r.shunned &^= r.timely() // The partner knows better.
 	case r.unopened > 0 && !r.inMeeting():
-		r.shunned, r.shunnedAt = r.shunned&^r.promises.Meeting.Roster|r.defaulters(), r.now()
+		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^r.promises.From), r.now()
 	case r.unopened > 0 || !r.wantSince.isZero():
 		r.shunnedAt = r.now()
 	case r.since(r.shunnedAt) >= r.config.Tuning.Silence:
@@ -176,7 +177,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 		switch partner := &r.peers[sites.Without(r.config.Site).First()]; {
 		case r.refused && partner.Timely.Has(third): // The partner will want it there.
 			wait += 4 * step
-		case !r.laggards().Has(third) && (r.hears | partner.Hears).Has(third): // It may be only a moment behind.
+		case !r.laggards().Has(third) && (r.hears|partner.Timely).Has(third) || r.card.Met.IsZero() && partner.Hears.Has(third): // It may be only a moment behind.
 			wait += 2 * step
 		}
 	}

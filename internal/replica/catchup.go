@@ -68,7 +68,7 @@ func (r *Replica) catchUp() {
 	}
 
 	// While all goes well, what is lacking is on its way from its own site.
-	patient := r.caughtUp && !r.gathered() && r.since(r.lacked.known) < r.config.Tuning.FetchAfter
+	patient := r.caughtUp && !r.gathered() && epoch == r.epoch.Ballot && r.since(r.lacked.known) < r.config.Tuning.FetchAfter
 	switch {
 	case !r.lacking || patient || r.installing:
 	case withTail == 0:
@@ -76,7 +76,11 @@ func (r *Replica) catchUp() {
 	case !r.pending(r.fetching, r.fetchPatience()) || r.fetching.donor&r.best(withTail|r.fetching.donor) == 0:
 		donor := r.nearest(r.best(withTail), r.fetching.donor)
 		r.fetching = errand{mesh.RosterOf(donor), r.now()}
-		r.send(Address{Site: donor}, encodeMessage(&fetch{epoch, have}))
+		if r.caughtUp && r.serving && epoch != r.epoch.Ballot {
+			r.tell(withTail, &fetch{epoch, have}) // It lacks little, and its writes wait for that.
+		} else {
+			r.tell(r.fetching.donor, &fetch{epoch, have})
+		}
 	}
 }
 

@@ -40,8 +40,18 @@ func (r *Replica) prompt() (sites mesh.Roster) {
 
 // timely is the sites whose entries come here as fast as any other way could bring them.
 func (r *Replica) timely() (sites mesh.Roster) {
+	for s := range (r.hears &^ r.distant()).All() {
+		if r.since(r.peers[s].heard) < r.config.Tuning.Silence/5 {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// distant is the sites whose round trip is longer than any that goes by the third site should be.
+func (r *Replica) distant() (sites mesh.Roster) {
 	for s := range r.hears.All() {
-		if p := &r.peers[s]; r.since(p.heard) < r.config.Tuning.Silence/5 && p.roundTrip < r.config.Tuning.Silence/3 {
+		if r.peers[s].roundTrip >= r.config.Tuning.Silence/3 {
 			sites = sites.With(s)
 		}
 	}

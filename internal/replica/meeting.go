@@ -54,6 +54,9 @@ func (p *promise) deliver(r *Replica, from Address) {
 		}
 	default:
 		r.tell(m.Roster, &refusal{m.Ballot})
+		if left := r.others() &^ m.Roster &^ r.timely(); left != 0 {
+			r.shunned, r.shunnedAt = left, r.now() // Agree at least on whom to invite next.
+		}
 	}
 }
 
@@ -135,10 +138,14 @@ func (r *Replica) doomed() bool {
 
 // defaulters is the one site, if any, that the other two are waiting for.
 func (r *Replica) defaulters() mesh.Roster {
-	if p := r.promises; r.unopened > 0 && p.From.Len() == 2 && !r.doomed() {
-		return p.Meeting.Roster &^ p.From
+	p := r.promises
+	switch {
+	case r.unopened == 0 || p.From.Len() != 2:
+		return 0
+	case r.doomed(): // A site that refuses is excused, unless each try costs a slow round trip.
+		return p.Meeting.Roster &^ p.From & r.distant()
 	}
-	return 0
+	return p.Meeting.Roster &^ p.From
 }
 
 // gathered reports whether all have promised, and only the install remains.
@@ -172,6 +179,7 @@ func (r *Replica) meet() {
 			r.adopt(next)
 		}
 	}
+	r.heedOverride()
 	r.retire()
 	r.call()
 }

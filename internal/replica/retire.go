@@ -7,10 +7,10 @@ import (
 
 // retirement frees a pair from the third site, so that either may restart without it (rule 9).
 type retirement struct {
-	retiring   bool
-	overriding moment
-	pledging   roster.Ballot // the epoch in which this process pledged
-	pledged    roster.Ballot // the same, once that is on disk
+	retiring                  bool
+	overrideAsked, overriding moment
+	pledging                  roster.Ballot // the epoch in which this process pledged
+	pledged                   roster.Ballot // the same, once that is on disk
 }
 
 // Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
@@ -20,11 +20,17 @@ func (r *Replica) Retire() { r.retiring = true }
 // within hearing meet though the rules forbid it, and edits that only the missing disks held are lost.
 func (r *Replica) Override() {
 	r.retiring = true
-	r.inputs = append(r.inputs, func() {
-		if why, _ := r.unwritable(); why != nil {
-			r.overriding = r.now()
-		}
-	})
+	r.inputs = append(r.inputs, func() { r.overrideAsked = r.now() })
+}
+
+// heedOverride gives this replica time to notice the loss that the operator already knows of.
+func (r *Replica) heedOverride() {
+	if r.since(r.overrideAsked) >= 3*r.config.Tuning.Silence {
+		return
+	}
+	if why, _ := r.unwritable(); why != nil {
+		r.overriding, r.overrideAsked = r.now(), moment{}
+	}
 }
 
 // forcing lapses, so that a forgotten override cannot act on a later fault.
