@@ -11,6 +11,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
 - [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
 - [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
+- [One ID, one content](one-id-one-content.md): a replica that moves bequeaths its votes; a clash waits for its arbiter.
+- [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
 
 ## The text

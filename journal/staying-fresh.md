@@ -1,0 +1,51 @@
+# Two healthy sites are never stale
+
+**The problem.** Promise 6 says that two connected sites are not stale. In the independent check, 52 of 80 rounds had a moment when they were, mostly for 1.0 to 1.7 s.
+We had patched the cases one at a time, on real clusters, at ten minutes a try, and had added five notions of a site's health without getting there.
+
+**First, a faster way to fail.** The simulator checked safety, and progress in the end, but no time limit during faults. It now keeps a *vigil* (`sim/vigil.go`): real timeouts,
+one site or one link in trouble again and again, up to six ID clashes a second, and every few milliseconds a look at the healthy sites. A seed fails at 950 ms of staleness, or 2.8 s without an acknowledgement.
+A thousand seeds take ten seconds, and 460 of them failed.
+
+| step | seeds failing, of 1,000 |
+| --- | --- |
+| as it was | 460 |
+| wait for a clash's [arbiter](one-id-one-content.md), which was needed for a right answer | 505 |
+| 1. a probe counts during a meeting | 483 |
+| 2. staleness waits only for what can have been acknowledged | 82 |
+| 3. a frozen site seconds; a watermark for each log | 61 |
+| 4. one meeting, whoever calls it | 35 |
+| 5. promises are relayed; a site that held up a meeting is left out of the next | 17.5 |
+| 6. seconding even against a rival; fetch again after one round trip | 8 |
+| 7. entries are relayed across a change of epoch; never call on a card that is being saved | 4.7, none stale |
+| 8. refuse to oust a working member; back off by rank after a refusal | 1.4 |
+
+From step 5 on these are rates from 2,000 to 5,000 seeds.
+
+## What each step is
+
+1. **Our first guess, and it did almost nothing alone.** A probe had counted only while both sites were live in one epoch. It now counts whenever the two could meet as a pair (`roster.MayPair`), which is rule 5's own proof that nothing was committed without one of them.
+2. **The real cause.** A site waited to apply everything that either had *witnessed*. In a clash such entries are stuck until a meeting ends, yet nobody has acknowledged them, and the contract's bound is about acknowledged edits.
+   An entry's own site acknowledges it only once it knows that it is committed. If any other site must first hear that a second one knows (`vouchedFor`), then for the two probing sites' logs it is enough to wait for what they know to be committed.
+   The price: a retry at another site, of an edit only just committed, may wait a round trip. `fresh=true`, and refusals that news could overturn, keep the old rule.
+3. The third site's last entries still had to be waited for: it may have acknowledged them and died. If one survivor had witnessed them and the other was frozen by a clash or a promise, they were stuck.
+   Now the frozen one *seconds* them. The first witness's promise holds them, so no meeting can cut them.
+4. Two sites that see a clash used to defer to each other by rank, and duelled when their views differed. A meeting that seats no new process now has a ballot that is a digest of its content, so two calls are the same meeting, and nobody defers.
+
+Steps 5 to 8 are timeouts and choices that bear only on progress; `health.go` and `calling.go` have them.
+
+## Not built
+
+- **A witness holds its vote until the owner's has come.** No tail could then be stuck, but every acknowledgement would wait for the slower of two syncs, and that is our main number.
+- **Settle a clash without a meeting**, by votes for and against. It helps only when all three sites answer, which was never the problem.
+
+## Tried, and taken out
+
+- **Members do not invite an outsider to their own meetings.** It ended some stalls, but at six clashes a second a returning site never got in.
+- **Leave out a site that keeps refusing.** It halved the stalls, and once ousted the healthy site in favour of one with a slow disk. The refusals came from calling on a card that was still being saved (step 7).
+- **Less patience for a late card.** One failure in 5,000 became two in 4,000.
+
+## What it broke
+
+The new rule had holes, each a wrong answer, and none reached a release. Seed 9435 found that a process forgot its votes when it adopted an epoch without installing it, which had not mattered while such a process's probes did not count.
+An independent reading found that too, and three more that need a zombie or a backfilling site ([the model](fresh-model.md)). Each is now a scenario.
