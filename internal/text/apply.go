@@ -165,8 +165,8 @@ func (m *merge) sign(length int) {
 	}
 	if m.author == 0 {
 		m.author = m.intern(m.edit.Author)
-		m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
 	}
+	m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
 	m.credit(m.author, length)
 }
 

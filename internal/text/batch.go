@@ -8,11 +8,17 @@ const batchEdits = 256
 // batch is the room that ApplyAll works in.
 type batch struct {
 	scouts []*scout
-	lanes  [lanes]lane
+	lanes  []*lane
 	order  []*scout
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var batches = sync.Pool{New: func() any {
+	b := new(batch)
+	for range lanes {
+		b.lanes = append(b.lanes, new(lane))
+	}
+	return b
+}}
 
 // ApplyAll is Apply for each edit in turn, and appends their changes. In a long document it is several
 // times as fast: the edits wait for memory together (scout.go), and many are shared among cores (lane.go).

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// lanes is how many cores may merge one batch.
-const lanes = 4
+// lanes are more than the cores that share them, since their weights are only a guess.
+const lanes = 8
 
 // lane merges some of a batch's edits, in order, while other lanes merge the rest.
 //
@@ -30,6 +30,7 @@ type draftMerge struct {
 	origin    int  // where the lane took the first block to start, in the newest text
 	patches   []Patch
 	added     int
+	author    authorID // if it has text here already
 	changes   []rootChange
 	overlaps  bool
 	rivals    []dot // that may lack their marks
@@ -41,20 +42,18 @@ func (m *draftMerge) emptied() draftMerge {
 
 func (b *batch) mergeAbreast(d *Doc, scouts []*scout, changes []Change) []Change {
 	d.generations.reclaim()
-	inParallel((len(scouts)+partyScouts-1)/partyScouts, func(i int) {
-		d.findBlocks(scouts[i*partyScouts : min(len(scouts), (i+1)*partyScouts)])
-	})
-	before := viewOf(d.version)
-	for _, s := range scouts {
-		d.enrol(s)
-	}
-	b.deal(scouts)
-
+	before, party := viewOf(d.version), min(partyScouts, (len(scouts)+7)/8)
 	d.pinned = true
-	inParallel(lanes, func(i int) { b.lanes[i].run(d, &before) })
+	c := crew{
+		firsts:  (len(scouts) + party - 1) / party,
+		first:   func(i int) { d.findBlocks(scouts[i*party : min(len(scouts), (i+1)*party)]) },
+		between: func() { b.deal(d, scouts) },
+		seconds: lanes,
+		second:  func(i int) { b.lanes[i].run(d, &before) },
+	}
+	c.run()
 	swept := d.sweep.next
-	for i := range b.lanes {
-		l := &b.lanes[i]
+	for _, l := range b.lanes {
 		d.sweep.next.leaf += l.doc.sweep.next.leaf - swept.leaf // one lane may have split leaves behind the sweep
 		l.doc = Doc{whole: survey{replayed: l.doc.whole.replayed}, part: survey{replayed: l.doc.part.replayed}}
 	}
@@ -83,38 +82,33 @@ func (d *Doc) enrol(s *scout) {
 	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
 }
 
-// deal gives each group of overlapping edits to the lane that has least to do.
+// deal enrols the edits, gives each group that overlaps to the lightest lane, and puts the heaviest lane first.
 // It widens each edit's last block to the last of its group so far.
-func (b *batch) deal(scouts []*scout) {
+func (b *batch) deal(d *Doc, scouts []*scout) {
 	b.order = append(b.order[:0], scouts...)
 	slices.SortFunc(b.order, func(x, y *scout) int { return cmp.Compare(x.first, y.first) })
-	for i := range b.lanes {
-		b.lanes[i].scouts, b.lanes[i].weight = b.lanes[i].scouts[:0], 0
+	for _, l := range b.lanes {
+		l.scouts, l.weight = l.scouts[:0], 0
 	}
 	var l *lane
 	last := -1
 	for _, s := range b.order {
 		if s.first > last {
-			l = b.lightest()
+			l = slices.MinFunc(b.lanes, byWeight)
 		}
 		l.weight += 1 + min(s.last-s.first, 3) // an edit that spans blocks spans many leaves
 		last = max(last, s.last)
 		s.lane, s.last = l, last
 	}
 	for _, s := range scouts {
+		d.enrol(s)
 		s.lane.scouts = append(s.lane.scouts, s)
 	}
+	slices.SortFunc(b.lanes, byWeight)
+	slices.Reverse(b.lanes)
 }
 
-func (b *batch) lightest() *lane {
-	best := &b.lanes[0]
-	for i := range b.lanes {
-		if b.lanes[i].weight < best.weight {
-			best = &b.lanes[i]
-		}
-	}
-	return best
-}
+func byWeight(x, y *lane) int { return cmp.Compare(x.weight, y.weight) }
 
 // run stops at a copy, and leaves that and the rest to complete.
 func (l *lane) run(d *Doc, before *view) {
@@ -143,6 +137,9 @@ func (l *lane) draft(s *scout, before *view) {
 	m.patch(s.edit.Patches[0])
 	m.split()
 	draft.done, draft.patches, draft.overlaps = !draft.abandoned, m.change.Patches, len(m.rivals) > 0
+	if draft.added > 0 {
+		draft.author = d.authors.ids[s.edit.Author]
+	}
 	draft.rivals = slices.DeleteFunc(m.rivals, func(rival dot) bool {
 		who := d.record(rival).who
 		return who&overlapped != 0 || who == 0 && before.has(rival)
@@ -170,7 +167,7 @@ func (d *Doc) complete(s *scout) Change {
 	for _, c := range draft.changes {
 		m.logAtRoot(c)
 	}
-	if draft.added > 0 {
+	if m.author = draft.author; draft.added > 0 {
 		m.sign(draft.added)
 	}
 	if m.change.Patches = draft.patches; draft.overlaps {
