@@ -90,6 +90,7 @@ func (s *Store) options() *pebble.Options {
 		MemTableStopWritesThreshold: 16,
 		// Logs are written once and seldom read: a deep level 0 is better than a stalled commit.
 		L0StopWritesThreshold:      200,
+		L0CompactionThreshold:      32, // each compaction rewrites the logs that it overlaps
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		WALMinSyncInterval:         func() time.Duration { return time.Duration(s.gather.Load()) },
 		Logger:                     s.health,
