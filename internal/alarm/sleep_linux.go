@@ -47,3 +47,10 @@ const canDoze = true
 
 // doze sleeps in the kernel, and so keeps its thread and its processor.
 func doze(d time.Duration) { unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
+
+// cpuTime is what all the process's threads have used.
+func cpuTime() time.Duration {
+	var t unix.Timespec
+	unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
+}

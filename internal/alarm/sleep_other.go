@@ -9,3 +9,5 @@ func sleep(d time.Duration) { time.Sleep(d) }
 const canDoze = false
 
 func doze(time.Duration) {}
+
+func cpuTime() time.Duration { return 0 }

@@ -16,6 +16,8 @@ type Vigil struct{ kept atomic.Pointer[atomic.Bool] }
 const (
 	// dozeFor is less than the 10 ms after which the monitor would take the processor back.
 	dozeFor = 8 * time.Millisecond
+	// standAside is how long the processor is given back, when over half of them are at work.
+	standAside = 100 * time.Millisecond
 	// With fewer processors than this, none can be spared.
 	minProcessors = 4
 )
@@ -27,11 +29,18 @@ func (v *Vigil) Keep(keep bool) {
 			ended.Store(true)
 		}
 	} else if ended := new(atomic.Bool); v.kept.CompareAndSwap(nil, ended) {
-		go func() {
-			for !ended.Load() {
-				doze(dozeFor)
-				runtime.Gosched()
-			}
-		}()
+		go keepVigil(ended)
+	}
+}
+
+func keepVigil(ended *atomic.Bool) {
+	for !ended.Load() {
+		began, used := time.Now(), cpuTime()
+		doze(dozeFor)
+		if cpuTime()-used > time.Since(began)*time.Duration(runtime.GOMAXPROCS(0))/2 {
+			time.Sleep(standAside)
+		} else {
+			runtime.Gosched()
+		}
 	}
 }
