@@ -196,6 +196,9 @@ func (r *Replica) expirePayloads() {
 		if p.writing || r.since(p.began) < r.config.Tuning.Patience {
 			return false
 		}
+		if p.record != 0 && p.buffer != nil {
+			r.logBytes += p.size // Only now, so that the checkpoint comes after the watchers have had it.
+		}
 		p.buffer, p.entry, p.patches, p.again = nil, nil, nil, nil
 		if p.stored && p.record == 0 {
 			r.dropRow(&batch, p)

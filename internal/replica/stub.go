@@ -116,7 +116,6 @@ func (r *Replica) stubRecord(runs []run) {
 	r.payloads.each(runs, func(p *payload, data *[]byte) {
 		if p.stored {
 			*data, p.record = p.stub(p.row), r.lastWrite
-			r.logBytes += p.size
 		}
 	})
 }
@@ -134,7 +133,6 @@ func (r *Replica) unstubRecord(n uint64, runs []run) error {
 				return errors.New("a large edit's patches are missing")
 			}
 			run.entries[i], p.record = p.join(head), n
-			r.logBytes += p.size
 		}
 	}
 	return nil
