@@ -5,25 +5,35 @@
 const typingMs = 250;
 const readingMs = 50;
 
-let waiting: (() => void)[] = [];
+const waiting = new Set<() => void>();
 let timer: ReturnType<typeof setTimeout> | undefined;
 let typedAt = -Infinity;
 
-function run(): void {
+function runIn(ms: number): void {
   clearTimeout(timer);
-  const due = waiting;
-  waiting = [];
-  for (const work of due) queueMicrotask(work); // So that one that throws does not take the rest with it.
+  if (waiting.size > 0) timer = setTimeout(runOne, ms);
 }
 
+/** Each piece of work has a task of its own, so a key waits for one at most. */
+function runOne(): void {
+  const [work] = waiting;
+  waiting.delete(work);
+  runIn(0);
+  work();
+}
+
+/** Work that is already waiting is done only once. */
 export function inNextLull(work: () => void): void {
   // A hidden tab gets few timers, but must go on saving.
   if (document.hidden) return queueMicrotask(work);
-  if (waiting.push(work) === 1) timer = setTimeout(run, performance.now() - typedAt < typingMs ? typingMs : readingMs);
+  const first = waiting.size === 0;
+  waiting.add(work);
+  if (first) runIn(performance.now() - typedAt < typingMs ? typingMs : readingMs);
 }
 
-/** Starts a lull once this keystroke has been painted. */
+/** Ends a lull, and starts the next once this keystroke has been painted. */
 export function noteTyping(): void {
   typedAt = performance.now();
-  requestAnimationFrame(() => setTimeout(run));
+  runIn(typingMs);
+  requestAnimationFrame(() => runIn(0));
 }

@@ -65,8 +65,9 @@ class EditorPage implements Host {
 
     // Each part has its own period, so that they seldom fall in one frame.
     setInterval(() => this.watchSession(), 230);
-    setInterval(() => inNextLull(() => this.presence.refresh()), 190);
-    setInterval(() => document.hidden || inNextLull(() => this.outline.refresh()), 410);
+    const [presence, outline] = [() => this.presence.refresh(), () => this.outline.refresh()];
+    setInterval(() => inNextLull(presence), 190);
+    setInterval(() => document.hidden || inNextLull(outline), 410);
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
