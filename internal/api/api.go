@@ -87,6 +87,7 @@ type server struct {
 	agents  *agentTotals
 	copies  *copies
 	cursors *rooms
+	huge    spacing
 }
 
 // New serves a node's API. When ctx ends, so do its streams.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *server) watch(c *call) error {
 		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
 		h.Set("Transfer-Encoding", "identity")
 	}
-	out := &stream{out: patientWriter{w: c.w}}
+	out := &stream{out: patientWriter{w: c.w}, huge: &s.huge}
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -62,8 +63,9 @@ func (s *server) watch(c *call) error {
 
 // stream is a response that is flushed as it goes, and that two goroutines may write.
 type stream struct {
-	mu  sync.Mutex
-	out patientWriter
+	mu   sync.Mutex
+	out  patientWriter
+	huge *spacing
 }
 
 func (s *stream) send(chunks ...[]byte) error {
@@ -71,11 +73,27 @@ func (s *stream) send(chunks ...[]byte) error {
 	defer s.mu.Unlock()
 	s.out.extend()
 	for _, chunk := range chunks {
-		if _, err := s.out.Write(chunk); err != nil {
+		if err := s.write(chunk); err != nil {
 			return err
 		}
 	}
 	return http.NewResponseController(s.out.w).Flush()
+}
+
+func (s *stream) write(chunk []byte) error {
+	if len(chunk) < hugeEvent {
+		_, err := s.out.Write(chunk)
+		return err
+	}
+	for piece := range slices.Chunk(chunk, hugePiece) {
+		if wait := s.huge.take(time.Now()); wait > time.Millisecond { // A shorter sleep would be that long anyway.
+			time.Sleep(wait)
+		}
+		if _, err := s.out.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // patientWriter waits as long as the client keeps reading, however large the response.
