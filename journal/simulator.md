@@ -108,7 +108,7 @@ The table is from 7cd22e5.
 | window-ignores-time | too-old | 6 |
 | trim-applied |  | 1 |
 | snapshot-drops-own-tail |  | 17 |
-| snapshot-goes-back | **survives** |  |
+| snapshot-goes-back | snapshot-concurrent |  |
 | witness-a-clash | clash and 6 more | 8 |
 | void-nothing | clash and 5 more | 8 |
 | void-what-may-be-shown | clash-lost-site and 1 more |  |
@@ -133,7 +133,7 @@ The table is from 7cd22e5.
 | bug-low-override | override-later-history |  |
 
 - `alltails` is redundant here: promises carry vectors, and entries come only from the highest epoch, so a longer start just cannot be installed. `keeptail` is the live form of that mistake.
-- `snapshot-goes-back` is a defence that we could not reach: the checks of epoch and usefulness beside it stopped every late snapshot that we built. That is not a proof.
+- `snapshot-goes-back` long survived, and we took it for redundant. It is not: a late snapshot can be ahead in one log and behind in another. The newer mutants are in [the check of freshness](fresh-model.md).
 - `bug-unsynced-disk-id` needs a rarer crash than 2,000 seeds gave. `bug-unsound-donor` only slows a backfill, and since the logs are fetched side by side no seed is slow enough to fail. Their stories' transcripts still catch both.
 
 **What the first table taught.** Ten of the first 62 mutants survived 600 seeds and all the stories, and four more that skip a sync only changed a transcript. The second replica on the disk came from that,

@@ -218,6 +218,9 @@ func (s *story) readText(c command) {
 	if at := s.versions[c.options["at"]]; at != nil {
 		request.At = at.version
 	}
+	if after := s.versions[c.options["after"]]; after != nil {
+		request.After = after.version
+	}
 	if c.options["at"] == "forged" {
 		request.At = s.newestAt(s.named(c.words[0])).version[:4] + strings.Repeat("A", 11)
 	}

@@ -96,8 +96,7 @@ var mutants = []mutant{
 	one("trim-applied", "replica/state.go", "		stable = stable.Meet(seen)\n", ""),
 	one("snapshot-drops-own-tail", "replica/install.go", "m.epoch.Ballot == r.epoch.Ballot && l.held() > longest.end()", "false"),
 	all("snapshot-goes-back", change{"replica/install.go", " && m.applied.Includes(r.state.applied)", ""},
-		change{"replica/snapshot.go", " || !r.state.applied.Includes(m.applied)", ""}).
-		because("the checks of epoch and usefulness beside it stop every late snapshot that we could build; not proved"),
+		change{"replica/snapshot.go", " || !r.state.applied.Includes(m.applied)", ""}),
 
 	// IDs, order and versions.
 	one("witness-a-clash", "replica/follow.go", "r.clash = true", "r.clash = false"),
