@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,17 @@ func TestDoctoredRecords(t *testing.T) {
 				e.Closing.Agreed += 4 * time.Second
 			}
 		}),
+		"unread": func(e *record.Event) []record.Event {
+			if e.Read != nil {
+				e.Read.Status, e.Read.Code = 503, "cut_off"
+			}
+			return add(record.Event{Fault: &record.Fault{To: time.Hour, Over: time.Hour, Isolated: []string{"a"}}})(e)
+		},
+		"no-status": change(func(e *record.Event) {
+			if e.Watch != nil && e.Watch.Kind == "status" {
+				e.Watch.At += 4 * time.Second
+			}
+		}),
 		"hold": change(func(e *record.Event) {
 			if e.Ledger != nil {
 				e.Ledger.Totals.Held = 1
@@ -112,6 +124,23 @@ func TestDoctoredRecords(t *testing.T) {
 			mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return alter(e) })), rule)
 		})
 	}
+
+	t.Run("only a lost site excuses two contents under one ID", func(t *testing.T) {
+		for kind, convicted := range map[string]bool{"drain": true, "kill": false} {
+			var first *record.Edit
+			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
+				if edit := e.Edit; edit != nil && edit.Tokens == 0 && edit.Attempts[0].OK() && first == nil {
+					first = edit
+				} else if first != nil && edit != nil && edit.Tokens == 0 && edit.Attempts[0].OK() && edit.Doc == first.Doc {
+					edit.Request.ID = first.Request.ID
+				}
+				return add(record.Event{Fault: &record.Fault{Kind: kind, To: time.Hour, Over: time.Hour}})(e)
+			}))
+			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "applied-twice" }); found != convicted {
+				t.Errorf("during a %s:\n%s", kind, printed(verdict))
+			}
+		}
+	})
 
 	t.Run("a record cut short is not judged", func(t *testing.T) {
 		if _, err := judge.Judge(doctor(t, dir, func(_ int, e *record.Event) []record.Event { e.End = nil; return nil })); err == nil {

@@ -194,6 +194,10 @@ func (m *model) misapply(d *modelDoc, e record.Request, base int) {
 	switch p := &patches[0]; {
 	case m.planted("drops edits", d) && len(d.history)%10 == 9:
 		patches = nil
+	case m.planted("cuts a paste short", d) && len([]rune(p.Insert)) > record.MaxWords*record.Width:
+		p.Insert = string([]rune(p.Insert)[record.Width:])
+	case m.planted("skips one of many patches", d) && len(patches) > record.MaxWords:
+		patches = patches[1:]
 	case m.planted("drops deletes", d):
 		p.Delete = 0
 	case m.planted("deletes too much", d) && len(patches) == 1:

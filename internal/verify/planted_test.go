@@ -121,6 +121,26 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestPlantedBugsInLargeEdits(t *testing.T) {
+	t.Parallel()
+	for _, bug := range []string{"", "cuts a paste short", "skips one of many patches"} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			load := modelLoad(t, bug)
+			load.Pasters, load.Rate, load.Clashes = 12, 500, 5
+			driver, err := drive.New(load)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if verdict := oneRound(t, driver, time.Minute); bug == "" {
+				mustBeRight(t, verdict)
+			} else {
+				mustFind(t, verdict, "lost-edit")
+			}
+		})
+	}
+}
+
 func TestSoundModelPassesRoundAfterRound(t *testing.T) {
 	t.Parallel()
 	driver := modelDriver(t, "")

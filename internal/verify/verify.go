@@ -17,10 +17,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
@@ -67,7 +69,7 @@ func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 	}
 	storms := &storm.Maker{
 		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Duration: c.Load.Duration, Kinds: c.Faults, DiskFaults: c.DiskFaults,
-		Patience: c.Load.Patience, Backfilled: c.backfilled,
+		Patience: c.Load.Patience, Backfilled: c.backfilled, Drain: c.drain,
 	}
 	for round := 1; round <= c.Rounds; round++ {
 		dir := filepath.Join(c.Dir, fmt.Sprint("round-", round))
@@ -150,22 +152,36 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 }
 
 func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {
+	var status struct{ Backfilled bool }
+	return json.Unmarshal(c.ask(ctx, http.MethodGet, n.URL+"/v1/cluster", ""), &status) == nil && status.Backfilled
+}
+
+func (c *Check) drain(ctx context.Context, n *lab.Node) bool {
+	return c.ask(ctx, http.MethodPost, n.URL+"/v1/admin/drain", `{"drain": true}`) != nil
+}
+
+// ask makes an operator's request, and returns nil unless it succeeded.
+func (c *Check) ask(ctx context.Context, method, url, body string) []byte {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/v1/cluster", nil)
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
-		return false
+		return nil
 	}
+	request.Header.Set("Content-Type", "application/json")
 	if c.Load.Credential != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Load.Credential)
 	}
 	response, err := c.Load.HTTP.Do(request)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer response.Body.Close()
-	var status struct{ Backfilled bool }
-	return json.NewDecoder(response.Body).Decode(&status) == nil && status.Backfilled
+	answer, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode/100 != 2 {
+		return nil
+	}
+	return answer
 }
 
 // Record makes one recorder's part of one round, against a cluster that someone else runs and breaks.

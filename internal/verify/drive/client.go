@@ -30,6 +30,7 @@ type client struct {
 	doc    *document
 	node   int
 	agent  bool
+	bulk   *bulk // If its edit is a very large one.
 }
 
 func (r *Round) newClient(stream uint64) *client {
@@ -85,6 +86,10 @@ func (c *client) plan() *record.Read {
 		clause := c.zipf(clauses) * 1237 % clauses // Spreads the hot clauses, and keeps the hottest at the very start.
 		at := max(0, min((clause*length+c.random.IntN(length+1))/clauses, length-window+1))
 		read.From, read.To = at*record.Width, (at+window)*record.Width
+	}
+	if c.bulk != nil {
+		at := c.random.IntN(max(1, int(c.doc.length.Load())-c.bulk.span))
+		read.From, read.To = at*record.Width, (at+c.bulk.span)*record.Width
 	}
 	switch roll := c.random.Float64(); {
 	case roll < 0.05:
@@ -147,6 +152,8 @@ func (c *client) think(ctx context.Context) {
 	switch {
 	case !c.agent:
 		return
+	case c.bulk != nil:
+		longest = 3 * time.Second
 	case c.doc.words > smallDoc && c.chance(0.02):
 		longest = 4 * time.Minute // To the edge of what is kept, and over it.
 	case c.chance(0.02), c.doc.words > smallDoc && c.chance(0.2):
@@ -163,7 +170,11 @@ func (c *client) sendSound(ctx context.Context, b *base) {
 	if c.agent && c.chance(0.03) {
 		e.Reservation = c.reserve(ctx, e.Tokens+c.random.Int64N(300)-30)
 	}
-	switch roll := c.random.Float64(); {
+	often := 1.0
+	if c.bulk != nil {
+		often = 8 // There are few of these, and each way to retry must be met.
+	}
+	switch roll := c.random.Float64() / often; {
 	case roll < 0.02:
 		c.race(ctx, e, e, e)
 	case roll < 0.03: // It hangs up before the answer can have come.
@@ -174,7 +185,7 @@ func (c *client) sendSound(ctx context.Context, b *base) {
 	c.deliver(ctx, e)
 	last := e.Attempts[len(e.Attempts)-1]
 	refused := last.Status == http.StatusTooManyRequests
-	if last.OK() && c.chance(0.02) || refused && c.chance(0.1) {
+	if last.OK() && c.chance(0.02*often) || refused && c.chance(0.1) {
 		sleep(ctx, c.upTo(time.Second))
 		if c.chance(0.8) {
 			c.node = c.elsewhere(last.Node, c.random)

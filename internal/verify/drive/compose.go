@@ -57,14 +57,23 @@ func (c *client) shape(b *base) (deletes, inserts int) {
 	return 1 + c.random.IntN(5), 1 + c.random.IntN(7)
 }
 
-// compose makes an edit of one patch or, for some agents, two: apart, touching, or at the same offset.
-func (c *client) compose(b *base, id string) *record.Edit {
-	e := &record.Edit{
+// begin starts a content, and sets aside names for the words that it may insert.
+func (c *client) begin(b *base, id string, words int) *record.Edit {
+	counts := uint64((words + record.MaxWords - 1) / record.MaxWords)
+	return &record.Edit{
 		Request: record.Request{ID: id, Base: b.read.Answer.Version},
-		Serial:  record.NewSerial(c.Number, c.Recorder, c.count.Add(1)),
+		Serial:  record.NewSerial(c.Number, c.Recorder, c.count.Add(counts)-counts+1),
 		Doc:     c.doc.name, Needs: b.read.Needs,
 		BaseNewest: b.read.Sent - time.Duration(min(b.read.Answer.StalenessMS, 1<<40))*time.Millisecond,
 	}
+}
+
+// compose makes an edit of one patch or, for some agents, two: apart, touching, or at the same offset.
+func (c *client) compose(b *base, id string) *record.Edit {
+	if c.bulk != nil {
+		return c.composeBulk(b, id)
+	}
+	e := c.begin(b, id, record.MaxWords)
 	patches, written := 1, 0
 	if c.agent {
 		e.Tokens = 60 + c.random.Int64N(241)

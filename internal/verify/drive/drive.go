@@ -39,6 +39,7 @@ type Config struct {
 	Duration time.Duration
 	Clients  int // The most edits under way at once; without limit if zero.
 	Watchers int
+	Pasters  int // Clients that each make a very large edit every few seconds.
 
 	Limit        int64
 	Period       time.Duration
@@ -165,6 +166,10 @@ func (r *Round) Load(ctx context.Context) error {
 		wg.Go(func() { errs[i] = r.watch(running, i) })
 	}
 	wg.Go(func() { errs[r.Watchers] = r.readLarge(ctx, running) })
+	var pasters sync.WaitGroup
+	for i := range r.Pasters {
+		pasters.Go(func() { r.paste(ctx, i) })
+	}
 	wg.Go(func() { r.pollPool(ctx, running) })
 	wg.Go(func() { r.createDocs(ctx, running) })
 	if r.LimitChanges && r.Recorder == 0 {
@@ -182,6 +187,7 @@ func (r *Round) Load(ctx context.Context) error {
 		clients.Go(func() error { r.newClient(uint64(i)).work(ctx); return ctx.Err() })
 	}
 	err := clients.Wait()
+	pasters.Wait()
 	stop()
 	wg.Wait()
 	return errors.Join(append(errs, err)...)
@@ -211,6 +217,7 @@ const (
 	createStream
 	closingStream
 	watcherStream
+	pasterStream = 1 << 33
 )
 
 // sleep returns false if ctx ended first.

@@ -112,7 +112,7 @@ func (t *trial) checkOnce(e *edit) {
 			continue
 		}
 		// Both may be kept if a site is lost during the race.
-		if from, to := min(e.sent.at, rival.sent.at), max(e.lastAnswer(), rival.lastAnswer()); t.calm(from, to) {
+		if from, to := min(e.sent.at, rival.sent.at), max(e.lastAnswer(), rival.lastAnswer()); t.noSiteLost(from, to) {
 			t.report(appliedTwice, from, "both were applied, with no site lost: %v and %v", e, rival)
 		}
 		t.tally.bothKept.Add(1)

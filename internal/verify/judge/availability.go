@@ -31,6 +31,11 @@ func (t *trial) calm(from, to record.Time) bool {
 	return t.headers[0].Local && len(t.during(from, to)) == 0
 }
 
+// noSiteLost says that the span certainly had no fault but a drain, whose node runs on until the fault is undone.
+func (t *trial) noSiteLost(from, to record.Time) bool {
+	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return f.Kind != "drain" || f.To <= to })
+}
+
 // recovered returns when the faults in effect at the given time were over.
 func (t *trial) recovered(at record.Time) record.Time {
 	end := at
@@ -91,6 +96,13 @@ func (t *trial) checkFault(f *record.Fault) {
 	}
 	if len(f.Isolated) == 0 {
 		return
+	}
+	for _, r := range t.denied {
+		// A document made in this round may not have reached the site, which then cannot know that it exists.
+		if node := t.headers[0].Nodes[r.Node]; t.docs[r.Doc] != nil && r.Sent > f.Held && r.Done < f.To &&
+			slices.Contains(f.Isolated, node.Site) && len(t.during(f.From, r.Done)) == 1 {
+			t.report(unread, r.Done, "during %q, a plain read of %s at %s got %d %s", f.What, r.Doc, node.Name, r.Status, r.Code)
+		}
 	}
 	for _, e := range t.edits {
 		if e.ack != nil && e.sent.at > f.Held && e.ack.Done < f.To && slices.Contains(f.Isolated, e.node(e.ack.Node).Site) && e.onlyAt(e.node(e.ack.Node).Site) {

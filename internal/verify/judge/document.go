@@ -105,7 +105,7 @@ func (d *document) addEdit(e *edit) {
 	d.serials[e.Serial] = e
 	d.ids[e.Request.ID] = append(d.ids[e.Request.ID], e)
 	for _, w := range e.Result {
-		if w.Serial() == e.Serial {
+		if w >= e.Serial.Word(0) && w < e.Serial.Word(max(e.Bulk, record.MaxWords)) {
 			d.addWord(w, e)
 			e.inserts++
 		}

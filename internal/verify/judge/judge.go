@@ -23,7 +23,8 @@ type trial struct {
 	edits   []*edit
 	reads   []*read
 	finals  []*read
-	calls   []call // Every request, whatever it asked.
+	denied  []*record.Read // Plain reads that got a 5xx.
+	calls   []call         // Every request, whatever it asked.
 	pools   []*record.Pool
 	limits  []*record.Limit
 	holds   map[string]*record.Hold

@@ -42,6 +42,9 @@ func load(files []record.File) (*trial, error) {
 				if event.Read.Status == http.StatusNotFound { // Only documents whose creation was acknowledged are read.
 					t.report(lostDocument, event.Read.Done, "%s said 404 for %s", t.headers[f.Recorder].Nodes[event.Read.Node].Name, event.Read.Doc)
 				}
+				if r := event.Read; r.Status/100 == 5 && r.After == "" && r.At == "" && !r.Fresh {
+					t.denied = append(t.denied, r)
+				}
 				reads = append(reads, unparsed{event.Read, f.Recorder})
 			case event.Final != nil:
 				finals = append(finals, unparsed{event.Final, f.Recorder})

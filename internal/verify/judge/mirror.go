@@ -63,7 +63,10 @@ func (m *mirror) splice(at, n int, inserted []word) (deleted, result []word) {
 	}
 	m.blocks[first] = slices.Insert(m.blocks[first], within, inserted...)
 	if grown := m.blocks[first]; len(grown) > 2*blockSize {
-		m.blocks = slices.Replace(m.blocks, first, first+1, slices.Clone(grown[:blockSize]), grown[blockSize:])
+		m.blocks = slices.Replace(m.blocks, first, first+1, slices.Collect(slices.Chunk(grown, blockSize))...)
+	}
+	if len(deleted) > blockSize {
+		m.blocks = append(slices.DeleteFunc(m.blocks, func(block []word) bool { return len(block) == 0 }), nil)
 	}
 	return deleted, result
 }

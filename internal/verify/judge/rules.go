@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -76,6 +77,7 @@ var (
 
 	noRecovery = rule(available, "no-recovery", "Once faults end, every node recovers and every site acknowledges.")
 	stalled    = timed(available, "stalled", "Two healthy, connected sites keep acknowledging and are not stale.")
+	unread     = timed(available, "unread", "A site that is cut off still serves reads.")
 	slowStart  = timed(available, "slow-start", "A node is ready within 3 s when the other sites are up.")
 	stranded   = timed(available, "stranded", "With all links up, no 429 while the pool has a tenth left.")
 
@@ -104,6 +106,15 @@ type findings struct {
 	byRule map[*Rule]*Finding
 }
 
+// abridged leaves out the middle of a detail that quotes a very large edit.
+func abridged(detail string) string {
+	const keep = 2000
+	if len(detail) <= 2*keep {
+		return detail
+	}
+	return strings.ToValidUTF8(detail[:keep]+" ... "+detail[len(detail)-keep:], "")
+}
+
 func (fs *findings) report(r *Rule, at record.Time, format string, args ...any) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -118,6 +129,6 @@ func (fs *findings) report(r *Rule, at record.Time, format string, args ...any) 
 	// One cause often breaks a rule many times at once. After the first two, keep only examples that stand apart.
 	apart := !slices.ContainsFunc(f.Examples, func(e Example) bool { return (e.At - at).Abs() < 2*time.Second })
 	if f.Count++; len(f.Examples) < 2 || apart && len(f.Examples) < maxExamples {
-		f.Examples = append(f.Examples, Example{at, fmt.Sprintf(format, args...)})
+		f.Examples = append(f.Examples, Example{at, abridged(fmt.Sprintf(format, args...))})
 	}
 }

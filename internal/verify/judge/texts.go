@@ -75,10 +75,13 @@ func (t *trial) show(v *view, words []word, seen moment, who fmt.Stringer) {
 	v.changed(seen)
 	d.noteOrder(words)
 	var last *edit
+	bulky := map[*edit]bool{} // One look is enough, however many pieces it is in.
 	for _, w := range words {
-		if e := d.words[w].author; e != nil && e != last {
+		if e := d.words[w].author; e != nil && e != last && !bulky[e] {
 			t.checkShown(v, e, who)
-			last = e
+			if last = e; e.Bulk > 0 {
+				bulky[e] = true
+			}
 		}
 	}
 	for w := range word(d.opening) {

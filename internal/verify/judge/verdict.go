@@ -124,6 +124,8 @@ func (t *trial) counts() []Count {
 		{"edits applied without an answer", edits(func(e *edit) bool { return e.ack == nil && e.applied() })},
 		{"edits sent to several sites", edits(func(e *edit) bool { return !e.onlyAt(e.node(e.Attempts[0].Node).Site) })},
 		{"edits with a rival under their ID", edits(func(e *edit) bool { return e.Rival })},
+		{"very large edits sent", edits(func(e *edit) bool { return e.Bulk > 0 })},
+		{"very large edits acknowledged", edits(func(e *edit) bool { return e.Bulk > 0 && e.ack != nil })},
 		{"rivals both kept", t.tally.bothKept.Load()},
 		{"edits that settled a hold", edits(func(e *edit) bool { return e.ack != nil && e.Reservation != "" })},
 		{"edits skipped for want of a read", t.skipped},

@@ -16,6 +16,7 @@ type view struct {
 	has    []bool
 	seen   moment // The text cannot include what was sent after this.
 	depth  int32  // How many deleters of deleters to follow.
+	glance bool   // Look at only a sample of a very large edit's words, as a stream's every version must.
 	stamp  int32
 	memo   []memo // By edit, for the text of one stamp.
 }
@@ -62,17 +63,25 @@ func (v *view) lacksWithin(e *edit, depth int32) bool {
 
 // evidence returns a word that proves the edit absent, or -1.
 func (v *view) evidence(e *edit, depth int32) word {
-	for _, w := range e.deleted {
-		if v.has[w] {
+	for i, step := 0, v.step(len(e.deleted)); i < len(e.deleted); i += step {
+		if w := e.deleted[i]; v.has[w] {
 			return w
 		}
 	}
-	for w := e.first; w < e.first+e.inserts; w++ {
+	for w, step := e.first, word(v.step(int(e.inserts))); w < e.first+e.inserts; w += step {
 		if v.unexplained(w, depth) {
 			return w
 		}
 	}
 	return -1
+}
+
+// step is 1, but for a glance at more words than any ordinary edit has.
+func (v *view) step(words int) int {
+	if v.glance {
+		return 1 + words/64
+	}
+	return 1
 }
 
 // unexplained says that a word is missing although no edit in the text deleted it.

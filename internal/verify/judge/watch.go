@@ -76,7 +76,9 @@ func (w *watcher) replace(text string) error {
 	clear(w.view.has)
 	clear(w.applied)
 	w.text, w.statuses = newMirror(words), nil
+	w.view.glance = false
 	w.show(w.view, words, w.now, w)
+	w.view.glance = true
 	return nil
 }
 
@@ -153,6 +155,9 @@ func (w *watcher) applyEdit(watched record.WatchedEdit) error {
 	if e.recorder == w.file.Recorder {
 		w.proven.at = max(w.proven.at, e.sent.at)
 	}
+	if len(e.deleted) > record.MaxWords && slices.ContainsFunc(e.deleted, func(d word) bool { return w.view.has[d] }) {
+		w.report(partEdit, w.now.at, "%v got only some of the deletes of %v", w, e)
+	}
 	w.checkShown(w.view, e, w)
 	w.checkPieces(e, watched.Patches)
 	return nil
@@ -165,7 +170,7 @@ func (e *edit) does(deleted, inserted []word) bool {
 			return false
 		}
 	}
-	return len(inserted) == int(e.inserts) && !slices.ContainsFunc(deleted, func(w word) bool { return !slices.Contains(e.deleted, w) })
+	return len(inserted) == int(e.inserts) && !slices.ContainsFunc(deleted, func(w word) bool { return !slices.Contains(e.doc.words[w].deleters, e) })
 }
 
 // checkPieces checks that the stream puts nothing between the words of one insert.
@@ -179,8 +184,9 @@ func (w *watcher) checkPieces(e *edit, watched []record.Patch) {
 	end = 0
 	for i, p := range watched[:len(watched)-1] {
 		end += len(p.Insert)
-		if end > 0 && watched[i+1].At > p.At+p.Delete && !slices.Contains(pieces, end) {
+		if _, whole := slices.BinarySearch(pieces, end); end > 0 && watched[i+1].At > p.At+p.Delete && !whole {
 			w.report(partEdit, w.now.at, "%v got an insert in pieces: %+v for %v", w, watched, e)
+			return
 		}
 	}
 }

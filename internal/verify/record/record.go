@@ -124,6 +124,8 @@ type Edit struct {
 	// Result is the neighbourhood of the patches as the author expects it afterwards.
 	Result  []Word
 	Deleted []Word `json:",omitempty"`
+	// Bulk is how many words a very large edit inserts. It is 0 for any other.
+	Bulk int `json:",omitempty"`
 	// Needs is an edit that the base is known to include, besides those that wrote Result and Deleted.
 	Needs Serial `json:",omitempty"`
 	// BaseNewest is a time at which no acknowledged edit was newer than the base.

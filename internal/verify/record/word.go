@@ -19,7 +19,7 @@ type Serial uint64
 const (
 	// Width is the length of a word in code points: seven digits and a space.
 	Width = 8
-	// MaxWords is the most that one edit can insert.
+	// MaxWords is the most that one count names. An edit that inserts more takes the next counts too.
 	MaxWords = 16
 
 	MaxRounds    = 1<<10 - 1
@@ -48,10 +48,7 @@ func NewSerial(round, recorder int, count uint64) Serial {
 }
 
 // Word returns the i'th word that the content inserts.
-func (s Serial) Word(i int) Word { return Word(s)<<4 | Word(i) }
-
-// Serial returns the content that wrote w.
-func (w Word) Serial() Serial { return Serial(w >> 4) }
+func (s Serial) Word(i int) Word { return Word(s)<<4 + Word(i) }
 
 func (w Word) String() string { return fmt.Sprintf("%q", Spell([]Word{w})) }
 

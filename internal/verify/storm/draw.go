@@ -12,6 +12,7 @@ type kind struct {
 	weight int
 	groups bool // It needs several nodes a site.
 	disks  bool // It needs Maker.DiskFaults.
+	named  bool // It is drawn only if asked for, so that older seeds keep their faults.
 	plan   func(*Maker) []*fault
 }
 
@@ -39,7 +40,9 @@ var kinds = map[string]kind{
 	"slow-disk":    {weight: 3, disks: true, plan: one((*Maker).slowDisk)},
 	"full-disk":    {weight: 2, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("full") })},
 	"failing-disk": {weight: 1, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("failing") })},
+	"drain":        {weight: 12, groups: true, named: true, plan: one((*Maker).drain)},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
+	"usual":        {}, // Stands for all that are drawn when none is named.
 	"absence":      {}, // Never drawn: see opensWithAbsence.
 	"clock":        {weight: 3, plan: one((*Maker).clock)},
 }
@@ -51,7 +54,7 @@ func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 func (m *Maker) draw() (faults []*fault) {
 	var bag []string
 	for _, name := range Kinds() {
-		if k := kinds[name]; (!k.groups || m.grouped()) && (!k.disks || m.DiskFaults) && (len(m.Kinds) == 0 || slices.Contains(m.Kinds, name)) {
+		if k := kinds[name]; (!k.groups || m.grouped()) && (!k.disks || m.DiskFaults) && (m.usual() && !k.named || slices.Contains(m.Kinds, name)) {
 			bag = append(bag, slices.Repeat([]string{name}, k.weight)...)
 		}
 	}
@@ -82,6 +85,7 @@ func (m *Maker) draw() (faults []*fault) {
 const (
 	badDisk    = "a bad disk"
 	wrongClock = "a wrong clock"
+	aDrain     = "a drain"
 	// A shard that moves starts on an empty disk, so a fault that may move one must not share a storm with a bad disk.
 	mayMove = "shards may move"
 )
@@ -116,7 +120,7 @@ func (m *Maker) amnesia() []*fault {
 // opensWithAbsence gives one long round in ten, or every round if asked, to a single absence:
 // past the two minutes of a version and, given time, the five of retirement.
 func (m *Maker) opensWithAbsence(round int) bool {
-	return slices.Contains(m.Kinds, "absence") || len(m.Kinds) == 0 && round%10 == 3 && m.Duration >= 3*time.Minute
+	return slices.Contains(m.Kinds, "absence") || m.usual() && round%10 == 3 && m.Duration >= 3*time.Minute
 }
 
 // absence takes one site away for nine tenths of the round.
@@ -126,6 +130,8 @@ func (m *Maker) absence() []*fault {
 	f.Kind, f.lasts = "absence", m.Duration/10*9
 	return []*fault{f}
 }
+
+func (m *Maker) usual() bool { return len(m.Kinds) == 0 || slices.Contains(m.Kinds, "usual") }
 
 func (m *Maker) grouped() bool { return len(m.Cluster.Nodes) > len(lab.Sites) }
 

@@ -39,6 +39,20 @@ func (m *Maker) stop(nodes lab.Group) *fault {
 	return f
 }
 
+// drain moves a node's shards away as planned, and ends with a restart, which brings them back.
+func (m *Maker) drain() *fault {
+	nodes := m.node()
+	f := m.onNodes("drain", nodes)
+	f.claims, f.lasts, f.undo = append(f.claims, aDrain), f.lasts+4*time.Second, nodes.Restart
+	f.do = func(ctx context.Context, f *fault) error {
+		if !m.Drain(ctx, nodes[0]) {
+			f.What += " (not accepted)"
+		}
+		return f.wait(ctx)
+	}
+	return f
+}
+
 func (m *Maker) pause(nodes lab.Group) *fault {
 	f := m.onNodes("pause", nodes)
 	f.do = func(ctx context.Context, f *fault) error { nodes.Pause(); return f.wait(ctx) }

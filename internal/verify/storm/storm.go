@@ -28,8 +28,10 @@ type Maker struct {
 	Patience   time.Duration // For a node to recover.
 	// Backfilled asks a ready node whether its disk is good again.
 	Backfilled func(context.Context, *lab.Node) bool
-	Now        func() record.Time
-	Record     func(*record.Fault)
+	// Drain asks a node to give its shards to its neighbours.
+	Drain  func(context.Context, *lab.Node) bool
+	Now    func() record.Time
+	Record func(*record.Fault)
 
 	random *rand.Rand
 	saved  map[*lab.Node]bool // Has an old copy of its disk.
