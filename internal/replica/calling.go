@@ -35,7 +35,7 @@ func (r *Replica) call() {
 	if unread := r.unread(sites); unread == 0 && waited >= r.deference(sites) {
 		r.plan(sites)
 	} else if unread.Len() == 1 && sites == mesh.Everyone && waited >= r.config.Tuning.MeetingTime {
-		r.shunned = unread
+		r.shunned = unread & (r.saving() | ^r.wellHeard())
 	}
 }
 
@@ -43,7 +43,7 @@ func (r *Replica) call() {
 func (r *Replica) review() {
 	switch {
 	case r.unopened > 0 && r.refused && r.promises.Meeting.Roster != mesh.Everyone:
-		r.shunned &^= r.timely() // The partner knows better.
+		r.shunned &^= r.wellHeard() // The partner knows better.
 	case r.unopened > 0 && !r.inMeeting():
 		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^r.promises.From), r.now()
 	case r.unopened > 0 || !r.wantSince.isZero():
@@ -67,8 +67,24 @@ func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
 	return unread
 }
 
+func (r *Replica) saving() (sites mesh.Roster) {
+	for s := range r.hears.All() {
+		if r.peers[s].cardSaving {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
 // laggards would keep a meeting waiting.
-func (r *Replica) laggards() mesh.Roster { return r.shunned | r.hears&r.fading() }
+// A slow outsider is among them: it can call its own meeting, and then nobody waits for it.
+func (r *Replica) laggards() mesh.Roster {
+	laggards := r.shunned | r.hears&r.fading()
+	if r.card.Met == r.epoch.Ballot {
+		laggards |= (r.distant() | r.saving()) &^ r.epoch.Roster
+	}
+	return laggards
+}
 
 func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
@@ -175,7 +191,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	}
 	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() {
 		switch partner := &r.peers[sites.Without(r.config.Site).First()]; {
-		case r.refused && partner.Timely.Has(third): // The partner will want it there.
+		case r.refused && r.promises.Meeting.Roster == sites && partner.Timely.Has(third): // The partner will want it there.
 			wait += 4 * step
 		case !r.laggards().Has(third) && (r.hears|partner.Timely).Has(third) || r.card.Met.IsZero() && partner.Hears.Has(third): // It may be only a moment behind.
 			wait += 2 * step

@@ -40,37 +40,34 @@ func (r *Replica) prompt() (sites mesh.Roster) {
 
 // timely is the sites whose entries come here as fast as any other way could bring them.
 func (r *Replica) timely() (sites mesh.Roster) {
-	for s := range (r.hears &^ r.distant()).All() {
-		if r.since(r.peers[s].heard) < r.config.Tuning.Silence/5 {
+	for s := range r.hears.All() {
+		if p := &r.peers[s]; r.since(p.heard) < r.config.Tuning.Silence/5 && p.roundTrip < r.config.Tuning.Silence/3 {
 			sites = sites.With(s)
 		}
 	}
 	return sites
 }
 
-// distant is the sites whose round trip is longer than any that goes by the third site should be.
-func (r *Replica) distant() (sites mesh.Roster) {
-	for s := range r.hears.All() {
-		if r.peers[s].roundTrip >= r.config.Tuning.Silence/3 {
-			sites = sites.With(s)
-		}
+// wellHeard is the sites that are timely here or at the third site. If one is not here, it is only the link that fails.
+func (r *Replica) wellHeard() mesh.Roster {
+	sites := r.timely()
+	for s := range r.prompt().All() {
+		sites |= r.peers[s].Timely
 	}
 	return sites
+}
+
+// distant is the sites that answer steadily, but slowly by every way.
+func (r *Replica) distant() mesh.Roster { return r.prompt() &^ r.wellHeard() }
+
+// fading is the sites that a meeting should not wait for.
+func (r *Replica) fading() mesh.Roster {
+	return r.others() &^ r.prompt() &^ r.wellHeard() &^ r.arbiters()
 }
 
 // best narrows some sites to those that are heard best.
 func (r *Replica) best(sites mesh.Roster) mesh.Roster {
 	return cmp.Or(sites&r.timely(), sites&r.prompt(), sites)
-}
-
-// fading is the sites that a meeting should not wait for. One that the third site still
-// hears well is not among them: it is only the link that fails.
-func (r *Replica) fading() mesh.Roster {
-	sound := r.prompt()
-	for s := range r.prompt().All() {
-		sound |= r.peers[s].Timely
-	}
-	return r.others() &^ sound &^ r.arbiters()
 }
 
 // arbiters is the members whose promise may be the only word on which of two clashing copies they

@@ -54,7 +54,7 @@ func (p *promise) deliver(r *Replica, from Address) {
 		}
 	default:
 		r.tell(m.Roster, &refusal{m.Ballot})
-		if left := r.others() &^ m.Roster &^ r.timely(); left != 0 {
+		if left := r.others() &^ m.Roster &^ r.wellHeard(); left != 0 {
 			r.shunned, r.shunnedAt = left, r.now() // Agree at least on whom to invite next.
 		}
 	}
@@ -71,7 +71,7 @@ func (f *refusal) write(w *wire.Writer) {
 func readRefusal(r *wire.Reader) *refusal { return &refusal{roster.ReadBallot(r)} }
 
 func (f *refusal) deliver(r *Replica, _ Address) {
-	r.refused = r.refused || f.ballot == r.card.Promised
+	r.refused = r.refused || r.promises != nil && f.ballot == r.card.Promised
 }
 
 func (r *Replica) tell(sites mesh.Roster, m message) {
