@@ -26,6 +26,8 @@ type Config struct {
 	Nodes      []record.Node
 	HTTP       *http.Client // Made by NewHTTP.
 	Credential string       // An administrator's, if security is on.
+	// Mixed varies the connections: most edits get some that carry nothing else, and over TLS a fifth of all requests use HTTP/2.
+	Mixed bool
 
 	Seed      uint64
 	Recorder  int // Recorder 0 founds the documents, changes the limit and records how each round ends.
@@ -50,11 +52,12 @@ type Config struct {
 // A Driver runs the rounds of one check, each starting from where the last one ended.
 type Driver struct {
 	Config
-	docs    []*document
-	slots   []slots // By node.
-	ledgers map[string]record.Digest
-	echoes  []*record.Edit
-	rounds  int
+	editsOnly, http2 *http.Client
+	docs             []*document
+	slots            []slots // By node.
+	ledgers          map[string]record.Digest
+	echoes           []*record.Edit
+	rounds           int
 }
 
 // document is what the clients of one document share.
@@ -89,6 +92,9 @@ func New(config Config) (*Driver, error) {
 		return nil, fmt.Errorf("a check needs a document of %d characters or more, and days of a second or more", smallDoc*record.Width)
 	}
 	d := &Driver{Config: config, ledgers: map[string]record.Digest{}}
+	if config.Mixed {
+		d.editsOnly, d.http2 = another(config.HTTP, false), another(config.HTTP, true)
+	}
 	for i := range config.Docs {
 		doc := &document{name: fmt.Sprintf("verify-%d-%d", config.Seed, i), words: smallDoc}
 		if i == 0 {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/verify/record"
@@ -26,6 +27,24 @@ const (
 // NewHTTP returns an HTTP client fit for the load. The TLS configuration may be nil.
 func NewHTTP(config *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 2 * maxInFlight, IdleConnTimeout: 20 * time.Second}}
+}
+
+// another returns a client like the given one, with connections of its own.
+func another(client *http.Client, http2 bool) *http.Client {
+	transport := client.Transport.(*http.Transport).Clone()
+	transport.ForceAttemptHTTP2 = http2
+	return &http.Client{Transport: transport}
+}
+
+// carrier picks the connections for a request. It draws nothing from the seed, whose load so stays the same.
+func (d *Driver) carrier(path string) *http.Client {
+	switch roll := rand.IntN(5); {
+	case d.Mixed && roll == 0:
+		return d.http2
+	case d.Mixed && roll > 1 && strings.HasSuffix(path, "/edits"):
+		return d.editsOnly
+	}
+	return d.HTTP
 }
 
 // slots are kept apart for reads and edits, so that a cut-off node is still read while edits wait on it.
@@ -83,7 +102,7 @@ func (d *Driver) send(ctx context.Context, node int, method, path string, body a
 	if d.Credential != "" {
 		request.Header.Set("Authorization", "Bearer "+d.Credential)
 	}
-	return d.HTTP.Do(request)
+	return d.carrier(path).Do(request)
 }
 
 // call makes one request, and decodes a successful answer into answer, unless that is nil.

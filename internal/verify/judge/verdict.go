@@ -126,6 +126,7 @@ func (t *trial) counts() []Count {
 		{"edits with a rival under their ID", edits(func(e *edit) bool { return e.Rival })},
 		{"very large edits sent", edits(func(e *edit) bool { return e.Bulk > 0 })},
 		{"very large edits acknowledged", edits(func(e *edit) bool { return e.Bulk > 0 && e.ack != nil })},
+		{"edits of over 10 MB acknowledged", edits(func(e *edit) bool { return e.ack != nil && e.Bulk*record.Width > 10e6 })},
 		{"rivals both kept", t.tally.bothKept.Load()},
 		{"edits that settled a hold", edits(func(e *edit) bool { return e.ack != nil && e.Reservation != "" })},
 		{"edits skipped for want of a read", t.skipped},
