@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,8 +13,10 @@ import (
 
 const (
 	hugePage = 2 << 20
-	// Each copy stops whoever uses that page for about a millisecond, so few are made at a time.
-	collapsedAtOnce = 24
+	// A copy stops the whole process's page faults, so a step makes few, and none after a slow one.
+	stepTime, slowCopy = 20 * time.Millisecond, 2 * time.Millisecond
+	// A page that is huge already is passed over sooner than this.
+	noCopy = 50 * time.Microsecond
 )
 
 // collapser moves a large, busy heap to huge pages, where the system gives them only to those who ask.
@@ -22,6 +26,7 @@ const (
 // a start nothing, and a heap that has shrunk is not blown up again by the kernel.
 type collapser struct {
 	next     uintptr
+	scratch  []byte // has room for an aligned huge page
 	resident [hugePage / 4096]byte
 }
 
@@ -35,14 +40,33 @@ func (c *collapser) step() {
 		c.next = 0
 		return
 	}
-	for n := 0; n < collapsedAtOnce; n, c.next = n+1, c.next+hugePage {
+	runtime.LockOSThread() // The kernel keeps freed pages by processor.
+	defer runtime.UnlockOSThread()
+	for start, took := time.Now(), noCopy; time.Since(start) < stepTime && took < slowCopy; c.next += hugePage {
 		if c.next+hugePage > to {
 			c.next = 0
 			return
 		}
 		if c.mostlyResident() {
+			if took >= noCopy {
+				c.warm()
+			}
+			before := time.Now()
 			unix.Syscall(unix.SYS_MADVISE, c.next, hugePage, unix.MADV_COLLAPSE) // If it fails, small pages will do.
+			took = time.Since(before)
 		}
+	}
+}
+
+// warm uses a huge page and frees it, for the next copy to be given. A virtual machine may
+// take many milliseconds over its first use of one, and here nobody else waits for that.
+func (c *collapser) warm() {
+	if c.scratch == nil {
+		c.scratch, _ = unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	}
+	if c.scratch != nil && unix.Madvise(c.scratch, unix.MADV_HUGEPAGE) == nil {
+		c.scratch[-uintptr(unsafe.Pointer(&c.scratch[0]))%hugePage] = 1
+		unix.Madvise(c.scratch, unix.MADV_DONTNEED)
 	}
 }
 

@@ -14,10 +14,12 @@ type sweep struct {
 	repacks  bool // it moves every leaf and page in memory
 }
 
+const longWindow = 1 << 20
+
 // sweepShare is how much of the window a sweep must free, since it reads the whole document.
 // A very long window means a very high rate, and then time is shorter than memory.
 func sweepShare(window uint64) uint64 {
-	if window > 1<<20 {
+	if window > longWindow {
 		return window / 8
 	}
 	return window / 16
@@ -54,6 +56,9 @@ func (d *Doc) Tidy() (more bool) {
 func (d *Doc) tidyBudget() int {
 	most, edits := uint64(d.shape.tidySegments), d.version.Sum()-d.tidiedAt
 	d.tidiedAt += edits
+	if d.version.Sum()-d.horizon.Sum() > longWindow {
+		return int(min(most/24+1+24*edits, most)) // Its sweeps are rarer, and have 16 for each.
+	}
 	return int(min(most/12+1+128*edits, most))
 }
 
