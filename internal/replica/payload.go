@@ -154,6 +154,10 @@ func withHeadroom(body []byte) []byte {
 	return wire.Append(make([]byte, headroom, headroom+len(body)), body)
 }
 
+// maxWaitingBytes is twice what three sites' rations let in at once.
+// To refuse a payload stalls its site's log here for seconds, until the entry is fetched.
+const maxWaitingBytes = 512 << 20
+
 // expect returns the place for another site's payload, or nil if too many still wait for their entries.
 func (r *Replica) expect(name uint64) *payload {
 	if p := r.payloads.named(name); p != nil {
@@ -165,7 +169,7 @@ func (r *Replica) expect(name uint64) *payload {
 			waiting += headroom + p.size
 		}
 	}
-	if waiting > inboxBytes {
+	if waiting > maxWaitingBytes {
 		return nil
 	}
 	p := &payload{name: name, began: r.now()}

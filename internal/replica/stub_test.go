@@ -50,3 +50,15 @@ func TestALargeEditHasTheUsualKey(t *testing.T) {
 		t.Errorf("its key is %x, not %x", got, want)
 	}
 }
+
+func TestThereIsRoomForEverySitesRationOfPastes(t *testing.T) {
+	const rationed = 5
+	r := &Replica{}
+	for name := range uint64(mesh.Sites * rationed) {
+		p := r.expect(1 + name)
+		if p == nil {
+			t.Fatalf("there is room for only %d", name)
+		}
+		p.size = 16 << 20
+	}
+}
