@@ -12,7 +12,6 @@ import (
 type pacing struct {
 	gathering bool // this Ready does only what is urgent
 	beatAt    mesh.Instant
-	pushAt    [mesh.Sites]mesh.Instant
 	awaited   mesh.Vector // the entries whose sites wait for this one's vote
 
 	lastVote mesh.Vector              // each site's, on this one's entries
@@ -22,9 +21,6 @@ type pacing struct {
 
 // overdueBeats without a new vote, when one is expected, are taken for the start of a failure.
 const overdueBeats = 3
-
-// pushesPerBeat is the most that a replica makes to one site while it has a backlog.
-const pushesPerBeat = 4
 
 func (r *Replica) pace(tick bool) {
 	r.noteVotes()
@@ -77,19 +73,15 @@ func (r *Replica) leads(site mesh.Site) bool {
 // reliesOn reports whether acknowledgements may be waiting for a site's vote.
 func (r *Replica) reliesOn(site mesh.Site) bool { return r.alarmed || r.leads(site) }
 
-// notePush is called before entries go to a site. If it owes no vote yet, the next takes a round trip.
-func (r *Replica) notePush(site mesh.Site) {
-	r.pushAt[site] = r.after(r.config.Tuning.Beat / pushesPerBeat)
+// expectVote notes that entries are about to go to a site. If it owes no vote yet, the next takes a round trip.
+func (r *Replica) expectVote(site mesh.Site) {
 	if r.votes[site][r.config.Site] >= r.pushed[site] {
 		r.voteDue[site] = r.clock.Now.Add(r.peers[site].roundTrip + overdueBeats*r.config.Tuning.Beat)
 	}
 }
 
 // mayPush reports whether a site is to get this one's new entries now.
-// While turn follows turn without rest, even awaited ones gather a little, which then needs no timer.
-func (r *Replica) mayPush(site mesh.Site) bool {
-	return !r.waits(r.reliesOn(site)) && !(r.gathering && r.out.Wake == 0 && r.clock.Now < r.pushAt[site])
-}
+func (r *Replica) mayPush(site mesh.Site) bool { return !r.waits(r.reliesOn(site)) }
 
 // owes reports whether a site waits for a vote that it has not been told of.
 func (r *Replica) owes(site mesh.Site) bool {

@@ -105,7 +105,7 @@ func (r *Replica) unpushed(to mesh.Site) []run {
 	if after >= l.held() || !r.mayPush(to) {
 		return nil
 	}
-	r.notePush(to)
+	r.expectVote(to)
 	r.pushed[to] = l.held()
 	return []run{l.run(r.config.Site, after, l.held(), unlimited)}
 }
