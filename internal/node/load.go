@@ -29,7 +29,7 @@ func (n *Node) weigh(t *placement.Table) {
 			*meter = placement.Meter{}
 		}
 	}
-	s.vigil.Keep(rate > vigilRate && !s.busy)
+	s.vigil.Keep(rate > vigilRate)
 	if busy := rate > busyRate || s.busy && rate > 0.75*busyRate; busy != s.busy {
 		s.busy = busy
 		n.gather(busy)
