@@ -67,6 +67,37 @@ func TestLargeMessageSurvivesACutInItsMiddle(t *testing.T) {
 	}
 }
 
+// Short cuts in quick succession each leave a set of suspect lanes behind, which take seconds to close.
+func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, time.Millisecond, "a/1", "b/1")
+	a, b := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	holds := func(is func(*link) bool) bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return is(a.links[b.name])
+	}
+	eventually(t, "the link has all the lanes that it may, and all are suspect", func() bool {
+		a.Warm(b.name, 1)
+		return holds(func(l *link) bool {
+			for _, c := range l.lanes {
+				if c.greeted {
+					c.heard.Store(int64(-suspectAfter))
+					c.recall()
+				}
+			}
+			return len(l.lanes) == mostLanes && l.openCount() == 0
+		})
+	})
+	payload := noise(1 << 20)
+	a.SendBulk(b.name, 1, payload)
+	if holds(func(l *link) bool { return l.dialling+l.openCount() == 0 }) {
+		t.Error("a large message waits, and no lane is being opened for it")
+	}
+	b.expect(t, a, 1, payload)
+}
+
 func (n *node) assembling() int {
 	n.assembly.mu.Lock()
 	defer n.assembly.mu.Unlock()

@@ -11,6 +11,7 @@ const (
 	// Between sites, every lane is one more slow start in parallel. Within one, few are needed.
 	maxLanes   = 32
 	localLanes = 2
+	mostLanes  = 3 * maxLanes // with the suspect ones
 	// A lane's window bounds its unanswered chunks, and grows as they are taken.
 	firstWindow = 256 << 10
 	maxWindow   = 1 << 20
@@ -152,10 +153,18 @@ func (l *link) openLanes(count int, now time.Duration) {
 		count = min(count, l.openCount()+1) // one finds out whether they still do
 	}
 	addr := l.addr
-	for open := l.openCount(); open+l.dialling < count && len(l.lanes)+l.dialling < 3*maxLanes; l.dialling++ {
+	for open := l.openCount(); open+l.dialling < count && l.makeRoom(); l.dialling++ {
 		l.dialledAt = now
 		l.mesh.running.Go(func() { l.dial(addr, forLane, 0, patientDial) })
 	}
+}
+
+// makeRoom closes the oldest suspect lane, if there are too many for another, and reports whether one more fits.
+func (l *link) makeRoom() bool {
+	if i := slices.IndexFunc(l.lanes, func(c *conn) bool { return c.stalled }); i >= 0 && len(l.lanes)+l.dialling >= mostLanes {
+		l.drop(l.lanes[i])
+	}
+	return len(l.lanes)+l.dialling < mostLanes
 }
 
 func (l *link) laneFailed(now time.Duration) { l.dialsFail, l.nextLaneAt = true, now+dialEvery }
