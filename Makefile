@@ -10,6 +10,7 @@ test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-loc
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
 	go test -race -p 1 $(CLUSTERED)
 	go test ./internal/pool ./internal/sim # their loads and random faults are too slow under the race detector
+	go test -tags faults -run Faults ./internal/store
 	go test ./internal/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
 
 lint:

@@ -25,7 +25,22 @@ func withFaults(fs vfs.FS) vfs.FS {
 	if control == "" {
 		return fs
 	}
-	return errorfs.Wrap(fs, errorfs.InjectorFunc((&faultyDisk{control: control}).inject))
+	injector := errorfs.InjectorFunc((&faultyDisk{control: control}).inject)
+	return faultyFS{errorfs.Wrap(fs, injector), injector}
+}
+
+// faultyFS covers the files that errorfs leaves sound: reused ones, which soon are all of the WAL's.
+type faultyFS struct {
+	vfs.FS
+	injector errorfs.Injector
+}
+
+func (fs faultyFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.ReuseForWrite(old, name, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(f, fs.injector), nil
 }
 
 type faultyDisk struct {
