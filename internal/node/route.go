@@ -54,12 +54,8 @@ var (
 )
 
 // on runs the method at the node that hosts a shard.
-func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, question Q) (none A, err error) {
-	c := n.layout.Load().hosts[n.site][shard]
-	if c != nil && !n.Ready() && n.recovers(c, shard) {
-		return none, errNotHosted // The sooner a refusal, the fewer connections clients open to a starting site.
-	}
-	return m.at(ctx, n, c, question)
+func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, question Q) (A, error) {
+	return m.at(ctx, n, n.layout.Load().hosts[n.site][shard], question)
 }
 
 // at runs the method at another node, or here if that is nil.

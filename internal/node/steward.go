@@ -167,17 +167,13 @@ func (n *Node) hasNeighbour() bool {
 // neighbourRecovers reports whether a running neighbour has a shard that cannot answer yet.
 func (n *Node) neighbourRecovers(layout *layout) bool {
 	for shard, c := range layout.hosts[n.site] {
-		if c != nil && c.answering(n.now()) && n.recovers(c, mesh.Shard(shard)) {
-			return true
+		if c != nil && c.answering(n.now()) {
+			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Sound && !(status.Live && status.Open) {
+				return true
+			}
 		}
 	}
 	return false
-}
-
-// recovers reports whether a neighbour's replica cannot answer yet. Only a node that is not ready probes them all.
-func (n *Node) recovers(c *contact, shard mesh.Shard) bool {
-	status, _, ok := n.statusAt(c, shard)
-	return !ok || !status.Sound && !(status.Live && status.Open)
 }
 
 func (n *Node) hearsEverySite() bool {
