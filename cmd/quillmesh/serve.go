@@ -85,8 +85,10 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	if err != nil {
 		return err
 	}
-	// Clients that are kept waiting dial again and again, and each handshake would hold up the start. A refusal costs nothing.
-	n.AwaitDisk(openWithin)
+	if keys != nil {
+		// Clients that are kept waiting dial again and again, and each handshake would hold up the start. A refusal costs nothing.
+		n.AwaitDisk(openWithin)
+	}
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
 		return errors.Join(err, n.Close())
