@@ -1,0 +1,48 @@
+# Why node groups recovered late
+
+**Problem.** `quillmesh verify --docs 40 --secure` with two or three nodes a site missed a time limit in 13 of 21 rounds (9782ed1; five seeds, two minutes a round).
+Each run had one virtual machine of eight cores for the nodes, the load and the links' proxies together. They take about 6.5 cores before any fault, and the host stole up to a third of the rest.
+
+We grouped the late reads into episodes, laid each beside the faults, the clashes and the nodes' logs, traced every replica's changes of state, and took whole-machine profiles.
+A run at a fifth of the rate then told mistakes of logic from a shortage of processor.
+
+| cause | seen as | change |
+| --- | --- | --- |
+| A clash of IDs while a site was lost, or meetings that duelled | 7 of 18 stale episodes had a clash in the second before | in the replica: freshness through meetings (561b5f1) |
+| **Lanes.** A starting node dialled 32 to every node that it shares a shard with | 5 processor-seconds of handshakes in one restart of nine nodes | lanes in proportion to the shards shared, so 32 between two sites |
+| **Clients' handshakes** (below) | starts of 4.2 to 7.5 s; answers after 5.3 s; links that flapped | handshakes take turns; a starting node refuses sooner; requests wait less |
+| A dead node's shards were taken on word 1.5 s old, from a site that had failed since | the third site stale until both were back, twice in four slow rounds | both sites must be asked *after* the 2 s wait |
+| A shard was handed over while another site's disk was full | 4 s of waiting for a replica that could not promise | a node says that its disk is failing, and is then no witness |
+| After a restart of everything, nodes that had not yet found each other began to copy shards | needless snapshots in the midst of recovery | no copy starts until both other sites are sound; a neighbour that answers keeps its shards |
+| A node that hosted nothing was "ready" after 2.5 s, whatever its site could answer | a site that was ready and refused half its requests | that limit holds only while every site answers |
+
+## The crowd at the door
+
+Over HTTP/1.1 a request that waits holds a connection, so its client dials another. With TLS a dial costs about 1.5 ms, both ends together. When a site stalls or starts, thousands dial in a second;
+the replicas and the links then queue behind the handshakes, requests wait longer, and more clients dial. In a restart of nine nodes, handshakes were a third of all the processor's time.
+
+- **Turns.** A node computes at most one handshake for every four cores. A turn ends at the node's first write, so a slow client cannot hold one.
+- **A shut port.** The client port opens once the replicas have read their disk, or after a second. A refused connection costs nothing; one left in the kernel's queue costs a handshake later.
+- **No hop to a refusal.** A node that is not ready does not forward to a replica that it knows cannot answer.
+- **Less patience.** An edit waits 3 s and a read 1.5 s, not 3.5. The 5.3 s answers were 3.5 s of waiting after 1.8 s of connecting.
+
+FIGURES
+
+We kept the post-quantum key exchange: by the profile it is about an eighth of a handshake.
+
+## Wrong guesses
+
+- That restarts were slow for their round trips. There are about seven of the longest link's 240 ms: TCP, TLS, a probe, a second probe to see the others caught up, the meeting and its opening, and a probe for freshness.
+  On a young cluster nine nodes were ready in 1.4 to 2.5 s before any change. Only a busy machine was slow.
+- That the first A/B test would tell. It used that young cluster, where both builds passed.
+- That the machines were quiet. Read `steal` in `/proc/stat` before believing a run: one of ours lost 33%.
+
+## Founding beside a damaged disk
+
+Three damaged disks already founded nothing. Trying it with node groups found a hole: only the damaged node held back, so with its neighbours blank the shards that it did not host were founded afresh.
+Nodes now tell each other (`TestOneDamagedDiskAmongBlankOnesFoundsNothing`, which failed first). Disks that are *all* blank cannot be told from a new cluster, and still found one.
+
+## Not explained
+
+A test of relayed links once lost a small message at a load average of 60. It passed 36 runs with three copies on four busy cores. With sixteen copies on two, links never came up at all, which says nothing.
+Links promise only their best effort, and a stall of over 2 s can close a spare trunk with a message on it; that is a guess. The test is unchanged.
