@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// openWithin is how long the reading of the disk may keep the client port shut.
-	openWithin = time.Second
+	// openWithin is how long a starting node with TLS may keep its client port shut.
+	openWithin = 2 * time.Second
 	// finishWithin is how long requests in flight may hold up a clean stop.
 	finishWithin = time.Second
 )
@@ -87,7 +87,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	}
 	if keys != nil {
 		// Clients that are kept waiting dial again and again, and each handshake would hold up the start. A refusal costs nothing.
-		n.AwaitDisk(openWithin)
+		n.AwaitReady(ctx, openWithin)
 	}
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
@@ -134,12 +134,11 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	listener = eager.Listen(listener)
-	if config != nil {
-		listener, server.TLSConfig = api.TakeTurns(api.Limit(listener), config)
-		return server.ServeTLS(listener, "", "")
+	if config == nil {
+		return server.Serve(eager.Listen(listener))
 	}
-	return server.Serve(listener)
+	listener, server.TLSConfig = api.TakeTurns(api.Limit(eager.Listen(api.SkipBacklog(listener))), config)
+	return server.ServeTLS(listener, "", "")
 }
 
 // freeAddress checks that an address can be listened on, before anything else is touched.

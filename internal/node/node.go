@@ -127,13 +127,10 @@ func (n *Node) Name() string { return n.config.Self.Name }
 // Once ready, a node stays so: cut off, it still serves reads, marked stale.
 func (n *Node) Ready() bool { return n.ready.Load() }
 
-// AwaitDisk returns once the replicas that this node hosts have read their disk, or the limit has passed.
-func (n *Node) AwaitDisk(limit time.Duration) {
-	deadline := time.Now().Add(limit)
-	for shard := range n.layout.Load().mine.Each() {
-		for n.ownStatus(shard).Process == 0 && time.Now().Before(deadline) && n.life.Err() == nil {
-			time.Sleep(steerEvery / 10)
-		}
+// AwaitReady returns once the node is ready, has failed or has run for so long, or when ctx ends.
+func (n *Node) AwaitReady(ctx context.Context, limit time.Duration) {
+	for !n.Ready() && time.Since(n.started) < limit && n.life.Err() == nil && ctx.Err() == nil {
+		time.Sleep(steerEvery / 10)
 	}
 }
 
