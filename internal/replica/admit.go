@@ -39,7 +39,7 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 		}
 		c.key = r.seal.key(edit, base)
 	}
-	if known, why := r.recognise(c, d, edit.ID, contentOf(c.key, edit.Tokens)); known {
+	if known, why := r.recognise(c, d, edit); known {
 		return why
 	}
 	drafts := edit.Hold == "" && d.admits(base) && r.mayDraft()
@@ -76,7 +76,8 @@ func (r *Replica) swamped() bool {
 }
 
 // recognise answers a call whose ID is in use, or has it wait until that can be told.
-func (r *Replica) recognise(c *call, d *document, id string, content uint32) (known bool, why *problem.Error) {
+func (r *Replica) recognise(c *call, d *document, edit *Edit) (known bool, why *problem.Error) {
+	id, content := edit.ID, contentOf(c.key, edit.Tokens)
 	key, applied, same := claim{d.name, id}, false, false
 	for held := r.claims[key]; held != nil; held = held.next {
 		sound := held.applied && r.vouchedFor(held.dot)
@@ -94,6 +95,8 @@ func (r *Replica) recognise(c *call, d *document, id string, content uint32) (kn
 		applied, same = applied || inArchive, same || sameInArchive
 	}
 	switch {
+	case same && c.recalled && r.claims.payer(key) == nil && edit.Tokens > 0:
+		return true, r.refuse(c, errRejoining) // It is no duplicate, but a snapshot has overtaken its receipt.
 	case same:
 		ack := acknowledgement(r.claims.payer(key), !c.recalled)
 		ack.Version = r.version(d)

@@ -141,6 +141,9 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		} else if answer.Duplicate {
 			w.Duplicates++
 		}
+		if !answer.Duplicate && answer.Tokens < e.request.Tokens {
+			w.failf("edit %s is acknowledged as new, without its charge", e.request.ID)
+		}
 		w.Acks++
 		d.acks = append(d.acks, ack{e, answer.Version, w.now})
 		return
