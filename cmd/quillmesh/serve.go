@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// openWithin is how long a starting node with TLS may keep its client port shut.
-	openWithin = 2 * time.Second
+	// openWithin is how long a starting node with TLS may keep clients waiting. Any longer, and it would hang up on them.
+	openWithin = 1800 * time.Millisecond
 	// finishWithin is how long requests in flight may hold up a clean stop.
 	finishWithin = time.Second
 )
@@ -85,15 +85,15 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	if err != nil {
 		return err
 	}
-	if keys != nil {
-		// Clients that are kept waiting dial again and again, and each handshake would hold up the start. A refusal costs nothing.
-		n.AwaitReady(ctx, openWithin)
-	}
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
 		return errors.Join(err, n.Close())
 	}
 	defer listener.Close()
+	if keys != nil {
+		// Handshakes with a crowd of clients would hold up the start, so they wait in the kernel's queue.
+		n.AwaitReady(ctx, openWithin)
+	}
 	prometheus.MustRegister(n.Metrics())
 	defer prometheus.Unregister(n.Metrics())
 	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "build", config.Build)
