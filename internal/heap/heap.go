@@ -23,8 +23,6 @@ const (
 	// A busy node gets busySeconds' worth, up to busyRoom: each collection is a tenth of a second of late edits.
 	busySeconds = 8
 	busyRoom    = 512 << 20
-	// A busy node gets huge pages once it allocates this much a second, at about 15,000 edits.
-	hugeFrom = 32 << 20
 )
 
 var busy atomic.Bool
@@ -39,7 +37,6 @@ func Pace(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var allocated, perSecond uint64
-	var pages collapser
 	set := 100
 	for ticks := time.Tick(adjustEvery); ; {
 		select {
@@ -56,9 +53,6 @@ func Pace(ctx context.Context) {
 		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
 			set = want
 			debug.SetGCPercent(set)
-		}
-		if busy.Load() && perSecond >= hugeFrom {
-			pages.step()
 		}
 	}
 }

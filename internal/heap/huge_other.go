@@ -1,8 +1,0 @@
-//go:build !linux
-
-package heap
-
-// collapser does something only on Linux.
-type collapser struct{}
-
-func (*collapser) step() {}
