@@ -57,6 +57,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
 - [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that is still the ceiling.
+- [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
 
 ## How we know

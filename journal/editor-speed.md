@@ -8,16 +8,22 @@ It counts the edits that really flow, and at the end compares the editor's text 
 
 ## Result
 
-Two runs at 598bc20, at 1,989 to 2,020 edits/s, on a shared 32-core machine with a load average of 26 to 50.
+**The target is met in most runs, and missed on a badly overloaded machine.** Every run was on a shared 32-core machine; we have none from a quiet one.
 
-| | times a run | median | p99 | worst |
+These are p99 of 600 keystrokes, in ms, before and after `5a224c6`. Each pair ran at the same time, so that both had the same noise. The medians were 15 to 19 ms, and the same for both.
+
+| load average at the end | plain | with authors shown | as its site is killed | open, median |
 | --- | --- | --- | --- | --- |
-| open, with nothing cached | 10 | 379, 339 ms | | 464, 398 ms |
-| keystroke to paint | 600 | 14.6, 14.3 ms | **40.9, 34.6 ms** | 157, 67 ms |
-| with authors shown | 600 | 15.6, 15.6 ms | 50.2, 49.1 ms | 76, 103 ms |
-| as its site is killed | 600 | 14.7, 14.0 ms | 48.5, 53.7 ms | 152, 159 ms |
+| 26 (500 keys, two phases) | 38 → **33** | 51 → **35** | | |
+| 46 | 58 → **36** | 62 → **40** | 53 → **43** | 510 → 524 |
+| 299 | 52 → **39** | 71 → 57 | 76 → 66 | 410 → 408 |
+| 114 | 71 → 53 | 75 → 53 | 60 → 51 | 572 → 589 |
 
-The target is met in the plain case. The other two sit on the line, and each missed it once.
+**There had been no regression.** Two runs at 598bc20 gave 41 and 35 ms plain, 50 and 49 with authors and 49 and 54 as the site was killed, and we called the target met. A later run gave 55, and 70 with authors.
+The editor's bundle had not changed in between, and that same bundle gave 38 to 71 above. A p99 of 600 keys is the sixth slowest, and the early runs were the lucky end of a wide range.
+
+The tail had a cause, though. A trace showed single tasks of 35 to 54 ms: a lull did all its waiting work at once (others' changes, cursors, the outline and the authors, about 10 ms each), and the next key waited for all of it.
+Now each has a task of its own, and a key puts off the rest until it has been painted. That costs about 5% more of the main thread, which is busy half the time. The profile is otherwise flat.
 
 ## What we learned
 
@@ -35,7 +41,7 @@ These figures come from a badly overloaded machine, two of them with the profile
 | the same, in a run half as long | 139 ms | 488 ms | 94 |
 | at most 80 marks, joining neighbours; a plain underline | 27 ms | 64 ms | 56 |
 | others' changes drawn just after a keystroke's paint (550bc8e) | 29 ms | 87 ms | 178 |
-| the native caret; only nearby cursors placed (598bc20) | 14 ms | 35-41 ms | 26-50 |
+| the native caret; only nearby cursors placed (598bc20) | 14 ms | 35-41 ms, and in later runs 38-71 | 26-50 |
 
 - **Others' changes wait for a lull** (`lull.ts`). A key pressed while they are being drawn has to wait, and the next key is least likely just after the last. So while someone types, they see others' edits up to 250 ms late; otherwise up to 50 ms.
 - **Authorship is asked for only when the text on screen changes.** Asking at each new version would have had 150 editors make 300 requests a second about text that had not changed.
@@ -45,3 +51,5 @@ These figures come from a badly overloaded machine, two of them with the profile
 ## What remains
 
 The difference after a failover runs on the main thread. It takes 0.1 to 0.25 s after a short gap, and 2 s after 20,000 scattered rewrites (editor-sync.md). Keys pressed meanwhile are queued, not lost. A worker would hide it.
+
+The cluster page's pool chart starts when the page opens. Neither the ledger nor the pool keeps the time of a charge, so there is no day so far to draw; the chart does start from the day's totals.

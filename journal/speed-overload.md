@@ -29,7 +29,7 @@ An edit is applied in one piece at every site, and the contract allows 16 MiB of
 An edit expected to take over 5 ms draws on a ration of a fifth of its shard's time, with 2 s of credit, and gets 503 when that is gone. Replace-all in 500 places is not touched by it.
 The bodies in flight at a node are now bounded by 128 MB instead of 256; we did not repeat the run of 24 pastes that had reached 1.5 GB.
 
-**Not solved:** one such edit still stalls its shard for as long as it takes, and the ration is for each site, so three sites together may take three fifths. Applying an edit in slices would need a version that is half made.
+**Not solved** (though [now far shorter](speed-paste.md)): one such edit still stalls its shard for as long as it takes, and the ration is for each site, so three sites together may take three fifths. Applying an edit in slices would need a version that is half made.
 
 ## Neighbours
 
