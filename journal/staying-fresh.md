@@ -19,8 +19,9 @@ A thousand seeds take ten seconds, and 460 of them failed.
 | 6. seconding even against a rival; fetch again after one round trip | 8 |
 | 7. entries are relayed across a change of epoch; never call on a card that is being saved | 4.7, none stale |
 | 8. refuse to oust a working member; back off by rank after a refusal | 1.4 |
+| 9. after a refusal, agree on whom to invite; a relayed link is not a slow site | 0 in 6,000 |
 
-From step 5 on these are rates from 2,000 to 5,000 seeds.
+From step 5 on these are rates from 2,000 to 6,000 seeds.
 
 ## What each step is
 
@@ -32,7 +33,13 @@ From step 5 on these are rates from 2,000 to 5,000 seeds.
    Now the frozen one *seconds* them. The first witness's promise holds them, so no meeting can cut them.
 4. Two sites that see a clash used to defer to each other by rank, and duelled when their views differed. A meeting that seats no new process now has a ballot that is a digest of its content, so two calls are the same meeting, and nobody defers.
 
-Steps 5 to 8 are timeouts and choices that bear only on progress; `health.go` and `calling.go` have them.
+Steps 5 to 9 are timeouts and choices that bear only on progress; `health.go` and `calling.go` have them.
+
+## The one that was not the protocol
+
+The worst finding outlived all of this: after a restart and a few short cuts, one site stayed stale for 5 to 8 s. Because it always ended as a cut healed, we had blamed meetings, and had "partly fixed" it there.
+The vigil could not reproduce it, which was the clue. A trace of a real run showed fetches that went unanswered by *both* other sites, while small messages passed. A second trace showed the link holding 96 bulk lanes, every one suspect, with 3.5 MB waiting:
+each short cut had condemned a set of 32, suspect lanes are kept for 8 s in case they were only slow, and 96 is the most that a link may have. Now the oldest suspect makes way (d7efd87).
 
 ## Not built
 
