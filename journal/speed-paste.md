@@ -15,7 +15,8 @@
 
 The paste is `quillmesh bench neighbours --only paste --duration 20s`: every 3 or 4 s, 16 MiB goes in and is deleted again, under Peak with 150 watchers. The patches are 500,000 one-letter inserts spread over
 the contract, sent by a script 30 s into `bench peak`, which reads each site every 10 ms. One 8-core VM held the three nodes, the links and the load. Its speed varied from run to run,
-and "after" also has other changes of that day. The steps below were measured on two such VMs, of unequal speed.
+and "after" also has other changes of that day. Two more runs of "after" on a second VM gave 24 and 17; with only 3 watchers, 42 and 20.
+The steps below were measured on two such VMs, of unequal speed.
 
 ## Where the time went
 
@@ -30,7 +31,7 @@ and "after" also has other changes of that day. The steps below were measured on
 
 **The log.** On the shard's goroutine the paste was hashed, and copied five times. Then every later entry of its site waited while it crossed the link and was synced, and the witness's own entries waited behind that sync.
 
-**The collector, which we had not suspected.** With the log out of the way, all 64 shards still stopped together for 20 to 60 ms, on a disk or in memory alike. Collections that had 5 ms of work took 40 to 78.
+**The collector, which we had not suspected.** With the log out of the way, dozens of shards still stopped together for 20 to 60 ms, on a disk or in memory alike. Collections that usually take 3 ms took 40 to 78.
 Our reading is that Go cannot interrupt a copy, that 16 MiB into fresh pages takes that long on a VM, and that the collector waits for it while those who allocate wait for the collector.
 `wire.Append` and `wire.String` now copy 128 KB at a time, and the stops went. Deleting a paste also copied all of it, to mark it deleted: 9 to 61 ms on the shard's goroutine, and now 1 to 8.
 
@@ -61,7 +62,7 @@ seed 271731325, on a build with `PayloadBytes` set to 1, so that every edit went
 Of four mutants the simulator kills three. It never had a disk slow enough for the fourth, a stub recorded before its payload is stored, which has a unit test instead.
 
 **A mistake.** A site first kept at most 96 MB of payloads that had no entry yet. Twelve pastes at once, which had all been acknowledged in 1.4 s, then got seven 503s and made a site 3.7 s stale: the entry of a refused payload is fetched only after seconds.
-The bound is now twice what the sites' rations admit (`4fc502d`). Of 24 at once, 15 or 16 were acknowledged and the rest shed, where before none was answered 200; in one of two such runs, on a busy machine, a site was 1.2 s stale.
+The bound is now twice what the sites' rations admit (`4fc502d`). Of 24 at once, 15 or 16 were acknowledged and the rest shed, where in one run before none was answered 200; in one of two such runs, on a busy machine, a site was 1.2 s stale.
 
 ## Dense edits
 
@@ -79,7 +80,7 @@ Letting the leaves double as they grow changed nothing that we could tell from n
 ## What remains
 
 - In the last traced run no turn of a shard and no sync took over 16 ms, yet p99 was 35 ms higher. Some collections still take 10 to 45 ms, in the nodes and in the load, whose process also holds the links and decodes three copies of the paste.
-  With 2.4 GB going to watchers, eight cores are too few for all of them. We have not measured on separate machines, so we do not know how much of the rest is the nodes' own.
+  It is no longer the watchers, since 3 of them give the same. We have not measured on separate machines, so we do not know how much of the rest is the nodes' own.
 - A watcher sees nothing until it has read the paste, so others' edits reach it half a second late. With many more than 50 watchers at a node, that and the silence between statuses grow in proportion.
 - An edit is still applied in one piece. A slower machine, a much larger document, or three sites sending such edits together would be stale again. Applying it in slices needs a version that is half made.
 - A relayed or fetched paste, or one admitted during a meeting, still travels in the log's order.
