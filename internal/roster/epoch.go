@@ -113,7 +113,7 @@ func (p *Promises) mayHaveWitnessed(site mesh.Site, base Ballot, dot Dot) bool {
 	return false
 }
 
-// remembers is false for a site that is absent or has restarted.
+// remembers is false for a site that is absent, or whose process has not met since it was given the seat.
 func (p *Promises) remembers(site mesh.Site) bool {
-	return p.From.Has(site) && !p.Meeting.Stamps[site].Met.IsZero()
+	return p.From.Has(site) && !p.Meeting.Stamps[site].Met.Less(p.Meeting.Seats[site].Since)
 }

@@ -131,5 +131,6 @@ var mutants = []mutant{
 	one("bug-stale-409", "replica/admit.go", "r.refuseOnceFresh(c, errReused)", "r.refuse(c, errReused)"),
 	one("bug-forgotten-votes", "replica/follow.go", "witnessed: r.witnessed, ", ""),
 	one("bug-ack-without-receipt", "replica/admit.go", "same && c.recalled && ", "false && "),
+	one("bug-reseated-witness", "roster/epoch.go", "Met.Less(p.Meeting.Seats[site].Since)", "Met.IsZero()"),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }
