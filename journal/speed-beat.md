@@ -21,6 +21,8 @@ A second dial, the *push gap*, lets even awaited entries gather. One run of 10 s
 We keep 5 and 1: the last row that meets the latency targets. The gap buys little at Peak, but holds a hot shard to 1,000 pushes a second.
 **Acknowledgements got faster**, presumably because an awaited sync now seldom queues behind one that nobody waits for. **The price** is 5 to 9 ms of visibility.
 
+The push gap was [later removed](speed-peak.md), and so was the monitor thread's cost.
+
 ## What did not help
 
 Single runs on the quiet machine, except the last.
