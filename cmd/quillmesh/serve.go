@@ -137,7 +137,7 @@ func serveOn(server *http.Server, listener net.Listener, config *tls.Config) err
 	if config == nil {
 		return server.Serve(eager.Listen(listener))
 	}
-	listener, server.TLSConfig = api.TakeTurns(api.Limit(eager.Listen(api.SkipBacklog(listener))), config)
+	listener, server.TLSConfig = api.TakeTurns(api.Limit(eager.Listen(listener)), config)
 	return server.ServeTLS(listener, "", "")
 }
 
