@@ -33,10 +33,12 @@ A copy of a cluster aged by 3,600,000 edits, under the later build's load; `8065
     quillmesh bench neighbours --duration 5s --only watchers --data copy --binary BUILD
 
 **With a machine to itself, the old build already met Peak's p99.** The 7 ms, and the 34 through a cut, were taken with four clusters side by side on one disk. So part of the gain over those figures is the method.
-And a crowded host still misses everything: a last run of Peak at `c59f47c`, with a quarter of the cores' time stolen, had a p99 of 23.
 
-**Security was off.** With it on, 5,000 watchers are 5,000 handshakes in a second and then over a gigabyte a second to encrypt, and **that target is not shown**. On a busy 32-core machine, p99 beside them was 35, against 50 before.
-On the 8 crowded cores that also ran the load, edits waited 3 s.
+One more run of each at `c59f47c`, on a quiet host: Peak for 60 s had p99 2.2 and p99.9 4.0, on 0.53, 0.61 and 0.42 cores; killed 6.9, paused 5.0, cut off 5.7; 5,000 watchers added 5.2.
+**On a crowded host the same build missed them**: with about a quarter of the cores' time stolen, p99 was 23 and 16 at Peak and 26 through a cut, and the watchers added 11.
+
+**Security was off.** With it on, 5,000 watchers are 5,000 handshakes in a second and then over a gigabyte a second to encrypt, and **that target is missed**: they added 42 ms on the quiet host, on a new document. On a busy 32-core machine, p99 beside them was 35, against 50 before.
+On a crowded host they added 3 s. The load's own handshakes share those cores, and we did not tell its part from the node's.
 
 ## What we kept
 
