@@ -57,7 +57,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Peak](speed-peak.md): a vigil for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
-- [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that is still the ceiling.
+- [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
+- [Merging one document on several cores](speed-lanes.md): scouts and lanes; huge pages lose again; Hot holds for a minute, and then collapses.
 - [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
 

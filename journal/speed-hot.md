@@ -50,4 +50,4 @@ A start within 3 s is a promise, and this was only speed. Figures taken between 
 
 **These runs are short, and flatter.** An edit costs more as its base gets older, and in 12 s no base reaches the load's 60; in the 19 s runs at 40,000 and above, p99 mostly rose as they went on.
 
-**The bottleneck that remains** is the same one: 15-18 µs to merge an edit (profiles on a shared machine, before [text-speed.md](text-speed.md) was finished), on one goroutine. Going much further needs merges in different blocks to run in parallel.
+**The bottleneck that remains** is the same one: 15-18 µs to merge an edit (profiles on a shared machine, before [text-speed.md](text-speed.md) was finished), on one goroutine. Going much further needs merges in different blocks to run in parallel, which [speed-lanes.md](speed-lanes.md) later did.
