@@ -30,7 +30,10 @@ func Vigil(seed uint64, trace io.Writer) error {
 
 	victim, healthy := w.anySite(), mesh.Everyone
 	trouble := func() time.Duration { return w.troubleLink(victim) }
-	if w.chance(0.75) {
+	if seed%8 == 0 {
+		healthy = healthy.Without(victim)
+		trouble = func() time.Duration { return w.handOver(victim) }
+	} else if w.chance(0.75) {
 		healthy = healthy.Without(victim)
 		trouble = func() time.Duration { return pick(w, troubles...)(w, victim) }
 	} else if w.chance(0.5) {
@@ -136,6 +139,18 @@ func (w *World) lasting(s mesh.Site, what string, end func()) time.Duration {
 	w.tracef("%s %s for %v", siteName(s), what, d)
 	w.after(d, end)
 	return d
+}
+
+// handOver moves a site's shard as nodes do: it has no process for a moment, while the news goes round.
+func (w *World) handOver(id mesh.Site) time.Duration {
+	s := w.sites[id]
+	w.launch(&s.learner, s, newDisk())
+	learner := s.learner
+	w.after(1500*time.Millisecond, func() {
+		s.process.paused = true
+		w.after(w.upTo(500*time.Millisecond), func() { w.promote(learner) })
+	})
+	return 3 * time.Second
 }
 
 // troubleLink cuts the link that does not touch a site.
