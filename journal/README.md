@@ -65,6 +65,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 ## How we know
 
 - [The simulator](simulator.md): seeds, stories and mutants, and the bugs that they found.
+- [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
 - [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
 - [The check of release 0.1](release-check.md): an hour of faults on the final code, with very large edits and drains, and again on separate machines.

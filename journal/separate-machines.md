@@ -90,6 +90,11 @@ We first put 12 down to the machines. It showed only once we timed starts from o
 
 ## Changed tests, read by someone else
 
+- **561b5f1**, the story `probe`: **less strict, now mended** (e89de5e). With a read in place of the retry nothing was acknowledged, so its two mutants only changed its transcript.
+  The oracle now demands that a fresh read include all that was shown, and both break a promise there again. `vouch` keeps the old set-up, and kills its own mutant.
+- **561b5f1**, the story `clash`, and the mutants: as strict. The same three answers come in another order. The reworded mutants take out the same rules; five of the new ones broke nothing, and [now do or are replaced](fresh-model.md).
+- **8065eb3**, planned moves in calm seeds: as strict. The audit still allows one content only, under a harsher load. Seeds with no fault at all are half as many; seed 8 still kills `witness-a-clash` and `void-nothing`.
+- **dcae246**, the stories keep a patience of 3.5 s: as strict, since no transcript moved. At 3 s no promise breaks either, but two requests time out before the moment that their stories are about. Seeds and vigils run on the real 3 s.
 - **3e674c7**, the editor's long absence: as strict. Edits are held back in another way; every assertion stays, and a new one proves that they were held.
 - **538d4e7**, where the load takes its bases: as strict. Any 410 still fails a run, and bases are still up to a minute old. What set the old failure off,
   two survivors that looked stale, no longer trips it; `verify` checks that directly.

@@ -55,4 +55,4 @@ each short cut had condemned a set of 32, suspect lanes are kept for 8 s in case
 ## What it broke
 
 The new rule had holes, each a wrong answer, and none reached a release. Seed 9435 found that a process forgot its votes when it adopted an epoch without installing it, which had not mattered while such a process's probes did not count.
-An independent reading found that too, and three more that need a zombie or a backfilling site ([the model](fresh-model.md)). Each is now a scenario.
+An independent reading found that too, and three more that need a zombie or a backfilling site ([the model](fresh-model.md)). All but the last are now scenarios.
