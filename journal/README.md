@@ -20,6 +20,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [The merge rule](merge-rule.md): FugueMax, purged a leaf at a time.
 - [The index](text-index.md): finding an offset at an old version, with no rebuild.
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
+- [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 
 ## The pool
 

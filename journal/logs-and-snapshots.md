@@ -15,7 +15,7 @@ so atomic replacement (rule 8) needed no code of its own.
 
 A donor answers by taking a checkpoint and sending its rows, less the documents that the receiver's own checkpoint already has, plus the log's tail.
 The receiver writes them in one batch and then loads from its disk, with the code that a restart uses. So there is one format and one loader, and nothing can be installed in part.
-"Tail or snapshot, by cost" is decided by the donor's memory: it keeps about 1 MB of each log for a site that is away, and more for one that it hears.
+"Tail or snapshot, by cost" is decided by the donor's memory: it keeps about 1 MB of each log for a site that has just gone, and more for one that it hears.
 
 ## Wrong guess: an applied entry can be thrown away
 

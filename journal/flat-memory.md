@@ -1,0 +1,65 @@
+# Giving memory back, and checkpoints that nobody feels
+
+**Problem.** After 3,600,000 edits a node held 71 MB of live heap (target 50) and 191 MB above an idle node's resident memory (150); after 36,000,000, 74 and 296.
+A node that had only ever run Peak held 47. The slowest acknowledgement was 24 ms above the floor, where a purge or a snapshot may cost 10, and nobody knew whether they were the cause.
+
+Nothing grew with age. What stayed was **the high-water mark**. `bench catch-up` ages the text at 25,000 to 50,000 edits/s, so for a while the window is 3 million edits and the heap over 1 GB,
+and it reads the memory ten seconds after the last of that has left the window. A real burst would leave the same behind, so we fixed the node and left the measurement alone.
+
+## What the heap held
+
+One heap profile of each build, at the moment of the measurement, built without cgo so that Pebble's memory shows. Profiles are sampled: trust whole megabytes.
+
+| MB | `9782ed1` | after the first changes (`1240ee4`) | after the second (`a9d73e1`) | what was done |
+| --- | --- | --- | --- | --- |
+| the text | 38 | 33 | 30 | see below |
+| the map of claimed IDs | 22 | 1.3 | 1 | Receipts are not final until the absent site is dropped, ten seconds and 300,000 edits later, and a Go map never shrinks. It is now made anew |
+| a checkpoint under way | 16, and the image twice | not seen | 9 more | Four coders, their parts and the joined image; then one coder and the image. Now the image is streamed to its file (`d9d5a79`) |
+| Pebble's memtables | 8 | 8 | 4 | 2 MB each, not 4 |
+| log tails for the absent site | 4 | 4 | 1 | None is kept once that site needs a snapshot anyway |
+| regular expressions | 3 | 0 | 0 | `[^/=\pC]{1,100}` compiles to a hundred copies of a Unicode class |
+| dead goroutines | 3 | 3 | 3 | Go never frees their descriptors. **Left** |
+| watchers' backlog | 2 to 3.5 | 2 | 2 | Five seconds of events. Left |
+| all, between checkpoints | 96 | 62 | 52 | |
+
+**The text.** Each page of an index has a total for every name that the index ever had, and the root had had a thousand blocks. An index with many spare names now renames its children by rank.
+
+**Resident memory** is another matter. With 100 MB allocated, 167 MB of spans were in use: what was left of the leaves lay thinly over them, and Go's collector does not move objects.
+So the text compacts itself: when the window has shrunk by a fifth, the next sweep copies every leaf and page. That took the spans' waste from 67 MB to about 45 (leaves), and then 40 (pages too).
+The collector's pace also stuck at 62% on its way down to 50%, for fear of small changes, which cost 6 MB.
+
+FIGURES
+
+## What held up acknowledgements
+
+We logged every checkpoint, sweep, collection, flush and slow sync at all three nodes, and set them against each acknowledgement's time at its own site and its witness's.
+`bench peak --age 260000 --duration 120s`, one run of each build, on two 8-core machines that each held the whole cluster and the load. Times are ms above the floor.
+
+| acknowledgements that met | `9782ed1`: p50 | p99 | slowest | `1240ee4`: p50 | p99 | slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| nothing | 1.7 | 3.6 | 13.5 | 2.0 | 4.0 | 10.1 |
+| a checkpoint being encoded | 2.7 | 13.0 | 18.9 | 2.2 | 6.0 | 11.3 |
+| a checkpoint being written | 2.6 | 16.3 | 18.9 | 2.3 | 3.8 | 5.1 |
+| a sweep | 3.2 | 7.9 | 10.0 | 2.4 | 5.5 | 9.7 |
+| the end of a collection | 1.9 | 9.4 | 15.2 | 2.2 | 6.5 | 11.3 |
+
+It was the checkpoint, though not its writing. Ten of the eleven episodes over 10 ms had one at some node: four cores encoding, and two or three collections set off by its garbage, while the collector wanted cores too.
+A routine checkpoint now takes one core for 270 ms, not four for 80. One that a returning site waits for still takes four.
+
+A sweep's step took 0.8 ms, which seemed harmless. But an acknowledgement needs five turns at two sites, every turn had a step, and all sites sweep at the same moment.
+Steps are now a twelfth as long, and grow with the edits since the last, so that a sweep still keeps up at Hot.
+
+STALLS
+
+## Wrong guesses
+
+- *Idle connections.* They were gone, and cost about 1 MB.
+- *Pebble's block cache.* It was nearly empty: memtables are charged to it, and took it all.
+- *The disk's sync at a checkpoint, or the removal of the old file.* The slow acknowledgements "being written" had begun during the encoding.
+- *That all this would slow the ageing.* One machine made 50,000 edits/s before and 21,000 after. Run in turn on it, the old build made 26,500 and 25,000, the new 25,800, and the new with 4 MB memtables 25,400. The machine's host had become busy.
+
+## Not done
+
+- **The goal of 30 MB above idle** is far off: the text alone is 30. A node that loaded the aged text afresh and ran Peak was about 75 MB above idle.
+- After a burst the runtime keeps about 20 MB of bookkeeping for the largest heap it ever had, and dead goroutines' stacks for each core: 6 MB on 8 cores, 17 on 32.
+- Less room for garbage would save 5 MB for each tenth, and cost latency at Peak. A smaller heap during the burst would cost Hot's. We tried neither.
