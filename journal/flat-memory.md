@@ -28,7 +28,31 @@ One heap profile of each build, at the moment of the measurement, built without 
 So the text compacts itself: when the window has shrunk by a fifth, the next sweep copies every leaf and page. That took the spans' waste from 67 MB to about 45 (leaves), and then 40 (pages too).
 The collector's pace also stuck at 62% on its way down to 50%, for fear of small changes, which cost 6 MB.
 
-FIGURES
+## Where it stands
+
+`quillmesh bench catch-up`, with one `--fault` or another, which makes no difference before the return. Each row is one run, and passed its checks. The machines were shared, so the ageing's speed varied, and with it the mark that it left.
+`go build` uses cgo if it can, and Pebble's 4 MB are then outside the live heap.
+
+| build | cores | cgo | edits | aged at, edits/s | live heap, MB | resident above idle, MB | snapshot, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| *target* | | | | | *50* | *150* | *8* |
+| `9782ed1` | 8 | no | 3,600,000 | 50,000 | 124 | 281 | 7.6 |
+| `9782ed1` | 8 | no | 3,600,000 | 29,000 | 92 | 206 | 7.1 |
+| `9782ed1` | 32 | no | 3,600,000 | 33,000 | 125 | 252 | 7.2 |
+| `1240ee4` | 32 | no | 3,600,000 | 28,000 | 64 | 166 | 7.2 |
+| `a9d73e1` | 32 | no | 3,600,000 | 26,000 | 55 | 146 | 7.1 |
+| `8f0b179` | 8 | no | 3,600,000 | 21,000 | 51.5 | 124 | 7.0 |
+| `8f0b179` | 8 | no | **36,000,000** | 28,000 | 54.7 | 150.5 | 7.3 |
+| `eaa658a` | 8 | no | 3,600,000 | 35,000 | 51.5 | 128 | 7.2 |
+| `eaa658a` | 32 | yes | 3,600,000 | 33,000 | 50.5 | 168 | 7.2 |
+| `eaa658a` | 32 | yes | 3,600,000 | 38,000 | 49.5 | 153 | 7.4 |
+| `51c6003` | 32 | yes | 3,600,000 | 39,000 | 52.5 | 181 | 7.6 |
+MORE
+**So the heap is at its target or up to a tenth over, and resident memory is within its target on 8 cores and over it on 32.** The two ages agree within 10% in heap and snapshot, and **not in resident memory** (22%).
+The reading comes three seconds after the burst's last edits leave the window, and the figure is the last collection's, so it is often a few megabytes above what follows.
+The same text, loaded afresh and under Peak with a site away, has 45 MB of heap without cgo, and is 76 MB above idle.
+
+The snapshot grows with the speed of the ageing. Our reading is that more rewrites are then concurrent, so the surviving text changes author more often.
 
 ## What held up acknowledgements
 
@@ -49,7 +73,8 @@ A routine checkpoint now takes one core for 270 ms, not four for 80. One that a 
 A sweep's step took 0.8 ms, which seemed harmless. But an acknowledgement needs five turns at two sites, every turn had a step, and all sites sweep at the same moment.
 Steps are now a twelfth as long, and grow with the edits since the last, so that a sweep still keeps up at Hot.
 
-STALLS
+The slowest acknowledgement that met a checkpoint or a sweep was 9.3 ms later than the usual one. A second run, with streaming (`11adce2`), had a host that took cores away for a few seconds:
+its slowest were 11.3 ms in a checkpoint, 11.4 in a sweep, and **22.3 with neither**, around a median of 1.6. So the target is met, narrowly, but a run's slowest acknowledgement is no measure of it.
 
 ## Wrong guesses
 
@@ -57,9 +82,11 @@ STALLS
 - *Pebble's block cache.* It was nearly empty: memtables are charged to it, and took it all.
 - *The disk's sync at a checkpoint, or the removal of the old file.* The slow acknowledgements "being written" had begun during the encoding.
 - *That all this would slow the ageing.* One machine made 50,000 edits/s before and 21,000 after. Run in turn on it, the old build made 26,500 and 25,000, the new 25,800, and the new with 4 MB memtables 25,400. The machine's host had become busy.
+- *glibc's arenas,* which hold Pebble's memory under cgo. One run with a single arena was 156 MB above idle, among others of 153 to 181. That shows nothing, so it was not kept.
 
 ## Not done
 
-- **The goal of 30 MB above idle** is far off: the text alone is 30. A node that loaded the aged text afresh and ran Peak was about 75 MB above idle.
+- **The goal of 30 MB above idle** is far off: the text alone is 30. The nearest that we came is those 76 MB.
+- About 40 MB of spans stay partly empty, and 50 after the longer ageing. We suspect small, long-lived objects made during the burst (connections, Pebble's tables), each of which pins a span, and did not prove it.
 - After a burst the runtime keeps about 20 MB of bookkeeping for the largest heap it ever had, and dead goroutines' stacks for each core: 6 MB on 8 cores, 17 on 32.
 - Less room for garbage would save 5 MB for each tenth, and cost latency at Peak. A smaller heap during the burst would cost Hot's. We tried neither.
