@@ -47,12 +47,16 @@ The collector's pace also stuck at 62% on its way down to 50%, for fear of small
 | `eaa658a` | 32 | yes | 3,600,000 | 33,000 | 50.5 | 168 | 7.2 |
 | `eaa658a` | 32 | yes | 3,600,000 | 38,000 | 49.5 | 153 | 7.4 |
 | `51c6003` | 32 | yes | 3,600,000 | 39,000 | 52.5 | 181 | 7.6 |
-MORE
-**So the heap is at its target or up to a tenth over, and resident memory is within its target on 8 cores and over it on 32.** The two ages agree within 10% in heap and snapshot, and **not in resident memory** (22%).
-The reading comes three seconds after the burst's last edits leave the window, and the figure is the last collection's, so it is often a few megabytes above what follows.
-The same text, loaded afresh and under Peak with a site away, has 45 MB of heap without cgo, and is 76 MB above idle.
+| `7622479` | 8 | no | 3,600,000 | 27,000 | 53.3 | 131 | 7.1 |
+| `ef4cf81` | 8 | no | 3,600,000 | 39,000 | 52.6 | 140 | 7.4 |
 
-The snapshot grows with the speed of the ageing. Our reading is that more rewrites are then concurrent, so the surviving text changes author more often.
+On [separate machines](logs-and-snapshots.md#the-full-size-catch-up-on-separate-machines), without cgo, four runs from `2c6ca93` to `ef4cf81` had 50 to 57 MB of heap, 115 to 144 above idle, and snapshots of 6.9 to 7.0.
+
+**So the heap still misses its target, by up to 7 MB. Resident memory is within its target on 8 cores at 3,600,000 edits, and mostly over it on 32.** The two ages agree within 10% in heap and snapshot, and **not in resident memory** (22%).
+The reading comes three seconds after the burst's last edits leave the window, and the figure is the last collection's, so it is often a few megabytes above what follows.
+The same text, loaded afresh and under Peak with a site away, has 46 MB of heap without cgo, and is 76 MB above idle.
+
+The snapshot grows with the speed of the ageing. Our reading is that more rewrites are then concurrent, so the surviving text changes author more often. One run that aged at 66,000 edits/s reached 7.9 MB.
 
 ## What held up acknowledgements
 

@@ -53,7 +53,7 @@ a round trip each time. Now a site says whose entries reach it late, and its par
 
 Three 8-core machines and one for the load, MTU 1500, the standard links, security off, Peak running throughout: `quillmesh bench catch-up --site ...`, with Northmoor 3,600,000 edits behind or a little more.
 The time runs from the heal, or from before the process was started, until the load machine **has read the whole text** from Northmoor, not stale. That text is then compared with another site's.
-Ageing took over five minutes, so Northmoor had been retired in every run. Each row is one run, all full-size runs are here, and all passed their checks.
+Ageing took over five minutes, by when the others retire an absent site. Each row is one run, all full-size runs are here, and all passed their checks.
 The machines' hosts were shared, and their traffic goes through tunnels on their own cores.
 
 | build | Northmoor returns | identical and not stale in, s (3) | the others' p99 meanwhile, ms above the floor (25) | and just before |
@@ -62,7 +62,9 @@ The machines' hosts were shared, and their traffic goes through tunnels on their
 | `2c6ca93` | by a heal | 2.7 | **52** | 32: the load machine lost half its time to its host |
 | `51c6003` | on its stale disk | 2.85 | 6.7 | 5.8 |
 | `7622479` | on an empty disk | 2.1 | 11.7 | 10.7 |
-HEAL8
+| `ef4cf81` | by a heal | 2.1 | 14.0 | 8.3 |
+| `ef4cf81` | then, on a copy of its disk from before that heal | 2.1 | 21.3 | 14.5 |
+
 **The miss was not the snapshot.** We suspected slow start, and logged each step of a shorter absence, which costs the same. From the heal: links up at 0.4 s, the snapshot asked for at 0.55, sent at 0.8,
 whole at 1.35, decoded at 1.6, and met and fresh at 1.9. Then the read took 1.8 s. The site's 50 watchers all needed the whole text at that moment, 165 MB, and the reader queued behind them;
 the machine dropped 11,000 packets. On loopback this cannot be seen. Now watchers share one catch-up, and large ones are written two at a time (`8f0b179`), so the read takes 0.1 to 0.25 s.
@@ -70,4 +72,5 @@ The price: the last of the 50 has its text up to 2.5 s after the site does, and 
 
 We do not know why the stale disk took 2.85 s. Five shorter absences on `11adce2`, from stale and empty disks in turn, were fresh in 1.5 to 2.1 s, and the log of the slow run was too coarse to say.
 
-On one machine the same returns take 0.8 to 1.5 s, by a heal as well as by a start (`--fault cut`, `kill`, `wipe --retire`), and 1.2 s after 36,000,000 edits.
+On one machine the same returns take 0.7 to 1.5 s, by a heal as well as by a start (`--fault cut`, `kill`, `wipe --retire`), and 1.2 s after 36,000,000 edits.
+The others' p99 was 3 to 19 ms above the floor, but for one run at 71, on the machine whose host kept taking its cores.
