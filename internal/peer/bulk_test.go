@@ -79,7 +79,6 @@ func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
 		return is(a.links[b.name])
 	}
 	eventually(t, "the link has all the lanes that it may, and all are suspect", func() bool {
-		a.Warm(b.name, 1)
 		return holds(func(l *link) bool {
 			for _, c := range l.lanes {
 				if c.greeted {
@@ -87,7 +86,11 @@ func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
 					c.recall()
 				}
 			}
-			return len(l.lanes) == mostLanes && l.openCount() == 0
+			if l.dialling+l.openCount() > 0 {
+				return false
+			}
+			l.openLanes(min(maxLanes, mostLanes-len(l.lanes)), l.mesh.now())
+			return len(l.lanes) == mostLanes
 		})
 	})
 	payload := noise(1 << 20)

@@ -122,6 +122,7 @@ func (r *Replica) enter(next roster.Epoch) {
 	r.seal.secret = next.Secret
 	r.lineage = r.seal.lineage()
 	r.commitment = commitment{witnessed: r.witnessed, committed: r.committed, formerly: formerly}
+	r.echoed = r.echoed.Meet(next.Start) // An override may have given up the rest.
 	r.relayed, r.shunned = mesh.Vector{}, r.shunned&^next.Roster
 	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
 		r.ahead = nil
