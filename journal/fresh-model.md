@@ -41,6 +41,9 @@ But the story would not break the real code: a site waits for the third's *begin
 **Left open, by reading only; both bear on `staleness_ms` alone.** A retry of an archived ID is acknowledged without `vouchedFor`: some other site has then witnessed a later entry, but after enough lost messages may not know that either is committed.
 And echoes of entries that an override gave up are not forgotten.
 
+*Afterwards.* The second is mended in fbef5da. The first we believe to be no gap, by argument alone: an ID is archived only once every other member's log, or the acknowledging site's own, has a committed entry that saw it.
+A site is fresh only when it has that later entry, which it cannot apply without the first.
+
 ## The simulator
 
 It now holds every claim of freshness against the acknowledgements as it is made, not only at reads, and demands that a fresh read include all that any site has *shown*. Seeds 1 to 2,000 pass at 277a95e.

@@ -10,7 +10,7 @@ A run at a fifth of the rate then told mistakes of logic from a shortage of proc
 | --- | --- | --- |
 | A clash of IDs while a site was lost, or meetings that duelled | 7 of 18 stale episodes had a clash in the second before | in the replica: freshness through meetings (561b5f1) |
 | **Lanes.** A starting node dialled 32 to every node that it shares a shard with | 5 processor-seconds of handshakes in one restart of nine nodes | lanes in proportion to the shards shared, so 32 between two sites |
-| **Clients' handshakes** (below) | starts of 4.2 to 7.5 s; answers after 5.3 s; links that flapped | handshakes take turns; a starting node keeps its port shut; requests wait less |
+| **Clients' handshakes** (below) | starts of 4.2 to 7.5 s; answers after 5.3 s; links that flapped | handshakes take turns; a starting node keeps clients waiting; requests wait less |
 | A dead node's shards were taken on word 1.5 s old, from a site that had failed since | the third site stale until both were back, twice in four rounds at the low rate | both sites must be asked *after* the 2 s wait |
 | A shard was handed over while another site's disk was full | 4 s of waiting for a replica that could not promise | a node says that its disk is failing, and is then no witness |
 | After a restart of everything, nodes that had not yet found each other began to copy shards | needless snapshots in the midst of recovery | no copy starts until both other sites are sound; a neighbour that answers keeps its shards |
@@ -30,10 +30,11 @@ The test for a start was `--seed 5 --nodes 3 --faults kill-all --longest-fault 1
 | The client port opens once the replicas have read their disk (06b9b7f) | mean start 2.6 s against 3.2, but 11 of 29 still over 3 s | replaced |
 | A starting node refuses what its neighbour could not answer, without the hop (11adce2) | no quicker | removed |
 | At most 250 handshakes a second | worse: up to 12.6 s, perhaps because the question "are you ready?" queues too | never landed |
-| **The client port opens when the node is ready, or after 2 s** | **23 starts of 1.2 to 2.4 s**, against 12 of 20 over 3 s (up to 7.6) | kept, with TLS only |
+| **The client port opens when the node is ready, or after 2 s** | **23 starts of 1.2 to 2.4 s**, against 12 of 20 over 3 s (up to 7.6) | replaced: see below |
 | A node that wakes hangs up on connections that waited over 2 s (019e878) | 2.0 s from waking to recovery, with and without; 15 wakes each | removed |
 
-The shut port has a price: with TLS, `/healthz` is refused for a process's first 2 s at most. The crowd still comes, but after the replicas have met.
+The shut port was the quickest, but it refused `/healthz`, which the contract says is 200 while the process lives. So since cb074f6 a node listens at once, and with TLS begins to accept when it is ready, or after 1.8 s.
+That gives back part of the gain: the two restarts of nine nodes on eight cores that we then saw took 3.0 and 3.5 s. The runs below are from before that.
 We kept the post-quantum key exchange: by the profile it is about an eighth of a handshake.
 
 ## Afterwards
@@ -70,6 +71,7 @@ Nodes now tell each other (`TestOneDamagedDiskAmongBlankOnesFoundsNothing`, whic
 ## Not explained, and not tried
 
 A test of relayed links once lost a small message at a load average of 60. It passed 36 runs with three copies on four busy cores. With sixteen copies on two, links never came up at all, which says nothing.
-Links promise only their best effort, and a stall of over 2 s can close a spare trunk with a message on it; that is a guess. The test is unchanged.
+Later, 11 of 24 copies failed at a load average of 400. In the one log that we read, links that nobody had cut went down and up, and the cut one was taken for working: routes were changing under a message that is sent only once.
+Links promise only their best effort, and replicas ask again. The test is unchanged, and needs a machine that is not starved.
 
 Nothing was done about 5% loss on every link, under which Northmoor stays stale ([congestion](links-congestion.md)).

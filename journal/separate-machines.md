@@ -1,5 +1,7 @@
 # Soaks, and faults on separate machines
 
+*This is the first check, up to 52da34b. What became of its findings is in the last column [below](#findings), and [the release's check](release-check.md) is of the final code.*
+
 An independent check, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
 Everything ran on quiet virtual machines, at Peak (2,000 edits/s on a 3 MB document) and near the pool's limit.
 
@@ -74,14 +76,14 @@ At 1% loss nobody is stale. At 5% on every link northmoor is stale throughout an
 | --- | --- | --- | --- |
 | 1 | northmoor, back after 5 to 10 s, was ready only after 3.4 s. | 4ec4add, 4948395 | 1.7 s, twice |
 | 2 | An edit sent once was called a `duplicate` if it waited through a meeting. | da2e0fd | fixed in 0d66f04; not seen since |
-| 3 | When one site was lost or slow, the other two were stale, mostly by under half a second and when only the 240 ms link was left. | 4ec4add | **open**, though rarer since 79428c0. With 8 clashes of IDs a second, nearly every round has it, and for up to 4 s |
+| 3 | When one site was lost or slow, the other two were stale, mostly by under half a second and when only the 240 ms link was left. | 4ec4add | fixed from 561b5f1 on: [staying fresh](staying-fresh.md) |
 | 4 | Three damaged or blank disks founded a new, empty cluster with a fresh pool. Outside the stated limits. | 29d295f | three damaged disks found nothing; one among blank ones still did in node groups, until 71bcee9. Disks that are all blank cannot be told from a new cluster |
 | 5 | A restarted node said that it was ready while half its site's shards could not answer. | 29d295f | changed in b9e0093; not seen since |
 | 6 | A returning site made the healthy two stale in 6 of 7 returns, and even ousted them from some shards. Only real TCP showed it. | 79428c0 | one stale read in 7 returns on e87cfb4 |
 | 7 | With the third site retired, a survivor took 5.1 s to restart, and its partner acknowledged nothing meanwhile. | 4948395 | 1.9 s and 2.9 s |
-| 8 | Two contents under one ID were both applied, with no fault in force, while their shard moved between nodes as planned. Charged once. | 4948395, seed 365686574 | **open**: now [a stated limit](../docs/architecture.md#limits), but the contract excepts only a lost site |
-| 9 | A site had just been dropped, and then the link between the other two was cut. The busy document stalled at all three sites until the link healed, 5 s later. | e87cfb4, seed 151538176 | **partly open.** On separate machines four such cuts of 18 to 20 s ended by themselves. After 8b6cc4b the same seed leaves one site stale, not three, but still until the link heals; so does seed 583288231 on 52da34b |
-| 10 | Starts of just over 3 s: every node at once took 3.1 to 3.4 s in five cases, and more when 12 struck. | 4ec4add to 0142130 | with node groups and TLS it was up to 7.5 s, from a [crowd of handshakes](node-recovery.md). Since 019e878: 1.2 to 2.4 s in 23 restarts of nine nodes |
+| 8 | Two contents under one ID were both applied, with no fault in force, while their shard moved between nodes as planned. Charged once. | 4948395, seed 365686574 | fixed in 8065eb3: [a replica bequeaths its votes](one-id-one-content.md) |
+| 9 | A site had just been dropped, and then the link between the other two was cut. The busy document stalled at all three sites until the link healed, 5 s later. | e87cfb4, seed 151538176 | fixed in d7efd87. It was not the meetings: [the link had run out of lanes](staying-fresh.md#the-one-that-was-not-the-protocol) |
+| 10 | Starts of just over 3 s: every node at once took 3.1 to 3.4 s in five cases, and more when 12 struck. | 4ec4add to 0142130 | with node groups and TLS it was up to 7.5 s, from a [crowd of handshakes](node-recovery.md). Nine nodes on eight cores took 1.2 to 2.4 s with the client port shut meanwhile, which we had to give up, and 3.0 and 3.5 s without |
 | 11 | On 5eba451 kestrel-bay had no link for 70 s after a heal, even across a restart of every node, while the machines' clocks were a day apart. | once | **unexplained**. The test network may have failed to heal: three more heals under skew, with a probe beside them, were prompt |
 | 12 | 4 starts in 36 stalled for 0.7 to 3.0 s before the first line of the log, zeroing a gigabyte in `heap.UseHugePages`. The node's own `ready after=` leaves that time out, as do the times above that came from the log. | since df04372 | fixed in 52da34b: the slowest of 150 starts took 35 ms |
 | 13 | A few reads were answered, with 503 `behind`, only after 5.3 s. Node groups on a crowded machine. | 4948395 to 0142130 | 3.5 s of waiting after a slow handshake. Reads now wait 1.5 s and edits 3 s (dcae246). Not seen in 10 rounds of six nodes; **open** with nine nodes on eight cores ([recovery](node-recovery.md)) |
