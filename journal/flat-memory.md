@@ -49,10 +49,12 @@ The collector's pace also stuck at 62% on its way down to 50%, for fear of small
 | `51c6003` | 32 | yes | 3,600,000 | 39,000 | 52.5 | 181 | 7.6 |
 | `7622479` | 8 | no | 3,600,000 | 27,000 | 53.3 | 131 | 7.1 |
 | `ef4cf81` | 8 | no | 3,600,000 | 39,000 | 52.6 | 140 | 7.4 |
+| `7e2012d` | 32 | yes | 3,600,000 | 54,000 | 52.1 | 168 | 7.7 |
+| `7e2012d` | 32 | yes | **36,000,000** | 45,000 | 50.8 | 233 | 7.5 |
 
 On [separate machines](logs-and-snapshots.md#the-full-size-catch-up-on-separate-machines), without cgo, four runs from `2c6ca93` to `ef4cf81` had 50 to 57 MB of heap, 115 to 144 above idle, and snapshots of 6.9 to 7.0.
 
-**So the heap still misses its target, by up to 7 MB. Resident memory is within its target on 8 cores at 3,600,000 edits, and mostly over it on 32.** The two ages agree within 10% in heap and snapshot, and **not in resident memory** (22%).
+**So the heap still misses its target, by up to 7 MB. Resident memory is within its target on 8 cores at 3,600,000 edits, and mostly over it on 32.** The two ages agree within 10% in heap and snapshot, and **not in resident memory** (22% without cgo, 39% with it).
 The reading comes three seconds after the burst's last edits leave the window, and the figure is the last collection's, so it is often a few megabytes above what follows.
 The same text, loaded afresh and under Peak with a site away, has 46 MB of heap without cgo, and is 76 MB above idle.
 
@@ -87,6 +89,7 @@ its slowest were 11.3 ms in a checkpoint, 11.4 in a sweep, and **22.3 with neith
 - *The disk's sync at a checkpoint, or the removal of the old file.* The slow acknowledgements "being written" had begun during the encoding.
 - *That all this would slow the ageing.* One machine made 50,000 edits/s before and 21,000 after. Run in turn on it, the old build made 26,500 and 25,000, the new 25,800, and the new with 4 MB memtables 25,400. The machine's host had become busy.
 - *glibc's arenas,* which hold Pebble's memory under cgo. One run with a single arena was 156 MB above idle, among others of 153 to 181. That shows nothing, so it was not kept.
+  But that was at 3,600,000 edits. The longer ageing adds 65 MB with cgo and 27 without, on different machines, so the arenas are again the first thing to try there (`--node-env MALLOC_ARENA_MAX=1`).
 
 ## Not done
 

@@ -72,5 +72,5 @@ The price: the last of the 50 has its text up to 2.5 s after the site does, and 
 
 We do not know why the stale disk took 2.85 s. Five shorter absences on `11adce2`, from stale and empty disks in turn, were fresh in 1.5 to 2.1 s, and the log of the slow run was too coarse to say.
 
-On one machine the same returns take 0.7 to 1.5 s, by a heal as well as by a start (`--fault cut`, `kill`, `wipe --retire`), and 1.2 s after 36,000,000 edits.
+On one machine the same returns take 0.7 to 1.5 s, by a heal as well as by a start (`--fault cut`, `kill`, `wipe --retire`), and 1.2 to 1.3 s after 36,000,000 edits.
 The others' p99 was 3 to 19 ms above the floor, but for one run at 71, on the machine whose host kept taking its cores.
