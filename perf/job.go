@@ -2,23 +2,22 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"log"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/bench"
 )
 
-func (j job) play(build, cores string) (row, error) {
-	return j.playIn(filepath.Join(roundDir(), j.name), build, cores)
-}
-
-// playIn puts a build's nodes under the final build's load, and records the outcome.
+// playIn puts a build's nodes under the final build's load, and records the outcome. A job's last output stays in NAME.log.
 // A run that breaks a promise or does not finish is a result too, and no error.
-func (j job) playIn(dir, build, cores string) (row, error) {
+func (j job) playIn(dir, build, cores string) error {
 	nodes := build
 	if j.faults {
 		nodes += "-faults"
@@ -29,12 +28,15 @@ func (j job) playIn(dir, build, cores string) (row, error) {
 	cmd.Stdout, cmd.Stderr = &report, &said
 	began := time.Now()
 	failure := cmd.Run()
+	if err := os.WriteFile(filepath.Join(*workDir, j.name+".log"), slices.Concat(said.Bytes(), report.Bytes()), 0o644); err != nil {
+		return err
+	}
 	figures, broken := readOutcome(report.Bytes(), said.String())
 	log.Printf("%s, %s: %.0f s", j.name, build, time.Since(began).Seconds())
 	if failure != nil {
 		log.Printf("FAILED %s, %s: %s", j.name, build, orLastLine(broken, said.String()))
 	}
-	return figures, record(j.name, build, figures, strings.Fields(j.figures))
+	return record(j.name, cmp.Or(j.subject, build), figures, strings.Fields(j.figures))
 }
 
 func program(name string) string { return filepath.Join(*workDir, name) }

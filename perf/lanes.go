@@ -31,5 +31,3 @@ func inLanes(width int, tasks []task) error {
 	all.Wait()
 	return errors.Join(errs...)
 }
-
-func allCores() string { return fmt.Sprintf("0-%d", runtime.NumCPU()-1) }

@@ -13,6 +13,8 @@ import (
 const usage = `usage: perf [flags] STEP
   age          both builds age documents with a site away, and time its return
   round BUILD  plays every other scenario once against "baseline" or "final"
+  sustain RATE holds the final build at so many edits a second for three minutes
+  engine       replays the peers' trace in our text engine once
   peers        runs etcd, Hocuspocus, Yjs and Loro once
   report       rewrites the document's tables and plots from the results`
 
@@ -38,12 +40,16 @@ func main() {
 	}
 }
 
-func step(name, build string) error {
+func step(name, argument string) error {
 	switch {
 	case name == "age":
 		return ageDocuments()
-	case name == "round" && (build == baseline || build == final):
-		return playRound(build)
+	case name == "round" && (argument == baseline || argument == final):
+		return playRound(argument)
+	case name == "sustain" && argument != "":
+		return sustain(argument)
+	case name == "engine":
+		return recordEngine("quillmesh", replayTrace())
 	case name == "peers":
 		return runPeers()
 	case name == "report":

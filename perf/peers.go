@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,14 +14,12 @@ var (
 	hocuspocusFigures = strings.Fields("rate ack_p50_ms ack_p99_ms late_p99_ms node_cores")
 )
 
-// runPeers measures the other systems side by side, and our own text engine on the same edits.
+// runPeers measures the other systems side by side.
 func runPeers() error {
 	if err := writeTrace(*workDir); err != nil {
 		return err
 	}
-	return errors.Join(
-		recordEngine("quillmesh", replayTrace()),
-		inLanes(6, []task{npmEngine("yjs"), npmEngine("loro"), runEtcd, hocuspocus(2000, 3000), hocuspocus(4000)}))
+	return inLanes(6, []task{npmEngine("yjs"), npmEngine("loro"), runEtcd, hocuspocus(2000, 3000), hocuspocus(4000)})
 }
 
 func npmEngine(name string) task {

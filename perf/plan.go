@@ -1,16 +1,18 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 )
 
 // A job is one scenario of "quillmesh bench", and the figures that we keep from it.
 type job struct {
 	name    string // of its result file
+	subject string // of its row there, if not the build
 	args    string
 	figures string
 	fresh   bool // it starts on an empty cluster, and not on a copy of the aged one
@@ -23,29 +25,33 @@ const (
 	returnFigures  = "caught_up_ms ack_p99_ms snapshot_mb"
 )
 
-// A round has three parts. The first two run their jobs side by side, on separate cores but one disk,
-// so jobs that write in bursts have a part to themselves. The order lets the lanes end together.
+// Clusters on one machine slow each other even on separate cores, so at most two run at once,
+// and the jobs that write in bursts run only beside each other. The order lets the lanes end together.
 var (
 	light = []job{
-		{name: "peak", args: "peak", figures: steadyFigures},
-		{name: "dry-pool", args: "dry-pool --pool-limit 5000000 --duration 3s", fresh: true,
-			figures: "tokens_over spent_percent first_429_percent last_edits_p90_ms refusal_p99_ms editors_p99_before_ms ack_p99_ms"},
+		{name: "neighbours", args: "neighbours --duration 5s --warm-up 10s --only watchers,replace-all,one-sentence,full-reads",
+			figures: "ack_p99_ms watchers_adds_ms replace_all_adds_ms one_sentence_adds_ms full_reads_adds_ms"},
 		{name: "kill", args: "site-failure --duration 12s --fault kill", figures: failureFigures},
 		{name: "pause", args: "site-failure --duration 12s --fault pause", figures: failureFigures},
-		{name: "neighbours", args: "neighbours --duration 5s --only watchers,replace-all,one-sentence,full-reads",
-			figures: "watchers_adds_ms replace_all_adds_ms one_sentence_adds_ms full_reads_adds_ms"},
 		{name: "cut", args: "site-failure --duration 12s --fault cut", figures: failureFigures},
 		{name: "slow-disk", args: "site-failure --duration 12s --fault slow-disk", figures: failureFigures, faults: true},
+		{name: "dry-pool", args: "dry-pool --pool-limit 5000000 --duration 3s", fresh: true,
+			figures: "tokens_over spent_percent first_429_percent last_edits_p90_ms refusal_p99_ms editors_p99_before_ms ack_p99_ms"},
 	}
 	bursty = []job{
 		{name: "empty-disk", args: "catch-up --fault wipe --retire --behind 10000 --duration 2s", figures: returnFigures},
-		{name: "paste", args: "neighbours --duration 5s --only paste", figures: "paste_adds_ms"},
+		{name: "paste", args: "neighbours --duration 5s --only paste", figures: "ack_p99_ms paste_adds_ms"},
 	}
 
 	// These have the machine to themselves.
-	hot      = job{name: "hot", args: "hot --duration 10s --warm-up 2s", figures: steadyFigures}
-	ceiling  = job{name: "ceiling", args: "ceiling --rate 30000 --duration 3s --warm-up 2s", figures: "ceiling rate node_cores"}
-	overload = job{name: "overload", args: "overload --duration 6s --warm-up 2s", figures: "goodput_percent recovered_ms shed_unsent resident_mb"}
+	peak  = job{name: "peak", args: "peak", figures: steadyFigures}
+	heavy = []job{
+		{name: "hot", args: "hot --duration 15s --warm-up 2s", figures: steadyFigures},
+		{name: "ceiling", args: "ceiling --rate 30000 --duration 4s --warm-up 2s", figures: "ceiling rate node_cores"},
+		// Twice the ceiling that latency sets is no overload, so this offers twice Hot.
+		{name: "overload", args: "overload --rate 50000 --duration 6s --warm-up 2s",
+			figures: "rate ack_p99_ms goodput_percent recovered_ms shed_unsent resident_mb"},
+	}
 )
 
 // ageDocuments plays the full catch-up from a stale disk, every run of both builds at once.
@@ -54,48 +60,46 @@ func ageDocuments() error {
 	staleDisk := job{name: "stale-disk", fresh: true,
 		args:    fmt.Sprintf("catch-up --fault kill --behind %d --age-tail %v", *age, *ageTail),
 		figures: returnFigures + " live_heap_mb resident_above_idle_mb ageing_rate"}
-	var tasks []task
+	var all []task
 	for run := range *runs {
 		for _, build := range builds {
-			tasks = append(tasks, func(cores string) error {
+			all = append(all, func(cores string) error {
 				dir := agedDir(build)
 				if run > 0 {
 					dir = fmt.Sprint(dir, "-", run)
 				}
-				_, err := staleDisk.playIn(dir, build, cores)
-				return err
+				return staleDisk.playIn(dir, build, cores)
 			})
 		}
 	}
-	return inLanes(5, tasks)
+	return inLanes(5, all)
 }
 
 // playRound lays all the disks first and removes them last, so that neither disturbs a measurement.
 func playRound(build string) error {
-	if err := layDisks(build, slices.Concat(light, bursty, []job{hot, ceiling, overload})); err != nil {
+	if err := layDisks(build, slices.Concat([]job{peak}, light, bursty, heavy)); err != nil {
 		return err
 	}
-	return errors.Join(playBeside(build, light), playBeside(build, bursty), playAlone(build), os.RemoveAll(roundDir()))
+	return errors.Join(
+		inLanes(8, tasks(build, peak)),
+		inLanes(16, tasks(build, light...)),
+		inLanes(16, tasks(build, bursty...)),
+		inLanes(runtime.NumCPU(), tasks(build, heavy...)),
+		os.RemoveAll(roundDir()))
 }
 
-func playBeside(build string, jobs []job) error {
-	var tasks []task
+// sustain holds one rate on the final build for three minutes: through the first sweep of its window, which short runs never meet.
+func sustain(rate string) error {
+	j := job{name: "sustained", subject: rate, args: "hot --duration 3m --rate " + rate, figures: steadyFigures}
+	if err := layDisks(final, []job{j}); err != nil {
+		return err
+	}
+	return errors.Join(inLanes(runtime.NumCPU(), tasks(final, j)), os.RemoveAll(roundDir()))
+}
+
+func tasks(build string, jobs ...job) (all []task) {
 	for _, j := range jobs {
-		tasks = append(tasks, func(cores string) error {
-			_, err := j.play(build, cores)
-			return err
-		})
+		all = append(all, func(cores string) error { return j.playIn(filepath.Join(roundDir(), j.name), build, cores) })
 	}
-	return inLanes(8, tasks)
-}
-
-func playAlone(build string) error {
-	_, hotErr := hot.play(build, allCores())
-	found, err := ceiling.play(build, allCores())
-	if err == nil && found["ceiling"] != "" {
-		twice := overload
-		twice.args += " --rate " + found["ceiling"]
-		_, err = twice.play(build, allCores())
-	}
-	return cmp.Or(hotErr, err)
+	return all
 }

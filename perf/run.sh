@@ -11,7 +11,11 @@ $perf -runs "$runs" age
 for _ in $(seq "$runs"); do
 	$perf round baseline
 	$perf round final
+	$perf engine
 	$perf peers
+done
+for rate in 50000 35000 20000; do
+	$perf sustain $rate
 done
 $perf report
 rm -r ../out/perf
