@@ -14,7 +14,7 @@ for _ in $(seq "$runs"); do
 	$perf engine
 	$perf peers
 done
-for rate in 50000 35000 20000; do
+for rate in 20000 30000 50000; do
 	$perf sustain $rate
 done
 $perf report
