@@ -39,7 +39,8 @@ func (r *Replica) archive() {
 		return
 	}
 	stable := r.state.stable()
-	if stable.Sum() < r.state.filed.Sum()+uint64(r.config.Tuning.ArchiveReceipts) && !r.archiveWanted {
+	r.dropMirrored(stable)
+	if stable.Sum() < r.archived.Sum()+uint64(r.config.Tuning.ArchiveReceipts) && !r.archiveWanted {
 		return
 	}
 	var chunks [mesh.Sites][]*receipt
@@ -47,9 +48,21 @@ func (r *Replica) archive() {
 		chunks[s] = slices.Clone(between(receipts, r.archived[s], stable[s]))
 	}
 	r.archiveWanted = false
-	r.fileInBackground(r.archived.Join(stable), func() ([mesh.Sites][]*receipt, error) { return chunks, nil }, func() {
-		r.dropFiled(stable)
-	})
+	r.fileInBackground(r.archived.Join(stable), func() ([mesh.Sites][]*receipt, error) { return chunks, nil })
+}
+
+// dropMirrored lets receipts leave the state once a second site has archived them too. Whoever installs
+// a snapshot gives up its own copies of those that it leaves out, so one archive would not be enough.
+func (r *Replica) dropMirrored(stable mesh.Vector) {
+	var mirrored mesh.Vector
+	for s := range r.hears.All() {
+		if p := &r.peers[s]; p.Installed && p.Epoch == r.epoch.Ballot {
+			mirrored = mirrored.Join(p.Archived)
+		}
+	}
+	if through := mirrored.Meet(r.archived).Meet(stable); !r.state.filed.Includes(through) {
+		r.dropFiled(through)
+	}
 }
 
 // between returns the receipts in (after, through].
@@ -79,7 +92,7 @@ func (r *Replica) dropFiled(through mesh.Vector) {
 }
 
 // fileInBackground extends the archive to through, with the receipts that gather returns.
-func (r *Replica) fileInBackground(through mesh.Vector, gather func() ([mesh.Sites][]*receipt, error), then func()) {
+func (r *Replica) fileInBackground(through mesh.Vector, gather func() ([mesh.Sites][]*receipt, error)) {
 	r.archiveBusy = true
 	disk, keys := r.config.Disk, r.keys
 	r.out.Jobs = append(r.out.Jobs, func() Result {
@@ -94,7 +107,6 @@ func (r *Replica) fileInBackground(through mesh.Vector, gather func() ([mesh.Sit
 		batch.Set(keys.of(tableArchived), encode(func(w *wire.Writer) { w.Vector(through) }))
 		return Result{disk.Commit(batch), func() {
 			r.archived, r.archiveBusy, r.stirred = through, false, true
-			then()
 		}}
 	})
 }

@@ -130,5 +130,5 @@ func (m *receipts) deliver(r *Replica, _ Address) {
 			}
 		}
 		return lists, nil
-	}, func() {})
+	})
 }

@@ -14,7 +14,7 @@ type state struct {
 	seen    [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
 	account *pool.Account
 
-	// Each site's receipts beyond filed, in order. The earlier ones are in the archive.
+	// Each site's receipts beyond filed, in order. The earlier ones are in two sites' archives.
 	filed    mesh.Vector
 	receipts [mesh.Sites][]*receipt
 }

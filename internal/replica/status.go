@@ -36,6 +36,7 @@ type Progress struct {
 	Held      mesh.Vector // up to these
 	Witnessed mesh.Vector
 	Committed mesh.Vector
+	Archived  mesh.Vector // its disk has the receipts up to these
 }
 
 func (r *Replica) progress() Progress {
@@ -47,7 +48,7 @@ func (r *Replica) progress() Progress {
 		Pledged:  installed && r.pledged == r.epoch.Ballot,
 		Retired:  installed && r.retired(),
 		CaughtUp: r.caughtUp, Sound: r.serving && r.backfilled(), Saving: r.card.Stamp() != r.syncedCard.Stamp(),
-		Trimmed: r.logs.trimmed(), Held: r.logs.held(), Witnessed: r.witnessed, Committed: r.committed,
+		Trimmed: r.logs.trimmed(), Held: r.logs.held(), Witnessed: r.witnessed, Committed: r.committed, Archived: r.archived,
 	}
 	if p != r.latest {
 		p.Serial++
@@ -72,7 +73,7 @@ func (p *Progress) write(w *wire.Writer) {
 		}
 	}
 	*w = append(*w, byte(p.Roster), byte(p.Hears), byte(p.Timely), bits)
-	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Witnessed, p.Committed} {
+	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Witnessed, p.Committed, p.Archived} {
 		w.Vector(v)
 	}
 }
@@ -86,7 +87,7 @@ func readProgress(r *wire.Reader) Progress {
 	for i, flag := range p.flags() {
 		*flag = bits&(1<<i) != 0
 	}
-	p.Trimmed, p.Held, p.Witnessed, p.Committed = r.Vector(), r.Vector(), r.Vector(), r.Vector()
+	p.Trimmed, p.Held, p.Witnessed, p.Committed, p.Archived = r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
 	return p
 }
 
