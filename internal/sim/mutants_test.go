@@ -132,5 +132,6 @@ var mutants = []mutant{
 	one("bug-forgotten-votes", "replica/follow.go", "witnessed: r.witnessed, ", ""),
 	one("bug-ack-without-receipt", "replica/admit.go", "same && c.recalled && ", "false && "),
 	one("bug-reseated-witness", "roster/epoch.go", "Met.Less(p.Meeting.Seats[site].Since)", "Met.IsZero()"),
+	one("bug-one-archive", "replica/archive.go", "mirrored.Meet(r.archived)", "r.archived"),
 	one("bug-low-override", "roster/meeting.go", "round += era - round%era", "round += 0"),
 }
