@@ -74,3 +74,17 @@ We do not know why the stale disk took 2.85 s. Five shorter absences on `11adce2
 
 On one machine the same returns take 0.7 to 1.5 s, by a heal as well as by a start (`--fault cut`, `kill`, `wipe --retire`), and 1.2 to 1.3 s after 36,000,000 edits.
 The others' p99 was 3 to 19 ms above the floor, but for one run at 71, on the machine whose host kept taking its cores.
+
+## Receipts on two disks
+
+**The problem.** Two seeds in 100,000 (18537 and 91436, at fbef5da) ended with all three sites waiting for a backfill that none could give. Ledger rows and IDs were gone, though no edit was.
+A snapshot leaves out the receipts that its donor has archived, and whoever installs it gives up its own copies of them. So for a moment the donor's archive could be the only one, and that disk was lost.
+The weakness was as old as snapshots. An earlier 100,000 seeds had passed; unrelated changes dealt the faults differently.
+
+- *Call a site that is backfilling a bad disk,* so that the case is outside the limits. The design's words allow that, but an operator loses one disk and would not expect to lose anything.
+- *The receiver files its own receipts before it installs.* They may not be final: a copy that it has not seen can change which one pays.
+- *The snapshot carries what the receiver would give up.* The donor may be backfilling itself, and then nobody can move.
+- **A receipt stays in the state until a second site has archived it** (051e6ba). Whatever a snapshot leaves out is then in two archives, which no snapshot touches. Chosen: fifteen lines, and one more vector in a status.
+  It keeps a chunk or two more in memory, and all new receipts while the only partner is backfilling. We did not measure that.
+
+The story `bug-one-archive` breaks without it.

@@ -1,7 +1,8 @@
 # The simulator: what it checks, what it found, and what it would notice
 
 `internal/sim` runs the production `replica`, `roster`, `pool` and `text` of three sites in one goroutine, on virtual time. It has three parts:
-random seeds (`make sim`), 56 scripted [stories](../internal/sim/testdata/README.md), and 72 mutants (`make mutants`). One oracle watches all of them.
+random seeds (`make sim`), 74 scripted [stories](../internal/sim/testdata/README.md), and 89 mutants (`make mutants`). One oracle watches all of them.
+Seeds 1 to 100,000 pass at 051e6ba. It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
 
 ## What it models
 
@@ -55,7 +56,8 @@ The production code has no switches. A mutant is a substitution in its source, b
 The first 26 are the design model's weakenings, under its names (and `oldvotes`). Its `nopause` is now the rule, within the limits that the `carry-on` mutants test; `oldrefund` has no counterpart, since a refund changes the same book that an epoch splits.
 
 68 of 72 break a promise in front of the oracle. A story in brackets only comes out differently. Seeds were tried up to 100 for a mutant that a story had killed, and otherwise up to 2,000.
-The table is from 7cd22e5.
+The table is from 7cd22e5. At 051e6ba, 86 of 89 break a promise; the other three are `alltails`, `bug-unsynced-disk-id` and `bug-unsound-donor`, explained below.
+Three stories had rotted again by then, and their mutants survived until each got a variant that sets its case up.
 
 | without | story | first seed |
 | --- | --- | --- |

@@ -23,6 +23,9 @@ A thousand seeds take ten seconds, and 460 of them failed.
 
 From step 5 on these are rates from 2,000 to 6,000 seeds.
 
+**It is not 0.** Of seeds 1 to 100,000 at fbef5da, 58 fail (`make vigil`): 16 reach 950 ms of staleness, and 42 go 2.8 s without an acknowledgement. Every one has ID clashes, 44 of them six a second; no seed without clashes fails.
+Those that we read have a slow or flapping site that each clash must wait for, or a returning site whose calls keep colliding with the others' meetings (seed 13047). The cure would be to settle a clash without stopping the log.
+
 ## What each step is
 
 1. **Our first guess, and it did almost nothing alone.** A probe had counted only while both sites were live in one epoch. It now counts whenever the two could meet as a pair (`roster.MayPair`), which is rule 5's own proof that nothing was committed without one of them.
