@@ -62,6 +62,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Merging one document on several cores](speed-lanes.md): scouts and lanes; huge pages lose again; Hot holds for a minute, and then collapses.
 - [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
+- [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot.
 
 ## How we know
 

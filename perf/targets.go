@@ -67,9 +67,13 @@ var targets = map[string][]target{
 		{"the ceiling, edits/s", "ceiling", "ceiling", atLeast(50_000)},
 		{"the ceiling, against the goal beyond", "ceiling", "ceiling", atLeast(200_000)},
 		{"at the ceiling: edits/s for each core", "ceiling", "rate/node_cores", atLeast(20_000)},
-		{"at twice the ceiling: goodput, %", "overload", "goodput_percent", atLeast(80)},
-		{"at twice the ceiling: resident, MB", "overload", "resident_mb", bound{}},
-		{"at twice the ceiling: edits that the load could not send", "overload", "shed_unsent", bound{}},
+	},
+	"overload": {
+		{"acknowledged a second", "overload", "rate", bound{}},
+		{"goodput, % of 50,000", "overload", "goodput_percent", atLeast(80)},
+		{"p99 of those acknowledged, ms", "overload", "ack_p99_ms", bound{}},
+		{"resident, MB", "overload", "resident_mb", bound{}},
+		{"edits that the load could not send, of 600,000", "overload", "shed_unsent", bound{}},
 		{"afterwards: latency is back in, ms", "overload", "recovered_ms", atMost(3000)},
 	},
 	"catch-up": {
@@ -91,6 +95,7 @@ var targets = map[string][]target{
 		{"refusals from the empty pool, p99, ms", "dry-pool", "refusal_p99_ms", atMost(5)},
 	},
 	"neighbours": {
+		{"p99 alone, before them", "neighbours", "ack_p99_ms", bound{}},
 		{"5,000 watchers at one site", "neighbours", "watchers_adds_ms", atMost(10)},
 		{"16 MiB pastes", "paste", "paste_adds_ms", atMost(10)},
 		{"replace-all in 500 places", "neighbours", "replace_all_adds_ms", atMost(10)},
