@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"runtime"
@@ -13,10 +14,11 @@ import (
 // A turn lasts from the client's hello to the node's answer. That is all computing, so a slow client cannot hold one.
 func TakeTurns(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
 	config = config.Clone()
+	// The larger curves cost a node milliseconds, and a stranger who replays one hello nothing.
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if c, ok := hello.Conn.(*turnTaker); ok {
-			c.turns <- struct{}{}
-			c.hasTurn.Store(true)
+			return nil, c.await()
 		}
 		return nil, nil
 	}
@@ -33,7 +35,9 @@ func (t *turnstile) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &turnTaker{Conn: conn, turns: t.turns}, nil
+	c := &turnTaker{Conn: conn, turns: t.turns}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
 }
 
 // turnTaker gives up its turn at anything that could block, and when it is closed.
@@ -41,6 +45,22 @@ type turnTaker struct {
 	net.Conn
 	turns   chan struct{}
 	hasTurn atomic.Bool
+	life    context.Context
+	end     context.CancelFunc
+}
+
+// await ends when the connection is closed, so the bound on connections also bounds the queue.
+func (c *turnTaker) await() error {
+	select {
+	case c.turns <- struct{}{}:
+		c.hasTurn.Store(true)
+	case <-c.life.Done():
+	}
+	if c.life.Err() != nil {
+		c.yield()
+		return net.ErrClosed
+	}
+	return nil
 }
 
 func (c *turnTaker) yield() {
@@ -51,4 +71,4 @@ func (c *turnTaker) yield() {
 
 func (c *turnTaker) Read(b []byte) (int, error)  { c.yield(); return c.Conn.Read(b) }
 func (c *turnTaker) Write(b []byte) (int, error) { c.yield(); return c.Conn.Write(b) }
-func (c *turnTaker) Close() error                { c.yield(); return c.Conn.Close() }
+func (c *turnTaker) Close() error                { c.end(); c.yield(); return c.Conn.Close() }

@@ -64,6 +64,43 @@ func TestHandshakesTakeTurns(t *testing.T) {
 	}
 }
 
+func TestAClosedConnectionLeavesTheQueue(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer plain.Close()
+	listener, config := TakeTurns(plain, &tls.Config{})
+	for turns := listener.(*turnstile).turns; len(turns) < cap(turns); {
+		turns <- struct{}{}
+	}
+	go shakeHands(plain.Addr().String())
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	await, queued, ended := config.GetConfigForClient, make(chan struct{}), make(chan error)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { close(queued); return await(hello) }
+	server := tls.Server(conn, config)
+	go func() { ended <- server.Handshake() }()
+	<-queued
+	server.Close()
+	select {
+	case <-ended:
+	case <-time.After(30 * time.Second):
+		t.Error("its handshake still waits for a turn")
+	}
+}
+
+func TestCostlyCurvesAreRefused(t *testing.T) {
+	address, _ := turnstileFor(t, func() error { return nil })
+	conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.CurveP521}})
+	if err == nil {
+		conn.Close()
+		t.Error("a handshake on P-521 succeeded")
+	}
+}
+
 // deaf sends a client's hello, and then neither reads nor hangs up.
 type deaf struct{ net.Conn }
 
