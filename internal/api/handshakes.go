@@ -3,10 +3,16 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"runtime"
 	"sync/atomic"
 )
+
+// maxHello is four times a browser's. A hello stays in memory, parsed, while it waits for its turn.
+const maxHello = 8 << 10
+
+var errLongHello = errors.New("the TLS hello is too long")
 
 // TakeTurns keeps clients' TLS handshakes to a quarter of the cores. When a site fails or returns, thousands
 // of clients dial at once, and the replicas and links that they are waiting for would queue behind them.
@@ -45,12 +51,15 @@ type turnTaker struct {
 	net.Conn
 	turns   chan struct{}
 	hasTurn atomic.Bool
+	hello   int // the bytes read until greeted
+	greeted bool
 	life    context.Context
 	end     context.CancelFunc
 }
 
 // await ends when the connection is closed, so the bound on connections also bounds the queue.
 func (c *turnTaker) await() error {
+	c.greeted = true
 	select {
 	case c.turns <- struct{}{}:
 		c.hasTurn.Store(true)
@@ -69,6 +78,16 @@ func (c *turnTaker) yield() {
 	}
 }
 
-func (c *turnTaker) Read(b []byte) (int, error)  { c.yield(); return c.Conn.Read(b) }
+func (c *turnTaker) Read(b []byte) (int, error) {
+	c.yield()
+	n, err := c.Conn.Read(b)
+	if !c.greeted {
+		if c.hello += n; c.hello > maxHello {
+			return 0, errLongHello
+		}
+	}
+	return n, err
+}
+
 func (c *turnTaker) Write(b []byte) (int, error) { c.yield(); return c.Conn.Write(b) }
 func (c *turnTaker) Close() error                { c.end(); c.yield(); return c.Conn.Close() }

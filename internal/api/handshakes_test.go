@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,6 +99,15 @@ func TestCostlyCurvesAreRefused(t *testing.T) {
 	if err == nil {
 		conn.Close()
 		t.Error("a handshake on P-521 succeeded")
+	}
+}
+
+func TestALongHelloIsRefused(t *testing.T) {
+	address, _ := turnstileFor(t, func() error { return nil })
+	conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, NextProtos: slices.Repeat([]string{"x"}, maxHello)})
+	if err == nil {
+		conn.Close()
+		t.Error("its handshake succeeded")
 	}
 }
 
