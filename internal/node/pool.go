@@ -106,7 +106,15 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	for site, spent := range sum.BySite {
 		bySite[n.sites[site]] = spent
 	}
-	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale}, nil
+	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.held(), bySite, sum.Stale}, nil
+}
+
+// held allows for a lagging shard, which may still count a hold whose tokens another has since spent.
+func (t *totals) held() int64 {
+	if t.Stale {
+		return min(t.Held, max(0, t.Limit-t.Spent))
+	}
+	return t.Held
 }
 
 func (n *Node) totalsHere(ctx context.Context, q dayOf) (sum totals, err error) {
