@@ -57,5 +57,5 @@ Session resumption would not save it, since Go has no early data over TCP.
 
 An independent reader attacked what had changed since 9782ed1, and found one serious regression. We had made TLS handshakes [take turns](node-recovery.md), and a handshake could not leave that queue, even once its connection was closed.
 A stranger who replayed one P-521 hello for 10 s kept new clients out for 61 s more; with 60 KB hellos a node grew by 5 GB in 4 s. Now closing ends the wait, and the client port takes only X25519 (with or without ML-KEM) and P-256.
-On the reviewer's copy of that fix, the first flood left the node at 79 MB and answering in 2 to 5 ms; the second levelled off at 1.9 GB, but another reader got it to 6 GB by filling the hello with protocol names, so a hello is now refused beyond 8 KB. Unread watchers beside honest ones, revocation of open watches, scopes, and hostile edits with pastes all held.
+On the reviewer's copy of that fix, the first flood left the node at 79 MB and answering in 2 to 5 ms; the second levelled off at 1.9 GB, but another reader got it to 6 GB by filling the hello with protocol names, so a hello is now refused beyond 8 KB. That flood then peaked at 169 MB, and every probe was answered within 19 ms. Unread watchers beside honest ones, revocation of open watches, scopes, and hostile edits with pastes all held.
 The changes to the store were not reviewed.
