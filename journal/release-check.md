@@ -42,8 +42,8 @@ S is `--secure`, M is `--mixed-connections`, and G is `--docs 40 --faults usual,
 | f054365 | `--seed 513946270 --nodes 2 --clashes 2` S M G | 4 × 2 min | 85 | 829,738 | 0 | 0 |
 | a82284e | `--seed 513946270 --nodes 2 --clashes 2` S M G | 1 × 2 min, ended early | 20 | 205,065 | **1** | 10, in 1 |
 | 051e6ba | `--seed 644498003` S M | 10 × 6 min | 743 | 5,679,564 | 0 | 0 |
-| 051e6ba | `--seed 471445578 --nodes 2 --clashes 2` S M G | 9 × 6 min, so far | 539 | 5,321,607 | 0 | 1,574, in 3 |
-| 051e6ba | `--seed 730215946 --nodes 3 --rate 1000` S M G † | 9 × 6 min, so far | 560 | 2,653,911 | **2** | 3, in 1 |
+| 051e6ba | `--seed 471445578 --nodes 2 --clashes 2` S M G | 10 × 6 min | 597 | 5,911,168 | 0 | 1,574, in 3 |
+| 051e6ba | `--seed 730215946 --nodes 3 --rate 1000` S M G † | 10 × 6 min | 622 | 2,945,903 | **2** | 3, in 1 |
 | 051e6ba | `--seed 438840364 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M | 20 × 3 min | 734 | 2,802,860 | 0 | 0 |
 | 051e6ba | `--seed 837656333 --rate 1000` S | 10 × 6 min | 787 | 2,813,459 | 0 | 0 |
 | 051e6ba | `--seed 359102847 --rate 10000 --clashes 2` M | 12 × 30 s | 91 | 2,819,149 | 0 | 0 |
