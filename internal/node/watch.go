@@ -22,11 +22,19 @@ func (n *Node) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	// A request that must fail does so before it costs a feed.
-	if _, err := methodNewest.on(ctx, n, mesh.ShardOf(doc), newest{doc, since}); err != nil {
+	if _, err := methodNewest.on(ctx, n, mesh.ShardOf(doc), newest{doc, since}); unusable(err) {
+		since = ""
+	} else if err != nil {
 		return nil, inTime(err)
 	}
 	w, err := n.feeds.Watch(ctx, doc, since)
 	return w, inTime(err)
+}
+
+// unusable reports whether a watcher must start over, because its version is too old or was given up.
+func unusable(err error) bool {
+	p, ok := errors.AsType[*problem.Error](err)
+	return ok && p.Code == problem.VersionTooOld
 }
 
 // source feeds a document from its replica if that is here, and else from the feed beside it.
@@ -134,7 +142,7 @@ func (n *Node) newestHere(ctx context.Context, q newest) (mark, error) {
 // bridgeHere makes a difference, or a reset if there is no since or it is too old.
 func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 	a, err := n.ask(ctx, mesh.ShardOf(b.Doc), &replica.Read{Doc: b.Doc, At: b.To, Since: b.Since})
-	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.VersionTooOld && b.Since != "" {
+	if unusable(err) && b.Since != "" {
 		return n.bridgeHere(ctx, bridge{b.Doc, "", b.To})
 	} else if err != nil {
 		return nil, err

@@ -29,10 +29,11 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 	if d == nil {
 		return r.refuseOnceFresh(c, errNoDocument)
 	}
-	base, ok := r.seal.parse(edit.Doc, edit.Base)
+	named, ok := r.seal.parse(edit.Doc, edit.Base)
 	if !ok {
 		return r.refuse(c, errForged)
 	}
+	base := named.Vector
 	if c.key == 0 {
 		if r.prepare(c, edit, base) {
 			return errTravelling
@@ -47,6 +48,8 @@ func (edit *Edit) try(r *Replica, c *call) *problem.Error {
 		return r.awaitWritable(c, why, wait)
 	}
 	switch {
+	case r.astray(d, named):
+		return r.refuseOnceFresh(c, errGivenUp)
 	case !d.text.Version().Includes(base):
 		return errBehind
 	case !d.admits(base):

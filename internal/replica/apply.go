@@ -65,7 +65,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	}
 	slot.entry, r.stirred = nil, true
 	if e.kind == kindBegin {
-		r.state.begin(e.epoch, e.roster)
+		r.state.begin(e)
 		r.state.applied[site] = seq
 		return true
 	}

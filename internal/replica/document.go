@@ -15,6 +15,7 @@ type document struct {
 	touched mesh.Vector // the shard's applied entries when it last changed
 	window
 	writers writers
+	forks   forks
 
 	used    moment
 	dirty   bool // it has changed since the last checkpoint began
@@ -76,7 +77,7 @@ func (r *Replica) touch(d *document) {
 // version names the document's newest text.
 func (r *Replica) version(d *document) string {
 	if v := d.text.Version(); d.version == "" || d.named != v {
-		d.named, d.version = v, r.seal.version(d.name, v)
+		d.named, d.version = v, r.seal.version(d.name, d.forks.versionOf(v))
 	}
 	return d.version
 }
@@ -122,6 +123,7 @@ func (d *document) writeRow(w *wire.Writer, now mesh.Instant) {
 	w.Vector(d.touched)
 	d.window.write(w, now)
 	d.writers.write(w)
+	d.forks.write(w)
 }
 
 func (r *Replica) loadDocument(name string) (*document, error) {
@@ -136,7 +138,7 @@ func (r *Replica) loadDocument(name string) (*document, error) {
 		return nil, err
 	}
 	rd := wire.NewReader(row)
-	d := &document{name: name, touched: rd.Vector(), window: readWindow(rd, r.clock.Now), writers: readWriters(rd)}
+	d := &document{name: name, touched: rd.Vector(), window: readWindow(rd, r.clock.Now), writers: readWriters(rd), forks: readForks(rd)}
 	d.marked = d.touched
 	if err := rd.End(); err != nil {
 		return nil, damaged("document "+name, err)

@@ -5,6 +5,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -30,6 +31,7 @@ type entry struct {
 	edit   text.Edit
 	epoch  uint64 // the Number of the epoch that it begins
 	roster mesh.Roster
+	branch roster.Branch
 
 	receipt *receipt // an edit's claim on its ID
 	call    *call    // the request to answer when it is applied
@@ -55,6 +57,7 @@ func (e *entry) encodeHead(room int) wire.Writer {
 	if e.kind == kindBegin {
 		w.Uint(e.epoch)
 		w.Byte(byte(e.roster))
+		e.branch.Write(&w)
 	}
 	if e.kind == kindNote || e.kind == kindBegin {
 		return w
@@ -95,7 +98,7 @@ func decodeEntry(site mesh.Site, data []byte) (*entry, error) {
 	r := wire.NewReader(data)
 	e := &entry{kind: entryKind(r.Below(uint64(entryKinds))), seen: r.Vector(), op: pool.DecodeOp(r)}
 	if e.kind == kindBegin {
-		if e.epoch, e.roster = r.Uint(), r.Roster(); !e.roster.Has(site) {
+		if e.epoch, e.roster, e.branch = r.Uint(), r.Roster(), roster.ReadBranch(r); !e.roster.Has(site) {
 			r.Fail()
 		}
 	} else if e.kind != kindNote {

@@ -91,7 +91,7 @@ func (r *Replica) adopt(next roster.Epoch) {
 // settleIn completes the logs of the epoch just entered. Every replica writes the same
 // begin entries for itself, so that a site's drafts can follow its own without waiting for it.
 func (r *Replica) settleIn() {
-	begin := (&entry{kind: kindBegin, seen: r.epoch.Start, epoch: r.epoch.Number, roster: r.epoch.Roster}).encode()
+	begin := (&entry{kind: kindBegin, seen: r.epoch.Start, epoch: r.epoch.Number, roster: r.epoch.Roster, branch: r.epoch.Branch}).encode()
 	for s := range r.epoch.Roster.All() {
 		r.inbox.parcels = append(r.inbox.parcels, parcel{epoch: r.epoch.Ballot, run: run{s, r.epoch.Start[s], [][]byte{begin}}})
 	}

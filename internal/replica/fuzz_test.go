@@ -73,14 +73,14 @@ func FuzzRecords(f *testing.F) {
 		ReadStatus(wire.NewReader(data))
 		roster.ReadRecord(wire.NewReader(data))
 		row := wire.NewReader(data)
-		_, _, _ = row.Vector(), readWindow(row, 0), readWriters(row)
+		_, _, _, _ = row.Vector(), readWindow(row, 0), readWriters(row), readForks(row)
 	})
 }
 
 // FuzzVersion checks that only the very string that was issued, for that document, is accepted.
 func FuzzVersion(f *testing.F) {
 	s := seal{secret: roster.Secret{1, 2}}
-	issued := s.version("contract", mesh.Vector{1, 300, 1 << 40})
+	issued := s.version("contract", version{mesh.Vector{1, 300, 1 << 40}, 1 << 31})
 	f.Add("contract", issued)
 	f.Add("contract2", issued)
 	f.Add("contract", issued[:8]+"\n"+issued[8:])

@@ -29,6 +29,7 @@ func (r *Replica) joinsQueue(e *entry) bool {
 }
 
 func (r *Replica) applyEdit(d *document, e *entry) {
+	d.editIn(r.state.branch)
 	d.writers.note(e.id, r.config.Tuning.MaxWriters)
 	payer, duplicate := r.settle(e.receipt)
 	// Each site may apply another's copy first, yet one of the racing copies was new: the one that pays.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,8 +17,11 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 	}
 	newest := d.text.Version()
 	after, at, since := mesh.Vector{}, newest, newest
-	if !r.parseInto(&after, d, read.After) || !r.parseInto(&at, d, read.At) || !r.parseInto(&since, d, read.Since) {
+	switch cmp.Or(r.parseInto(&after, d, read.After), r.parseInto(&at, d, read.At), r.parseInto(&since, d, read.Since)) {
+	case errForged:
 		return r.refuse(c, errForged)
+	case errGivenUp:
+		return r.refuseOnceFresh(c, errGivenUp)
 	}
 	switch {
 	case read.Fresh && !r.sureFor(c):
@@ -31,7 +35,7 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 	}
 	version := r.version(d)
 	if at != newest {
-		version = r.seal.version(d.name, at)
+		version = r.seal.version(d.name, d.forks.versionOf(at))
 	}
 	view := &View{At: at, Since: since}
 	if !read.Bare {
@@ -41,11 +45,19 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 }
 
 // parseInto leaves v as it is if there is no version.
-func (r *Replica) parseInto(v *mesh.Vector, d *document, version string) (ok bool) {
-	if version != "" {
-		*v, ok = r.seal.parse(d.name, version)
+func (r *Replica) parseInto(v *mesh.Vector, d *document, spelt string) *problem.Error {
+	if spelt == "" {
+		return nil
 	}
-	return ok || version == ""
+	named, ok := r.seal.parse(d.name, spelt)
+	switch {
+	case !ok:
+		return errForged
+	case r.astray(d, named):
+		return errGivenUp
+	}
+	*v = named.Vector
+	return nil
 }
 
 func (list *List) try(r *Replica, c *call) *problem.Error {

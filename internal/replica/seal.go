@@ -30,7 +30,7 @@ var versionEncoding = base64.RawURLEncoding.Strict()
 
 const (
 	signatureBytes = 8
-	versionBytes   = mesh.Sites*binary.MaxVarintLen64 + signatureBytes
+	versionBytes   = mesh.Sites*binary.MaxVarintLen64 + binary.MaxVarintLen32 + signatureBytes
 )
 
 func (s *seal) begin(use byte) *wire.Writer {
@@ -48,37 +48,39 @@ func (s *seal) lineage() uint64 {
 	return s.sum() | 1
 }
 
-func (s *seal) sign(doc string, v mesh.Vector) uint64 {
+func (s *seal) sign(doc string, v version) uint64 {
 	w := s.begin(sealsVersion)
 	w.Text(doc)
-	w.Vector(v)
+	w.Vector(v.Vector)
+	v.branch.Write(w)
 	return s.sum()
 }
 
 // version names a state of a document. It is signed because a vector that no
 // site ever held would corrupt the text's index.
-func (s *seal) version(doc string, v mesh.Vector) string {
+func (s *seal) version(doc string, v version) string {
 	return versionEncoding.EncodeToString(s.spell(v, s.sign(doc, v)))
 }
 
-func (s *seal) spell(v mesh.Vector, signature uint64) []byte {
+func (s *seal) spell(v version, signature uint64) []byte {
 	s.scratch = s.scratch[:0]
-	s.scratch.Vector(v)
+	s.scratch.Vector(v.Vector)
+	v.branch.Write(&s.scratch)
 	s.scratch.Fixed64(signature)
 	return s.scratch
 }
 
-func (s *seal) parse(doc, version string) (v mesh.Vector, ok bool) {
-	if len(version) > versionEncoding.EncodedLen(versionBytes) {
+func (s *seal) parse(doc, spelt string) (v version, ok bool) {
+	if len(spelt) > versionEncoding.EncodedLen(versionBytes) {
 		return v, false
 	}
 	var buffer [versionBytes]byte
-	n, err := versionEncoding.Decode(buffer[:], []byte(version))
+	n, err := versionEncoding.Decode(buffer[:], []byte(spelt))
 	r := wire.NewReader(buffer[:n])
-	v, signature := r.Vector(), r.Fixed64()
+	v, signature := version{r.Vector(), roster.ReadBranch(r)}, r.Fixed64()
 	// Base64 skips newlines and varints can be padded, but a version has one spelling, the shortest.
 	shortest := versionEncoding.EncodedLen(len(s.spell(v, signature)))
-	return v, err == nil && r.End() == nil && len(version) == shortest && signature == s.sign(doc, v)
+	return v, err == nil && r.End() == nil && len(spelt) == shortest && signature == s.sign(doc, v)
 }
 
 // key is the same for every copy of a request, wherever it was logged.

@@ -3,6 +3,7 @@ package replica
 import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -11,6 +12,7 @@ type state struct {
 	applied mesh.Vector
 	epoch   uint64 // the Number of the newest epoch begun
 	roster  mesh.Roster
+	branch  roster.Branch
 	seen    [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
 	account *pool.Account
 
@@ -25,15 +27,15 @@ func (r *Replica) blankState() state {
 
 // begin starts an epoch at the first of its begin entries, when the applied entries are exactly
 // its starting state. A site that joins writes nothing before it has applied that. The others may have drafts.
-func (s *state) begin(epoch uint64, roster mesh.Roster) {
-	if epoch <= s.epoch {
+func (s *state) begin(e *entry) {
+	if e.epoch <= s.epoch {
 		return
 	}
-	for site := range (roster &^ s.roster).All() {
+	for site := range (e.roster &^ s.roster).All() {
 		s.seen[site] = s.applied
 	}
-	s.epoch, s.roster = epoch, roster
-	s.account.Begin(epoch, roster)
+	s.epoch, s.roster, s.branch = e.epoch, e.roster, e.branch
+	s.account.Begin(e.epoch, e.roster)
 }
 
 // stable is the applied entries to which no entry still to come is concurrent.
@@ -56,6 +58,7 @@ func (s *state) write(w *wire.Writer) {
 	w.Vector(s.applied)
 	w.Uint(s.epoch)
 	w.Byte(byte(s.roster))
+	s.branch.Write(w)
 	w.Vector(s.filed)
 	for site := range mesh.Sites {
 		w.Vector(s.seen[site])
@@ -65,7 +68,7 @@ func (s *state) write(w *wire.Writer) {
 }
 
 func (s *state) read(r *wire.Reader) {
-	s.applied, s.epoch, s.roster, s.filed = r.Vector(), r.Uint(), r.Roster(), r.Vector()
+	s.applied, s.epoch, s.roster, s.branch, s.filed = r.Vector(), r.Uint(), r.Roster(), roster.ReadBranch(r), r.Vector()
 	for site := range mesh.Everyone.All() {
 		s.seen[site], s.receipts[site] = r.Vector(), readReceiptList(r, site)
 	}

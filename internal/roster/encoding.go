@@ -63,6 +63,10 @@ func (s Secret) write(w *wire.Writer) {
 
 func readSecret(r *wire.Reader) Secret { return Secret{r.Fixed64(), r.Fixed64()} }
 
+func (b Branch) Write(w *wire.Writer) { w.Uint(uint64(b)) }
+
+func ReadBranch(r *wire.Reader) Branch { return Branch(r.Below(1 << 32)) }
+
 func (m *Meeting) write(w *wire.Writer) {
 	m.Ballot.Write(w)
 	w.Byte(byte(m.Roster))
@@ -142,6 +146,7 @@ func (e *Epoch) Write(w *wire.Writer) {
 	e.Base.Write(w)
 	w.Vector(e.Start)
 	e.Secret.write(w)
+	e.Branch.Write(w)
 	e.Forced.Write(w)
 	w.Vector(e.ForcedStart)
 	w.Count(len(e.Voided))
@@ -154,7 +159,7 @@ func (e *Epoch) Write(w *wire.Writer) {
 func ReadEpoch(r *wire.Reader) Epoch {
 	e := Epoch{
 		Ballot: ReadBallot(r), Number: r.Uint(), Roster: r.Roster(), Base: ReadBallot(r), Start: r.Vector(),
-		Secret: readSecret(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
+		Secret: readSecret(r), Branch: ReadBranch(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
 	}
 	for range r.Count() {
 		e.Voided = append(e.Voided, Dot{r.Site(), r.Uint()})

@@ -22,11 +22,18 @@ type Epoch struct {
 	Start  mesh.Vector
 	Voided []Dot // entries of Base that lost a clash over an ID
 	Secret Secret
+	Branch Branch
 	// The last override may have cut committed entries. A disk from before it
 	// that holds more than ForcedStart belongs to a history that was given up.
 	Forced      Ballot
 	ForcedStart mesh.Vector
 }
+
+// Branch names a stretch of history. A new one begins wherever committed entries may have been lost:
+// at an override, and when two sites start afresh, since both their disks may be old copies.
+type Branch uint32
+
+func (m *Meeting) branches() bool { return m.Forced || m.Members(Ballot{}).Len() >= 2 }
 
 // Promise is one participant's account of its log, at the moment that it stopped witnessing.
 type Promise struct {
@@ -81,6 +88,9 @@ func (p *Promises) Next(base *Epoch) Epoch {
 	next.Base, next.Start = p.Start()
 	if base.Ballot.IsZero() {
 		next.Secret = m.Secret
+	}
+	if m.branches() {
+		next.Branch = Branch(m.digest())
 	}
 	if m.Forced {
 		next.Forced, next.ForcedStart = m.Ballot, next.Start

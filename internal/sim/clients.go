@@ -30,6 +30,7 @@ type reading struct {
 	version string
 	at      mesh.Vector
 	text    []rune
+	givenUp bool // it holds an edit that an operator gave up
 }
 
 // errand is a request in flight.

@@ -52,7 +52,8 @@ var commands = map[string]func(*story, command){
 	"skew":    func(s *story, c command) { s.site(c.words[0]).skew = c.duration("by", 0) },
 
 	"retire":   each(func(s *story, name string) { s.named(name).hosted[0].Retire() }),
-	"override": (*story).override,
+	"override": each(func(s *story, name string) { s.named(name).hosted[0].Override() }),
+	"give-up":  (*story).giveUp,
 	"learn":    each(func(s *story, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
 	"promote":  each(func(s *story, name string) { s.promote(s.named(name)) }),
 }
@@ -222,7 +223,9 @@ func (s *story) readText(c command) {
 		request.After = after.version
 	}
 	if c.options["at"] == "forged" {
-		request.At = s.newestAt(s.named(c.words[0])).version[:4] + strings.Repeat("A", 11)
+		genuine := s.newestAt(s.named(c.words[0])).version
+		signature := len(genuine) - 9
+		request.At = genuine[:signature] + "AAAAAAAA" + genuine[signature+8:]
 	}
 	answer := s.call(s.named(c.words[0]), storyDoc, &errand{request: request, forged: c.options["at"] == "forged"})
 	if answer.Err != nil {
@@ -275,21 +278,18 @@ func (s *story) mend(command) {
 	s.rules = slices.DeleteFunc(s.rules, func(r *rule) bool { return !r.holds })
 }
 
-// override tells the oracle too which edits the operator gives up.
-func (s *story) override(c command) {
+// giveUp tells the oracle that history goes back to what one site holds, and which edits that costs.
+func (s *story) giveUp(c command) {
 	h, d := s.named(c.words[0]).hosted[0], s.docs[storyDoc]
-	h.Override()
-	if c.options["giving-up"] == "" {
-		return
-	}
 	s.committed[h.shard], s.newest[h.shard] = h.status.Committed, h.status.Epoch
-	for _, letter := range c.options["giving-up"] {
+	for _, letter := range c.words[1] {
 		e := s.byRune[letter]
 		e.acked, e.shown = 0, false
 		d.acks = slices.DeleteFunc(d.acks, func(a ack) bool { return a.edit == e })
+		for _, r := range d.readings {
+			r.givenUp = r.givenUp || slices.Contains(r.text, letter)
+		}
 	}
-	clear(d.spellings) // their versions will be used again
-	clear(d.texts)
 	d.news = nil
 }
 

@@ -76,7 +76,7 @@ var mutants = []mutant{
 	one("draft-whole-quota", "pool/account.go", "today, day) / mesh.Sites", "today, day)"),
 	one("draft-on-any-base", "replica/draft.go", " && m.base == r.epoch.Base", ""),
 	one("draft-lands-on-any-base", "replica/draft.go", "if d.base != r.epoch.Base {", "if false {"),
-	one("draft-is-stable-at-once", "replica/state.go", "(roster &^ s.roster).All()", "roster.All()"),
+	one("draft-is-stable-at-once", "replica/state.go", "(e.roster &^ s.roster).All()", "e.roster.All()"),
 
 	// Staying fresh while entries are stuck.
 	one("second-unwitnessed", "replica/commit.go", "min(r.durable[s], r.votes[witness][s])", "r.durable[s]"),
@@ -109,6 +109,10 @@ var mutants = []mutant{
 	one("no-refund", "replica/receipt.go", "loser.pays = false; loser.op.IsCharge()", "loser.pays = false; false"),
 	one("ignore-seen", "replica/apply.go", "if !r.state.applied.Includes(e.seen) {", "if false {"),
 	one("debit-once-applied", "replica/write.go", "	r.state.account.Logged(e.op)\n	r.unseen = 0", "	r.unseen = 0"),
+	one("no-branch-at-override", "roster/epoch.go", "m.Forced || m.Members", "m.Members"),
+	one("no-branch-at-restart", "roster/epoch.go", " || m.Members(Ballot{}).Len() >= 2", ""),
+	one("any-branch", "replica/branch.go", "return v != d.forks.versionOf(v.Vector)", "return false"),
+	one("missed-branch-is-final", "replica/read.go", "r.refuseOnceFresh(c, errGivenUp)", "r.refuse(c, errGivenUp)"),
 	one("unsigned-versions", "replica/seal.go", " && signature == s.sign(doc, v)", ""),
 	one("404-while-stale", "replica/read.go", "r.refuseOnceFresh(c, errNoDocument)", "r.refuse(c, errNoDocument)"),
 	one("one-clock-opens-a-day", "pool/gate.go", "days[mesh.Sites-2]", "days[mesh.Sites-1]"),

@@ -153,7 +153,7 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		w.Reused++
 	case problem.VersionTooOld:
 		w.TooOld++
-		w.checkTooOld(e.request.Doc, e.base.at)
+		w.checkTooOld(e.request.Doc, e.base)
 	case problem.NoHeadroom:
 		if w.NoHeadroom++; w.setup.AllShards && w.now-sent.sent < probeEvery {
 			w.Emptied++ // refused at once, since all 192 accounts together have too little
@@ -175,13 +175,16 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 			w.failf("read of %s: %v", request.Doc, err)
 		}
 		if old := d.texts[request.At]; old != nil && err.Code == problem.VersionTooOld {
-			w.checkTooOld(request.Doc, old.at)
+			w.checkTooOld(request.Doc, old)
 		}
 		return
 	}
+	if old := d.texts[request.At]; old != nil && old.givenUp {
+		w.failf("dishonest: version %v of %s was given up, and is still read", old.at, request.Doc)
+	}
 	w.Reads++
 	view := answer.View
-	r := &reading{answer.Version, view.At, []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
+	r := &reading{version: answer.Version, at: view.At, text: []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
 	if view.Text.Horizon() != (mesh.Vector{}) {
 		w.Purged++
 	}

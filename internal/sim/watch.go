@@ -115,8 +115,11 @@ func (w *World) checkSpelling(doc string, r *reading) {
 }
 
 // checkTooOld is the window's promise, for a version that a site has just refused.
-func (w *World) checkTooOld(doc string, version mesh.Vector) {
-	d, tuning := w.docs[doc], &w.setup.Tuning
+func (w *World) checkTooOld(doc string, r *reading) {
+	if r.givenUp {
+		return
+	}
+	d, version, tuning := w.docs[doc], r.at, &w.setup.Tuning
 	var age time.Duration
 	if i := slices.IndexFunc(d.news, func(n news) bool { return !version.Includes(n.edits) }); i >= 0 {
 		age = w.now - d.news[i].at
