@@ -28,3 +28,22 @@ destroys both in one entry. So the change is atomic, counts only once committed,
 Two administrators who raise 100 to 150 and to 170 must not make 220. So one log at a time, the *steward's* in shard 0, may change the limit, and that right is passed as a hold is. Changes thus have one order, and the last wins.
 
 **The price.** Later days' tokens that are in flight at midnight belong to nobody for the day that then begins. That day can be spent only to below its limit, never above. They move only for a second or so around a change of the limit, unless the taker's shard is down.
+
+## A sum of shards seen at different moments
+
+[The release's check](release-check.md) found `spent` plus `held` over the limit in `GET /v1/pool`, and `f054365` capped `held` in stale answers. That was too little.
+With one node of a group 300 ms behind, and so not stale, a test got 500,000 spent and 1,000,000 held of 1,000,000. After a raise it got **1,500,000 spent of 1,000,000**, which no cap on `held` mends.
+
+**The cause.** The answer adds 64 shards, each as it is when asked. One may show tokens taken and used while another does not yet show what freed them: a release, a raise, or the refund of a copy that raced across midnight.
+In a model with one shard held back, the excess is never more than the takes seen less the gives seen. A lowered limit tears `held` in the same way. Within one day a refund never lowers `spent`, so it tears nothing.
+
+| option | why not |
+| --- | --- |
+| Cut each shard's holds by the gives that it has not seen | Unsound. It may have passed on tokens that it has not seen itself take, and a hold that is still open would vanish from the answer. |
+| Cut the sum by the takes less the gives | While no quota is negative, that allows just what a plain cap does. It needs counters for past days, which are not kept. |
+| Always cap | After a raise it hides open holds and leaves `spent` over the limit. It would also hide a real excess from every check. |
+| Wait until every take has its give | Tokens move all the time, so under load that might be never. |
+| **Sum again while the sum is over** | Chosen. A take follows a committed give, so a shard that is not stale has the missing entries within a second. |
+
+So an answer that is not marked stale is never altered. A stale shard may not catch up, and a cut-off site must still answer: only then is `held` bounded by what is left, which is all that can still be held under that limit.
+If the charges alone are over, the site cannot know the limit, and says 503 `behind`. A real overspend would show as that error, for good, at every site.

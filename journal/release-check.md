@@ -94,7 +94,7 @@ The judge skips time limits here, so the times in findings 7 and 8 were read fro
 | | kind | finding | seen on | afterwards |
 | --- | --- | --- | --- | --- |
 | 1 | **wrong** | Five edits waited at a paused site while their copies were charged elsewhere. It then acknowledged them as no duplicates, with no `tokens` and the wrong `day`. Text and ledger were right. | ceab2fd, seed 15, before the soaks | fixed in 2c68f83; that seed is clean, and it was not seen again |
-| 2 | **wrong** | Three answers to `GET /v1/pool`, all marked stale, had `spent` plus `held` over the limit, by 39 to 107 tokens. Each came from a lagging node of a group, whose `held` was old. No ledger was over. | 051e6ba, seed 730215946, round 5; a82284e, seed 513946270, round 1 | f054365 caps `held` in a stale answer, and the second seed is clean on it. The first was repeated only with slow disks. The cap does not cover an answer that lags by under a second; none such was seen over |
+| 2 | **wrong** | Three answers to `GET /v1/pool`, all marked stale, had `spent` plus `held` over the limit, by 39 to 107 tokens. Each came from a lagging node of a group, whose `held` was old. No ledger was over. | 051e6ba, seed 730215946, round 5; a82284e, seed 513946270, round 1 | f054365 caps `held` in a stale answer, and the second seed is clean on it. The first was repeated only with slow disks. That cap missed lags under a second, and raises of the limit: [since fixed](pool-holds-and-limit.md#a-sum-of-shards-seen-at-different-moments) |
 | 3 | late | A site came back from a pause while another was flapping, or had lost its disks. It was stale for 3.3 to 5 s more, and once so was its partner. Node groups; 7 to 8% idle. | fbef5da, seed 224858599, round 1; 051e6ba, seeds 806451923, round 2, and 471445578, round 7 | **open** |
 | 4 | late | One small document was stale by 3.4 s at a healthy site, while a node at another site had a slow disk (26% idle). | a82284e, seed 513946270, round 1 | **open** |
 | 5 | late | A healthy site was stale by 1.0 to 1.5 s, for a moment, during or just after a fault at another. Only in node groups. | seeds 982211951, 471445578, 730215946, 806451923 | **open** |

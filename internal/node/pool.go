@@ -64,7 +64,13 @@ type poolRequest struct {
 	pool.Request
 }
 
-var errNoDay = problem.New(problem.Recovering, "this node has not yet compared clocks with another site, so it does not know the day: ask again shortly, at any site")
+// sumAgainAfter is the pause between two sums of the shards, when the first was torn.
+const sumAgainAfter = 25 * time.Millisecond
+
+var (
+	errNoDay = problem.New(problem.Recovering, "this node has not yet compared clocks with another site, so it does not know the day: ask again shortly, at any site")
+	errTorn  = problem.New(problem.Behind, "this site has charges from after a raise of the limit, or a refund, that it does not have yet: ask again shortly, or at another site")
+)
 
 // Period is the length of a pool day.
 func (n *Node) Period() time.Duration { return n.config.Cluster.PoolPeriod }
@@ -86,7 +92,44 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	if err != nil {
 		return Pool{}, err
 	}
-	var sum totals
+	sum, err := untorn(ctx, func() (totals, error) { return n.sumDay(ctx, day) })
+	if err != nil {
+		return Pool{}, err
+	}
+	bySite := map[string]int64{}
+	for site, spent := range sum.BySite {
+		bySite[n.sites[site]] = spent
+	}
+	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale}, nil
+}
+
+// untorn sums until no token is counted twice. What a torn sum lacks is already committed, so a shard
+// that is not stale has it soon. One that is stale may not: its holds are then bounded by what is left,
+// but nothing here can say which charge was refunded, or what the limit has become.
+func untorn(ctx context.Context, sumOnce func() (totals, error)) (totals, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*StaleAfter)
+	defer cancel()
+	for {
+		sum, err := sumOnce()
+		if err != nil || !sum.Torn() {
+			return sum, err
+		}
+		if !sum.Stale {
+			select {
+			case <-time.After(sumAgainAfter):
+				continue
+			case <-ctx.Done():
+			}
+		}
+		if sum.Spent > sum.Limit {
+			return totals{}, errTorn
+		}
+		return totals{sum.Bounded(), true}, nil
+	}
+}
+
+// sumDay adds up this site's shards, each as it is when asked.
+func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, err error) {
 	for _, p := range everywhere(ctx, n, methodTotals, func(shards placement.Set) dayOf { return dayOf{shards, day} }) {
 		if sum.add(p.answer); p.err == nil {
 			continue
@@ -94,7 +137,7 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 		// What the missing shards last reported is still true, if old.
 		reported, complete := n.board.Totals(day)
 		if !complete || !n.Ready() {
-			return Pool{}, p.err
+			return totals{}, p.err
 		}
 		sum = totals{reported, true}
 		break
@@ -102,19 +145,7 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	if day < n.clock().Today {
 		sum.Held = 0 // Holds lapse when their day ends.
 	}
-	bySite := map[string]int64{}
-	for site, spent := range sum.BySite {
-		bySite[n.sites[site]] = spent
-	}
-	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.held(), bySite, sum.Stale}, nil
-}
-
-// held allows for a lagging shard, which may still count a hold whose tokens another has since spent.
-func (t *totals) held() int64 {
-	if t.Stale {
-		return min(t.Held, max(0, t.Limit-t.Spent))
-	}
-	return t.Held
+	return sum, nil
 }
 
 func (n *Node) totalsHere(ctx context.Context, q dayOf) (sum totals, err error) {

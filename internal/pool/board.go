@@ -85,9 +85,7 @@ func (b *Board) Totals(day Day) (t Totals, complete bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t, complete = b.totals(day)
-	// Shards are heard at different moments: a charge may be seen before the release that paid for it.
-	t.Held = min(t.Held, max(t.Limit-t.Spent, 0))
-	return t, complete
+	return t.Bounded(), complete
 }
 
 func (b *Board) totals(day Day) (t Totals, complete bool) {

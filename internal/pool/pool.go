@@ -82,6 +82,16 @@ func (t *Totals) Add(u Totals) {
 	}
 }
 
+// Torn reports whether a sum counts some tokens twice. Shards are seen at different moments, and one
+// may show tokens taken and used while another does not yet show the release, refund or raise that freed them.
+func (t Totals) Torn() bool { return t.Held > t.Limit-t.Spent }
+
+// Bounded leaves out as much of a torn sum's holds as must have been closed for its charges to be paid.
+func (t Totals) Bounded() Totals {
+	t.Held = min(t.Held, max(t.Limit-t.Spent, 0))
+	return t
+}
+
 // share is the i-th of n parts of total, which differ by at most one.
 func share(total int64, i, n int) int64 {
 	part := total / int64(n)
