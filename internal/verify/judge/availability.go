@@ -17,8 +17,10 @@ const (
 )
 
 // during returns the faults that were in effect, or barely over, at any time in the span.
-func (t *trial) during(from, to record.Time) (faults []*record.Fault) {
-	for _, f := range t.faults {
+func (t *trial) during(from, to record.Time) []*record.Fault { return inEffect(t.faults, from, to) }
+
+func inEffect(all []*record.Fault, from, to record.Time) (faults []*record.Fault) {
+	for _, f := range all {
 		if f.From <= to && from <= f.Over+grace {
 			faults = append(faults, f)
 		}
@@ -48,23 +50,12 @@ func (t *trial) recovered(at record.Time) record.Time {
 // healthy says that promise 6 binds a site throughout the span: at most one other site is in trouble, or else one link.
 func (t *trial) healthy(site string, from, to record.Time) bool {
 	excused, links := map[string]bool{}, 0
-	excuse := func(f *record.Fault) {
+	for _, f := range append(t.during(from, to), inEffect(t.retirements, from, to)...) {
 		for _, s := range f.Sites {
 			excused[s] = true
 		}
-	}
-	for _, f := range t.during(from, to) {
-		excuse(f)
 		if f.Link {
 			links++
-		}
-		// A node that is told to stop retires a site that is away, and while it is down writes may wait.
-		if f.Kind == "stop" {
-			for _, away := range t.during(f.From, f.From) {
-				if away.Over+time.Second > f.From {
-					excuse(away)
-				}
-			}
 		}
 	}
 	return !excused[site] && len(excused)+links <= 1
@@ -84,6 +75,7 @@ func (t *trial) checkAvailability() {
 		t.checkFault(f)
 	}
 	t.checkAnswerTimes()
+	t.retirements = retirements(t.faults)
 	t.checkProgress()
 }
 

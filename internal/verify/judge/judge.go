@@ -35,6 +35,8 @@ type trial struct {
 	closing *record.Closing
 	skipped int64
 	tally   tally
+
+	retirements []*record.Fault
 }
 
 // Judge judges the one round that is recorded in and under dirs. An error means that the record cannot be judged.

@@ -227,6 +227,8 @@ type Fault struct {
 	// Isolated sites could reach no other from Held until To.
 	Isolated []string `json:",omitempty"`
 	Held     Time     `json:",omitempty"`
+	// Exited is when the last node that was told to stop had done so.
+	Exited Time `json:",omitempty"`
 	// Ready is how long restarted nodes took to say that they were ready.
 	Ready Time `json:",omitempty"`
 	// Failure says how the nodes failed to recover.

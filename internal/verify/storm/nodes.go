@@ -35,7 +35,11 @@ func (m *Maker) kill(nodes lab.Group) *fault {
 
 func (m *Maker) stop(nodes lab.Group) *fault {
 	f := m.onNodes("stop", nodes)
-	f.do = func(ctx context.Context, f *fault) error { return errors.Join(nodes.Stop(), f.wait(ctx)) }
+	f.do = func(ctx context.Context, f *fault) error {
+		err := nodes.Stop()
+		f.Exited = m.Now()
+		return errors.Join(err, f.wait(ctx))
+	}
 	return f
 }
 
