@@ -109,6 +109,11 @@ func TestDoctoredRecords(t *testing.T) {
 			}
 			return add(record.Event{Fault: &record.Fault{To: time.Hour, Over: time.Hour, Isolated: []string{"a"}}})(e)
 		},
+		"stranded": change(func(e *record.Event) {
+			if e.Header != nil {
+				e.Header.Limit *= 2
+			}
+		}),
 		"no-status": change(func(e *record.Event) {
 			if e.Watch != nil && e.Watch.Kind == "status" {
 				e.Watch.At += 4 * time.Second
@@ -124,6 +129,11 @@ func TestDoctoredRecords(t *testing.T) {
 			mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return alter(e) })), rule)
 		})
 	}
+
+	t.Run("an answer about the pool is held to its own limit", func(t *testing.T) {
+		over := add(record.Event{Pool: &record.Pool{Call: record.Call{Status: 200}, Totals: record.Totals{Limit: 10, Spent: 6, Held: 5}}})
+		mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return over(e) })), "over-limit")
+	})
 
 	t.Run("only a lost site excuses two contents under one ID", func(t *testing.T) {
 		for kind, convicted := range map[string]bool{"drain": true, "kill": false} {

@@ -31,6 +31,7 @@ type modelDoc struct {
 	chars   []modelChar
 	history []modelEdit // Version n is the text after n edits.
 	known   map[string]record.Request
+	named   map[string]int
 	shown   map[string]int // The newest version that each site acknowledged or showed.
 }
 
@@ -138,11 +139,9 @@ type refusal struct {
 // planted says whether to commit the named bug. It never touches the founding edit, so that the check can start.
 func (m *model) planted(bug string, d *modelDoc) bool { return m.bug == bug && len(d.history) > 0 }
 
-func (m *model) edit(site string, d *modelDoc, r *http.Request) any {
-	var e record.Request
-	err := json.NewDecoder(r.Body).Decode(&e)
+func (m *model) edit(site string, d *modelDoc, e record.Request) any {
 	base, ok := d.parse(e.Base)
-	if err != nil || !ok || e.Tokens < 0 || !slices.IsSortedFunc(e.Patches, func(a, b record.Patch) int { return a.At - b.At }) {
+	if !ok || e.Tokens < 0 || !slices.IsSortedFunc(e.Patches, func(a, b record.Patch) int { return a.At - b.At }) {
 		return refusal{400, "bad_request"}
 	}
 	ack := func(duplicate bool) any {
@@ -319,11 +318,16 @@ func (m *model) site(site string) http.Handler {
 		})
 	}
 	handle("PUT /v1/docs/{doc}", func(_ *modelDoc, r *http.Request) any {
-		m.docs[r.PathValue("doc")] = &modelDoc{name: r.PathValue("doc"), known: map[string]record.Request{}, shown: map[string]int{}}
+		m.docs[r.PathValue("doc")] = &modelDoc{name: r.PathValue("doc"), known: map[string]record.Request{}, named: map[string]int{}, shown: map[string]int{}}
 		return nil
 	})
 	handle("GET /v1/docs/{doc}", func(d *modelDoc, r *http.Request) any { return m.read(site, d, r) })
-	handle("POST /v1/docs/{doc}/edits", func(d *modelDoc, r *http.Request) any { return m.edit(site, d, r) })
+	handle("POST /v1/docs/{doc}/edits", func(d *modelDoc, r *http.Request) any { return m.edit(site, d, decode[record.Request](r)) })
+	handle("POST /v1/docs/{doc}/replace", func(d *modelDoc, r *http.Request) any { return m.replace(site, d, r) })
+	handle("GET /v1/docs/{doc}/search", func(d *modelDoc, r *http.Request) any { return m.search(site, d, r) })
+	handle("PUT /v1/docs/{doc}/versions/{name}", m.name)
+	handle("GET /v1/docs/{doc}/versions/{name}", func(d *modelDoc, r *http.Request) any { return m.named(site, d, r) })
+	handle("GET /v1/docs", func(*modelDoc, *http.Request) any { return m.list(site) })
 	handle("POST /v1/docs/{doc}/reservations", func(*modelDoc, *http.Request) any { return refusal{503, "overloaded"} })
 	handle("GET /v1/pool", func(_ *modelDoc, r *http.Request) any {
 		if day := r.URL.Query().Get("day"); day != "" && day != modelDay {

@@ -141,6 +141,33 @@ func TestPlantedBugsInLargeEdits(t *testing.T) {
 	}
 }
 
+func TestPlantedBugsInTheAgentsTools(t *testing.T) {
+	t.Parallel()
+	for bug, rule := range map[string]string{
+		"":                                 "",
+		"leaves the quotation's last word": "lost-edit",
+		"searches one word further on":     "wrong-answer",
+		"forgets a site's names":           "lost-name",
+		"names the version before":         "lost-name",
+		"lists too few":                    "lost-document",
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			load := modelLoad(t, bug)
+			load.Tools, load.Duration = true, 2*load.Duration
+			driver, err := drive.New(load)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if verdict := oneRound(t, driver, time.Minute); bug == "" {
+				mustBeRight(t, verdict)
+			} else {
+				mustFind(t, verdict, rule)
+			}
+		})
+	}
+}
+
 func TestSoundModelPassesRoundAfterRound(t *testing.T) {
 	t.Parallel()
 	driver := modelDriver(t, "")

@@ -124,6 +124,7 @@ func (c *client) readOld(ctx context.Context) {
 }
 
 func (c *client) record(ctx context.Context, read *record.Read) {
+	c.maybeSearch(read)
 	node, release := c.take(c.node, reading)
 	c.read(ctx, node, read)
 	release()
@@ -167,6 +168,7 @@ func (c *client) think(ctx context.Context) {
 func (c *client) sendSound(ctx context.Context, b *base) {
 	c.think(ctx)
 	e := c.compose(b, c.newID())
+	c.maybeQuote(e, b)
 	if c.agent && c.chance(0.03) {
 		e.Reservation = c.reserve(ctx, e.Tokens+c.random.Int64N(300)-30)
 	}

@@ -38,6 +38,10 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 	settledBy := r.Now() + settling
 	step("sending old edits again", r.echo(ctx))
 	step("finding the new documents", r.findCreated(ctx))
+	if r.Tools {
+		step("listing the documents", r.list(ctx))
+		step("reading the named versions", r.findNamed(ctx))
+	}
 	step("reading the final texts", r.eachDoc(func(doc *document) error { return r.readFinal(ctx, doc) }))
 	days, err := r.daysToRead(ctx)
 	step("reading the pool", err)

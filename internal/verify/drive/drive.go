@@ -41,7 +41,8 @@ type Config struct {
 	Duration time.Duration
 	Clients  int // The most edits under way at once; without limit if zero.
 	Watchers int
-	Pasters  int // Clients that each make a very large edit every few seconds.
+	Pasters  int  // Clients that each make a very large edit every few seconds.
+	Tools    bool // Some clients search, replace by quotation, name versions and list the documents.
 
 	Limit        int64
 	Period       time.Duration
@@ -122,6 +123,7 @@ type Round struct {
 
 	skipped  atomic.Int64
 	created  []string
+	named    []*record.Naming
 	firstDay time.Time
 	mu       sync.Mutex
 	days     map[string]bool // That acknowledgements named.
@@ -178,6 +180,9 @@ func (r *Round) Load(ctx context.Context) error {
 	}
 	wg.Go(func() { r.pollPool(ctx, running) })
 	wg.Go(func() { r.createDocs(ctx, running) })
+	if r.Tools && len(r.docs) > 1 {
+		wg.Go(func() { r.nameVersions(ctx, running) })
+	}
 	if r.LimitChanges && r.Recorder == 0 {
 		wg.Go(func() { r.changeLimits(ctx, running) })
 	}
@@ -224,6 +229,7 @@ const (
 	closingStream
 	watcherStream
 	pasterStream = 1 << 33
+	namerStream  = 1 << 34
 )
 
 // sleep returns false if ctx ended first.

@@ -151,12 +151,20 @@ func (r *Round) read(ctx context.Context, node int, read *record.Read) {
 	case read.At != "":
 		query.Set("at", read.At)
 	}
+	if read.Search {
+		r.search(ctx, node, read, query)
+		return
+	}
 	read.Call = r.call(ctx, node, http.MethodGet, "/v1/docs/"+read.Doc+"?"+query.Encode(), nil, &read.Answer)
 }
 
 // post sends an edit once, to the given node.
 func (r *Round) post(ctx context.Context, node int, doc string, request record.Request) (a record.Attempt) {
-	a.Call = r.call(ctx, node, http.MethodPost, "/v1/docs/"+doc+"/edits", request, &a.Ack)
+	path, body := "/edits", any(request)
+	if request.Quote != nil {
+		path, body = "/replace", replacement{request.ID, request.Base, request.Tokens, request.Reservation, request.Quote}
+	}
+	a.Call = r.call(ctx, node, http.MethodPost, "/v1/docs/"+doc+path, body, &a.Ack)
 	return a
 }
 

@@ -18,7 +18,7 @@ const (
 var codes = map[int][]string{
 	400: {"bad_request"},
 	404: {"no_such_document"},
-	409: {"id_reused", "limit_too_low"},
+	409: {"id_reused", "limit_too_low", "name_taken"},
 	410: {"version_too_old"},
 	422: {"out_of_range"},
 	429: {"no_headroom"},
@@ -26,7 +26,7 @@ var codes = map[int][]string{
 }
 
 // refusals are the 4xx that each kind of sound request may get. A watcher's versions may be of any age, so at=V may get 410.
-var refusals = map[string][]int{"edit": {400, 409, 410, 422, 429}, "read at": {410}, "reserve": {429}, "limit": {409}}
+var refusals = map[string][]int{"edit": {400, 409, 410, 422, 429}, "read at": {410}, "reserve": {429}, "limit": {409}, "name": {409}}
 
 // checkAnswers checks the status and the fields of every answer.
 func (t *trial) checkAnswers() {
@@ -69,7 +69,7 @@ func (t *trial) wrongAnswer(e *edit, a record.Attempt) string {
 		return "the acknowledgement has the wrong tokens or no day"
 	case !a.Refused() || a.Code == e.Flaw:
 		return ""
-	case a.Status == http.StatusConflict && e.Rival:
+	case a.Code == "id_reused" && e.Rival:
 		return ""
 	case e.knownAt(a):
 		return "refused by a node that had acknowledged it"

@@ -34,6 +34,7 @@ type trial struct {
 	ledgers []*record.Ledger
 	closing *record.Closing
 	skipped int64
+	names   names
 	tally   tally
 
 	retirements []*record.Fault
@@ -50,6 +51,7 @@ func Judge(dirs ...string) (*Verdict, error) {
 		return nil, err
 	}
 	t.checkAnswers()
+	t.checkNames()
 	if err := t.checkTexts(files); err != nil {
 		return nil, err
 	}

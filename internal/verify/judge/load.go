@@ -33,6 +33,9 @@ func load(files []record.File) (*trial, error) {
 		err := f.Each(func(event record.Event) {
 			switch {
 			case t.headers[f.Recorder] == nil && event.Header == nil: // Nothing before the header can be understood.
+			case event.Read != nil && event.Read.Name != "":
+				t.calls = append(t.calls, call{event.Read.Call, f.Recorder, "read named"})
+				t.names.reads, reads = append(t.names.reads, event.Read), append(reads, unparsed{event.Read, f.Recorder})
 			case event.Read != nil:
 				what := "read"
 				if event.Read.At != "" {
@@ -95,13 +98,19 @@ func (t *trial) take(event record.Event, recorder int) {
 			t.report(tornText, 0, "opening text of %s: %v", event.Opening.Doc, err)
 		}
 		t.docs[event.Opening.Doc] = newDocument(event.Opening.Doc, words)
+		t.names.opened = append(t.names.opened, event.Opening.Doc)
 	case event.Edit != nil:
 		t.edits = append(t.edits, t.newEdit(event.Edit, recorder))
 	case event.Create != nil:
 		t.calls = append(t.calls, call{event.Create.Call, recorder, "create"})
 		if event.Create.OK() {
-			t.tally.created.Add(1)
+			t.names.created = append(t.names.created, event.Create.Doc)
 		}
+	case event.Naming != nil:
+		t.names.namings = append(t.names.namings, event.Naming)
+		t.calls = append(t.calls, call{event.Naming.Call, recorder, "name"})
+	case event.Listing != nil:
+		t.names.listings = append(t.names.listings, event.Listing)
 	case event.Pool != nil:
 		t.pools = append(t.pools, event.Pool)
 		t.calls = append(t.calls, call{event.Pool.Call, recorder, "pool"})

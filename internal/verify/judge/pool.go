@@ -111,7 +111,7 @@ func (t *trial) checkCharge(d *day, row record.Charge) {
 func (t *trial) checkPool(all days) {
 	header := t.headers[0]
 	for _, p := range t.pools {
-		if p.OK() && (p.Spent+p.Held > header.Limit || p.Totals.Limit > header.Limit) {
+		if p.OK() && (p.Spent+p.Held > p.Totals.Limit || p.Totals.Limit > header.Limit) {
 			t.report(overLimit, p.Done, "the pool read %+v, and the limit was never over %d", p.Totals, header.Limit)
 		}
 	}

@@ -55,12 +55,18 @@ func (r *read) String() string {
 	case r.At != "":
 		kind = "at=" + r.At
 	}
+	if r.Search {
+		kind += ", by search"
+	}
 	return fmt.Sprintf("read of %s [%d:%d] (%s) at %s, %.3f-%.3fs, version %s, staleness %d ms",
 		r.Doc, r.From, r.To, kind, r.node.Name, r.Sent.Seconds(), r.Done.Seconds(), r.Answer.Version, r.Answer.StalenessMS)
 }
 
 func (t *trial) checkRead(r *read, views views) {
 	t.tally.reads.Add(1)
+	if r.Search {
+		t.tally.searches.Add(1)
+	}
 	t.checkEnvelope(r)
 	if !r.whole() {
 		t.checkRange(r)

@@ -47,7 +47,8 @@ const (
 var (
 	lostEdit     = rule(durable, "lost-edit", "Every acknowledged insert and delete is in the final text.")
 	lostText     = rule(durable, "lost-text", "No word goes missing unless an edit deleted it.")
-	lostDocument = rule(durable, "lost-document", "No site says 404 for a document whose creation was acknowledged.")
+	lostDocument = rule(durable, "lost-document", "No site says 404 for a document whose creation was acknowledged, nor fails to list it.")
+	lostName     = rule(durable, "lost-name", "A name that was acknowledged gives its version at every site.")
 	ackAlone     = rule(durable, "ack-alone", "A site that is cut off from both others acknowledges nothing.")
 
 	diverged     = rule(convergent, "diverged", "All nodes end with one text and one version.")

@@ -52,9 +52,9 @@ type Day struct {
 
 // tally counts the checks that are made in parallel.
 type tally struct {
-	reads, wholeReads, rangesMatched, ackVersions   atomic.Int64
-	watchedEdits, watchedVersions, statuses         atomic.Int64
-	created, bothKept, limitChanges, internalErrors atomic.Int64
+	reads, wholeReads, rangesMatched, ackVersions    atomic.Int64
+	watchedEdits, watchedVersions, statuses          atomic.Int64
+	searches, bothKept, limitChanges, internalErrors atomic.Int64
 }
 
 // Wrong returns the findings that no slow machine could explain.
@@ -128,10 +128,13 @@ func (t *trial) counts() []Count {
 		{"very large edits acknowledged", edits(func(e *edit) bool { return e.Bulk > 0 && e.ack != nil })},
 		{"edits of over 10 MB acknowledged", edits(func(e *edit) bool { return e.ack != nil && e.Bulk*record.Width > 10e6 })},
 		{"rivals both kept", t.tally.bothKept.Load()},
+		{"edits by quotation acknowledged", edits(func(e *edit) bool { return e.ack != nil && e.Quote != nil })},
 		{"edits that settled a hold", edits(func(e *edit) bool { return e.ack != nil && e.Reservation != "" })},
 		{"edits skipped for want of a read", t.skipped},
 		{"retries after convergence", int64(len(t.echoes))},
-		{"documents created under load", t.tally.created.Load()},
+		{"documents created under load", int64(len(t.names.created))},
+		{"reads of a named version", int64(len(t.names.reads))},
+		{"searches", t.tally.searches.Load()},
 		{"reads", t.tally.reads.Load()},
 		{"reads of a whole text", t.tally.wholeReads.Load()},
 		{"ranges matched to a whole text", t.tally.rangesMatched.Load()},

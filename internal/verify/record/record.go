@@ -23,6 +23,8 @@ type Event struct {
 	Header  *Header   `json:"header,omitempty"`
 	Opening *Opening  `json:"opening,omitempty"`
 	Create  *Creation `json:"create,omitempty"`
+	Naming  *Naming   `json:"naming,omitempty"`
+	Listing *Listing  `json:"listing,omitempty"`
 	Edit    *Edit     `json:"edit,omitempty"`
 	Read    *Read     `json:"read,omitempty"`
 	Watch   *Watch    `json:"watch,omitempty"`
@@ -85,6 +87,20 @@ type Creation struct {
 	Doc string
 }
 
+// Naming is one attempt to name a version.
+type Naming struct {
+	Call
+	Doc, Name, Version string
+	// Rival says that another version was sent for the same name.
+	Rival bool `json:",omitempty"`
+}
+
+// Listing is every page of one node's list of documents, after the sites have converged.
+type Listing struct {
+	Node int
+	Docs []string
+}
+
 // Patch is a patch as the API has it.
 type Patch struct {
 	At     int    `json:"at"`
@@ -99,6 +115,16 @@ type Request struct {
 	Tokens      int64   `json:"tokens,omitempty"`
 	Patches     []Patch `json:"patches"`
 	Reservation string  `json:"reservation,omitempty"`
+	// Quote, if set, is sent in place of the one patch, whose deleted text it finds.
+	Quote *Quote `json:"quote,omitempty"`
+}
+
+// Quote is a replacement by quotation, as the API has it.
+type Quote struct {
+	Old  string `json:"old"`
+	New  string `json:"new"`
+	From int    `json:"from,omitempty"`
+	To   int    `json:"to,omitempty"`
 }
 
 // Ack is an acknowledgement as the API has it.
@@ -155,6 +181,10 @@ type Read struct {
 	After    string `json:",omitempty"`
 	At       string `json:",omitempty"`
 	Fresh    bool   `json:",omitempty"`
+	// Search says that the range was read as the context of a match.
+	Search bool `json:",omitempty"`
+	// Name says that this named version was read. At is then the version that came back.
+	Name string `json:",omitempty"`
 	// Needs is an edit that After or At is known to include.
 	Needs  Serial `json:",omitempty"`
 	Answer Text
