@@ -100,20 +100,27 @@ func watch(t *testing.T, n *lab.Node, query string) func() (string, answer) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { response.Body.Close() })
+	next := events(response)
+	return func() (string, answer) {
+		event, a, err := next()
+		must(t, err)
+		return event, a
+	}
+}
+
+// events is watch for a stream that is already open, and may be used from any goroutine.
+func events(response *http.Response) func() (string, answer, error) {
 	lines := bufio.NewScanner(response.Body)
-	return func() (event string, a answer) {
+	return func() (event string, a answer, err error) {
 		for lines.Scan() {
 			switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
 			case "event":
 				event = value
 			case "data":
-				if err := json.Unmarshal([]byte(value), &a); err != nil {
-					t.Fatal(err)
-				}
-				return event, a
+				err := json.Unmarshal([]byte(value), &a)
+				return event, a, err
 			}
 		}
-		t.Fatalf("the stream ended: %s, %v", response.Status, lines.Err())
-		return "", a
+		return "", a, fmt.Errorf("the stream ended: %s, %v", response.Status, lines.Err())
 	}
 }
