@@ -134,10 +134,11 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
+	listener = api.Limit(eager.Listen(listener))
 	if config == nil {
-		return server.Serve(eager.Listen(listener))
+		return server.Serve(listener)
 	}
-	listener, server.TLSConfig = api.TakeTurns(api.Limit(eager.Listen(listener)), config)
+	listener, server.TLSConfig = api.TakeTurns(listener, config)
 	return server.ServeTLS(listener, "", "")
 }
 

@@ -6,13 +6,10 @@ import (
 	"context"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/express"
@@ -87,7 +84,8 @@ type server struct {
 	agents  *agentTotals
 	copies  *copies
 	cursors *rooms
-	huge    spacing
+	huge    *spacing
+	shed    *spacing
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -103,6 +101,8 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		bodies:  newBudget(bodyBudget),
 		agents:  &agentTotals{},
 		copies:  newCopies(),
+		huge:    newHugeSpacing(),
+		shed:    newShedSpacing(),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
 	s.members = &recent[[]member]{find: s.findMembers}
@@ -136,22 +136,10 @@ func Server(handler http.Handler) *express.Server {
 		ErrorLog:          log.New(newSparingLog(), "", 0),
 	}
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
-		strangers := &lobby{size: min(lobbyPlaces, fileLimit()/4)}
+		strangers := &lobby{size: min(lobbyPlaces, fileLimit()/4), grace: lobbyGrace}
 		plain.ConnContext, plain.Handler = strangers.arrive, strangers.serve(s, s.isGenuine)
 	}
 	return express.New(plain, isEdit)
-}
-
-const (
-	manyFiles = 1 << 20
-	// ownFiles is enough for a node's disk and its peer port.
-	ownFiles = 4096
-)
-
-// Limit keeps clients' connections from taking the file descriptors that a node needs for itself.
-func Limit(listener net.Listener) net.Listener {
-	files := fileLimit()
-	return netutil.LimitListener(listener, max(files/2, files-ownFiles))
 }
 
 func isEdit(path string) bool {

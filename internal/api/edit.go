@@ -58,6 +58,9 @@ func (s *server) edit(c *call) error {
 	edit.Patches = request.Patches
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {
+		if hasCode(err, problem.Overloaded) {
+			s.shed.wait()
+		}
 		return err
 	}
 	return c.acknowledge(edit.ID, ack)

@@ -19,13 +19,19 @@ const (
 	lobbyPlaces = 8192
 	// placesEach is above the files of a page, which a browser asks for all at once.
 	placesEach = 64
+	// lobbyGrace is time for a handshake and a first request, from a busy client behind a full lobby.
+	lobbyGrace = 2 * time.Second
 )
 
 // lobby bounds what strangers can make a secure node hold. Until a connection shows a credential,
 // it takes a place, and so does each of its open requests. When the places run out the connection
 // that has waited longest is closed, so strangers cannot keep out a client, which is quick.
+//
+// It has its grace first, and new connections wait in the kernel. Otherwise a large enough crowd
+// of clients would push each other out in mid-handshake, and dial again, and none would get in.
 type lobby struct {
 	size   int
+	grace  time.Duration
 	mu     sync.Mutex
 	places list.List // of *guest
 }
@@ -33,6 +39,7 @@ type lobby struct {
 // guest is a connection.
 type guest struct {
 	conn  net.Conn
+	came  time.Time
 	place *list.Element
 	known atomic.Bool
 	open  atomic.Int32
@@ -45,9 +52,19 @@ func (l *lobby) arrive(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn() // A place outlives its connection, and should not keep its buffers.
 	}
-	g := &guest{conn: conn}
+	for l.crowded() {
+		time.Sleep(time.Millisecond)
+	}
+	g := &guest{conn: conn, came: time.Now()}
 	g.place = l.take(g)
 	return context.WithValue(ctx, guestKey{}, g)
+}
+
+// crowded reports whether a new place would cut somebody's grace short.
+func (l *lobby) crowded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.places.Len() >= l.size && time.Since(l.places.Front().Value.(*guest).came) < l.grace
 }
 
 func (l *lobby) take(g *guest) *list.Element {

@@ -12,8 +12,7 @@ import (
 	"time"
 )
 
-func newLobbyServer(t *testing.T, size int, handler http.HandlerFunc) *httptest.Server {
-	l := &lobby{size: size}
+func newLobbyServer(t *testing.T, l *lobby, handler http.HandlerFunc) *httptest.Server {
 	server := httptest.NewUnstartedServer(l.serve(handler, func(r *http.Request) bool { return r.URL.Path == "/genuine" }))
 	server.Config.ConnContext = l.arrive
 	t.Cleanup(server.Close)
@@ -21,7 +20,7 @@ func newLobbyServer(t *testing.T, size int, handler http.HandlerFunc) *httptest.
 }
 
 func TestStrangersPushOutOnlyStrangers(t *testing.T) {
-	server := newLobbyServer(t, 8, func(http.ResponseWriter, *http.Request) {})
+	server := newLobbyServer(t, &lobby{size: 8}, func(http.ResponseWriter, *http.Request) {})
 	server.Start()
 	ask := func(conn net.Conn, path string) error {
 		conn.SetDeadline(time.Now().Add(time.Minute))
@@ -54,8 +53,33 @@ func TestStrangersPushOutOnlyStrangers(t *testing.T) {
 	}
 }
 
+func TestACrowdOfSlowClientsDoesNotPushItselfOut(t *testing.T) {
+	server := newLobbyServer(t, &lobby{size: 8, grace: time.Minute}, func(http.ResponseWriter, *http.Request) {})
+	server.Start()
+	var dialled, clients sync.WaitGroup
+	dialled.Add(50)
+	for range 50 {
+		clients.Go(func() {
+			conn, err := net.Dial("tcp", server.Listener.Addr().String())
+			if dialled.Done(); err != nil {
+				t.Error(err)
+				return
+			}
+			defer conn.Close()
+			dialled.Wait()
+			time.Sleep(50 * time.Millisecond)
+			conn.SetDeadline(time.Now().Add(time.Minute))
+			fmt.Fprint(conn, "GET /genuine HTTP/1.1\r\nHost: x\r\n\r\n")
+			if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+}
+
 func TestStrangerCannotHoldManyRequestsOnOneConnection(t *testing.T) {
-	server := newLobbyServer(t, lobbyPlaces, func(_ http.ResponseWriter, r *http.Request) {
+	server := newLobbyServer(t, &lobby{size: lobbyPlaces}, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/stall" {
 			<-r.Context().Done()
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -13,8 +14,24 @@ const (
 	hugePieceEvery = 125 * time.Microsecond // 2 GB/s
 )
 
-// spacing hands out moments at least hugePieceEvery apart. Nothing is held meanwhile, so a slow client delays nobody.
+// A client that is refused at once may ask again at once, and a crowd of them would take the cores that
+// must end the overload. So those refusals share a rate too, which costs about a tenth of the cores.
+const (
+	shedEachCore = 2500 // a second
+	shedWithin   = 500 * time.Millisecond
+)
+
+func newHugeSpacing() *spacing { return &spacing{every: hugePieceEvery, most: time.Hour} }
+
+func newShedSpacing() *spacing {
+	return &spacing{every: time.Second / time.Duration(shedEachCore*runtime.GOMAXPROCS(0)), most: shedWithin}
+}
+
+// spacing hands out moments that are so far apart, unless the wait would be too long.
+// Nothing is held meanwhile, so a slow client delays nobody.
 type spacing struct {
+	every, most time.Duration
+
 	mu   sync.Mutex
 	next time.Time
 }
@@ -23,7 +40,13 @@ type spacing struct {
 func (s *spacing) take(now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wait := max(0, s.next.Sub(now))
-	s.next = now.Add(wait + hugePieceEvery)
+	wait := min(max(0, s.next.Sub(now)), s.most)
+	s.next = now.Add(wait + s.every)
 	return wait
+}
+
+func (s *spacing) wait() {
+	if wait := s.take(time.Now()); wait > time.Millisecond { // A shorter sleep would be that long anyway.
+		time.Sleep(wait)
+	}
 }

@@ -37,7 +37,7 @@ func (s *server) watch(c *call) error {
 		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
 		h.Set("Transfer-Encoding", "identity")
 	}
-	out := &stream{out: patientWriter{w: c.w}, huge: &s.huge}
+	out := &stream{out: patientWriter{w: c.w}, huge: s.huge}
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -86,9 +86,7 @@ func (s *stream) write(chunk []byte) error {
 		return err
 	}
 	for piece := range slices.Chunk(chunk, hugePiece) {
-		if wait := s.huge.take(time.Now()); wait > time.Millisecond { // A shorter sleep would be that long anyway.
-			time.Sleep(wait)
-		}
+		s.huge.wait()
 		if _, err := s.out.Write(piece); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,20 +32,34 @@ type writers struct {
 	freeForm bool // some ID was not counted
 }
 
-// numbers are a writer's highest, and those just below it that are known to be free.
-// A writer with several edits in flight often overtakes itself.
+// numbers are those that a writer has used, from floor up. Its edits overtake each other, and when many are
+// refused and sent again they do so by hundreds: asking the disk about each would prolong the overload.
 type numbers struct {
 	highest uint64
-	free    uint64 // bit i stands for highest-i; not saved
+	floor   uint64   // not saved, nor is used
+	used    []uint64 // a bit for each, from the start of floor's word
 }
 
-func (ns numbers) isFree(n uint64) bool { return n > ns.highest || ns.free>>(ns.highest-n)&1 != 0 }
+// keptWords bounds used.
+const keptWords = 64
 
+func (ns numbers) isFree(n uint64) bool {
+	return n > ns.highest || n >= ns.floor && ns.used[n/64-ns.floor/64]>>(n%64)&1 == 0
+}
+
+// with reuses the memory of ns.
 func (ns numbers) with(n uint64) numbers {
-	if n > ns.highest {
-		ns = numbers{n, ^(^ns.free << (n - ns.highest))}
+	if n < ns.floor {
+		return ns
 	}
-	ns.free &^= 1 << (ns.highest - n)
+	if words := n/64 - ns.floor/64 + 1; words > keptWords {
+		ns.used = slices.Delete(ns.used, 0, int(min(words-keptWords, uint64(len(ns.used)))))
+		ns.floor = (n/64 + 1 - keptWords) * 64
+	}
+	word := int(n/64 - ns.floor/64)
+	ns.used = append(ns.used, make([]uint64, max(0, word+1-len(ns.used)))...)
+	ns.used[word] |= 1 << (n % 64)
+	ns.highest = max(ns.highest, n)
 	return ns
 }
 
@@ -58,7 +71,7 @@ func (ws *writers) note(id string, limit int) {
 	}
 	used, known := ws.used[writer]
 	if !known {
-		used, ws.forgot = numbers{n, math.MaxUint64}, ws.forgot || len(ws.used) >= limit
+		used, ws.forgot = numbers{floor: n - min(n, 256)}, ws.forgot || len(ws.used) >= limit
 	}
 	if known || !ws.forgot {
 		ws.used[writer] = used.with(n)
@@ -87,7 +100,8 @@ func (ws *writers) write(w *wire.Writer) {
 func readWriters(r *wire.Reader) writers {
 	ws := writers{forgot: r.Bool(), freeForm: r.Bool(), used: map[string]numbers{}}
 	for range r.Count() {
-		ws.used[r.Text()] = numbers{highest: r.Uint()}
+		writer, highest := r.Text(), r.Uint()
+		ws.used[writer] = numbers{floor: highest}.with(highest)
 	}
 	return ws
 }

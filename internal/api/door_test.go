@@ -1,0 +1,77 @@
+package api
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+)
+
+// echoBehind serves echoes through a door, and returns a way to visit it.
+func echoBehind(t *testing.T, places int, idleAfter time.Duration) (d *door, dial func() net.Conn) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d = newDoor(plain, places, idleAfter)
+	t.Cleanup(func() { d.Close() })
+	go func() {
+		for conn, err := d.Accept(); err == nil; conn, err = d.Accept() {
+			go func() { io.Copy(conn, conn); conn.Close() }()
+		}
+	}()
+	return d, func() net.Conn {
+		conn, err := net.Dial("tcp", plain.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+}
+
+func echo(conn net.Conn, within time.Duration) error {
+	conn.SetDeadline(time.Now().Add(within))
+	conn.Write([]byte{1})
+	_, err := conn.Read([]byte{0})
+	return err
+}
+
+func TestAnIdleConnectionMakesWayForANewOne(t *testing.T) {
+	d, dial := echoBehind(t, 2, time.Hour)
+	idle, busy := dial(), dial()
+	if echo(idle, time.Minute) != nil || echo(busy, time.Minute) != nil {
+		t.Fatal("no echo while there were places")
+	}
+	late := dial()
+	if echo(late, 4*lookEvery) == nil {
+		t.Fatal("a third connection had a place while two were in use")
+	}
+	d.mu.Lock()
+	for tenant := range d.tenants {
+		if tenant.RemoteAddr().String() == idle.LocalAddr().String() {
+			tenant.used.Add(int64(-2 * time.Hour))
+		}
+	}
+	d.mu.Unlock()
+	if err := echo(late, time.Minute); err != nil {
+		t.Errorf("the new connection: %v", err)
+	}
+	if err := echo(busy, time.Minute); err != nil {
+		t.Errorf("the connection in use: %v", err)
+	}
+	if echo(idle, time.Minute) == nil {
+		t.Error("the idle connection is still open")
+	}
+}
+
+func TestAClosedConnectionFreesItsPlace(t *testing.T) {
+	_, dial := echoBehind(t, 1, time.Hour)
+	for range 3 {
+		conn := dial()
+		if err := echo(conn, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+}
