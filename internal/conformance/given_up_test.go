@@ -206,7 +206,8 @@ func (s *story) taken(n *lab.Node, request, got string) {
 	}
 }
 
-// checkTexts wants no trace of the old history, nor of an edit on it. A version from before both has its own text, if any.
+// checkTexts wants no trace of the old history, nor of an edit on it, and that its clients are told to read again.
+// A version from before both has its own text, if any.
 func (s *story) checkTexts(nodes lab.Group) {
 	for _, n := range nodes {
 		for _, doc := range []string{"d", "e"} {
@@ -217,6 +218,9 @@ func (s *story) checkTexts(nodes lab.Group) {
 			if text == "" || strings.ReplaceAll(text, "new ", "") != "" {
 				s.t.Errorf("the new history of %s at %s is %q", doc, n, text)
 			}
+		}
+		for _, old := range s.doomed {
+			want(s.t, n, "GET /v1/docs/"+old.doc+"?at="+old.version, "", "410 version_too_old")
 		}
 		request := "GET /v1/docs/d?at=" + s.kept.version
 		if a := ask(s.t, n, request, ""); a.Text != s.kept.text {
