@@ -175,9 +175,11 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 	i := 0
 	for site := range mesh.Everyone.Without(n.site).All() {
 		if status, word, ok := n.statusAt(layout.hosts[site][shard], shard); ok {
+			third := mesh.Everyone.Without(n.site).Without(site).First()
 			others[i] = placement.Witness{
 				Asked: word.asked, Sound: status.Sound && !word.failing,
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
+				Needs: !status.Live || !status.CaughtUp || !status.Roster.Has(third) || !status.Hears.Has(third),
 			}
 		}
 		i++

@@ -23,6 +23,7 @@ type Witness struct {
 	Sound   bool         // its replica has met the others since it started, and is a full copy
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
+	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or does not hear that site
 }
 
 // Scene is what a node knows when it thinks about moves.
@@ -122,6 +123,8 @@ func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *
 // leave hands a shard over once both other sites, asked after this one said that it was
 // leaving, say that they are not. Of two that say so at once, the later site backs down.
 // It reports whether to go on saying so.
+//
+// The successor can do nothing until it has met both others, so it also waits until they can do without it.
 func (m *Mover) leave(t *Table, shard mesh.Shard, s *Scene) bool {
 	if !m.Leaving.Has(shard) {
 		m.leavingSince[shard] = unannounced
@@ -132,7 +135,7 @@ func (m *Mover) leave(t *Table, shard mesh.Shard, s *Scene) bool {
 		if !w.Sound || w.Leaving && earlier {
 			return false
 		}
-		agreed = agreed && !w.Leaving && w.Asked > m.leavingSince[shard]
+		agreed = agreed && !w.Leaving && !w.Needs && w.Asked > m.leavingSince[shard]
 	}
 	if agreed {
 		t.Give(m.Site, shard, s.Plan[shard])

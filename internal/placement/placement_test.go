@@ -169,6 +169,29 @@ func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	}
 }
 
+// A site with a slow disk had been left out of the epoch. Its partner's replica then moved,
+// and the third site, alone, was stale until the disk was quick again.
+func TestNoHandoverWhileAnotherSiteNeedsTheReplica(t *testing.T) {
+	table, mover := &Table{}, &Mover{Self: "old"}
+	table.Give(0, 0, "old")
+	scene := &Scene{Plan: [mesh.Shards]string{"new"}, Learned: 1}
+	hostAfterAWhile := func(needs bool) string {
+		for range 10 {
+			scene.Now++
+			scene.Witnesses[0] = [2]Witness{{Asked: scene.Now, Sound: true}, {Asked: scene.Now, Sound: true, Needs: needs}}
+			mover.Step(table, scene)
+			mover.Announced(scene.Now)
+		}
+		return table.Host(0, 0)
+	}
+	if hostAfterAWhile(true) != "old" {
+		t.Fatal("it was handed over while it was needed")
+	}
+	if hostAfterAWhile(false) != "new" {
+		t.Error("it was never handed over")
+	}
+}
+
 // All three sites want to hand over the same shard, and hear each other late.
 func TestOneSiteHandsOverAtATime(t *testing.T) {
 	const copying = 10 // steps from a handover until the new replica is a full copy
