@@ -22,42 +22,54 @@ type succession struct {
 }
 
 // inherit reports whether a replica that has been given its shard is done waiting, and what it got.
-func (s *succession) inherit(shard mesh.Shard, now mesh.Instant) (bequest roster.Votes, settled bool) {
+func (s *succession) inherit(shard mesh.Shard, now mesh.Instant) (votes roster.Votes, settled bool) {
 	if s.predecessor == nil {
-		return bequest, true
+		return votes, true
 	}
 	if s.givenAt == 0 {
 		s.givenAt = now
 	}
-	bequest, left := s.predecessor.latest().Bequests[shard]
-	return bequest, left || !s.predecessor.answering(now) || now.Sub(s.givenAt) >= awaitBequestFor
+	votes, left := s.predecessor.latest().Bequests.of(shard)
+	return votes, left || !s.predecessor.answering(now) || now.Sub(s.givenAt) >= awaitBequestFor
 }
 
-type bequests map[mesh.Shard]roster.Votes
+type bequest struct {
+	shard mesh.Shard
+	votes roster.Votes
+}
+
+type bequests []bequest
 
 // bequests are on offer until their copies are erased, which waits for a sound successor.
-func (s *steward) bequests() bequests {
-	offered := bequests{}
+func (s *steward) bequests() (offered bequests) {
 	for shard := range s.copies.Each() {
 		if left := s.slots[shard].left; left != nil {
-			offered[shard] = *left
+			offered = append(offered, bequest{shard, *left})
 		}
 	}
 	return offered
 }
 
+func (b bequests) of(shard mesh.Shard) (votes roster.Votes, left bool) {
+	for _, one := range b {
+		if one.shard == shard {
+			return one.votes, true
+		}
+	}
+	return votes, false
+}
+
 func (b bequests) write(w *wire.Writer) {
 	w.Count(len(b))
-	for shard, votes := range b {
-		w.Uint(uint64(shard))
-		votes.Write(w)
+	for _, one := range b {
+		w.Uint(uint64(one.shard))
+		one.votes.Write(w)
 	}
 }
 
-func readBequests(r *wire.Reader) bequests {
-	b := bequests{}
-	for range r.Count() {
-		b[mesh.Shard(r.Below(mesh.Shards))] = roster.ReadVotes(r)
+func readBequests(r *wire.Reader) (b bequests) {
+	for range r.Below(mesh.Shards + 1) {
+		b = append(b, bequest{mesh.Shard(r.Below(mesh.Shards)), roster.ReadVotes(r)})
 	}
 	return b
 }

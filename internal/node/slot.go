@@ -75,8 +75,8 @@ func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 	if !layout.mine.Has(shard) {
 		slot.predecessor = layout.hosts[n.site][shard]
 	} else if !slot.role.seated {
-		if bequest, settled := slot.inherit(shard, n.now()); settled {
-			n.seat(shard, bequest)
+		if votes, settled := slot.inherit(shard, n.now()); settled {
+			n.seat(shard, votes)
 		}
 	}
 	if mayFound := slot.role.seated && n.mayFound(shard, layout); mayFound != slot.mayFound {
@@ -86,7 +86,7 @@ func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 }
 
 // seat makes a replica the one that speaks for this site.
-func (n *Node) seat(shard mesh.Shard, bequest roster.Votes) {
+func (n *Node) seat(shard mesh.Shard, inherited roster.Votes) {
 	slot := &n.steward.slots[shard]
 	n.posting.Lock()
 	if slot.role.seated = true; slot.role.status != nil {
@@ -94,7 +94,7 @@ func (n *Node) seat(shard mesh.Shard, bequest roster.Votes) {
 	}
 	n.posting.Unlock()
 	slot.role.learner.Store(false)
-	slot.host.Do(func(r *replica.Replica) { r.Promote(bequest) })
+	slot.host.Do(func(r *replica.Replica) { r.Promote(inherited) })
 	n.hosts[shard].Store(slot.host)
 	n.learners[shard].Store(nil)
 }
