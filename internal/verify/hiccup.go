@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/alarm"
 	"quillmesh.dev/quillmesh/internal/verify/drive"
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
@@ -34,4 +35,17 @@ func noteHiccups(ctx context.Context, round *drive.Round, dir string) error {
 		}
 	}
 	return nil
+}
+
+// noteLateLinks records when this process woke late from the sleep that the links' proxies use.
+// They share it with the load, which can keep them waiting. This too excuses nothing.
+func noteLateLinks(ctx context.Context, round *drive.Round) {
+	const beat, hiccup = 20 * time.Millisecond, 100 * time.Millisecond
+	for ctx.Err() == nil {
+		from := round.Now() + beat
+		alarm.SleepUntil(time.Now().Add(beat))
+		if to := round.Now(); to-from > hiccup {
+			round.Write(record.Event{Hiccup: &record.Hiccup{From: from, To: to, Links: true}})
+		}
+	}
 }

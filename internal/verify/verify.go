@@ -25,6 +25,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/verify/drive"
@@ -140,15 +142,16 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	} else {
 		healed <- 0
 	}
-	pulse := make(chan error, 1)
-	go func() { pulse <- noteHiccups(stormy, round, dir) }()
+	var pulses errgroup.Group
+	pulses.Go(func() error { return noteHiccups(stormy, round, dir) })
+	pulses.Go(func() error { noteLateLinks(stormy, round); return nil })
 	err = round.Load(ctx)
 	quiet := round.Now()
 	quiet = max(quiet, <-healed)
 	for _, n := range storms.Cluster.Nodes.Crashed() {
 		storms.Record(&record.Fault{Kind: "crash", What: n.Name + " crashed", From: quiet, To: quiet, Over: quiet, Failure: n.LogTail(60)})
 	}
-	return errors.Join(err, <-pulse, round.Finish(ctx, quiet))
+	return errors.Join(err, pulses.Wait(), round.Finish(ctx, quiet))
 }
 
 func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {

@@ -115,7 +115,7 @@ func (t *trial) counts() []Count {
 		return n
 	}
 	return []Count{
-		{"hiccups of the machine", int64(len(t.hiccups))},
+		{"hiccups of the machine or its links", int64(len(t.hiccups))},
 		{"edits sent", int64(len(t.edits))},
 		{"edits acknowledged", edits(func(e *edit) bool { return e.ack != nil })},
 		{"edits refused", edits(func(e *edit) bool { return e.void })},

@@ -266,7 +266,11 @@ type Fault struct {
 }
 
 // Hiccup is a time when the machine itself was slow, though no fault asked it to be.
-type Hiccup struct{ From, To Time }
+type Hiccup struct {
+	From, To Time
+	// Links says that it was the process which carries the links, so that they were slower than they should be.
+	Links bool `json:",omitempty"`
+}
 
 // Echo is an acknowledged edit, of this round or an earlier one, sent once more after the sites have converged.
 type Echo struct {

@@ -34,7 +34,11 @@ func near(v *judge.Verdict, at time.Duration) (lines string) {
 	}
 	for _, h := range v.Hiccups {
 		if h.From <= at+time.Second && at <= h.To+2*time.Second {
-			lines += fmt.Sprintf("        near: a hiccup of the machine, %.1f-%.1fs\n", h.From.Seconds(), h.To.Seconds())
+			what := "the machine"
+			if h.Links {
+				what = "the check's own links"
+			}
+			lines += fmt.Sprintf("        near: a hiccup of %s, %.2f-%.2fs\n", what, h.From.Seconds(), h.To.Seconds())
 		}
 	}
 	return lines
