@@ -17,7 +17,7 @@ import (
 const (
 	// maxArrivals is above the lanes of 48 nodes at once.
 	maxArrivals = 2048
-	// maxConns bounds the trunks and lanes of one link.
+	// maxConns bounds the connections of one link.
 	maxConns = 8 * maxLanes
 )
 
@@ -107,11 +107,11 @@ func (m *Mesh) noteMismatch(name string, err error) {
 	}
 }
 
-// acceptConn serves a trunk or a lane until it ends.
+// acceptConn serves a trunk, a lane or a strand until it ends.
 func (m *Mesh) acceptConn(s socket, h hello, in *unframer) error {
 	m.mu.Lock()
 	l := m.admit(h.from)
-	if l == nil || len(l.trunks)+len(l.lanes) >= maxConns {
+	if l == nil || len(l.trunks)+len(l.lanes)+len(l.strands.theirs) >= maxConns {
 		m.mu.Unlock()
 		return fmt.Errorf("%s is not a peer of this node, or has too many connections", h.from)
 	}

@@ -20,7 +20,7 @@ const (
 	maxWrite = 64 << 10
 )
 
-// conn is a trunk or a lane: a socket with a queue, one goroutine that writes, and one that reads.
+// conn is a trunk, a lane or a strand: a socket with a queue, one goroutine that writes, and one that reads.
 type conn struct {
 	link    *link
 	socket  socket
@@ -36,6 +36,7 @@ type conn struct {
 	greeted  bool // the other end's hello has been accepted
 	pulse
 	flight
+	strand
 
 	wake    chan struct{}
 	mu      sync.Mutex // guards the rest

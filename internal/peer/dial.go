@@ -95,16 +95,18 @@ func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
 func (l *link) connected(s socket, p purpose, number uint64, err error) *conn {
 	l.mesh.mu.Lock()
 	defer l.mesh.mu.Unlock()
-	if p == forLane {
+	switch p {
+	case forLane:
 		l.dialling--
+	case forStrand:
+		l.strands.dialling--
+		l.mesh.strandDials--
 	}
 	if err != nil {
 		if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad || errors.Is(err, errImpostor) {
 			l.refuse(err)
 		}
-		if p == forLane {
-			l.laneFailed(l.mesh.now())
-		}
+		l.dialFailed(p)
 		return nil
 	}
 	if l.removed {
@@ -129,9 +131,10 @@ func (l *link) answered(c *conn, h hello) bool {
 	}
 	c.greet(h)
 	c.heardBack = true
-	if c.purpose == forTrunk {
+	switch c.purpose {
+	case forTrunk:
 		l.review()
-	} else {
+	case forLane:
 		l.dialsFail, c.stalled = false, c.stalled && c.inFlight > 0
 		l.dispatch(l.mesh.now())
 	}
@@ -165,6 +168,15 @@ func (l *link) ended(c *conn, err error) {
 	if c.purpose == forTrunk {
 		l.review()
 	} else if !c.greeted && !suspected {
-		l.laneFailed(m.now())
+		l.dialFailed(c.purpose)
+	}
+}
+
+func (l *link) dialFailed(p purpose) {
+	switch now := l.mesh.now(); p {
+	case forLane:
+		l.laneFailed(now)
+	case forStrand:
+		l.strands.nextDialAt = now + refusedPause
 	}
 }

@@ -32,6 +32,7 @@ type proxy struct {
 	swallowUp      atomic.Bool // towards the target
 	swallowDown    atomic.Bool
 	accepted       atomic.Int64
+	stalled        sync.Map // by the address that they come from, bytes wait for this channel to close, as for a lost packet
 
 	mu   sync.Mutex
 	open map[net.Conn]bool
@@ -107,6 +108,9 @@ func (p *proxy) pipe(to, from net.Conn, swallow *atomic.Bool) {
 		time.Sleep(time.Until(k.due))
 		if rate := p.bytesPerSecond.Load(); rate > 0 {
 			time.Sleep(time.Duration(len(k.data)) * time.Second / time.Duration(rate))
+		}
+		if until, ok := p.stalled.Load(from.RemoteAddr().String()); ok {
+			<-until.(chan struct{})
 		}
 		if !swallow.Load() {
 			to.Write(k.data)

@@ -26,6 +26,7 @@ const (
 	forTrunk purpose = iota
 	forLane
 	forStream
+	forStrand
 	purposes
 )
 

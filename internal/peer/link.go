@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,9 @@ type link struct {
 	roundTrip time.Duration
 	redial
 	bulk
+	strands strands
+	braid   braid
+	unbraid unbraid
 
 	mu           sync.Mutex // guards the rest
 	route        *conn      // this link's trunk, a relay's, or nil
@@ -52,7 +56,7 @@ type waitingMessage struct {
 }
 
 func (m *Mesh) newLink(name string) *link {
-	l := &link{mesh: m, name: name, reachedAt: m.now()}
+	l := &link{mesh: m, name: name, reachedAt: m.now(), braid: braid{lastID: rand.Uint64()}}
 	m.links[name], m.cut = l, m.cut+1
 	m.byName.Store(name, l)
 	return l
@@ -86,7 +90,8 @@ func (l *link) remove() {
 	l.removed, l.mesh.advert.stale = true, true
 	delete(l.mesh.links, l.name)
 	l.mesh.byName.Delete(l.name)
-	for _, c := range slices.Concat(l.trunks, l.lanes) {
+	l.writeWaiting(l.mesh.now())
+	for _, c := range slices.Concat(l.trunks, l.lanes, l.strands.ours, l.strands.theirs) {
 		l.drop(c)
 	}
 }
@@ -94,20 +99,26 @@ func (l *link) remove() {
 // attach starts to use a connection. What waited for a route is in its first write.
 func (l *link) attach(c *conn) {
 	m := l.mesh
-	if c.purpose == forTrunk {
+	switch {
+	case c.purpose == forTrunk:
 		l.trunks = append(l.trunks, c)
 		l.review()
-	} else {
+	case c.purpose == forLane:
 		l.lanes = append(l.lanes, c)
 		l.dispatch(m.now())
+	case c.dialled:
+		l.strands.ours = append(l.strands.ours, c)
+	default:
+		l.strands.theirs = append(l.strands.theirs, c)
 	}
 	m.running.Go(func() { c.writeAll(m.hello(l.name, c.purpose, c.number)) })
 }
 
 // drop stops using a connection, and closes it. The caller reviews the routes.
 func (l *link) drop(c *conn) {
-	is := func(other *conn) bool { return other == c }
-	l.trunks, l.lanes = slices.DeleteFunc(l.trunks, is), slices.DeleteFunc(l.lanes, is)
+	for _, conns := range []*[]*conn{&l.trunks, &l.lanes, &l.strands.ours, &l.strands.theirs} {
+		*conns = slices.DeleteFunc(*conns, func(other *conn) bool { return other == c })
+	}
 	c.recall()
 	c.enqueue([]byte{kindGoodbye}, nil) // a proxy may pass this on, yet not the close
 	c.finish()

@@ -3,11 +3,14 @@
 // A link is this node's relation to one other. It has one trunk, a TCP connection for small
 // messages that either end may dial, and on demand some lanes, over which large messages are
 // striped. When a link has no working trunk, both kinds go through a node that reaches both ends.
+// While a link loses packets, its small messages are braided over many strands instead.
 //
-// Messages arrive whole and unaltered or not at all, and in order while the route stays the same.
+// Messages arrive whole and unaltered or not at all, and in order while the route stays the same
+// and is not braided.
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -46,6 +49,8 @@ type Config struct {
 	Changed func(Status)
 	// Log defaults to slog's.
 	Log *slog.Logger
+
+	resent func(net.Conn) uint32 // for tests, whose proxies lose no packets
 }
 
 // Mesh is one node's links. It is safe for concurrent use.
@@ -68,6 +73,7 @@ type Mesh struct {
 	advert               advert
 	listeners            map[Topic]*listener
 	cut                  int // links without a working trunk
+	strandDials          int
 	closed               bool
 	reviewedAt, thawedAt time.Duration
 }
@@ -87,6 +93,9 @@ func New(config Config) (*Mesh, error) {
 	}
 	if config.Log == nil {
 		config.Log = slog.Default()
+	}
+	if config.resent == nil {
+		config.resent = resent
 	}
 	settings := map[string]string{"link protocol": protocol}
 	maps.Copy(settings, config.Settings)
@@ -144,7 +153,9 @@ func (m *Mesh) Add(name, addr string) {
 func (m *Mesh) Send(to string, topic Topic, payload []byte) {
 	if len(payload) > maxSmall {
 		m.SendBulk(to, topic, payload)
-	} else if l := m.find(to); l != nil {
+	} else if l := m.find(to); l != nil && len(payload) > chunkSize && l.braid.on.Load() {
+		m.SendBulk(to, topic, bytes.Clone(payload)) // one connection would take seconds over it
+	} else if l != nil {
 		l.send(topic, payload)
 	}
 }
@@ -188,6 +199,7 @@ func (m *Mesh) keepTime() {
 		m.review()
 		for _, l := range m.links {
 			l.tendBulk(m.now())
+			l.tendStrands(m.now())
 		}
 		m.mu.Unlock()
 		m.assembly.expire(m.now())

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package peer
-
-import "syscall"
-
-func useReno(syscall.RawConn) {}

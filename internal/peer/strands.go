@@ -1,0 +1,135 @@
+package peer
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxStrands = 32
+	// spareStrands are kept beyond those with a write in flight, so a quiet link has fewer.
+	spareStrands = 16
+	// maxStrandDials is for all of a node's links together, since loss may strike them all at once.
+	maxStrandDials = 64
+	// A link is lossy from its second loss within lossyWithin, until there has been none for lossyFor.
+	lossyWithin = 10 * time.Second
+	lossyFor    = 20 * time.Second
+)
+
+// strands is the connections that carry a link's braids. Each carries its dialler's batches
+// one way, and nothing but answers the other, so that a write waits for no other packet.
+type strands struct {
+	ours, theirs []*conn
+	writes       int
+	dialling     int
+	nextDialAt   time.Duration
+	roundTrip    time.Duration // of the quickest
+
+	lostAt, lossyUntil time.Duration
+}
+
+// strand is what a connection knows as one.
+type strand struct {
+	unanswered []time.Duration // when each was written
+	lastWrite  int             // counts the link's
+	answeredIn time.Duration
+	resent     uint32 // packets, when last asked; of a trunk too
+}
+
+// waited is the age of the oldest unanswered write.
+func (s *strand) waited(now time.Duration) time.Duration {
+	if len(s.unanswered) == 0 {
+		return 0
+	}
+	return now - s.unanswered[0]
+}
+
+// writeStrand picks the strand that is least likely to be waiting for a lost packet.
+func (l *link) writeStrand(record []byte, now time.Duration) {
+	s := &l.strands
+	if len(s.ours) == 0 {
+		return
+	}
+	hasNoCopy := func(c *conn) bool { return c.lastWrite == 0 || s.writes-c.lastWrite >= len(l.braid.earlier) }
+	onTime := func(c *conn) bool { return c.waited(now) <= s.roundTrip*5/4 }
+	c := slices.MaxFunc(s.ours, func(a, b *conn) int {
+		return cmp.Or(
+			prefer(a.greeted, b.greeted),
+			prefer(hasNoCopy(a), hasNoCopy(b)),
+			prefer(onTime(a), onTime(b)),
+			cmp.Compare(len(b.unanswered), len(a.unanswered)),
+			cmp.Compare(b.lastWrite, a.lastWrite),
+		)
+	})
+	if s.writes++; c.enqueue(record, nil) {
+		c.unanswered, c.lastWrite = append(c.unanswered, now), s.writes
+	}
+}
+
+func (c *conn) batchesTaken(now time.Duration) {
+	if len(c.unanswered) > 0 {
+		c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
+	}
+}
+
+// tendStrands runs on each tick.
+func (l *link) tendStrands(now time.Duration) {
+	s := &l.strands
+	for _, c := range slices.Concat(s.ours, s.theirs) {
+		restarted := c.greeted && l.direct && c.peerBorn != l.peerBorn
+		if restarted || c.waited(now) > closeAfter || now-c.lastSign() > idleLane {
+			l.drop(c)
+		}
+	}
+	l.noteLosses(now)
+	busy, working, quickest := 0, false, closeAfter
+	for _, c := range s.ours {
+		busy += min(1, len(c.unanswered))
+		working = working || c.greeted && c.waited(now) < suspectAfter
+		quickest = min(quickest, cmp.Or(c.answeredIn, l.roundTrip))
+	}
+	if len(s.ours) > 0 {
+		s.roundTrip = quickest
+	}
+	lossy := now < s.lossyUntil
+	l.braid.on.Store(lossy && working)
+	l.repeatLast(now)
+	if lossy && l.direct {
+		l.openStrands(min(busy+spareStrands, maxStrands), now)
+	}
+}
+
+// noteLosses asks the kernel, because mere lateness may be a busy machine's, and more work is no cure for that.
+// Within a site a loss costs too little to matter.
+func (l *link) noteLosses(now time.Duration) {
+	s := &l.strands
+	if !l.direct || siteOf(l.name) == siteOf(l.mesh.config.Self) {
+		return
+	}
+	if l.trunk.lostMore() || len(s.ours) > 0 && s.ours[rand.IntN(len(s.ours))].lostMore() {
+		if now >= s.lossyUntil && now-s.lostAt < lossyWithin {
+			l.mesh.config.Log.Warn("link loses packets, so it is braided", "peer", l.name)
+		}
+		if now < s.lossyUntil || now-s.lostAt < lossyWithin {
+			s.lossyUntil = now + lossyFor
+		}
+		s.lostAt = now
+	}
+}
+
+func (c *conn) lostMore() bool {
+	before := c.resent
+	c.resent = max(before, c.link.mesh.config.resent(c.socket.tcp))
+	return c.resent > before
+}
+
+func (l *link) openStrands(count int, now time.Duration) {
+	m, s, addr := l.mesh, &l.strands, l.addr
+	for addr != "" && now >= s.nextDialAt && len(s.ours)+s.dialling < count && m.strandDials < maxStrandDials {
+		s.dialling++
+		m.strandDials++
+		m.running.Go(func() { l.dial(addr, forStrand, 0, closeAfter) })
+	}
+}
