@@ -2,6 +2,7 @@ package api
 
 import (
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,16 @@ const (
 	lookEvery = 50 * time.Millisecond
 )
 
-// Limit keeps clients' connections from taking the file descriptors that a node needs for itself.
-// When they have all that they may, idle ones make way for new ones.
-func Limit(listener net.Listener) net.Listener {
+// Limit keeps a server's clients from taking the file descriptors that a node needs for itself.
+//
+// Nor can those who are in keep others out. The last eighth of the places is for passing visits: while
+// any of it is taken, idle connections are closed, and new ones end with their first answer.
+func Limit(server *http.Server, listener net.Listener) net.Listener {
 	files := fileLimit()
 	// A request is answered sooner than that, and a watch hears of its status every second.
-	return newDoor(listener, max(files/2, files-ownFiles), answerWithin)
+	d := newDoor(listener, max(files/2, files-ownFiles), answerWithin)
+	server.Handler = d.serve(server.Handler)
+	return d
 }
 
 type door struct {
@@ -28,6 +33,7 @@ type door struct {
 	places    int
 	idleAfter time.Duration
 	opened    time.Time
+	looked    time.Time // belongs to Accept
 	closed    atomic.Bool
 
 	mu      sync.Mutex
@@ -38,22 +44,42 @@ func newDoor(listener net.Listener, places int, idleAfter time.Duration) *door {
 	return &door{Listener: listener, places: places, idleAfter: idleAfter, opened: time.Now(), tenants: map[*tenant]struct{}{}}
 }
 
+// serve sees every request but those in the express lane, where a connection that is at work stays.
+func (d *door) serve(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if d.crowded() {
+			r.Close = true
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	}
+}
+
+func (d *door) crowded() bool { return d.free() < d.places/8 }
+
+func (d *door) free() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.places - len(d.tenants)
+}
+
 // Accept makes room only once somebody wants it.
 func (d *door) Accept() (net.Conn, error) {
 	conn, err := d.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	t := &tenant{Conn: conn, door: d}
-	for !d.admit(t) {
-		if d.closed.Load() {
+	for d.closeIdle(); d.free() == 0; d.closeIdle() {
+		if time.Sleep(time.Millisecond); d.closed.Load() {
 			conn.Close()
 			return nil, net.ErrClosed
 		}
-		if d.closeIdle() == 0 {
-			time.Sleep(lookEvery)
-		}
 	}
+	t := &tenant{Conn: conn, door: d}
+	t.touch()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tenants[t] = struct{}{}
 	return t, nil
 }
 
@@ -62,34 +88,24 @@ func (d *door) Close() error {
 	return d.Listener.Close()
 }
 
-func (d *door) admit(t *tenant) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.tenants) >= d.places {
-		return false
+// closeIdle frees many places at a time, since finding any may take a look at all.
+func (d *door) closeIdle() {
+	if d.free() > d.places/8 || time.Since(d.looked) < lookEvery {
+		return
 	}
-	t.touch()
-	d.tenants[t] = struct{}{}
-	return true
-}
-
-// closeIdle frees up to a sixteenth of the places, since finding any may take a look at all.
-func (d *door) closeIdle() int {
+	d.looked = time.Now()
 	var idle []*tenant
 	since := int64(time.Since(d.opened) - d.idleAfter)
 	d.mu.Lock()
 	for t := range d.tenants {
-		if t.used.Load() < since {
-			if idle = append(idle, t); len(idle) > d.places/16 {
-				break
-			}
+		if t.used.Load() < since && len(idle) <= d.places/16 {
+			idle = append(idle, t)
 		}
 	}
 	d.mu.Unlock()
 	for _, t := range idle {
 		t.Close()
 	}
-	return len(idle)
 }
 
 // tenant is a connection that knows when it last carried anything.

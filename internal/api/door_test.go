@@ -1,8 +1,11 @@
 package api
 
 import (
+	"bufio"
+	"cmp"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 )
@@ -73,5 +76,40 @@ func TestAClosedConnectionFreesItsPlace(t *testing.T) {
 			t.Fatal(err)
 		}
 		conn.Close()
+	}
+}
+
+func TestNewcomersAreAnsweredWhileOthersKeepTheirPlaces(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok") }))
+	d := newDoor(plain, 16, time.Hour)
+	server.Handler = d.serve(server.Handler)
+	go server.Serve(d)
+	defer server.Close()
+	edit := func(conn net.Conn) (closes bool) {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, "POST /v1/docs/d/edits HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}")
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Close
+	}
+	var first net.Conn
+	for i := range 50 {
+		conn, err := net.Dial("tcp", plain.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if first = cmp.Or(first, conn); edit(conn) != (i >= 14) {
+			t.Errorf("connection %d of 16: closed is %v", i+1, i < 14)
+		}
+		if edit(first) {
+			t.Fatal("a connection at work lost its place")
+		}
 	}
 }

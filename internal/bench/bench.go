@@ -44,15 +44,16 @@ type Options struct {
 	OwnLedger   bool // with From: leave the other sites' ledgers to the machines there, and compare only their sums
 	AnyNode     bool // do not send edits straight to the node that hosts their document
 
-	Doc      string // the document, or the start of the documents' names
-	Size     int    // in characters
-	Rate     float64
-	Watchers int
-	Duration time.Duration
-	WarmUp   time.Duration
-	Age      int           // edits to make first, at full speed
-	AgeTail  time.Duration // the end of those is at Peak's pace, for this long
-	Seed     uint64
+	Doc         string // the document, or the start of the documents' names
+	Size        int    // in characters
+	Rate        float64
+	Watchers    int
+	Connections int // at most, for edits to each site
+	Duration    time.Duration
+	WarmUp      time.Duration
+	Age         int           // edits to make first, at full speed
+	AgeTail     time.Duration // the end of those is at Peak's pace, for this long
+	Seed        uint64
 
 	Progress io.Writer // nil for none
 	Terminal bool      // Progress can rewrite its line

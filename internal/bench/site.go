@@ -118,7 +118,8 @@ func (r *run) shareConnections(watchers int) error {
 		total += weight(s)
 	}
 	for _, s := range r.sites {
-		s.allowance.Store(int64(float64(spare) * weight(s) / total))
+		share := int(float64(spare) * weight(s) / total)
+		s.allowance.Store(int64(min(share, cmp.Or(r.Connections, share))))
 	}
 	return nil
 }
