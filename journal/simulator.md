@@ -2,8 +2,7 @@
 
 `internal/sim` runs the production `replica`, `roster`, `pool` and `text` of three sites in one goroutine, on virtual time. It has three parts:
 random seeds (`make sim`), 74 scripted [stories](../internal/sim/testdata/README.md), and 89 mutants (`make mutants`). One oracle watches all of them.
-Seeds 1 to 100,000 pass at 051e6ba. Of the next 160,000, **seed 151307 fails**, and is open: after two wipes in turn, a half-installed epoch and a crash of all three,
-a sound disk is counted as lost, and the shard waits for an override that it does not need. Nothing is lost. It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
+Seeds 1 to 100,000 pass at 051e6ba. Of the next 160,000, seed 151307 failed: a sound disk was counted as lost ([since fixed](meetings.md)). It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
 
 ## What it models
 

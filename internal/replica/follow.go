@@ -118,7 +118,9 @@ func (r *Replica) enter(next roster.Epoch) {
 	if r.installed() && next.Base == r.epoch.Ballot {
 		formerly = r.witnessed
 	}
-	r.epoch, r.card.Epoch, r.syncedCard.Epoch = next, next.Ballot, next.Ballot
+	r.epoch = next
+	r.card.Enter(&next)
+	r.syncedCard.Enter(&next)
 	r.seal.secret = next.Secret
 	r.lineage = r.seal.lineage()
 	r.commitment = commitment{witnessed: r.witnessed, committed: r.committed, formerly: formerly}

@@ -23,6 +23,10 @@ type Seat struct {
 	Since         Ballot
 }
 
+// Disks are the last from which each site took part in an epoch or in those before it.
+// A seat may name another, since a meeting can come to nothing.
+type Disks [mesh.Sites]uint64
+
 // Voters are the sites that may meet whatever their seats say: all three,
 // or the two that retired the third.
 type Voters struct {
@@ -32,13 +36,12 @@ type Voters struct {
 
 // Record is the part of a card that is kept on disk.
 type Record struct {
-	Disk      uint64 // random, to tell this copy of the shard from others at its site
-	Whole     bool   // this disk founded the shard or has installed an epoch
-	Installed Ballot // the last epoch that it installed
-	Promised  Ballot
-	Pledge    mesh.Roster // the only pair that this replica may meet as; empty if free
-	Voters    Voters
-	Seats     [mesh.Sites]Seat
+	Disk     uint64 // random, to tell this copy of the shard from others at its site
+	Whole    bool   // this disk founded the shard or has installed an epoch
+	Promised Ballot
+	Pledge   mesh.Roster // the only pair that this replica may meet as; empty if free
+	Voters   Voters
+	Seats    [mesh.Sites]Seat
 }
 
 // Card is what one run of one replica, a process, tells the caller of a meeting (rule 1).
@@ -46,9 +49,13 @@ type Card struct {
 	Record
 	Process  uint64
 	Epoch    Ballot // of the log on its disk
+	Disks    Disks  // of that epoch
 	Met      Ballot // the last epoch that this process installed; never on disk
 	MayFound bool   // its node knows of no earlier life of this shard
 }
+
+// Enter notes that the log on this disk is now that of e.
+func (c *Card) Enter(e *Epoch) { c.Epoch, c.Disks = e.Ballot, e.Disks }
 
 // Live reports whether the process may write and witness (rule 2).
 func (c *Card) Live() bool { return !c.Met.IsZero() && c.Met == c.Promised && c.Met == c.Epoch }
@@ -81,7 +88,7 @@ func (c *Card) Promise(m *Meeting) {
 
 // Install makes the process live in the epoch of m, to which it is still promised (rules 8 and 9).
 func (c *Card) Install(m *Meeting) {
-	c.Epoch, c.Met, c.Installed, c.Whole = m.Ballot, m.Ballot, m.Ballot, true
+	c.Epoch, c.Met, c.Whole = m.Ballot, m.Ballot, true
 	if m.Roster == mesh.Everyone {
 		c.Pledge = 0
 	} else if m.Voters.Sites == m.Roster {

@@ -29,17 +29,24 @@ func readSeats(r *wire.Reader, seats []Seat) Voters {
 	return Voters{r.Roster(), ReadBallot(r)}
 }
 
+func (d Disks) write(w *wire.Writer) {
+	for _, disk := range d {
+		w.Fixed64(disk)
+	}
+}
+
+func readDisks(r *wire.Reader) Disks { return Disks{r.Fixed64(), r.Fixed64(), r.Fixed64()} }
+
 func (c *Record) Write(w *wire.Writer) {
 	w.Uint(c.Disk)
 	w.Bool(c.Whole)
-	c.Installed.Write(w)
 	c.Promised.Write(w)
 	w.Byte(byte(c.Pledge))
 	writeSeats(w, c.Seats[:], c.Voters)
 }
 
 func ReadRecord(r *wire.Reader) Record {
-	c := Record{Disk: r.Uint(), Whole: r.Bool(), Installed: ReadBallot(r), Promised: ReadBallot(r), Pledge: r.Roster()}
+	c := Record{Disk: r.Uint(), Whole: r.Bool(), Promised: ReadBallot(r), Pledge: r.Roster()}
 	c.Voters = readSeats(r, c.Seats[:])
 	return c
 }
@@ -48,12 +55,13 @@ func (c *Card) Write(w *wire.Writer) {
 	c.Record.Write(w)
 	w.Uint(c.Process)
 	c.Epoch.Write(w)
+	c.Disks.write(w)
 	c.Met.Write(w)
 	w.Bool(c.MayFound)
 }
 
 func ReadCard(r *wire.Reader) Card {
-	return Card{ReadRecord(r), r.Uint(), ReadBallot(r), ReadBallot(r), r.Bool()}
+	return Card{ReadRecord(r), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool()}
 }
 
 func (s Secret) write(w *wire.Writer) {
@@ -147,6 +155,7 @@ func (e *Epoch) Write(w *wire.Writer) {
 	w.Vector(e.Start)
 	e.Secret.write(w)
 	e.Branch.Write(w)
+	e.Disks.write(w)
 	e.Forced.Write(w)
 	w.Vector(e.ForcedStart)
 	w.Count(len(e.Voided))
@@ -159,7 +168,7 @@ func (e *Epoch) Write(w *wire.Writer) {
 func ReadEpoch(r *wire.Reader) Epoch {
 	e := Epoch{
 		Ballot: ReadBallot(r), Number: r.Uint(), Roster: r.Roster(), Base: ReadBallot(r), Start: r.Vector(),
-		Secret: readSecret(r), Branch: ReadBranch(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
+		Secret: readSecret(r), Branch: ReadBranch(r), Disks: readDisks(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
 	}
 	for range r.Count() {
 		e.Voided = append(e.Voided, Dot{r.Site(), r.Uint()})

@@ -23,6 +23,7 @@ type Epoch struct {
 	Voided []Dot // entries of Base that lost a clash over an ID
 	Secret Secret
 	Branch Branch
+	Disks  Disks
 	// The last override may have cut committed entries. A disk from before it
 	// that holds more than ForcedStart belongs to a history that was given up.
 	Forced      Ballot
@@ -88,6 +89,9 @@ func (p *Promises) Next(base *Epoch) Epoch {
 	next.Base, next.Start = p.Start()
 	if base.Ballot.IsZero() {
 		next.Secret = m.Secret
+	}
+	for s := range m.Roster.All() {
+		next.Disks[s] = m.Seats[s].Disk
 	}
 	if m.branches() {
 		next.Branch = Branch(m.digest())

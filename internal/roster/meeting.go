@@ -125,10 +125,12 @@ func (m *Meeting) digest() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-func (call *Call) newestEpoch() (newest Ballot) {
+// newest is a card with the latest epoch.
+func (call *Call) newest() *Card {
+	newest := &call.Cards[call.Caller]
 	for s := range call.Roster.All() {
-		if epoch := call.Cards[s].Epoch; newest.Less(epoch) {
-			newest = epoch
+		if newest.Epoch.Less(call.Cards[s].Epoch) {
+			newest = &call.Cards[s]
 		}
 	}
 	return newest
@@ -166,8 +168,7 @@ func (m *Meeting) check(call *Call) error {
 		card, seat := &call.Cards[s], m.Seats[s]
 		seated = seated && m.seated(s, card)
 		mayFound = mayFound && card.MayFound
-		// A meeting that came to nothing may have seated another disk.
-		if !card.Whole || card.Disk != seat.Disk && card.Installed != call.newestEpoch() {
+		if !card.Whole || card.Disk != seat.Disk && card.Disk != call.newest().Disks[s] {
 			lost++
 		}
 	}

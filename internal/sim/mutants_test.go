@@ -64,6 +64,7 @@ var mutants = []mutant{
 	one("install-before-sync", "replica/commit.go", "r.syncedCard.Met == r.epoch.Ballot", "r.card.Met == r.epoch.Ballot"),
 	one("pledge-before-sync", "replica/status.go", "r.pledged == r.epoch.Ballot", "r.pledging == r.epoch.Ballot"),
 	one("checkpoint-before-sync", "replica/checkpoint.go", "	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })", "	r.out.Jobs = append(r.out.Jobs, job)"),
+	one("seats-name-the-disks", "roster/meeting.go", " && card.Disk != call.newest().Disks[s]", ""),
 	one("two-lost-disks-meet", "roster/meeting.go", "lost >= 2", "lost >= 4"),
 	one("found-twice", "roster/meeting.go", "m.Founding && !mayFound", "m.Founding && !mayFound && false"),
 	one("strangers-meet", "replica/peers.go", "lineage != 0 && r.lineage != 0 && lineage != r.lineage", "false"),
