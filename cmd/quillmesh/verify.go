@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"debug/buildinfo"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/verify"
 	"quillmesh.dev/quillmesh/internal/verify/drive"
 	"quillmesh.dev/quillmesh/internal/verify/judge"
@@ -52,7 +54,10 @@ Slow, full and failing disks are drawn only if the program was built with "-tags
 	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")
 	flags.BoolVar(&check.Keep, "keep", false, "keep the record of every round")
 	flags.BoolVar(&lateOK, "late-ok", false, "report missed time limits but do not fail on them, as on a busy machine")
-	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand())
+	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand(), &cobra.Command{
+		Use: "links", Short: "Carry the links of a check, apart from its load", Hidden: true,
+		RunE: func(*cobra.Command, []string) error { return lab.CarryLinks(os.Stdin, os.Stdout) },
+	})
 	root.AddCommand(cmd)
 }
 
@@ -80,11 +85,11 @@ func runVerify(cmd *cobra.Command, check verify.Check, lateOK bool) (err error) 
 	if check.Load.Limit == 0 {
 		check.Load.Limit = verify.NearLimit(check.Load.Rate, check.Load.Period)
 	}
-	if check.Binary == "" {
-		if check.Binary, err = os.Executable(); err != nil {
-			return err
-		}
+	self, err := os.Executable()
+	if err != nil {
+		return err
 	}
+	check.Binary, check.Carrier = cmp.Or(check.Binary, self), []string{self, "verify", "links"}
 	if build, err := buildinfo.ReadFile(check.Binary); err == nil {
 		check.DiskFaults = slices.ContainsFunc(build.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, "faults") })
 	}

@@ -60,6 +60,8 @@ type Config struct {
 
 	Delays       *Delays // Standard if nil; &Delays{} for none
 	DirectInSite bool    // no proxies between the nodes of one site: cheaper, but those links cannot be cut
+	// Carrier is a command that calls CarryLinks. Without one the links run in this process, and are late whenever it is busy.
+	Carrier []string
 
 	// Secure turns on TLS and credentials. Clients then need Cluster.TLS or CA, and a Credential.
 	Secure bool
@@ -84,9 +86,12 @@ type Cluster struct {
 	TLS       *tls.Config // for clients
 	CA        []byte      // the same trust, as PEM
 
-	config  Config
-	wires   map[pair]*wire
-	holding []io.Closer // port claims and proxies
+	config Config
+	board  interface {
+		obey(order) reading
+		io.Closer
+	}
+	holding []io.Closer // port claims
 }
 
 // Start starts a cluster and waits until every node is ready.
@@ -108,7 +113,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 // New lays out a cluster and its links, but starts no node.
 func New(config Config) (*Cluster, error) {
 	config.HTTP = cmp.Or(config.HTTP, &http.Client{Transport: &http.Transport{DisableKeepAlives: true}})
-	c := &Cluster{Delays: *cmp.Or(config.Delays, &Standard), config: config, wires: map[pair]*wire{}}
+	c := &Cluster{Delays: *cmp.Or(config.Delays, &Standard), config: config, board: &board{wires: map[pair]*wire{}}}
 	for _, step := range []func() error{c.addNodes, c.addLinks, c.secure, c.prepare} {
 		if err := step(); err != nil {
 			c.Close()
@@ -195,7 +200,5 @@ func (c *Cluster) Close() {
 	for _, held := range c.holding {
 		held.Close()
 	}
-	for _, w := range c.wires {
-		w.cut(Reset)
-	}
+	c.board.Close()
 }

@@ -1,7 +1,7 @@
 package lab
 
 import (
-	"net"
+	"errors"
 	"time"
 )
 
@@ -19,26 +19,29 @@ const (
 	Blackhole
 )
 
-type pair struct{ from, to *Node }
-
 // addLinks gives each node its own proxy to each other node, so that any pair can be cut.
 func (c *Cluster) addLinks() error {
+	if c.config.Carrier != nil {
+		carrier, err := startCarrier(c.config.Carrier)
+		if err != nil {
+			return err
+		}
+		c.board = carrier
+	}
 	for _, from := range c.Nodes {
 		for _, to := range c.Except(Group{from}) {
-			c.wires[pair{from, to}] = newWire(c.Delays[from.site][to.site])
+			c.board.obey(order{Wires: wires(Group{from}, Group{to}), Lay: &c.Delays[from.site][to.site]})
 		}
 	}
 	for _, from := range c.Nodes {
 		for _, to := range c.Except(Group{from}) {
 			address := to.PeerListen
 			if from.site != to.site || !c.config.DirectInSite {
-				l, err := net.Listen("tcp", loopback(0))
-				if err != nil {
-					return err
+				proxy := c.board.obey(order{Wires: wires(Group{from}, Group{to}), Proxy: to.PeerListen})
+				if proxy.Failure != "" {
+					return errors.New(proxy.Failure)
 				}
-				c.holding = append(c.holding, l)
-				go serveProxy(l, to.PeerListen, c.wires[pair{from, to}], c.wires[pair{to, from}])
-				address = l.Addr().String()
+				address = proxy.Address
 			}
 			from.Peers = append(from.Peers, to.String()+"="+address)
 		}
@@ -47,15 +50,12 @@ func (c *Cluster) addLinks() error {
 }
 
 // Cut parts the nodes in a from those in b.
-func (c *Cluster) Cut(a, b Group, how Cut) {
-	c.CutOneWay(a, b, how)
-	c.CutOneWay(b, a, how)
-}
+func (c *Cluster) Cut(a, b Group, how Cut) { c.board.obey(order{Wires: bothWays(a, b), Cut: &how}) }
 
 // CutOneWay stops the bytes that go from one group to the other, whoever dialled. A reset has no
 // direction, so there it stops the connections that from dials, and leaves those that to dials.
 func (c *Cluster) CutOneWay(from, to Group, how Cut) {
-	c.eachWire(from, to, func(w *wire) { w.cut(how) })
+	c.board.obey(order{Wires: wires(from, to), Cut: &how})
 }
 
 // Isolate parts g from every other node. Clients still reach it.
@@ -63,37 +63,37 @@ func (c *Cluster) Isolate(g Group, how Cut) { c.Cut(g, c.Except(g), how) }
 
 // Slow adds to the delay between two groups, each way, in place of what it added before.
 func (c *Cluster) Slow(a, b Group, extra time.Duration) {
-	c.eachWire(a, b, func(w *wire) { w.slow(extra) })
-	c.eachWire(b, a, func(w *wire) { w.slow(extra) })
+	c.board.obey(order{Wires: bothWays(a, b), Extra: &extra})
 }
 
 // HealBetween ends the cuts and the extra delay between two groups.
 func (c *Cluster) HealBetween(a, b Group) {
-	c.Cut(a, b, whole)
-	c.Slow(a, b, 0)
+	c.board.obey(order{Wires: bothWays(a, b), Cut: new(whole), Extra: new(time.Duration)})
 }
 
 // Heal ends every cut and all extra delay.
 func (c *Cluster) Heal() { c.HealBetween(c.Nodes, c.Nodes) }
 
 // IsCut reports whether any link from one group to the other is cut.
-func (c *Cluster) IsCut(from, to Group) (cut bool) {
-	c.eachWire(from, to, func(w *wire) { cut = cut || w.isCut() })
-	return cut
-}
+func (c *Cluster) IsCut(from, to Group) bool { return c.board.obey(order{Wires: wires(from, to)}).Cut }
 
 // Carried counts the bytes that have been sent from one group to the other.
-func (c *Cluster) Carried(from, to Group) (bytes int64) {
-	c.eachWire(from, to, func(w *wire) { bytes += w.carried.Load() })
-	return bytes
+func (c *Cluster) Carried(from, to Group) int64 {
+	return c.board.obey(order{Wires: wires(from, to)}).Carried
 }
 
-func (c *Cluster) eachWire(from, to Group, f func(*wire)) {
+// Lateness is the most by which a Carrier's links have run late since the last call.
+func (c *Cluster) Lateness() time.Duration { return c.board.obey(order{Late: true}).Late }
+
+func bothWays(a, b Group) []pair { return append(wires(a, b), wires(b, a)...) }
+
+func wires(from, to Group) (pairs []pair) {
 	for _, a := range from {
 		for _, b := range to {
-			if w := c.wires[pair{a, b}]; w != nil {
-				f(w)
+			if a != b {
+				pairs = append(pairs, pair{a.Name, b.Name})
 			}
 		}
 	}
+	return pairs
 }

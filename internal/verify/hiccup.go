@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/alarm"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/verify/drive"
 	"quillmesh.dev/quillmesh/internal/verify/record"
 )
@@ -37,15 +37,13 @@ func noteHiccups(ctx context.Context, round *drive.Round, dir string) error {
 	return nil
 }
 
-// noteLateLinks records when this process woke late from the sleep that the links' proxies use.
-// They share it with the load, which can keep them waiting. This too excuses nothing.
-func noteLateLinks(ctx context.Context, round *drive.Round) {
-	const beat, hiccup = 20 * time.Millisecond, 100 * time.Millisecond
-	for ctx.Err() == nil {
-		from := round.Now() + beat
-		alarm.SleepUntil(time.Now().Add(beat))
-		if to := round.Now(); to-from > hiccup {
-			round.Write(record.Event{Hiccup: &record.Hiccup{From: from, To: to, Links: true}})
+// noteLateLinks records when the links were slower than they should be. This too excuses nothing.
+func noteLateLinks(ctx context.Context, round *drive.Round, cluster *lab.Cluster) {
+	const beat, hiccup = 100 * time.Millisecond, 100 * time.Millisecond
+	for cluster.Lateness(); ctx.Err() == nil; {
+		time.Sleep(beat)
+		if late, to := cluster.Lateness(), round.Now(); late > hiccup {
+			round.Write(record.Event{Hiccup: &record.Hiccup{From: to - late, To: to, Links: true}})
 		}
 	}
 }

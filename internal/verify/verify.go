@@ -37,12 +37,13 @@ import (
 
 // Check is a check of a cluster that it runs itself, on this machine.
 type Check struct {
-	Load   drive.Config // Its nodes and client are filled in from the cluster.
-	Binary string
-	Dir    string // Takes the nodes' disks and logs, and the records.
-	Nodes  int    // A site.
-	Rounds int
-	Secure bool
+	Load    drive.Config // Its nodes and client are filled in from the cluster.
+	Binary  string
+	Carrier []string // See lab.Config. The load can keep links in its own process waiting for most of a second.
+	Dir     string   // Takes the nodes' disks and logs, and the records.
+	Nodes   int      // A site.
+	Rounds  int
+	Secure  bool
 
 	Faults     []string      // The kinds to draw; all if empty.
 	Longest    time.Duration // Of an ordinary fault; 0 for no faults.
@@ -110,7 +111,7 @@ func (c *Check) start(ctx context.Context) (*lab.Cluster, error) {
 	patient, cancel := context.WithTimeout(ctx, c.Load.Patience)
 	defer cancel()
 	cluster, err := lab.Start(patient, lab.Config{
-		Binary: c.Binary, Dir: dir, Nodes: c.Nodes, PoolLimit: c.Load.Limit, PoolPeriod: c.Load.Period, Secure: c.Secure,
+		Binary: c.Binary, Carrier: c.Carrier, Dir: dir, Nodes: c.Nodes, PoolLimit: c.Load.Limit, PoolPeriod: c.Load.Period, Secure: c.Secure,
 	})
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	}
 	var pulses errgroup.Group
 	pulses.Go(func() error { return noteHiccups(stormy, round, dir) })
-	pulses.Go(func() error { noteLateLinks(stormy, round); return nil })
+	pulses.Go(func() error { noteLateLinks(stormy, round, storms.Cluster); return nil })
 	err = round.Load(ctx)
 	quiet := round.Now()
 	quiet = max(quiet, <-healed)

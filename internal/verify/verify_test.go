@@ -22,6 +22,7 @@ func TestRealNodesUnderFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			check.Binary, check.DiskFaults, check.Dir, check.Rounds, check.Longest = binary, true, t.TempDir(), 1, 2*time.Second
+			check.Carrier = []string{binary, "verify", "links"}
 			check.Load = drive.Config{
 				Seed: 1, Docs: 4, Size: 80_000, Rate: rate, Clashes: 0.5, Duration: 16 * time.Second, Watchers: 5,
 				Limit: NearLimit(rate, period), Period: period, LimitChanges: true, Patience: 2 * time.Minute,
