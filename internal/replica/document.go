@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -36,7 +37,7 @@ type documents struct {
 	untidy  []*document
 	changed []*document
 	acks    []pendingAck
-	swept   moment
+	sweep   int64 // the last that looked for idle ones
 	merging
 }
 
@@ -95,13 +96,16 @@ func (r *Replica) tidy() {
 	}
 }
 
-// evict lets go of documents that are on disk and that nobody uses.
+// evict lets go of documents that are on disk and that nobody uses. Shards take turns:
+// when many documents fall idle together, all their checkpoints at once would stall the node.
 func (r *Replica) evict() {
 	idle := r.config.Tuning.IdleAfter
-	if r.since(r.docs.swept) < idle/4 {
+	every := idle / 4
+	sweep := int64((r.clock.Now.Sub(0) + every*time.Duration(r.config.Shard)/mesh.Shards) / every)
+	if sweep == r.docs.sweep {
 		return
 	}
-	r.docs.swept = r.now()
+	r.docs.sweep = sweep
 	// These are reused, and would stay as large as the worst burst made them.
 	r.inputs, r.submitted, r.docs.acks = slices.Clone(r.inputs), slices.Clone(r.submitted), slices.Clone(r.docs.acks)
 	r.out.Answers = slices.Clone(r.out.Answers)
