@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,16 +10,18 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// On one connection a lost packet holds up all that follows it, and halves the rate. So a link
-// that loses packets is braided: its small messages leave in batches, each write on a strand that
-// has nothing in flight, and each with the two batches before. The receiver takes the first copy.
-// A loss then costs the few milliseconds until the next write, and slows only one strand of many.
+// On one connection a lost packet holds up all that follows it, and halves the rate. So a link that
+// loses packets is braided. Its small messages gather in batches, which are cut into pieces. Each piece
+// takes a strand that has nothing in flight, along with the two pieces before it, and the receiver uses
+// the first copy. A loss then costs the few milliseconds until the next write, and slows one strand of many.
 const (
-	// A batch is closed at this size, and then sent once: at such a rate, copies would crowd the link.
-	fullBatch = 4 << 10
-	// writesPerTrip leaves a quarter of the strands free to stall.
-	writesPerTrip = maxStrands * 3 / 4
-	// remembered batches are some seconds' worth. A copy that is later still is delivered again.
+	batchEvery = 5 * time.Millisecond
+	maxBatch   = 4 << 20
+	// pieceSize keeps a write within the three or four packets that loss leaves a connection's window.
+	// A batch too large for maxPieces of them has larger pieces, which are sent only once.
+	pieceSize = 1400
+	maxPieces = 32
+	// remembered pieces are some seconds' worth. A copy that is later still is delivered again.
 	remembered = 4096
 )
 
@@ -27,55 +30,68 @@ type braid struct {
 	on atomic.Bool
 
 	lastID  uint64   // starts at random, so as not to repeat the last process's
-	earlier [2]batch // to be sent again
+	earlier [2]piece // to be sent again
 
-	mu      sync.Mutex // guards the rest
-	waiting []wire.Writer
-	due     bool // a write is
-	wroteAt time.Duration
-	gap     time.Duration // between writes
+	mu     sync.Mutex  // guards the rest
+	batch  wire.Writer // messages, each with its length
+	sentAt time.Duration
 }
 
-// batch is messages, each with its length.
-type batch struct {
-	id       uint64
-	messages []byte
+// piece is one of a batch's, whose ids are consecutive.
+type piece struct {
+	id           uint64
+	index, count int
+	data         []byte
+}
+
+func (p *piece) write(w *wire.Writer) {
+	if p.data != nil {
+		w.Fixed64(p.id)
+		w.Count(p.count)
+		w.Count(p.index)
+		w.Bytes(p.data)
+	}
+}
+
+func readPiece(r *wire.Reader) piece {
+	p := piece{id: r.Fixed64(), count: int(r.Below(maxPieces + 1))}
+	p.index, p.data = int(r.Below(uint64(p.count))), r.Bytes()
+	return p
 }
 
 // braidMessage reports whether the braid takes a message, in place of the trunk.
 func (l *link) braidMessage(head, payload []byte) bool {
 	b := &l.braid
-	if !b.on.Load() || len(payload) > chunkSize {
+	if !b.on.Load() {
 		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n := len(b.waiting); n == 0 || len(b.waiting[n-1]) >= fullBatch || len(payload) >= fullBatch {
-		b.waiting = append(b.waiting, nil)
+	if len(b.batch)+len(payload) > maxBatch {
+		return false
 	}
-	last := &b.waiting[len(b.waiting)-1]
-	last.Count(len(head) + len(payload))
-	*last = append(append(*last, head...), payload...)
-	if !b.due {
-		b.due = true
-		time.AfterFunc(b.wroteAt+b.gap-l.mesh.now(), func() {
-			l.mesh.mu.Lock()
-			defer l.mesh.mu.Unlock()
-			l.writeWaiting(l.mesh.now())
+	if m := l.mesh; b.batch == nil {
+		time.AfterFunc(b.sentAt+batchEvery-m.now(), func() {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			l.sendBatch(m.now())
 		})
 	}
+	b.batch.Count(len(head) + len(payload))
+	b.batch = append(append(b.batch, head...), payload...)
 	return true
 }
 
-func (l *link) writeWaiting(now time.Duration) {
+func (l *link) sendBatch(now time.Duration) {
 	b := &l.braid
 	b.mu.Lock()
-	waiting := b.waiting
-	b.waiting, b.due, b.wroteAt, b.gap = nil, false, now, max(time.Millisecond, l.strands.roundTrip/writesPerTrip)
+	batch := b.batch
+	b.batch, b.sentAt = nil, now
 	b.mu.Unlock()
-	for _, messages := range waiting {
+	parts := slices.Collect(slices.Chunk(batch, max(pieceSize, len(batch)/maxPieces+1)))
+	for i, data := range parts {
 		b.lastID++
-		l.writeBatch(batch{b.lastID, messages}, now)
+		l.sendPiece(piece{b.lastID, i, len(parts), data}, now)
 	}
 }
 
@@ -83,52 +99,69 @@ func (l *link) writeWaiting(now time.Duration) {
 func (l *link) repeatLast(now time.Duration) {
 	b := &l.braid
 	b.mu.Lock()
-	idle := !b.due && now-b.wroteAt >= b.gap
+	idle := b.batch == nil && now-b.sentAt >= batchEvery
 	b.mu.Unlock()
 	if idle {
-		l.writeBatch(batch{}, now)
+		l.sendPiece(piece{}, now)
 	}
 }
 
-// writeBatch sends a batch, which may be empty, behind the earlier ones.
-func (l *link) writeBatch(next batch, now time.Duration) {
+// sendPiece leaves out the copies if every strand is busy. The link is then full, and they would only crowd it.
+func (l *link) sendPiece(next piece, now time.Duration) {
 	b := &l.braid
-	record := wire.Writer{kindBatches}
-	for _, each := range []batch{b.earlier[0], b.earlier[1], next} {
-		if each.messages != nil {
-			record.Fixed64(each.id)
-			record.Bytes(each.messages)
-		}
+	earlier := b.earlier
+	if b.earlier = [2]piece{earlier[1], next}; len(next.data) > pieceSize {
+		b.earlier[1] = piece{}
 	}
-	if len(next.messages) >= fullBatch {
-		next = batch{}
+	c := l.bestStrand(now)
+	if c == nil {
+		return
 	}
-	b.earlier = [2]batch{b.earlier[1], next}
-	if len(record) > 1 {
-		l.writeStrand(record, now)
+	record := wire.Writer{kindPieces}
+	if len(c.unanswered) == 0 {
+		earlier[0].write(&record)
+		earlier[1].write(&record)
+	}
+	if next.write(&record); len(record) > 1 {
+		c.sendPieces(record, now)
 	}
 }
 
 // unbraid is the receiving side.
 type unbraid struct {
-	mu   sync.Mutex // held while delivering, so that batches which came in order stay so
-	seen *[remembered]uint64
+	mu     sync.Mutex // held while delivering, so that batches which came in order stay so
+	pieces *[remembered]piece
 }
 
-func (c *conn) handleBatches(r *wire.Reader) {
-	c.enqueue([]byte{kindBatchesTaken}, nil)
+// add returns the batch if this piece completes it.
+func (u *unbraid) add(p piece) (batch []byte) {
+	if u.pieces == nil {
+		u.pieces = new([remembered]piece)
+	}
+	first, slot := p.id-uint64(p.index), func(id uint64) *piece { return &u.pieces[id%remembered] }
+	if slot(p.id).id == p.id {
+		return nil
+	}
+	*slot(p.id) = p
+	for i := range uint64(p.count) {
+		if slot(first+i).id != first+i {
+			return nil
+		}
+	}
+	for i := range uint64(p.count) {
+		batch, slot(first+i).data = append(batch, slot(first+i).data...), nil
+	}
+	return batch
+}
+
+func (c *conn) handlePieces(r *wire.Reader) {
+	c.enqueue([]byte{kindPiecesTaken}, nil)
 	u := &c.link.unbraid
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.seen == nil {
-		u.seen = new([remembered]uint64)
-	}
 	for len(r.Rest()) > 0 {
-		id, messages := r.Fixed64(), r.Bytes()
-		if seen := &u.seen[id%remembered]; *seen != id && r.Err() == nil {
-			if *seen = id; c.handleBatch(wire.NewReader(messages)) != nil {
-				r.Fail()
-			}
+		if p := readPiece(r); r.Err() == nil && c.handleBatch(wire.NewReader(u.add(p))) != nil {
+			r.Fail()
 		}
 	}
 }

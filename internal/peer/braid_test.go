@@ -102,7 +102,7 @@ func TestBraidsCarryEverySizeAndRelay(t *testing.T) {
 	losing.Store(true)
 	w.eachPair(func(from, to *node) { from.awaitBraid(t, to) })
 	sendEverySize := func() {
-		for _, size := range []int{0, fullBatch - 1, fullBatch, chunkSize, chunkSize + 1, maxSmall} {
+		for _, size := range []int{0, pieceSize, maxPieces*pieceSize - 5, maxPieces * pieceSize, maxSmall} {
 			a.Send(b.name, 1, noise(size))
 			b.expect(t, a, 1, noise(size))
 		}

@@ -50,7 +50,7 @@ func FuzzRecords(f *testing.F) {
 		{kindMessage, 1, 'x'}, []byte("\x01\x03c/1\x01x"), []byte("\x02\x03d/1\x01x"), {kindBeat, 1, 2, 2},
 		[]byte("\x04\x01\x03c/1"), append(k.head(), k.data...), append(relayed.head(), k.data...),
 		{kindChunkTaken}, []byte("\x08\x03c/1\x05"),
-		[]byte("\x09batch id\x04\x03\x00\x01x"), {kindBatchesTaken},
+		[]byte("\x09piece id\x01\x00\x04\x03\x00\x01x"), {kindPiecesTaken},
 	} {
 		f.Add([]byte{kindBeat, 1, 0, 0}, record)
 	}

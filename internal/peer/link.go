@@ -28,7 +28,7 @@ type link struct {
 
 	trunks    []*conn
 	trunk     *conn // the best of them, which may not work
-	direct    bool  // it does
+	direct    bool  // it does, or the braid does
 	directAt  time.Duration
 	peerBorn  int64 // of the last process that was reached directly
 	via       *link
@@ -90,7 +90,7 @@ func (l *link) remove() {
 	l.removed, l.mesh.advert.stale = true, true
 	delete(l.mesh.links, l.name)
 	l.mesh.byName.Delete(l.name)
-	l.writeWaiting(l.mesh.now())
+	l.sendBatch(l.mesh.now())
 	for _, c := range slices.Concat(l.trunks, l.lanes, l.strands.ours, l.strands.theirs) {
 		l.drop(c)
 	}

@@ -10,7 +10,6 @@
 package peer
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -153,9 +152,7 @@ func (m *Mesh) Add(name, addr string) {
 func (m *Mesh) Send(to string, topic Topic, payload []byte) {
 	if len(payload) > maxSmall {
 		m.SendBulk(to, topic, payload)
-	} else if l := m.find(to); l != nil && len(payload) > chunkSize && l.braid.on.Load() {
-		m.SendBulk(to, topic, bytes.Clone(payload)) // one connection would take seconds over it
-	} else if l != nil {
+	} else if l := m.find(to); l != nil {
 		l.send(topic, payload)
 	}
 }

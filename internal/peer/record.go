@@ -11,17 +11,17 @@ import (
 
 // After the hello, every record begins with its kind.
 const (
-	kindMessage      byte = iota // topic, payload
-	kindForward                  // to, topic, payload: asks a relay
-	kindForwarded                // from, topic, payload: comes from a relay
-	kindBeat                     // see pulse
-	kindAdvert                   // the names that the sender reaches directly
-	kindGoodbye                  // the sender has given up on this connection
-	kindChunk                    // see chunk
-	kindChunkTaken               // answers each chunk, in order
-	kindOpenLanes                // to, count: asks the receiver to dial lanes
-	kindBatches                  // see braid
-	kindBatchesTaken             // answers each of those, in order
+	kindMessage     byte = iota // topic, payload
+	kindForward                 // to, topic, payload: asks a relay
+	kindForwarded               // from, topic, payload: comes from a relay
+	kindBeat                    // see pulse
+	kindAdvert                  // the names that the sender reaches directly
+	kindGoodbye                 // the sender has given up on this connection
+	kindChunk                   // see chunk
+	kindChunkTaken              // answers each chunk, in order
+	kindOpenLanes               // to, count: asks the receiver to dial lanes
+	kindPieces                  // see braid
+	kindPiecesTaken             // answers each of those, in order
 )
 
 var errGoodbye = errors.New("closed by the other end")
@@ -48,8 +48,8 @@ func (c *conn) handle(record []byte) error {
 		c.handleMessage(kind, r)
 	case kindChunk:
 		c.handleChunk(r)
-	case kindBatches:
-		c.handleBatches(r)
+	case kindPieces:
+		c.handlePieces(r)
 	case kindGoodbye:
 		return errGoodbye
 	default:
@@ -90,8 +90,8 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 		c.link.review()
 	case kindChunkTaken:
 		c.chunkTaken(m.now())
-	case kindBatchesTaken:
-		c.batchesTaken(m.now())
+	case kindPiecesTaken:
+		c.piecesTaken(m.now())
 	case kindOpenLanes:
 		if l, count := m.links[r.Text()], int(r.Below(maxLanes+1)); l != nil {
 			l.openLanes(count, m.now())

@@ -93,7 +93,7 @@ func (l *link) chooseTrunk(now time.Duration) {
 		l.trunk = slices.MaxFunc(l.trunks, func(a, b *conn) int { return l.compare(a, b, now) })
 		l.trunk.chosenAt = now
 	}
-	if direct := l.trunk != nil && l.trunk.works(now); direct != l.direct {
+	if direct := l.trunk != nil && (l.trunk.works(now) || l.trunk.worked && l.braidWorks(now)); direct != l.direct {
 		l.direct, l.mesh.advert.stale = direct, true
 		nudge(l.mesh.changed)
 	}

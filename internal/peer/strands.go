@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxStrands = 32
-	// spareStrands are kept beyond those with a write in flight, so a quiet link has fewer.
+	// maxStrands is twice the batches in flight at 240 ms.
+	maxStrands = 96
+	// spareStrands are kept beyond one for each write in flight, so a quiet link has fewer.
 	spareStrands = 16
 	// maxStrandDials is for all of a node's links together, since loss may strike them all at once.
 	maxStrandDials = 64
@@ -18,7 +19,7 @@ const (
 	lossyFor    = 20 * time.Second
 )
 
-// strands is the connections that carry a link's braids. Each carries its dialler's batches
+// strands is the connections that carry a link's braids. Each carries its dialler's pieces
 // one way, and nothing but answers the other, so that a write waits for no other packet.
 type strands struct {
 	ours, theirs []*conn
@@ -26,6 +27,7 @@ type strands struct {
 	dialling     int
 	nextDialAt   time.Duration
 	roundTrip    time.Duration // of the quickest
+	answeredAt   time.Duration
 
 	lostAt, lossyUntil time.Duration
 }
@@ -46,15 +48,15 @@ func (s *strand) waited(now time.Duration) time.Duration {
 	return now - s.unanswered[0]
 }
 
-// writeStrand picks the strand that is least likely to be waiting for a lost packet.
-func (l *link) writeStrand(record []byte, now time.Duration) {
+// bestStrand is the one that is least likely to be waiting for a lost packet.
+func (l *link) bestStrand(now time.Duration) *conn {
 	s := &l.strands
 	if len(s.ours) == 0 {
-		return
+		return nil
 	}
 	hasNoCopy := func(c *conn) bool { return c.lastWrite == 0 || s.writes-c.lastWrite >= len(l.braid.earlier) }
 	onTime := func(c *conn) bool { return c.waited(now) <= s.roundTrip*5/4 }
-	c := slices.MaxFunc(s.ours, func(a, b *conn) int {
+	return slices.MaxFunc(s.ours, func(a, b *conn) int {
 		return cmp.Or(
 			prefer(a.greeted, b.greeted),
 			prefer(hasNoCopy(a), hasNoCopy(b)),
@@ -63,15 +65,25 @@ func (l *link) writeStrand(record []byte, now time.Duration) {
 			cmp.Compare(b.lastWrite, a.lastWrite),
 		)
 	})
+}
+
+func (c *conn) sendPieces(record []byte, now time.Duration) {
+	s := &c.link.strands
 	if s.writes++; c.enqueue(record, nil) {
 		c.unanswered, c.lastWrite = append(c.unanswered, now), s.writes
 	}
 }
 
-func (c *conn) batchesTaken(now time.Duration) {
+func (c *conn) piecesTaken(now time.Duration) {
 	if len(c.unanswered) > 0 {
 		c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
+		c.link.strands.answeredAt = now
 	}
+}
+
+// braidWorks keeps a link from being taken for cut whenever its trunk loses a packet twice.
+func (l *link) braidWorks(now time.Duration) bool {
+	return l.braid.on.Load() && now-l.strands.answeredAt < suspectAfter
 }
 
 // tendStrands runs on each tick.
@@ -86,7 +98,7 @@ func (l *link) tendStrands(now time.Duration) {
 	l.noteLosses(now)
 	busy, working, quickest := 0, false, closeAfter
 	for _, c := range s.ours {
-		busy += min(1, len(c.unanswered))
+		busy += len(c.unanswered)
 		working = working || c.greeted && c.waited(now) < suspectAfter
 		quickest = min(quickest, cmp.Or(c.answeredIn, l.roundTrip))
 	}
