@@ -89,9 +89,10 @@ func (f *Frozen) Encode() []byte {
 
 // WriteTo writes what Encode returns. Unless the document is huge it uses one
 // core and holds one part at a time, and so is little felt by the edits beside it.
+// One that is huge only by its rate of edits needs the other cores for those.
 func (f *Frozen) WriteTo(out io.Writer) (int64, error) {
 	parts, leaves := f.parts()
-	if len(parts) > manyParts {
+	if len(parts) > manyParts && f.version.Sum()-f.horizon.Sum() <= longWindow {
 		writeAhead(parts)
 	}
 	return f.write(out, parts, leaves)
