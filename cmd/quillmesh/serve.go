@@ -134,7 +134,7 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	listener = api.Limit(server, eager.Listen(listener))
+	listener = api.Limit(server, eager.Listen(listener), config != nil)
 	if config == nil {
 		return server.Serve(listener)
 	}

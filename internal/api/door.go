@@ -10,8 +10,8 @@ import (
 
 const (
 	manyFiles = 1 << 20
-	// ownFiles is enough for a node's disk and its peer port.
-	ownFiles = 4096
+	// ownFiles is enough for a node's disk and its links, and again for the strangers at a secure peer port.
+	ownFiles = 2048
 	// lookEvery is how often a full node looks for connections to close.
 	lookEvery = 50 * time.Millisecond
 )
@@ -20,11 +20,14 @@ const (
 //
 // Nor can those who are in keep others out. The last eighth of the places is for passing visits: while
 // any of it is taken, idle connections are closed, and new ones end with their first answer.
-func Limit(server *http.Server, listener net.Listener) net.Listener {
+func Limit(server *http.Server, listener net.Listener, secure bool) net.Listener {
 	files := fileLimit()
-	// A request is answered sooner than that, and a watch hears of its status every second.
-	d := newDoor(listener, max(files/2, files-ownFiles), answerWithin)
-	server.Handler = d.serve(server.Handler)
+	own := min(ownFiles, files/4)
+	if secure {
+		own *= 2
+	}
+	d := newDoor(listener, files-own, answerWithin) // An edit in the express lane is answered sooner.
+	d.keep(server)
 	return d
 }
 
@@ -44,14 +47,20 @@ func newDoor(listener net.Listener, places int, idleAfter time.Duration) *door {
 	return &door{Listener: listener, places: places, idleAfter: idleAfter, opened: time.Now(), tenants: map[*tenant]struct{}{}}
 }
 
-// serve sees every request but those in the express lane, where a connection that is at work stays.
-func (d *door) serve(next http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+// keep sees every request but those in the express lane, where a connection that is at work stays.
+func (d *door) keep(server *http.Server) {
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if d.crowded() {
 			r.Close = true
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)
+	})
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if from, ok := conn.RemoteAddr().(address); ok {
+			from.tenant.waiting.Store(state == http.StateActive)
+		}
 	}
 }
 
@@ -98,7 +107,7 @@ func (d *door) closeIdle() {
 	since := int64(time.Since(d.opened) - d.idleAfter)
 	d.mu.Lock()
 	for t := range d.tenants {
-		if t.used.Load() < since && len(idle) <= d.places/16 {
+		if t.used.Load() < since && !t.waiting.Load() && len(idle) <= d.places/16 {
 			idle = append(idle, t)
 		}
 	}
@@ -111,9 +120,18 @@ func (d *door) closeIdle() {
 // tenant is a connection that knows when it last carried anything.
 type tenant struct {
 	net.Conn
-	door *door
-	used atomic.Int64 // since the door opened
+	door    *door
+	used    atomic.Int64 // since the door opened
+	waiting atomic.Bool  // for net/http's answer, which an operator's request may take long to get
 }
+
+// address carries a tenant up through the layers that wrap it.
+type address struct {
+	net.Addr
+	tenant *tenant
+}
+
+func (t *tenant) RemoteAddr() net.Addr { return address{t.Conn.RemoteAddr(), t} }
 
 func (t *tenant) touch() { t.used.Store(int64(time.Since(t.door.opened))) }
 

@@ -86,7 +86,7 @@ func TestNewcomersAreAnsweredWhileOthersKeepTheirPlaces(t *testing.T) {
 	}
 	server := Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok") }))
 	d := newDoor(plain, 16, time.Hour)
-	server.Handler = d.serve(server.Handler)
+	d.keep(server.Server)
 	go server.Serve(d)
 	defer server.Close()
 	edit := func(conn net.Conn) (closes bool) {
@@ -112,4 +112,26 @@ func TestNewcomersAreAnsweredWhileOthersKeepTheirPlaces(t *testing.T) {
 			t.Fatal("a connection at work lost its place")
 		}
 	}
+}
+
+func TestAConnectionThatAwaitsItsAnswerIsNotIdle(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := newDoor(plain, 1, time.Nanosecond)
+	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if conn, err := net.Dial("tcp", plain.Addr().String()); err == nil {
+			defer conn.Close()
+		}
+		time.Sleep(4 * lookEvery)
+	})}
+	d.keep(server)
+	go server.Serve(d)
+	defer server.Close()
+	answer, err := http.Get("http://" + plain.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer.Body.Close()
 }
