@@ -13,13 +13,10 @@ import (
 // lossyNetwork is nodes whose kernels all claim to be sending packets again, while losing is set.
 func lossyNetwork(t *testing.T, names ...string) (w *network, losing *atomic.Bool) {
 	w, losing = &network{proxies: map[[2]*node]*proxy{}}, new(atomic.Bool)
-	var packets atomic.Uint32
+	var lost atomic.Uint32
 	for _, name := range names {
-		w.nodes = append(w.nodes, startNode(t, Config{Self: name, resent: func(net.Conn) uint32 {
-			if losing.Load() {
-				return packets.Add(1)
-			}
-			return 0
+		w.nodes = append(w.nodes, startNode(t, Config{Self: name, countPackets: func(net.Conn) (packets, bool) {
+			return packets{resent: lost.Add(1)}, losing.Load()
 		}}))
 	}
 	w.join(t, 20*time.Millisecond)
@@ -130,7 +127,7 @@ func TestOnlyALossyLinkBetweenSitesIsBraided(t *testing.T) {
 
 	losing.Store(false)
 	a.mu.Lock()
-	a.links[b.name].strands.lossyUntil = 0 // rather than wait
+	a.links[b.name].losses.lossyUntil = 0 // rather than wait
 	a.mu.Unlock()
 	eventually(t, "the braid ends", func() bool { return !a.find(b.name).braid.on.Load() })
 	expectEachOnce(t, a, b, 2)

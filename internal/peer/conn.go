@@ -37,6 +37,7 @@ type conn struct {
 	pulse
 	flight
 	strand
+	packets packets // at the last reading
 
 	wake    chan struct{}
 	mu      sync.Mutex // guards the rest

@@ -38,6 +38,7 @@ type link struct {
 	roundTrip time.Duration
 	redial
 	bulk
+	losses  losses
 	strands strands
 	braid   braid
 	unbraid unbraid

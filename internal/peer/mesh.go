@@ -49,7 +49,7 @@ type Config struct {
 	// Log defaults to slog's.
 	Log *slog.Logger
 
-	resent func(net.Conn) uint32 // for tests, whose proxies lose no packets
+	countPackets func(net.Conn) (packets, bool) // for tests, whose proxies lose no packets
 }
 
 // Mesh is one node's links. It is safe for concurrent use.
@@ -93,8 +93,8 @@ func New(config Config) (*Mesh, error) {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
-	if config.resent == nil {
-		config.resent = resent
+	if config.countPackets == nil {
+		config.countPackets = countPackets
 	}
 	settings := map[string]string{"link protocol": protocol}
 	maps.Copy(settings, config.Settings)

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -14,9 +13,6 @@ const (
 	spareStrands = 16
 	// maxStrandDials is for all of a node's links together, since loss may strike them all at once.
 	maxStrandDials = 64
-	// A link is lossy from its second loss within lossyWithin, until there has been none for lossyFor.
-	lossyWithin = 10 * time.Second
-	lossyFor    = 20 * time.Second
 )
 
 // strands is the connections that carry a link's braids. Each carries its dialler's pieces
@@ -28,8 +24,6 @@ type strands struct {
 	nextDialAt   time.Duration
 	roundTrip    time.Duration // of the quickest
 	answeredAt   time.Duration
-
-	lostAt, lossyUntil time.Duration
 }
 
 // strand is what a connection knows as one.
@@ -37,7 +31,6 @@ type strand struct {
 	unanswered []time.Duration // when each was written
 	lastWrite  int             // counts the link's
 	answeredIn time.Duration
-	resent     uint32 // packets, when last asked; of a trunk too
 }
 
 // waited is the age of the oldest unanswered write.
@@ -105,36 +98,12 @@ func (l *link) tendStrands(now time.Duration) {
 	if len(s.ours) > 0 {
 		s.roundTrip = quickest
 	}
-	lossy := now < s.lossyUntil
+	lossy := l.losses.lossy(now)
 	l.braid.on.Store(lossy && working)
 	l.repeatLast(now)
 	if lossy && l.direct {
 		l.openStrands(min(busy+spareStrands, maxStrands), now)
 	}
-}
-
-// noteLosses asks the kernel, because mere lateness may be a busy machine's, and more work is no cure for that.
-// Within a site a loss costs too little to matter.
-func (l *link) noteLosses(now time.Duration) {
-	s := &l.strands
-	if !l.direct || siteOf(l.name) == siteOf(l.mesh.config.Self) {
-		return
-	}
-	if l.trunk.lostMore() || len(s.ours) > 0 && s.ours[rand.IntN(len(s.ours))].lostMore() {
-		if now >= s.lossyUntil && now-s.lostAt < lossyWithin {
-			l.mesh.config.Log.Warn("link loses packets, so it is braided", "peer", l.name)
-		}
-		if now < s.lossyUntil || now-s.lostAt < lossyWithin {
-			s.lossyUntil = now + lossyFor
-		}
-		s.lostAt = now
-	}
-}
-
-func (c *conn) lostMore() bool {
-	before := c.resent
-	c.resent = max(before, c.link.mesh.config.resent(c.socket.tcp))
-	return c.resent > before
 }
 
 func (l *link) openStrands(count int, now time.Duration) {

@@ -16,18 +16,18 @@ func useReno(socket syscall.RawConn) {
 	})
 }
 
-// resent is how many packets a connection has had to send again, or 0 if that is not known.
-func resent(tcp net.Conn) (packets uint32) {
+// countPackets asks the kernel.
+func countPackets(tcp net.Conn) (count packets, known bool) {
 	conn, ok := tcp.(syscall.Conn)
 	if !ok {
-		return 0
+		return count, false
 	}
 	if socket, err := conn.SyscallConn(); err == nil {
 		_ = socket.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				packets = info.Total_retrans
+				count, known = packets{info.Data_segs_out, info.Total_retrans, info.Dsack_dups}, true
 			}
 		})
 	}
-	return packets
+	return count, known
 }

@@ -9,4 +9,4 @@ import (
 
 func useReno(syscall.RawConn) {}
 
-func resent(net.Conn) uint32 { return 0 }
+func countPackets(net.Conn) (packets, bool) { return packets{}, false }

@@ -1,0 +1,68 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Each round trip with a loss halves a connection's window, and three in quick succession leave too little.
+// Only the kernel's word counts: mere lateness may be a busy machine's, and more work is no cure for that.
+const (
+	lossyStreak = 3
+	// A streak is broken by this many packets, or this long, without a loss.
+	cleanPackets = 1000
+	cleanTime    = 10 * time.Second
+	// lossyFor is how long a link counts as lossy after a streak.
+	lossyFor = 20 * time.Second
+)
+
+// packets counts what a connection has sent: in all, for a second time, and so needlessly that both copies came.
+type packets struct{ sent, resent, needless uint32 }
+
+// losses judges whether a link loses packets.
+type losses struct {
+	streak     int
+	clean      uint32 // packets since lostAt
+	lostAt     time.Duration
+	lossyUntil time.Duration
+}
+
+func (s *losses) lossy(now time.Duration) bool { return now < s.lossyUntil }
+
+// note takes two readings of one connection.
+func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
+	if s.clean += after.sent - before.sent; s.clean > cleanPackets || now-s.lostAt > cleanTime {
+		s.streak, s.clean = 0, 0
+	}
+	if after.needless != before.needless {
+		s.streak = max(0, s.streak-1) // It was only late.
+	}
+	if after.resent-before.resent > after.needless-before.needless && now-s.lostAt >= roundTrip {
+		s.streak, s.clean, s.lostAt = min(s.streak+1, lossyStreak), 0, now
+		if s.streak == lossyStreak {
+			s.lossyUntil = now + lossyFor
+		}
+	}
+}
+
+// noteLosses reads the trunk and one strand. Within a site, a loss costs too little to matter.
+func (l *link) noteLosses(now time.Duration) {
+	if l.trunk == nil || siteOf(l.name) == siteOf(l.mesh.config.Self) {
+		return
+	}
+	was, conns := l.losses.lossy(now), []*conn{l.trunk}
+	if ours := l.strands.ours; len(ours) > 0 {
+		conns = append(conns, ours[rand.IntN(len(ours))])
+	}
+	for _, c := range conns {
+		if after, ok := l.mesh.config.countPackets(c.socket.tcp); ok {
+			if l.direct { // or it is a cut
+				l.losses.note(c.packets, after, l.roundTrip, now)
+			}
+			c.packets = after
+		}
+	}
+	if !was && l.losses.lossy(now) {
+		l.mesh.config.Log.Warn("link loses packets, so it is braided", "peer", l.name)
+	}
+}
