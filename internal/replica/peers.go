@@ -16,7 +16,7 @@ type peer struct {
 	roundTrip  time.Duration
 	card       roster.Card
 	cardAsked  moment
-	cardSaving bool
+	cardSaving bool // when card was read; Saving may be from a later update, which brings no card
 	sent       mesh.Vector
 	ordered    uint64       // the nonce of its last snapshot
 	bulk       mesh.Vector  // the end of the last large message to it
