@@ -26,12 +26,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/store"
 )
 
-const (
-	// openWithin is how long a starting node with TLS may keep clients waiting. Any longer, and it would hang up on them.
-	openWithin = 1800 * time.Millisecond
-	// finishWithin is how long requests in flight may hold up a clean stop.
-	finishWithin = time.Second
-)
+// finishWithin is how long requests in flight may hold up a clean stop.
+const finishWithin = time.Second
 
 func init() {
 	var flags serveFlags
@@ -69,11 +65,12 @@ var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
 func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
-	address, err := freeAddress(config.Self.Listen)
+	listener, err := net.Listen("tcp", config.Self.Listen)
 	if err != nil {
 		return err
 	}
-	config.Self.URL = cmp.Or(config.Self.URL, urlOf(address, keys != nil))
+	defer listener.Close()
+	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener.Addr().(*net.TCPAddr), keys != nil))
 	var options api.Options
 	var clients *tls.Config
 	if keys != nil {
@@ -84,15 +81,6 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	n, err := node.Start(config)
 	if err != nil {
 		return err
-	}
-	listener, err := net.Listen("tcp", address.String())
-	if err != nil {
-		return errors.Join(err, n.Close())
-	}
-	defer listener.Close()
-	if keys != nil {
-		// Handshakes with a crowd of clients would hold up the start, so they wait in the kernel's queue.
-		n.AwaitReady(ctx, openWithin)
 	}
 	prometheus.MustRegister(n.Metrics())
 	defer prometheus.Unregister(n.Metrics())
@@ -140,15 +128,6 @@ func serveOn(server *http.Server, listener net.Listener, config *tls.Config) err
 	}
 	listener, server.TLSConfig = api.TakeTurns(listener, config)
 	return server.ServeTLS(listener, "", "")
-}
-
-// freeAddress checks that an address can be listened on, before anything else is touched.
-func freeAddress(address string) (*net.TCPAddr, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener.Addr().(*net.TCPAddr), listener.Close()
 }
 
 // urlOf guesses where clients reach an address.

@@ -127,13 +127,6 @@ func (n *Node) Name() string { return n.config.Self.Name }
 // Once ready, a node stays so: cut off, it still serves reads, marked stale.
 func (n *Node) Ready() bool { return n.ready.Load() }
 
-// AwaitReady returns once the node is ready, has failed or has run for so long, or when ctx ends.
-func (n *Node) AwaitReady(ctx context.Context, limit time.Duration) {
-	for !n.Ready() && time.Since(n.started) < limit && n.life.Err() == nil && ctx.Err() == nil {
-		time.Sleep(steerEvery / 10)
-	}
-}
-
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }
 
