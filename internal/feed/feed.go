@@ -105,12 +105,13 @@ func (f *Feed) pump(ctx context.Context, wanted func() bool) {
 
 func (f *Feed) pumpUntilBeat(ctx context.Context) {
 	for ctx.Err() == nil {
+		asked := time.Now()
 		update, err := f.source.Pull(ctx, f.head)
 		if err != nil {
 			time.Sleep(retryAfter)
 			continue
 		}
-		next := time.Now().Add(pace(f.publish(update)))
+		next := asked.Add(pace(f.publish(update)))
 		if f.round.make(); len(update.Events) > 0 {
 			time.Sleep(time.Until(next))
 		}

@@ -20,9 +20,8 @@ const (
 	minRoom      = 12 << 20
 	maxRoom      = 256 << 20
 	leastPercent = 50
-	// A busy node gets busySeconds' worth, up to busyRoom: each collection is a tenth of a second of late edits.
-	busySeconds = 8
-	busyRoom    = 512 << 20
+	// A busy node gets more: each collection is a tenth of a second of late edits.
+	busyRoom = 512 << 20
 )
 
 var busy atomic.Bool
@@ -60,7 +59,7 @@ func Pace(ctx context.Context) {
 func percent(live, perSecond uint64) int {
 	room := min(max(perSecond, minRoom), maxRoom)
 	if busy.Load() {
-		room = min(busySeconds*room, busyRoom)
+		room = busyRoom
 	}
 	return int(min(max(100*room/max(live, 1), leastPercent), 800))
 }

@@ -11,8 +11,9 @@ import (
 // larger ones. That adds a few milliseconds to every edit, and takes more off the slowest.
 const (
 	busyRate   = 3500 // entries a second; a busy node stays so down to three quarters of it
-	writeEvery = 2500 * time.Microsecond
-	syncEvery  = time.Millisecond
+	writeEvery = 1500 * time.Microsecond
+	syncEvery  = 500 * time.Microsecond
+	showEvery  = 10 * time.Millisecond
 )
 
 // vigilRate is the entries a second from which a vigil saves more than it costs.
@@ -30,8 +31,7 @@ func (n *Node) weigh(t *placement.Table) {
 		}
 	}
 	s.vigil.Keep(rate > vigilRate)
-	if busy := rate > busyRate || s.busy && rate > 0.75*busyRate; busy != s.busy {
-		s.busy = busy
+	if busy := rate > busyRate || n.busy.Load() && rate > 0.75*busyRate; n.busy.Swap(busy) != busy {
 		n.gather(busy)
 	}
 }
@@ -44,4 +44,12 @@ func (n *Node) gather(busy bool) {
 	n.links.Gather(writes)
 	n.disk.Gather(syncs)
 	heap.Busy(busy)
+}
+
+// awaitShowing has all of a busy node's feeds write at the same moments. Most of its packets are
+// for watchers, and a burst of them wakes each core along the way once, not once for each.
+func (n *Node) awaitShowing() {
+	if n.busy.Load() {
+		time.Sleep(showEvery - time.Since(n.started)%showEvery)
+	}
 }

@@ -72,6 +72,7 @@ type Node struct {
 	steward         steward
 	ready           atomic.Bool
 	draining        atomic.Bool
+	busy            atomic.Bool
 	forcedUntil     atomic.Int64
 
 	posting  sync.Mutex // held for statuses, and for the sets that pongs report with them

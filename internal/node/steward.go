@@ -30,7 +30,6 @@ type steward struct {
 	copies, outdated placement.Set
 	opened           placement.Set // in this round
 	startedEmpty     bool
-	busy             bool
 	vigil            alarm.Vigil
 	claimsAt         mesh.Instant // when this site's claims last changed
 	claims           [mesh.Shards]placement.Claim

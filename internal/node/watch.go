@@ -79,6 +79,7 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	case <-ctx.Done():
 		return feed.Update{}, ctx.Err()
 	}
+	s.node.awaitShowing()
 	drawn, ok := s.tap.Draw(s.spare)
 	if !ok {
 		s.Close()
