@@ -88,7 +88,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	}
 	r.gathering = false
 	r.replicate() // What this site has written must be sent while it is still live: see offered.
-	working := r.writable()
+	working := r.writable() && !r.clash
 	r.card.Promise(m)
 	r.startDraft(m, working)
 	if r.carryOn = m.Members(r.epoch.Ballot); !working || r.carryOn.Len() != 2 {
