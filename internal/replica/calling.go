@@ -87,7 +87,7 @@ func (r *Replica) laggards() mesh.Roster {
 }
 
 func (r *Replica) plan(sites mesh.Roster) {
-	call := roster.Call{Caller: r.config.Site, Roster: sites, WallMS: uint64(max(1, r.clock.Wall.UnixMilli())), Force: r.forcing()}
+	call := roster.Call{Caller: r.config.Site, Roster: sites, Force: r.forcing()}
 	call.Cards[call.Caller] = r.card
 	for s := range sites.Without(call.Caller).All() {
 		call.Cards[s] = r.peers[s].card
@@ -178,7 +178,6 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	// Writes wait for a clash, and live sites that see it at once call one and the same meeting.
 	together := r.clash && r.card.Live()
 	for s := range sites.Without(r.config.Site).All() {
-		together = together && !r.peers[s].card.Met.IsZero()
 		if s < r.config.Site && (!r.peers[s].Live || r.card.Live()) {
 			wait += step * time.Duration(min(1+r.unopened, 2))
 		}

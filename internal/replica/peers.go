@@ -23,8 +23,10 @@ type peer struct {
 	busyUntil  mesh.Instant // until when that may be on its way
 }
 
-func (r *Replica) startClocks(now mesh.Instant) {
-	r.started = moment{now, true}
+func (r *Replica) startClocks(clock Clock) {
+	r.started = moment{clock.Now, true}
+	r.card.BornMS = uint64(max(0, clock.Wall.UnixMilli()))
+	r.syncedCard.BornMS = r.card.BornMS
 	for s := range r.peers {
 		r.peers[s].present = r.started
 	}

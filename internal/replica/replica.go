@@ -178,7 +178,7 @@ func (r *Replica) Ready(clock Clock) *Ready {
 
 func (r *Replica) begin(clock Clock) {
 	if r.tickAt == 0 {
-		r.startClocks(clock.Now)
+		r.startClocks(clock)
 	}
 	clear(r.out.Messages)
 	clear(r.out.Changes)

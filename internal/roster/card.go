@@ -48,6 +48,7 @@ type Record struct {
 type Card struct {
 	Record
 	Process  uint64
+	BornMS   uint64 // by its wall clock, which helps only liveness
 	Epoch    Ballot // of the log on its disk
 	Disks    Disks  // of that epoch
 	Met      Ballot // the last epoch that this process installed; never on disk

@@ -54,6 +54,7 @@ func ReadRecord(r *wire.Reader) Record {
 func (c *Card) Write(w *wire.Writer) {
 	c.Record.Write(w)
 	w.Uint(c.Process)
+	w.Uint(c.BornMS)
 	c.Epoch.Write(w)
 	c.Disks.write(w)
 	c.Met.Write(w)
@@ -61,7 +62,7 @@ func (c *Card) Write(w *wire.Writer) {
 }
 
 func ReadCard(r *wire.Reader) Card {
-	return Card{ReadRecord(r), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool()}
+	return Card{ReadRecord(r), r.Uint(), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool()}
 }
 
 func (s Secret) write(w *wire.Writer) {

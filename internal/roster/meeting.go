@@ -55,7 +55,6 @@ type Call struct {
 	Caller mesh.Site
 	Roster mesh.Roster
 	Cards  [mesh.Sites]Card // the others' fetched after the caller's own last changed (rule 3)
-	WallMS uint64           // helps only liveness
 	Secret Secret           // used if the shard is being founded
 	Force  bool
 }
@@ -67,11 +66,12 @@ const era = 1 << 48
 // Plan decides whether the sites may meet, and on what ballot (rules 3 to 6, and 10).
 func Plan(call *Call) (*Meeting, error) {
 	m := &Meeting{Roster: call.Roster, Founding: true}
-	var round uint64
+	var round, born uint64
 	for s := range m.Roster.All() {
 		card := &call.Cards[s]
 		m.merge(s, card)
 		round = max(round, card.Promised.Round+1, card.Epoch.Round+1)
+		born = max(born, card.BornMS)
 	}
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; !card.Met.IsZero() && m.Seats[s].Process != card.Process {
@@ -88,11 +88,10 @@ func Plan(call *Call) (*Meeting, error) {
 	if m.Forced {
 		round += era - round%era
 	}
-	if call.Shared() && !m.Forced {
-		m.Ballot = Ballot{round, m.digest()}
-	} else {
-		m.Ballot = Ballot{max(round, round-round%era+call.WallMS%era), call.Cards[call.Caller].Process}
+	if m.Founding {
+		m.Secret = call.Secret
 	}
+	m.Ballot = Ballot{max(round, round-round%era+born%era), m.digest()}
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
 			m.Seats[s] = Seat{card.Process, card.Disk, m.Ballot}
@@ -101,23 +100,10 @@ func Plan(call *Call) (*Meeting, error) {
 	if m.Roster == mesh.Everyone || m.Forced {
 		m.Voters = Voters{m.Roster, m.Ballot}
 	}
-	if m.Founding {
-		m.Secret = call.Secret
-	}
 	return m, nil
 }
 
-// Shared reports whether the meeting is the same whoever calls it, so that two callers do not duel:
-// each takes the other's call for a promise. It is, unless it seats a new process.
-func (call *Call) Shared() bool {
-	for s := range call.Roster.All() {
-		if call.Cards[s].Met.IsZero() {
-			return false
-		}
-	}
-	return true
-}
-
+// digest makes a meeting the same whoever calls it, so that two callers do not duel: each takes the other's call for a promise.
 func (m *Meeting) digest() uint64 {
 	var w wire.Writer
 	m.write(&w)
