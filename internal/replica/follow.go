@@ -11,7 +11,7 @@ func (r *Replica) follow() {
 		return
 	}
 	r.drainInbox()
-	if next := r.ahead; next != nil && r.inbox.reach(next.Ballot, r.keptIn(next)).Includes(next.Start) {
+	if next := r.ahead; next != nil && !r.bypasses(next.Ballot) && r.inbox.reach(next.Ballot, r.keptIn(next)).Includes(next.Start) {
 		r.adopt(*next)
 	}
 }

@@ -105,14 +105,17 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	r.briefed = 0
 	r.unopened++
 	r.skipped = append(r.skipped[max(0, len(r.skipped)-maxSkipped):], m.Ballot)
-	r.saveCard(func() { promises.Add(r.config.Site, own) })
+	r.saveCard(func() {
+		promises.Add(r.config.Site, own)
+		r.joined = r.now() // The others are not to blame for the time that this disk took.
+	})
 	return true
 }
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
 	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open
-	return unfinished && r.since(r.joined) < r.meetingTime() && !r.doomed() && r.defaulters()&r.fading() == 0
+	return unfinished && r.promises != nil && (r.since(r.joined) < r.meetingTime() || !r.promises.From.Has(r.config.Site)) && !r.doomed() && r.defaulters()&r.fading() == 0
 }
 
 // meetingTime grows with each failure, so that even slow sites meet in the end, unless two can do without the third.
@@ -146,6 +149,15 @@ func (r *Replica) defaulters() mesh.Roster {
 		return p.Meeting.Roster &^ p.From & r.distant()
 	}
 	return p.Meeting.Roster &^ p.From
+}
+
+// bypasses reports whether a meeting under way is likely to start from an earlier epoch than this one, and to end in a later.
+func (r *Replica) bypasses(epoch roster.Ballot) bool {
+	if !r.inMeeting() || !epoch.Less(r.card.Promised) {
+		return false
+	}
+	base, _ := r.promises.Start()
+	return base.Less(epoch)
 }
 
 // gathered reports whether all have promised, and only the install remains.
