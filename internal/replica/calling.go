@@ -175,8 +175,15 @@ func (r *Replica) illChosen(m *roster.Meeting) bool {
 // deference is how long to leave the call to others, so that two callers do not duel.
 func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	step, wait := r.config.Tuning.MeetingTime/3, time.Duration(0)
-	if r.epoch.Ballot.IsZero() {
-		wait = step * time.Duration(r.config.Site)
+	// Writes wait for a clash, and live sites that see it at once call one and the same meeting.
+	together := r.clash && r.card.Live()
+	for s := range sites.Without(r.config.Site).All() {
+		if s < r.config.Site && (!r.peers[s].Live || r.card.Live()) {
+			wait += step * time.Duration(min(1+r.unopened, 2))
+		}
+	}
+	if together {
+		return 0
 	}
 	if r.refused {
 		wait += step / 2 * time.Duration(r.config.Site) // The others may have another roster in mind, and so another order.
