@@ -175,7 +175,7 @@ func (r *Replica) illChosen(m *roster.Meeting) bool {
 // deference is how long to leave the call to others, so that two callers do not duel.
 func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	step, wait := r.config.Tuning.MeetingTime/3, time.Duration(0)
-	// Writes wait for a clash, and live sites that see it at once call one and the same meeting.
+	// Writes wait for a clash, and sites that see it at once call one and the same meeting.
 	together := r.clash && r.card.Live()
 	for s := range sites.Without(r.config.Site).All() {
 		if s < r.config.Site && (!r.peers[s].Live || r.card.Live()) {

@@ -115,7 +115,11 @@ func (r *Replica) join(m *roster.Meeting) bool {
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
 	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open
-	return unfinished && r.promises != nil && (r.since(r.joined) < r.meetingTime() || !r.promises.From.Has(r.config.Site)) && !r.doomed() && r.defaulters()&r.fading() == 0
+	if !unfinished || r.promises == nil {
+		return false
+	}
+	inTime := !r.promises.From.Has(r.config.Site) || r.since(r.joined) < r.meetingTime()
+	return inTime && !r.doomed() && r.defaulters()&r.fading() == 0
 }
 
 // meetingTime grows with each failure, so that even slow sites meet in the end, unless two can do without the third.

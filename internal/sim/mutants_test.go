@@ -60,7 +60,7 @@ var mutants = []mutant{
 	// Disks.
 	one("witness-before-sync", "replica/commit.go", "r.durable[s])", "r.logs[s].held())"),
 	one("acknowledge-before-own-sync", "replica/apply.go", " || site == r.config.Site && seq > r.durable[site]", ""),
-	one("promise-before-sync", "replica/meeting.go", "r.saveCard(func() { promises.Add(r.config.Site, own) })", "r.saveCard(nil)\npromises.Add(r.config.Site, own)"),
+	one("promise-before-sync", "replica/meeting.go", "r.saveCard(func() {\n\t\tpromises.Add(r.config.Site, own)", "promises.Add(r.config.Site, own)\nr.saveCard(func() {"),
 	one("install-before-sync", "replica/commit.go", "r.syncedCard.Met == r.epoch.Ballot", "r.card.Met == r.epoch.Ballot"),
 	one("pledge-before-sync", "replica/status.go", "r.pledged == r.epoch.Ballot", "r.pledging == r.epoch.Ballot"),
 	one("checkpoint-before-sync", "replica/checkpoint.go", "	r.onceSynced(func() { r.out.Jobs = append(r.out.Jobs, job) })", "	r.out.Jobs = append(r.out.Jobs, job)"),

@@ -20,39 +20,50 @@ var (
 	seed        = flag.Uint64("seed", 0, "run only this seed, with a trace")
 )
 
-func TestSeeds(t *testing.T) {
-	t.Parallel()
+// eachSeed runs the seeds that the flags ask for, on every core, and returns how many that is.
+func eachSeed(t *testing.T, run func(seed uint64, trace io.Writer) error) uint64 {
+	from, count := *first, *seeds
 	var trace io.Writer
 	if *seed != 0 {
-		*first, *seeds, trace = *seed, 1, os.Stdout
+		from, count, trace = *seed, 1, os.Stdout
 	}
 	var (
 		next, failures atomic.Uint64
 		workers        sync.WaitGroup
-		mu             sync.Mutex
-		total          Coverage
 	)
-	sums := reflect.ValueOf(&total).Elem()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
-				coverage, err := Run(*first+n, trace)
-				if err != nil {
+			for n := next.Add(1) - 1; n < count && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
+				if err := run(from+n, trace); err != nil {
 					failures.Add(1)
-					t.Errorf("%v\nreplay with: go test ./internal/sim -run Seeds -seed %d", err, *first+n)
+					t.Errorf("%v\nreplay with: go test ./internal/sim -run %s -seed %d", err, t.Name(), from+n)
 				}
-				mu.Lock()
-				for i := range sums.NumField() {
-					sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(coverage).Field(i).Int())
-				}
-				mu.Unlock()
 			}
 		})
 	}
 	workers.Wait()
+	return count
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	var (
+		mu    sync.Mutex
+		total Coverage
+	)
+	sums := reflect.ValueOf(&total).Elem()
+	count := eachSeed(t, func(seed uint64, trace io.Writer) error {
+		coverage, err := Run(seed, trace)
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range sums.NumField() {
+			sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(coverage).Field(i).Int())
+		}
+		return err
+	})
 	t.Logf("%+v", total)
 	for i := range sums.NumField() {
-		if *seeds >= allShardsEvery && sums.Field(i).IsZero() {
+		if count >= allShardsEvery && sums.Field(i).IsZero() {
 			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
 		}
 	}
@@ -60,27 +71,7 @@ func TestSeeds(t *testing.T) {
 
 func TestHealthySitesStayFresh(t *testing.T) {
 	t.Parallel()
-	if *seed != 0 {
-		if err := Vigil(*seed, os.Stdout); err != nil {
-			t.Error(err)
-		}
-		return
-	}
-	var (
-		next, failures atomic.Uint64
-		workers        sync.WaitGroup
-	)
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
-				if err := Vigil(*first+n, nil); err != nil {
-					failures.Add(1)
-					t.Errorf("%v\nreplay with: go test ./internal/sim -run StayFresh -seed %d", err, *first+n)
-				}
-			}
-		})
-	}
-	workers.Wait()
+	eachSeed(t, Vigil)
 }
 
 func TestLargeEditsUnderFaults(t *testing.T) {

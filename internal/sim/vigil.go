@@ -58,7 +58,7 @@ func (w *World) troubleEnds(victim mesh.Site, healthy *mesh.Roster, trouble *fun
 		lasts := pick(w, troubles...)(w, victim)
 		*healthy = 0
 		w.after(lasts+w.upTo(time.Second), func() { w.cutAndRelay(mesh.Everyone.Without(victim), 8*time.Second) })
-		w.after(lasts+4*time.Second, func() { *healthy = mesh.Everyone })
+		w.after(lasts+3*time.Second, func() { *healthy = mesh.Everyone })
 		return time.Hour
 	}
 }
