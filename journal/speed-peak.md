@@ -42,10 +42,10 @@ On a crowded host they added 3 s. The load's own handshakes share those cores, a
 
 ## What we kept
 
-### A vigil (`9eb3c2f`, `6ced8c9`)
+### A hush (`9eb3c2f`, `6ced8c9`)
 
 Go's monitor thread was 15% of a node's samples. Whenever every processor has been idle, the next system call sets it polling every 20 µs, and at Peak that is thousands of times a second.
-It backs off to 10 ms if some processor is never idle. So under load one goroutine sleeps in the kernel, 8 ms at a time, and holds a processor (`alarm/vigil.go`).
+It backs off to 10 ms if some processor is never idle. So under load one goroutine sleeps in the kernel, 8 ms at a time, and holds a processor (`alarm/hush.go`).
 One run each on a new document: **0.85 cores without, 0.70 with**, and the same p99. The monitor has left the profile.
 
 It leans on how Go 1.26 behaves, but only for speed. It stands aside when over half the processors are at work, and is not kept with fewer than four.
@@ -55,7 +55,7 @@ We did not hide the sync from the runtime with a raw system call: a disk that hu
 
 Awaited entries used to gather for 1 ms ([speed-beat.md](speed-beat.md)). Without that, p50 fell from 1.86 to 1.40 and p99 from 4.2 to 3.5, **at the same 0.70 cores**; we think that its timer cost what its batches saved.
 It may cost Hot 5% more cores: at 40,000 edits/s on a quiet 32-core machine, this page's first five commits took 3.09-3.26 against 3.03-3.07, with p99 of 26-31 against 30. (The old build's first run fell behind.)
-So we let awaited entries gather while there is a backlog (`31630c4`), and at the same time ended the vigil of a busy node. Together those took *more*, 2.66-2.74 cores against 2.50-2.57 (again without a first run that fell behind),
+So we let awaited entries gather while there is a backlog (`31630c4`), and at the same time ended the hush of a busy node. Together those took *more*, 2.66-2.74 cores against 2.50-2.57 (again without a first run that fell behind),
 so both are undone (`428179d`, `81cbc24`). We did not measure them apart.
 
 ### The alarm (`3dd3d44`)

@@ -16,8 +16,8 @@ const (
 	showEvery  = 10 * time.Millisecond
 )
 
-// vigilRate is the entries a second from which a vigil saves more than it costs.
-const vigilRate = 200
+// hushRate is the entries a second from which a hush saves more than it costs.
+const hushRate = 200
 
 // weigh corrects the loads of the shards that this node hosts, and notes whether it is busy.
 func (n *Node) weigh(t *placement.Table) {
@@ -30,7 +30,7 @@ func (n *Node) weigh(t *placement.Table) {
 			*meter = placement.Meter{}
 		}
 	}
-	s.vigil.Keep(rate > vigilRate)
+	s.hush.Keep(rate > hushRate)
 	if busy := rate > busyRate || n.busy.Load() && rate > 0.75*busyRate; n.busy.Swap(busy) != busy {
 		n.gather(busy)
 	}

@@ -137,7 +137,7 @@ func (n *Node) Close() error {
 	n.retireAbsent()
 	n.end(nil)
 	n.workers.Wait()
-	n.steward.vigil.Keep(false)
+	n.steward.hush.Keep(false)
 	n.group.Close()
 	n.links.Close()
 	err := context.Cause(n.life)

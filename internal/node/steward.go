@@ -30,7 +30,7 @@ type steward struct {
 	copies, outdated placement.Set
 	opened           placement.Set // in this round
 	startedEmpty     bool
-	vigil            alarm.Vigil
+	hush             alarm.Hush
 	claimsAt         mesh.Instant // when this site's claims last changed
 	claims           [mesh.Shards]placement.Claim
 	failedAt         atomic.Int64                        // when a write last failed

@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-func TestVigilIsKeptOnceAndEnds(t *testing.T) {
+func TestHushIsKeptOnceAndEnds(t *testing.T) {
 	if !canDoze {
-		t.Skip("there is no vigil on this system")
+		t.Skip("there is no hush on this system")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minProcessors))
 	keepers := func() int {
 		stacks := make([]byte, 1<<20)
-		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "created by quillmesh.dev/quillmesh/internal/alarm.(*Vigil)")
+		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "created by quillmesh.dev/quillmesh/internal/alarm.(*Hush)")
 	}
-	var v Vigil
+	var v Hush
 	v.Keep(true)
 	v.Keep(true)
 	if n := keepers(); n != 1 {
