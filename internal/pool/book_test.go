@@ -68,3 +68,24 @@ func TestARefundToADroppedSiteCanBeSpent(t *testing.T) {
 		t.Errorf("verdicts %d and %d, want half of the shard's 2,000 and the refund, and no more", all, more)
 	}
 }
+
+func TestOnlyTheFirstInLineWaitsLongForTheLastTokens(t *testing.T) {
+	v := View{Today: 5, Board: NewBoard(0, roundLimit)}
+	spender, first, second := NewAccount(0, 0, roundLimit), NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit)
+	post := func(a *Account) {
+		report, _ := a.Report()
+		v.Board.Merge(report)
+	}
+	for i, a := range []*Account{first, second} {
+		v.Wall = time.UnixMilli(int64(1 + i))
+		a.Steer(v, []Request{charge(1001)})
+		post(a)
+	}
+	if second.Outranked(v) {
+		t.Error("an account gives up while the pool is full")
+	}
+	spender.Apply(0, Op{kind: opCharge, Day: 5, Tokens: roundLimit - 1500})
+	if post(spender); first.Outranked(v) || !second.Outranked(v) {
+		t.Errorf("outranked: the first %v, the second %v", first.Outranked(v), second.Outranked(v))
+	}
+}

@@ -28,8 +28,11 @@ type outlook struct {
 	reachable [mesh.Shards]mesh.Roster // The accounts that can be expected to answer.
 	free      float64                  // Their quota.
 	rate      float64                  // Their spending, in tokens a second.
-	starving  bool                     // Requests wait at one of them.
+	first     rank                     // Of the one whose requests have waited longest.
 }
+
+// starving reports whether requests wait at a reachable account.
+func (o *outlook) starving() bool { return o.first.ticket != 0 }
 
 // survey needs the lock.
 func (b *Board) survey(day Day) outlook {
@@ -43,7 +46,9 @@ func (b *Board) survey(day Day) outlook {
 			o.reachable[at.Shard] = o.reachable[at.Shard].With(at.Site)
 			o.free += float64(r.quota(today, day))
 			o.rate += float64(r.Rate)
-			o.starving = o.starving || r.ticket != 0
+			if own := (rank{r.ticket, at}); own.compare(o.first) < 0 {
+				o.first = own
+			}
 		}
 	}
 	b.outlook, b.fresh = o, true
@@ -59,7 +64,7 @@ func (b *Board) look(day Day) outlook {
 // Ample reports whether every account can hold all that it wants, with as much again to spare.
 func (b *Board) Ample() bool {
 	o := b.look(b.Day())
-	return !o.starving && o.runway() > 2*horizon
+	return !o.starving() && o.runway() > 2*horizon
 }
 
 func (o *outlook) reaches(at Address) bool { return o.reachable[at.Shard].Has(at.Site) }

@@ -119,7 +119,13 @@ func (a *Account) askToPass(t *turn, hold string) {
 // so, a replica should drop an absent site after a second rather than wait for it.
 func (a *Account) Short(v View) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || o.starving || o.rate > 0 && o.runway() < horizon
+	return a.ticket != 0 || len(a.passAt) > 0 || o.starving() || o.rate > 0 && o.runway() < horizon
+}
+
+// Outranked reports whether only the pool's last hundredth is left, and another account has waited longer for it.
+func (a *Account) Outranked(v View) bool {
+	o := v.Board.look(a.day(v))
+	return o.totals.Limit-o.totals.Spent-o.totals.Held < o.totals.Limit/100 && o.starving() && o.first.compare(rank{a.ticket, a.self}) < 0
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.

@@ -48,9 +48,14 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 	case pool.Invalid:
 		return r.refuse(c, errInvalid)
 	}
+	// If the last few tokens are at a site that has just failed, the first in line can wait for them alone.
+	sure := r.sure.at > c.arrived
+	if sure && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 && r.state.account.Outranked(r.poolView()) {
+		return r.refuse(c, errNoHeadroom)
+	}
 	r.steerSoon = r.steerSoon || len(r.unpaid) == 0 && !c.unpaid
 	r.unpaid, c.unpaid = append(r.unpaid, request), true
-	if r.sure.at <= c.arrived {
+	if !sure {
 		return errUnsure // another site may have applied this very edit
 	}
 	return errNoHeadroom
