@@ -47,10 +47,8 @@ type pass struct {
 }
 
 func (ws *windows) apply(from net.Addr) *pass {
-	var address netip.Addr
-	if tcp, ok := from.(*net.TCPAddr); ok {
-		address = tcp.AddrPort().Addr()
-	}
+	socket, _ := netip.ParseAddrPort(from.String()) // The door wraps it, so its type says nothing.
+	address := socket.Addr()
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	w := cmp.Or(ws.byAddress[address], &window{address: address})
