@@ -144,7 +144,7 @@ func (u *unbraid) add(p piece) (batch []byte) {
 	}
 	*slot(p.id) = p
 	for i := range uint64(p.count) {
-		if slot(first+i).id != first+i {
+		if other := slot(first + i); other.id != first+i || other.data == nil { // not come, or delivered already
 			return nil
 		}
 	}

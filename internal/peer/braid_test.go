@@ -133,3 +133,16 @@ func TestOnlyALossyLinkBetweenSitesIsBraided(t *testing.T) {
 	expectEachOnce(t, a, b, 2)
 	eventually(t, "its strands close", func() bool { return len(a.strands(b)) == 0 })
 }
+
+func TestAVeryLateCopyMakesNoBatchOfAFragment(t *testing.T) {
+	var u unbraid
+	first, second := piece{remembered + 1, 0, 2, []byte("who")}, piece{remembered + 2, 1, 2, []byte("le")}
+	u.add(first)
+	if batch := u.add(second); string(batch) != "whole" {
+		t.Fatalf("the batch is %q", batch)
+	}
+	u.add(piece{2, 0, 1, []byte("so late that it takes the second's slot")})
+	if batch := u.add(second); batch != nil {
+		t.Errorf("a copy of one piece made the batch %q", batch)
+	}
+}
