@@ -21,6 +21,7 @@ type Surroundings struct {
 	Clock func() replica.Clock
 	Post  func(replica.Status)
 	Send  func(replica.Envelope)
+	Warm  func(replica.Address)
 	Ask   func(pool.Ask)
 	Probe func()
 }
@@ -225,6 +226,9 @@ func (h *Host) turn() (wake time.Duration, err error) {
 	h.writer.add(ready.Write)
 	for _, envelope := range ready.Messages {
 		h.around.Send(envelope)
+	}
+	for _, to := range ready.Coming {
+		h.around.Warm(to)
 	}
 	for _, job := range ready.Jobs {
 		h.background.Go(func() {

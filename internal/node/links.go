@@ -122,11 +122,15 @@ func (n *Node) hearReplica(c *contact, topic peer.Topic, message []byte) {
 	}
 }
 
-func (n *Node) sendReplica(shard mesh.Shard, learner bool, e replica.Envelope) {
-	to, topic := e.To.Node, topicFromHost+peer.Topic(shard)
-	if c := n.layout.Load().hosts[e.To.Site][shard]; to == "" && c != nil {
-		to = c.id
+func (n *Node) nodeAt(shard mesh.Shard, address replica.Address) string {
+	if c := n.layout.Load().hosts[address.Site][shard]; address.Node == "" && c != nil {
+		return c.id
 	}
+	return address.Node
+}
+
+func (n *Node) sendReplica(shard mesh.Shard, learner bool, e replica.Envelope) {
+	to, topic := n.nodeAt(shard, e.To), topicFromHost+peer.Topic(shard)
 	if learner {
 		topic = topicFromLearner + peer.Topic(shard)
 	}

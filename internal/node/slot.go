@@ -49,6 +49,7 @@ func (n *Node) open(shard mesh.Shard, seated bool) {
 		Clock: n.clock,
 		Post:  func(status replica.Status) { n.post(shard, role, status) },
 		Send:  func(e replica.Envelope) { n.sendReplica(shard, role.learner.Load(), e) },
+		Warm:  func(to replica.Address) { n.links.Warm(n.nodeAt(shard, to), 1) },
 		Ask:   n.sendAsk,
 		Probe: func() { n.wantProbe(placement.Set(0).With(shard)) },
 	})

@@ -35,6 +35,11 @@ func (r *Replica) checkpoint(tick bool) {
 		d.dirty, d.saving = false, true
 		images[i] = image{text: d.text.Freeze(), streamed: len(r.orders) == 0 && d.text.Size() > r.config.Tuning.CheckpointBytes/4}
 	}
+	for _, o := range r.orders {
+		if r.docs.dirtySize() > r.config.Tuning.CheckpointBytes/4 {
+			r.out.Coming = append(r.out.Coming, o.to)
+		}
+	}
 	r.docs.dirty = nil
 
 	disk, keys, applied, fill := r.config.Disk, r.keys, r.state.applied, r.takeOrders()
@@ -105,9 +110,12 @@ func (r *Replica) checkpointDue() bool {
 	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes {
 		return r.checkpointWanted
 	}
-	size := 0
-	for _, d := range r.docs.dirty {
+	return r.logBytes >= r.docs.dirtySize()/2
+}
+
+func (ds *documents) dirtySize() (size int) {
+	for _, d := range ds.dirty {
 		size += d.text.Size()
 	}
-	return r.logBytes >= size/2
+	return size
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -31,14 +32,21 @@ type document struct {
 
 // documents are the ones in memory. The rest are in the checkpoint, unchanged.
 type documents struct {
-	byName  map[string]*document
-	loaded  []*document
-	dirty   []*document
-	untidy  []*document
-	changed []*document
-	acks    []pendingAck
-	sweep   int64 // the last that looked for idle ones
+	byName   map[string]*document
+	loaded   []*document
+	dirty    []*document
+	untidy   []*document
+	changed  []*document
+	acks     []pendingAck
+	sweep    int64 // the last that looked for idle ones
+	decoding decoding
 	merging
+}
+
+// decoding is a text that a job is reading from its image. Whoever needs it first waits for that, or does it.
+type decoding struct {
+	name string
+	text func() (*text.Doc, error)
 }
 
 // doc returns a document, from the disk if need be, or nil if it is not known here.
@@ -137,9 +145,13 @@ func (r *Replica) loadDocument(name string) (*document, error) {
 	if row == nil {
 		return nil, err
 	}
-	image, err := view.Get(r.keys.named(tableTexts, name))
-	if err != nil {
+	decode := r.docs.decoding.text
+	if r.docs.decoding.name == name && decode != nil {
+		r.docs.decoding = decoding{}
+	} else if image, err := view.Get(r.keys.named(tableTexts, name)); err != nil {
 		return nil, err
+	} else {
+		decode = decoder(image)
 	}
 	rd := wire.NewReader(row)
 	d := &document{name: name, touched: rd.Vector(), window: readWindow(rd, r.clock.Now), writers: readWriters(rd), forks: readForks(rd)}
@@ -147,8 +159,30 @@ func (r *Replica) loadDocument(name string) (*document, error) {
 	if err := rd.End(); err != nil {
 		return nil, damaged("document "+name, err)
 	}
-	if d.text, err = text.Decode(image); err != nil {
+	if d.text, err = decode(); err != nil {
 		return nil, damaged("text of "+name, err)
 	}
 	return d, nil
+}
+
+func decoder(image []byte) func() (*text.Doc, error) {
+	return sync.OnceValues(func() (*text.Doc, error) { return text.Decode(image) })
+}
+
+// decodeAhead loads a snapshot's largest document while the meeting goes on, rather than after it.
+func (r *Replica) decodeAhead(docs []savedDocument) {
+	if len(docs) == 0 {
+		return
+	}
+	largest := slices.MaxFunc(docs, func(a, b savedDocument) int { return len(a.image) - len(b.image) })
+	name, decode := largest.name, decoder(largest.image)
+	r.docs.decoding = decoding{name, decode}
+	r.out.Jobs = append(r.out.Jobs, func() Result {
+		decode()
+		return Result{then: func() {
+			if !r.installing && r.docs.decoding.name == name {
+				r.doc(name)
+			}
+		}}
+	})
 }

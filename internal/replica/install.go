@@ -98,6 +98,7 @@ func (r *Replica) resume(m *snapshot) {
 		d.disown(r)
 	}
 	if r.fail(r.load()); r.out.Err == nil {
+		r.decodeAhead(m.docs)
 		r.settleIn()
 	}
 }

@@ -28,6 +28,8 @@ type Ready struct {
 	// Write is to be committed after all earlier writes, then reported to Synced.
 	Write    Write
 	Messages []Envelope
+	// Coming lists those for whom a large message is being made, so that the way may be prepared.
+	Coming []Address
 	// Jobs run in the background, in any order. Each one's Result goes to Finish.
 	Jobs []Job
 	// Jumped means that a snapshot changed documents without any Changes.

@@ -2,6 +2,7 @@ package text
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,10 +17,10 @@ const minPacked, maxPacked = 256, 4 << 20
 
 // The coders hold megabytes each. In a pool, they go soon after their work ends.
 var (
-	drafts        = sync.Pool{New: func() any { return new(draft) }}
-	decompressors = sync.Pool{New: func() any {
-		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
-			zstd.WithDecoderMaxMemory(2*maxPacked)))
+	drafts    = sync.Pool{New: func() any { return new(draft) }}
+	unpackers = sync.Pool{New: func() any {
+		return &unpacker{zstd: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+			zstd.WithDecoderMaxMemory(2*maxPacked)))}
 	}}
 )
 
@@ -66,22 +67,27 @@ func (d *draft) compress(column []byte, isText bool) []byte {
 	return appendHuffman(d.packed[:0], column, d.huffman)
 }
 
+// unpacker is the means to read a part. Its room is reused: to a process that has just started, new memory comes slowly.
+type unpacker struct {
+	columns [leafColumns][]byte
+	zstd    *zstd.Decoder
+}
+
 // part is some columns being read. They fail together.
 type part []*wire.Reader
 
-func unpack(b []byte, columns int) (part, error) {
+// unpack's part holds until the unpacker's next use.
+func (u *unpacker) unpack(b []byte, columns int) (part, error) {
 	r := wire.NewReader(b)
 	p := make(part, columns)
-	z := decompressors.Get().(*zstd.Decoder)
-	defer decompressors.Put(z)
 	for i := range p {
 		size, column := r.Uint(), r.Bytes()
 		if size != uint64(len(column)) {
 			if size > maxPacked {
 				return nil, wire.ErrMalformed
 			}
-			plain, err := z.DecodeAll(column, make([]byte, 0, size+16)) // spare room lets zstd copy faster
-			if column = plain; err != nil || size != uint64(len(plain)) {
+			plain, err := u.zstd.DecodeAll(column, slices.Grow(u.columns[i][:0], int(size)+16)) // spare room lets zstd copy faster
+			if column, u.columns[i] = plain, plain; err != nil || size != uint64(len(plain)) {
 				return nil, wire.ErrMalformed
 			}
 		}
@@ -166,7 +172,12 @@ func (r *recents) promote(rank int, d dot) dot {
 
 // inParallel runs jobs 0 to n-1 on a few goroutines, and waits for them.
 // It leaves half the cores alone: edits would queue behind a job for its whole time slice.
-func inParallel(n int, job func(int)) {
+func inParallel(n int, job func(int)) { onCores(min((runtime.GOMAXPROCS(0)+1)/2, 4), n, job) }
+
+// inHaste is inParallel for work that a whole shard waits for.
+func inHaste(n int, job func(int)) { onCores(min(runtime.GOMAXPROCS(0), 8), n, job) }
+
+func onCores(cores, n int, job func(int)) {
 	var next atomic.Int64
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
@@ -174,7 +185,7 @@ func inParallel(n int, job func(int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(n, (runtime.GOMAXPROCS(0)+1)/2, 4) - 1 {
+	for range min(n, cores) - 1 {
 		others.Go(work)
 	}
 	work()

@@ -64,7 +64,9 @@ func decode(b []byte, shape *shape) (*Doc, error) {
 }
 
 func (d *Doc) decodeRegister(r *wire.Reader) error {
-	names, err := unpack(r.Bytes(), 1)
+	u := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	names, err := u.unpack(r.Bytes(), 1)
 	if err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (d *Doc) decodeRegister(r *wire.Reader) error {
 	}
 	for site := range mesh.Everyone.All() {
 		for n := d.sweep.previous[site]; n < d.version[site]; n += recordsInPart {
-			if err := d.decodeRecords(r.Bytes(), site, n, min(n+recordsInPart, d.version[site])); err != nil {
+			if err := d.decodeRecords(u, r.Bytes(), site, n, min(n+recordsInPart, d.version[site])); err != nil {
 				return err
 			}
 		}
@@ -84,8 +86,8 @@ func (d *Doc) decodeRegister(r *wire.Reader) error {
 	return nil
 }
 
-func (d *Doc) decodeRecords(b []byte, site mesh.Site, from, to uint64) error {
-	p, err := unpack(b, recordColumns)
+func (d *Doc) decodeRecords(u *unpacker, b []byte, site mesh.Site, from, to uint64) error {
+	p, err := u.unpack(b, recordColumns)
 	if err != nil {
 		return err
 	}
@@ -120,9 +122,11 @@ func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
 		parts[i] = r.Bytes()
 	}
 	groups, errs := make([][]*leaf, len(parts)), make([]error, len(parts))
-	inParallel(len(parts), func(i int) {
+	inHaste(len(parts), func(i int) {
+		u := unpackers.Get().(*unpacker)
+		defer unpackers.Put(u)
 		dec := leafDecoder{Doc: d, recents: noRecents(), out: packer{dots: newTable(maxDots)}}
-		if dec.part, errs[i] = unpack(parts[i], leafColumns); errs[i] == nil {
+		if dec.part, errs[i] = u.unpack(parts[i], leafColumns); errs[i] == nil {
 			groups[i], errs[i] = dec.leaves()
 		}
 	})
@@ -278,11 +282,13 @@ func (d *Doc) plant(leaves []*leaf) {
 	groups := slices.Collect(slices.Chunk(leaves, d.shape.blockLeaves*3/4))
 	d.blocks = make([]*block, len(groups))
 	parts := make([]*tally, len(groups))
-	inParallel(len(groups), func(i int) {
-		parts[i] = d.tally(groups[i]...)
-		d.blocks[i] = d.newBlock(groups[i], parts[i])
+	inHaste(len(groups), func(i int) {
+		t := d.tally(groups[i]...)
+		defer tallies.Put(t)
+		d.blocks[i], parts[i] = d.newBlock(groups[i], t), t.clone()
 	})
 	whole := d.newTally()
+	whole.reserve(parts)
 	for _, t := range parts {
 		whole.include(t)
 	}

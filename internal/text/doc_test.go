@@ -161,7 +161,7 @@ func TestHuffmanFramesAreZstd(t *testing.T) {
 			}
 			want := slices.Clone(d.columns[0])
 			packed := d.pack(1, 0)
-			if p, err := unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
+			if p, err := unpackers.Get().(*unpacker).unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
 				t.Errorf("%d bytes of %d values came to %d, and back with error %v", size, values, len(packed), err)
 			}
 		}

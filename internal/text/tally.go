@@ -112,6 +112,31 @@ func (t *tally) noteAll(ds dots, c child, delta int) {
 	}
 }
 
+// clone copies what include needs, with no spare room.
+func (t *tally) clone() *tally {
+	u := &tally{settled: slices.Clone(t.settled), exceptions: slices.Clone(t.exceptions)}
+	for site, changes := range t.changes {
+		u.changes[site] = slices.Clone(changes)
+	}
+	return u
+}
+
+// reserve makes room to include some tallies.
+func (t *tally) reserve(parts []*tally) {
+	var changes [mesh.Sites]int
+	exceptions := 0
+	for _, u := range parts {
+		exceptions += len(u.exceptions)
+		for site := range changes {
+			changes[site] += len(u.changes[site])
+		}
+	}
+	t.exceptions = slices.Grow(t.exceptions, exceptions)
+	for site, n := range changes {
+		t.changes[site] = slices.Grow(t.changes[site], n)
+	}
+}
+
 // include adds all of u as one more child.
 func (t *tally) include(u *tally) {
 	c := child(len(t.settled))
