@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// loadUnit is the entries a second that count as one more shard.
-	loadUnit = 2500
-	maxUnits = 255
+	// Loads are told in units of so many entries a second, and shardUnits of them count as one more shard.
+	loadUnit   = 500
+	shardUnits = 5
+	maxUnits   = 1000
 	// A load rises once riseAfter readings in a row say so, and falls only after fallAfter at under half.
 	readEvery = time.Second
 	riseAfter = 6
@@ -25,15 +26,23 @@ type Load struct {
 
 func (l Load) beats(m Load) bool { return l.Turn > m.Turn || l.Turn == m.Turn && l.Units > m.Units }
 
-func (t *Table) weight(shard mesh.Shard) int { return 1 + t.Loads[shard].Units }
+func (t *Table) weight(shard mesh.Shard) int { return 1 + t.Loads[shard].Units/shardUnits }
 
 func (t *Table) busy() (busy Set) {
 	for shard := range All.Each() {
-		if t.Loads[shard].Units > 0 {
+		if t.weight(shard) > 1 {
 			busy = busy.With(shard)
 		}
 	}
 	return busy
+}
+
+func (t *Table) unitsByHost(site mesh.Site) map[string]int {
+	units := map[string]int{}
+	for shard := range All.Each() {
+		units[t.Host(site, shard)] += t.Loads[shard].Units
+	}
+	return units
 }
 
 // Meter measures one shard's load. It is slow to change its mind, since a change may move shards.

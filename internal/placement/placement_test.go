@@ -48,9 +48,22 @@ func TestPlansAreEvenAndMoveOnlyWhatTheyMust(t *testing.T) {
 func TestTheHottestShardGetsANodeToItself(t *testing.T) {
 	table, nodes := &Table{}, strings.Split("abcdefghijklmnop", "")
 	follow(table, nodes)
-	table.Loads[0].Units, table.Loads[16].Units = 5, 2
+	table.Loads[0].Units, table.Loads[16].Units = 5*shardUnits, 2*shardUnits
 	if moved := follow(table, nodes); table.Hosted(0, "a") != 1 || moved > 6 {
 		t.Errorf("moved %d shards, and left %b with the hottest", moved, table.Hosted(0, "a"))
+	}
+}
+
+func TestADeadNodesBusyShardGoesToTheQuietestNode(t *testing.T) {
+	table, nodes := &Table{}, strings.Split("abcdefghijklmnop", "")
+	follow(table, nodes)
+	for shard := range table.Loads {
+		table.Loads[shard].Units = 3
+	}
+	table.Loads[0].Units, table.Loads[9].Units = 5*shardUnits, 1
+	quietest := table.Host(0, 9)
+	if follow(table, nodes[1:]); table.Host(0, 0) != quietest {
+		t.Errorf("it went to %s, not to %s", table.Host(0, 0), quietest)
 	}
 }
 
@@ -59,7 +72,7 @@ func TestPlansByLoadComeToRest(t *testing.T) {
 	table := &Table{}
 	for step := range 2000 {
 		nodes := strings.Split("abcdefghijklmnopqrst", "")[random.IntN(3) : 3+step/120]
-		table.Loads[random.IntN(mesh.Shards)].Units = max(0, random.IntN(30)-20)
+		table.Loads[random.IntN(mesh.Shards)].Units = max(0, random.IntN(30)-20)*shardUnits + step%shardUnits
 		// Moves are made one at a time, in any order, and the plan is made again after each.
 		for moves := 0; ; moves++ {
 			plan, order := table.Plan(0, nodes), random.Perm(mesh.Shards)
@@ -83,7 +96,7 @@ func TestALoadRisesSoonAndFallsLate(t *testing.T) {
 			now, applied = now.Add(time.Second), applied+rate
 			meter.Read(&table, 7, now, applied)
 		}
-		return table.Loads[7].Units
+		return table.weight(7) - 1
 	}
 	got := []int{after(time.Minute, 2000), after(time.Second, 1e6), after(time.Minute, 0),
 		after(10*time.Second, 11_000), after(time.Hour, 6000), after(4*time.Minute, 0), after(2*time.Minute, 0)}

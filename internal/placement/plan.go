@@ -54,23 +54,23 @@ func (t *Table) placeBusy(site mesh.Site, nodes []string, plan *[mesh.Shards]str
 		plan[shard] = node
 		carried[node] += t.weight(shard)
 	}
-	lightest := func() string {
-		return slices.MinFunc(nodes, func(a, b string) int { return cmp.Compare(carried[a], carried[b]) })
-	}
+	byWeight := func(a, b string) int { return cmp.Compare(carried[a], carried[b]) }
 	for _, shard := range busy {
 		if host := t.Host(site, shard); slices.Contains(nodes, host) {
 			put(shard, host)
 		}
 	}
+	// A shard that has lost its host slows the others at its new node, so it goes where they have the fewest edits.
+	units := t.unitsByHost(site)
 	for _, shard := range busy {
 		if plan[shard] == "" {
-			put(shard, lightest())
+			put(shard, slices.MinFunc(nodes, func(a, b string) int { return cmp.Or(byWeight(a, b), cmp.Compare(units[a], units[b])) }))
 		}
 	}
 	for moved := true; moved; {
 		moved = false
 		for _, shard := range slices.Backward(busy) { // The lighter one is the cheaper to move.
-			from, to := plan[shard], lightest()
+			from, to := plan[shard], slices.MinFunc(nodes, byWeight)
 			if carried[from]*len(nodes) > total && carried[to]+t.weight(shard) < carried[from] {
 				carried[from] -= t.weight(shard)
 				put(shard, to)
