@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,6 +134,15 @@ func TestDoctoredRecords(t *testing.T) {
 	t.Run("an answer about the pool is held to its own limit", func(t *testing.T) {
 		over := add(record.Event{Pool: &record.Pool{Call: record.Call{Status: 200}, Totals: record.Totals{Limit: 10, Spent: 6, Held: 5}}})
 		mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return over(e) })), "over-limit")
+	})
+
+	t.Run("a healthy site's pool is not stale", func(t *testing.T) {
+		for _, pool := range []*record.Pool{{Call: record.Call{Status: 200}, Totals: record.Totals{Stale: true}}, {Call: record.Call{Status: 503, Code: "behind"}}} {
+			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return add(record.Event{Pool: pool})(e) }))
+			if !strings.Contains(printed(verdict), "pool was stale") {
+				t.Errorf("%+v went unnoticed:\n%s", pool, printed(verdict))
+			}
+		}
 	})
 
 	t.Run("only a lost site excuses two contents under one ID", func(t *testing.T) {

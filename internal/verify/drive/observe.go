@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/verify/record"
@@ -33,12 +34,15 @@ func (r *Round) readLarge(ctx, running context.Context) error {
 }
 
 func (r *Round) pollPool(ctx, running context.Context) {
+	var polls sync.WaitGroup // A paused node must not leave a hole in the chart, nor a slow answer go unheard.
+	defer polls.Wait()
 	for random := r.random(poolStream); sleep(running, 200*time.Millisecond); {
-		var pool record.Pool
-		brief, cancel := context.WithTimeout(ctx, time.Second) // A paused node must not leave a hole in the chart.
-		pool.Call = r.call(brief, random.IntN(len(r.Nodes)), http.MethodGet, "/v1/pool", nil, &pool.Totals)
-		cancel()
-		r.Write(record.Event{Pool: &pool})
+		node := random.IntN(len(r.Nodes))
+		polls.Go(func() {
+			var pool record.Pool
+			pool.Call = r.call(ctx, node, http.MethodGet, "/v1/pool", nil, &pool.Totals)
+			r.Write(record.Event{Pool: &pool})
+		})
 	}
 }
 
