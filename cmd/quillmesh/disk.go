@@ -18,7 +18,7 @@ func init() {
 the loss of all three sites: a node that loses its disk needs no copy, and refills from the others.
 
 After restoring every node, the edits since the newest copy are gone, and so are their charges.
-Restart the clients too: a version from that lost time may come to name another text.`,
+A version from that lost time gets 410, and credentials revoked in it work until revoked again.`,
 	}
 	save := addClientCommand(&cobra.Command{
 		Use: "save FILE.tar.zst", Short: "Copy the disk of the node at --url, as of one instant", Args: cobra.ExactArgs(1),

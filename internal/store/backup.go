@@ -88,6 +88,9 @@ func Restore(dir string, backup io.Reader) error {
 	if err := unpack(rootIn(staging), backup); err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
+	if found, err := pebble.Peek(filepath.Join(rootIn(staging), "db"), vfs.Default); err != nil || !found.Exists {
+		return errors.Join(errors.New("that is not a copy of a node's disk"), err)
+	}
 	s, err := Open(staging)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"archive/tar"
 	"bytes"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 )
@@ -48,6 +51,8 @@ func TestDamageIsReportedAndCanBeSetAside(t *testing.T) {
 		{"no table", "db/*.sst", os.Remove},
 		{"a bit of the WAL", "db/*.log", flipMiddle},
 		{"no manifest", "db/MANIFEST-*", os.Remove},
+		{"no marker of the manifest", "db/marker.manifest.*", os.Remove},
+		{"nothing but large values", "db", func(path string) error { return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)) }},
 		{"garbage options", "db/OPTIONS-*", func(path string) error { return os.WriteFile(path, []byte("garbage\n"), 0o600) }},
 		{"a bit of a large value", "files/*", flipMiddle},
 		{"half a large value", "files/*", halve},
@@ -128,6 +133,25 @@ func TestRestoreLeavesAllOrNothing(t *testing.T) {
 	must(0, Restore(dir, bytes.NewReader(whole)))
 	if Restore(dir, bytes.NewReader(whole)) == nil {
 		t.Error("a restore replaced a store")
+	}
+}
+
+func TestRestoreRefusesWhatNoNodeWrote(t *testing.T) {
+	t.Parallel()
+	archives := map[string]*bytes.Buffer{}
+	for _, name := range []string{"db/readme", "files/x", "../x", "/x", "db/../DAMAGED"} {
+		archives[name] = new(bytes.Buffer)
+		packed := must(zstd.NewWriter(archives[name]))
+		archive := tar.NewWriter(packed)
+		must(0, errors.Join(archive.WriteHeader(&tar.Header{Name: name}), archive.Close(), packed.Close()))
+	}
+	s := must(Open(t.TempDir()))
+	archives["a short claim"] = new(bytes.Buffer)
+	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Backup(archives["a short claim"]), s.Close()))
+	for name, archive := range archives {
+		if dir := t.TempDir(); Restore(dir, archive) == nil || len(must(os.ReadDir(dir))) > 0 {
+			t.Errorf("an archive with %s was restored, or left files", name)
+		}
 	}
 }
 

@@ -73,6 +73,9 @@ func (f *files) load(db *pebble.DB) error {
 	}
 	claimed := map[string]bool{}
 	for it.First(); it.Valid(); it.Next() {
+		if len(it.Key()) != len(fileID(0).key()) {
+			return errors.Join(fmt.Errorf("%w: a file's key is malformed", ErrDamaged), it.Close())
+		}
 		c := claim{string(it.Value()), fileID(binary.BigEndian.Uint64(it.Key()[1:]))}
 		f.claims, f.suspects[c], claimed[c.id.name()] = append(f.claims, c), true, true
 	}

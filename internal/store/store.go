@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,9 @@ func (s *Store) load() (err error) {
 	if err := makeDir(s.fs, s.files.dir); err != nil {
 		return err
 	}
-	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), s.options()); err != nil {
+	options := s.options()
+	options.ErrorIfNotExists = s.holdsData()
+	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return s.health.judgeOpen(err)
 	}
 	if err := errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch())); err != nil {
@@ -78,6 +81,14 @@ func (s *Store) load() (err error) {
 		return s.health.judge(err)
 	}
 	return nil
+}
+
+// holdsData tells a store that has lost its manifest from a new one. Pebble would take it for new,
+// delete its tables and replay its WAL, which leaves the latest writes without those before them.
+func (s *Store) holdsData() bool {
+	large, _ := s.fs.List(s.files.dir)
+	names, _ := s.fs.List(filepath.Join(s.root, "db"))
+	return len(large) > 0 || slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == ".sst" || filepath.Ext(name) == ".log" })
 }
 
 func (s *Store) options() *pebble.Options {
