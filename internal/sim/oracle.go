@@ -144,6 +144,9 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		if !answer.Duplicate && answer.Tokens < e.request.Tokens {
 			w.failf("edit %s is acknowledged as new, without its charge", e.request.ID)
 		}
+		if e.base.givenUp {
+			w.failf("dishonest: edit %s is acknowledged on a base that was given up", e.request.ID)
+		}
 		w.Acks++
 		d.acks = append(d.acks, ack{e, answer.Version, w.now})
 		return
@@ -153,7 +156,7 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		w.Reused++
 	case problem.VersionTooOld:
 		w.TooOld++
-		w.checkTooOld(e.request.Doc, e.base)
+		w.checkTooOld(e.request.Doc, e.base, answer.Err)
 	case problem.NoHeadroom:
 		if w.NoHeadroom++; w.setup.AllShards && w.now-sent.sent < probeEvery {
 			w.Emptied++ // refused at once, since all 192 accounts together have too little
@@ -175,12 +178,14 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 			w.failf("read of %s: %v", request.Doc, err)
 		}
 		if old := d.texts[request.At]; old != nil && err.Code == problem.VersionTooOld {
-			w.checkTooOld(request.Doc, old)
+			w.checkTooOld(request.Doc, old, err)
+		} else if request.At+request.Since == "" && err.Code == problem.VersionTooOld && !d.gaveUp(request.After) {
+			w.failf("window: a read of %s may be after a version of any age: %v", request.Doc, err)
 		}
 		return
 	}
-	if old := d.texts[request.At]; old != nil && old.givenUp {
-		w.failf("dishonest: version %v of %s was given up, and is still read", old.at, request.Doc)
+	if d.gaveUp(request.At) || d.gaveUp(request.After) {
+		w.failf("dishonest: a version of %s was given up, and is still read", request.Doc)
 	}
 	w.Reads++
 	view := answer.View
@@ -211,6 +216,10 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 			w.failf("stale: %s at %v claims to be fresh as of %v, and lacks edit %s of %v", request.Doc, r.at, freshAt, ack.edit.request.ID, ack.at)
 		}
 	}
+}
+
+func (d *history) gaveUp(version string) bool {
+	return d.texts[version] != nil && d.texts[version].givenUp
 }
 
 // holds reports whether a text may include an edit: what it deleted is gone, and what it inserted is there unless some edit deletes that.

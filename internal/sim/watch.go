@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
 )
@@ -115,9 +117,12 @@ func (w *World) checkSpelling(doc string, r *reading) {
 }
 
 // checkTooOld is the window's promise, for a version that a site has just refused.
-func (w *World) checkTooOld(doc string, r *reading) {
+func (w *World) checkTooOld(doc string, r *reading, why *problem.Error) {
 	if r.givenUp {
 		return
+	}
+	if strings.Contains(why.Detail, "given up") {
+		w.failf("dishonest: version %v of %s is said to have been given up", r.at, doc)
 	}
 	d, version, tuning := w.docs[doc], r.at, &w.setup.Tuning
 	var age time.Duration
