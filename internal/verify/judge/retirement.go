@@ -24,7 +24,7 @@ func retirements(faults []*record.Fault) (spells []*record.Fault) {
 			}
 			spell := &record.Fault{Sites: away.Sites, From: stop.From, Over: max(stop.Over, away.Over)}
 			for _, f := range faults {
-				if f.From < spell.Over+rejoining && losesSite(f) && elsewhere(f, away) {
+				if mayGoUnheard(away) && f.From < spell.Over+rejoining && losesSite(f) && elsewhere(f, away) {
 					spell.Over = max(spell.Over, f.Over)
 				}
 			}
@@ -43,3 +43,6 @@ func elsewhere(f, other *record.Fault) bool {
 func losesSite(f *record.Fault) bool {
 	return !slices.Contains([]string{"slow-link", "slow-disk", "drain"}, f.Kind)
 }
+
+// mayGoUnheard is what it takes for a site to be retired.
+func mayGoUnheard(f *record.Fault) bool { return losesSite(f) || f.Kind == "slow-link" }

@@ -28,6 +28,7 @@ func TestOnlyTheListedDoubleFaultExcusesARetiredSite(t *testing.T) {
 		"away only after the exit":          {[]*record.Fault{stop, fault("pause", "v", 11.5, 15), lost}, 20, true},
 		"back before the stop":              {[]*record.Fault{stop, fault("pause", "v", 5, 9), lost}, 20, true},
 		"taken back before the loss":        {[]*record.Fault{stop, away, fault("pause", "k", 16, 25)}, 20, true},
+		"a slow disk is still heard":        {[]*record.Fault{stop, fault("slow-disk", "v", 10.2, 15), lost}, 20, true},
 		"the other is only slow":            {[]*record.Fault{stop, away, fault("slow-disk", "k", 14.9, 25)}, 20, true},
 	} {
 		trial := &trial{faults: c.faults, retirements: retirements(c.faults)}
