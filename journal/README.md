@@ -38,6 +38,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Probes](node-probes.md): one for all the shards that two nodes share.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
+- [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 

@@ -1,5 +1,7 @@
 # Why node groups recovered late
 
+*[A later look](node-recovery-traced.md) found that the crowd mostly delayed the checker's own links, and took out the wait of 1.8 s described here.*
+
 **Problem.** `quillmesh verify --docs 40 --secure` with two or three nodes a site missed a time limit in 13 of 21 rounds (9782ed1; five seeds, two minutes a round).
 Each run had one virtual machine of eight cores for the nodes, the load and the links' proxies together. They take about 6.5 cores before any fault, and the host stole up to a third of the rest.
 
