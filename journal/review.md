@@ -58,3 +58,31 @@ What is left is under Limits in `docs/security.md`.
 
 The figures above are for a lobby of 2,048 places. The first Hot run with security on, on separate machines, opened about 3,000 connections to each node at once,
 and the lobby closed honest clients in mid-handshake. A site's failure would do the same. It now has 8,192 places, so the worst flood can hold up to four times as much (not measured again).
+
+## A second review: the files, and what changed before the release
+
+By another reviewer who wrote none of it. Each fix has a test that failed before it.
+
+| found | what could happen | now |
+| --- | --- | --- |
+| A store that had lost its manifest's marker, an empty file, was taken for new | Pebble deleted its tables and replayed its WAL: neither an old disk nor an empty one, and not set aside | damaged, and set aside |
+| Any `.tar.zst` with a file under `db/` or `files/` restored, as an empty store; a malformed key made `disk restore` panic | an operator believes in a backup that holds nothing | refused |
+| The door wraps a connection's address, and the windows of handshakes asked for its type | every client shared one window, which any stranger could hold | one for each address |
+| A copy of a braid's piece, over 4,096 pieces late, could let another piece pass for a whole batch | bytes from the middle of a client's text were parsed as a peer's messages | dropped |
+
+The last two came of parts that were each right alone, and tested alone.
+
+**Attacked.** Each file of a closed store was removed, emptied and filled with noise in turn. Archives held `..`, an absolute path, a link and no database; none wrote outside its directory.
+A store's directory is 0700 and a saved copy 0600; the files inside a store follow the umask.
+
+**Read, not attacked.** The door, the lobby's grace, paced refusals, strands, the sweep of large values during a backup, the setting aside of a store, and the restore of a zip.
+In the protocol: branches, `Epoch.Disks`, ballots that are the same whoever calls, logging through a clash, and the sum of the pool. Nothing there breaks a promise within the stated limits.
+Beyond them, a story showed that an old disk beside an empty one can now meet in one more case, where it used to wait for an override.
+
+**Left.** A newest WAL that is missing or emptied looks like an old copy of the disk, which the protocol allows for. An older one that is missing before its flush would leave a hole that the store does not look for.
+Nothing bounds what an archive unpacks to, and stores that were set aside are never deleted. A store does not say which build wrote it.
+
+**Not covered.** The editor, MCP, credentials and the express lane, beyond the first review; any flood of a running node; Pebble's own parsers on a forged archive.
+
+**The checks.** Once a node took a torn sum of the pool again, or bounded it, the checker's rule that no answer is over the limit could no longer fire. It now reports the stale answers that would hide one.
+The simulator's oracle had let a wrong 410 pass for `after`, or for any version outside the window, and the checker had taken a site with a slow disk for retired. Both are stricter now.
