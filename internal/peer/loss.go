@@ -34,10 +34,10 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 	if s.clean += after.sent - before.sent; s.clean > cleanPackets || now-s.lostAt > cleanTime {
 		s.streak, s.clean = 0, 0
 	}
-	if after.needless != before.needless {
-		s.streak = max(0, s.streak-1) // It was only late.
-	}
-	if after.resent-before.resent > after.needless-before.needless && now-s.lostAt >= roundTrip {
+	switch resent, needless := after.resent-before.resent, after.needless-before.needless; {
+	case resent < needless:
+		s.streak = max(0, s.streak-1) // An earlier one was only late.
+	case resent > needless && now-s.lostAt >= roundTrip:
 		s.streak, s.clean, s.lostAt = min(s.streak+1, lossyStreak), 0, now
 		if s.streak == lossyStreak {
 			s.lossyUntil = now + lossyFor

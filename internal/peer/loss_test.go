@@ -17,6 +17,7 @@ func TestOnlySteadyLossMakesALinkLossy(t *testing.T) {
 		{"one in two thousand", []packets{{2000, 1, 0}, {2000, 1, 0}, {2000, 1, 0}}, time.Second, false},
 		{"now and then", []packets{{100, 1, 0}, {100, 1, 0}, {100, 1, 0}}, 2 * cleanTime, false},
 		{"one burst", []packets{{100, 50, 0}, {100, 50, 0}, {100, 50, 0}}, tick, false},
+		{"lost, and late too", []packets{{100, 1, 0}, {100, 1, 1}, {100, 1, 0}, {100, 1, 1}, {100, 1, 0}}, time.Second, true},
 		{"only late", []packets{{100, 1, 0}, {0, 0, 1}, {100, 1, 0}, {100, 1, 2}, {100, 1, 0}}, time.Second, false},
 	} {
 		var s losses
