@@ -15,16 +15,17 @@ const (
 )
 
 // A client that is refused at once may ask again at once, and a crowd of them would take the cores that
-// must end the overload. So those refusals share a rate too, which costs about a tenth of the cores.
+// must end the overload. So those refusals share a rate too, which is under one core's work.
 const (
 	shedEachCore = 2500 // a second
+	shedCores    = 8    // More would not speed up a document's one goroutine, and would crowd its caches.
 	shedWithin   = 500 * time.Millisecond
 )
 
 func newHugeSpacing() *spacing { return &spacing{every: hugePieceEvery, most: time.Hour} }
 
 func newShedSpacing() *spacing {
-	return &spacing{every: time.Second / time.Duration(shedEachCore*runtime.GOMAXPROCS(0)), most: shedWithin}
+	return &spacing{every: time.Second / time.Duration(shedEachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: shedWithin}
 }
 
 // spacing hands out moments that are so far apart, unless the wait would be too long.

@@ -110,7 +110,9 @@ func (r *Replica) checkpointDue() bool {
 	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes {
 		return r.checkpointWanted
 	}
-	return r.logBytes >= r.docs.dirtySize()/2
+	// A huge document is copied leaf by leaf while its checkpoint lasts, so it waits longer for the next.
+	size := r.docs.dirtySize()
+	return r.logBytes >= max(size/2, size-2*r.config.Tuning.CheckpointBytes)
 }
 
 func (ds *documents) dirtySize() (size int) {

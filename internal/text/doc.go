@@ -29,6 +29,7 @@ type Doc struct {
 	widest      uint64 // the longest window, in edits, since the leaves were repacked
 	generations generations
 	shape       *shape
+	lengths     *lengths // nil unless the window is crowded
 }
 
 // New returns an empty document.
@@ -51,15 +52,6 @@ func (d *Doc) Version() mesh.Vector { return d.version }
 
 // Horizon is the oldest usable version.
 func (d *Doc) Horizon() mesh.Vector { return d.horizon }
-
-// Len is the number of code points in the text at a version.
-func (d *Doc) Len(at mesh.Vector) int {
-	if at == d.version {
-		return d.history.newestSum
-	}
-	v := viewOf(at)
-	return d.whole.take(&d.history, &v).length
-}
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {

@@ -20,7 +20,7 @@ const longWindow = 1 << 20
 // A very long window means a very high rate, and then time is shorter than memory.
 func sweepShare(window uint64) uint64 {
 	if window > longWindow {
-		return window / 8
+		return window / 6
 	}
 	return window / 16
 }
@@ -57,7 +57,7 @@ func (d *Doc) tidyBudget() int {
 	most, edits := uint64(d.shape.tidySegments), d.version.Sum()-d.tidiedAt
 	d.tidiedAt += edits
 	if d.version.Sum()-d.horizon.Sum() > longWindow {
-		return int(min(most/24+1+24*edits, most)) // Its sweeps are rarer, and have 16 for each.
+		return int(min(most/24+1+10*edits, most)) // Its sweeps are rarer, and one runs into the next.
 	}
 	return int(min(most/12+1+128*edits, most))
 }

@@ -16,11 +16,13 @@ type shape struct {
 
 	shortBlocks  int // in a document that is not worth scouting
 	abreastEdits int // in a batch that is worth waking other cores for
+
+	crowdedWindow uint64 // of edits, beyond which lengths are worth remembering
 }
 
 var usualShape = shape{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
-	densePatches: 2000, denseShare: 6, shortBlocks: 8, abreastEdits: 32,
+	densePatches: 2000, denseShare: 6, shortBlocks: 8, abreastEdits: 32, crowdedWindow: 1 << 19,
 }
 
 // fill is how full a leaf of this size is, in percent.
