@@ -175,6 +175,9 @@ func (r *Replica) decodeAhead(docs []savedDocument) {
 		return
 	}
 	largest := slices.MaxFunc(docs, func(a, b savedDocument) int { return len(a.image) - len(b.image) })
+	if r.docs.byName[largest.name] != nil {
+		return // The log had need of it. By its next load this image would be out of date.
+	}
 	name, decode := largest.name, decoder(largest.image)
 	r.docs.decoding = decoding{name, decode}
 	r.out.Jobs = append(r.out.Jobs, func() Result {
