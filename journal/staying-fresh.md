@@ -24,7 +24,26 @@ A thousand seeds take ten seconds, and 460 of them failed.
 From step 5 on these are rates from 2,000 to 6,000 seeds.
 
 **It is not 0.** Of seeds 1 to 100,000 at fbef5da, 58 fail (`make vigil`): 16 reach 950 ms of staleness, and 42 go 2.8 s without an acknowledgement. Every one has ID clashes, 44 of them six a second; no seed without clashes fails.
-Those that we read have a slow or flapping site that each clash must wait for, or a returning site whose calls keep colliding with the others' meetings (seed 13047). The cure would be to settle a clash without stopping the log.
+Those that we read have a slow or flapping site that each clash must wait for, or a returning site whose calls keep colliding with the others' meetings (seed 13047).
+
+### A second try at the rest
+
+To see more failures for the time spent, we gave every seed six clashes a second and cut the limit on a stall. These are counts under that harsher vigil, on the same seeds before and after.
+
+| change | stall limit, seeds | failing |
+| --- | --- | --- |
+| a site goes on logging through a clash, so one meeting commits all that gathered while it waited for a card (a549c30) | 2 s, 2,000 | 29 to 17 |
+| a meeting that seats a new process is also the same whoever calls: its ballot takes the clock from the cards, not from the caller (d866d3b) | 2 s, 2,000 | 17 to 12 |
+| nobody defers by rank (a3be991, taken out in 917ba79: no gain, and three stories are set up by that order) | 1.7 s, 4,000 | 87 to 84 |
+| a meeting's time runs from this site's own sync, so a slow disk does not blame the others; and a site does not adopt an epoch that its meeting is about to bypass, which had left it unable to install (0658f62) | 2.5 s, 10,000 | 28 to 16 |
+| a refusal says whether it was for the site left out, and backoff grows (not kept) | 2.5 s, 10,000 | 16 to 22 |
+| a site says that its disk is slow, and nobody then insists on it (not kept) | 2.5 s, 10,000 | 19 to 23 |
+
+Under the real vigil, which now also gives a returning site 3 s and not 4, seeds 1 to 30,000 went from 20 failures to **14** (at e5c164d), and none is a starved site any more.
+Left to run on, those 14 are stale for at most 1.26 s (two pass 1 s), or acknowledge nothing for at most 4.1 s. All have clashing IDs, and a site that is slow or fails again and again.
+
+What we read of them is mostly a tie. One site gives a slow meeting up at 0.9 s, and calls another, just as its partner completes the first. Its new promise cannot be taken back, so a third meeting is needed, and waits for the slow site again.
+Any timeout has such a moment. The wait itself cannot go: if A and B logged the two contents, only C knows which it witnessed, and may have shown. Going on without C at once would keep both, and trade promise 4 for promise 6.
 
 ## What each step is
 
