@@ -53,6 +53,7 @@ not keeping up, which covers a slow or full disk. An override records where it c
 - **A lost disk that was not lost.** A meeting that came to nothing had seated a dead zombie's disk; when another site was then wiped, the shard counted two lost disks and waited for an operator
   (seed 140906, the one failure in over 140,000 seeds). A disk that installed the newest epoch now never counts as lost. The price: with two bad disks, beyond the stated limits, we notice one case fewer.
   That was too narrow: seed 151307 had the same failed meeting, but the good disk had since been left out of an epoch. Each epoch now records the last disk from which each site took part,
-  and that one never counts as lost (the story `bug-seat-came-to-nothing`).
+  and that one does not count as lost (the story `bug-seat-came-to-nothing`). Our first version of this (3feb577) went too far: an independent reading showed it meeting, and losing an edit,
+  with two bad disks that we used to notice (`old-disk-beside-an-empty-one`). It now applies only if a later epoch passed the other disk over. Where we cannot tell, we wait.
 - **Giving up too soon.** Leaving out a site whose probes are late backfired when it was only the link between two sites that had failed: each gave the other up, and they duelled over the third for about 2 s
   (an independent check saw 5 s). A site that the third still hears well is now waited for. We also tried passing on each promise as it arrives; it changed how several scenarios set up, and was left out.

@@ -36,12 +36,13 @@ type Voters struct {
 
 // Record is the part of a card that is kept on disk.
 type Record struct {
-	Disk     uint64 // random, to tell this copy of the shard from others at its site
-	Whole    bool   // this disk founded the shard or has installed an epoch
-	Promised Ballot
-	Pledge   mesh.Roster // the only pair that this replica may meet as; empty if free
-	Voters   Voters
-	Seats    [mesh.Sites]Seat
+	Disk      uint64 // random, to tell this copy of the shard from others at its site
+	Whole     bool   // this disk founded the shard or has installed an epoch
+	Installed Ballot // the last epoch that it installed
+	Promised  Ballot
+	Pledge    mesh.Roster // the only pair that this replica may meet as; empty if free
+	Voters    Voters
+	Seats     [mesh.Sites]Seat
 }
 
 // Card is what one run of one replica, a process, tells the caller of a meeting (rule 1).
@@ -89,7 +90,7 @@ func (c *Card) Promise(m *Meeting) {
 
 // Install makes the process live in the epoch of m, to which it is still promised (rules 8 and 9).
 func (c *Card) Install(m *Meeting) {
-	c.Epoch, c.Met, c.Whole = m.Ballot, m.Ballot, true
+	c.Epoch, c.Met, c.Installed, c.Whole = m.Ballot, m.Ballot, m.Ballot, true
 	if m.Roster == mesh.Everyone {
 		c.Pledge = 0
 	} else if m.Voters.Sites == m.Roster {

@@ -40,13 +40,14 @@ func readDisks(r *wire.Reader) Disks { return Disks{r.Fixed64(), r.Fixed64(), r.
 func (c *Record) Write(w *wire.Writer) {
 	w.Uint(c.Disk)
 	w.Bool(c.Whole)
+	c.Installed.Write(w)
 	c.Promised.Write(w)
 	w.Byte(byte(c.Pledge))
 	writeSeats(w, c.Seats[:], c.Voters)
 }
 
 func ReadRecord(r *wire.Reader) Record {
-	c := Record{Disk: r.Uint(), Whole: r.Bool(), Promised: ReadBallot(r), Pledge: r.Roster()}
+	c := Record{Disk: r.Uint(), Whole: r.Bool(), Installed: ReadBallot(r), Promised: ReadBallot(r), Pledge: r.Roster()}
 	c.Voters = readSeats(r, c.Seats[:])
 	return c
 }

@@ -148,13 +148,21 @@ func MayPair(a, b mesh.Site, ofA, ofB *Card) bool {
 	return m.Seats[a].Process == ofA.Process && m.Seats[b].Process == ofB.Process && m.seated(a, ofA) && m.seated(b, ofB)
 }
 
+// supplanted reports whether another disk may have worked for a site since this one did. That the seat names
+// another is not enough, if the newest epoch suggests that the meeting which gave it came to nothing.
+func (m *Meeting) supplanted(site mesh.Site, card, newest *Card) bool {
+	seat := m.Seats[site]
+	passedOver := seat.Since.Less(newest.Epoch) && newest.Disks[site] == card.Disk
+	return card.Disk != seat.Disk && card.Installed != newest.Epoch && !passedOver
+}
+
 func (m *Meeting) check(call *Call) error {
 	seated, mayFound, lost := true, true, 0
 	for s := range m.Roster.All() {
-		card, seat := &call.Cards[s], m.Seats[s]
+		card := &call.Cards[s]
 		seated = seated && m.seated(s, card)
 		mayFound = mayFound && card.MayFound
-		if !card.Whole || card.Disk != seat.Disk && card.Disk != call.newest().Disks[s] {
+		if !card.Whole || m.supplanted(s, card, call.newest()) {
 			lost++
 		}
 	}
