@@ -9,7 +9,9 @@ Pinning the horizon at a named version would keep every tombstone since, for eve
 Exactly-once then decides a race for the name: a test sends three versions to three real sites at once, and one wins at all of them. Naming the 3 MB contract took 0.36 s on the standard links.
 
 The costs: a whole copy for each name, without authors; and a name cannot be deleted. If a site is lost during the very race for a name, the contract lets both edits be kept; the label holds the text's
-length so that a reader still gets one whole text, but it may be the rival's. We have not tested that case.
+length so that a reader still gets one whole text, but it may be the rival's. The independent check then met that case (seed 905517342): a name that had been acknowledged came to mean another version.
+Aimed at, it happened in 10 of 480 races, with one site cut off and another's disk emptied within 300 ms; with only the cut, in 0 of 1,080. Nobody left can tell which of the two was acknowledged,
+so we cannot pick that one. The second copy was in the hidden document all along, and is now given as a `rival`, so that no acknowledged text is out of reach.
 
 ## Revocations
 

@@ -272,3 +272,10 @@ func TestOtherPagesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestBothCopiesKeptUnderANameCanBeRead(t *testing.T) {
+	r := newRig(t, Options{})
+	r.put("contract~v~draft", `{"name":"draft","version":"v1","bytes":5}`+"\né\n{\n"+`{"name":"draft","version":"v2","bytes":3}`+"\ntwo")
+	r.want("GET /v1/docs/contract/versions/draft", "", 200,
+		`{"name":"draft","version":"v1","author":"","text":"é\n{\n","rivals":[{"name":"draft","version":"v2","author":"","text":"two"}]}`)
+}

@@ -36,6 +36,11 @@ type storedLabel struct {
 }
 
 type versionAnswer struct {
+	versionCopy
+	Rivals []versionCopy `json:"rivals,omitzero" jsonschema:"others that were kept under this name, because a site was lost while they raced for it"`
+}
+
+type versionCopy struct {
 	label
 	Text string `json:"text"`
 }
@@ -60,15 +65,21 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 		return versionAnswer{}, err
 	}
 
-	var l storedLabel
-	line, text, _ := strings.Cut(stored.Text, "\n")
-	if err := json.Unmarshal([]byte(line), &l); err != nil {
-		return versionAnswer{}, fmt.Errorf("label of %s: %w", read.Doc, err)
+	var copies []versionCopy
+	for rest := stored.Text; rest != ""; {
+		var l storedLabel
+		line, text, _ := strings.Cut(rest, "\n")
+		if err := json.Unmarshal([]byte(line), &l); err != nil {
+			return versionAnswer{}, fmt.Errorf("label of %s: %w", read.Doc, err)
+		}
+		if !whole {
+			return versionAnswer{versionCopy: versionCopy{label: l.label}}, nil
+		}
+		copies, rest = append(copies, versionCopy{l.label, text[:l.Bytes]}), text[l.Bytes:]
 	}
-	if !whole {
-		return versionAnswer{label: l.label}, nil
-	}
-	return versionAnswer{l.label, text[:l.Bytes]}, nil
+	answer := versionAnswer{versionCopy: copies[0]}
+	answer.Rivals = append(answer.Rivals, copies[1:]...)
+	return answer, nil
 }
 
 func (s *server) version(c *call) error {
