@@ -52,15 +52,6 @@ func delay(e *record.Event, by time.Duration) {
 	}
 }
 
-func stalls(v *judge.Verdict) int {
-	for _, f := range v.Findings {
-		if f.Name == "stalled" {
-			return f.Count
-		}
-	}
-	return 0
-}
-
 // TestDoctoredRecords plants the bugs that concern faults and time, which the model has none of, in a sound record.
 func TestDoctoredRecords(t *testing.T) {
 	t.Parallel()
@@ -69,8 +60,7 @@ func TestDoctoredRecords(t *testing.T) {
 	if err := Record(t.Context(), load, dir); err != nil {
 		t.Fatal(err)
 	}
-	sound := mustJudge(t, dir)
-	mustBeRight(t, sound)
+	mustBeRight(t, mustJudge(t, dir))
 
 	add := func(added record.Event) func(*record.Event) []record.Event {
 		return func(e *record.Event) []record.Event {
@@ -147,10 +137,7 @@ func TestDoctoredRecords(t *testing.T) {
 
 	t.Run("a healthy site's pool is not stale", func(t *testing.T) {
 		for _, pool := range []*record.Pool{{Call: record.Call{Status: 200}, Totals: record.Totals{Stale: true}}, {Call: record.Call{Status: 503, Code: "behind"}}} {
-			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return add(record.Event{Pool: pool})(e) }))
-			if stalls(verdict) != stalls(sound)+1 { // A slow machine may have made some in the sound record.
-				t.Errorf("%+v went unnoticed:\n%s", pool, printed(verdict))
-			}
+			mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return add(record.Event{Pool: pool})(e) })), "stale-pool")
 		}
 	})
 

@@ -153,7 +153,7 @@ func (t *trial) checkProgress() {
 	// A node gives these answers in place of a sum that is over the limit, so they could hide one.
 	for _, p := range t.pools {
 		if node := t.headers[0].Nodes[p.Node]; (p.Stale || p.Code == "behind") && t.healthy(node.Site, p.Sent, p.Done) {
-			t.report(stalled, p.Done, "a healthy site's pool was stale: at %s, %.3f-%.3fs, %d %s %+v", node.Name, p.Sent.Seconds(), p.Done.Seconds(), p.Status, p.Code, p.Totals)
+			t.report(stalePool, p.Done, "at %s, %.3f-%.3fs, %d %s %+v", node.Name, p.Sent.Seconds(), p.Done.Seconds(), p.Status, p.Code, p.Totals)
 		}
 	}
 }

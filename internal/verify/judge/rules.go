@@ -78,6 +78,7 @@ var (
 
 	noRecovery = rule(available, "no-recovery", "Once faults end, every node recovers and every site acknowledges.")
 	stalled    = timed(available, "stalled", "Two healthy, connected sites keep acknowledging and are not stale.")
+	stalePool  = timed(available, "stale-pool", "A healthy site's answers about the pool are not stale.")
 	unread     = timed(available, "unread", "A site that is cut off still serves reads.")
 	slowStart  = timed(available, "slow-start", "A node is ready within 3 s when the other sites are up.")
 	stranded   = timed(available, "stranded", "With all links up, no 429 while the pool has a tenth left.")
