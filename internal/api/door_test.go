@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"testing"
 	"time"
 )
@@ -135,15 +134,4 @@ func TestAConnectionThatAwaitsItsAnswerIsNotIdle(t *testing.T) {
 		t.Fatal(err)
 	}
 	answer.Body.Close()
-}
-
-func TestAddressesKeepTheirOwnWindowsBehindTheDoor(t *testing.T) {
-	ws := &windows{byAddress: map[netip.Addr]*window{}}
-	dial := func(host byte) *pass { return ws.apply(address{Addr: &net.TCPAddr{IP: net.IPv4(10, 0, 0, host)}}) }
-	for range 2 * leastWindow {
-		dial(1)
-	}
-	if granted(dial(2)) != 1 {
-		t.Error("another address waits behind the crowd")
-	}
 }

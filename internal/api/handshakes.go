@@ -5,10 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/netip"
 	"runtime"
 	"sync/atomic"
-	"time"
 )
 
 // maxHello is four times a browser's. A hello stays in memory, parsed, while it waits for its turn.
@@ -20,7 +18,6 @@ var errLongHello = errors.New("the TLS hello is too long")
 // of clients dial at once, and the replicas and links that they are waiting for would queue behind them.
 //
 // A turn lasts from the client's hello to the node's answer. That is all computing, so a slow client cannot hold one.
-// To queue for it takes a pass from the window of the client's address, which lasts until the client replies.
 func TakeTurns(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
 	config = config.Clone()
 	// The larger curves cost a node milliseconds, and a stranger who replays one hello nothing.
@@ -31,14 +28,12 @@ func TakeTurns(listener net.Listener, config *tls.Config) (net.Listener, *tls.Co
 		}
 		return nil, nil
 	}
-	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
-	return &turnstile{listener, turns, &windows{byAddress: map[netip.Addr]*window{}}}, config
+	return &turnstile{listener, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}, config
 }
 
 type turnstile struct {
 	net.Listener
-	turns   chan struct{}
-	windows *windows
+	turns chan struct{}
 }
 
 func (t *turnstile) Accept() (net.Conn, error) {
@@ -46,7 +41,7 @@ func (t *turnstile) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &turnTaker{Conn: conn, turns: t.turns, windows: t.windows}
+	c := &turnTaker{Conn: conn, turns: t.turns}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -56,9 +51,7 @@ type turnTaker struct {
 	net.Conn
 	turns   chan struct{}
 	hasTurn atomic.Bool
-	windows *windows
-	replied func() // ends its pass
-	hello   int    // the bytes read until greeted
+	hello   int // the bytes read until greeted
 	greeted bool
 	life    context.Context
 	end     context.CancelFunc
@@ -67,11 +60,6 @@ type turnTaker struct {
 // await ends when the connection is closed, so the bound on connections also bounds the queue.
 func (c *turnTaker) await() error {
 	c.greeted = true
-	pass := c.windows.apply(c.RemoteAddr())
-	select {
-	case <-pass.granted:
-	case <-c.life.Done():
-	}
 	select {
 	case c.turns <- struct{}{}:
 		c.hasTurn.Store(true)
@@ -79,11 +67,8 @@ func (c *turnTaker) await() error {
 	}
 	if c.life.Err() != nil {
 		c.yield()
-		c.windows.end(pass, 0)
 		return net.ErrClosed
 	}
-	began, lapse := time.Now(), time.AfterFunc(passLasts, func() { c.windows.lapse(pass) })
-	c.replied = func() { lapse.Stop(); c.windows.end(pass, time.Since(began)) }
 	return nil
 }
 
@@ -96,10 +81,6 @@ func (c *turnTaker) yield() {
 func (c *turnTaker) Read(b []byte) (int, error) {
 	c.yield()
 	n, err := c.Conn.Read(b)
-	if n > 0 && c.replied != nil {
-		c.replied()
-		c.replied = nil
-	}
 	if !c.greeted {
 		if c.hello += n; c.hello > maxHello {
 			return 0, errLongHello
