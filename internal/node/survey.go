@@ -179,7 +179,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 			others[i] = placement.Witness{
 				Asked: word.asked, Sound: status.Sound && !word.failing,
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
-				Needs: !status.Live || !status.CaughtUp || !status.Roster.Has(third) || !status.Hears.Has(third),
+				Needs: !status.Live || !status.CaughtUp || !status.Roster.Has(third) || !status.Timely.Has(third),
 			}
 		}
 		i++

@@ -23,7 +23,7 @@ type Witness struct {
 	Sound   bool         // its replica has met the others since it started, and is a full copy
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
-	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or does not hear that site
+	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or hears that site late
 }
 
 // Scene is what a node knows when it thinks about moves.
