@@ -67,7 +67,7 @@ By another reviewer who wrote none of it. Each fix has a test that failed before
 | --- | --- | --- |
 | A store that had lost its manifest's marker, an empty file, was taken for new | Pebble deleted its tables and replayed its WAL: neither an old disk nor an empty one, and not set aside | damaged, and set aside |
 | Any `.tar.zst` with a file under `db/` or `files/` restored, as an empty store; a malformed key made `disk restore` panic | an operator believes in a backup that holds nothing | refused |
-| The door wraps a connection's address, and the windows of handshakes asked for its type | every client shared one window, which any stranger could hold | one for each address |
+| The door wraps a connection's address, and the windows of handshakes asked for its type | every client shared one window, which any stranger could hold | one for each address; the windows were later taken out, for starving dials |
 | A copy of a braid's piece, over 4,096 pieces late, could let another piece pass for a whole batch | bytes from the middle of a client's text were parsed as a peer's messages | dropped |
 | A snapshot's image, decoded ahead, was kept even if the document was loaded already (seed 700523 at 77b58fc) | after an eviction it passed for the text, without the edits since; in the seed the replica stopped as damaged | not kept |
 
@@ -78,7 +78,7 @@ A store's directory is 0700 and a saved copy 0600; the files inside a store foll
 
 **Read, not attacked.** The door, the lobby's grace, paced refusals, strands, the sweep of large values during a backup, the setting aside of a store, and the restore of a zip.
 In the protocol: branches, `Epoch.Disks`, ballots that are the same whoever calls, logging through a clash, and the sum of the pool. Nothing else there breaks a promise within the stated limits.
-Beyond them, a story showed that an old disk beside an empty one can now meet in one more case, where it used to wait for an override.
+Beyond them, a story showed that an old disk beside an empty one had come to meet in one more case, and lose an edit. It waits for an override again (`old-disk-beside-an-empty-one`).
 
 **Left.** A newest WAL that is missing or emptied looks like an old copy of the disk, which the protocol allows for. An older one that is missing before its flush would leave a hole that the store does not look for.
 Nothing bounds what an archive unpacks to, and stores that were set aside are never deleted. A store does not say which build wrote it.
