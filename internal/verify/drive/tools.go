@@ -100,8 +100,19 @@ func namedPath(naming *record.Naming) string {
 
 func (r *Round) readNamed(ctx context.Context, node int, naming *record.Naming) record.Call {
 	read := &record.Read{Doc: naming.Doc, Name: naming.Name}
-	read.Call = r.call(ctx, node, http.MethodGet, namedPath(naming), nil, &read.Answer)
-	read.At, read.Answer.Length, read.Answer.Site = read.Answer.Version, utf8.RuneCountInString(read.Answer.Text), r.Nodes[node].Site
+	var answer struct {
+		record.Text
+		Rivals []record.Text
+	}
+	read.Call = r.call(ctx, node, http.MethodGet, namedPath(naming), nil, &answer)
+	complete := func(text record.Text) record.Text {
+		text.Length, text.Site = utf8.RuneCountInString(text.Text), r.Nodes[node].Site
+		return text
+	}
+	read.At, read.Answer = answer.Version, complete(answer.Text)
+	for _, rival := range answer.Rivals {
+		read.Rivals = append(read.Rivals, complete(rival))
+	}
 	r.Write(record.Event{Read: read})
 	return read.Call
 }

@@ -36,6 +36,9 @@ func load(files []record.File) (*trial, error) {
 			case event.Read != nil && event.Read.Name != "":
 				t.calls = append(t.calls, call{event.Read.Call, f.Recorder, "read named"})
 				t.names.reads, reads = append(t.names.reads, event.Read), append(reads, unparsed{event.Read, f.Recorder})
+				for _, rival := range event.Read.Rivals {
+					reads = append(reads, unparsed{&record.Read{Call: event.Read.Call, Doc: event.Read.Doc, At: rival.Version, Answer: rival}, f.Recorder})
+				}
 			case event.Read != nil:
 				what := "read"
 				if event.Read.At != "" {

@@ -185,6 +185,8 @@ type Read struct {
 	Search bool `json:",omitempty"`
 	// Name says that this named version was read. At is then the version that came back.
 	Name string `json:",omitempty"`
+	// Rivals are the other versions that came back under that name.
+	Rivals []Text `json:",omitempty"`
 	// Needs is an edit that After or At is known to include.
 	Needs  Serial `json:",omitempty"`
 	Answer Text
