@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/rpc"
 )
 
 // Pool is what this site knows of one day of the pool, over all shards.
@@ -92,7 +93,7 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	if err != nil {
 		return Pool{}, err
 	}
-	sum, err := untorn(ctx, func() (totals, error) { return n.sumDay(ctx, day) })
+	sum, err := untorn(ctx, func() (totals, bool, error) { return n.sumDay(ctx, day) })
 	if err != nil {
 		return Pool{}, err
 	}
@@ -106,22 +107,24 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 // untorn sums until no token is counted twice. What a torn sum lacks is already committed, so a shard
 // that is not stale has it soon. One that is stale may not: its holds are then bounded by what is left,
 // but nothing here can say which charge was refunded, or what the limit has become.
-func untorn(ctx context.Context, sumOnce func() (totals, error)) (totals, error) {
+//
+// It also waits for a shard that is moving between two of this site's nodes, which takes about half a second.
+func untorn(ctx context.Context, sumOnce func() (sum totals, moving bool, err error)) (totals, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*StaleAfter)
 	defer cancel()
 	for {
-		sum, err := sumOnce()
-		if err != nil || !sum.Torn() {
-			return sum, err
-		}
-		if !sum.Stale {
+		sum, moving, err := sumOnce()
+		if moving || err == nil && sum.Torn() && !sum.Stale {
 			select {
 			case <-time.After(sumAgainAfter):
 				continue
 			case <-ctx.Done():
 			}
 		}
-		if sum.Spent > sum.Limit {
+		switch {
+		case err != nil || !sum.Torn():
+			return sum, err
+		case sum.Spent > sum.Limit:
 			return totals{}, errTorn
 		}
 		return totals{sum.Bounded(), true}, nil
@@ -129,7 +132,7 @@ func untorn(ctx context.Context, sumOnce func() (totals, error)) (totals, error)
 }
 
 // sumDay adds up this site's shards, each as it is when asked.
-func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, err error) {
+func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, moving bool, err error) {
 	for _, p := range everywhere(ctx, n, methodTotals, func(shards placement.Set) dayOf { return dayOf{shards, day} }) {
 		if sum.add(p.answer); p.err == nil {
 			continue
@@ -137,15 +140,15 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, err error)
 		// What the missing shards last reported is still true, if old.
 		reported, complete := n.board.Totals(day)
 		if !complete || !n.Ready() {
-			return totals{}, p.err
+			return totals{}, false, p.err
 		}
-		sum = totals{reported, true}
+		sum, moving = totals{reported, true}, p.err != rpc.ErrUnreachable
 		break
 	}
 	if day < n.clock().Today {
 		sum.Held = 0 // Holds lapse when their day ends.
 	}
-	return sum, nil
+	return sum, moving, nil
 }
 
 func (n *Node) totalsHere(ctx context.Context, q dayOf) (sum totals, err error) {

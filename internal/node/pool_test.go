@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/pool"
 )
@@ -26,12 +27,27 @@ func TestNoTornSumIsAnAnswer(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			asked := 0
-			got, err := untorn(t.Context(), func() (totals, error) {
+			got, err := untorn(t.Context(), func() (totals, bool, error) {
 				asked++
-				return c.sums[min(asked, len(c.sums))-1], nil
+				return c.sums[min(asked, len(c.sums))-1], false, nil
 			})
 			if got != c.want || err != c.err {
 				t.Errorf("%s: %+v, %v; want %+v, %v", name, got, err, c.want, c.err)
+			}
+		})
+	}
+}
+
+func TestThePoolIsNotStaleWhileAShardMoves(t *testing.T) {
+	for moves, stale := range map[time.Duration]bool{700 * time.Millisecond: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got, err := untorn(t.Context(), func() (totals, bool, error) {
+				moving := time.Since(began) < moves
+				return totals{pool.Totals{Limit: 10, Spent: 5}, moving}, moving, nil
+			})
+			if err != nil || got.Stale != stale || time.Since(began) > 2*StaleAfter {
+				t.Errorf("a move of %v: %+v, %v after %v", moves, got, err, time.Since(began))
 			}
 		})
 	}
