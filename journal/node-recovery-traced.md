@@ -10,16 +10,22 @@ The first three runs, on the check's own seeds, each reproduced its finding.
 | finding | cause | change |
 | --- | --- | --- |
 | 4, stale beside a slow disk | our logic: a shard moved while its replica was needed | placement waits (f83be41) |
-| 3, a site back from a pause; the one blip of 5 that we caught | the load's dials swamped the checker's process, and with it the links, which it carried | the links have their own process (9f1288c); nodes pace handshakes (a70158b) |
+| 3, a site back from a pause; one blip of 5 | the load's dials swamped the checker's process, and with it the links, which it carried | the links have their own process (9f1288c) |
+| 5, another blip | a shard moved while the other two sites were joined by a slow link | placement waits for that too (bd891c2) |
 | 6, slow starts | our own cure: clients were kept waiting for 1.8 s, and `/readyz` then queued behind them | a starting node answers at once (ce71f0e) |
 | new: no edit acknowledged for 3 s | every paid edit waited for the pool's last tokens, which were at a site just cut off | only the first in line waits (b4caec3) |
+| new: the pool's total was "stale" | one of its shards was moving | the sum waits for it (fa8204d) |
 
 ## A move at the wrong moment
 
 Seed 513946270, round 1. Northmoor's disk was slow, so the other two met without it. A second later Kestrel Bay, evening out its nodes after a drain, handed that shard to a neighbour.
 A successor must meet both other sites, so Varnholm was alone until the disk recovered. Placement had asked only whether the others were *sound*, which says that a disk is a full copy, not that it is working.
-Now a replica leaves only while the other two are live in one roster, caught up, and hear each other (`TestNoHandoverWhileAnotherSiteNeedsTheReplica`).
-A site that fails *during* the half second of a handover can still leave the third stale.
+Now a replica leaves only while the other two are live in one roster, caught up, and hear each other within 400 ms (`TestNoHandoverWhileAnotherSiteNeedsTheReplica`).
+The price is that nothing moves, not even for a drain, while those two are further apart than that.
+
+**Still open.** A handover is a restart of that replica. If another site's replica dies in the 0.4 s between its last word and its promise, the shard has one working site until it is back.
+We saw that once (seed 9105, nine nodes, round 3: a few shards, for 7 s). The cure is a successor that may meet one site alone, on its predecessor's bequest; that changes rule 5, and needs the model first.
+Putting off moves until all is quiet would hide it from the checker, and not from a drain.
 
 ## It was not the nodes that starved
 
@@ -38,21 +44,21 @@ Real agents will use such pools too, so we also asked what a node can do for a c
 | A stale replica lets only 16 requests wait | 843, 857, 922 ms | 2 of the 2 that finished |
 | Each address has a window of 8 handshakes, oldest first | 93 to 552 ms | 0 of 4 |
 | That window, newest first, and the 16 requests | 292 to 389 ms | 1 of 5 |
-| **The window as landed** | 251, 379 ms | 2 of 2 |
+| The window, newest first, and widened by silent clients (a70158b) | 251, 379 ms | 2 of 2 |
 
 | the window's size, and how long a silent client counts; the first storm only | worst lateness, on three machines | runs late |
 | --- | --- | --- |
 | no window | 526, 671, 931 ms | 3 of 3 |
 | 32, 100 ms | 236, 371, 514 ms | 2 of 3 |
 | 16, 100 ms | 262, 281, 367 ms | 0 of 3 |
-| **8, 250 ms** | 88 to 481 ms, in six runs | 0 of 6 |
+| 8, 250 ms | 88 to 481 ms, in six runs | 0 of 6 |
 
-So the window cuts the lateness to about a third, and does not end it: a node can pace its answers, but not the dials, which cost that load a core by themselves.
+So the window cut the lateness to about a third, and did not end it: a node can pace its answers, but not the dials, which cost that load a core by themselves.
+**We landed it, and took it out again** (7dee581). At Hot, on separate machines, some 50,000 dials from each load machine then got no answer in 5.5 s, against at most 3,500 without it.
+(A mistake had also put all addresses in one window.) And newest-first once starved `/readyz`, so that a start of 2.4 s was seen as 3.5. It had been tuned against a fault of the checker, and it hurt real callers.
+With the links in their own process, the first storm was clean in six runs of six with the window. Without it two of six had one to three late answers (5.4 s in the run that we read), while the load itself ran 500 ms late.
 
-- A pass lasts from the hello until the client replies, so a caller gets handshakes as fast as it finishes them. A distant address gets a wider window, by its quickest handshake.
-- The newest dial goes first. With the oldest first, `/readyz` waited for seconds behind dials that nobody needed any more.
-- A pass that lapses widens the window until its client replies. Otherwise 32 silent hellos a second would shut out everyone behind the same proxy. This may be why the last row is worse than the third; the runs are too few to say.
-- **Refusing sooner did not help,** though fewer waiting requests should have meant fewer connections. There were as many handshakes. Our guess is that the pools were smaller when the site woke, and grew at the worst time. It never landed.
+**Refusing sooner did not help,** though fewer waiting requests should have meant fewer connections. There were as many handshakes. Our guess is that the pools were smaller when the site woke, and grew at the worst time. It never landed.
 
 ## Keeping clients waiting made the crowd
 
@@ -65,6 +71,8 @@ That restart was seen ready after 2.6 and 3.5 s with the wait, and after 1.5 to 
 Seed 471445578, round 3: the pool was 99.9% spent, and the rest lay at a site that was cut off for a second. No site could prove the pool empty, so about 3,000 paid edits waited for tokens that would pay for five or ten,
 until the next day opened and paid them all. Now, while less than a hundredth of the pool is left, a request gets its 429 after 1 s if another account has waited longer.
 The first in line keeps its full patience, so the whole pool can still be spent.
+
+One more such stall came after that change, with no fault near (seed 9215, six nodes, round 1), and we lost its record. A likely cause, seen in another run: while a lower limit gathers most of what is left, paid edits wait behind it for a second or two.
 
 ## Not changed
 
