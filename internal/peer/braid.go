@@ -22,7 +22,8 @@ const (
 	pieceSize = 1400
 	maxPieces = 32
 	// remembered pieces are some seconds' worth. A copy that is later still is delivered again.
-	remembered = 4096
+	remembered    = 4096
+	rehearseAfter = 2 * time.Second
 )
 
 // braid is the sending side.
@@ -91,7 +92,19 @@ func (l *link) sendBatch(now time.Duration) {
 	parts := slices.Collect(slices.Chunk(batch, max(pieceSize, len(batch)/maxPieces+1)))
 	for i, data := range parts {
 		b.lastID++
-		l.sendPiece(piece{b.lastID, i, len(parts), data}, now)
+		p := piece{b.lastID, i, len(parts), data}
+		l.sendPiece(p, now)
+		l.rehearse(p, now)
+	}
+}
+
+// rehearse copies pieces to the trunk once the losses have stopped, as many as it keeps up with. They have left it
+// a window of a few packets, which widens by one each round trip, and only in use. It would choke when the braid ends.
+func (l *link) rehearse(p piece, now time.Duration) {
+	if c := l.trunk; c != nil && now-l.losses.lostAt > rehearseAfter && c.waited(now) < 2*l.strands.roundTrip {
+		record := wire.Writer{kindPieces}
+		p.write(&record)
+		c.sendPieces(record, now)
 	}
 }
 
@@ -123,6 +136,8 @@ func (l *link) sendPiece(next piece, now time.Duration) {
 		earlier[1].write(&record)
 	}
 	if next.write(&record); len(record) > 1 {
+		l.strands.writes++
+		c.lastWrite = l.strands.writes
 		c.sendPieces(record, now)
 	}
 }

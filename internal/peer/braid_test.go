@@ -92,6 +92,24 @@ func TestALoneMessageIsRepeatedToo(t *testing.T) {
 	b.expect(t, a, 1, []byte("alone"))
 }
 
+func TestTheTrunkRehearsesOnceLossesStop(t *testing.T) {
+	t.Parallel()
+	w, losing := lossyNetwork(t, "a/1", "b/1")
+	a, b := w.nodes[0], w.nodes[1]
+	losing.Store(true)
+	a.awaitBraid(t, b)
+	losing.Store(false)
+	eventually(t, "the trunk has carried a piece", func() bool {
+		a.Send(b.name, 1, []byte("once"))
+		b.expect(t, a, 1, []byte("once"))
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		trunk := a.links[b.name].trunk
+		return trunk != nil && trunk.answeredIn > 0
+	})
+	expectEachOnce(t, a, b, 2)
+}
+
 func TestBraidsCarryEverySizeAndRelay(t *testing.T) {
 	t.Parallel()
 	w, losing := lossyNetwork(t, "a/1", "b/1", "c/1")

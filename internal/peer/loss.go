@@ -29,6 +29,9 @@ type losses struct {
 
 func (s *losses) lossy(now time.Duration) bool { return now < s.lossyUntil }
 
+// oneShort is the time to dial strands: once the link is lossy, every round trip adds to what waits behind the trunk.
+func (s *losses) oneShort() bool { return s.streak == lossyStreak-1 }
+
 // note takes two readings of one connection.
 func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 	if s.clean += after.sent - before.sent; s.clean > cleanPackets || now-s.lostAt > cleanTime {

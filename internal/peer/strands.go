@@ -61,9 +61,8 @@ func (l *link) bestStrand(now time.Duration) *conn {
 }
 
 func (c *conn) sendPieces(record []byte, now time.Duration) {
-	s := &c.link.strands
-	if s.writes++; c.enqueue(record, nil) {
-		c.unanswered, c.lastWrite = append(c.unanswered, now), s.writes
+	if c.enqueue(record, nil) {
+		c.unanswered = append(c.unanswered, now)
 	}
 }
 
@@ -101,7 +100,7 @@ func (l *link) tendStrands(now time.Duration) {
 	lossy := l.losses.lossy(now)
 	l.braid.on.Store(lossy && working)
 	l.repeatLast(now)
-	if lossy && l.direct {
+	if l.direct && (lossy || l.losses.oneShort()) {
 		l.openStrands(min(busy+spareStrands, maxStrands), now)
 	}
 }
