@@ -20,6 +20,7 @@ was too small for Peak's many small ones. Under CUBIC (4ec4add) that lasted 2.0 
 We put the difference down to CUBIC's early exit from slow start, but did not confirm that. Reno is also the one algorithm that an unprivileged process may always choose, so sockets between nodes now use it.
 
 What it may cost: on a link with steady random loss BBR keeps its rate and Reno does not. Snapshots are striped over 32 connections, which softens that.
+It did cost: [a lossy link is now braided](links-loss.md).
 
 ## What must not be on a new link
 

@@ -76,4 +76,4 @@ A test of relayed links once lost a small message at a load average of 60. It pa
 Later, 11 of 24 copies failed at a load average of 400. In the one log that we read, links that nobody had cut went down and up, and the cut one was taken for working: routes were changing under a message that is sent only once.
 Links promise only their best effort, and replicas ask again. The test is unchanged, and needs a machine that is not starved.
 
-Nothing was done about 5% loss on every link, under which Northmoor stays stale ([congestion](links-congestion.md)).
+Packet loss was dealt with [later](links-loss.md).
