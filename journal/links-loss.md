@@ -56,6 +56,10 @@ Two to four clusters shared the machines, whose hosts took up to 25% of them, an
 The rows without loss differ by the machines' mood, not by the code. Run side by side, the old code and the first braid had p99s of 171.1 and 170.7 ms, and took 0.37 cores a node each.
 A braid costs about 7 ms of the median ack, up to a tenth of a core, and three times the bytes: 340 to 450 kB/s each way at Peak.
 
+**Is it right?** `verify record --seed 291847365 --docs 40 --mixed-connections --pasters 3 --clashes 2` ran for 150 s on 2c5f302, with two nodes a site and security on, once with each size of packet.
+5% of packets were lost, 5% reordered and 2% doubled; all sites were killed, and then one lost its disks. 230,431 and 246,493 edits were acknowledged, and nothing was wrong. That judge skips time limits.
+On one machine, `braid_test.go` stalls a trunk and two strands in a proxy, as a retransmission would. It fails without the braid, the copies, or the check for repeats.
+
 ## What we got wrong
 
 - **Two retransmissions in 10 s were too low a bar.** Under Firm, with no loss injected, a burst or a stall braided every link (7bda03e). Now only three halvings of the window in quick succession count,
@@ -70,4 +74,5 @@ A braid costs about 7 ms of the median ack, up to a tenth of a core, and three t
 - **The onset.** It takes one to two seconds to see the loss and dial, and what is already on the trunk stays there. When 1% began at once, staleness reached 0.58 s. When 5% did, northmoor was stale in 3 of 4 clusters,
   for up to 0.6 s and by up to 1.5 s. Strands are now dialled one loss early: then it was 1 of 6, by 1.3 s, and two more passed 0.9 s.
 - Loss is seen only on Linux, and only on the node's own connection: not beyond a proxy that ends TCP. A node must be able to dial the other to braid what it sends.
-- Large messages still take the lanes, where loss slows them. We did not measure a catch-up under loss, loss above 5%, or rates above Peak's.
+- **Large messages still take the lanes, where loss slows them.** In the runs above with pastes, starts took up to 4.2 s, and 6.4 s with small packets, where northmoor was also seen stale by 4.8 s and rising.
+- We did not measure loss above 5%, or rates above Peak's, or a link too narrow for the copies.
