@@ -278,4 +278,6 @@ func TestBothCopiesKeptUnderANameCanBeRead(t *testing.T) {
 	r.put("contract~v~draft", `{"name":"draft","version":"v1","bytes":5}`+"\né\n{\n"+`{"name":"draft","version":"v2","bytes":3}`+"\ntwo")
 	r.want("GET /v1/docs/contract/versions/draft", "", 200,
 		`{"name":"draft","version":"v1","author":"","text":"é\n{\n","rivals":[{"name":"draft","version":"v2","author":"","text":"two"}]}`)
+	r.want("PUT /v1/docs/contract/versions/draft", `{"version":"v2"}`, 200, `"version":"v2"`)
+	r.want("PUT /v1/docs/contract/versions/draft", `{"version":"v3"}`, 409, "name_taken")
 }

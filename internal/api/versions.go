@@ -128,10 +128,17 @@ func (s *server) nameVersion(c *call) error {
 	if err != nil {
 		return err
 	}
-	if named.Version != wanted.Version {
-		return problem.New(problem.NameTaken, "%s already names another version: choose a new name", wanted.Name)
+	if named.Version != wanted.Version { // It may have been kept as a rival, and only the whole says so.
+		if named, err = s.readVersion(ctx, c.doc, wanted.Name, true); err != nil {
+			return err
+		}
 	}
-	return c.reply(named.label)
+	for _, kept := range append(named.Rivals, named.versionCopy) {
+		if kept.Version == wanted.Version {
+			return c.reply(kept.label)
+		}
+	}
+	return problem.New(problem.NameTaken, "%s already names another version: choose a new name", wanted.Name)
 }
 
 // writeVersion does not say whether a rival for the name won.
