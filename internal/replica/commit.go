@@ -12,8 +12,7 @@ type commitment struct {
 	voted     mesh.Roster             // the others that have installed the epoch
 	reported  mesh.Vector             // what others in this epoch know to be committed
 	open      bool
-	clash     bool        // two contents are held under one ID: see witnessing
-	neutral   mesh.Roster // the sites that logged neither side of some such clash
+	clash     bool // two contents are held under one ID: see witnessing
 
 	carryOn  mesh.Roster // see witnessing
 	formerly mesh.Vector // what this process witnessed in the epoch that this one carries on from

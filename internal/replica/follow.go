@@ -57,7 +57,6 @@ func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
 	for rival := e.receipt.next; rival != nil; rival = rival.next {
 		if rival.content != e.receipt.content && (seq > r.epoch.Start[site] || rival.dot.Seq > r.epoch.Start[rival.dot.Site]) {
 			r.clash = true
-			r.neutral |= mesh.Everyone.Without(site).Without(rival.dot.Site)
 		}
 	}
 }

@@ -72,4 +72,10 @@ func (r *Replica) best(sites mesh.Roster) mesh.Roster {
 
 // arbiters is the members whose promise may be the only word on which of two clashing copies they
 // witnessed. Meeting without one may keep both, which only the loss of its site excuses.
-func (r *Replica) arbiters() mesh.Roster { return r.neutral & r.epoch.Roster & r.hears }
+// That may be any of them: the promises can hold other clashes than the one seen here.
+func (r *Replica) arbiters() mesh.Roster {
+	if !r.clash {
+		return 0
+	}
+	return r.epoch.Roster & r.hears
+}
