@@ -32,11 +32,13 @@ Times are of the slowest node, from polling `/readyz`. One run each.
 | | packets | all sites: median, worst | empty disk: median, worst | over 3 s |
 | --- | --- | --- | --- | --- |
 | before (99ccef7) | 60,000 B | 2.4, 3.6 s | 2.8, 3.1 s | 3 of 12 |
+| fb933cf without these changes | 60,000 B | 2.6, 3.5 s | 2.4, 2.8 s | 1 of 12 |
 | after (fb933cf) | 60,000 B | 1.9, 2.5 s | 2.3, 2.6 s | 0 of 12 |
 | before | 1,500 B | 3.2, 3.7 s | 3.3, 4.0 s | 8 of 12 |
+| without these changes | 1,500 B | 2.3, 2.8 s | 3.0, 3.7 s | 3 of 12 |
 | after | 1,500 B | 2.3, 2.5 s | 2.6, 2.7 s | 0 of 12 |
 
-The largest snapshots were 11.8 and 13.7 MB before, and 12.4 and 9.9 MB after. "After" also has other changes of that hour, among them to clients' handshakes. One host took about 15% of its machine.
+The largest snapshots were 11.8 and 13.7 MB before, and 12.4 and 9.9 MB after. The middle rows show that other changes of that hour, or chance, made about half the gain. One host took about 15% of its machine. The margin is 0.3 s.
 
 ## Not done
 
