@@ -42,6 +42,9 @@ planted a wrong merge. With no bug the model must pass, which guards against con
   double fault. The rule now says so.
 - It reported a lost edit (seed 15, eight clashes a second). The missing word had been deleted by the cheaper of two rivals, whose race was cut short by killing every node.
   The contract lets both be kept under one charge; the checker had assumed that a delete with no ledger row of its own was never applied.
+- It excused a retired site only while the stopped node was the one lost, and only if the site had gone before the signal (seed 184699971). The design lists the wider case.
+- Its links shared a process with its load. When the load dialled thousands of connections at once, the proxies woke 100 to 380 ms late for two seconds on end,
+  and the nodes were blamed for being stale (seed 224858599: 526 late, and none once the links had a process of their own; one run each). The storm of dials stays.
 - The model first lagged by time, so that on a crowded machine a planted bug might never show. It lags by edits now.
 
 ## What it found
