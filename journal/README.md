@@ -43,6 +43,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
+- [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
 
 ## What clients meet
 

@@ -2,6 +2,7 @@
 
 **Question.** Does the Firm load hold on 48 machines, does each do 80% of what one does alone, and is the loss of one an ordinary event?
 **In short:** it holds, to 150,000 edits/s, and every check that finished passed. The 25 ms are kept only to about 80,000, which is 62% a node. A death costs the other shards 3-5 ms.
+[Later figures](scale-tail.md) replace these.
 
 All runs were on separate virtual machines of 4 cores and 16 GB, with the standard links and no TLS. Their traffic passes through tunnels that use the same cores, and their speeds differ:
 at one load, one node used 1.34 cores and its twin 0.98. At 16 nodes there were 18 load machines, each with a sixth of one site's documents. Half were too small, and at times sent 100-240 ms late.
