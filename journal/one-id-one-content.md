@@ -22,5 +22,10 @@ Its calm runs, the only ones that forbid keeping both, had no moves. That is why
 | The other two met without the successor, which looked slow | wrong guess: invite it once if it had promised the present epoch | 4 in 6,000 |
 | The same, while it changed hands | a member that logged neither copy is the *arbiter*, and is left out only when silent, or when it has held up a meeting | 0 in 8,000 |
 
+Seed 706328 (at 9ae5b89, 1 in 20,000) later showed that the last rule was too narrow. B saw a clash between A and C, whose arbiter was B itself, so it met A without C, whose shard was moving.
+The promises held a second clash, between A and B, and both its contents were kept. Logging through a clash had made that likelier. Now every member that is heard is an arbiter of any clash.
+The story that we wrote for it (`bug-second-clash`) still failed, because the partner had seen no clash and gave C up early. So a promise says whether its maker has seen one.
+We first had B refuse such a meeting instead. Under [the harsher vigil](staying-fresh.md#a-second-try-at-the-rest) that failed 77 seeds in 10,000; the rule kept fails 26, and the unsafe one 19.
+
 **The price.** If the arbiter has really just died, the shard's writes now wait up to 1.2 s for it instead of 0.4 s. Time, for a right answer.
 A site whose disk or link is so slow that it misses a whole meeting (0.9 s) counts as lost.

@@ -74,7 +74,7 @@ func (r *Replica) best(sites mesh.Roster) mesh.Roster {
 // witnessed. Meeting without one may keep both, which only the loss of its site excuses.
 // That may be any of them: the promises can hold other clashes than the one seen here.
 func (r *Replica) arbiters() mesh.Roster {
-	if !r.clash {
+	if !r.clash && (r.promises == nil || !r.promises.Clash(r.epoch.Ballot)) {
 		return 0
 	}
 	return r.epoch.Roster & r.hears

@@ -95,7 +95,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 		r.carryOn = 0
 	}
 
-	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Votes: r.Votes()}
+	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Clash: r.clash, Votes: r.Votes()}
 	own.Votes.CarriesOn = r.carryOn
 	for s := range r.others().All() {
 		own.Sent[s] = r.peers[s].sent

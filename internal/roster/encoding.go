@@ -131,6 +131,7 @@ func (p *Promises) Write(w *wire.Writer) {
 		promise := &p.Of[s]
 		promise.Epoch.Write(w)
 		w.Vector(promise.Held)
+		w.Bool(promise.Clash)
 		promise.Votes.Write(w)
 		for _, sent := range promise.Sent {
 			w.Vector(sent)
@@ -141,7 +142,7 @@ func (p *Promises) Write(w *wire.Writer) {
 func ReadPromises(r *wire.Reader) Promises {
 	p := Promises{Meeting: readMeeting(r), From: r.Roster()}
 	for s := range p.From.All() {
-		p.Of[s] = Promise{ReadBallot(r), r.Vector(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
+		p.Of[s] = Promise{ReadBallot(r), r.Vector(), r.Bool(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
 	}
 	if p.From&^p.Meeting.Roster != 0 {
 		r.Fail()

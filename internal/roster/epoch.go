@@ -40,6 +40,7 @@ func (m *Meeting) branches() bool { return m.Forced || m.Members(Ballot{}).Len()
 type Promise struct {
 	Epoch Ballot
 	Held  mesh.Vector
+	Clash bool                    // it holds two contents under one ID
 	Votes Votes                   // its own or, if it has never met, those that were bequeathed to it
 	Sent  [mesh.Sites]mesh.Vector // the most that this process ever sent to each site
 }
@@ -68,6 +69,11 @@ func (p *Promises) Add(site mesh.Site, promise Promise) {
 }
 
 func (p *Promises) Complete() bool { return p.From == p.Meeting.Roster }
+
+// Clash reports whether a participant has seen two contents under one ID in an epoch.
+func (p *Promises) Clash(epoch Ballot) bool {
+	return slices.ContainsFunc(p.Of[:], func(promise Promise) bool { return promise.Clash && promise.Epoch == epoch })
+}
 
 // Start takes the longest prefixes among the participants with the highest epoch (rule 8).
 func (p *Promises) Start() (base Ballot, start mesh.Vector) {

@@ -102,6 +102,7 @@ var mutants = []mutant{
 
 	// IDs, order and versions.
 	one("witness-a-clash", "replica/follow.go", "r.clash = true", "r.clash = false"),
+	one("only-the-clash-seen-here", "replica/health.go", " && (r.promises == nil || !r.promises.Clash(r.epoch.Ballot))", ""),
 	one("void-nothing", "replica/clash.go", "if loses {", "if loses && false {"),
 	one("void-what-may-be-shown", "roster/epoch.go", "if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {", "if !p.remembers(other) {"),
 	one("no-bequest", "replica/replica.go", "votes = r.bequest", ""),
