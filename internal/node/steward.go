@@ -56,6 +56,7 @@ func (n *Node) steer() {
 			n.warm(layout)
 			s.opened = 0
 		}
+		n.warmForHandovers(layout)
 		n.noteReadiness(layout)
 		s.diary.write(n)
 	})
@@ -82,6 +83,22 @@ func (n *Node) warm(layout *layout) {
 			n.warmFor(c, n.steward.opened)
 		default:
 			n.warmFor(c, layout.hostedBy(c)&needy)
+		}
+	}
+}
+
+// warmForHandovers opens lanes for the shards that another site is about to hand over. If the old replica's
+// last entries miss this site, it must fetch them before it can go on, and would be stale before a lane had opened.
+func (n *Node) warmForHandovers(layout *layout) {
+	var leaving placement.Set
+	for shard := range layout.mine.Each() {
+		if others := n.steward.scene.Witnesses[shard]; others[0].Leaving || others[1].Leaving {
+			leaving = leaving.With(shard)
+		}
+	}
+	for _, c := range n.contacts.all() {
+		if leaving != 0 && c.site != n.site {
+			n.warmFor(c, layout.hostedBy(c)&leaving)
 		}
 	}
 }
