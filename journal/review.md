@@ -70,8 +70,9 @@ By another reviewer who wrote none of it. Each fix has a test that failed before
 | The door wraps a connection's address, and the windows of handshakes asked for its type | every client shared one window, which any stranger could hold | one for each address; the windows were later taken out, for starving dials |
 | A copy of a braid's piece, over 4,096 pieces late, could let another piece pass for a whole batch | bytes from the middle of a client's text were parsed as a peer's messages | dropped |
 | A snapshot's image, decoded ahead, was kept even if the document was loaded already (seed 700523 at 77b58fc) | after an eviction it passed for the text, without the edits since; in the seed the replica stopped as damaged | not kept |
+| A pair met to settle one clash without a site whose shard had just moved, and its promises held a second (seed 706328 at 9ae5b89) | two contents kept under one ID, with no site lost | every member is waited for (`bug-second-clash`) |
 
-The third and fourth came of parts that were each right alone, and tested alone.
+The last two were found by running 20,000 new seeds, after reading had passed that code. The third and fourth came of parts that were each right alone, and tested alone.
 
 **Attacked.** Each file of a closed store was removed, emptied and filled with noise in turn. Archives held `..`, an absolute path, a link and no database; none wrote outside its directory.
 A store's directory is 0700 and a saved copy 0600; the files inside a store follow the umask.
@@ -87,3 +88,4 @@ Nothing bounds what an archive unpacks to, and stores that were set aside are ne
 
 **The checks.** Once a node took a torn sum of the pool again, or bounded it, the checker's rule that no answer is over the limit could no longer fire. It now reports the stale answers that would hide one.
 The simulator's oracle had let a wrong 410 pass for `after`, or for any version outside the window, and the checker had taken a site with a slow disk for retired. Both are stricter now.
+One rule is looser, because its promise was narrowed after a finding: two versions may share a name if a site is lost in their race.
