@@ -57,7 +57,7 @@ func (d *Doc) tidyBudget() int {
 	most, edits := uint64(d.shape.tidySegments), d.version.Sum()-d.tidiedAt
 	d.tidiedAt += edits
 	if d.version.Sum()-d.horizon.Sum() > longWindow {
-		return int(min(most/24+1+10*edits, most)) // Its sweeps are rarer, and one runs into the next.
+		return int(min(most/24+1+10*edits, most)) // Its sweeps are rarer, and yield to a backlog.
 	}
 	return int(min(most/12+1+128*edits, most))
 }
