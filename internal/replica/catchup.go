@@ -15,6 +15,8 @@ type catchingUp struct {
 	lacking  bool
 	lacked   goal
 	fetching errand
+	fetches  uint64 // so far
+	answered uint64 // One answer ends all that were sent before it, or each repeat would start a chain of its own.
 	snapshotting
 
 	chased   goal
@@ -75,11 +77,11 @@ func (r *Replica) catchUp() {
 		r.wantSnapshot(donors)
 	case !r.pending(r.fetching, r.fetchPatience()) || r.fetching.donor&r.best(withTail|r.fetching.donor) == 0:
 		donor := r.nearest(r.best(withTail), r.fetching.donor)
-		r.fetching = errand{mesh.RosterOf(donor), r.now()}
+		r.fetching, r.fetches = errand{mesh.RosterOf(donor), r.now()}, r.fetches+1
 		if r.caughtUp && r.serving && epoch != r.epoch.Ballot {
-			r.tell(withTail, &fetch{epoch, have}) // It lacks little, and its writes wait for that.
+			r.tell(withTail, &fetch{r.fetches, epoch, have}) // It lacks little, and its writes wait for that.
 		} else {
-			r.tell(r.fetching.donor, &fetch{epoch, have})
+			r.tell(r.fetching.donor, &fetch{r.fetches, epoch, have})
 		}
 	}
 }
@@ -123,24 +125,26 @@ func (r *Replica) chase(committed mesh.Vector, withinReach bool) {
 
 // fetch asks for the entries beyond those that its sender has.
 type fetch struct {
-	epoch roster.Ballot
-	have  mesh.Vector
+	number uint64
+	epoch  roster.Ballot
+	have   mesh.Vector
 }
 
 func (f *fetch) write(w *wire.Writer) {
 	w.Byte(isFetch)
+	w.Uint(f.number)
 	f.epoch.Write(w)
 	w.Vector(f.have)
 }
 
-func readFetch(r *wire.Reader) *fetch { return &fetch{roster.ReadBallot(r), r.Vector()} }
+func readFetch(r *wire.Reader) *fetch { return &fetch{r.Uint(), roster.ReadBallot(r), r.Vector()} }
 
 func (f *fetch) deliver(r *Replica, from Address) {
 	p := &r.peers[from.Site]
 	if r.clock.Now < p.busyUntil && !f.have.Includes(p.bulk) {
 		return // it lacks what is already on its way
 	}
-	u := update{progress: r.progress(), epoch: &r.epoch, fetched: true}
+	u := update{progress: r.progress(), epoch: &r.epoch, fetched: f.number}
 	if f.epoch == r.epoch.Ballot {
 		u.runs = r.logs.runs(f.have, u.progress.Held, r.config.Tuning.FetchBytes)
 	}

@@ -25,15 +25,15 @@ type update struct {
 	progress Progress
 	epoch    *roster.Epoch // when the receiver may not know it
 	runs     []run
-	fetched  bool // it answers a fetch
-	awaited  bool // acknowledgements wait for the receiver's vote on these entries
+	fetched  uint64 // the number of the fetch that it answers, if any
+	awaited  bool   // acknowledgements wait for the receiver's vote on these entries
 }
 
 func (u *update) write(w *wire.Writer) {
 	*w = make(wire.Writer, 0, 160+runsSize(u.runs))
 	w.Byte(isUpdate)
 	u.progress.write(w)
-	w.Bool(u.fetched)
+	w.Uint(u.fetched)
 	w.Bool(u.awaited)
 	writeRuns(w, u.runs)
 	if w.Bool(u.epoch != nil); u.epoch != nil {
@@ -42,7 +42,7 @@ func (u *update) write(w *wire.Writer) {
 }
 
 func readUpdate(r *wire.Reader) *update {
-	u := &update{progress: readProgress(r), fetched: r.Bool(), awaited: r.Bool(), runs: readRuns(r)}
+	u := &update{progress: readProgress(r), fetched: r.Uint(), awaited: r.Bool(), runs: readRuns(r)}
 	if r.Bool() {
 		u.epoch = new(roster.ReadEpoch(r))
 	}
@@ -69,8 +69,8 @@ func (u *update) deliver(r *Replica, from Address) {
 	if u.awaited {
 		r.awaited[from.Site] = u.progress.Held[from.Site]
 	}
-	if u.fetched {
-		r.fetching = errand{}
+	if u.fetched > r.answered {
+		r.fetching, r.answered = errand{}, r.fetches
 	}
 }
 
@@ -119,7 +119,7 @@ func isNews(now, told *Progress, from, to mesh.Site) bool {
 
 func (r *Replica) sendUpdate(to Address, u *update) {
 	data := encodeMessage(u)
-	if u.fetched {
+	if u.fetched != 0 {
 		r.reply(to, data)
 	} else {
 		r.send(to, data)
