@@ -68,6 +68,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
 - [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot.
+- [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
 
 ## How we know
 

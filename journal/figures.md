@@ -14,7 +14,7 @@ Six rounds, the ageing and the long runs took 50 minutes. That is why the long r
 
 ## Two collapses
 
-Neither was run again, and we have a profile of neither.
+Neither was run again at the time, and we had a profile of neither. [hot-collapse.md](hot-collapse.md) has since explained them.
 
 **On one machine** it came about 90 s after the nodes had started on a copy of the aged cluster. [speed-lanes.md](speed-lanes.md) suspects the first sweep of the window, which it puts at 130 s, so this run does not bear that out.
 The window then held over 4 million edits, against over 6 million in that run. At 30,000 edits/s it passed 3.6 million with no trouble. Once behind, the cluster acknowledged a part of the load, seconds late, until it stopped.

@@ -86,7 +86,7 @@ At `88b0e9e`. The first row is 90 s of Hot straight after ageing at full speed w
 
 **Hot is still missed**: p99 for 25 ms, the rate for each core for 20,000, and 50,000 is not sustained. We did not measure what this work alone costs or gains at Peak.
 
-**The collapse is not explained.** It began some 130 s after the first edit, which is when the first sweep of the window is due. It did not end while the load lasted, and that run **failed its check**:
+**The collapse was not explained** [until later](hot-collapse.md). It began some 130 s after the first edit, which is when the first sweep of the window is due. It did not end while the load lasted, and that run **failed its check**:
 17,937 edits were refused with 503 until their clients gave up. No other check failed. We have no profile of it. The suspects, in order:
 
 1. The sweep adds 2 µs or more to each edit on the one goroutine, and copies every leaf while a checkpoint holds them. It could run in lanes too.
