@@ -1,7 +1,7 @@
 # Late recoveries, traced
 
 **Problem.** [The check of release 0.1](release-check.md) left four kinds of lateness in node groups (its findings 3 to 6), and [our first look](node-recovery.md) had blamed "the crowd" without proof.
-We suspected that TLS handshakes starved the nodes, or that 64 shards met and checkpointed at once. Both guesses were wrong.
+We suspected that TLS handshakes starved the nodes, or that 64 shards met and checkpointed at once. Neither was the main cause.
 
 **How we looked.** A throwaway build logged every replica's changes of state, its vectors whenever it was 800 ms stale, and each node's handshakes. Every process, the checker's included,
 had a canary that slept as a link's proxy does and said how late it woke. `perf` sampled the whole machine. Each run had a virtual machine of eight cores.
@@ -12,6 +12,7 @@ The first three runs, on the check's own seeds, each reproduced its finding.
 | 4, stale beside a slow disk | our logic: a shard moved while its replica was needed | placement waits (f83be41) |
 | 3, a site back from a pause; one blip of 5 | the load's dials swamped the checker's process, and with it the links, which it carried | the links have their own process (9f1288c) |
 | 5, another blip | a shard moved while the other two sites were joined by a slow link | placement waits for that too (bd891c2) |
+| 5, a third blip, with no fault at all | a busy shard moved, its last entry missed one site, and the fetch waited for a lane to open | lanes open ahead of a handover (60b2eca); no test, and seen only once |
 | 6, slow starts | our own cure: clients were kept waiting for 1.8 s, and `/readyz` then queued behind them | a starting node answers at once (ce71f0e) |
 | new: no edit acknowledged for 3 s | every paid edit waited for the pool's last tokens, which were at a site just cut off | only the first in line waits (b4caec3) |
 | new: the pool's total was "stale" | one of its shards was moving | the sum waits for it (fa8204d) |
@@ -73,6 +74,25 @@ until the next day opened and paid them all. Now, while less than a hundredth of
 The first in line keeps its full patience, so the whole pool can still be spent.
 
 One more such stall came after that change, with no fault near (seed 9215, six nodes, round 1), and we lost its record. A likely cause, seen in another run: while a lower limit gathers most of what is left, paid edits wait behind it for a second or two.
+
+## Afterwards
+
+`--docs 40 --secure` at Peak, with two or three nodes a site, in rounds of two or three minutes. These are traced builds, on machines that lost at most 3.4% to their host. Nothing was wrong in any run.
+The rows do not compare like with like: the later ones have the links in their own process, and also count a stale answer about the pool.
+
+| code | rounds | late |
+| --- | --- | --- |
+| before | seeds 224858599, 806451923 and 513946270: 7 rounds (one machine lost 8%) | 3 |
+| fa8204d | the first rounds of those seeds, with the three that were late: 4 | 0 |
+| fa8204d | other seeds, 6 of the rounds with chosen faults: 30 | 1, the third blip |
+| 60b2eca | 20, of which 8 had only drains | 2 |
+
+**Still late** on 60b2eca, both in seed 9405 with nine nodes and `--clashes 2`:
+
+- Round 2: a restart of all nine was seen after 3.15 s. All nine logs say ready after 2.2 s; the load was running up to 577 ms late, amid 3,000 handshakes a second.
+- Round 4: 67 findings, the first being reads that were stale by 1.1 s, while a whole site came back empty. A donor that was making snapshots of many shards at once answered nothing for half a second. We did not find out why.
+
+We did not repeat the six-minute rounds in which the check saw its slowest starts.
 
 ## Not changed
 
