@@ -88,3 +88,10 @@ The weakness was as old as snapshots. An earlier 100,000 seeds had passed; unrel
   It keeps a chunk or two more in memory, and all new receipts while the only partner is backfilling. We did not measure that.
 
 The story `bug-one-archive` breaks without it.
+
+## Fetches that multiplied
+
+A run of 100,000 seeds would not end. One seed, 23770 at dee5f88, had 106,000 parcels in an inbox. Every answer to a fetch let the replica send the next, so an answer that came twice, or the answer to a retry, began a second chain.
+With a tenth of messages repeated and a long way to catch up, the chains multiplied. Nothing was wrong, and the simulator has no limit on real time, so it showed only as a run that never finished; we had first taken that for a busy machine.
+
+Fetches are now numbered. Our first rule took only the answer to the newest. That would have made a slow tail wait for the retry timer, since its retry is sent before it arrives. So any answer counts, once, and ends all that were sent before it (a8b4760).
