@@ -1,8 +1,8 @@
 # The simulator: what it checks, what it found, and what it would notice
 
 `internal/sim` runs the production `replica`, `roster`, `pool` and `text` of three sites in one goroutine, on virtual time. It has three parts:
-random seeds (`make sim`), 74 scripted [stories](../internal/sim/testdata/README.md), and 89 mutants (`make mutants`). One oracle watches all of them.
-Seeds 1 to 100,000 pass at 051e6ba. Of the next 160,000, seed 151307 failed: a sound disk was counted as lost ([since fixed](meetings.md)). It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
+random seeds (`make sim`), 80 scripted [stories](../internal/sim/testdata/README.md), and 96 mutants (`make mutants`). One oracle watches all of them.
+Seeds 1 to 200,000 pass at a8b4760. Almost any change to the protocol reshuffles them, so a seed is cited with its commit, and its bug is kept as a story or a test. It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
 
 ## What it models
 
@@ -57,7 +57,8 @@ The first 26 are the design model's weakenings, under its names (and `oldvotes`)
 
 68 of 72 break a promise in front of the oracle. A story in brackets only comes out differently. Seeds were tried up to 100 for a mutant that a story had killed, and otherwise up to 2,000.
 The table is from 7cd22e5. At 051e6ba, 86 of 89 break a promise; the other three are `alltails`, `bug-unsynced-disk-id` and `bug-unsound-donor`, explained below.
-Three stories had rotted again by then, and their mutants survived until each got a variant that sets its case up.
+At a8b4760 it is 92 of 96: those three, and `bug-early-409`, whose story has rotted. That mutant now only changes another story's transcript, and 32 variants of the waits did not set its case up again.
+Three stories had rotted again by 051e6ba, and their mutants survived until each got a variant that sets its case up.
 
 | without | story | first seed |
 | --- | --- | --- |

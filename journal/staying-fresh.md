@@ -39,8 +39,8 @@ To see more failures for the time spent, we gave every seed six clashes a second
 | a refusal says whether it was for the site left out, and backoff grows (not kept) | 2.5 s, 10,000 | 16 to 22 |
 | a site says that its disk is slow, and nobody then insists on it (not kept) | 2.5 s, 10,000 | 19 to 23 |
 
-Under the real vigil, which now also gives a returning site 3 s and not 4, seeds 1 to 30,000 went from 20 failures to **14** (at e5c164d), and none is a starved site any more.
-Left to run on, those 14 are stale for at most 1.26 s (two pass 1 s), or acknowledge nothing for at most 4.1 s. All have clashing IDs, and a site that is slow or fails again and again.
+Under the real vigil, which now also gives a returning site 3 s and not 4, seeds 1 to 30,000 went from 20 failures to 14 (at e5c164d), with no starved site among them.
+Then [a wrong answer](one-id-one-content.md) made every clash wait for every member, and at a8b4760 **18 fail**. Left to run on, they are stale for at most 1.26 s (three pass 1 s), or acknowledge nothing for at most 4.1 s. All have clashing IDs, and a site that is slow or fails again and again.
 
 What we read of them is mostly a tie. One site gives a slow meeting up at 0.9 s, and calls another, just as its partner completes the first. Its new promise cannot be taken back, so a third meeting is needed, and waits for the slow site again.
 Any timeout has such a moment. The wait itself cannot go: if A and B logged the two contents, only C knows which it witnessed, and may have shown. Going on without C at once would keep both, and trade promise 4 for promise 6.
