@@ -1,6 +1,6 @@
 # Starts with a large snapshot
 
-**The problem.** With very large edits in the load, starts on separate machines took 3.1 to 3.9 s, against a promise of 3 ([finding 7](release-check.md#findings)).
+**The problem.** With very large edits in the load, starts on separate machines took 3.1 to 3.9 s, against a promise of 3 ([finding 7](release-check.md#the-check-before)).
 
 **We could not reproduce it at first:** after a minute of load, starts took 1.6 to 2.0 s. The time grows with the snapshot, which holds all the text deleted in the last 250,000 edits. After four minutes of `--pasters 3` it is 10 to 14 MB.
 We then traced every shard. All but the large document's were serving by 1.5 to 2.0 s. This is the slowest start of all sites at once, with northmoor 13 s behind, and a snapshot of 11.8 MB:

@@ -1,118 +1,131 @@
 # The check of release 0.1
 
-An independent check of the final code, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
-[The promises](../docs/promises.md) were listed afresh first. The code changed three times while the check ran, so every figure names its commit:
+An independent check of the final code, **a8b4760**, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
+[The promises](../docs/promises.md) were listed afresh first. Only documents changed afterwards. [The check before this one](#the-check-before) is at the end.
 
-| commit | differs from the one before by |
-| --- | --- |
-| fbef5da | |
-| 051e6ba | a fix for lost ledger rows, which the simulator found |
-| a82284e | a bound on the queue of TLS handshakes |
-| f054365, the final code | a cap on `held` in a stale answer about the pool (finding 2) |
+**Nothing was lost, charged twice or overspent, and no read was wrong. Two answers were wrong:** each refused an edit for want of tokens, although its hold covered it (finding 17). That is not fixed.
 
-**No acknowledged edit was lost, nothing was charged twice, no ledger passed its limit, and no read of a text was wrong.** Two other kinds of answer were wrong, and both were fixed (findings 1 and 2).
-
-- **The final code** had 56 minutes of load in five runs, none longer than 12: 782 faults and 4,336,972 acknowledged edits, with nothing wrong and nothing late. It also came through power loss on separate machines.
-- **The hour-long soaks are of 051e6ba**, not of the final code. There were five. The three with one node a site kept every promise, time limits included: 2,264 faults and 11,295,883 edits,
-  of which 1,225 were very large and 6 over 10 MB. The two with node groups did not: one had finding 2, and both missed time limits.
-- **Promise 6 is not always kept in node groups,** nor under packet loss. Nothing was changed for findings 3 to 8, so expect them in the final code too.
-
-## What the checker gained
-
-Nothing was loosened, and old seeds draw the same faults. Each new rule or load catches a planted bug in `internal/verify`'s tests, but for `--mixed-connections`, which only varies the carrier.
-
-- `--pasters`: pastes of 200 kB to 16 MiB, cuts as large, and edits of 1,000 to 100,000 patches, with the retries, races and rivals of small edits.
-- `--faults usual,drain`: planned moves. Unlike any other fault, a drain does not excuse two contents kept under one ID.
-- `--mixed-connections`: the load had shared its connections between reads and edits, all HTTP/1. Now some carry only edits, and some HTTP/2.
-- `unread`: a site that is cut off must serve reads. They had been judged, but not demanded.
+- **Four soaks of an hour**, with new seeds and security on: 2,685 faults and 19,302,172 acknowledged edits, with nothing wrong. 3 of their 48 rounds missed a time limit.
+- **Promise 6 is still not always kept.** At worst, two healthy sites of node groups acknowledged nothing on some shards for 6.5 s (finding 18).
+- **The seeds that were late before** were late in 1 of 54 rounds under the mended rig, and in 14 of 51 under the old one. The old rig does not explain all of those (finding 22).
+- **On separate machines** it came through power loss, a destroyed site, packet loss and clocks a day apart, and a build without syncs was caught. From 5% loss a site was stale at times.
+- **One promise was narrowed** after a finding, shortly before the code was frozen (finding 13).
 
 ## On one machine
 
-Built with `CGO_ENABLED=0 go build -tags faults`. Each run had a virtual machine of eight cores for the nodes, the load and the judge; those marked † had 12 or 20 cores of a shared one.
-Runs were ended early only to make room for a later commit. Steal averaged under 1.5% in each.
-The load is Peak unless a rate is given. *Late* counts reads and requests, so one stale second is hundreds; beside it is how many rounds had any.
-S is `--secure`, M is `--mixed-connections`, and G is `--docs 40 --faults usual,drain`.
+Built with `CGO_ENABLED=0 go build -tags faults`. Each run had a virtual machine of eight cores for the nodes, the load and the judge; † had 24 cores of a larger one.
+The load is Peak unless a rate is given. *Late* counts reads and requests, so one stale second is hundreds.
+S is `--secure`, M is `--mixed-connections`, T is `--tools`, and G is `--docs 40 --faults usual,drain`.
 
-| commit | `quillmesh verify` | load | faults | edits acknowledged | wrong | late |
+| `quillmesh verify` | load | faults | edits acknowledged | wrong | late | steal |
 | --- | --- | --- | --- | --- | --- | --- |
-| f054365 | `--seed 157394826` S M | 6 × 2 min | 185 | 1,117,328 | 0 | 0 |
-| f054365 | `--seed 406829173 --nodes 2 --clashes 2` S M G | 6 × 2 min | 127 | 1,194,309 | 0 | 0 |
-| f054365 | `--seed 730215946 --nodes 3 --docs 40 --faults slow-disk --rate 1000` S M † | 6 × 2 min | 219 | 623,168 | 0 | 0 |
-| f054365 | `--seed 683051792 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M | 6 × 2 min | 166 | 572,429 | 0 | 0 |
-| f054365 | `--seed 513946270 --nodes 2 --clashes 2` S M G | 4 × 2 min | 85 | 829,738 | 0 | 0 |
-| a82284e | `--seed 513946270 --nodes 2 --clashes 2` S M G | 1 × 2 min, ended early | 20 | 205,065 | **1** | 10, in 1 |
-| 051e6ba | `--seed 644498003` S M | 10 × 6 min | 743 | 5,679,564 | 0 | 0 |
-| 051e6ba | `--seed 471445578 --nodes 2 --clashes 2` S M G | 10 × 6 min | 597 | 5,911,168 | 0 | 1,574, in 3 |
-| 051e6ba | `--seed 730215946 --nodes 3 --rate 1000` S M G † | 10 × 6 min | 622 | 2,945,903 | **2** | 3, in 1 |
-| 051e6ba | `--seed 438840364 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M | 20 × 3 min | 734 | 2,802,860 | 0 | 0 |
-| 051e6ba | `--seed 837656333 --rate 1000` S | 10 × 6 min | 787 | 2,813,459 | 0 | 0 |
-| 051e6ba | `--seed 359102847 --rate 10000 --clashes 2` M | 12 × 30 s | 91 | 2,819,149 | 0 | 0 |
-| 051e6ba | `--seed 806451923 --nodes 3` S G | 8 × 3 min, ended early | 241 | 2,370,847 | 0 | 540, in 3 |
-| fbef5da | `--seed 184699971` S M | 10 × 6 min | 767 | 5,650,921 | 0 | 588, in 1 |
-| fbef5da | `--seed 982211951 --nodes 2 --clashes 2` S M G | 20 × 3 min | 606 | 6,021,898 | 0 | 75, in 2 |
-| fbef5da | `--seed 224858599 --nodes 3` S G | 4 × 3 min, ended early | 106 | 1,210,138 | 0 | 2,159, in 1 |
-| fbef5da | `--seed 384567459 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M | 11 × 2 min, ended early | 307 | 1,066,592 | 0 | 0 |
-| fbef5da | `--seed 564804931 --rate 10000 --clashes 2` M | 13 × 30 s, ended early | 78 | 3,277,004 | 0 | 32,789, in 5 |
-| fbef5da | `--seed 583147817 --nodes 3` S M G † | 3 × 3 min, ended early | 76 | 915,057 | 0 | 0 |
+| `--seed 792641308` S M T | 10 × 6 min | 757 | 5,669,807 | 0 | 57, in round 9 | 0.3% |
+| `--seed 128475903 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 20 × 3 min | 761 | 2,807,104 | 0 | 0 | 0.6% |
+| `--seed 347120985 --nodes 2 --clashes 2` S M G | 10 × 6 min | 649 | 5,973,249 | 0 | 1, in round 9 | 0.6% |
+| `--seed 615093742 --nodes 3` S M T G † | 8 × 6 min of 10 | 518 | 4,852,012 | 0 | 483, in round 1 | 0.0% |
+
+**The seeds that were late before** were run again, up to their last late round. The rig had [a fault of its own](#what-the-checker-gained), so each was run both ways, as far as time allowed:
+with the links in the load's process, as before (`git revert 9f1288c`, and `--binary` for the nodes), and with them apart. Both had the present rules. A seed fixes each storm, but not when it begins.
+
+| `quillmesh verify` | late before | links | load | faults | edits acknowledged | wrong | late | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--seed 184699971` S M | 588 | with the load | 2 × 6 min | 174 | 1,106,148 | 0 | 0 | 0.0% |
+| | | apart | 2 × 6 min | 173 | 1,113,827 | 0 | 0 | 0.1% |
+| `--seed 982211951 --nodes 2 --clashes 2` S M G | 75 | with the load | 20 × 3 min | 602 | 5,970,372 | 0 | 401, in rounds 10, 14, 16, 20 | 0.4% |
+| | | apart | 12 × 3 min of 20 | 388 | 3,546,736 | 0 | 0 | 0.3% |
+| `--seed 471445578 --nodes 2 --clashes 2` S M G | 1,574 | with the load | 8 × 6 min | 469 | 4,688,948 | **1** | 2,180, in rounds 2, 5, 6, 7, 8 | 9.4% |
+| | | apart | 6 × 6 min of 8 | 363 | 3,546,707 | 0 | 4, in round 5 | 0.1% |
+| `--seed 513946270 --nodes 2 --clashes 2` S M G | 10 | with the load | 1 × 2 min | 20 | 194,717 | 0 | 0 | 37.5% |
+| | | apart | 1 × 2 min | 20 | 206,104 | 0 | 0 | 0.1% |
+| `--seed 730215946 --nodes 3 --rate 1000` S M G | 3, on 20 cores | with the load | 5 × 6 min | 302 | 1,490,743 | 0 | 0 | 1.7% |
+| | | apart | 5 × 6 min | 308 | 1,487,737 | 0 | 0 | 0.2% |
+| `--seed 224858599 --nodes 3` S G | 2,159 | with the load | 1 × 3 min | 30 | 293,677 | 0 | 3,459, in round 1 | 20.8% |
+| | | apart | 1 × 3 min | 31 | 306,092 | 0 | 0 | 0.0% |
+| `--seed 806451923 --nodes 3` S G | 540 | with the load | 7 × 3 min | 208 | 2,050,735 | 0 | 11,942, in rounds 1, 2, 4 | 1.3% |
+| | | apart | 7 × 3 min | 211 | 2,057,259 | 0 | 0 | 0.2% |
+| | | apart | 7 × 3 min | 211 | 2,084,928 | 0 | 0 | 0.0% |
+| `--seed 564804931 --rate 10000 --clashes 2` M | 32,789 | with the load | 7 × 30 s of 13 | 45 | 1,812,682 | 0 | 9,028, in round 3 | 0.2% |
+| | | apart | 13 × 30 s | 93 | 3,175,713 | **1** | 0 | 0.1% |
 
 ## On separate machines
 
 Two nodes a site, each on four cores, with security on, round trips of 80, 160 and 240 ms, and a recorder that no fault touched. Packets were up to 60,000 bytes.
-Power loss drops every write that was not synced; "all three" lost theirs one after another, within 1.4 s.
+Power loss drops every write that was not synced.
 
     quillmesh init firm --pool-limit 2000000 --pool-period 10s --node varnholm/v1=V1:7501,https://V1:7401 --node ...
     quillmesh serve --cluster firm/nodes/varnholm/v1/cluster.toml --node v1 --data DIR
     export QUILLMESH_CREDENTIAL=$(quillmesh credential verify --keys firm --role administrator --docs '*' --rate 1000000 --connections 100000)
-    quillmesh verify record out --seed 291847365 --duration 280s --pool-period 10s --patience 3m --ca firm/ca.pem --docs 40 --mixed-connections \
+    quillmesh verify record out --seed 458207316 --duration 280s --pool-period 10s --patience 3m --ca firm/ca.pem --docs 40 --mixed-connections --tools \
         --pasters 3 --clashes 2 --node varnholm/v1=https://V1:7401 --node ...
     quillmesh verify judge out
 
-- *Power* (10 faults, `--pasters 3 --clashes 2`): each site, one node, two sites overlapping, and all three sites three times, once with one cut off.
-- *The tour* (17 faults): each site cut off for 7 s, each link cut, two one-way cuts, all apart, a site split; 1% loss, 5% with reordering and duplicates, 25% at one site;
-  one site's clocks a day ahead and another's a day behind, and meanwhile the third cut off and then power lost at all three.
-- *Destruction* (4 faults, `--rate 1000 --pasters 1`): kestrel-bay's machines destroyed; after five minutes, power lost at one survivor and then at both; new machines after 7.5; power lost at varnholm.
+| seed | faults | edits acknowledged | wrong |
+| --- | --- | --- | --- |
+| 458207316, `--pasters 3 --clashes 2` | Power lost at each site, at one node, at two sites overlapping, and at all three three times, once with one cut off | 448,646 | 0 |
+| 873015624 | Each site cut off for 7 s, each link cut, two one-way cuts, all apart, a site split. Packet loss: 1% on every link, 5% with reordering and duplicates, 25% of what one site sends. One site's clocks a day ahead and another's a day behind, and meanwhile the third cut off and then power lost at all three | 692,696 | 0 |
+| 502948176, `--rate 1000 --pasters 1` | kestrel-bay's machines destroyed. After five minutes, power lost at one survivor and then at both. New machines after nine. Power lost at varnholm, as the load ended | 539,877 | 0 |
+| 936184250, `-tags nosync` | `sync`, and 3 s later power lost at all three | 74,916 | **47,499**, with 4,981 of `lost-edit`, as it should be |
 
-| commit | seed | faults | edits acknowledged | wrong |
-| --- | --- | --- | --- | --- |
-| f054365 | 820563941 | power | 414,938 | 0 |
-| a82284e | 734692158 | power | 441,069 | 0 |
-| 051e6ba | 291847365 | power | 422,689 | 0 |
-| 051e6ba | 618273094 | the tour | 667,883 | 0 |
-| 051e6ba | 947150382 | destruction | 625,248 | 0 |
-| 051e6ba, `-tags nosync` | 125803476 | `sync`, and 3 s later power loss of all | 81,638 | **296,980**, with 3,581 of `lost-edit`, as it should be |
-| fbef5da | 945910078 | power | 436,974 | 0 |
-| fbef5da | 570062758 | the tour | 635,605 | 0 |
-
-When kestrel-bay was destroyed, the other two were never stale and never a second without an acknowledgement until one of them lost power.
-On 051e6ba, neither five blank disks beside one good one, nor six damaged ones, founded a new cluster: after 40 s every node still answered 503, and the logs that we read said why.
-All disks blank is how a cluster is founded, and so is not refused.
-
-The judge skips time limits here, so the times in findings 7 and 8 were read from the record, and from polling `/readyz`.
+The judge skips time limits here, so we read them from the record and by polling `/readyz`. Every node was ready within 2.4 s of the other sites being up, and the replaced site in 1.9 s.
+When kestrel-bay was destroyed, the other two were never stale and never a second without an answer to an edit, until one of them lost power. At 1% loss nobody was stale. For the rest, see findings 24 and 25.
 
 ## Findings
 
-| | kind | finding | seen on | afterwards |
-| --- | --- | --- | --- | --- |
-| 1 | **wrong** | Five edits waited at a paused site while their copies were charged elsewhere. It then acknowledged them as no duplicates, with no `tokens` and the wrong `day`. Text and ledger were right. | ceab2fd, seed 15, before the soaks | fixed in 2c68f83; that seed is clean, and it was not seen again |
-| 2 | **wrong** | Three answers to `GET /v1/pool`, all marked stale, had `spent` plus `held` over the limit, by 39 to 107 tokens. Each came from a lagging node of a group, whose `held` was old. No ledger was over. | 051e6ba, seed 730215946, round 5; a82284e, seed 513946270, round 1 | f054365 caps `held` in a stale answer, and the second seed is clean on it. The first was repeated only with slow disks. That cap missed lags under a second, and raises of the limit: [since fixed](pool-holds-and-limit.md#a-sum-of-shards-seen-at-different-moments) |
-| 3 | late | A site came back from a pause while another was flapping, or had lost its disks. It was stale for 3.3 to 5 s more, and once so was its partner. Node groups; 7 to 8% idle. | fbef5da, seed 224858599, round 1; 051e6ba, seeds 806451923, round 2, and 471445578, round 7 | **open** |
-| 4 | late | One small document was stale by 3.4 s at a healthy site, while a node at another site had a slow disk (26% idle). | a82284e, seed 513946270, round 1 | **open** |
-| 5 | late | A healthy site was stale by 1.0 to 1.5 s, for a moment, during or just after a fault at another. Only in node groups. | seeds 982211951, 471445578, 730215946, 806451923 | **open** |
-| 6 | late | Starts of 3.1 to 4.0 s, when a whole site came back empty or all nodes started at once; one of 5.2 s, with 16% steal. Only in node groups at Peak. | 051e6ba, seeds 471445578, 806451923 | **open** |
-| 7 | late | On separate machines, with very large edits in the load: starts of 3.1 to 3.6 s after all three sites lost power with one cut off (they were started 0.3 s apart), and 3.9 s for the replaced site. | fbef5da, 051e6ba, f054365 | **open** |
-| 8 | late | At 1% packet loss on every link, northmoor was stale now and then: by up to 2.6 s on fbef5da, 1.2 s on 051e6ba. At 5% it was stale throughout, and the others at times. All went on acknowledging. At 25% loss a few answers from that site took over 5 s. | both tours | **open** |
-| 9 | late | With about one very large edit a second, starts slowed as pastes gathered in the history: 3.3 to 7.5 s from the eighth minute. A busy shared machine. | ceab2fd, seed 13, before the soaks | [a stated limit](../docs/architecture.md#limits) |
-| 10 | late | At 10,000 edits/s, sites were stale by a second or two, and two answers took over 5.3 s. The machine was 1 to 4% idle. | fbef5da, seed 564804931 | five times the stated load |
-| 11 | late | A clean stop retired a paused site, and then the third site was paused. The retired one woke and stayed stale. That is a listed double fault, which the judge fails to excuse; its rule was left as it is. | fbef5da, seed 184699971, round 2 | within the stated limits |
-| 12 | crash | In the build without syncs, after every disk had gone back a few seconds, a node panicked over an offset past the end of a text. Restoring every disk from backups leaves a like state; that was not tried under load. | `-tags nosync` | outside the stated limits |
+All are of a8b4760, and **all are open**. The numbers go on from the check before. Findings 21 to 23 were seen only under the old rig.
 
-Idle and steal are the worst 2 s within 4 s of a finding. In finding 5 steal was at most 1%, and in 3 and 4 none to speak of.
+| | kind | finding | seed and round |
+| --- | --- | --- | --- |
+| 17 | **wrong** | Twice, with the pool dry, the limit just lowered and no fault in force, an edit got 429 although its hold covered it. Both went to another site than the hold's. One, at Peak, was sent 49 ms after the hold was granted, and refused with 1.3 s of it left. The other, at 10,000 edits/s, was refused with 10 ms or more left. Nothing was applied or charged. Not traced. | 471445578, 8 (old rig); 564804931, 7 |
+| 18 | late | kestrel-bay was handing 15 shards back to a restarted node at the instant that a disk filled at northmoor. varnholm and kestrel-bay, both healthy, were stale and acknowledged nothing on such shards until that node was back, 6.5 s later. The machine was half idle. It is [a stated limit](../docs/architecture.md#limits), but promise 6 makes no such exception. | 615093742, 1 |
+| 19 | late | With one node a site, northmoor was dropped while its links were slowed by 1.5 s, and was still stale just over 3 s after they healed. The machine was half idle. | 792641308, 9 |
+| 20 | late | In node groups, a healthy site's pool was stale, in five answers, during a fault at another site. No text was. | 347120985, 9; 471445578, 5 |
+| 21 | late | Sites were still stale when the 3 s after a fault had passed, some answers took over 5 s, and starts took up to 3.8 s. The links ran 0.1 to 0.9 s late in each of these rounds, and the machine was 3 to 10% idle. **The first three seeds had more late than in the check before**, the first by far; we have not found out why. The machines were different, and one had much steal. | 806451923, 1, 2 and 4; 224858599, 1; 471445578, 2, 5 and 7; 982211951, 14; 564804931, 3 |
+| 22 | late | A healthy site was stale for a moment, by just over 1 s, during a fault at another. The links were on time, and there was no steal. | 982211951, 10, 16 and 20 |
+| 23 | late | With up to 40% steal: starts of 3.1 and 4.5 s, reads stale by up to 1.2 s, and one small document with no acknowledgement at a site for 3 s while shards returned to a drained node. | 471445578, 6 and 8 |
+| 24 | late | At 5% packet loss on every link, 23 reads at northmoor were stale, by up to 1.1 s. At 25% of what it sends, it was stale for most of the time, by up to 4.2 s, and one answer took over 5 s. | 873015624 |
+| 25 | late | While varnholm's two nodes could not reach each other, and for 3 to 4 s after, 76 reads there were stale, by up to 3.5 s. | 873015624 |
 
-## Changed tests, read by someone else
+Idle and steal are the worst 2 s within 4 s of a finding.
 
-- **c59f47c**, faked disk faults reach the log's reused files: stricter. It only adds to what fails, and its test fails without it. Earlier runs' slow, full and failing disks
-  proved less than they seemed to; every run in the tables above has the change.
-- **fbef5da**, the set-up of `TestSuspectLanesMakeWayForNewOnes`: as strict. It reaches the same state, no assertion or limit moved, and with the fix (d7efd87) undone the test fails.
-- **5298b88**, `takes` in placement's test: as strict. Its witnesses now keep answering, as live ones do; every expected time stays. A new case has one that falls silent, and fails without the fix.
-- **a9d73e1**, the bench's window when a cut is healed from outside: **not as strict in one case.** It now starts 3 s before the site is well, so the idle wait no longer dilutes the percentiles.
-  But if a return takes over 3 s, waits in its earlier part are left out.
+### Before the code was frozen
+
+Shorter runs of the checker's new parts (49 rounds, 1,176 faults, 8,685,463 edits acknowledged, on six commits) found these.
+
+| | kind | finding | afterwards |
+| --- | --- | --- | --- |
+| 13 | **wrong** | Two versions raced for one name while a site was cut off and another lost its disk. One got 200, and the name then gave the other (5d48df4, seed 905517342, round 7). A direct test had both acknowledged in 10 of 480 races. | **The promise was narrowed.** Nobody left can tell which was acknowledged, so names now share the contract's exception for edit IDs, and the other text is kept in `rivals` (170631a). The rule that followed (af98df1) excuses this very case: it is not as strict as the one before |
+| 14 | **wrong** | After that change, a version that got 409 was kept as a rival (af98df1, the same seed, round 2). One site down was enough. | fixed in b908239; 120 such races were then all answered 200 |
+| 15 | late | A healthy site's pool was stale for a moment whenever a shard moved between its nodes (seeds 830561294, 207746193). | fixed in fa8204d; the first seed is clean, but see 20 |
+| 16 | late | A start of 3.3 s, with very large edits in the load (b908239, seed 905517342, round 2). | nothing was changed for it |
+
+## What the checker gained
+
+Old seeds draw the same faults. Each new rule catches a planted bug, and so now does `stranded`. Someone else read each rule that was replaced, and the change to the rig.
+
+- **`--tools`**: searches are judged as reads and replacements by quotation as edits; named versions and the list of documents have rules of their own.
+- **The pool's answers** are held to the limit that they give, and a healthy site's may not be stale (`stale-pool`). A node now says "stale" rather than show a sum over the limit, which could have hidden one.
+- **Histories that were given up**: `go test ./internal/conformance -run GaveUp` overrides a site, or restores every disk, while clients go on using their old versions. All three cases failed before 16e02d3.
+- **A retired site** (8dbe7dd, narrowed by its second reader in fb933cf) is excused while another is lost, as the design says. This excuses more than before, and only that.
+- **The links have a process of their own** (9f1288c). They had shared the load's, and when that dialled thousands of connections at once they ran up to 0.9 s late for seconds on end,
+  far beyond the 120 ms for which time limits are promised. Load, faults, rules and limits are the same. A late link is still noted beside a finding, and excuses nothing.
+
+## The check before
+
+It ran on fbef5da, 051e6ba, a82284e and f054365, with five soaks of an hour on 051e6ba; its tables are in this file as of a2d6e0b. Nothing was lost, charged twice or overspent, and no text was wrong.
+
+| | kind | finding | what became of it |
+| --- | --- | --- | --- |
+| 1 | **wrong** | Edits that waited at a paused site were acknowledged with no `tokens` and the wrong `day`. | fixed in 2c68f83; not seen since |
+| 2 | **wrong** | A stale answer about the pool had `spent` plus `held` over the limit. No ledger was over. | f054365 was too little; [fixed](pool-holds-and-limit.md#a-sum-of-shards-seen-at-different-moments) in 6925ac7. Both seeds are clean, under a stricter rule |
+| 3 | late | In node groups, a site back from a pause was stale for 3.3 to 5 s more while another was in trouble. | [traced](node-recovery-traced.md) to the rig's late links; gone with them, and still there under the old rig (21) |
+| 4 | late | One small document was stale by 3.4 s while another site had a slow disk. | fixed in f83be41; its seed is clean under both rigs |
+| 5 | late | In node groups, a healthy site was stale by 1.0 to 1.5 s during or just after a fault at another. | several causes mended; **still seen** (22) |
+| 6 | late | In node groups, starts of 3.1 to 5.2 s. | not seen under the mended rig; **still seen** under the old one (21) |
+| 7 | late | On separate machines, with very large edits, starts of 3.1 to 3.9 s. | [made faster](large-starts.md); now at most 2.4 s there, but see 16 |
+| 8 | late | northmoor was stale now and then at 1% packet loss, and throughout at 5%. | [links are braided](links-loss.md): none at 1%, moments at 5% (24) |
+| 9 | late | Starts of up to 7.5 s after eight minutes of about one very large edit a second. | [a stated limit](../docs/architecture.md#limits); not run again |
+| 10 | late | At 10,000 edits/s, on a machine with 1 to 4% idle, sites were stale by a second or two. | five times the stated load; see seed 564804931 above |
+| 11 | late | The judge did not excuse a listed double fault. | the rule was wrong, and is replaced |
+| 12 | crash | After every disk had gone back a few seconds, a node panicked over an old version. | fixed in 16e02d3: [such versions get 410](branches.md). In the run without syncs no node crashed, and no version named two texts |
+
+It also read four changed tests. c59f47c, fbef5da and 5298b88 were as strict or stricter. a9d73e1, the bench's window when a cut is healed from outside, was **not as strict in one case**: if a return takes over 3 s, waits in its earlier part are left out.
