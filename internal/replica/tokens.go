@@ -49,8 +49,9 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 		return r.refuse(c, errInvalid)
 	}
 	// If the last few tokens are at a site that has just failed, the first in line can wait for them alone.
-	sure := r.sure.at > c.arrived
-	if sure && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 && r.state.account.Outranked(r.poolView()) {
+	// An edit that waits for its hold to be passed here is not in that line.
+	sure, inLine := r.sure.at > c.arrived, request.Kind == pool.Charge && request.Hold == ""
+	if sure && inLine && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 && r.state.account.Outranked(r.poolView()) {
 		return r.refuse(c, errNoHeadroom)
 	}
 	r.steerSoon = r.steerSoon || len(r.unpaid) == 0 && !c.unpaid
