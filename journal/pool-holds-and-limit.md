@@ -47,3 +47,9 @@ In a model with one shard held back, the excess is never more than the takes see
 
 So an answer that is not marked stale is never altered. A stale shard may not catch up, and a cut-off site must still answer: only then is `held` bounded by what is left, which is all that can still be held under that limit.
 If the charges alone are over, the site cannot know the limit, and says 503 `behind`. A real overspend would show as that error, for good, at every site.
+
+## A covered edit was refused
+
+The release's check twice saw 429 for an edit that its hold covered, with the pool dry and the edit sent to another site than the hold's. One came after 1.6 s.
+That fits a change of ours, b4caec3, which refuses a request after 1 s if another account has waited longer for the last tokens. An edit that waits for its hold to be passed has no place in that line, so it always lost.
+Since e527760 the rule is only for plain charges. We found this by reading, did not reproduce it, and have no test for it. The other refusal came after 0.27 s, just before its hold expired, and is not explained.
