@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // After the magic, each direction of a connection is a stream of bytes cut into frames:
@@ -30,6 +31,7 @@ type framer uint32
 
 // seal appends content to dst, as frames.
 func (f *framer) seal(dst, content []byte) []byte {
+	dst = slices.Grow(dst, len(content)+(len(content)/maxContent+1)*frameHeader)
 	for len(content) > 0 {
 		n := min(len(content), maxContent)
 		*f = framer(crc32.Update(uint32(*f), castagnoli, content[:n]))

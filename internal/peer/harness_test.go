@@ -6,18 +6,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// These tests mostly wait for timers, so even a small machine runs eight at once.
+// These tests mostly wait for timers, so even a small machine runs eight at once. A large one runs no more:
+// under the race detector they queue for the one address space's page faults, and every link stalls for seconds.
 func TestMain(m *testing.M) {
-	flag.Set("test.parallel", strconv.Itoa(max(8, runtime.GOMAXPROCS(0))))
+	flag.Set("test.parallel", "8")
 	m.Run()
 }
 
