@@ -47,6 +47,9 @@ func saveWhole(ctx context.Context, file string, fetch func(context.Context, io.
 	return os.Rename(partial.Name(), file)
 }
 
+// largestText is in bytes: 268 million characters, of four each.
+const largestText = 1 << 30
+
 func restoreBackup(ctx context.Context, c *client.Client, args []string) error {
 	archive, err := zip.OpenReader(args[0])
 	if err != nil {
@@ -55,6 +58,12 @@ func restoreBackup(ctx context.Context, c *client.Client, args []string) error {
 	defer archive.Close()
 	if _, err := fs.Stat(archive, "manifest.json"); err != nil {
 		return fmt.Errorf("%s is not a Quillmesh backup: %w", args[0], err)
+	}
+	for _, file := range archive.File {
+		// The reader holds each file to the size that it declares. Ledgers are never read.
+		if file.UncompressedSize64 > largestText && !strings.HasPrefix(file.Name, "ledger/") {
+			return fmt.Errorf("%s is not a Quillmesh backup: %q is larger than any document", args[0], file.Name)
+		}
 	}
 	docs, _ := fs.Glob(archive, "docs/*") // fails only for a bad pattern
 	for _, file := range docs {

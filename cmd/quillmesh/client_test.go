@@ -1,8 +1,10 @@
 package main
 
 import (
+	"archive/zip"
 	"bufio"
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -176,4 +178,13 @@ func TestWatchBackupAndRestore(test *testing.T) {
 	t.holds("large.out", large)
 	t.says("", "edit", "contract", "--old", "Sale", "--new", "Lease")
 	t.refuses("would overwrite", "restore", "backup.zip")
+
+	var bomb strings.Builder
+	archive := zip.NewWriter(&bomb)
+	_, err = archive.Create("manifest.json")
+	t.check(err)
+	_, err = archive.CreateRaw(&zip.FileHeader{Name: "docs/bomb", Method: zip.Deflate, UncompressedSize64: 1 << 40})
+	t.check(errors.Join(err, archive.Close()))
+	t.write("bomb.zip", bomb.String())
+	t.refuses("larger than any document", "restore", "bomb.zip")
 }

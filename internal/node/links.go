@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // What nodes say to each other. A node ignores a topic that it does not know.
@@ -38,8 +39,10 @@ func (n *Node) connect(listener net.Listener) (err error) {
 			c.linked.Store(true)
 		}
 	}
+	settings := n.settings()
+	settings["format"] = wire.Format
 	n.links, err = peer.New(peer.Config{
-		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: n.settings(),
+		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
 		Admit:   func(id string) bool { return n.contact(id) != nil },
 		Receive: n.receive,
 		Changed: n.linkChanged,

@@ -34,6 +34,9 @@ func (s *Store) Backup(w io.Writer) error {
 	}
 	archive := tar.NewWriter(packed)
 	// After an error nothing is closed, so that what was written cannot pass for a whole backup.
+	if err := archive.WriteHeader(&tar.Header{Name: stamp, Mode: 0o600}); err != nil {
+		return err
+	}
 	if err := s.archiveDir(archive, "db", checkpoint); err != nil {
 		return err
 	}
@@ -123,15 +126,35 @@ func unpack(root string, backup io.Reader) error {
 			return err
 		}
 		name := filepath.Join(root, header.Name)
-		if parent := filepath.Dir(name); parent != db && parent != files {
+		if parent := filepath.Dir(name); parent != db && parent != files && (parent != root || !isStamp(filepath.Base(name))) {
 			return fmt.Errorf("%q does not belong in a backup", header.Name)
+		}
+		if err := checkRoom(root, count, header.Size); err != nil {
+			return err
 		}
 		if err := writeFile(vfs.Default, name, archive); err != nil {
 			return err
 		}
 	}
 	_, err = io.Copy(io.Discard, packed) // the checksum comes last
-	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files))
+	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files), syncDir(vfs.Default, root))
+}
+
+const (
+	mostFiles = 1 << 20
+	spareRoom = 256 << 20
+)
+
+// checkRoom keeps an archive from filling the disk. Its own size says nothing: text may pack a thousandfold.
+func checkRoom(root string, files int, next int64) error {
+	if files == mostFiles {
+		return fmt.Errorf("it holds over %d files, which no node's disk does", mostFiles)
+	}
+	disk, err := vfs.Default.GetDiskUsage(root)
+	if err == nil && uint64(next)+spareRoom > disk.AvailBytes {
+		return fmt.Errorf("its next file has %d bytes, and this disk has %d free, of which the node needs %d: make room", next, disk.AvailBytes, spareRoom)
+	}
+	return err
 }
 
 // check reads every value.

@@ -3,8 +3,6 @@ package store
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -60,7 +58,7 @@ func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 			return fmt.Errorf("unknown verb %d", op.Verb)
 		}
 	}
-	if err := b.Commit(pebble.Sync); err != nil {
+	if err := s.milestones.commit(b); err != nil {
 		return err
 	}
 	return b.Close()

@@ -5,11 +5,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -164,4 +170,101 @@ func FuzzUnpack(f *testing.F) {
 			t.Fatalf("wrote outside the store: %v", made)
 		}
 	})
+}
+
+// Each WAL file that awaits its flush is lost in turn. Only the newest may go unnoticed: that is an old copy of the disk.
+func TestMissingWALIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []int{0, milestonesKept + 3} {
+		var stuck atomic.Bool
+		disk, proceed := vfs.NewCrashableMem(), make(chan struct{})
+		s := openOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if stuck.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+				<-proceed
+			}
+			return nil
+		})))
+		for range earlier {
+			must(0, errors.Join(s.Commit(set("earlier", nil)), s.db.Flush()))
+		}
+		stuck.Store(true)
+		wals := []string{}
+		for n := range 4 {
+			must(0, s.Commit(set(fmt.Sprint("key", n), []byte("value"))))
+			names := slices.DeleteFunc(must(disk.List(s.root+"/db")), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+			if wals = append(wals, s.root+"/db/"+slices.Max(names)); n < 3 {
+				must(s.db.AsyncFlush())
+			}
+		}
+		for n, wal := range wals {
+			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+			must(0, crashed.Remove(wal))
+			after, err := open(crashed, filepath.Dir(s.root), func(err error) { panic(err) })
+			if err == nil {
+				if left := must(contents(after, "key", "kez")); n < 3 || len(left) != 3 {
+					t.Errorf("without WAL %d of 4 the store opens, with %v", n+1, left)
+				}
+				after.Close()
+			} else if n == 3 || !errors.Is(err, ErrDamaged) {
+				t.Errorf("without WAL %d of 4: %v", n+1, err)
+			}
+		}
+		close(proceed)
+		s.Close()
+	}
+}
+
+func TestStoreOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	for other, says := range map[string]string{stampPrefix + "999": "has format 999", "unstamped": "does not say"} {
+		dir, want := fill(t)
+		ours, theirs := filepath.Join(rootIn(dir), stamp), filepath.Join(rootIn(dir), other)
+		must(0, os.Rename(ours, theirs))
+		before := must(filepath.Glob(dir + "/*/*/*"))
+		if _, err := Open(dir); !errors.Is(err, ErrOtherFormat) || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), says) {
+			t.Fatalf("with %s: %v", other, err)
+		}
+		if after := must(filepath.Glob(dir + "/*/*/*")); !slices.Equal(before, after) {
+			t.Errorf("the files were %v, and are %v", before, after)
+		}
+		must(0, os.Rename(theirs, ours))
+		s := must(Open(dir))
+		if !maps.Equal(must(contents(s, "", "z")), want) {
+			t.Error("the store has changed")
+		}
+		s.Close()
+	}
+}
+
+// repack passes each header of a backup through change. It stops at a file that has grown.
+func repack(backup []byte, change func(*tar.Header)) *bytes.Buffer {
+	var out bytes.Buffer
+	unpacked, packed := must(zstd.NewReader(bytes.NewReader(backup))), must(zstd.NewWriter(&out))
+	defer unpacked.Close()
+	defer packed.Close()
+	from, to := tar.NewReader(unpacked), tar.NewWriter(packed)
+	defer to.Close()
+	for header, err := from.Next(); err == nil; header, err = from.Next() {
+		header.Format = tar.FormatUnknown
+		if change(header); to.WriteHeader(header) != nil {
+			break
+		}
+		must(io.Copy(to, from))
+	}
+	return &out
+}
+
+func TestRestoreRefusesAnotherFormatAndWhatCannotFit(t *testing.T) {
+	t.Parallel()
+	whole := backupOf(t, set("k", []byte("v")))
+	must(0, Restore(t.TempDir(), repack(whole, func(*tar.Header) {})))
+	for says, change := range map[string]func(*tar.Header){
+		"has format 999": func(h *tar.Header) { h.Name = strings.Replace(h.Name, stamp, stampPrefix+"999", 1) },
+		"make room":      func(h *tar.Header) { h.Size = 1 << 60 },
+	} {
+		dir := t.TempDir()
+		if err := Restore(dir, repack(whole, change)); err == nil || !strings.Contains(err.Error(), says) || len(must(os.ReadDir(dir))) > 0 {
+			t.Errorf("want %q and no files, got: %v", says, err)
+		}
+	}
 }

@@ -1,8 +1,9 @@
 // Package store is a node's disk: a [kv.Disk] on Pebble that keeps large values
 // in files of their own, so that they never hold up a small commit.
 //
-//	DIR/store/db/      Pebble: 'k'+key -> parts, and 'f'+file ID -> the key that refers to it
+//	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, and 'c'+slot -> a milestone
 //	DIR/store/files/   one file for each large value
+//	DIR/store/format-N empty: N is the [wire.Format] that wrote it
 //	DIR/store/DAMAGED  left by a run that found damage
 package store
 
@@ -36,6 +37,8 @@ type Store struct {
 	users  users
 	gather atomic.Int64
 
+	milestones milestones
+
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
 
@@ -65,6 +68,12 @@ func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
+	if err := makeDir(s.fs, s.root); err != nil {
+		return err
+	}
+	if err := s.checkFormat(); err != nil {
+		return err
+	}
 	if err := s.health.earlierDamage(); err != nil {
 		return err
 	}
@@ -76,7 +85,10 @@ func (s *Store) load() (err error) {
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return s.health.judgeOpen(err)
 	}
-	if err := errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch())); err != nil {
+	if err = s.milestones.load(s.db); err == nil { // first, because the files of lost commits would be removed
+		err = errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch()))
+	}
+	if err != nil {
 		s.db.Close()
 		return s.health.judge(err)
 	}
@@ -107,6 +119,7 @@ func (s *Store) options() *pebble.Options {
 		Logger:                     s.health,
 		EventListener:              s.health.listener(),
 	}
+	o.EventListener.WALCreated = func(pebble.WALCreateInfo) { s.milestones.due.Store(true) }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the deeper levels inherit it
 	return o
 }

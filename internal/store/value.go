@@ -8,8 +8,9 @@ import (
 
 // Pebble's keys begin with one of these.
 const (
-	dataSpace = 'k'
-	fileSpace = 'f'
+	dataSpace      = 'k'
+	fileSpace      = 'f'
+	milestoneSpace = 'c'
 )
 
 func dataKey(key []byte) []byte {

@@ -9,6 +9,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+// Format names the layout and meaning of all that a node keeps on disk or sends to another.
+// Raise it when a change would make one build misread another's: they then refuse each other's stores and links.
+const Format = "1"
+
 // ErrMalformed means that bytes did not hold what their reader expected.
 var ErrMalformed = errors.New("malformed record")
 
