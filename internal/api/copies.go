@@ -20,8 +20,9 @@ const (
 // copies shares indexed copies of whole documents between outlines and searches. A request
 // takes the last copy if that is still the newest text, and otherwise waits for the next one.
 type copies struct {
-	// turns keeps work on whole documents to a quarter of the cores.
-	turns chan struct{}
+	// Work on whole documents is kept to a quarter of the cores. Reading one has turns of its own,
+	// because it may wait for another node, and a copy that is already here would meanwhile go stale.
+	working, reading turns
 
 	mu    sync.Mutex
 	byDoc map[string]*docCopies
@@ -35,20 +36,23 @@ type docCopies struct {
 type docCopy struct {
 	done  chan struct{}
 	read  node.Text
-	taken time.Time
+	taken time.Time // when read came, whose staleness counts all the time before
 	index *clause.Text
 	err   error
 }
 
 func newCopies() *copies {
-	return &copies{turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), byDoc: map[string]*docCopies{}}
+	atOnce := max(1, runtime.GOMAXPROCS(0)/4)
+	return &copies{working: make(turns, atOnce), reading: make(turns, atOnce), byDoc: map[string]*docCopies{}}
 }
 
-// inTurn runs work that takes milliseconds of a core or more.
-func (cs *copies) inTurn(ctx context.Context, work func()) error {
+type turns chan struct{}
+
+// take runs work that takes milliseconds of a core or more.
+func (ts turns) take(ctx context.Context, work func()) error {
 	select {
-	case cs.turns <- struct{}{}:
-		defer func() { <-cs.turns }()
+	case ts <- struct{}{}:
+		defer func() { <-ts }()
 		work()
 		return nil
 	case <-ctx.Done():
@@ -68,6 +72,7 @@ func (s *server) inspect(ctx context.Context, read node.Read, look func(*clause.
 	if found.index = s.copies.of(read.Doc, wanted.Version); found.index == nil {
 		if read.At != "" {
 			found.read, err = s.excerpt(ctx, node.Read{Doc: read.Doc, At: read.At})
+			found.taken = time.Now()
 			found.index = clause.New(found.read.Text)
 		} else {
 			found, err = s.nextCopy(ctx, read.Doc, wanted.Version)
@@ -76,13 +81,13 @@ func (s *server) inspect(ctx context.Context, read node.Read, look func(*clause.
 	if err != nil {
 		return state{}, err
 	}
-	err = s.copies.inTurn(ctx, func() { look(found.index) })
+	err = s.copies.working.take(ctx, func() { look(found.index) })
 	return stateOf(found.read, time.Since(found.taken)), err
 }
 
 // excerpt reads, in turn, a version that the node is known to have.
 func (s *server) excerpt(ctx context.Context, read node.Read) (text node.Text, err error) {
-	if late := s.copies.inTurn(ctx, func() { text, err = s.node.Read(ctx, read) }); late != nil {
+	if late := s.copies.reading.take(ctx, func() { text, err = s.node.Read(ctx, read) }); late != nil {
 		return text, late
 	}
 	return text, err
@@ -125,16 +130,17 @@ func (s *server) takeCopy(doc, after string, d *docCopies) {
 	cs := s.copies
 	cs.mu.Lock()
 	taking := d.next
-	d.next, taking.taken = nil, time.Now()
+	d.next = nil
 	if d.last != nil {
 		pause := time.Duration(len(d.last.read.Text)) * time.Second / copyRate
-		d.notBefore = taking.taken.Add(min(pause, time.Second))
+		d.notBefore = time.Now().Add(min(pause, time.Second))
 	}
 	cs.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(s.life, answerWithin)
 	defer cancel()
 	taking.read, taking.err = s.excerpt(ctx, node.Read{Doc: doc, After: after})
+	taking.taken = time.Now()
 	taking.index = clause.New(taking.read.Text)
 
 	cs.mu.Lock()

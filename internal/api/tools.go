@@ -140,7 +140,7 @@ func (s *server) locate(ctx context.Context, doc string, r replaceRequest) (int,
 		return 0, err
 	}
 	var at int
-	if late := s.copies.inTurn(ctx, func() { at, err = clause.Locate(r.Old, text.Text, r.From) }); late != nil {
+	if late := s.copies.working.take(ctx, func() { at, err = clause.Locate(r.Old, text.Text, r.From) }); late != nil {
 		return 0, late
 	}
 	return at, err

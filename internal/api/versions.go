@@ -230,7 +230,7 @@ func (s *server) redline(c *call) error {
 		return err
 	}
 	answer := redlineAnswer{From: old.Version, To: new.Version}
-	err = s.copies.inTurn(ctx, func() {
+	err = s.copies.working.take(ctx, func() {
 		end, _ := ctx.Deadline()
 		answer.Changes = redline.Compare(old.Text, new.Text, around, time.Now().Add(min(compareFor, time.Until(end)/2)))
 	})
