@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -133,6 +134,23 @@ func TestRelayIsAtTheThirdSite(t *testing.T) {
 		return there != "" && there != c.name && back != "" && back != c.name
 	})
 	exchange(t, a, b)
+}
+
+func TestRelayWithinASiteIsTheNearest(t *testing.T) {
+	t.Parallel()
+	m, ms := &Mesh{config: Config{Self: "a/1"}, links: map[string]*link{}}, time.Millisecond
+	for name, roundTrip := range map[string]time.Duration{"b/1": 160 * ms, "b/2": 165 * ms, "c/1": 240 * ms, "c/2": 0} {
+		l := m.newLink(name)
+		l.direct, l.roundTrip, l.trunk = true, roundTrip, &conn{pulse: pulse{reaches: map[string]bool{"a/2": true}}}
+	}
+	l := m.newLink("a/2")
+	for _, c := range [][2]string{{"", "b/"}, {"c/1", "b/"}, {"c/2", "b/"}, {"b/2", "b/2"}} {
+		for range 100 { // Map order is random.
+			if l.via = m.links[c[0]]; !strings.HasPrefix(l.chooseRelay().name, c[1]) {
+				t.Fatalf("after %q, the relay is not %q", c[0], c[1])
+			}
+		}
+	}
 }
 
 func TestSlowLinkKeepsItsTrunk(t *testing.T) {

@@ -158,7 +158,8 @@ func (l *link) lastRelayMayRecover(now time.Duration) bool {
 }
 
 // chooseRelay prefers the third site: when a link between sites fails, this site's other nodes
-// are cut off too, though their adverts may not say so yet. Within a site it prefers that site.
+// are cut off too, though their adverts may not say so yet. Within a site it prefers that site,
+// and then the nearest, because clients wait for what a site's nodes pass to each other.
 // Map order spreads the load, and keeping the present relay keeps messages in order.
 func (l *link) chooseRelay() *link {
 	if l.direct {
@@ -173,6 +174,8 @@ func (l *link) chooseRelay() *link {
 		return siteOf(r.name) != here && siteOf(r.name) != there
 	}
 	var best *link
+	distance := func(r *link) time.Duration { return cmp.Or(r.roundTrip, closeAfter) }
+	nearer := func(r *link) bool { return here == there && distance(r) < distance(best)*4/5 }
 	if able(l.via) {
 		best = l.via
 	}
@@ -180,7 +183,7 @@ func (l *link) chooseRelay() *link {
 		if best != nil && wellPlaced(best) {
 			break
 		}
-		if able(r) && (best == nil || wellPlaced(r)) {
+		if able(r) && (best == nil || wellPlaced(r) || nearer(r)) {
 			best = r
 		}
 	}
