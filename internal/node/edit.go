@@ -74,20 +74,29 @@ func (e *Edit) write(w *wire.Writer, _ time.Time) {
 	}
 	w.Int(e.Tokens)
 	writeAuthor(w, e.Author)
-	w.Count(len(e.Patches))
-	for _, p := range e.Patches {
+	writePatches(w, e.Patches)
+}
+
+func (e *Edit) read(r *wire.Reader, _ time.Time) {
+	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
+	e.Patches = readPatches(r)
+}
+
+func writePatches(w *wire.Writer, patches []Patch) {
+	w.Count(len(patches))
+	for _, p := range patches {
 		w.Count(p.At)
 		w.Count(p.Delete)
 		w.Text(p.Insert)
 	}
 }
 
-func (e *Edit) read(r *wire.Reader, _ time.Time) {
-	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
-	e.Patches = make([]Patch, r.Count())
-	for i := range e.Patches {
-		e.Patches[i] = Patch{At: readOffset(r), Delete: readOffset(r), Insert: r.Text()}
+func readPatches(r *wire.Reader) []Patch {
+	patches := make([]Patch, r.Count())
+	for i := range patches {
+		patches[i] = Patch{At: readOffset(r), Delete: readOffset(r), Insert: r.Text()}
 	}
+	return patches
 }
 
 func (a *Ack) write(w *wire.Writer, _ time.Time) {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +66,42 @@ func TestSplitSiteDoesNotDuel(t *testing.T) {
 		t.Errorf("shards moved from %v to %v", before, after)
 	}
 	f.audit(cluster.Nodes)
+}
+
+// A text that has been long on its way from a neighbour is brought up to date before it is given.
+func TestLargeTextFromADistantNeighbourIsRenewed(t *testing.T) {
+	t.Parallel()
+	const oneWay = 400 * time.Millisecond
+	cluster := start(t, 2, 1, 1)
+	site, ctx := cluster.Site(lab.Varnholm), within(t, 2*patience)
+	if settle(t, site...)[mesh.ShardOf("deed")] != site[0].Name {
+		site = lab.Group{site[1], site[0]}
+	}
+	host, neighbour := connect(t, site[0]), connect(t, site[1])
+	base, err := host.Create(ctx, "deed")
+	must(t, err)
+	edit := func(p client.Patch) {
+		ack, err := host.Edit(ctx, "deed", client.Edit{Base: base, Patches: []client.Patch{p}})
+		must(t, err)
+		base = ack.Version
+	}
+	edit(client.Patch{Insert: strings.Repeat("é", 100_000)})
+	cluster.Slow(site[:1], site[1:], oneWay)
+	eventually(t, func() error {
+		var got client.Document
+		var reading sync.WaitGroup
+		reading.Go(func() { got, err = neighbour.Read(ctx, "deed", client.ReadOptions{}) })
+		time.Sleep(oneWay * 3 / 2) // The text has left its replica by now.
+		edit(client.Patch{At: 50_000, Delete: 2, Insert: "Zoë"})
+		if reading.Wait(); err != nil || got.Version != base {
+			return fmt.Errorf("the text lacks the last edit: %v", err)
+		}
+		want, err := host.Read(ctx, "deed", client.ReadOptions{At: base})
+		if must(t, err); got.Text != want.Text || got.Length != want.Length {
+			t.Error("one version has two texts")
+		}
+		return nil
+	})
 }
 
 func TestAddDrainAndRollingRestart(t *testing.T) {

@@ -148,9 +148,10 @@ func (n *Node) linkChanged(link peer.Status) {
 	if !n.isWired() {
 		return
 	}
-	if !link.Reachable {
-		n.calls.Abandon(link.Name)
-	} else if c := n.contact(link.Name); c != nil && c.site != n.site && c.met() && !c.answering(n.now()) {
+	if !link.Reachable || link.Via != "" {
+		n.calls.Abandon(link.Name) // They went by a way that has fallen silent.
+	}
+	if c := n.contact(link.Name); link.Reachable && c != nil && c.site != n.site && c.met() && !c.answering(n.now()) {
 		n.welcomeBack(c)
 	}
 	if _, mismatch := errors.AsType[*peer.MismatchError](link.Err); mismatch {

@@ -108,7 +108,8 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 // that is not stale has it soon. One that is stale may not: its holds are then bounded by what is left,
 // but nothing here can say which charge was refunded, or what the limit has become.
 //
-// It also waits for a shard that is moving between two of this site's nodes, which takes about half a second.
+// It also waits for a shard that is moving between two of this site's nodes, which takes about half a second,
+// and for a way around their broken link.
 func untorn(ctx context.Context, sumOnce func() (sum totals, moving bool, err error)) (totals, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*StaleAfter)
 	defer cancel()
@@ -142,7 +143,7 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, moving boo
 		if !complete || !n.Ready() {
 			return totals{}, false, p.err
 		}
-		sum, moving = totals{reported, true}, p.err != rpc.ErrUnreachable
+		sum, moving = totals{reported, true}, p.err != rpc.ErrUnreachable || p.node.mayBeRerouted(n.now())
 		break
 	}
 	if day < n.clock().Today {

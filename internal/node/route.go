@@ -36,6 +36,7 @@ var (
 	methodCharges  = method[turn, page]{11, (*Node).chargesHere}
 	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
 	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
+	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
 )
 
 type servable interface {
@@ -45,7 +46,7 @@ type servable interface {
 
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
-	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand,
+	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges,
 }
 
 var (

@@ -18,6 +18,7 @@ func samples() []packed {
 		&Ack{Version: "v", Tokens: 5, Day: origin.UTC(), Duplicate: true, Overlap: true},
 		&Text{Text: "é", Length: 9, Version: "v", Passages: []Passage{{From: 1, To: 2, Author: author, Overlap: true}}, asOf: origin.Add(-time.Second)},
 		&update{Events: []byte("e"), Gap: true, Head: mark{Vector: [3]uint64{1, 2, 3}, Version: "v"}, AsOf: origin.Add(time.Second), Beat: true},
+		&changes{[]Patch{{At: 1, Delete: 2, Insert: "é"}}, Text{Length: 9, Version: "v", asOf: origin}},
 		&event{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
 	}
