@@ -91,7 +91,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	working := r.writable() && !r.clash
 	r.card.Promise(m)
 	r.startDraft(m, working)
-	if r.carryOn = m.Members(r.epoch.Ballot); !working || r.carryOn.Len() != 2 {
+	if r.carryOn = m.Members(r.epoch.Ballot); !working || r.carryOn.Len() != 2 || !r.carryOn.Has(r.config.Site) {
 		r.carryOn = 0
 	}
 

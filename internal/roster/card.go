@@ -78,8 +78,13 @@ type Stamp struct {
 func (c *Card) Stamp() Stamp { return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge} }
 
 // MayPromise reports whether meeting m names this process, and the card is as its caller saw it (rule 7).
+// A member may since have installed the meeting that it was seen in: the caller would have planned no other for that.
 func (c *Card) MayPromise(site mesh.Site, m *Meeting) bool {
-	return m.Roster.Has(site) && m.Stamps[site] == c.Stamp() && c.Promised.Less(m.Ballot)
+	seen := m.Stamps[site]
+	if c.Met == seen.Promised && !seen.Met.IsZero() {
+		seen.Met = c.Met
+	}
+	return m.Roster.Has(site) && seen == c.Stamp() && c.Promised.Less(m.Ballot)
 }
 
 // Promise joins a meeting. The record must be synced before anyone is told.

@@ -15,7 +15,7 @@ var (
 	neverStop    = change{"replica/peers.go", "if r.card.Unseated(r.config.Site, &status.Card) {", "if false {"}
 	meetUnseated = change{"roster/meeting.go", "!card.Met.IsZero() && m.Seats[s].Process != card.Process {", "card == nil {"}
 	anySeatAge   = change{"roster/meeting.go", "!card.Met.Less(m.Seats[site].Since) && ", ""}
-	anyStamp     = change{"roster/card.go", "m.Stamps[site] == c.Stamp() &&", "m.Stamps[site].Process == c.Process &&"}
+	anyStamp     = change{"roster/card.go", "seen == c.Stamp() &&", "seen.Process == c.Process &&"}
 )
 
 // mutants begin with the weakenings of the protocol's model, under its names (journal/simulator.md).
