@@ -98,6 +98,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		Options: options,
 		node:    n,
 		life:    ctx,
+		revoked: revocations{seen: map[auth.Revocation]bool{}},
 		bodies:  newBudget(bodyBudget),
 		agents:  &agentTotals{},
 		copies:  newCopies(),

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,8 +29,9 @@ const (
 type revocations struct {
 	known atomic.Bool
 
-	mu     sync.Mutex
-	length int // the list only grows, so a longer one is a newer one
+	mu      sync.Mutex
+	version string
+	seen    map[auth.Revocation]bool // none is forgotten, though an override may shorten the list
 }
 
 // knowsRevocations is false from a node's start until its site first shows it the list.
@@ -61,30 +64,31 @@ func (s *server) refreshRevocations(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now.Length > r.length {
-		list, length, err := s.readRevocations(ctx)
+	if now.Version != r.version {
+		list, version, err := s.readRevocations(ctx)
 		if err != nil {
 			return err
 		}
-		if length > r.length {
-			s.Verifier.SetRevocations(list)
-			r.length = length
+		for _, revocation := range list {
+			r.seen[revocation] = true
 		}
+		s.Verifier.SetRevocations(slices.Collect(maps.Keys(r.seen)))
+		r.version = version
 	}
 	r.known.Store(true)
 	return nil
 }
 
-func (s *server) readRevocations(ctx context.Context) (list []auth.Revocation, length int, err error) {
+func (s *server) readRevocations(ctx context.Context) (list []auth.Revocation, version string, err error) {
 	text, err := s.node.Read(ctx, node.Read{Doc: revocationsDoc})
 	for line := range strings.Lines(text.Text) {
 		var r auth.Revocation
 		if err := json.Unmarshal([]byte(line), &r); err != nil {
-			return nil, 0, fmt.Errorf("a line of %s: %w", revocationsDoc, err)
+			return nil, "", fmt.Errorf("a line of %s: %w", revocationsDoc, err)
 		}
 		list = append(list, r)
 	}
-	return list, text.Length, err
+	return list, text.Version, err
 }
 
 type revokeRequest struct {
