@@ -92,3 +92,38 @@ test("people sign in, a reader cannot type, and typing outlasts a revoked creden
   await eventually(async () => assert.deepEqual([await ada.text(), await rex.text()], ["One, two", "One, two"]));
   assert.deepEqual([...ada.troubles, ...rex.troubles], []);
 });
+
+test("a reader's cursors and a hostile text neither run in an editor's page nor spend her credential", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const { urls, issue } = await startSecure(t);
+  const ada = await Person.arrive(browser, "ignored");
+  const hostile = `# <img src=x onerror=alert(1)> </script><script>alert(2)</script>`;
+  await eventually(() => ada.page.goto(urls[0]));
+  await signIn(ada, issue("ada", "editor"));
+  await ada.page.fill("input[placeholder]", "Lease");
+  await ada.page.click("text=Create");
+  await ada.indicates("saved");
+  await ada.page.keyboard.insertText(hostile);
+  await ada.indicates("saved");
+
+  const headers = { Authorization: `Bearer ${issue("rex", "reader")}` };
+  const { request } = ada.computer;
+  const show = (cursor: object) => request.post(`${urls[0]}/v1/docs/lease/cursors`, { headers, data: cursor });
+  const { version } = await (await request.get(`${urls[0]}/v1/docs/lease`, { headers })).json();
+  assert.equal((await show({ id: "ada/1", version })).status(), 403);
+  await show({ id: `rex/${hostile}`, name: hostile, version, anchor: 2 ** 53, head: 1 });
+  await show({ id: "rex/far", version, anchor: 0, head: 2 ** 53 });
+  await ada.page.waitForSelector(".their-caret[data-name=rex]", { state: "attached" });
+
+  // A cursor at an unknown version makes her page ask for the text around it. Those answers never come.
+  let asked = 0;
+  await ada.page.route(/at=unknown/, () => void asked++);
+  await Promise.all(Array.from({ length: 200 }, (_, n) => show({ id: `rex/${n}`, version: "unknown", anchor: 1, head: 1 })));
+  await ada.page.waitForFunction(() => Number(document.querySelector(".face.more")?.textContent) >= 197);
+  await ada.type(" and more");
+  await ada.indicates("saved");
+  assert.ok(asked > 0 && asked < 100, `200 cursors made ${asked} requests in her name`);
+  assert.equal(await ada.text(), `${hostile} and more`);
+  assert.deepEqual(ada.troubles, []);
+});

@@ -15,6 +15,8 @@ const mostFaces = 5;
 /** How far a cursor may have drifted from its offset, and how much text identifies its place. */
 const driftUnits = 20_000;
 const contextPoints = 48;
+/** Any reader may show a thousand cursors, and asking about them spends this person's credential. */
+const mostAsked = 4;
 
 interface Person {
   cursor: Cursor;
@@ -37,6 +39,7 @@ export class Presence {
   private provisional = false;
   private told = 0;
   private faces = "";
+  private asking = 0;
 
   constructor(
     private view: EditorView,
@@ -98,7 +101,7 @@ export class Presence {
   /** Sites apply concurrent edits in different orders, so under load this stream never passes through another site's versions. */
   private placeByContext(person: Person, rough: number): void {
     const { state } = this.view;
-    if (!person.context) void this.fetchContext(person);
+    if (!person.context && this.asking < mostAsked) void this.fetchContext(person);
     if (!Array.isArray(person.context)) return;
 
     const [before, after] = person.context;
@@ -114,7 +117,9 @@ export class Presence {
     const { head, version } = person.cursor;
     const query = { at: version, from: Math.max(0, head - contextPoints), to: head + contextPoints };
     person.context = "asked";
+    this.asking++;
     const reading = await this.session.client.link.json<Reading>(`/v1/docs/${this.session.doc}`, { query }).catch(() => {});
+    this.asking--;
     if (!reading) return;
     const middle = countUnits(reading.text, Math.min(head - query.from, countPoints(reading.text)));
     person.context = [reading.text.slice(0, middle), reading.text.slice(middle)];
