@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -161,4 +162,9 @@ func (c *Client) build(ctx context.Context, node string, r request) (*http.Reque
 	return request, nil
 }
 
-func docPath(doc string) string { return "/v1/docs/" + url.PathEscape(doc) }
+func docPath(doc string) string {
+	if strings.Trim(doc, ".") == "" { // as a path it would be redirected, and another answer taken for the document
+		return "/v1/docs/" + strings.Repeat("%2E", len(doc))
+	}
+	return "/v1/docs/" + url.PathEscape(doc)
+}

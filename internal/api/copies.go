@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -71,18 +72,27 @@ func (s *server) inspect(ctx context.Context, read node.Read, look func(*clause.
 	found := &docCopy{read: wanted, taken: time.Now()}
 	if found.index = s.copies.of(read.Doc, wanted.Version); found.index == nil {
 		if read.At != "" {
-			found.read, err = s.excerpt(ctx, node.Read{Doc: read.Doc, At: read.At})
-			found.taken = time.Now()
-			found.index = clause.New(found.read.Text)
-		} else {
-			found, err = s.nextCopy(ctx, read.Doc, wanted.Version)
+			return s.inspectOld(ctx, read, look)
 		}
-	}
-	if err != nil {
-		return state{}, err
+		if found, err = s.nextCopy(ctx, read.Doc, wanted.Version); err != nil {
+			return state{}, err
+		}
 	}
 	err = s.copies.working.take(ctx, func() { look(found.index) })
 	return stateOf(found.read, time.Since(found.taken)), err
+}
+
+// inspectOld copies a version for one request alone. It keeps its turn until it has looked, or such copies would pile up.
+func (s *server) inspectOld(ctx context.Context, read node.Read, look func(*clause.Text)) (seen state, err error) {
+	late := s.copies.reading.take(ctx, func() {
+		var old node.Text
+		if old, err = s.node.Read(ctx, node.Read{Doc: read.Doc, At: read.At}); err == nil {
+			taken := time.Now()
+			err = s.copies.working.take(ctx, func() { look(clause.New(old.Text)) })
+			seen = stateOf(old, time.Since(taken))
+		}
+	})
+	return seen, cmp.Or(late, err)
 }
 
 // excerpt reads, in turn, a version that the node is known to have.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"quillmesh.dev/quillmesh/internal/auth"
-	"quillmesh.dev/quillmesh/internal/mcp"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/web"
@@ -79,7 +78,7 @@ func (s *server) routes() []route {
 // mounts are other packages' handlers, which OpenAPI leaves out.
 func (s *server) mounts() []route {
 	mounts := []route{
-		{pattern: "POST /mcp", needs: toRead, serve: plain(mcp.Handler(s, answerWithin))},
+		{pattern: "POST /mcp", needs: toRead, serve: s.serveMCP()},
 		{pattern: "GET /debug/pprof/", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Index))},
 		{pattern: "GET /debug/pprof/profile", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Profile))},
 		{pattern: "GET /debug/pprof/trace", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Trace))},

@@ -14,6 +14,7 @@ const (
 	maxWords     = 1000 // bytes of a search
 	maxContext   = 1000
 	usualContext = 60
+	headingBytes = 128
 )
 
 func bounds(r *node.Range) (from, to int) {
@@ -42,6 +43,9 @@ func (s *server) outline(c *call) (err error) {
 	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) {
 		answer.Headings, answer.Next = text.Outline(from, to, depth, limit)
 	})
+	if err == nil {
+		err = c.carry(len(answer.Headings) * headingBytes)
+	}
 	if err != nil {
 		return err
 	}
@@ -71,6 +75,9 @@ func (s *server) search(c *call) (err error) {
 	defer cancel()
 	var answer searchAnswer
 	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) { answer.Found = text.Search(query) })
+	if err == nil {
+		err = c.carry(len(answer.Matches) * (2*query.Context + len(query.Words)))
+	}
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (t *Text) findHeadings() (headings []Heading) {
 		from := t.offsetOf(start)
 		end(rank, from)
 		open = append(open, section{len(headings), rank})
-		headings = append(headings, Heading{Level: len(open), Title: strings.TrimSpace(Head(title, maxTitle)), From: from})
+		headings = append(headings, Heading{Level: len(open), Title: strings.Clone(strings.TrimSpace(Head(title, maxTitle))), From: from})
 	}
 	end(0, t.offsetOf(len(t.text)))
 	return headings

@@ -58,10 +58,11 @@ func (t *Text) Search(q Query) (found Found) {
 	}
 }
 
+// match copies its words, or an answer that nobody reads would keep the whole text.
 func (t *Text) match(start, end, context int) Match {
 	return Match{
 		From: t.offsetOf(start), To: t.offsetOf(end),
-		Before: Tail(t.text[:start], context), Text: t.text[start:end], After: Head(t.text[end:], context),
+		Before: strings.Clone(Tail(t.text[:start], context)), Text: strings.Clone(t.text[start:end]), After: strings.Clone(Head(t.text[end:], context)),
 	}
 }
 

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -30,6 +32,7 @@ func ServeStdio(ctx context.Context, c *client.Client, patience time.Duration) e
 }
 
 // Handler serves MCP over HTTP, without sessions. Its tools call api within the process.
+// The caller must bound the size of a request, and refuse batches.
 func Handler(api http.Handler, patience time.Duration) http.Handler {
 	inProcess := &http.Client{Transport: transport{api}}
 	server := newServer(func(r *sdk.CallToolRequest) (*client.Client, error) {
@@ -37,7 +40,7 @@ func Handler(api http.Handler, patience time.Duration) http.Handler {
 		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credential, HTTP: inProcess})
 	}, patience)
 	return sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
-		Stateless: true, JSONResponse: true, MaxRequestBodyBytes: 1 << 20,
+		Stateless: true, JSONResponse: true,
 		DisableLocalhostProtection: true, // the API has its own, which also works behind a proxy
 	})
 }
@@ -50,7 +53,11 @@ type server struct {
 
 func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patience time.Duration) server {
 	s := server{
-		sdk.NewServer(&sdk.Implementation{Name: "quillmesh", Version: "1"}, &sdk.ServerOptions{Instructions: instructions}),
+		sdk.NewServer(&sdk.Implementation{Name: "quillmesh", Version: "1"}, &sdk.ServerOptions{
+			Instructions: instructions,
+			// The tools never change. A stream that waited for that would outlive its credential.
+			Capabilities: &sdk.ServerCapabilities{Tools: &sdk.ToolCapabilities{ListChanged: false}},
+		}),
 		connect, patience,
 	}
 	s.addTools()
@@ -61,12 +68,21 @@ func add[In, Out any](s server, tool *sdk.Tool, run func(context.Context, *clien
 	sdk.AddTool(s.Server, tool, func(ctx context.Context, r *sdk.CallToolRequest, in In) (_ *sdk.CallToolResult, out Out, err error) {
 		ctx, cancel := context.WithTimeout(ctx, s.patience)
 		defer cancel()
+		defer survive(tool.Name, &err)
 		c, err := s.connect(r)
 		if err == nil {
 			out, err = run(ctx, c, in)
 		}
 		return nil, out, explain(err)
 	})
+}
+
+// survive does what net/http does for a handler. Tools run on goroutines of their own, where a panic would end the node.
+func survive(tool string, err *error) {
+	if cause := recover(); cause != nil {
+		slog.Error("an MCP tool panicked", "tool", tool, "cause", cause, "stack", string(debug.Stack()))
+		*err = errors.New("internal: the outcome is unknown, so make the very same call again")
+	}
 }
 
 // explain starts with the code, and adds what a model needs in order to try again.

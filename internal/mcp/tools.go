@@ -17,6 +17,8 @@ import (
 const (
 	usualHeadings = 30
 	usualMatches  = 5
+	mostHeadings  = 200
+	mostMatches   = 100
 	longestRead   = 20_000
 )
 
@@ -67,25 +69,26 @@ func (p place) options() client.ReadOptions {
 type outlineInput struct {
 	place
 	Depth int `json:"depth,omitempty" jsonschema:"the deepest level to list"`
-	Limit int `json:"limit,omitempty" jsonschema:"30 if absent"`
+	Limit int `json:"limit,omitempty" jsonschema:"30 if absent, at most 200"`
 }
 
 func outline(ctx context.Context, c *client.Client, in outlineInput) (client.Outline, error) {
-	return c.Outline(ctx, in.Doc, client.OutlineOptions{ReadOptions: in.options(), Depth: in.Depth, Limit: cmp.Or(in.Limit, usualHeadings)})
+	limit := min(cmp.Or(in.Limit, usualHeadings), mostHeadings)
+	return c.Outline(ctx, in.Doc, client.OutlineOptions{ReadOptions: in.options(), Depth: in.Depth, Limit: limit})
 }
 
 type searchInput struct {
 	place
 	Q       string `json:"q" jsonschema:"the words to find"`
 	Case    bool   `json:"case,omitempty" jsonschema:"match case"`
-	Limit   int    `json:"limit,omitempty" jsonschema:"5 if absent"`
+	Limit   int    `json:"limit,omitempty" jsonschema:"5 if absent; a long answer stops early, and gives next"`
 	Context int    `json:"context,omitempty" jsonschema:"characters on each side; 60 if absent"`
 }
 
 func search(ctx context.Context, c *client.Client, in searchInput) (client.Found, error) {
-	return c.Search(ctx, in.Doc, in.Q, client.SearchOptions{
-		ReadOptions: in.options(), MatchCase: in.Case, Limit: cmp.Or(in.Limit, usualMatches), Context: in.Context,
-	})
+	fit := longestRead / max(1, 2*in.Context+len(in.Q))
+	limit := min(cmp.Or(in.Limit, usualMatches), mostMatches, max(1, fit))
+	return c.Search(ctx, in.Doc, in.Q, client.SearchOptions{ReadOptions: in.options(), MatchCase: in.Case, Limit: limit, Context: in.Context})
 }
 
 type readInput struct {
