@@ -82,10 +82,50 @@ In the protocol: branches, `Epoch.Disks`, ballots that are the same whoever call
 Beyond them, a story showed that an old disk beside an empty one had come to meet in one more case, and lose an edit. It waits for an override again (`old-disk-beside-an-empty-one`).
 
 **Left.** A newest WAL that is missing or emptied looks like an old copy of the disk, which the protocol allows for. An older one that is missing before its flush would leave a hole that the store does not look for.
-Nothing bounds what an archive unpacks to, and stores that were set aside are never deleted. A store does not say which build wrote it.
+Nothing bounds what an archive unpacks to, and stores that were set aside are never deleted. A store does not say which build wrote it. (The third review took these up.)
 
 **Not covered.** The editor, MCP, credentials and the express lane, beyond the first review; any flood of a running node; Pebble's own parsers on a forged archive.
 
 **The checks.** Once a node took a torn sum of the pool again, or bounded it, the checker's rule that no answer is over the limit could no longer fire. It now reports the stale answers that would hide one.
 The simulator's oracle had let a wrong 410 pass for `after`, or for any version outside the window, and the checker had taken a site with a slow disk for retired. Both are stricter now.
 One rule is looser, because its promise was narrowed after a finding: two versions may share a name if a site is lost in their race.
+
+## A third review: the editor, MCP, credentials and the store
+
+By a reviewer who wrote none of it, against three secure nodes on loopback with a 3 MB text. Figures are one node's peak resident memory, from 55 MB or so, in single runs on a shared machine.
+Every attack below needs only a reader's credential for one document.
+
+| attack | before | after |
+| --- | --- | --- |
+| one MCP request, a batch of 20,000 `tools/list` | **1.1 GB**, and 15 s | 400 |
+| then one of 100 large searches | **2.7 GB**; the node's links went down | 400 |
+| 100 MCP messages of 1 MB, each an array of `{}`, never read | **3.7 GB** | 234 MB |
+| 250 MCP searches for 1,000 matches with 1,000 characters of context, never read | 1.9 GB | 155 MB |
+| the same over HTTP, at an old version | 1.4 GB | 256 MB |
+| 200 cursors at an unknown version | 200 requests from each open editor, against its owner's rate | 4 at a time |
+| MCP's `subscriptions/listen` | a stream with no end, which nothing closed on a revocation; it carried no data | answered at once |
+
+The first five have one cause. A credential's bounds count requests and unread text, and the MCP library and the search were outside both.
+Now batches are refused, a tool's answer is short, and messages and matches are counted. The bound is per credential, so ten stolen ones hold ten times as much.
+
+**Found by reading.** A tool runs on a goroutine of its own, where a panic in any handler would have ended the node (we found no such panic). A node took a longer list of revocations for a newer one,
+so after an override had shortened it, `revoke` could answer 200 and not take hold at a node that had kept running. Reading the document `.` over MCP gave an empty text, by a redirect, where it now gives 400. Each has a test.
+
+**Held.** Markup in a text, a heading and a cursor's ID, in Chromium; offsets of 2^53; events smuggled in a cursor; another's cursor, ID, name or reservation; another document's version in five places;
+a scoped administrator on six routes; foreign and `null` origins on `/mcp`; some 600 malformed MCP messages. A watch ended when its credential expired, and 0.9 s after a revocation at another site.
+
+**A lost WAL file was not just an old disk.** Pebble replays the files that it finds, so the store opened with later commits and without earlier ones. A replica notices a missing record of its log, but nothing
+checks its promise, its epoch's row or a document's checkpoint against the rest, so it could forget a promise or serve an old text under a new version. (That is from reading; the test shows the hole in the store.)
+We could have parsed Pebble's manifest for the oldest file that it needs, but after a start that names a file which never existed, and a false alarm sets a good disk aside.
+Instead the first commit after each new file carries a number, given out only when the one before is durable, so that a gap can only be a loss (`store/milestones.go`).
+It misses a file that holds no number: one whose commits all began before it did, or while the last number was being synced. A lost *newest* file still looks like an old disk, and is one.
+
+**Formats.** The hello's `link protocol` had been 1 since the first commit, through every change to the replicas' messages. A store said nothing, and one that could not be parsed was set aside as damaged.
+Now `wire.Format` is in the hello, and in the name of an empty file that is read before Pebble touches anything. The build before it was refused, with a plain message, on its store and on its disk's copy, and its zip restored.
+The number is raised by hand, and nothing notices if that is forgotten.
+
+**Archives.** A disk's copy is unpacked only while 256 MB would stay free. A limit on the ratio would refuse honest copies, since text can pack a thousandfold. A zip with a text of over 1 GB is refused.
+
+**As a new user.** The README's commands ran word for word from a fresh clone. So did the guide's, from `init` through revoking, retiring, renewing, both restores and an override, but for the hosts, ports and paths:
+the nodes ran as an unprivileged user with the guide's file modes, and without systemd, which this machine does not run. `systemd-analyze verify` accepts the unit; its sandbox has not been tried on a running node.
+The guide had not said how to build for Linux elsewhere, where the editor is, or how to move to a build of another format.
