@@ -23,8 +23,9 @@ type bulk struct {
 	progressAt time.Duration // when a chunk was last taken, or none was waiting
 
 	lanes      []*conn
-	dialling   int
-	dialsFail  bool // our last lane got no answer
+	spell      uint64 // counts the link's recoveries, and numbers its lanes
+	dialling   int    // in this spell
+	dialsFail  bool   // our last lane got no answer
 	dialledAt  time.Duration
 	nextLaneAt time.Duration
 	nextAskAt  time.Duration

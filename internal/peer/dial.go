@@ -34,7 +34,7 @@ type redial struct {
 }
 
 func (l *link) dialIfDue(now time.Duration) {
-	if l.direct || l.addr == "" || now < l.nextAt {
+	if l.sound || l.addr == "" || now < l.nextAt {
 		return
 	}
 	budget := time.Duration(dialsPerSecond)
@@ -57,8 +57,9 @@ func (l *link) dial(addr string, p purpose, number uint64, limit time.Duration) 
 	m := l.mesh
 	ctx, cancel := context.WithTimeout(m.ctx, limit)
 	defer cancel()
+	began := m.now()
 	s, err := m.connect(ctx, l.name, addr)
-	c := l.connected(s, p, number, err)
+	c := l.connected(s, p, number, began, err)
 	if c == nil {
 		return
 	}
@@ -92,13 +93,16 @@ func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
 }
 
 // connected returns nil if the attempt is over.
-func (l *link) connected(s socket, p purpose, number uint64, err error) *conn {
+func (l *link) connected(s socket, p purpose, number uint64, began time.Duration, err error) *conn {
 	l.mesh.mu.Lock()
 	defer l.mesh.mu.Unlock()
-	switch p {
-	case forLane:
+	writtenOff := p == forLane && number != l.spell
+	switch {
+	case writtenOff && err != nil:
+		return nil
+	case p == forLane && !writtenOff:
 		l.dialling--
-	case forStrand:
+	case p == forStrand:
 		l.strands.dialling--
 		l.mesh.strandDials--
 	}
@@ -109,16 +113,21 @@ func (l *link) connected(s socket, p purpose, number uint64, err error) *conn {
 		l.dialFailed(p)
 		return nil
 	}
-	if l.removed {
+	if l.removed || writtenOff && len(l.lanes) >= maxLanes {
 		s.Close()
 		return nil
 	}
 	if p == forTrunk && l.mesh.config.TLS != nil {
-		l.nextAt = max(l.nextAt, l.mesh.now()+suspectAfter) // bytes went both ways, so this one will do
+		l.expectTrunk(began, l.mesh.now())
 	}
 	c := l.newConn(s, p, true, number)
 	l.attach(c)
 	return c
+}
+
+// expectTrunk puts off the next dial: bytes have gone both ways, so this one will do, unless they were slow.
+func (l *link) expectTrunk(began, now time.Duration) {
+	l.nextAt = max(l.nextAt, min(now+suspectAfter, began+quickDial))
 }
 
 // answered reports whether the other end's hello is acceptable.
@@ -133,6 +142,7 @@ func (l *link) answered(c *conn, h hello) bool {
 	c.heardBack = true
 	switch c.purpose {
 	case forTrunk:
+		c.roundTrip.Store(int64(l.mesh.now() - c.opened))
 		l.review()
 	case forLane:
 		l.dialsFail, c.stalled = false, c.stalled && c.inFlight > 0

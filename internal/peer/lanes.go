@@ -152,19 +152,42 @@ func (l *link) openLanes(count int, now time.Duration) {
 	if l.dialsFail {
 		count = min(count, l.openCount()+1) // one finds out whether they still do
 	}
-	addr := l.addr
+	addr, spell := l.addr, l.spell
 	for open := l.openCount(); open+l.dialling < count && l.makeRoom(); l.dialling++ {
 		l.dialledAt = now
-		l.mesh.running.Go(func() { l.dial(addr, forLane, 0, patientDial) })
+		l.mesh.running.Go(func() { l.dial(addr, forLane, spell, patientDial) })
 	}
 }
 
-// makeRoom closes the oldest suspect lane, if there are too many for another, and reports whether one more fits.
+// renewLanes dials again the lanes that a cut or a slow spell has left suspect or half open.
+// A handshake begun then may take seconds more, or never end, and would hold its place meanwhile.
+func (l *link) renewLanes(now time.Duration) {
+	wanted := l.dialling
+	for _, c := range l.lanes {
+		if c.dialled {
+			wanted++
+		}
+		if !c.greeted {
+			c.recall()
+		}
+	}
+	l.spell++
+	l.dialling, l.dialsFail, l.nextLaneAt, l.nextAskAt = 0, false, 0, 0
+	l.openLanes(min(wanted, maxLanes), now)
+	l.dispatch(now)
+}
+
+// makeRoom closes the oldest suspect lanes until one more fits, and reports whether it does.
+// It may take many, for the other end's dials are not held to the limit.
 func (l *link) makeRoom() bool {
-	if i := slices.IndexFunc(l.lanes, func(c *conn) bool { return c.stalled }); i >= 0 && len(l.lanes)+l.dialling >= mostLanes {
+	for len(l.lanes)+l.dialling >= mostLanes {
+		i := slices.IndexFunc(l.lanes, func(c *conn) bool { return c.stalled })
+		if i < 0 {
+			return false
+		}
 		l.drop(l.lanes[i])
 	}
-	return len(l.lanes)+l.dialling < mostLanes
+	return true
 }
 
 func (l *link) laneFailed(now time.Duration) { l.dialsFail, l.nextLaneAt = true, now+dialEvery }

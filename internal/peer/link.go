@@ -29,6 +29,7 @@ type link struct {
 	trunks    []*conn
 	trunk     *conn // the best of them, which may not work
 	direct    bool  // it does, or the braid does
+	sound     bool  // and is not slow
 	directAt  time.Duration
 	peerBorn  int64 // of the last process that was reached directly
 	via       *link

@@ -71,7 +71,7 @@ type Mesh struct {
 	links                map[string]*link
 	advert               advert
 	listeners            map[Topic]*listener
-	cut                  int // links without a working trunk
+	cut                  int // links that are not sound
 	strandDials          int
 	closed               bool
 	reviewedAt, thawedAt time.Duration

@@ -10,11 +10,14 @@ import (
 // take another route, and come back when the trunk speaks again. Closing loses what is in flight.
 const (
 	beatEvery    = 150 * time.Millisecond // on a trunk with nothing else to say
-	measureEvery = time.Second            // on a busy one
+	measureEvery = 300 * time.Millisecond // on a busy one
 	suspectAfter = 700 * time.Millisecond
 	closeAfter   = 4 * time.Second
 	// spareFor lets both ends move to a better trunk before its dialler closes this one.
 	spareFor = 2 * time.Second
+	// slowAfter is the round trip from which a trunk is used only for want of another. When a slow
+	// spell ends, its bytes still wait behind those that were sent during it, and a new trunk's do not.
+	slowAfter = time.Second
 )
 
 // beat proves a trunk both ways, and times it.
@@ -41,6 +44,8 @@ type pulse struct {
 
 // works reports whether the trunk carries messages both ways.
 func (c *conn) works(now time.Duration) bool { return c.heardBack && c.hearing(now) }
+
+func (c *conn) slow() bool { return time.Duration(c.roundTrip.Load()) >= slowAfter }
 
 // keepAlive sends a beat if one is due.
 func (c *conn) keepAlive(now time.Duration) {
@@ -75,11 +80,13 @@ func (c *conn) takeSpoke() (spoke bool) {
 func (c *conn) takeBeat(b beat) {
 	l, now := c.link, c.link.mesh.now()
 	c.clockGap, c.stamped = b.stamp-now, true
-	if b.echo > 0 && b.echo <= now && c == l.trunk {
-		l.roundTrip = now - b.echo
-		c.roundTrip.Store(int64(l.roundTrip))
+	wasSlow := c.slow()
+	if b.echo > 0 && b.echo <= now {
+		c.roundTrip.Store(int64(now - b.echo))
+	} else if b.hearing {
+		c.roundTrip.CompareAndSwap(0, int64(now-c.opened)) // It answers our hello.
 	}
-	if c.heardBack != b.hearing {
+	if c.heardBack != b.hearing || c.slow() != wasSlow {
 		c.heardBack = b.hearing
 		l.review()
 	}

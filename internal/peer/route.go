@@ -27,7 +27,7 @@ func (m *Mesh) review() {
 	for _, l := range m.links {
 		if l.learned && now-l.reachedAt > forgetAfter {
 			l.remove()
-		} else if l.chooseTrunk(now); !l.direct {
+		} else if l.chooseTrunk(now); !l.sound {
 			m.cut++
 		}
 	}
@@ -97,8 +97,13 @@ func (l *link) chooseTrunk(now time.Duration) {
 		l.direct, l.mesh.advert.stale = direct, true
 		nudge(l.mesh.changed)
 	}
-	if l.direct {
+	mended := l.directAt != 0 && !l.sound
+	if l.sound = l.direct && (!l.trunk.slow() || l.braidWorks(now)); l.direct {
 		l.directAt, l.peerBorn, l.trunk.worked = now, l.trunk.peerBorn, true
+		l.roundTrip = time.Duration(l.trunk.roundTrip.Load())
+	}
+	if mended && l.sound {
+		l.renewLanes(now)
 	}
 }
 
@@ -116,6 +121,7 @@ func (l *link) compare(a, b *conn, now time.Duration) int {
 	weAreFirst := l.mesh.config.Self < l.name
 	return cmp.Or(
 		cmp.Compare(a.peerBorn, b.peerBorn),
+		prefer(!a.slow(), !b.slow()),
 		prefer(a.dialled == weAreFirst, b.dialled == weAreFirst),
 		cmp.Compare(b.number, a.number),
 	)
