@@ -15,6 +15,7 @@ type catchingUp struct {
 	lacking  bool
 	lacked   goal
 	fetching errand
+	doubtful bool   // its donor was not timely then
 	fetches  uint64 // so far
 	answered uint64 // One answer ends all that were sent before it, or each repeat would start a chain of its own.
 	snapshotting
@@ -75,14 +76,28 @@ func (r *Replica) catchUp() {
 	case !r.lacking || patient || r.installing:
 	case withTail == 0:
 		r.wantSnapshot(donors)
-	case !r.pending(r.fetching, r.fetchPatience()) || r.fetching.donor&r.best(withTail|r.fetching.donor) == 0:
+	case !r.pending(r.fetching, r.fetchPatience()) || r.outrun(withTail):
 		donor := r.nearest(r.best(withTail), r.fetching.donor)
-		r.fetching, r.fetches = errand{mesh.RosterOf(donor), r.now()}, r.fetches+1
+		r.fetching, r.fetches, r.doubtful = errand{mesh.RosterOf(donor), r.now()}, r.fetches+1, !r.timely().Has(donor)
 		if r.caughtUp && r.serving && epoch != r.epoch.Ballot {
 			r.tell(withTail, &fetch{r.fetches, epoch, have}) // It lacks little, and its writes wait for that.
 		} else {
 			r.tell(r.fetching.donor, &fetch{r.fetches, epoch, have})
 		}
+	}
+}
+
+// outrun reports whether there is now a better way than the one that the last fetch took:
+// to another donor, or to the same, whose link has mended since.
+func (r *Replica) outrun(donors mesh.Roster) bool {
+	asked := r.fetching.donor
+	return asked&r.best(donors|asked) == 0 || r.doubtful && asked&r.timely() != 0
+}
+
+// noteAnswer ends the wait for a fetch. So does any large message from the donor, which ignored a fetch that crossed it.
+func (r *Replica) noteAnswer(u *update, from mesh.Site) {
+	if u.fetched > r.answered || r.fetching.donor.Has(from) && runsSize(u.runs) >= bulkBytes {
+		r.fetching, r.answered = errand{}, r.fetches
 	}
 }
 

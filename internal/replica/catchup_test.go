@@ -26,3 +26,14 @@ func TestOnlyOneAnswerLeadsToTheNextFetch(t *testing.T) {
 		t.Error("the last fetch's answer is not taken")
 	}
 }
+
+func TestALargeMessageFromTheDonorEndsTheFetchThatCrossedIt(t *testing.T) {
+	r := Replica{catchingUp: catchingUp{fetching: errand{donor: mesh.RosterOf(1)}, fetches: 2, answered: 1}}
+	ends := func(from mesh.Site, size int) bool {
+		r.noteAnswer(&update{fetched: 1, runs: []run{{entries: [][]byte{make([]byte, size)}}}}, from)
+		return r.fetching.donor == 0
+	}
+	if ends(1, bulkBytes/2) || ends(2, bulkBytes) || !ends(1, bulkBytes) {
+		t.Error("it is not just the donor's large messages that end the wait")
+	}
+}

@@ -69,9 +69,7 @@ func (u *update) deliver(r *Replica, from Address) {
 	if u.awaited {
 		r.awaited[from.Site] = u.progress.Held[from.Site]
 	}
-	if u.fetched > r.answered {
-		r.fetching, r.answered = errand{}, r.fetches
-	}
+	r.noteAnswer(u, from.Site)
 }
 
 // replicate pushes this site's new entries while its own disk is still syncing them, and any news
