@@ -3,6 +3,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // Surroundings is a replica's world. Its functions are called on the host's goroutine, and must not block.
@@ -52,6 +52,7 @@ type input struct {
 type Host struct {
 	around    Surroundings
 	wake      chan struct{}
+	left      chan struct{} // closed once there is an estate
 	done      chan struct{}
 	freshAt   atomic.Int64
 	condition atomic.Pointer[replica.Condition]
@@ -62,6 +63,7 @@ type Host struct {
 	inbox               []input
 	queued, queuedBytes int
 	err                 error
+	estate              *replica.Estate
 
 	// The rest belongs to the host's goroutine.
 	replica     *replica.Replica
@@ -71,13 +73,12 @@ type Host struct {
 	taps        map[string]*Tap
 	status      replica.Status
 	describedAt mesh.Instant
-	votes       roster.Votes
 }
 
 // Start opens a replica in the background, and runs it until it fails or is stopped.
 func Start(open func() (*replica.Replica, error), around Surroundings) *Host {
 	h := &Host{
-		around: around, wake: make(chan struct{}, 1), done: make(chan struct{}),
+		around: around, wake: make(chan struct{}, 1), left: make(chan struct{}), done: make(chan struct{}),
 		taps: map[string]*Tap{},
 	}
 	h.condition.Store(&replica.Condition{Waiting: "reading its disk"})
@@ -87,7 +88,8 @@ func Start(open func() (*replica.Replica, error), around Surroundings) *Host {
 		var err error
 		if h.replica, err = open(); err == nil {
 			err = h.run()
-			h.votes = h.replica.Votes()
+			h.estate = h.replica.Leave()
+			close(h.left)
 		}
 		h.finish(err)
 	}()
@@ -112,8 +114,17 @@ func (h *Host) Stop() { h.fail(ErrStopped) }
 // Done is closed once the replica has let go of its disk.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
-// Votes is all that the replica witnessed. Call it only once the host is Done.
-func (h *Host) Votes() roster.Votes { return h.votes }
+// Bequeath waits for the replica to stop, though not for its disk, and returns what it leaves to a learner.
+func (h *Host) Bequeath(ctx context.Context, committed mesh.Vector) ([]byte, error) {
+	select {
+	case <-h.left:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.estate.Bequeath(committed), nil
+}
 
 // Err says why the host has stopped, or is stopping.
 func (h *Host) Err() error {

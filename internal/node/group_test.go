@@ -130,6 +130,29 @@ func TestAddDrainAndRollingRestart(t *testing.T) {
 	f.audit(cluster.Except(site[:1]))
 }
 
+// The far site is lost for good before any successor's call can have reached it.
+func TestHandoverNeedsOnlyOneOtherSite(t *testing.T) {
+	t.Parallel()
+	config := sized(t, 2, 1, 1)
+	config.Delays = new(lab.Triangle(4*time.Millisecond, 80*time.Millisecond, 120*time.Millisecond))
+	cluster := labtest.Start(t, config)
+	f, site, lost := work(t, cluster), cluster.Site(lab.Varnholm), cluster.Site(lab.Northmoor)
+	before, donor := settle(t, site...), connect(t, site[0])
+	must(t, donor.Drain(within(t, patience), true))
+	for ctx, moved := within(t, patience), false; !moved; time.Sleep(5 * time.Millisecond) {
+		must(t, ctx.Err())
+		for shard, now := range statusOf(t, site[0]).Shards {
+			moved = moved || now.Node != before[shard]
+		}
+	}
+	lost.Kill()
+	eventually(t, func() error {
+		waiting := statusOf(t, site[1]).Waiting
+		return complain(len(waiting) > 0, "replicas wait: %q", waiting)
+	})
+	f.audit(cluster.Except(lost))
+}
+
 func TestRestartOfEverythingWaitsForTheNodeThatHasTheData(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, 2, 2, 2)

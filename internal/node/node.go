@@ -69,6 +69,7 @@ type Node struct {
 
 	// hosts are the replicas that answer for this site, and learners those that are being copied here.
 	hosts, learners [mesh.Shards]atomic.Pointer[host.Host]
+	lastSeated      [mesh.Shards]atomic.Pointer[host.Host] // though it may have stopped, for its heir
 	steward         steward
 	ready           atomic.Bool
 	draining        atomic.Bool

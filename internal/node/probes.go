@@ -26,7 +26,6 @@ type moves struct {
 	Learned placement.Set
 	// Watching is the shards, besides those that it runs, whose hosts it probes.
 	Watching placement.Set
-	Bequests bequests // told only to neighbours
 }
 
 // news is what a node says of itself in every pong.
@@ -46,7 +45,6 @@ func (s news) unwilling() bool { return s.Draining || s.Failing }
 func (s *news) write(w *wire.Writer) {
 	w.Uint(uint64(s.Leaving))
 	w.Uint(uint64(s.Learned))
-	s.Bequests.write(w)
 	w.Int(s.Wall.UnixMicro())
 	w.Fixed64(s.Lineage)
 	w.Bool(s.Draining)
@@ -58,7 +56,7 @@ func (s *news) write(w *wire.Writer) {
 
 func readNews(r *wire.Reader) news {
 	return news{
-		moves: moves{Leaving: placement.Set(r.Uint()), Learned: placement.Set(r.Uint()), Bequests: readBequests(r)},
+		moves: moves{Leaving: placement.Set(r.Uint()), Learned: placement.Set(r.Uint())},
 		Wall:  time.UnixMicro(r.Int()), Lineage: r.Fixed64(), Draining: r.Bool(), Failing: r.Bool(), HadDisk: r.Bool(),
 		URL: r.Text(), Build: r.Text(),
 	}
@@ -179,9 +177,6 @@ func (n *Node) hearPing(c *contact, message []byte) {
 	n.posting.Unlock()
 	if c.repeats(pong, n.now()) {
 		return
-	}
-	if c.site != n.site {
-		self.Bequests = nil
 	}
 
 	var w wire.Writer

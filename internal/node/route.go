@@ -37,6 +37,7 @@ var (
 	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
 	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
 	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
+	methodBequeath = method[heir, bequest]{15, (*Node).bequeathHere}
 )
 
 type servable interface {
@@ -46,7 +47,7 @@ type servable interface {
 
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
-	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges,
+	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodBequeath,
 }
 
 var (

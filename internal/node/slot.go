@@ -12,7 +12,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // slot is one shard's place on this node. Only one host or eraser uses it at a time.
@@ -26,7 +25,8 @@ type slot struct {
 	damaged  bool
 	failures int
 	failedAt mesh.Instant
-	succession
+	// predecessor is the node whose shard this learner is copying.
+	predecessor *contact
 }
 
 // role is whether a host speaks for its site.
@@ -55,7 +55,8 @@ func (n *Node) open(shard mesh.Shard, seated bool) {
 	})
 	slot := &s.slots[shard]
 	slot.host, slot.role, slot.mayFound, slot.fenced, slot.damaged = h, role, false, false, false
-	slot.succession = succession{}
+	slot.predecessor = nil
+	n.lastSeated[shard].Store(nil)
 	s.copies = s.copies.With(shard)
 	n.learners[shard].Store(h)
 	s.opened = s.opened.With(shard)
@@ -76,9 +77,7 @@ func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 	if !layout.mine.Has(shard) {
 		slot.predecessor = layout.hosts[n.site][shard]
 	} else if !slot.role.seated {
-		if votes, settled := slot.inherit(shard, n.now()); settled {
-			n.seat(shard, votes)
-		}
+		n.seat(shard)
 	}
 	if mayFound := slot.role.seated && n.mayFound(shard, layout); mayFound != slot.mayFound {
 		slot.mayFound = mayFound
@@ -87,15 +86,18 @@ func (n *Node) instruct(shard mesh.Shard, layout *layout) {
 }
 
 // seat makes a replica the one that speaks for this site.
-func (n *Node) seat(shard mesh.Shard, inherited roster.Votes) {
-	slot := &n.steward.slots[shard]
+func (n *Node) seat(shard mesh.Shard) {
+	slot, as := &n.steward.slots[shard], heir{Shard: shard}
 	n.posting.Lock()
 	if slot.role.seated = true; slot.role.status != nil {
 		n.statuses.Post(shard, *slot.role.status)
+		as.Committed = slot.role.status.Committed
 	}
 	n.posting.Unlock()
-	slot.role.learner.Store(false)
-	slot.host.Do(func(r *replica.Replica) { r.Promote(inherited) })
+	if h, predecessor := slot.host, slot.predecessor; slot.role.learner.Swap(false) {
+		n.workers.Go(func() { n.promote(h, as, predecessor) })
+	}
+	n.lastSeated[shard].Store(slot.host)
 	n.hosts[shard].Store(slot.host)
 	n.learners[shard].Store(nil)
 }
@@ -136,9 +138,6 @@ func (n *Node) bury(shard mesh.Shard) {
 		return
 	}
 	err := slot.host.Err()
-	if !slot.role.learner.Load() {
-		slot.left = new(slot.host.Votes())
-	}
 	if slot.host = nil; errors.Is(err, host.ErrStopped) {
 		return
 	}
@@ -164,6 +163,7 @@ func (n *Node) bury(shard mesh.Shard) {
 func (n *Node) erase(shard mesh.Shard) {
 	erased := make(chan error, 1)
 	n.steward.slots[shard].erased = erased
+	n.lastSeated[shard].Store(nil)
 	go func() {
 		var batch kv.Batch
 		batch.DeleteRange(replica.Prefix(shard), kv.After(replica.Prefix(shard)))

@@ -66,7 +66,7 @@ func (n *Node) decide(t *placement.Table) {
 // postMoves says what this node is doing about moves. A replica that has left has stopped by now.
 func (n *Node) postMoves() {
 	s := &n.steward
-	moves := moves{Leaving: s.mover.Leaving, Watching: s.copies, Bequests: s.bequests()}
+	moves := moves{Leaving: s.mover.Leaving, Watching: s.copies}
 	if !n.ready.Load() {
 		moves.Watching = placement.All
 	}

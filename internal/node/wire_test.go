@@ -20,6 +20,7 @@ func samples() []packed {
 		&update{Events: []byte("e"), Gap: true, Head: mark{Vector: [3]uint64{1, 2, 3}, Version: "v"}, AsOf: origin.Add(time.Second), Beat: true},
 		&changes{[]Patch{{At: 1, Delete: 2, Insert: "é"}}, Text{Length: 9, Version: "v", asOf: origin}},
 		&event{1},
+		&bequest{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
 	}
 }

@@ -115,7 +115,7 @@ func (r *Replica) wanted() mesh.Roster {
 	switch {
 	case sites.Len() < 2:
 		return 0
-	case !r.card.Live() || !r.open || r.clash || r.forcing():
+	case !r.card.Works() || !r.open || r.clash || r.forcing():
 		if r.wouldOust(sites) {
 			return 0
 		}
@@ -176,9 +176,9 @@ func (r *Replica) illChosen(m *roster.Meeting) bool {
 func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	step, wait := r.config.Tuning.MeetingTime/3, time.Duration(0)
 	// Writes wait for a clash, and sites that see it at once call one and the same meeting.
-	together := r.clash && r.card.Live()
+	together := r.clash && r.card.Works()
 	for s := range sites.Without(r.config.Site).All() {
-		if s < r.config.Site && (!r.peers[s].Live || r.card.Live()) {
+		if s < r.config.Site && (!r.peers[s].Live || r.card.Works()) {
 			wait += step * time.Duration(min(1+r.unopened, 2))
 		}
 	}
@@ -188,7 +188,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	if r.refused {
 		wait += step / 2 * time.Duration(r.config.Site) // The others may have another roster in mind, and so another order.
 	}
-	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Live() {
+	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Works() {
 		switch partner := &r.peers[sites.Without(r.config.Site).First()]; {
 		case r.refused && r.promises.Meeting.Roster == sites && partner.Timely.Has(third): // The partner will want it there.
 			wait += 4 * step

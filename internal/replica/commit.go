@@ -29,13 +29,13 @@ func (r *Replica) live() bool { return r.installed() && r.card.Live() }
 
 // witnessing is the logs for which this process may still vote.
 //
-// A clash ends its votes until a meeting has settled it. So does a promise, with one exception.
+// A clash or a move ends its votes until a meeting. So does a promise, with one exception.
 // When just two working sites carry on through
 // a meeting, each goes on witnessing the pair's own logs. Both stop writing in the epoch when
 // they promise, and each promise holds its maker's whole log, so the meeting cannot cut those entries.
 func (r *Replica) witnessing() mesh.Roster {
 	switch {
-	case !r.installed() || r.clash || r.gathered():
+	case !r.installed() || r.clash || r.card.Heir || r.gathered():
 		return 0
 	case r.card.Live():
 		return mesh.Everyone
@@ -47,7 +47,7 @@ func (r *Replica) witnessing() mesh.Roster {
 // and the third witnessed. The third's promise holds that entry, and has the meeting keep it against any rival.
 // Otherwise, if its own site were lost, it could be neither shown nor ruled out until the meeting had ended.
 func (r *Replica) second() {
-	if !r.installed() || r.gathered() || len(r.skipped) > 1 {
+	if !r.installed() || r.gathered() || len(r.skipped) > 1 || !r.card.Live() && r.promises == nil {
 		return
 	}
 	for s := range r.others().All() {

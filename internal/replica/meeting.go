@@ -91,11 +91,11 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	working := r.writable() && !r.clash
 	r.card.Promise(m)
 	r.startDraft(m, working)
-	if r.carryOn = m.Members(r.epoch.Ballot); !working || r.carryOn.Len() != 2 || !r.carryOn.Has(r.config.Site) {
+	if r.carryOn = m.Workers(r.epoch.Ballot); !working || r.carryOn.Len() != 2 || !r.carryOn.Has(r.config.Site) {
 		r.carryOn = 0
 	}
 
-	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Clash: r.clash, Votes: r.Votes()}
+	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Clash: r.clash, Votes: r.ownVotes()}
 	own.Votes.CarriesOn = r.carryOn
 	for s := range r.others().All() {
 		own.Sent[s] = r.peers[s].sent

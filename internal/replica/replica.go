@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -55,12 +54,12 @@ type Replica struct {
 
 	card       roster.Card
 	syncedCard roster.Card
-	bequest    roster.Votes
 	epoch      roster.Epoch
 	seal       seal
 	lineage    uint64
 	meetings
 	drafting
+	inheritance
 
 	logs     logs
 	inbox    inbox
@@ -140,20 +139,6 @@ func (r *Replica) Submit(request Request, tag any) {
 // MayFound says whether the node is sure that this shard has never existed (rule 10).
 func (r *Replica) MayFound(may bool) { r.card.MayFound, r.syncedCard.MayFound = may, may }
 
-// Promote lets a learner take its site's seat. Bequest is the Votes of the process that had it, or zero
-// if that was lost: a meeting must then keep every copy of an ID that it may have witnessed.
-func (r *Replica) Promote(bequest roster.Votes) { r.config.Learner, r.bequest = false, bequest }
-
-// Votes is what this process has witnessed. It may be bequeathed once the last Ready is over.
-func (r *Replica) Votes() roster.Votes {
-	votes := roster.Votes{Met: r.card.Met, Witnessed: r.witnessed}
-	if votes.Met.IsZero() {
-		votes = r.bequest
-	}
-	votes.Skipped = slices.Concat(votes.Skipped, r.skipped)
-	return votes
-}
-
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {
 	r.begin(clock)
@@ -193,6 +178,7 @@ func (r *Replica) begin(clock Clock) {
 func (r *Replica) advance(tick bool) {
 	r.listen()
 	r.follow()
+	r.inherit()
 	r.meet()
 	r.commit()
 	r.apply()
@@ -217,7 +203,7 @@ func (r *Replica) advance(tick bool) {
 	r.tidy()
 	r.report()
 
-	r.out.Status, r.out.FreshAt = Status{r.progress(), r.syncedCard}, r.freshAt()
+	r.out.Status, r.out.FreshAt = Status{r.progress(), r.shownCard()}, r.freshAt()
 	r.out.Swamped = r.swamped()
 	if r.busy() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick)

@@ -8,7 +8,7 @@ import (
 // writable reports whether this site may add to its log. It must have applied the epoch's
 // starting state: only then does it know its quota, the IDs in use and the horizon.
 func (r *Replica) writable() bool {
-	return r.live() && r.open && r.state.epoch == r.epoch.Number && !r.installing && r.hears != 0
+	return r.live() && !r.card.Heir && r.open && r.state.epoch == r.epoch.Number && !r.installing && r.hears != 0
 }
 
 func (r *Replica) prepareToWrite() bool {

@@ -53,14 +53,25 @@ type Card struct {
 	Epoch    Ballot // of the log on its disk
 	Disks    Disks  // of that epoch
 	Met      Ballot // the last epoch that this process installed; never on disk
+	Heir     bool   // it has moved to this disk since it last met; never on disk
 	MayFound bool   // its node knows of no earlier life of this shard
 }
 
 // Enter notes that the log on this disk is now that of e.
 func (c *Card) Enter(e *Epoch) { c.Epoch, c.Disks = e.Ballot, e.Disks }
 
-// Live reports whether the process may write and witness (rule 2).
+// Live reports whether the process has installed its epoch, and promised nothing since (rule 2).
 func (c *Card) Live() bool { return !c.Met.IsZero() && c.Met == c.Promised && c.Met == c.Epoch }
+
+// Works reports whether the process may write and witness: an heir must meet first.
+func (c *Card) Works() bool { return c.Live() && !c.Heir }
+
+// Inherit carries on a process that has stopped for good. This disk must hold all that its logs held, or a later epoch.
+func (c *Card) Inherit(old *Card) {
+	disk := c.Disk
+	c.Record, c.Process, c.Met = old.Record, old.Process, old.Met
+	c.Disk, c.Heir = disk, true
+}
 
 // Unseated reports whether another card shows that this process was replaced (rule 4).
 func (c *Card) Unseated(site mesh.Site, other *Card) bool {
@@ -73,9 +84,12 @@ type Stamp struct {
 	Process               uint64
 	Promised, Met, Voters Ballot
 	Pledge                mesh.Roster
+	Heir                  bool
 }
 
-func (c *Card) Stamp() Stamp { return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge} }
+func (c *Card) Stamp() Stamp {
+	return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge, c.Heir}
+}
 
 // MayPromise reports whether meeting m names this process, and the card is as its caller saw it (rule 7).
 // A member may since have installed the meeting that it was seen in: the caller would have planned no other for that.
@@ -95,7 +109,8 @@ func (c *Card) Promise(m *Meeting) {
 
 // Install makes the process live in the epoch of m, to which it is still promised (rules 8 and 9).
 func (c *Card) Install(m *Meeting) {
-	c.Epoch, c.Met, c.Installed, c.Whole = m.Ballot, m.Ballot, m.Ballot, true
+	c.Epoch, c.Met, c.Installed = m.Ballot, m.Ballot, m.Ballot
+	c.Whole, c.Heir = true, false
 	if m.Roster == mesh.Everyone {
 		c.Pledge = 0
 	} else if m.Voters.Sites == m.Roster {

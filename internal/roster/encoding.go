@@ -59,11 +59,12 @@ func (c *Card) Write(w *wire.Writer) {
 	c.Epoch.Write(w)
 	c.Disks.write(w)
 	c.Met.Write(w)
+	w.Bool(c.Heir)
 	w.Bool(c.MayFound)
 }
 
 func ReadCard(r *wire.Reader) Card {
-	return Card{ReadRecord(r), r.Uint(), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool()}
+	return Card{ReadRecord(r), r.Uint(), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool(), r.Bool()}
 }
 
 func (s Secret) write(w *wire.Writer) {
@@ -86,6 +87,7 @@ func (m *Meeting) write(w *wire.Writer) {
 		stamp.Met.Write(w)
 		stamp.Voters.Write(w)
 		w.Byte(byte(stamp.Pledge))
+		w.Bool(stamp.Heir)
 	}
 	writeSeats(w, m.Seats[:], m.Voters)
 	w.Bool(m.Founding)
@@ -96,7 +98,7 @@ func (m *Meeting) write(w *wire.Writer) {
 func readMeeting(r *wire.Reader) *Meeting {
 	m := &Meeting{Ballot: ReadBallot(r), Roster: r.Roster()}
 	for s := range m.Stamps {
-		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster()}
+		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster(), r.Bool()}
 	}
 	m.Voters = readSeats(r, m.Seats[:])
 	m.Founding, m.Secret, m.Forced = r.Bool(), readSecret(r), r.Bool()

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -29,6 +30,16 @@ type Meeting struct {
 func (m *Meeting) Members(epoch Ballot) (sites mesh.Roster) {
 	for s := range m.Roster.All() {
 		if m.Stamps[s].Met == epoch {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// Workers are the members that have not moved since.
+func (m *Meeting) Workers(epoch Ballot) (sites mesh.Roster) {
+	for s := range m.Members(epoch).All() {
+		if !m.Stamps[s].Heir {
 			sites = sites.With(s)
 		}
 	}
@@ -95,6 +106,8 @@ func Plan(call *Call) (*Meeting, error) {
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
 			m.Seats[s] = Seat{card.Process, card.Disk, m.Ballot}
+		} else {
+			m.Seats[s].Disk = card.Disk // An heir keeps its seat's age, so a meeting that fails costs it nothing.
 		}
 	}
 	if m.Roster == mesh.Everyone || m.Forced {
@@ -128,8 +141,10 @@ func (m *Meeting) merge(site mesh.Site, card *Card) {
 	if m.Voters.Since.Less(card.Voters.Since) {
 		m.Voters = card.Voters
 	}
+	// Of two copies of one seat, the later knows which disk its process has moved to.
+	latest := !slices.ContainsFunc(m.Stamps[:], func(other Stamp) bool { return card.Promised.Less(other.Promised) })
 	for s, seat := range card.Seats {
-		if m.Seats[s].Since.Less(seat.Since) {
+		if since := m.Seats[s].Since; since.Less(seat.Since) || since == seat.Since && latest {
 			m.Seats[s] = seat
 		}
 	}

@@ -55,7 +55,7 @@ var commands = map[string]func(*story, command){
 	"override": each(func(s *story, name string) { s.named(name).hosted[0].Override() }),
 	"give-up":  (*story).giveUp,
 	"learn":    each(func(s *story, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
-	"promote":  each(func(s *story, name string) { s.promote(s.named(name)) }),
+	"promote":  (*story).takeOver,
 }
 
 func each(do func(*story, string)) func(*story, command) {
@@ -317,4 +317,17 @@ func (s *story) replaceOn(c command) {
 	site.process.linger()
 	site.disk = site.disk.clone()
 	s.startOn(c)
+}
+
+func (s *story) takeOver(c command) {
+	site := s.site(c.words[0])
+	if slices.Contains(c.words, "also") {
+		site.process.linger()
+	} else {
+		s.leave(site)
+	}
+	if slices.Contains(c.words, "votes-only") {
+		site.estates[s.shards[0]].Bequeath(mesh.Vector{})
+	}
+	s.seat(site.learner)
 }

@@ -7,14 +7,13 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // faults each do their harm, and arrange for it to end.
 var faults = []func(*World){
 	(*World).crash, (*World).crashAll, (*World).loseDisk, (*World).backUp, (*World).replace,
 	(*World).pause, (*World).isolate, (*World).cutLink, (*World).cutOneWay, (*World).storm,
-	(*World).slowDisk, (*World).skewClock, (*World).retire, (*World).move,
+	(*World).slowDisk, (*World).skewClock, (*World).retire, (*World).move, (*World).moveBesideFault,
 }
 
 func (w *World) outage() time.Duration {
@@ -120,47 +119,6 @@ func (w *World) replace() {
 func (p *process) linger() {
 	p.site.process, p.site.zombie = nil, p
 	p.dangerous = slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
-}
-
-// move has a learner copy a site's shards, onto an empty disk or an old one, and then take over.
-func (w *World) move() {
-	s := w.sites[w.anySite()]
-	if s.learner != nil {
-		return
-	}
-	w.launch(&s.learner, s, pick(w, append(slices.Clip(s.backups), newDisk())...).clone())
-	learner := s.learner
-	w.tracef("%s starts on a disk of %d rows", learner.name(), len(learner.disk.rows))
-	var check func()
-	check = func() {
-		if s.learner == learner && learner.hasCopied() && w.mayBreak(s.id) {
-			w.promote(learner)
-		} else if s.learner == learner {
-			learner.after(w.upTo(time.Second), check)
-		}
-	}
-	check()
-}
-
-func (p *process) hasCopied() bool {
-	return !slices.ContainsFunc(p.hosted, func(h *hosted) bool { return !h.status.CaughtUp || !h.Condition().Backfilled })
-}
-
-// promote puts a learner in its site's place. Its disk lacks whatever was witnessed last, so it is a bad one.
-func (w *World) promote(learner *process) {
-	w.tracef("%s takes over", learner.name())
-	w.Moves++
-	s := learner.site
-	old := s.process
-	w.stop(s.id)
-	s.process, s.learner, s.disk, s.bad = learner, nil, learner.disk, true
-	for _, h := range learner.hosted {
-		var bequest roster.Votes
-		if old != nil {
-			bequest = old.host(h.shard).Votes()
-		}
-		h.Promote(bequest)
-	}
 }
 
 func (w *World) pause() {

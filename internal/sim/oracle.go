@@ -48,7 +48,7 @@ type ack struct {
 // Coverage counts what a run reached, so that a change cannot quietly make the simulator toothless.
 type Coverage struct {
 	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Epochs, Retirements, Snapshots, Purged int
-	Watched, Jumps, Moves, Holds, Limits, Emptied, Reclaimed                                    int
+	Watched, Jumps, Moves, HeirsInPairs, Holds, Limits, Emptied, Reclaimed                      int
 }
 
 func (o *oracle) init(setup Setup) {
@@ -63,7 +63,12 @@ func (o *oracle) init(setup Setup) {
 // observe sees each status before anything that follows from it is sent.
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
-	if now.Live && !was.Live {
+	if now.Card.Heir && !was.Card.Heir {
+		w.tracef("%s inherits shard %d, having witnessed %v", p.name(), h.shard, now.Witnessed)
+	} else if now.Live && !was.Live {
+		if was.Card.Heir && now.Roster != mesh.Everyone {
+			w.HeirsInPairs++
+		}
 		w.Epochs++
 		w.tracef("%s installs epoch %d of shard %d with roster %03b, from %v", siteName(s.id), now.Epoch.Round%1e6, h.shard, now.Roster, now.Witnessed)
 		// Rule 8: an epoch starts with everything that was ever committed. Newer commits would be in a newer epoch.

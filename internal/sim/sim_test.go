@@ -74,6 +74,11 @@ func TestHealthySitesStayFresh(t *testing.T) {
 	eachSeed(t, Vigil)
 }
 
+func TestHandoverCostsNoAvailability(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, VigilOverHandover)
+}
+
 func TestLargeEditsUnderFaults(t *testing.T) {
 	t.Parallel()
 	for n := range *seeds / 5 {

@@ -179,6 +179,7 @@ func facts(p *process) (facts []string) {
 	add(status.Live && status.Open, "live in "+rosterName(status.Roster))
 	add(status.Live && !status.Open, "installed")
 	add(!status.Live && status.Epoch.Less(status.Card.Promised), "promised")
+	add(status.Card.Heir, "an heir")
 	add(status.Card.Pledge != 0, "pledged")
 	add(status.Card.Voters.Sites.Len() == 2, "voters "+rosterName(status.Card.Voters.Sites))
 	add(condition.SnapshotsInstalled > 0, "took a snapshot")

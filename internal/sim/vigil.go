@@ -19,13 +19,7 @@ const (
 // Vigil is one seed of promise 6, with the timeouts of a real node: one site or one link is in
 // trouble, again and again, and the healthy sites must go on acknowledging and never be stale.
 func Vigil(seed uint64, trace io.Writer) error {
-	draw := &World{rand: rand.New(rand.NewPCG(seed, 1))}
-	w := NewWorld(seed, Setup{
-		Docs: docIn[:1], Limit: mesh.Shards * pick[int64](draw, 1e9, 400), Period: 10 * time.Second, Tuning: replica.Standard,
-	}, trace)
-	w.found()
-	w.run(time.Second)
-	w.chaosEnds = w.now + 10*time.Second
+	w := beginVigil(seed, trace)
 	w.clashes = pick(w, 0, 0.005, 0.05)
 
 	victim, healthy := w.anySite(), mesh.Everyone
@@ -44,11 +38,48 @@ func Vigil(seed uint64, trace io.Writer) error {
 	w.afterInChaos(w.upTo(time.Second), again)
 
 	w.tracef("%03b are healthy, and %v of the edits clash", healthy, w.clashes)
-	w.keepVigil(&healthy)
-	if w.failure != nil {
+	return w.endVigil(seed, &healthy)
+}
+
+func beginVigil(seed uint64, trace io.Writer) *World {
+	draw := &World{rand: rand.New(rand.NewPCG(seed, 1))}
+	w := NewWorld(seed, Setup{
+		Docs: docIn[:1], Limit: mesh.Shards * pick[int64](draw, 1e9, 400), Period: 10 * time.Second, Tuning: replica.Standard,
+	}, trace)
+	w.found()
+	w.run(time.Second)
+	w.chaosEnds = w.now + 10*time.Second
+	return w
+}
+
+func (w *World) endVigil(seed uint64, healthy *mesh.Roster) error {
+	if w.keepVigil(healthy); w.failure != nil {
 		return fmt.Errorf("seed %d: %w", seed, w.failure)
 	}
 	return nil
+}
+
+// VigilOverHandover is a vigil in which one site hands its shard over just as another gets into trouble.
+// The third must not notice, and the first must soon be back.
+func VigilOverHandover(seed uint64, trace io.Writer) error {
+	const (
+		leaves = 2 * time.Second
+		news   = 300 * time.Millisecond // until the other sites talk to the new node: a tick, and their longest round trip
+	)
+	w := beginVigil(seed, trace)
+	w.chaosEnds = w.now + leaves + 5*time.Second
+	s := w.sites[w.anySite()]
+	victim := (s.id + 1 + mesh.Site(w.rand.IntN(2))) % mesh.Sites
+	healthy := mesh.Everyone.Without(victim).Without(s.id)
+	w.launch(&s.learner, s, newDisk())
+	learner := s.learner
+	w.after(leaves, func() {
+		w.leave(s)
+		w.after(w.upTo(news), func() { w.seat(learner) })
+		w.after(stallLimit, func() { healthy = healthy.With(s.id) })
+	})
+	w.after(leaves-400*time.Millisecond+w.upTo(1400*time.Millisecond), func() { pick(w, troubles...)(w, victim) })
+	return w.endVigil(seed, &healthy)
 }
 
 // troubleEnds has a site drop out, and the link between the other two fail as it comes back.
