@@ -141,7 +141,7 @@ func TestHandoverNeedsOnlyOneOtherSite(t *testing.T) {
 	must(t, donor.Drain(within(t, patience), true))
 	for ctx, moved := within(t, patience), false; !moved; time.Sleep(5 * time.Millisecond) {
 		must(t, ctx.Err())
-		for shard, now := range statusOf(t, site[0]).Shards {
+		for shard, now := range statusOf(t, site[1]).Shards {
 			moved = moved || now.Node != before[shard]
 		}
 	}
