@@ -84,11 +84,15 @@ type Stamp struct {
 	Process               uint64
 	Promised, Met, Voters Ballot
 	Pledge                mesh.Roster
-	Heir                  bool
+	MovedTo               uint64 // an heir's disk
 }
 
 func (c *Card) Stamp() Stamp {
-	return Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge, c.Heir}
+	stamp := Stamp{c.Process, c.Promised, c.Met, c.Voters.Since, c.Pledge, 0}
+	if c.Heir {
+		stamp.MovedTo = c.Disk
+	}
+	return stamp
 }
 
 // MayPromise reports whether meeting m names this process, and the card is as its caller saw it (rule 7).
@@ -96,7 +100,9 @@ func (c *Card) Stamp() Stamp {
 func (c *Card) MayPromise(site mesh.Site, m *Meeting) bool {
 	seen := m.Stamps[site]
 	if c.Met == seen.Promised && !seen.Met.IsZero() {
-		seen.Met = c.Met
+		if seen.Met = c.Met; !c.Heir {
+			seen.MovedTo = 0
+		}
 	}
 	return m.Roster.Has(site) && seen == c.Stamp() && c.Promised.Less(m.Ballot)
 }

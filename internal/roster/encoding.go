@@ -87,7 +87,7 @@ func (m *Meeting) write(w *wire.Writer) {
 		stamp.Met.Write(w)
 		stamp.Voters.Write(w)
 		w.Byte(byte(stamp.Pledge))
-		w.Bool(stamp.Heir)
+		w.Uint(stamp.MovedTo)
 	}
 	writeSeats(w, m.Seats[:], m.Voters)
 	w.Bool(m.Founding)
@@ -98,7 +98,7 @@ func (m *Meeting) write(w *wire.Writer) {
 func readMeeting(r *wire.Reader) *Meeting {
 	m := &Meeting{Ballot: ReadBallot(r), Roster: r.Roster()}
 	for s := range m.Stamps {
-		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster(), r.Bool()}
+		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster(), r.Uint()}
 	}
 	m.Voters = readSeats(r, m.Seats[:])
 	m.Founding, m.Secret, m.Forced = r.Bool(), readSecret(r), r.Bool()

@@ -39,7 +39,7 @@ func (m *Meeting) Members(epoch Ballot) (sites mesh.Roster) {
 // Workers are the members that have not moved since.
 func (m *Meeting) Workers(epoch Ballot) (sites mesh.Roster) {
 	for s := range m.Members(epoch).All() {
-		if !m.Stamps[s].Heir {
+		if m.Stamps[s].MovedTo == 0 {
 			sites = sites.With(s)
 		}
 	}
