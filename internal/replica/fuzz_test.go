@@ -77,6 +77,18 @@ func FuzzRecords(f *testing.F) {
 	})
 }
 
+func FuzzWill(f *testing.F) {
+	f.Add(encode((&will{votes: roster.Votes{Skipped: []roster.Ballot{{Round: 1}}}, runs: sampleRuns()}).write))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		if w := readWill(r); r.End() == nil {
+			if once := encode(w.write); !bytes.Equal(encode(readWill(wire.NewReader(once)).write), once) {
+				t.Fatalf("%+v does not read back", w)
+			}
+		}
+	})
+}
+
 // FuzzVersion checks that only the very string that was issued, for that document, is accepted.
 func FuzzVersion(f *testing.F) {
 	s := seal{secret: roster.Secret{1, 2}}

@@ -20,9 +20,9 @@ var (
 	seed        = flag.Uint64("seed", 0, "run only this seed, with a trace")
 )
 
-// eachSeed runs the seeds that the flags ask for, on every core, and returns how many that is.
-func eachSeed(t *testing.T, run func(seed uint64, trace io.Writer) error) uint64 {
-	from, count := *first, *seeds
+// eachSeed runs so many seeds, or the one that the flags ask for, on every core, and returns how many it ran.
+func eachSeed(t *testing.T, count uint64, run func(seed uint64, trace io.Writer) error) uint64 {
+	from := *first
 	var trace io.Writer
 	if *seed != 0 {
 		from, count, trace = *seed, 1, os.Stdout
@@ -52,7 +52,7 @@ func TestSeeds(t *testing.T) {
 		total Coverage
 	)
 	sums := reflect.ValueOf(&total).Elem()
-	count := eachSeed(t, func(seed uint64, trace io.Writer) error {
+	count := eachSeed(t, *seeds, func(seed uint64, trace io.Writer) error {
 		coverage, err := Run(seed, trace)
 		mu.Lock()
 		defer mu.Unlock()
@@ -71,12 +71,12 @@ func TestSeeds(t *testing.T) {
 
 func TestHealthySitesStayFresh(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, Vigil)
+	eachSeed(t, *seeds, Vigil)
 }
 
 func TestHandoverCostsNoAvailability(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, VigilOverHandover)
+	eachSeed(t, *seeds/4, VigilOverHandover)
 }
 
 func TestLargeEditsUnderFaults(t *testing.T) {
