@@ -168,7 +168,8 @@ func (n *Node) clock() replica.Clock {
 	t := time.Now()
 	now, wall := instantsStart.Add(t.Sub(n.started)), t.Add(n.config.ClockOffset)
 	today := n.gate.Today(now, wall)
-	return replica.Clock{Now: now, Wall: n.gate.Wall(now, wall), Today: today, Dawning: n.gate.Dawning(now, wall, today)}
+	agreed, lag := n.gate.Wall(now, wall)
+	return replica.Clock{Now: now, Wall: agreed, WallLag: lag, Today: today, Dawning: n.gate.Dawning(now, wall, today)}
 }
 
 // every calls f at once, and then at intervals until the node ends.

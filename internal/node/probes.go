@@ -244,7 +244,7 @@ func (n *Node) hearPong(c *contact, message []byte) {
 		c.run = pong.At.Run
 		return
 	}
-	n.gate.Heard(now, c.site, news.Wall)
+	n.gate.Heard(pong.Ping.Sent, now, c.site, news.Wall)
 	for shard := range (pong.Ping.For & layout.hostedBy(c)).Each() {
 		status, runs := c.tracker.Status(shard)
 		if h := n.running(shard); h != nil && runs {

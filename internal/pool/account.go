@@ -24,6 +24,7 @@ type Account struct {
 	passAt       map[string]mesh.Instant // When each hold was last asked for.
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
 	tidyAt       mesh.Instant
+	notice       notice
 	inbox        inboxMark
 
 	live      bool   // Steer has run in this epoch, so this is the process that writes.

@@ -32,8 +32,13 @@ type Verdict uint8
 const (
 	// Paid: log the op, even if it is the zero Op, and answer once it is applied.
 	Paid Verdict = iota
-	// Wait: pass the request to Steer, and try again after each Steer.
+	// Wait: tokens are lacking here. Pass the request to Steer, and try again after each Steer.
 	Wait
+	// Outranked: as Wait, but only the pool's last hundredth is left, and another account has waited longer for it.
+	Outranked
+	// Pending: as Wait, but it is not for tokens, so to give up says nothing about the pool. Another
+	// site must pass a hold or the right to change the limit, or hear that it is to be raised.
+	Pending
 	// Empty: the charges and holds applied at this site prove that the pool cannot
 	// cover the request. For SetLimit, that they come to more than the new limit.
 	Empty
@@ -47,18 +52,22 @@ func (a *Account) Admit(v View, req Request) (Op, Verdict) {
 		return Op{}, Invalid
 	}
 	day := a.day(v)
-	p := a.price(v, day, req)
+	p, dawning := a.price(v, day, req), v.Dawning && day == v.Today
 	switch {
-	case day == 0: // No two clocks have been heard yet.
+	case day == 0, p.op.raises() && !a.notice.served(v.Now):
+		return Op{}, Pending
 	case !p.elsewhere && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
 			a.demand.count(p.needs[today])
 		}
 		return p.op, Paid
-	case v.Dawning && day == v.Today:
-	case a.hopeless(v, day, req, p):
+	case !dawning && a.hopeless(v, day, req, p):
 		return Op{}, Empty
+	case p.elsewhere:
+		return Op{}, Pending
+	case !dawning && req.Kind == Charge && a.outranked(v, day):
+		return Op{}, Outranked
 	}
 	return Op{}, Wait
 }
@@ -92,7 +101,7 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 		p.op = Op{kind: opRelease, Day: day}
 	case Reserve:
 		if _, _, open := b.findHold(req.Hold, day); !open && !b.holds.isClosed(req.Hold) {
-			p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: v.Wall.Add(req.TTL).UnixMilli()}
+			p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: v.Wall.Add(v.WallLag + req.TTL).UnixMilli()}
 			p.needs[today] = req.Tokens
 		}
 		return p
@@ -112,15 +121,25 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 }
 
 // hopeless reports whether what this site has applied rules the request out.
-// An edit that another site has applied and this one has not is never ruled
-// out, since its own cost is among the tokens that still look free from here.
+// Another site may have granted it all the same, from a raise or a release that is not here yet: see Exhausted.
 func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
-	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day))
+	t := a.known(v, day)
 	if req.Kind == SetLimit {
 		return p.needs[today] > 0 && req.Tokens < t.Spent+t.Held
 	}
+	return p.needs[today] > max(t.Limit-t.Spent-t.Held, 0)
+}
+
+// known is the whole pool's totals, as far as this site has applied them.
+func (a *Account) known(v View, day Day) Totals {
+	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day))
 	if a.self.Shard == LimitShard {
 		t.Limit = max(t.Limit, a.applied.history.limit(day))
 	}
-	return p.needs[today] > max(t.Limit-t.Spent-t.Held, 0)
+	return t
+}
+
+func (a *Account) outranked(v View, day Day) bool {
+	o := v.Board.look(day)
+	return o.totals.Limit-o.totals.Spent-o.totals.Held < o.totals.Limit/100 && o.starving() && o.first.compare(rank{a.ticket, a.self}) < 0
 }

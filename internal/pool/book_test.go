@@ -81,11 +81,19 @@ func TestOnlyTheFirstInLineWaitsLongForTheLastTokens(t *testing.T) {
 		a.Steer(v, []Request{charge(1001)})
 		post(a)
 	}
-	if second.Outranked(v) {
+	outranked := func(a *Account) bool {
+		_, verdict := a.Admit(v, charge(1001))
+		return verdict == Outranked
+	}
+	if outranked(second) {
 		t.Error("an account gives up while the pool is full")
 	}
 	spender.Apply(0, Op{kind: opCharge, Day: 5, Tokens: roundLimit - 1500})
-	if post(spender); first.Outranked(v) || !second.Outranked(v) {
-		t.Errorf("outranked: the first %v, the second %v", first.Outranked(v), second.Outranked(v))
+	if post(spender); outranked(first) || !outranked(second) {
+		t.Errorf("outranked: the first %v, the second %v", outranked(first), outranked(second))
+	}
+	second.Apply(1, Op{kind: opHold, Day: 5, Tokens: 100, hold: "h"})
+	if _, verdict := second.Admit(v, settle("h", 100)); verdict != Pending {
+		t.Errorf("verdict %d for an edit that waits only for its hold", verdict)
 	}
 }

@@ -27,17 +27,18 @@ type Gate struct {
 type reading struct {
 	wall time.Time
 	at   mesh.Instant
+	trip time.Duration // It was taken at most so long before it came.
 }
 
 // NewGate returns a gate at the given site, for days of the given length.
 func NewGate(site mesh.Site, period time.Duration) *Gate { return &Gate{site: site, period: period} }
 
 // Heard records a wall clock's reading that has just come from a node of
-// another site. Each site should be heard at least once a second.
-func (g *Gate) Heard(now mesh.Instant, site mesh.Site, wall time.Time) {
+// another site, and when it was asked for. Each site should be heard at least once a second.
+func (g *Gate) Heard(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readings[site] = reading{wall, now}
+	g.readings[site] = reading{wall, now, now.Sub(asked)}
 }
 
 // Opened records that a day was opened before or elsewhere. Pass it
@@ -53,7 +54,7 @@ func (g *Gate) Opened(day Day) {
 func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readings[g.site] = reading{wall, now}
+	g.readings[g.site] = reading{wall: wall, at: now}
 	var days [mesh.Sites]Day
 	for site, r := range g.readings {
 		days[site] = r.day(now, 0, g.period)
@@ -65,17 +66,27 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 
 // Wall is the time by which holds expire: the middle one of the sites' clocks, or of two the earlier.
 // By its maker's clock alone, a hold made while that was days fast would strand its tokens.
-func (g *Gate) Wall(now mesh.Instant, own time.Time) time.Time {
+//
+// Readings are old when they come, so it is behind, by at most lag, which differs from site to site.
+// A hold is made by the later end of that span and expires by the earlier, and so is never cut short.
+func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	walls := append(make([]time.Time, 0, mesh.Sites), own)
+	earliest, latest, n := [mesh.Sites]time.Time{own}, [mesh.Sites]time.Time{own}, 1
 	for site := range mesh.Everyone.Without(g.site).All() {
 		if r := g.readings[site]; !r.wall.IsZero() && now.Sub(r.at) <= readingLife {
-			walls = append(walls, r.wall.Add(now.Sub(r.at)))
+			earliest[n] = r.wall.Add(now.Sub(r.at))
+			latest[n] = earliest[n].Add(r.trip)
+			n++
 		}
 	}
-	slices.SortFunc(walls, time.Time.Compare)
-	return walls[(len(walls)-1)/2]
+	wall = middle(earliest[:n])
+	return wall, middle(latest[:n]).Sub(wall)
+}
+
+func middle(times []time.Time) time.Time {
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
 }
 
 // readingLag is the most by which a reading is late because of its journey.

@@ -19,23 +19,23 @@ func TestGate(t *testing.T) {
 		}
 	}
 	expect("one clock opens nothing", 1009, 0)
-	g.Heard(now, 1, clock(1009))
+	g.Heard(now, now, 1, clock(1009))
 	expect("two agree", 1009, 100)
 	expect("this one runs fast", 5000, 100)
 
 	now = now.Add(time.Second)
 	expect("a reading keeps time", 1010, 101)
-	g.Heard(now, 2, clock(9000))
+	g.Heard(now, now, 2, clock(9000))
 	expect("another runs fast", 1010, 101)
 
 	now = now.Add(3 * time.Second)
-	g.Heard(now, 1, clock(1013))
+	g.Heard(now, now, 1, clock(1013))
 	expect("this one runs fast after the other's reading has aged", 9003, 101)
 
-	g.Heard(now, 1, clock(1020))
-	g.Heard(now, 2, clock(1020))
+	g.Heard(now, now, 1, clock(1020))
+	g.Heard(now, now, 2, clock(1020))
 	expect("this one is slow", 10, 102)
-	g.Heard(now, 1, clock(10))
+	g.Heard(now, now, 1, clock(10))
 	expect("a day does not reopen", 10, 102)
 	g.Opened(200)
 	expect("a day was opened elsewhere", 10, 200)
@@ -59,7 +59,7 @@ func TestABoardAndAGateAreShared(t *testing.T) {
 	for shard := range mesh.Shard(mesh.Shards) {
 		wg.Go(func() {
 			a := NewAccount(shard, 0, roundLimit)
-			gate.Heard(0, 1, time.Unix(5, 0))
+			gate.Heard(0, 0, 1, time.Unix(5, 0))
 			for range 20 {
 				v := View{Today: gate.Today(0, time.Unix(5, 0)), Board: board}
 				op, _ := a.Admit(v, charge(1))
@@ -81,12 +81,12 @@ func TestOneFastClockDoesNotSetTheTimeOfHolds(t *testing.T) {
 	right := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
 	fast := right.Add(72 * time.Hour)
 	g := NewGate(0, 24*time.Hour)
-	g.Heard(0, 1, right)
-	if got := g.Wall(0, fast); !got.Equal(right) {
+	g.Heard(0, 0, 1, right)
+	if got, _ := g.Wall(0, fast); !got.Equal(right) {
 		t.Errorf("with two clocks: %v", got)
 	}
-	g.Heard(0, 2, right.Add(-time.Hour))
-	if got := g.Wall(0, fast); !got.Equal(right) {
+	g.Heard(0, 0, 2, right.Add(-time.Hour))
+	if got, _ := g.Wall(0, fast); !got.Equal(right) {
 		t.Errorf("with three clocks: %v", got)
 	}
 }

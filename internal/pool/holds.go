@@ -79,16 +79,17 @@ func (h *holds) isClosed(id string) bool {
 	return closed
 }
 
-// find returns the copy that counts: the lowest site's, unless the ID is closed.
-func (h *holds) find(id string) (holdKey, holdCopy, bool) {
+// find returns the copy that counts, unless the ID is closed. That is the last
+// to expire, since the client may have been told of any, and then the lowest site's.
+func (h *holds) find(id string) (key holdKey, last holdCopy, found bool) {
 	if !h.isClosed(id) {
 		for site := range mesh.Everyone.All() {
-			if c, ok := h.open[holdKey{id, site}]; ok {
-				return holdKey{id, site}, c, true
+			if c, ok := h.open[holdKey{id, site}]; ok && (!found || c.expires > last.expires) {
+				key, last, found = holdKey{id, site}, c, true
 			}
 		}
 	}
-	return holdKey{}, holdCopy{}, false
+	return key, last, found
 }
 
 func sortHoldKeys(keys []holdKey) []holdKey {
@@ -114,10 +115,15 @@ func (a *Account) Hold(id string) (Hold, bool) {
 	return Hold{a.applied.day, c.tokens, time.UnixMilli(c.expires).UTC()}, true
 }
 
-// tidyEvery is how often an account looks for holds to close.
-const tidyEvery = 100 * time.Millisecond
+const (
+	// tidyEvery is how often an account looks for holds to close.
+	tidyEvery = 100 * time.Millisecond
+	// graceTime is how long an expired hold is kept: an edit that came to another site just in time has yet to fetch it.
+	graceTime = askLife
+)
 
-// tidyHolds frees this log's copies that have expired or no longer count.
+// tidyHolds frees this log's copies that have expired or no longer count, unless a request is waiting to close them.
+// It leaves the ID open, for a later copy that has not come here yet.
 func (a *Account) tidyHolds(t *turn) {
 	h := &a.ahead.holds
 	if len(h.open) == 0 || t.day > a.ahead.day || t.Now < a.tidyAt {
@@ -126,16 +132,14 @@ func (a *Account) tidyHolds(t *turn) {
 	a.tidyAt = t.Now.Add(tidyEvery)
 	var done []holdKey
 	for key, c := range h.open {
-		if counts, _, _ := h.find(key.id); a.keeps(c.keeper) && (counts != key || c.expires <= t.Wall.UnixMilli()) {
+		counts, _, _ := h.find(key.id)
+		expired := c.expires <= t.Wall.Add(-graceTime).UnixMilli()
+		if a.keeps(c.keeper) && (counts != key || expired) && !slices.Contains(t.closing, key) {
 			done = append(done, key)
 		}
 	}
 	for _, key := range sortHoldKeys(done) {
-		op := Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, frees: h.open[key].tokens}
-		if counts, _, _ := h.find(key.id); counts == key {
-			op.kind, op.at = opRelease, t.Wall.UnixMilli()
-		}
-		t.ops = append(t.ops, op)
+		t.ops = append(t.ops, Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, frees: h.open[key].tokens})
 		t.closing = append(t.closing, key)
 	}
 }

@@ -28,7 +28,7 @@ const (
 	opTake           // Take what a counter has gained, up to a total of Tokens.
 	opHold           // Set Tokens aside.
 	opRelease        // Close a hold unspent.
-	opDiscard        // Undo a second copy of a hold, leaving its ID open.
+	opDiscard        // Undo an expired or second copy of a hold, leaving its ID open.
 	opPass           // Let another site's log close a hold, or change the limit.
 	opAdjust         // Add Tokens, which may be negative, to the limit from Day on.
 	opKinds
@@ -45,6 +45,8 @@ const (
 
 // IsCharge reports whether the op belongs in the ledger.
 func (op Op) IsCharge() bool { return op.kind == opCharge }
+
+func (op Op) raises() bool { return op.kind == opAdjust && op.Tokens > 0 }
 
 // Voided is what must remain of a charge whose edit is struck from the log. If it closed
 // a hold, it still does: later ops may have spent the tokens that this freed.

@@ -29,6 +29,7 @@ type outlook struct {
 	free      float64                  // Their quota.
 	rate      float64                  // Their spending, in tokens a second.
 	first     rank                     // Of the one whose requests have waited longest.
+	raising   bool                     // Some account, reachable or not, has given notice of a raise.
 }
 
 // starving reports whether requests wait at a reachable account.
@@ -42,6 +43,7 @@ func (b *Board) survey(day Day) outlook {
 	o := outlook{day: day}
 	o.totals, _ = b.totals(day)
 	for i := range b.reports {
+		o.raising = o.raising || b.reports[i].raising
 		if r, at := &b.reports[i], addressAt(i); b.reachable(at) {
 			o.reachable[at.Shard] = o.reachable[at.Shard].With(at.Site)
 			o.free += float64(r.quota(today, day))

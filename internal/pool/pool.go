@@ -57,10 +57,11 @@ func decodeAddress(r *wire.Reader) Address { return addressAt(int(r.Below(accoun
 // View is what a replica knows of its surroundings when it calls its account.
 type View struct {
 	Now     mesh.Instant
-	Wall    time.Time   // Expires holds and orders rivals. Safety never rests on it.
-	Today   Day         // From the node's Gate.
-	Dawning bool        // From the Gate too. Requests then wait for the new day rather than be refused.
-	Present mesh.Roster // This site, and those whose replicas it has heard from in the last second or so.
+	Wall    time.Time     // Expires holds and orders rivals. Safety never rests on it.
+	WallLag time.Duration // The most by which Wall is behind, because other sites' clocks take time to be heard.
+	Today   Day           // From the node's Gate.
+	Dawning bool          // From the Gate too. Requests then wait for the new day rather than be refused.
+	Present mesh.Roster   // This site, and those whose replicas it has heard from in the last second or so.
 	Board   *Board
 }
 

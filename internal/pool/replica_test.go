@@ -72,7 +72,7 @@ func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
 func (r *replica) view() View {
 	w, s := r.w, r.at.Site
 	node := w.sites[s]
-	return View{w.now, w.wall(s), node.today, node.dawning, w.hears(s, 1200*ms), node.board}
+	return View{w.now, w.wall(s), 0, node.today, node.dawning, w.hears(s, 1200*ms), node.board}
 }
 
 func (r *replica) try(c *call) (done bool) {
@@ -85,7 +85,7 @@ func (r *replica) try(c *call) (done bool) {
 	switch {
 	case verdict == Paid:
 		r.log(op, c)
-	case verdict != Wait:
+	case verdict == Empty || verdict == Invalid:
 		c.outcome = refused
 		r.w.audit.refused(c)
 	case c.waited >= patience:

@@ -30,6 +30,7 @@ type figures struct {
 	held    int64
 	limit   int64
 	changes uint64
+	raising bool
 }
 
 // Report returns the account's state, and whether that has changed since the
@@ -41,7 +42,7 @@ func (a *Account) Report() (r Report, changed bool) {
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
 		epoch: b.epoch, live: a.live, present: a.present & b.roster,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
-		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes,
+		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
 	}
 	if a.report.seq > 0 && f == a.report.figures && !a.gave {
 		return a.report, false
@@ -102,6 +103,7 @@ func (r Report) Encode(w *wire.Writer) {
 	w.Int(r.held)
 	w.Int(r.limit)
 	w.Uint(r.changes)
+	w.Bool(r.raising)
 	w.Uint(r.seq)
 	encodeCounters(w, r.given[today])
 	encodeCounters(w, r.given[later])
@@ -112,7 +114,7 @@ func DecodeReport(r *wire.Reader) Report {
 	f := figures{
 		From: decodeAddress(r), Day: Day(decodeAmount(r)), Quota: r.Int(), Rate: decodeAmount(r),
 		epoch: r.Uint(), live: r.Bool(), present: r.Roster(), later: r.Int(), ticket: r.Int(),
-		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(),
+		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(), raising: r.Bool(),
 	}
 	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}}
 }

@@ -36,8 +36,8 @@ func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
 		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
 	}
 	a.take(&t)
-	a.tidyHolds(&t)
 	a.weigh(&t, waiting)
+	a.tidyHolds(&t)
 	a.answer(&t)
 	for s := range spans {
 		a.gather(&t, s)
@@ -81,8 +81,10 @@ func (a *Account) take(t *turn) {
 // weigh adds up what the waiting requests need, and asks for the holds that they wait for.
 func (a *Account) weigh(t *turn, waiting []Request) {
 	maps.DeleteFunc(a.passAt, func(_ string, at mesh.Instant) bool { return t.Now.Sub(at) >= askLife })
+	raiseWaits := false
 	for _, req := range waiting {
 		p := a.price(t.View, t.day, req)
+		raiseWaits = raiseWaits || p.op.raises()
 		if p.elsewhere {
 			a.askToPass(t, p.op.hold)
 			continue
@@ -100,6 +102,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 			}
 		}
 	}
+	a.notice.update(t.Now, raiseWaits)
 	if t.needs == [spans]int64{} {
 		a.ticket = 0
 	} else if a.ticket == 0 {
@@ -120,12 +123,6 @@ func (a *Account) askToPass(t *turn, hold string) {
 func (a *Account) Short(v View) bool {
 	o := v.Board.look(a.day(v))
 	return a.ticket != 0 || len(a.passAt) > 0 || o.starving() || o.rate > 0 && o.runway() < horizon
-}
-
-// Outranked reports whether only the pool's last hundredth is left, and another account has waited longer for it.
-func (a *Account) Outranked(v View) bool {
-	o := v.Board.look(a.day(v))
-	return o.totals.Limit-o.totals.Spent-o.totals.Held < o.totals.Limit/100 && o.starving() && o.first.compare(rank{a.ticket, a.self}) < 0
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.

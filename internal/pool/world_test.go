@@ -164,7 +164,7 @@ func (w *world) tickSite(s mesh.Site) {
 		w.send(s, to, func() {
 			peer := w.sites[to]
 			peer.heard[s] = w.now
-			peer.gate.Heard(w.now, s, wall)
+			peer.gate.Heard(w.now, w.now, s, wall)
 			for _, r := range reports {
 				peer.board.Merge(r)
 			}

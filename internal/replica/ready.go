@@ -12,9 +12,10 @@ import (
 // Clock is read after the inputs that it is to process were handed over.
 type Clock struct {
 	Now     mesh.Instant
-	Wall    time.Time // safety never rests on it
-	Today   pool.Day  // the newest day that two sites' clocks have opened
-	Dawning bool      // the next is about to open
+	Wall    time.Time     // safety never rests on it
+	WallLag time.Duration // the most by which it is behind
+	Today   pool.Day      // the newest day that two sites' clocks have opened
+	Dawning bool          // the next is about to open
 }
 
 // Ready is what the caller must do, in the order of its fields.

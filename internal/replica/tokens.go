@@ -8,7 +8,9 @@ import (
 var (
 	errEmpty = problem.New(problem.NoHeadroom, "today's pool does not cover this: "+
 		"spend fewer tokens, wait for the next day, or have an administrator raise the limit")
-	errNoHeadroom  = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
+	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
+	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of this change of the limit: "+
+		"send the same request again, to any site")
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
 	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
 )
@@ -23,7 +25,7 @@ func (r *Replica) Asked(ask pool.Ask) {
 
 func (r *Replica) poolView() pool.View {
 	return pool.View{
-		Now: r.clock.Now, Wall: r.clock.Wall, Today: r.clock.Today, Dawning: r.clock.Dawning,
+		Now: r.clock.Now, Wall: r.clock.Wall, WallLag: r.clock.WallLag, Today: r.clock.Today, Dawning: r.clock.Dawning,
 		Present: r.hears.With(r.config.Site), Board: r.config.Board,
 	}
 }
@@ -35,29 +37,46 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 	if !r.writable() && (verdict != pool.Paid || !r.draft.covers(op)) {
 		return errRejoining
 	}
-	switch verdict {
-	case pool.Paid:
+	switch {
+	case verdict == pool.Paid:
 		e.op = op
 		r.append(e)
 		return nil
-	case pool.Empty:
-		if request.Kind == pool.SetLimit {
-			return r.refuse(c, errLimitTooLow)
-		}
-		return r.refuse(c, errEmpty)
-	case pool.Invalid:
+	case verdict == pool.Invalid:
 		return r.refuse(c, errInvalid)
+	case verdict == pool.Empty && request.Kind == pool.SetLimit:
+		return r.refuse(c, errLimitTooLow)
+	case verdict == pool.Empty && r.hasRecentNews() && r.state.account.Exhausted(r.poolView(), request):
+		return r.refuse(c, errEmpty)
+	case verdict == pool.Empty:
+		return r.refuseOnceFresh(c, errEmpty) // another site may just have applied this very edit, or granted its hold
 	}
+	return r.awaitTokens(c, request, verdict)
+}
+
+func (r *Replica) hasRecentNews() bool {
+	for s := range r.others().All() {
+		if r.absence(s) >= pool.RecentNews-r.peers[s].roundTrip {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitTokens has the account work for a call, which is told of the pool only if tokens are surely what it lacks.
+func (r *Replica) awaitTokens(c *call, request pool.Request, verdict pool.Verdict) *problem.Error {
+	sure := r.sure.at > c.arrived
 	// If the last few tokens are at a site that has just failed, the first in line can wait for them alone.
-	// An edit that waits for its hold to be passed here is not in that line.
-	sure, inLine := r.sure.at > c.arrived, request.Kind == pool.Charge && request.Hold == ""
-	if sure && inLine && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 && r.state.account.Outranked(r.poolView()) {
+	if sure && verdict == pool.Outranked && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 {
 		return r.refuse(c, errNoHeadroom)
 	}
 	r.steerSoon = r.steerSoon || len(r.unpaid) == 0 && !c.unpaid
 	r.unpaid, c.unpaid = append(r.unpaid, request), true
-	if !sure {
-		return errUnsure // another site may have applied this very edit
+	switch {
+	case !sure:
+		return errUnsure // another site may have applied this very edit, or granted its hold
+	case verdict == pool.Pending:
+		return errNotPassed
 	}
 	return errNoHeadroom
 }

@@ -52,6 +52,7 @@ func (w *World) anyProcess() *process {
 }
 
 func (w *World) submit(p *process, doc string, e *errand) {
+	w.noteHold(e)
 	if e.sent = w.now; p != nil {
 		p.handle(func() {
 			h := p.host(mesh.ShardOf(doc))
@@ -139,6 +140,10 @@ func (w *World) act() {
 			read.After = d.acks[len(d.acks)-1].version
 		}
 		w.submit(w.anyProcess(), doc, &errand{request: read})
+	case w.setup.Dry && n < 40:
+		w.drip()
+	case w.setup.Dry && n < 70:
+		w.useHold(doc)
 	case n < 40 && w.reserves:
 		w.usePool(doc)
 	case n < 85 || len(d.edits) == 0:

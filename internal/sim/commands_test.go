@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,12 +26,15 @@ var commands = map[string]func(*story, command){
 	"send":    func(s *story, c command) { s.send(c) },
 	"edit":    func(s *story, c command) { s.await(s.send(c)) },
 	"type":    (*story).typeRun,
-	"reserve": (*story).reserve,
 	"stream":  each((*story).stream),
 	"slowest": (*story).slowest,
 	"spend":   (*story).spend,
 	"read":    (*story).readText,
 	"ledger":  each((*story).ledger),
+
+	"reserve":   (*story).reserve,
+	"unreserve": (*story).unreserve,
+	"limit":     (*story).setLimit,
 
 	"drop":    (*story).addRule,
 	"hold":    (*story).addRule,
@@ -178,9 +182,23 @@ func (s *story) spend(c command) {
 }
 
 func (s *story) reserve(c command) {
-	request := pool.Request{Kind: pool.Reserve, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: time.Hour}
+	s.callPool(c, pool.Request{Kind: pool.Reserve, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: c.duration("ttl", time.Hour)})
+}
+
+func (s *story) unreserve(c command) {
+	s.callPool(c, pool.Request{Kind: pool.Release, Hold: c.words[1]})
+}
+
+// setLimit counts in the story's shard's tokens, as begin does.
+func (s *story) setLimit(c command) {
+	limit := must(strconv.ParseInt(c.words[1], 10, 64)) + s.setup.Limit - s.allotted()
+	s.limits = append(s.limits, limit)
+	s.callPool(c, pool.Request{Kind: pool.SetLimit, Tokens: limit})
+}
+
+func (s *story) callPool(c command, request pool.Request) {
 	if err := s.call(s.named(c.words[0]), storyDoc, &errand{request: &replica.PoolRequest{Request: request}}).Err; err != nil {
-		s.say("%s: hold refused: %s", c.words[0], err.Code)
+		s.say("%s: %s refused: %s", c.words[0], c.verb, err.Code)
 	}
 }
 

@@ -183,6 +183,7 @@ func (w *World) skewClock() {
 	if s.skew = -w.spread(48 * time.Hour); s.id == 0 && w.chance(0.5) {
 		s.skew = -s.skew
 	}
+	w.slowed = w.slowed || s.skew < 0
 	w.tracef("%s's clock is off by %v", siteName(s.id), s.skew)
 	w.after(2*w.outage(), func() { s.skew = 0 })
 }

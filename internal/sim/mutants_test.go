@@ -142,6 +142,18 @@ var mutants = []mutant{
 	one("expire-recorded-payload", "replica/payload.go", "p.stored && p.record == 0", "p.stored"),
 	one("skip-missing-payload", "replica/stub.go", "return entries[:i:i]", "return slices.Concat(entries[:i], entries[i+1:])"),
 
+	// Holds.
+	one("429-while-stale", "replica/tokens.go", "r.refuseOnceFresh(c, errEmpty)", "r.refuse(c, errEmpty)"),
+	one("raise-without-notice", "pool/notice.go", "n.given && now.Sub(n.since) >= noticeTime", "true"),
+	one("notice-unheeded", "pool/notice.go", " && !v.Board.look(day).raising", ""),
+	one("429-without-news", "replica/tokens.go", "r.hasRecentNews() && ", ""),
+	one("429-for-held-tokens", "pool/notice.go", "t.Limit-t.Spent ", "t.Limit-t.Spent-t.Held "),
+	one("outranked-while-the-hold-is-passed", "pool/admit.go", "case p.elsewhere:", "case p.elsewhere && !a.outranked(v, day):"),
+	one("429-for-a-slow-pass", "replica/tokens.go", "return errNotPassed", "return errNoHeadroom"),
+	one("hold-made-by-a-late-clock", "pool/admit.go", "v.WallLag + req.TTL", "req.TTL"),
+	one("first-copy-of-a-hold-counts", "pool/holds.go", "(!found || c.expires > last.expires)", "!found"),
+	one("expiry-closes-every-copy", "pool/holds.go", "Op{kind: opDiscard, Day", "Op{kind: map[bool]opKind{false: opDiscard, true: opRelease}[h.open[key].expires <= t.Wall.UnixMilli()], at: t.Wall.UnixMilli(), Day"),
+
 	// The bugs that the simulator found, put back.
 	one("bug-seen-not-committed", "replica/apply.go", "known != r.committed {", "known != r.committed && false {"),
 	one("bug-unsound-donor", "replica/backfill.go", "donors = donors.Without(s)", "_ = s"),

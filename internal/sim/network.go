@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -120,6 +121,7 @@ func (p *process) probe() {
 // answerProbe sends the statuses, the wall clock and the board.
 func (p *process) answerProbe(prober *process, address replica.Address, sentAt mesh.Instant) {
 	wall, reports, statuses := p.wall(), p.board.Reports(), make([]replica.Status, len(p.hosted))
+	reports = slices.DeleteFunc(reports, func(r pool.Report) bool { return !slices.Contains(p.w.shards, r.From.Shard) })
 	for i, h := range p.hosted {
 		statuses[i] = h.status
 	}
@@ -128,7 +130,7 @@ func (p *process) answerProbe(prober *process, address replica.Address, sentAt m
 			return
 		}
 		if to.now().Sub(sentAt) < time.Second {
-			to.gate.Heard(to.now(), p.site.id, wall)
+			to.gate.Heard(sentAt, to.now(), p.site.id, wall)
 		}
 		for _, report := range reports {
 			to.board.Merge(report)

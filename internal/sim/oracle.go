@@ -24,6 +24,9 @@ type oracle struct {
 	limits   []int64 // the founding one, and all that were asked for
 	founded  bool
 
+	reservations map[string]*reservation
+	slowed       bool // a clock has been set back
+
 	committed [mesh.Shards]mesh.Vector   // by anybody
 	newest    [mesh.Shards]roster.Ballot // of the epochs that have opened
 	Coverage
@@ -54,7 +57,7 @@ type Coverage struct {
 func (o *oracle) init(setup Setup) {
 	o.byRune, o.limits = map[rune]*edit{}, []int64{setup.Limit}
 	o.docs, o.doomed, o.dearest = map[string]*history{}, map[rune]bool{}, 1
-	o.days = map[pool.Day]bool{}
+	o.days, o.reservations = map[pool.Day]bool{}, map[string]*reservation{}
 	for _, doc := range setup.Docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
 	}
@@ -118,6 +121,12 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 	switch request := e.request.(type) {
 	case *replica.Edit:
 		w.edited(e, answer)
+	case *replica.PoolRequest:
+		if answer.Hold != nil {
+			w.granted(request.Hold, *answer.Hold)
+		} else if request.Kind == pool.Release && answer.Err != nil && answer.Err.Code == problem.NoHeadroom {
+			w.failf("hold: a release costs nothing, and is refused: %v", answer.Err)
+		}
 	case *replica.Create:
 		if d := w.docs[request.Doc]; answer.Err == nil && d.created == 0 {
 			d.created = w.now
@@ -163,7 +172,10 @@ func (w *World) edited(sent *errand, answer replica.Answer) {
 		w.TooOld++
 		w.checkTooOld(e.request.Doc, e.base, answer.Err)
 	case problem.NoHeadroom:
-		if w.NoHeadroom++; w.setup.AllShards && w.now-sent.sent < probeEvery {
+		if w.covered(sent) {
+			w.failf("hold: edit %s is refused after %v, though %s covers it: %v", e.request.ID, w.now-sent.sent, e.request.Hold, answer.Err)
+		}
+		if w.NoHeadroom++; (w.setup.AllShards || w.setup.Dry) && w.now-sent.sent < probeEvery {
 			w.Emptied++ // refused at once, since all 192 accounts together have too little
 		}
 	case problem.CutOff, problem.Behind, problem.Recovering, problem.Overloaded:

@@ -76,6 +76,9 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 	for _, shard := range w.shards {
 		p.open(shard)
 	}
+	if w.setup.Dry {
+		p.spendOtherShards()
+	}
 	p.beat()
 }
 
@@ -109,7 +112,8 @@ func (p *process) clock() replica.Clock {
 	p.gate.Opened(p.board.Day())
 	today := p.gate.Today(now, wall)
 	p.w.opened(today)
-	return replica.Clock{Now: now, Wall: p.gate.Wall(now, wall), Today: today, Dawning: p.gate.Dawning(now, wall, today)}
+	agreed, lag := p.gate.Wall(now, wall)
+	return replica.Clock{Now: now, Wall: agreed, WallLag: lag, Today: today, Dawning: p.gate.Dawning(now, wall, today)}
 }
 
 // name is its site's, with "old" before it for a zombie and "new" for a learner.

@@ -55,6 +55,9 @@ const allShardsEvery = 199
 // payloadSeeds is the first of the seeds in which edits count as large, so that their patches go ahead of them.
 const payloadSeeds = 1_000_000_000_000
 
+// drySeeds is the first of the seeds, up to payloadSeeds, in which the pool is all but dry and clients lean on holds.
+const drySeeds = payloadSeeds / 2
+
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
@@ -74,7 +77,10 @@ func drawSetup(seed uint64) Setup {
 		Period: pick(w, 3*time.Second, 24*time.Hour),
 		Tuning: t,
 	}
-	if seed%allShardsEvery == 0 {
+	if drySeeds <= seed && seed < payloadSeeds {
+		setup.Dry, setup.Limit, setup.Period = true, 40*mesh.Shards, 24*time.Hour
+		setup.Tuning.WindowTime = 10 * time.Second
+	} else if seed%allShardsEvery == 0 {
 		setup.AllShards, setup.Limit, setup.Docs = true, 10*mesh.Shards, docIn[:3]
 	}
 	return setup

@@ -81,8 +81,18 @@ func TestHandoverCostsNoAvailability(t *testing.T) {
 
 func TestLargeEditsUnderFaults(t *testing.T) {
 	t.Parallel()
+	someSeeds(t, payloadSeeds)
+}
+
+func TestHoldsInADryPool(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, drySeeds)
+}
+
+// someSeeds runs a fifth as many seeds of a special kind.
+func someSeeds(t *testing.T, kind uint64) {
 	for n := range *seeds / 5 {
-		seed := payloadSeeds + *first + n
+		seed := kind + *first + n
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := Run(seed, nil); err != nil {

@@ -127,7 +127,10 @@ func storySetup(c command) Setup {
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1
 	}
-	return Setup{Docs: []string{storyDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t}
+	return Setup{
+		Docs: []string{storyDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
+		Dry: slices.Contains(c.words, "dry"),
+	}
 }
 
 func (s *story) begin(c command) {

@@ -46,7 +46,7 @@ func (w *World) usePool(doc string) {
 	}
 	hold := w.newID()
 	for range 1 + w.rand.IntN(2) {
-		w.askPool(doc, pool.Request{Kind: pool.Reserve, Hold: hold, Tokens: w.dearest, TTL: time.Millisecond + w.upTo(4*time.Second)}, &w.Holds)
+		w.askPool(doc, pool.Request{Kind: pool.Reserve, Hold: hold, Tokens: w.dearest, TTL: time.Millisecond + w.upTo(4*time.Second)}, new(int))
 	}
 	for range w.rand.IntN(3) {
 		w.afterInChaos(w.upTo(time.Second), func() {

@@ -40,6 +40,7 @@ type World struct {
 type Setup struct {
 	Docs      []string // their shards are the ones simulated,
 	AllShards bool     // unless all are
+	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning
