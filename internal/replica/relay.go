@@ -4,7 +4,8 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 
 // When a site hears the third one late or not at all, its partner passes on the third's entries
 // as they come. Fetching would bring them too, but a round trip later each time, and meanwhile the
-// partner's own entries, which have seen them, could not be applied.
+// partner's own entries, which have seen them, could not be applied. The partner starts as soon as it
+// misses the third itself: if that has failed, its last entries wait for the other's vote.
 
 // relayPromises sends a participant the third's promise, which it may not get in time to install with the others.
 func (r *Replica) relayPromises() {
@@ -26,7 +27,7 @@ func (r *Replica) unrelayed(to mesh.Site) []run {
 	third, p := r.others().Without(to).First(), &r.peers[to]
 	l := &r.logs[third]
 	inStep := p.CaughtUp && (p.Epoch == r.epoch.Ballot || p.Epoch == r.epoch.Base)
-	if p.Timely.Has(third) || !p.Timely.Has(r.config.Site) || !inStep {
+	if (p.Timely & r.timely()).Has(third) || !p.Timely.Has(r.config.Site) || !inStep {
 		r.relayed[to] = 0
 		return nil
 	}

@@ -112,7 +112,8 @@ func (r *Replica) unpushed(to mesh.Site) []run {
 func isNews(now, told *Progress, from, to mesh.Site) bool {
 	return now.Epoch != told.Epoch || now.Installed != told.Installed || now.Pledged != told.Pledged ||
 		now.Retired != told.Retired || now.Timely != told.Timely ||
-		now.Witnessed[to] != told.Witnessed[to] || now.Witnessed[from] != told.Witnessed[from]
+		now.Witnessed[to] != told.Witnessed[to] || now.Witnessed[from] != told.Witnessed[from] ||
+		now.Witnessed != told.Witnessed && now.Timely.Len() < 2 // The third site's own vote may never come.
 }
 
 func (r *Replica) sendUpdate(to Address, u *update) {
