@@ -27,16 +27,26 @@ func (r *Replica) call() {
 	if r.wantSince.isZero() {
 		r.wantSince = r.now()
 	}
+	waited := r.since(r.wantSince)
+	if late := r.unread(sites); late.Len() == 1 && sites == mesh.Everyone && r.overdue(late.First(), waited) {
+		r.shunned = late
+	}
 	// Writes may be waiting, so a site that would keep the other two waiting is left out, if the rules allow.
 	if pair := sites &^ r.laggards(); pair.Len() == 2 && r.obstacle == nil && !r.wouldOust(pair) {
 		sites = pair
 	}
-	waited := r.since(r.wantSince)
-	if unread := r.unread(sites); unread == 0 && waited >= r.deference(sites) {
+	if r.unread(sites) == 0 && waited >= r.deference(sites) {
 		r.plan(sites)
-	} else if unread.Len() == 1 && sites == mesh.Everyone && waited >= r.config.Tuning.MeetingTime {
-		r.shunned = unread & (r.saving() | ^r.wellHeard())
 	}
+}
+
+// overdue reports whether a site's card has taken too long. A slow disk gets less time once a meeting has failed.
+func (r *Replica) overdue(site mesh.Site, waited time.Duration) bool {
+	patience, saving := r.config.Tuning.MeetingTime, r.peers[site].savingSince
+	if !saving.isZero() && r.unopened > 0 && r.since(saving) >= patience/3 {
+		return true
+	}
+	return waited >= patience && (r.saving() | ^r.wellHeard()).Has(site)
 }
 
 // review keeps shunned up to date. It lasts a little beyond the meeting, in case another is needed at once.
@@ -60,7 +70,7 @@ func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
 		old := !r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at
 		nameless := p.card.Disk == 0 // a seat must name a disk that will still be known after a crash
 		installing := r.live() && p.card.Promised == r.epoch.Ballot && p.card.Met != r.epoch.Ballot && r.since(r.cardChangedAt) < r.config.Tuning.MeetingTime
-		if old || nameless || installing || p.cardSaving {
+		if old || nameless || installing || !p.savingSince.isZero() {
 			unread = unread.With(s)
 		}
 	}
@@ -69,7 +79,7 @@ func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
 
 func (r *Replica) saving() (sites mesh.Roster) {
 	for s := range r.hears.All() {
-		if r.peers[s].cardSaving {
+		if !r.peers[s].savingSince.isZero() {
 			sites = sites.With(s)
 		}
 	}

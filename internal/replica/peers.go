@@ -10,17 +10,17 @@ import (
 // peer is what this replica knows of another site's.
 type peer struct {
 	Progress
-	foreign    bool
-	heard      moment // its last answer to a probe, which shows that both directions work
-	present    moment // when it last did its share as a member of the roster
-	roundTrip  time.Duration
-	card       roster.Card
-	cardAsked  moment
-	cardSaving bool // when card was read; Saving may be from a later update, which brings no card
-	sent       mesh.Vector
-	ordered    uint64       // the nonce of its last snapshot
-	bulk       mesh.Vector  // the end of the last large message to it
-	busyUntil  mesh.Instant // until when that may be on its way
+	foreign     bool
+	heard       moment // its last answer to a probe, which shows that both directions work
+	present     moment // when it last did its share as a member of the roster
+	roundTrip   time.Duration
+	card        roster.Card
+	cardAsked   moment
+	savingSince moment // by its cards; Saving may be from a later update, which brings none
+	sent        mesh.Vector
+	ordered     uint64       // the nonce of its last snapshot
+	bulk        mesh.Vector  // the end of the last large message to it
+	busyUntil   mesh.Instant // until when that may be on its way
 }
 
 func (r *Replica) startClocks(clock Clock) {
@@ -39,7 +39,12 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	p := &r.peers[site]
 	p.heard, p.roundTrip = r.now(), r.clock.Now.Sub(sentAt)
 	if p.cardAsked.isZero() || sentAt >= p.cardAsked.at {
-		p.card, p.cardAsked, p.cardSaving = status.Card, moment{sentAt, true}, status.Saving
+		p.card, p.cardAsked = status.Card, moment{sentAt, true}
+		if !status.Saving {
+			p.savingSince = moment{}
+		} else if p.savingSince.isZero() {
+			p.savingSince = r.now()
+		}
 	}
 	if r.card.Unseated(r.config.Site, &status.Card) {
 		r.fail(ErrFenced)
