@@ -6,13 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/rpc"
 )
 
 // Pool is what this site knows of one day of the pool, over all shards.
@@ -50,28 +48,12 @@ type dayOf struct {
 	Day    pool.Day
 }
 
-type totals struct {
-	pool.Totals
-	Stale bool
-}
-
-func (t *totals) add(u totals) {
-	t.Add(u.Totals)
-	t.Stale = t.Stale || u.Stale
-}
-
 type poolRequest struct {
 	Shard mesh.Shard
 	pool.Request
 }
 
-// sumAgainAfter is the pause between two sums of the shards, when the first was torn.
-const sumAgainAfter = 25 * time.Millisecond
-
-var (
-	errNoDay = problem.New(problem.Recovering, "this node has not yet compared clocks with another site, so it does not know the day: ask again shortly, at any site")
-	errTorn  = problem.New(problem.Behind, "this site has charges from after a raise of the limit, or a refund, that it does not have yet: ask again shortly, or at another site")
-)
+var errNoDay = problem.New(problem.Recovering, "this node has not yet compared clocks with another site, so it does not know the day: ask again shortly, at any site")
 
 // Period is the length of a pool day.
 func (n *Node) Period() time.Duration { return n.config.Cluster.PoolPeriod }
@@ -93,7 +75,8 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	if err != nil {
 		return Pool{}, err
 	}
-	sum, err := untorn(ctx, func() (totals, bool, error) { return n.sumDay(ctx, day) })
+	var shares shares
+	sum, err := untorn(ctx, func() (totals, bool, error) { return n.sumDay(ctx, day, &shares) })
 	if err != nil {
 		return Pool{}, err
 	}
@@ -102,68 +85,6 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 		bySite[n.sites[site]] = spent
 	}
 	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale}, nil
-}
-
-// untorn sums until no token is counted twice. What a torn sum lacks is already committed, so a shard
-// that is not stale has it soon. One that is stale may not: its holds are then bounded by what is left,
-// but nothing here can say which charge was refunded, or what the limit has become.
-//
-// It also waits for a shard that is moving between two of this site's nodes, which takes about half a second,
-// and for a way around their broken link.
-func untorn(ctx context.Context, sumOnce func() (sum totals, moving bool, err error)) (totals, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*StaleAfter)
-	defer cancel()
-	for {
-		sum, moving, err := sumOnce()
-		if moving || err == nil && sum.Torn() && !sum.Stale {
-			select {
-			case <-time.After(sumAgainAfter):
-				continue
-			case <-ctx.Done():
-			}
-		}
-		switch {
-		case err != nil || !sum.Torn():
-			return sum, err
-		case sum.Spent > sum.Limit:
-			return totals{}, errTorn
-		}
-		return totals{sum.Bounded(), true}, nil
-	}
-}
-
-// sumDay adds up this site's shards, each as it is when asked.
-func (n *Node) sumDay(ctx context.Context, day pool.Day) (sum totals, moving bool, err error) {
-	for _, p := range everywhere(ctx, n, methodTotals, func(shards placement.Set) dayOf { return dayOf{shards, day} }) {
-		if sum.add(p.answer); p.err == nil {
-			continue
-		}
-		// What the missing shards last reported is still true, if old.
-		reported, complete := n.board.Totals(day)
-		if !complete || !n.Ready() {
-			return totals{}, false, p.err
-		}
-		sum, moving = totals{reported, true}, p.err != rpc.ErrUnreachable || p.node.mayBeRerouted(n.now())
-		break
-	}
-	if day < n.clock().Today {
-		sum.Held = 0 // Holds lapse when their day ends.
-	}
-	return sum, moving, nil
-}
-
-func (n *Node) totalsHere(ctx context.Context, q dayOf) (sum totals, err error) {
-	all, err := eachHere(n, q.Shards, func(h *host.Host) (totals, error) {
-		if !h.Condition().Serving {
-			return totals{}, errNotHosted
-		}
-		a, err := h.Call(ctx, &replica.Totals{Day: q.Day})
-		return totals{a.Totals, n.now().Sub(a.FreshAt) > StaleAfter}, err
-	})
-	for _, t := range all {
-		sum.add(t)
-	}
-	return sum, err
 }
 
 // Reserve holds tokens, as durably as an edit.

@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
 )
 
@@ -50,5 +52,33 @@ func TestThePoolIsNotStaleWhileAShardMoves(t *testing.T) {
 				t.Errorf("a move of %v: %+v, %v after %v", moves, got, err, time.Since(began))
 			}
 		})
+	}
+}
+
+// Batches of 16 shards each take 600 ms to move, and the next starts before the last has ended.
+func TestThePoolIsNotStaleWhileShardsMoveInTurn(t *testing.T) {
+	var s shares
+	ask := func(after time.Duration, away func(mesh.Shard) bool) placement.Set {
+		var answers []share
+		for shard := range placement.All.Each() {
+			if !away(shard) {
+				answers = append(answers, share{totals{Totals: pool.Totals{Spent: 1}}, shard, -200 * time.Millisecond})
+			}
+		}
+		return s.note(answers, instantsStart.Add(after), instantsStart.Add(after))
+	}
+	after := time.Duration(0)
+	moving := func(shard mesh.Shard) bool {
+		began := time.Duration(shard/16) * 500 * time.Millisecond
+		return began <= after && after < began+600*time.Millisecond
+	}
+	for ask(after, moving) != 0 {
+		after += sumAgainAfter
+	}
+	if sum := s.sum(); after != 600*time.Millisecond || sum.Stale || sum.Spent != mesh.Shards {
+		t.Errorf("%+v after %v, want every shard once, as soon as the first batch is back", sum, after)
+	}
+	if missing := ask(after+StaleAfter, func(shard mesh.Shard) bool { return shard == 7 }); missing != placement.Set(0).With(7) {
+		t.Errorf("shards %b are missing, want the one whose last answer is now too old", missing)
 	}
 }

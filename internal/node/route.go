@@ -31,7 +31,7 @@ var (
 	methodBridge   = method[bridge, event]{6, (*Node).bridgeHere}
 	methodList     = method[listing, []string]{7, (*Node).listHere}
 	methodPool     = method[poolRequest, Hold]{8, (*Node).poolHere}
-	methodTotals   = method[dayOf, totals]{9, (*Node).totalsHere}
+	methodTotals   = method[dayOf, []share]{9, (*Node).totalsHere}
 	methodLedger   = method[dayOf, uint64]{10, (*Node).ledgerHere}
 	methodCharges  = method[turn, page]{11, (*Node).chargesHere}
 	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
