@@ -122,7 +122,7 @@ It misses a file that holds no number: one whose commits all began before it did
 
 **Formats.** The hello's `link protocol` had been 1 since the first commit, through every change to the replicas' messages. A store said nothing, and one that could not be parsed was set aside as damaged.
 Now `wire.Format` is in the hello, and in the name of an empty file that is read before Pebble touches anything. The build before it was refused, with a plain message, on its store and on its disk's copy, and its zip restored.
-The number is raised by hand, and nothing notices if that is forgotten.
+The number is raised by hand. A test starts a cluster on disks that are kept in the repository, and so notices most forgotten changes on disk (two tables renamed by hand each failed it, though one only after the sample was given a checkpoint). Nothing does so for messages.
 
 **Archives.** A disk's copy is unpacked only while 256 MB would stay free. A limit on the ratio would refuse honest copies, since text can pack a thousandfold. A zip with a text of over 1 GB is refused.
 
