@@ -43,7 +43,28 @@ Under the real vigil, which now also gives a returning site 3 s and not 4, seeds
 Then [a wrong answer](one-id-one-content.md) made every clash wait for every member, and at a8b4760 **18 fail**. Left to run on, they are stale for at most 1.26 s (three pass 1 s), or acknowledge nothing for at most 4.1 s. All have clashing IDs, and a site that is slow or fails again and again.
 
 What we read of them is mostly a tie. One site gives a slow meeting up at 0.9 s, and calls another, just as its partner completes the first. Its new promise cannot be taken back, so a third meeting is needed, and waits for the slow site again.
-Any timeout has such a moment. The wait itself cannot go: if A and B logged the two contents, only C knows which it witnessed, and may have shown. Going on without C at once would keep both, and trade promise 4 for promise 6.
+We wrote then that any timeout has such a moment, and that was a wrong guess (see below). The wait itself cannot go: if A and B logged the two contents, only C knows which it witnessed, and may have shown. Going on without C at once would keep both, and trade promise 4 for promise 6.
+
+### A third try: make the tie harmless
+
+Three rounds of tuning had tried to make the tie rarer. This time we read nine stale seeds side by side, and seven were one story: the partner *refused* the second call, because rule 7 wants its card unchanged and it had just installed the first meeting.
+But the caller would have planned the very same meeting had it seen that install. So a member may now promise all the same (a10746b), and the tie costs one round trip and not a third meeting.
+
+| change, at six clashes a second | stall limit, seeds | failing |
+| --- | --- | --- |
+| before | 2.8 s, 8,000 | 15 (9 stale) |
+| a member may promise after installing the meeting that it was seen in | 2.8 s, 12,000 | 1 (0 stale) |
+| do not wait for a member's install before calling (not kept) | 1.8 s, 2,500 | 28 to 30 |
+| call on a card that is being saved (not kept) | 1.8 s, 2,500 | 28 to 113 |
+| less patience for a card after a failed meeting, alone (not kept) | 1.8 s, 2,500 | 28 to 26 |
+| decide whom to leave out *after* the review of whom to shun | 2.2 s, 20 seeds that failed | 20 to 13 |
+| and a disk that is still saving after 0.3 s is left out, once a meeting has failed (both 73cc494) | the same | 20 to 9 |
+
+That less patience did nothing was the clue to the second cause: after a failed meeting, the review undid the choice to leave a slow site out before it was ever used.
+What is left above 2.2 s is a site that fails twice in a row, each time just as a clash needs its word.
+
+Rule 7 bears on safety, so the [model](fresh-model.md) got the same change. It found no violation in 7.7 million random runs, with 3.5 million such promises, nor in four exhaustive searches of 20 to 60 million states
+(a clash; acknowledgements; a bad disk and a zombie; retirement). A second reader found no hole either. Story `meeting-given-up-as-it-ends`.
 
 ## What each step is
 

@@ -114,15 +114,6 @@ func (r *Replica) become(w *will) {
 	r.out.Probe = true // for the cards that its meeting needs (rule 3)
 }
 
-// shownCard keeps a learner from being given the seat under its own name, which would fence the process that it is about to become.
-func (r *Replica) shownCard() roster.Card {
-	card := r.syncedCard
-	if r.config.Learner {
-		card.Disk = 0 // see unread
-	}
-	return card
-}
-
 // ownVotes is what this site has witnessed, as far as this process knows.
 func (r *Replica) ownVotes() roster.Votes {
 	votes := roster.Votes{Met: r.card.Met, Witnessed: r.witnessed}

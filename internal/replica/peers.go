@@ -26,7 +26,6 @@ type peer struct {
 func (r *Replica) startClocks(clock Clock) {
 	r.started = moment{clock.Now, true}
 	r.card.BornMS = uint64(max(0, clock.Wall.UnixMilli()))
-	r.syncedCard.BornMS = r.card.BornMS
 	for s := range r.peers {
 		r.peers[s].present = r.started
 	}

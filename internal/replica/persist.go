@@ -90,7 +90,6 @@ func (r *Replica) saveCard(then func()) {
 	card := r.card
 	r.cardChanged, r.cardChangedAt = true, r.now()
 	r.afterNextWrite = append(r.afterNextWrite, func() {
-		card.MayFound, card.BornMS = r.card.MayFound, r.card.BornMS
 		r.syncedCard = card
 		if then != nil {
 			then()

@@ -137,7 +137,7 @@ func (r *Replica) Submit(request Request, tag any) {
 }
 
 // MayFound says whether the node is sure that this shard has never existed (rule 10).
-func (r *Replica) MayFound(may bool) { r.card.MayFound, r.syncedCard.MayFound = may, may }
+func (r *Replica) MayFound(may bool) { r.card.MayFound = may }
 
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {

@@ -57,6 +57,16 @@ func (r *Replica) progress() Progress {
 	return p
 }
 
+// shownCard is the card as it is on disk, with what never goes there and promises nothing.
+func (r *Replica) shownCard() roster.Card {
+	card := r.syncedCard
+	card.MayFound, card.BornMS = r.card.MayFound, r.card.BornMS
+	if r.config.Learner {
+		card.Disk = 0 // so nobody seats it under its own name (see unread), and fences the process that it is about to become
+	}
+	return card
+}
+
 func (p *Progress) flags() [8]*bool {
 	return [...]*bool{&p.Installed, &p.Live, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving}
 }

@@ -105,7 +105,7 @@ var mutants = []mutant{
 	one("heir-forgets-pledge", "roster/card.go", "c.Disk, c.Heir = disk, true", "c.Disk, c.Heir, c.Pledge = disk, true, 0"),
 	one("heir-witnesses", "replica/commit.go", " || r.card.Heir", ""),
 	one("heir-writes", "replica/write.go", " && !r.card.Heir", ""),
-	one("learner-is-seated", "replica/handover.go", "card.Disk = 0", "_ = card"),
+	one("learner-is-seated", "replica/status.go", "card.Disk = 0", "_ = card"),
 	one("seat-forgets-the-move", "roster/meeting.go", "m.Seats[s].Disk = card.Disk", ""),
 	one("older-seat-names-the-disk", "roster/meeting.go", "since == seat.Since && latest", "latest && false"),
 
