@@ -24,6 +24,15 @@ func lossyNetwork(t *testing.T, names ...string) (w *network, losing *atomic.Boo
 	return w, losing
 }
 
+// braidedPair is two nodes, of which the first has braided its link.
+func braidedPair(t *testing.T) (w *network, a, b *node, losing *atomic.Bool) {
+	w, losing = lossyNetwork(t, "a/1", "b/1")
+	a, b = w.nodes[0], w.nodes[1]
+	losing.Store(true)
+	a.awaitBraid(t, b)
+	return w, a, b, losing
+}
+
 // strands lists the connections that can take this node's batches.
 func (n *node) strands(to *node) []*conn {
 	n.mu.Lock()
@@ -58,10 +67,7 @@ func expectEachOnce(t *testing.T, from, to *node, topic Topic) {
 
 func TestStalledConnectionsHoldUpNoMessageOfALossyLink(t *testing.T) {
 	t.Parallel()
-	w, losing := lossyNetwork(t, "a/1", "b/1")
-	a, b := w.nodes[0], w.nodes[1]
-	losing.Store(true)
-	a.awaitBraid(t, b)
+	w, a, b, _ := braidedPair(t)
 
 	resent := make(chan struct{})
 	resend := sync.OnceFunc(func() { close(resent) })
@@ -79,10 +85,7 @@ func TestStalledConnectionsHoldUpNoMessageOfALossyLink(t *testing.T) {
 
 func TestALoneMessageIsRepeatedToo(t *testing.T) {
 	t.Parallel()
-	w, losing := lossyNetwork(t, "a/1", "b/1")
-	a, b := w.nodes[0], w.nodes[1]
-	losing.Store(true)
-	a.awaitBraid(t, b)
+	w, a, b, _ := braidedPair(t)
 	never := make(chan struct{})
 	defer close(never)
 	for _, c := range a.strands(b)[:2] { // the first that will be tried
@@ -94,10 +97,7 @@ func TestALoneMessageIsRepeatedToo(t *testing.T) {
 
 func TestTheTrunkRehearsesOnceLossesStop(t *testing.T) {
 	t.Parallel()
-	w, losing := lossyNetwork(t, "a/1", "b/1")
-	a, b := w.nodes[0], w.nodes[1]
-	losing.Store(true)
-	a.awaitBraid(t, b)
+	_, a, b, losing := braidedPair(t)
 	losing.Store(false)
 	eventually(t, "the trunk has carried a piece", func() bool {
 		a.Send(b.name, 1, []byte("once"))
