@@ -48,7 +48,7 @@ Slow, full and failing disks are drawn only if the program was built with "-tags
 	flags.StringVar(&check.Binary, "binary", "", "the quillmesh program to check (default: this one)")
 	flags.IntVar(&check.Nodes, "nodes", 1, "nodes a site")
 	flags.IntVar(&check.Rounds, "rounds", 1, "rounds, each of --duration, on the same cluster and documents")
-	flags.StringSliceVar(&check.Faults, "faults", nil, `draw only these kinds; "usual" is all but drain: `+strings.Join(storm.Kinds(), ", "))
+	flags.StringSliceVar(&check.Faults, "faults", nil, `draw only these kinds; "usual" is all but drain and handover: `+strings.Join(storm.Kinds(), ", "))
 	flags.DurationVar(&check.Longest, "longest-fault", 7*time.Second, "how long a fault may last; 0 for no faults")
 	flags.Int64Var(&check.Load.Limit, "pool-limit", 0, "tokens a day (default: four fifths of what the load asks for)")
 	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")

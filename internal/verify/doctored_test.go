@@ -52,6 +52,13 @@ func delay(e *record.Event, by time.Duration) {
 	}
 }
 
+// stall has the first node acknowledge nothing.
+func stall(a *record.Attempt) {
+	if a.Node == 0 {
+		a.Sent, a.Status, a.Code = 0, 503, "cut_off"
+	}
+}
+
 // TestDoctoredRecords plants the bugs that concern faults and time, which the model has none of, in a sound record.
 func TestDoctoredRecords(t *testing.T) {
 	t.Parallel()
@@ -93,11 +100,7 @@ func TestDoctoredRecords(t *testing.T) {
 				a.Status, a.Code = 410, "version_too_old"
 			}
 		}),
-		"stalled": attempts(func(a *record.Attempt) {
-			if a.Node == 0 {
-				a.Sent, a.Status, a.Code = 0, 503, "cut_off"
-			}
-		}),
+		"stalled": attempts(stall),
 		"slow-convergence": change(func(e *record.Event) {
 			if e.Closing != nil {
 				e.Closing.Agreed += 4 * time.Second
@@ -138,6 +141,31 @@ func TestDoctoredRecords(t *testing.T) {
 	t.Run("a healthy site's pool is not stale", func(t *testing.T) {
 		for _, pool := range []*record.Pool{{Call: record.Call{Status: 200}, Totals: record.Totals{Stale: true}}, {Call: record.Call{Status: 503, Code: "behind"}}} {
 			mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event { return add(record.Event{Pool: pool})(e) })), "stale-pool")
+		}
+	})
+
+	t.Run("neither a drain nor a split inside a site excuses a stall", func(t *testing.T) {
+		for name, c := range map[string]struct {
+			faults    map[string]string // Kinds, and the site of each.
+			convicted bool
+		}{
+			"a drain":                    {map[string]string{"drain": "a"}, true},
+			"a drain, and a lost site":   {map[string]string{"drain": "a", "kill": "b"}, true},
+			"both at the other sites":    {map[string]string{"drain": "b", "kill": "c"}, true},
+			"a split":                    {map[string]string{"split-site": "a"}, true},
+			"a split, and a node killed": {map[string]string{"split-site": "a", "kill": "a"}, false},
+			"two lost sites":             {map[string]string{"pause": "b", "kill": "c"}, false},
+		} {
+			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) (added []record.Event) {
+				attempts(stall)(e)
+				for kind, site := range c.faults {
+					added = append(added, add(record.Event{Fault: &record.Fault{Kind: kind, Sites: []string{site}, To: time.Hour, Over: time.Hour}})(e)...)
+				}
+				return added
+			}))
+			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "stalled" }); found != c.convicted {
+				t.Errorf("during %s:\n%s", name, printed(verdict))
+			}
 		}
 	})
 

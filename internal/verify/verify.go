@@ -72,7 +72,7 @@ func (c Check) Run(ctx context.Context) (verdicts []*judge.Verdict, err error) {
 	}
 	storms := &storm.Maker{
 		Cluster: cluster, Period: c.Load.Period, Longest: c.Longest, Duration: c.Load.Duration, Kinds: c.Faults, DiskFaults: c.DiskFaults,
-		Patience: c.Load.Patience, Backfilled: c.backfilled, Drain: c.drain,
+		Patience: c.Load.Patience, Backfilled: c.backfilled, Drain: c.drain, Owners: c.owners,
 	}
 	for round := 1; round <= c.Rounds; round++ {
 		dir := filepath.Join(c.Dir, fmt.Sprint("round-", round))
@@ -162,6 +162,13 @@ func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {
 
 func (c *Check) drain(ctx context.Context, n *lab.Node) bool {
 	return c.ask(ctx, http.MethodPost, n.URL+"/v1/admin/drain", `{"drain": true}`) != nil
+}
+
+func (c *Check) owners(ctx context.Context, n *lab.Node) (answers string) {
+	for doc := range 16 {
+		answers += string(c.ask(ctx, http.MethodGet, fmt.Sprint(n.URL, "/v1/docs/any-", doc, "/owner"), ""))
+	}
+	return answers
 }
 
 // ask makes an operator's request, and returns nil unless it succeeded.

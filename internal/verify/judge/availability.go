@@ -35,8 +35,11 @@ func (t *trial) calm(from, to record.Time) bool {
 
 // noSiteLost says that the span certainly had no fault but a drain, whose node runs on until the fault is undone.
 func (t *trial) noSiteLost(from, to record.Time) bool {
-	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return f.Kind != "drain" || f.To <= to })
+	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return !draining(f, to) })
 }
+
+// draining says that the fault is a drain whose node has not yet been restarted.
+func draining(f *record.Fault, at record.Time) bool { return f.Kind == "drain" && at < f.To }
 
 // recovered returns when the faults in effect at the given time were over.
 func (t *trial) recovered(at record.Time) record.Time {
@@ -48,9 +51,14 @@ func (t *trial) recovered(at record.Time) record.Time {
 }
 
 // healthy says that promise 6 binds a site throughout the span: at most one other site is in trouble, or else one link.
+// A drain is no trouble until its node is restarted, and nor are splits inside sites when nothing else is wrong.
 func (t *trial) healthy(site string, from, to record.Time) bool {
+	faults := slices.DeleteFunc(append(t.during(from, to), inEffect(t.retirements, from, to)...), func(f *record.Fault) bool { return draining(f, to) })
+	if !slices.ContainsFunc(faults, func(f *record.Fault) bool { return f.Kind != "split-site" }) {
+		return true
+	}
 	excused, links := map[string]bool{}, 0
-	for _, f := range append(t.during(from, to), inEffect(t.retirements, from, to)...) {
+	for _, f := range faults {
 		for _, s := range f.Sites {
 			excused[s] = true
 		}

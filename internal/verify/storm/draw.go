@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -40,7 +41,8 @@ var kinds = map[string]kind{
 	"slow-disk":    {weight: 3, disks: true, plan: one((*Maker).slowDisk)},
 	"full-disk":    {weight: 2, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("full") })},
 	"failing-disk": {weight: 1, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("failing") })},
-	"drain":        {weight: 12, groups: true, named: true, plan: one((*Maker).drain)},
+	"drain":        {weight: 12, groups: true, named: true, plan: one(func(m *Maker) *fault { return m.drain(m.node()) })},
+	"handover":     {weight: 12, groups: true, named: true, plan: (*Maker).handover},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
 	"usual":        {}, // Stands for all that are drawn when none is named.
 	"absence":      {}, // Never drawn: see opensWithAbsence.
@@ -75,7 +77,7 @@ func (m *Maker) draw() (faults []*fault) {
 			after = earlier.after + m.upTo(earlier.lasts+time.Second)
 		}
 		for _, f := range planned {
-			f.Kind, f.after = name, f.after+after
+			f.Kind, f.after = cmp.Or(f.Kind, name), f.after+after
 		}
 		faults, claimed = append(faults, planned...), append(claimed, claims...)
 	}

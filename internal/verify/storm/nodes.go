@@ -44,8 +44,7 @@ func (m *Maker) stop(nodes lab.Group) *fault {
 }
 
 // drain moves a node's shards away as planned, and ends with a restart, which brings them back.
-func (m *Maker) drain() *fault {
-	nodes := m.node()
+func (m *Maker) drain(nodes lab.Group) *fault {
 	f := m.onNodes("drain", nodes)
 	f.claims, f.lasts, f.undo = append(f.claims, aDrain), f.lasts+4*time.Second, nodes.Restart
 	f.do = func(ctx context.Context, f *fault) error {

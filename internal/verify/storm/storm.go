@@ -29,7 +29,9 @@ type Maker struct {
 	// Backfilled asks a ready node whether its disk is good again.
 	Backfilled func(context.Context, *lab.Node) bool
 	// Drain asks a node to give its shards to its neighbours.
-	Drain  func(context.Context, *lab.Node) bool
+	Drain func(context.Context, *lab.Node) bool
+	// Owners asks a node where some of its site's shards are. The answer is only compared.
+	Owners func(context.Context, *lab.Node) string
 	Now    func() record.Time
 	Record func(*record.Fault)
 
@@ -42,6 +44,8 @@ type fault struct {
 	record.Fault
 	after, lasts time.Duration
 	claims       []string // No two faults of a storm may share one.
+	// cue, if set, holds the fault back until its moment.
+	cue func(context.Context)
 	// do makes the fault and keeps it up for its time, which ends early with ctx. undo ends it.
 	do       func(ctx context.Context, f *fault) error
 	undo     func() error
@@ -84,7 +88,10 @@ func (m *Maker) Run(ctx context.Context, seed uint64, round int) (healed record.
 }
 
 func (m *Maker) run(ctx context.Context, f *fault) {
-	if !sleep(ctx, f.after) {
+	if sleep(ctx, f.after) && f.cue != nil {
+		f.cue(ctx)
+	}
+	if ctx.Err() != nil {
 		return
 	}
 	f.From = m.Now()
