@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"io"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -141,10 +142,16 @@ func (f *Frozen) write(out io.Writer, parts []writing, ofLeaves int) (size int64
 	return size, err
 }
 
+// writers bounds the parts that all documents together have under way. A site that comes back empty asks for every
+// shard at once, and the scheduler would have each edit and probe wait its turn among all those goroutines.
+var writers = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
+
 // writeAhead does the writings in parallel, and leaves each returning its result. It says how much room they need.
 func writeAhead(parts []writing) int {
 	var size atomic.Int64
 	inParallel(len(parts), func(i int) {
+		writers <- struct{}{}
+		defer func() { <-writers }()
 		d := drafts.Get().(*draft)
 		defer drafts.Put(d)
 		written := slices.Clone(parts[i](d))
