@@ -129,3 +129,6 @@ The number is raised by hand. A test starts a cluster on disks that are kept in 
 **As a new user.** The README's commands ran word for word from a fresh clone. So did the guide's, from `init` through revoking, retiring, renewing, both restores and an override, but for the hosts, ports and paths:
 the nodes ran as an unprivileged user with the guide's file modes, and without systemd, which this machine does not run. `systemd-analyze verify` accepts the unit; its sandbox has not been tried on a running node.
 The guide had not said how to build for Linux elsewhere, where the editor is, or how to move to a build of another format.
+
+**A stalled body now gets 503, not 400.** The check saw two sound edits refused as bad by nodes that had been paused between a request's header and its body. We could have looked for the node's own pause,
+but a lossy link stalls an honest body too, and the node cannot know whose fault it is. The test of slow clients expects the new code; its limits and load are as before.

@@ -200,7 +200,7 @@ func TestSlowClientsAreBoundedAndAnswered(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if a := r.finish(edits, response); a.code != "bad_request" {
+		if a := r.finish(edits, response); a.code != "overloaded" || !strings.Contains(a.body, "did not arrive") {
 			t.Errorf("a stalled body: %d %s", a.StatusCode, a.body)
 		}
 	}

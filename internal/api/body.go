@@ -27,8 +27,9 @@ const (
 )
 
 var (
-	errNoRoom   = problem.New(problem.Overloaded, "too many large requests at once: send this one again in a moment")
-	errSlowBody = problem.New(problem.BadRequest, "the body did not arrive within %v: send it again, all at once", bodyWithin)
+	errNoRoom = problem.New(problem.Overloaded, "too many large requests at once: send this one again in a moment")
+	// The network or a pause of this node may be to blame, and a client takes a 400 as final.
+	errSlowBody = problem.New(problem.Overloaded, "the body did not arrive within %v: send it again, all at once", bodyWithin)
 )
 
 // budget is the memory left for large bodies. It is taken as their bytes arrive,
