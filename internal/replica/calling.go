@@ -56,6 +56,8 @@ func (r *Replica) review() {
 		r.shunned &^= r.wellHeard() // The partner knows better.
 	case r.unopened > 0 && !r.inMeeting():
 		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^r.promises.From), r.now()
+	case r.shunned&r.timely()&^r.saving()&^r.epoch.Roster != 0:
+		r.shunned = 0 // It is out, and well again. A run of clashes must not keep it out.
 	case r.unopened > 0 || !r.wantSince.isZero():
 		r.shunnedAt = r.now()
 	case r.since(r.shunnedAt) >= r.config.Tuning.Silence:
