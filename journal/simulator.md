@@ -58,6 +58,7 @@ The first 26 are the design model's weakenings, under its names (and `oldvotes`)
 68 of 72 break a promise in front of the oracle. A story in brackets only comes out differently. Seeds were tried up to 100 for a mutant that a story had killed, and otherwise up to 2,000.
 The table is from 7cd22e5. At 051e6ba, 86 of 89 break a promise; the other three are `alltails`, `bug-unsynced-disk-id` and `bug-unsound-donor`, explained below.
 At a8b4760 it is 92 of 96: those three, and `bug-early-409`, whose story has rotted. That mutant now only changes another story's transcript, and 32 variants of the waits did not set its case up again.
+No wait could: the site that must not refuse got the rival only with the new epoch, and so had not applied it. Printing what that site knew showed this at once. The story now hands it the rival first, and catches its mutant again.
 Three stories had rotted again by 051e6ba, and their mutants survived until each got a variant that sets its case up.
 
 | without | story | first seed |

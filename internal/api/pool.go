@@ -119,7 +119,7 @@ const (
 )
 
 type reserveRequest struct {
-	ID     string `json:"id" jsonschema:"asking the same site again under this ID holds nothing more"`
+	ID     string `json:"id" jsonschema:"asking the same site again under this ID holds nothing more, until the hold expires"`
 	Tokens int64  `json:"tokens"`
 	TTLMS  int64  `json:"ttl_ms,omitzero" jsonschema:"after which an abandoned hold lapses; 60,000 if absent, at most 600,000"`
 }

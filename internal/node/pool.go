@@ -25,7 +25,7 @@ type Pool struct {
 }
 
 // Reservation asks to hold tokens for a coming edit of Doc, which names it as its Hold.
-// Asking again under the same ID holds nothing more.
+// Asking again under the same ID holds nothing more, until the hold expires.
 type Reservation struct {
 	Doc    string
 	ID     string
