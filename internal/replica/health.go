@@ -73,8 +73,9 @@ func (r *Replica) best(sites mesh.Roster) mesh.Roster {
 // arbiters is the members whose promise may be the only word on which of two clashing copies they
 // witnessed. Meeting without one may keep both, which only the loss of its site excuses.
 // That may be any of them: the promises can hold other clashes than the one seen here.
+// An heir cannot know of a clash that its meeting will bring to light, and a move is no loss of a site.
 func (r *Replica) arbiters() mesh.Roster {
-	if !r.clash && (r.promises == nil || !r.promises.Clash(r.epoch.Ballot)) {
+	if !r.clash && !r.card.Heir && (r.promises == nil || !r.promises.Clash(r.epoch.Ballot)) {
 		return 0
 	}
 	return r.epoch.Roster & r.hears

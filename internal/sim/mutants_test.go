@@ -104,6 +104,7 @@ var mutants = []mutant{
 	one("heir-forgets-promise", "roster/card.go", "c.Disk, c.Heir = disk, true", "c.Disk, c.Heir, c.Promised = disk, true, old.Met"),
 	one("heir-forgets-pledge", "roster/card.go", "c.Disk, c.Heir = disk, true", "c.Disk, c.Heir, c.Pledge = disk, true, 0"),
 	one("heir-witnesses", "replica/commit.go", " || r.card.Heir", ""),
+	one("heir-needs-no-arbiter", "replica/health.go", " && !r.card.Heir", ""),
 	one("heir-writes", "replica/write.go", " && !r.card.Heir", ""),
 	one("learner-is-seated", "replica/status.go", "card.Disk = 0", "_ = card"),
 	one("seat-forgets-the-move", "roster/meeting.go", "m.Seats[s].Disk = card.Disk", ""),
