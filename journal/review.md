@@ -132,3 +132,8 @@ The guide had not said how to build for Linux elsewhere, where the editor is, or
 
 **A stalled body now gets 503, not 400.** The check saw two sound edits refused as bad by nodes that had been paused between a request's header and its body. We could have looked for the node's own pause,
 but a lossy link stalls an honest body too, and the node cannot know whose fault it is. The test of slow clients expects the new code; its limits and load are as before.
+
+**Heirs, read as an adversary.** Reading found no way to lose an edit, and missed what the check then met: two contents under one ID, with only a drain for a fault. An heir may meet one site alone, so a move had become
+a reason to leave out a member that was 0.4 s late, which might be the only one to know which copy of a clash it had witnessed (`bug-heir-leaves-out-the-arbiter`). Our first guess was to have the invited site refuse when it sees a clash.
+That still failed 12 of 16 timings, since neither need have seen it. Now an heir waits for every member that it hears, as any site does in a clash. Beside a site that is really lost, its meeting comes up to a meeting's time later.
+The story shows a way to that answer; that it is the way the check's run went is likely, and not traced.
