@@ -242,6 +242,7 @@ func (n *Node) hearPong(c *contact, message []byte) {
 			n.calls.Abandon(c.id) // It came back too soon to be missed, and knows nothing of them.
 		}
 		c.run = pong.At.Run
+		n.shadow(c, pong.Ping.For&layout.hostedBy(c))
 		return
 	}
 	n.gate.Heard(pong.Ping.Sent, now, c.site, news.Wall)

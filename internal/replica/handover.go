@@ -12,11 +12,13 @@ import (
 // and the end of its logs to one learner, its heir. That then is the same process on another disk: it has
 // forgotten nothing, so it may meet either other site alone, and to them the move is a pause.
 //
-// An heir neither writes nor witnesses until it has met. As a learner it took entries that a witness must not (see offered).
+// Until it has met, an heir does not write, and only seconds. As a learner it took entries that a witness must not (see offered).
 type inheritance struct {
 	bequeathed roster.Votes // speak for the site even if this process never inherits
 	will       *will        // waits for the logs to reach its own
 	willRead   moment
+	shadowed   roster.Stamp // of the old process
+	shadowedAt moment       // when that was first seen here
 }
 
 // will is all that a stopped process must not forget.
@@ -56,6 +58,15 @@ func (e *Estate) Bequeath(committed mesh.Vector) []byte {
 	w.runs = e.logs.runs(committed.Join(e.logs.trimmed()), w.held, unlimited)
 	*e = Estate{will: will{votes: w.votes}}
 	return encode(w.write)
+}
+
+// Shadow tells a learner the card of the process that it is to succeed. That saves the heir a round trip.
+func (r *Replica) Shadow(stamp roster.Stamp) {
+	r.inputs = append(r.inputs, func() {
+		if stamp != r.shadowed {
+			r.shadowed, r.shadowedAt = stamp, r.now()
+		}
+	})
 }
 
 // Promote lets a learner take its site's seat. Without a bequest it is a new process like any other,
@@ -110,8 +121,10 @@ func (r *Replica) become(w *will) {
 	for s := range r.others().All() {
 		r.peers[s].sent = r.peers[s].sent.Join(w.sent[s])
 	}
-	r.saveCard(nil)
-	r.out.Probe = true // for the cards that its meeting needs (rule 3)
+	if r.saveCard(nil); w.card.Stamp() == r.shadowed {
+		r.cardChangedAt = r.shadowedAt // The cards that it has asked for since will do for its meeting (rule 3).
+	}
+	r.out.Probe = true
 }
 
 // ownVotes is what this site has witnessed, as far as this process knows.
