@@ -80,9 +80,9 @@ func (r *Replica) catchUp() {
 		donor := r.nearest(r.best(withTail), r.fetching.donor)
 		r.fetching, r.fetches, r.doubtful = errand{mesh.RosterOf(donor), r.now()}, r.fetches+1, !r.timely().Has(donor)
 		if r.caughtUp && r.serving && epoch != r.epoch.Ballot {
-			r.tell(withTail, &fetch{r.fetches, epoch, have}) // It lacks little, and its writes wait for that.
+			r.tell(withTail, &fetch{r.fetches, epoch, have, r.committed}) // It lacks little, and its writes wait for that.
 		} else {
-			r.tell(r.fetching.donor, &fetch{r.fetches, epoch, have})
+			r.tell(r.fetching.donor, &fetch{r.fetches, epoch, have, r.committed})
 		}
 	}
 }
@@ -143,6 +143,8 @@ type fetch struct {
 	number uint64
 	epoch  roster.Ballot
 	have   mesh.Vector
+	// committed is what it has in any later epoch. The donor may be in one by now, and again at the next try.
+	committed mesh.Vector
 }
 
 func (f *fetch) write(w *wire.Writer) {
@@ -150,9 +152,12 @@ func (f *fetch) write(w *wire.Writer) {
 	w.Uint(f.number)
 	f.epoch.Write(w)
 	w.Vector(f.have)
+	w.Vector(f.committed)
 }
 
-func readFetch(r *wire.Reader) *fetch { return &fetch{r.Uint(), roster.ReadBallot(r), r.Vector()} }
+func readFetch(r *wire.Reader) *fetch {
+	return &fetch{r.Uint(), roster.ReadBallot(r), r.Vector(), r.Vector()}
+}
 
 func (f *fetch) deliver(r *Replica, from Address) {
 	p := &r.peers[from.Site]
@@ -162,6 +167,8 @@ func (f *fetch) deliver(r *Replica, from Address) {
 	u := update{progress: r.progress(), epoch: &r.epoch, fetched: f.number}
 	if f.epoch == r.epoch.Ballot {
 		u.runs = r.logs.runs(f.have, u.progress.Held, r.config.Tuning.FetchBytes)
+	} else if f.epoch.Less(r.epoch.Ballot) && f.committed.Includes(u.progress.Trimmed) {
+		u.runs = r.logs.runs(f.committed, u.progress.Held, r.config.Tuning.FetchBytes)
 	}
 	r.sendUpdate(from, &u)
 }

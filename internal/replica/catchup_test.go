@@ -37,3 +37,22 @@ func TestALargeMessageFromTheDonorEndsTheFetchThatCrossedIt(t *testing.T) {
 		t.Error("it is not just the donor's large messages that end the wait")
 	}
 }
+
+// The donor used to ignore this fetch, as one that had crossed its large answer.
+func TestAFetchAfterAMeetingNeedClaimOnlyWhatWasCommitted(t *testing.T) {
+	r := Replica{config: Config{Tuning: Standard}}
+	r.logs[0].append(slot{data: make([]byte, bulkBytes)})
+	r.logs[0].append(slot{data: []byte{0}})
+	r.committed[0] = 1
+	answers := func(have mesh.Vector) bool {
+		r.out.Messages = nil
+		(&fetch{number: 1, have: have}).deliver(&r, Address{Site: 1})
+		return len(r.out.Messages) == 1
+	}
+	if !answers(mesh.Vector{}) || answers(mesh.Vector{}) {
+		t.Error("a large answer is not sent just once")
+	}
+	if !answers(r.committed) {
+		t.Error("the next fetch is ignored")
+	}
+}

@@ -124,6 +124,9 @@ func (r *Replica) sendUpdate(to Address, u *update) {
 		r.send(to, data)
 	}
 	r.noteSent(to.Site, u.runs, len(data))
+	if p := &r.peers[to.Site]; u.fetched != 0 && len(data) >= bulkBytes {
+		p.bulk = p.bulk.Meet(r.committed) // After a meeting, a fetch cannot claim the rest, though it has arrived.
+	}
 }
 
 func (r *Replica) noteSent(to mesh.Site, runs []run, size int) {
