@@ -15,7 +15,8 @@ type checkpointing struct {
 	checkpointed     mesh.Vector
 	checkpointBusy   bool
 	checkpointWanted bool
-	logBytes         int // written since the last one began
+	logBytes         int         // written since the last one began
+	loaded           mesh.Vector // what was committed in the log that this replica started from
 	horizonsChecked  moment
 }
 
@@ -24,7 +25,9 @@ func (r *Replica) checkpoint(tick bool) {
 	if r.checkpointBusy || r.installing || len(r.orders) == 0 && !(tick && r.checkpointDue()) {
 		return
 	}
-	r.checkpointBusy, r.checkpointWanted, r.logBytes = true, false, 0
+	if r.checkpointBusy, r.checkpointWanted = true, false; !r.replaying() {
+		r.logBytes = 0
+	}
 
 	var batch kv.Batch
 	batch.Set(r.keys.of(tableState), encode(r.state.write))
@@ -107,13 +110,16 @@ func (r *Replica) dropRecords(batch *kv.Batch) {
 
 // checkpointDue weighs the log, which a restart replays, against the documents, which a checkpoint rewrites.
 func (r *Replica) checkpointDue() bool {
-	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes {
+	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes || r.replaying() {
 		return r.checkpointWanted
 	}
 	// A huge document is copied leaf by leaf while its checkpoint lasts, so it waits longer for the next.
 	size := r.docs.dirtySize()
 	return r.logBytes >= max(size/2, size-2*r.config.Tuning.CheckpointBytes)
 }
+
+// replaying reports whether a checkpoint now would leave some of the old log for the next start to replay again.
+func (r *Replica) replaying() bool { return !r.state.applied.Includes(r.loaded) }
 
 func (ds *documents) dirtySize() (size int) {
 	for _, d := range ds.dirty {

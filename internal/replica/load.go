@@ -55,7 +55,7 @@ func (r *Replica) loadLogs() error {
 		}
 		r.holdAll(s, tail[s][applied:])
 	}
-	r.written, r.durable = r.logs.held(), r.logs.held()
+	r.written, r.durable, r.loaded = r.logs.held(), r.logs.held(), r.committed
 	r.pushed = forAll(r.written[r.config.Site])
 	if !r.written.Includes(r.epoch.Start.Join(r.committed)) {
 		return damaged("log", errors.New("it ends too soon"))
