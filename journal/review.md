@@ -137,3 +137,6 @@ but a lossy link stalls an honest body too, and the node cannot know whose fault
 a reason to leave out a member that was 0.4 s late, which might be the only one to know which copy of a clash it had witnessed (`bug-heir-leaves-out-the-arbiter`). Our first guess was to have the invited site refuse when it sees a clash.
 That still failed 12 of 16 timings, since neither need have seen it. Now an heir waits for every member that it hears, as any site does in a clash. Beside a site that is really lost, its meeting comes up to a meeting's time later.
 The story shows a way to that answer; that it is the way the check's run went is likely, and not traced.
+
+**One check of the simulator was replaced.** Seed 500000010610 wanted an acknowledgement 84 ms after a total cut had healed: nothing had been logged, so the sites had converged at once, before any probe could come back.
+No promise asks for that, and every other seed allowed up to 30 s there. Now each site must first hear another within 340 ms of the heal, which no seed had to before. 2,500 further seeds passed with it.

@@ -132,10 +132,19 @@ func (w *World) heal() {
 	}
 	w.runUntil(time.Minute, w.healthy)
 	w.tracef("healed")
+	w.expectContact()
 	w.converge(30 * time.Second)
 	w.expectProgress(mesh.Everyone)
 	w.run(w.setup.Tuning.Patience) // requests that still wait may yet be applied
 	w.converge(10 * time.Second)
+}
+
+// expectContact gives a heal one probe's round trip to be noticed. Sites with the same logs have converged even sooner.
+func (w *World) expectContact() {
+	alone := func(s *site) bool { return s.process != nil && s.process.hosted[0].status.Hears == 0 }
+	if !w.runUntil(probeEvery+2*standardDelay[0][2], func() bool { return !slices.ContainsFunc(w.sites[:], alone) }) {
+		w.failf("slow: a site hears nobody, a probe's round trip after the heal:%s", w.describe())
+	}
 }
 
 func (w *World) healthy() bool {
