@@ -52,6 +52,7 @@ func (p *promise) deliver(r *Replica, from Address) {
 		for s := range p.From.Without(r.config.Site).All() {
 			r.promises.Add(s, p.Of[s])
 		}
+	case r.card.Heir && m.Ballot == r.card.Promised: // It promised before it moved, so the others may yet finish.
 	default:
 		r.tell(m.Roster, &refusal{m.Ballot})
 		if left := r.others() &^ m.Roster &^ r.wellHeard(); left != 0 {

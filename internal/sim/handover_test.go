@@ -97,3 +97,23 @@ func sweep(seed uint64, arrange func(*handover) (healthy mesh.Roster)) func(*tes
 		}
 	}
 }
+
+// A site that is away for less than a meeting's time is not lost, so an ID must keep one content.
+func TestClashesBesideAHandoverAndAShortPause(t *testing.T) {
+	t.Parallel()
+	const leaves = 1500 * time.Millisecond
+	for n := range *seeds / 10 {
+		t.Run(fmt.Sprint(*first+n), sweep(*first+n, func(h *handover) (healthy mesh.Roster) {
+			h.clashes, h.chaosEnds = pick(h.World, 0.01, 0.05), h.now+2*leaves
+			h.after(leaves, func() {
+				h.leave(h.site)
+				h.after(h.upTo(100*time.Millisecond), func() { h.seat(h.successor) })
+			})
+			h.after(leaves-500*time.Millisecond+h.upTo(700*time.Millisecond), func() {
+				h.other.process.paused = true
+				h.after(h.upTo(650*time.Millisecond), h.other.process.resume)
+			})
+			return 0
+		}))
+	}
+}
