@@ -82,11 +82,6 @@ func (c *contact) answering(now mesh.Instant) bool {
 	return now.Sub(mesh.Instant(c.heardAt.Load())) < silentAfter
 }
 
-// mayBeRerouted reports whether a silence is so short that only the link may have failed, and a relay is being tried.
-func (c *contact) mayBeRerouted(now mesh.Instant) bool {
-	return now.Sub(mesh.Instant(c.heardAt.Load())) < 2*silentAfter
-}
-
 // askedAt is when the last probe that it answered was sent.
 func (c *contact) askedAt() mesh.Instant {
 	c.mu.Lock()

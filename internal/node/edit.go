@@ -54,7 +54,11 @@ func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
 			return Ack{}, err
 		}
 	}
-	return methodEdit.on(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
+	ack, twice, err := methodEdit.byAnyWay(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
+	if twice {
+		return ofSecondCopy(ack, err)
+	}
+	return ack, err
 }
 
 func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {

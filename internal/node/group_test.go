@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 )
 
 func TestDeadNodesShardsMoveAndComeBack(t *testing.T) {
@@ -66,6 +69,42 @@ func TestSplitSiteDoesNotDuel(t *testing.T) {
 		t.Errorf("shards moved from %v to %v", before, after)
 	}
 	f.audit(cluster.Nodes)
+}
+
+// A read and an edit set out just after the link to their shard's node has died. Neither is sent again by its client.
+func TestRequestsGoAroundASplitInsideASite(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 1, 1)
+	site, ctx := cluster.Site(lab.Varnholm), within(t, 2*patience)
+	if settle(t, site...)[mesh.ShardOf("deed")] != site[0].Name {
+		site = lab.Group{site[1], site[0]}
+	}
+	base, err := connect(t, site[0]).Create(ctx, "deed")
+	must(t, err)
+	once := func(method, path, body string) error {
+		request, _ := http.NewRequestWithContext(ctx, method, site[1].URL+path, strings.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		return complain(response.StatusCode != http.StatusOK, "%s %s: %s", method, path, response.Status)
+	}
+	edits := 0
+	eventually(t, func() error {
+		cluster.Heal()
+		eventually(t, func() error {
+			relayed := slices.ContainsFunc(statusOf(t, site[1]).Nodes, func(n node.NodeStatus) bool { return n.Relayed })
+			return complain(relayed, "the link has not mended")
+		})
+		cluster.Cut(site[:1], site[1:], lab.Blackhole)
+		read := make(chan error)
+		go func() { read <- once(http.MethodGet, "/v1/docs/deed", "") }()
+		edits++
+		edit := fmt.Sprintf(`{"id": "ada:%d", "base": %q, "patches": [{"at": 0, "insert": "x"}]}`, edits, base)
+		return errors.Join(once(http.MethodPost, "/v1/docs/deed/edits", edit), <-read)
+	})
 }
 
 // A text that has been long on its way from a neighbour is brought up to date before it is given.

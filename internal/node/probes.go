@@ -236,11 +236,11 @@ func (n *Node) hearPong(c *contact, message []byte) {
 	}
 	c.news, c.digest = news, gossip.digest
 	c.foreign.Store(false)
+	if c.site == n.site && c.met() && (c.run != pong.At.Run || c.quiet(now)) {
+		n.calls.Abandon(c.id) // It has restarted, or the way to it has changed, too quickly to be missed.
+	}
 	c.heardAt.Store(int64(now))
 	if c.site == n.site {
-		if c.run != 0 && c.run != pong.At.Run {
-			n.calls.Abandon(c.id) // It came back too soon to be missed, and knows nothing of them.
-		}
 		c.run = pong.At.Run
 		n.shadow(c, pong.Ping.For&layout.hostedBy(c))
 		return

@@ -49,7 +49,7 @@ type Text struct {
 // Read returns a document's text, or part of it.
 func (n *Node) Read(ctx context.Context, read Read) (Text, error) {
 	asked := time.Now()
-	t, err := methodRead.on(ctx, n, mesh.ShardOf(read.Doc), read)
+	t, _, err := methodRead.byAnyWay(ctx, n, mesh.ShardOf(read.Doc), read)
 	if took := time.Since(asked); err == nil && read.At == "" && agedOnTheWay(time.Since(t.asOf), took) {
 		t = n.renew(ctx, t, read, min(StaleAfter, readWithin-took))
 	}
