@@ -169,6 +169,26 @@ func TestDoctoredRecords(t *testing.T) {
 		}
 	})
 
+	t.Run("only a wrong clock excuses refusing an edit that its hold covers", func(t *testing.T) {
+		for kind, convicted := range map[string]bool{"kill": true, "clock": false} {
+			hold := &record.Hold{Call: record.Call{Status: 200}, Reservation: "h", Tokens: 1e6, TTL: time.Hour}
+			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
+				if e.Header != nil {
+					// The day's first second is not judged, so the round is moved to its noon.
+					day := e.Header.Began.Truncate(24 * time.Hour)
+					e.Header.Began, hold.Day = day.Add(12*time.Hour), day.UTC().Format(time.RFC3339)
+				}
+				if e.Edit != nil {
+					e.Edit.Reservation = hold.Reservation
+				}
+				return append(add(record.Event{Hold: hold})(e), add(record.Event{Fault: &record.Fault{Kind: kind, To: time.Hour, Over: time.Hour}})(e)...)
+			}))
+			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "hold" }); found != convicted {
+				t.Errorf("during a %s:\n%s", kind, printed(verdict))
+			}
+		}
+	})
+
 	t.Run("only a lost site excuses two contents under one ID", func(t *testing.T) {
 		for kind, convicted := range map[string]bool{"drain": true, "kill": false} {
 			var first *record.Edit

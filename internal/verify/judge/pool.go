@@ -182,7 +182,8 @@ func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
 	if d == nil || a.Sent < start+time.Second || a.Done > end {
 		return
 	}
-	if h := t.holds[e.Reservation]; e.Reservation != "" && h != nil && len(e.Attempts) == 1 && t.calm(h.Sent, a.Done) &&
+	// No fault excuses this but a wrong clock, by which the hold may have expired. A rival may have used it up.
+	if h := t.holds[e.Reservation]; e.Reservation != "" && h != nil && !e.Rival && t.clocksRight(h.Sent, a.Done) &&
 		h.Tokens >= e.Request.Tokens && a.Done < h.Sent+h.TTL && dayKey(h.Day) == key {
 		t.report(brokenHold, a.Done, "%v was refused, though it held %d tokens", e, h.Tokens)
 	}
@@ -190,4 +191,8 @@ func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
 	if !lowered && d.ledger.All.Tokens < header.Limit/10*9 && t.calm(a.Sent-2*time.Second, a.Done) {
 		t.report(stranded, a.Done, "%v was refused, and the day ended at %d of %d", e, d.ledger.All.Tokens, header.Limit)
 	}
+}
+
+func (t *trial) clocksRight(from, to record.Time) bool {
+	return !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return f.Kind == "clock" })
 }
