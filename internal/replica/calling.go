@@ -15,6 +15,7 @@ type calling struct {
 	obstacle      error       // why the last plan failed
 	shunned       mesh.Roster // has lately held up a meeting
 	shunnedAt     moment
+	arbitersSince moment // when they were first needed in this epoch
 }
 
 func (r *Replica) call() {
@@ -42,11 +43,12 @@ func (r *Replica) call() {
 
 // overdue reports whether a site's card has taken too long. A slow disk gets less time once a meeting has failed.
 func (r *Replica) overdue(site mesh.Site, waited time.Duration) bool {
-	patience, saving := r.config.Tuning.MeetingTime, r.peers[site].savingSince
-	if !saving.isZero() && r.unopened > 0 && r.since(saving) >= patience/3 {
-		return true
-	}
-	return waited >= patience && (r.saving() | ^r.wellHeard()).Has(site)
+	return r.unopened > 0 && r.slowToSave(site) || waited >= r.config.Tuning.MeetingTime && (r.saving() | ^r.wellHeard()).Has(site)
+}
+
+func (r *Replica) slowToSave(site mesh.Site) bool {
+	since := r.peers[site].savingSince
+	return !since.isZero() && r.since(since) >= r.config.Tuning.MeetingTime/3
 }
 
 // review keeps shunned up to date. It lasts a little beyond the meeting, in case another is needed at once.
@@ -55,7 +57,7 @@ func (r *Replica) review() {
 	case r.unopened > 0 && r.refused && r.promises.Meeting.Roster != mesh.Everyone:
 		r.shunned &^= r.wellHeard() // The partner knows better.
 	case r.unopened > 0 && !r.inMeeting():
-		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^r.promises.From), r.now()
+		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^(r.promises.From&r.wellHeard())), r.now()
 	case r.shunned&r.timely()&^r.saving()&^r.epoch.Roster != 0:
 		r.shunned = 0 // It is out, and well again. A run of clashes must not keep it out.
 	case r.unopened > 0 || !r.wantSince.isZero():
@@ -63,6 +65,14 @@ func (r *Replica) review() {
 	case r.since(r.shunnedAt) >= r.config.Tuning.Silence:
 		r.shunned = 0
 	}
+}
+
+// shuns is the shunned sites that may be left out. Whatever it has done, an arbiter gets a whole meeting's time.
+func (r *Replica) shuns() mesh.Roster {
+	if r.since(r.arbitersSince) < r.config.Tuning.MeetingTime {
+		return r.shunned &^ r.arbiters()
+	}
+	return r.shunned
 }
 
 // unread is the other sites whose cards may not be used (rule 3), or are about to change, so that a call would be refused.
@@ -91,7 +101,7 @@ func (r *Replica) saving() (sites mesh.Roster) {
 // laggards would keep a meeting waiting.
 // A slow outsider is among them: it can call its own meeting, and then nobody waits for it.
 func (r *Replica) laggards() mesh.Roster {
-	laggards := r.shunned | r.hears&r.fading()
+	laggards := r.shuns() | r.hears&r.fading()
 	if r.card.Met == r.epoch.Ballot {
 		laggards |= (r.distant() | r.saving()) &^ r.epoch.Roster
 	}
@@ -118,7 +128,7 @@ func (r *Replica) wanted() mesh.Roster {
 	if r.inMeeting() || !r.caughtUp {
 		return 0
 	}
-	sites := (r.arbiters() &^ r.shunned).With(r.config.Site)
+	sites := (r.arbiters() &^ r.shuns()).With(r.config.Site)
 	for s := range r.hears.All() {
 		if r.peers[s].CaughtUp {
 			sites = sites.With(s)
@@ -176,8 +186,8 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 // illChosen reports whether a meeting would leave out a member that, as far as this site can tell, is working.
 // It is then more likely the caller that is in trouble.
 func (r *Replica) illChosen(m *roster.Meeting) bool {
-	for s := range (r.timely() &^ m.Roster &^ r.shunned).All() {
-		if p := &r.peers[s]; p.CaughtUp && !p.Saving && p.card.Met == r.epoch.Ballot {
+	for s := range (r.timely() &^ m.Roster &^ r.shuns()).All() {
+		if p := &r.peers[s]; p.CaughtUp && !r.slowToSave(s) && r.epoch.Roster.Has(s) && !p.card.Met.IsZero() {
 			return !m.Forced
 		}
 	}

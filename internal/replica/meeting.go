@@ -150,6 +150,8 @@ func (r *Replica) defaulters() mesh.Roster {
 	switch {
 	case r.unopened == 0 || p.From.Len() != 2:
 		return 0
+	case r.doomed() && r.unopened == 1 && r.arbiters() != 0: // One slow round trip may have been a pause.
+		return 0
 	case r.doomed(): // A site that refuses is excused, unless each try costs a slow round trip.
 		return p.Meeting.Roster &^ p.From & r.distant()
 	}
@@ -179,8 +181,11 @@ func (r *Replica) meet() {
 	}
 	r.early = nil
 
-	if r.live() && r.open {
-		r.unopened = 0
+	if r.unopened > 0 && r.live() && r.open {
+		r.unopened, r.arbitersSince = 0, moment{}
+	}
+	if r.arbiters() == 0 || r.arbitersSince.isZero() {
+		r.arbitersSince = r.now()
 	}
 
 	site := r.config.Site
