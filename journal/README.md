@@ -41,6 +41,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
 - [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
+- [Splits and slack](node-splits-and-slack.md): a split inside a site aged answers, not replicas; and what brings a healthy site nearest to stale.
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
