@@ -6,7 +6,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -25,17 +24,6 @@ type bequest []byte
 
 func (b *bequest) write(w *wire.Writer, _ time.Time) { w.Bytes(*b) }
 func (b *bequest) read(r *wire.Reader, _ time.Time)  { *b = r.Bytes() }
-
-// shadow tells the learners of a neighbour's shards how its cards stand. The caller holds its lock.
-func (n *Node) shadow(neighbour *contact, shards placement.Set) {
-	for shard := range shards.Each() {
-		if h := n.learners[shard].Load(); h != nil {
-			if status, runs := neighbour.tracker.Status(shard); runs {
-				h.Do(func(r *replica.Replica) { r.Shadow(status.Card.Stamp()) })
-			}
-		}
-	}
-}
 
 // promote tells a learner to take its seat, with whatever its predecessor leaves it. One that is silent leaves nothing.
 func (n *Node) promote(learner *host.Host, as heir, predecessor *contact) {

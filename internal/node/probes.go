@@ -242,7 +242,6 @@ func (n *Node) hearPong(c *contact, message []byte) {
 	c.heardAt.Store(int64(now))
 	if c.site == n.site {
 		c.run = pong.At.Run
-		n.shadow(c, pong.Ping.For&layout.hostedBy(c))
 		return
 	}
 	n.gate.Heard(pong.Ping.Sent, now, c.site, news.Wall)

@@ -17,8 +17,6 @@ type inheritance struct {
 	bequeathed roster.Votes // speak for the site even if this process never inherits
 	will       *will        // waits for the logs to reach its own
 	willRead   moment
-	shadowed   roster.Stamp // of the old process
-	shadowedAt moment       // when that was first seen here
 }
 
 // will is all that a stopped process must not forget.
@@ -58,15 +56,6 @@ func (e *Estate) Bequeath(committed mesh.Vector) []byte {
 	w.runs = e.logs.runs(committed.Join(e.logs.trimmed()), w.held, unlimited)
 	*e = Estate{will: will{votes: w.votes}}
 	return encode(w.write)
-}
-
-// Shadow tells a learner the card of the process that it is to succeed. That saves the heir a round trip.
-func (r *Replica) Shadow(stamp roster.Stamp) {
-	r.inputs = append(r.inputs, func() {
-		if stamp != r.shadowed {
-			r.shadowed, r.shadowedAt = stamp, r.now()
-		}
-	})
 }
 
 // Promote lets a learner take its site's seat. Without a bequest it is a new process like any other,
@@ -121,10 +110,8 @@ func (r *Replica) become(w *will) {
 	for s := range r.others().All() {
 		r.peers[s].sent = r.peers[s].sent.Join(w.sent[s])
 	}
-	if r.saveCard(nil); w.card.Stamp() == r.shadowed {
-		r.cardChangedAt = r.shadowedAt // The cards that it has asked for since will do for its meeting (rule 3).
-	}
-	r.out.Probe = true
+	r.saveCard(nil)
+	r.out.Probe = true // for the cards that its meeting needs (rule 3)
 }
 
 // ownVotes is what this site has witnessed, as far as this process knows.

@@ -78,12 +78,3 @@ func (w *World) seat(learner *process) {
 		learner.after(0, func() { learner.step(h) })
 	}
 }
-
-// shadow is a learner's probe of its neighbour.
-func (p *process) shadow() {
-	if old := p.site.process; p.site.learner == p && old != nil && !old.paused {
-		for _, h := range p.hosted {
-			h.Shadow(old.host(h.shard).status.Card.Stamp())
-		}
-	}
-}

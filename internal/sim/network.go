@@ -108,7 +108,6 @@ func (p *process) ask(ask pool.Ask) {
 
 func (p *process) beat() {
 	p.probe()
-	p.shadow()
 	p.after(probeEvery, p.beat)
 }
 
