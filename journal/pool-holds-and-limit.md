@@ -90,6 +90,9 @@ A site refuses at once only if the charges alone rule the request out, no raise 
 | 2ddc538 and later, 60 s and 100 s | 3,928 | 0 | 3,304 | 0 |
 
 Its 6 s form, which is in `make test`, failed on a8b4760 three times of three.
+At 2efa8fe, 20,000 dry seeds granted 984,488 holds and refused 526,531 edits, none wrongly. One seed failed, 500000010610, because the simulator wanted an acknowledgement 84 ms after a total cut, before a probe could return.
+It now first requires every site to hear another within 340 ms; a second reader found that as strict.
+At 0b3f4c6, on a quiet machine, the check's two seeds (564804931 for 7 rounds of 30 s; 471445578 for 2 of 90 s, so with other faults) settled 29,052 holds with nothing wrong or late. A run of the second on eight overloaded cores had nothing wrong, and much late.
 
 **What is left**, by reading; no run has shown any of it.
 
