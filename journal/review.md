@@ -140,3 +140,6 @@ The story shows a way to that answer; that it is the way the check's run went is
 
 **One check of the simulator was replaced.** Seed 500000010610 wanted an acknowledgement 84 ms after a total cut had healed: nothing had been logged, so the sites had converged at once, before any probe could come back.
 No promise asks for that, and every other seed allowed up to 30 s there. Now each site must first hear another within 340 ms of the heal, which no seed had to before. 2,500 further seeds passed with it.
+
+**Left.** The rule that a shunned arbiter still gets a meeting's time (`shuns`) has no test of its own: 6,000 runs of clashes beside a handover pass without it, given the change to `defaulters` that came with it.
+An arbiter that is silent for about a second counts as lost, so both contents may then be kept.

@@ -103,6 +103,7 @@ var mutants = []mutant{
 	one("heir-forgets-sent", "replica/handover.go", ".Join(w.sent[s])", ".Join(mesh.Vector{})"),
 	one("heir-forgets-promise", "roster/card.go", "c.Disk, c.Heir = disk, true", "c.Disk, c.Heir, c.Promised = disk, true, old.Met"),
 	one("heir-forgets-pledge", "roster/card.go", "c.Disk, c.Heir = disk, true", "c.Disk, c.Heir, c.Pledge = disk, true, 0"),
+	one("heir-uses-old-cards", "replica/handover.go", "r.out.Probe = true", "r.out.Probe, r.cardChangedAt = true, moment{}"),
 	one("heir-witnesses", "replica/commit.go", " || r.card.Heir", ""),
 	one("heir-needs-no-arbiter", "replica/health.go", " && !r.card.Heir", ""),
 	one("heir-writes", "replica/write.go", " && !r.card.Heir", ""),
