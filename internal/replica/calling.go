@@ -43,7 +43,7 @@ func (r *Replica) call() {
 
 // overdue reports whether a site's card has taken too long. A slow disk gets less time once a meeting has failed.
 func (r *Replica) overdue(site mesh.Site, waited time.Duration) bool {
-	return r.unopened > 0 && r.slowToSave(site) || waited >= r.config.Tuning.MeetingTime && (r.saving() | ^r.wellHeard()).Has(site)
+	return r.unopened > 0 && r.slowToSave(site) || waited >= r.config.Tuning.MeetingTime && (r.saving()|^r.wellHeard()).Has(site)
 }
 
 func (r *Replica) slowToSave(site mesh.Site) bool {
