@@ -35,7 +35,7 @@ sim:
 
 # The time limits of promise 6, in the simulator. Some seeds still fail: see journal/staying-fresh.md.
 vigil:
-	go test ./internal/sim -run StayFresh -timeout 0 -failures 1000 -seeds 100000 $(SIM)
+	go test ./internal/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 
 # Takes out one safety rule at a time, and prints what notices.
 mutants:

@@ -12,6 +12,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
 - [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
 - [One ID, one content](one-id-one-content.md): a replica that moves bequeaths its votes; a clash waits for its arbiter.
+- [Handing a shard over](handover.md): the process moves with its shard, so a move never needs both other sites.
 - [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
 - [Branches](branches.md): a version from a history that was given up is refused, and every other survives.
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.

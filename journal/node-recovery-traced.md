@@ -26,7 +26,7 @@ The price is that nothing moves, not even for a drain, while those two are furth
 
 **Still open.** A handover is a restart of that replica. If another site's replica dies in the 0.4 s between its last word and its promise, the shard has one working site until it is back.
 We saw that once (seed 9105, nine nodes, round 3: a few shards, for 7 s). The cure is a successor that may meet one site alone, on its predecessor's bequest; that changes rule 5, and needs the model first.
-Putting off moves until all is quiet would hide it from the checker, and not from a drain.
+Putting off moves until all is quiet would hide it from the checker, and not from a drain. *Since [mended](handover.md), with no change to rule 5.*
 
 ## It was not the nodes that starved
 
