@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,7 +164,12 @@ func TestDoctoredRecords(t *testing.T) {
 				}
 				return added
 			}))
-			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "stalled" }); found != c.convicted {
+			// Only the planted stall counts: on a busy machine the record may have late moments of its own.
+			planted := func(e judge.Example) bool { return strings.HasPrefix(e.Detail, "a acknowledged no edit") }
+			found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool {
+				return f.Name == "stalled" && slices.ContainsFunc(f.Examples, planted)
+			})
+			if found != c.convicted {
 				t.Errorf("during %s:\n%s", name, printed(verdict))
 			}
 		}
