@@ -8,7 +8,7 @@ the other two, both healthy, acknowledged nothing on that shard until it was bac
 | The old replica only stands aside, and comes back if the meeting fails | By then the third site may have promised the successor its seat, and that fences the old one. Taking a seat back would be a new rule, and so would proving that the failed site never finishes that meeting. |
 | The old replica votes in the meeting that seats the new one | Four participants, and two voices for one site. And a meeting that fails half-way leaves a seat that neither has met in. |
 | A new process that may meet as a pair on its predecessor's word | The same flaw: its first, failed call gives it a seat that is newer than its last install, and the model needs that test (`noseatage`). |
-| The process moves, and goes on writing with no meeting | The quickest. But a learner takes entries that a witness must not, and has none of its predecessor's unapplied debits in its account. Both are now mutants that break a promise. |
+| The process moves, and goes on writing with no meeting | The quickest. But a learner takes entries that a witness must not (`heir-does-not-witness`), and every other thing that a writer keeps in memory would have to move too. |
 | **The process moves, and meets before it writes or witnesses** | Chosen. |
 
 The first three were reasoned about, not built.
@@ -46,7 +46,7 @@ But a site that has promised offers only what is beyond voiding, so, as far as w
 | the model, with an heir that forgets its tail, votes, commits, promise or pledge, or with two heirs | each fails |
 | a vigil in which another site fails from 0.4 s before a handover to 1 s after | 0 of 4,000 fail; with no heirs, 89 of 500 |
 | a power cut every 2 ms of a handover: at another site, the donor, the successor, and three mixes | 3,300 runs, none fails |
-| seeds, now with faults aimed at moves | 30,000 pass at 77dcac3; in them an heir met one site alone 6,225 times |
+| seeds, now with faults aimed at moves | 30,000 pass at 77dcac3, in which an heir met one site alone 6,225 times; and again at 93bfc2c |
 | real processes: a site is killed as a drain's first shard moves (`TestHandoverNeedsOnlyOneOtherSite`) | no edit took over 0.6 s in four runs; before, the shards waited for good |
 | the first round of seed 615093742, at 77dcac3, on 8 cores where it had had 24 (2.8% steal) | 584,101 edits, none wrong, no stall, no stale read; but 685 answers took over 5 s. The two that we looked at fell in 2 s of hiccups of the machine |
 
