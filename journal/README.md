@@ -38,6 +38,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
+- [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
 - [Probes](node-probes.md): one for all the shards that two nodes share.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.

@@ -6,7 +6,7 @@ All figures come from a shared 32-core machine that was heavily loaded with othe
 
 ## One trunk, dialled by either end
 
-A node dials only when it has no working connection, and any connection carries both ways, so it is enough that one side can dial. Both ends rank the
+A node dials only when it has no working connection, or [a very slow one](late-returns.md), and any connection carries both ways, so it is enough that one side can dial. Both ends rank the
 connections by the same rule and settle on one, the *trunk*. The first plan kept one for each direction, which is simpler and doubles the heartbeats.
 The dialler sends its hello and whatever is waiting in one write, so a first message costs TCP's round trip, TLS's if it is on, and one way.
 
