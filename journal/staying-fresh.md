@@ -63,6 +63,10 @@ But the caller would have planned the very same meeting had it seen that install
 That less patience did nothing was the clue to the second cause: after a failed meeting, the review undid the choice to leave a slow site out before it was ever used.
 What is left above 2.2 s is a site that fails twice in a row, each time just as a clash needs its word.
 
+Over 40,000 such seeds, 17 then failed. Four were a site in trouble that ousted a healthy one, whose card was an install behind; two, a slow site that was forgiven because its promise had come at last (both ccea7b7).
+That commit also mends a wrong answer that [the handover's test](handover.md) found: a site that was paused for 0.6 s looked slow, was left out after one refusal, and both contents were kept (3 of 3,000 runs; then 0 of 6,000).
+It has two guards. The tests need only the one in `defaulters`; the other, `shuns`, closes a way that we found by reading, and no test notices its removal.
+
 Rule 7 bears on safety, so the [model](fresh-model.md) got the same change. It found no violation in 7.7 million random runs, with 3.5 million such promises, nor in four exhaustive searches of 20 to 60 million states
 (a clash; acknowledgements; a bad disk and a zombie; retirement). A second reader found no hole either. Story `meeting-given-up-as-it-ends`.
 
