@@ -65,6 +65,22 @@ These are six minutes of restarts of one site, with two pasters, eight clashes a
 **So it is better, and not cured on a crowded machine.** The late starts that we traced spent 1.3 to 2.0 s reading the log and decoding the document, and 0.9 to 1.7 s replaying about 35,000 entries.
 We have no figure for a quiet machine after more than three and a half minutes of this load.
 
+## Was it a step back?
+
+The check of cc26f7a then saw starts of 3.1 to 3.5 s after all sites had stopped at once, which the check before had not. We suspected the checkpoint that now follows the replay, and the new choices of whom to leave out of a meeting.
+The simulator cleared the second: 500 such restarts amid clashes took 0.65 s at the median and 1.04 at worst, against 0.72 and 1.19 before. For the first we ran three builds in turn, on each of three quiet 8-core machines:
+
+    quillmesh verify --seed 77 --faults stop-all,kill-all --longest-fault 3s --secure --mixed-connections --nodes 2 --docs 40 --clashes 2 --duration 110s
+
+| slowest of about 20 starts of all six nodes, s | first machine | second | third |
+| --- | --- | --- | --- |
+| e527760, before these changes | 1.95 | 3.65 | 1.61 |
+| cc26f7a | 1.59 | 2.95 | 2.06 |
+| cc26f7a with no checkpoint in a replica's first 5 s (not kept) | 2.05 | 3.89 | 3.95 |
+
+**We could not show a step back**, though so few runs cannot rule one out, and our cure was worse than no cure. In every build a start takes 1.1 s at first and grows as the run goes on, most where checkpoints are rarest.
+So the likely cause is six nodes replaying their logs on the same eight cores, and the thing to try is a shorter log, at some cost in CPU at Peak.
+
 ## What remains
 
 - A start still decodes the document and replays up to 4 MB of log, and a snapshot still grows with what was deleted. The 2.63 s above was all three sites at once, with 15 MB, before these changes; [that limit](../docs/architecture.md#limits) stands.
