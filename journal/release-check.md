@@ -1,51 +1,53 @@
 # The check of release 0.1
 
-An independent check of **a8b4760**, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
-[The promises](../docs/promises.md) were listed afresh first. The final code, **e527760**, differs by one condition, which answers part of finding 17. **It had only [short runs](#the-final-code), and none on separate machines.** [The check before this one](#the-check-before) is at the end.
+An independent check of **cc26f7a**, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
+[The promises](../docs/promises.md) were listed afresh first. [The checks before this one](#the-check-before) are at the end.
 
-**Nothing was lost, charged twice or overspent, and no read was wrong. Two answers were wrong:** each refused an edit for want of tokens, although its hold covered it (finding 17). e527760 is meant to mend one of the two.
+**Promises 1 to 5 held: nothing was lost, charged twice or overspent, and no read or other answer was wrong**, in 3,477 faults and 30,798,344 acknowledged edits on one machine, and on separate machines.
 
-- **Four soaks of an hour**, with new seeds and security on: 2,826 faults and 20,481,375 acknowledged edits, with nothing wrong. 3 of their 50 rounds missed a time limit.
-- **Promise 6 is still not always kept.** At worst, two healthy sites of node groups acknowledged nothing on some shards for 6.5 s (finding 18).
-- **The seeds that were late before** were late in 3 of 59 rounds under the mended rig, and in 17 of 57 under the old one. The old rig explains most of those, not all (finding 22).
-- **On separate machines** it came through power loss, a destroyed site, packet loss and clocks a day apart, and a build without syncs was caught. From 5% loss a site was stale at times.
-- **One promise was narrowed** after a finding, shortly before the code was frozen (finding 13).
+- **Three soaks of an hour**, with new seeds and security on: 1,210 faults and 8,446,013 edits. 3 of their 24 rounds missed a time limit. Groups of three had less than an hour.
+- **Promise 6 is still not always kept**: 21 of 101 rounds on quiet machines missed a time limit. That is more than in the check before. Most often a start took over 3 s (findings 26 and 27).
+- **No hold was refused, and no handover stopped two healthy sites**, under rules that are stricter than before (findings 17 and 18).
+- **On separate machines** it came through power loss, a destroyed site, packet loss, splits inside a site and clocks a day apart. A build without syncs was caught. From 5% loss a site was stale at times.
 
 ## On one machine
 
-Built with `CGO_ENABLED=0 go build -tags faults`. Each run had a virtual machine of eight cores for the nodes, the load and the judge; † had 24 cores of a larger one.
+Built with `CGO_ENABLED=0 go build -tags faults`. Each run had a virtual machine of eight cores for the nodes, the load and the judge.
 The load is Peak unless a rate is given. *Late* counts reads and requests, so one stale second is hundreds.
-S is `--secure`, M is `--mixed-connections`, T is `--tools`, and G is `--docs 40 --faults usual,drain`.
+S is `--secure`, M is `--mixed-connections`, T is `--tools`, G is `--docs 40 --faults usual,drain`, and D is `--docs 40 --size 1000000`.
 
 | `quillmesh verify` | load | faults | edits acknowledged | wrong | late | steal |
 | --- | --- | --- | --- | --- | --- | --- |
-| `--seed 792641308` S M T | 10 × 6 min | 757 | 5,669,807 | 0 | 57, in round 9 | 0.3% |
-| `--seed 128475903 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 20 × 3 min | 761 | 2,807,104 | 0 | 0 | 0.6% |
-| `--seed 347120985 --nodes 2 --clashes 2` S M G | 10 × 6 min | 649 | 5,973,249 | 0 | 1, in round 9 | 0.6% |
-| `--seed 615093742 --nodes 3` S M T G † | 10 × 6 min | 659 | 6,031,215 | 0 | 483, in round 1 | 0.0% |
+| `--seed 583920147` S M T | 6 × 6 min of 10 | 408 | 3,303,954 | 0 | 0 | 0.2% |
+| `--seed 916473025 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 12 × 3 min of 20 | 461 | 1,658,501 | 0 | 1, in round 6 | 0.3% |
+| `--seed 274058319 --nodes 2 --clashes 2` S M G | 6 × 6 min of 10 | 341 | 3,483,558 | 0 | 15, in rounds 3, 6 | 0.4% |
+| `--seed 358146920 --nodes 3` S M G | 3 × 6 min of 8 | 137 | 1,751,219 | 0 | 172, in round 1 | 0.3% |
+| `--seed 649208573 --nodes 3` S M T G † | 2 × 6 min of 10 | 99 | 1,213,370 | 0 | 5,670, in rounds 1, 2 | 19.4% |
 
-**The seeds that were late before** were run again, up to their last late round. The rig had [a fault of its own](#what-the-checker-gained), so each was run both ways, as far as time allowed:
-with the links in the load's process, as before (`git revert 9f1288c`, and `--binary` for the nodes), and with them apart. Both had the present rules. A seed fixes each storm, but not when it begins.
+† On 24 cores of a shared machine, which lost up to 45% of its time to steal. It was stopped in its third round, unjudged, and the run above it took its place (finding 33).
+The second and third soaks were begun twice: other work was still on their machines, so they were stopped after 100 s, before any verdict.
 
-| `quillmesh verify` | late before | links | load | faults | edits acknowledged | wrong | late | steal |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `--seed 184699971` S M | 588 | with the load | 2 × 6 min | 174 | 1,106,148 | 0 | 0 | 0.0% |
-| | | apart | 2 × 6 min | 173 | 1,113,827 | 0 | 0 | 0.1% |
-| `--seed 982211951 --nodes 2 --clashes 2` S M G | 75 | with the load | 20 × 3 min | 602 | 5,970,372 | 0 | 401, in rounds 10, 14, 16, 20 | 0.4% |
-| | | apart | 15 × 3 min of 20 | 455 | 4,464,567 | 0 | 3, in round 13 | 0.3% |
-| `--seed 471445578 --nodes 2 --clashes 2` S M G | 1,574 | with the load | 8 × 6 min | 469 | 4,688,948 | **1** | 2,180, in rounds 2, 5, 6, 7, 8 | 9.4% |
-| | | apart | 8 × 6 min | 486 | 4,726,653 | 0 | 5, in rounds 5, 8 | 0.1% |
-| `--seed 513946270 --nodes 2 --clashes 2` S M G | 10 | with the load | 1 × 2 min | 20 | 194,717 | 0 | 0 | 37.5% |
-| | | apart | 1 × 2 min | 20 | 206,104 | 0 | 0 | 0.1% |
-| `--seed 730215946 --nodes 3 --rate 1000` S M G | 3, on 20 cores | with the load | 5 × 6 min | 302 | 1,490,743 | 0 | 0 | 1.7% |
-| | | apart | 5 × 6 min | 308 | 1,487,737 | 0 | 0 | 0.2% |
-| `--seed 224858599 --nodes 3` S G | 2,159 | with the load | 1 × 3 min | 30 | 293,677 | 0 | 3,459, in round 1 | 20.8% |
-| | | apart | 1 × 3 min | 31 | 306,092 | 0 | 0 | 0.0% |
-| `--seed 806451923 --nodes 3` S G | 540 | with the load | 7 × 3 min | 208 | 2,050,735 | 0 | 11,942, in rounds 1, 2, 4 | 1.3% |
-| | | apart | 7 × 3 min | 211 | 2,057,259 | 0 | 0 | 0.2% |
-| | | apart | 7 × 3 min | 211 | 2,084,928 | 0 | 0 | 0.0% |
-| `--seed 564804931 --rate 10000 --clashes 2` M | 32,789 | with the load | 13 × 30 s | 86 | 3,335,421 | 0 | 31,101, in rounds 3, 10, 11, 12 | 0.2% |
-| | | apart | 13 × 30 s | 93 | 3,175,713 | **1** | 0 | 0.1% |
+**The seeds of the earlier findings**, up to their rounds. A seed fixes each storm, but not when it begins. The seed of finding 18 had 24 cores before.
+
+| `quillmesh verify` | finding | load | faults | edits acknowledged | wrong | late | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--seed 564804931 --rate 10000 --clashes 2` M | 17, 21 | 12 × 30 s | 80 | 3,046,049 | 0 | 1, in round 5 | 0.0% |
+| `--seed 471445578 --nodes 2 --clashes 2` S M G | 17, 20, 21 | 6 × 6 min of 8 | 345 | 3,544,098 | 0 | 18, in rounds 1, 2, 4, 5, 6 | 0.7% |
+| `--seed 615093742 --nodes 3` S M T G | 18 | 1 × 6 min | 67 | 566,603 | 0 | 1, in round 1 | 0.0% |
+| `--seed 792641308` S M T | 19 | 6 × 6 min of 9 | 419 | 3,391,735 | 0 | 0 | 1.7% |
+| `--seed 347120985 --nodes 2 --clashes 2` S M G | 20 | 6 × 6 min of 9 | 339 | 3,556,067 | 0 | 7, in rounds 1, 2, 4, 5, 6 | 1.5% |
+| `--seed 982211951 --nodes 2 --clashes 2` S M G | 21, 22 | 13 × 3 min of 20 | 377 | 3,851,412 | 0 | 2, in rounds 5, 8 | 0.2% |
+
+**Handovers, splits and a dry pool**, each on four cores. Seed 408817236 is that of finding 34.
+
+| `quillmesh verify` | load | faults | edits acknowledged | wrong | late | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 138641597 --nodes 2 --rate 500 --faults handover` S M D | 5 × 2 min | 50 | 248,701 | 0 | 0 | 1.0% |
+| `--seed 927530486 --nodes 2 --rate 500 --clashes 8 --faults handover` S M D | 5 × 2 min | 49 | 253,781 | 0 | 1, in round 2 | 1.5% |
+| `--seed 705318264 --nodes 3 --rate 400 --faults handover` S M D | 5 × 2 min | 50 | 206,999 | 0 | 0 | 0.0% |
+| `--seed 408817236 --nodes 2 --docs 40 --rate 400 --size 500000 --faults handover`  | 5 × 2 min | 52 | 206,320 | 0 | 1, in round 1 | 0.1% |
+| `--seed 249752608 --nodes 2 --rate 500 --clashes 8 --faults drain,split-site` S M T D | 5 × 2 min | 78 | 249,963 | 0 | 0 | 0.1% |
+| `--seed 816429375 --pool-limit 300000 --rate 1000` S M | 5 × 2 min | 125 | 266,014 | 0 | 1, in round 1 | 0.1% |
 
 ## On separate machines
 
@@ -55,91 +57,93 @@ Power loss drops every write that was not synced.
     quillmesh init firm --pool-limit 2000000 --pool-period 10s --node varnholm/v1=V1:7501,https://V1:7401 --node ...
     quillmesh serve --cluster firm/nodes/varnholm/v1/cluster.toml --node v1 --data DIR
     export QUILLMESH_CREDENTIAL=$(quillmesh credential verify --keys firm --role administrator --docs '*' --rate 1000000 --connections 100000)
-    quillmesh verify record out --seed 458207316 --duration 280s --pool-period 10s --patience 3m --ca firm/ca.pem --docs 40 --mixed-connections --tools \
+    quillmesh verify record out --seed 731640582 --duration 280s --pool-period 10s --patience 3m --ca firm/ca.pem --docs 40 --mixed-connections --tools \
         --pasters 3 --clashes 2 --node varnholm/v1=https://V1:7401 --node ...
     quillmesh verify judge out
 
 | seed | faults | edits acknowledged | wrong |
 | --- | --- | --- | --- |
-| 458207316, `--pasters 3 --clashes 2` | Power lost at each site, at one node, at two sites overlapping, and at all three three times, once with one cut off | 448,646 | 0 |
-| 873015624 | Each site cut off for 7 s, each link cut, two one-way cuts, all apart, a site split. Packet loss: 1% on every link, 5% with reordering and duplicates, 25% of what one site sends. One site's clocks a day ahead and another's a day behind, and meanwhile the third cut off and then power lost at all three | 692,696 | 0 |
-| 502948176, `--rate 1000 --pasters 1` | kestrel-bay's machines destroyed. After five minutes, power lost at one survivor and then at both. New machines after nine. Power lost at varnholm, as the load ended | 539,877 | 0 |
-| 936184250, `-tags nosync` | `sync`, and 3 s later power lost at all three | 74,916 | **47,499**, with 4,981 of `lost-edit`, as it should be |
+| 731640582, `--pasters 3 --clashes 2` | Power lost at each site, at one node, at two sites overlapping, and at all three three times, once with one cut off | 416,210 | 0 |
+| 842751693 | Each site cut off for 7 s, each link cut, two one-way cuts, all apart, and two sites split in turn for 12 s. Packet loss: 1% on every link, 5% with reordering and duplicates, 25% of what one site sends. One site's clocks a day ahead and another's a day behind, and meanwhile the third cut off and then power lost at all three | 676,870 | 0 |
+| 164973815, `--rate 1000 --pasters 1` | kestrel-bay's machines destroyed. After 5¾ minutes, power lost at one survivor and then at both. New machines after 6½. Then power lost at varnholm | 458,171 | 0 |
+| 953862704, `-tags nosync` | `sync`, and 3 s later power lost at all three | 74,486 | **39,944**, with 4,681 of `lost-edit`, as it should be |
 
-The judge skips time limits here, so we read them from the record and by polling `/readyz`. Every node was ready within 2.4 s of the other sites being up, and the replaced site in 1.9 s.
-When kestrel-bay was destroyed, the other two were never stale and never a second without an answer to an edit, until one of them lost power. At 1% loss nobody was stale. For the rest, see findings 24 and 25.
-
-## The final code
-
-e527760 was made after the runs above, and there was time only for these, each on eight cores. Finding 17 showed twice in some 60 million edits, so runs this short cannot show that it is mended.
-
-| `quillmesh verify` | load | faults | edits acknowledged | wrong | late |
-| --- | --- | --- | --- | --- | --- |
-| `--seed 940172583 --pasters 3 --clashes 8 --rate 1000` S M T | 2 × 90 s | 49 | 146,385 | 0 | 0 |
-| `--seed 719253846` S M T | 2 × 90 s | 37 | 273,447 | 0 | 0 |
-| `--seed 364907215 --nodes 2 --clashes 2` S M G | 2 × 90 s | 37 | 308,974 | 0 | 0 |
-| `--seed 627384019 --nodes 3` S M G | 2 × 90 s | 37 | 307,508 | 0 | 0 |
-| `--seed 185630472 --nodes 2` S M T G | 2 × 90 s | 31 | 297,180 | 0 | 0 |
-| `--seed 253816790 --pool-limit 1000000` S M | 2 × 90 s | 51 | 194,202 | 0 | 0 |
-| `--seed 564804931 --rate 10000 --clashes 2` M | 5 × 30 s | 38 | 1,316,525 | 0 | 0 |
+The judge skips time limits here, so we read them from the record and by polling `/readyz`. Every node was ready within 2.6 s of the other sites being up, and the replaced site in 2.3 s.
+When kestrel-bay was destroyed, the other two were never stale and never a second without an answer to an edit, until one of them lost power. Nobody was stale in a split, or at 1% loss. For more loss, see finding 32.
 
 ## Findings
 
-All are of a8b4760, and **all are open** but for half of 17. The numbers go on from the check before. Findings 21 and 23 were seen only under the old rig.
+All are of cc26f7a, all are *late*, and **all are open**. The numbers go on from the check before.
 
-| | kind | finding | seed and round |
-| --- | --- | --- | --- |
-| 17 | **wrong** | Twice, with the pool dry, the limit just lowered and no fault in force, an edit got 429 although its hold covered it. Both went to another site than the hold's. One, at Peak, was sent 49 ms after the hold was granted, and refused with 1.3 s of it left. The other, at 10,000 edits/s, was refused with 10 ms or more left. Nothing was applied or charged. By its author's reading the first fits the early 429 of b4caec3, which e527760 no longer gives to an edit that waits for its hold; we have not shown that from outside. The second is not traced. | 471445578, 8 (old rig); 564804931, 7 |
-| 18 | late | kestrel-bay was handing 15 shards back to a restarted node at the instant that a disk filled at northmoor. varnholm and kestrel-bay, both healthy, were stale and acknowledged nothing on such shards until that node was back, 6.5 s later. The machine was half idle. It is [a stated limit](../docs/architecture.md#limits), but promise 6 makes no such exception. | 615093742, 1 |
-| 19 | late | With one node a site, northmoor was dropped while its links were slowed by 1.5 s, and was still stale just over 3 s after they healed. The machine was half idle. | 792641308, 9 |
-| 20 | late | In node groups, a healthy site's pool was stale, in six answers. No text was. | 347120985, 9; 471445578, 5 and 8 |
-| 21 | late | Sites were still stale when the 3 s after a fault had passed, some answers took over 5 s, and starts took up to 3.8 s. The links ran 0.1 to 0.9 s late in each of these rounds, and the machine was 1 to 10% idle. **The first three seeds had more late than in the check before**, the first by far; we have not found out why. The machines were different, and one had much steal. | 806451923, 1, 2 and 4; 224858599, 1; 471445578, 2, 5 and 7; 982211951, 14; 564804931, 3 and 10 to 12 |
-| 22 | late | A healthy site was stale for a moment, by just over 1 s, during or just after a fault at another. The links were on time, and there was no steal. | 982211951, 10, 16 and 20 (old rig) and 13 |
-| 23 | late | With up to 40% steal: starts of 3.1 and 4.5 s, reads stale by up to 1.2 s, and one small document with no acknowledgement at a site for 3 s while shards returned to a drained node. | 471445578, 6 and 8 |
-| 24 | late | At 5% packet loss on every link, 23 reads at northmoor were stale, by up to 1.1 s. At 25% of what it sends, it was stale for most of the time, by up to 4.2 s, and one answer took over 5 s. | 873015624 |
-| 25 | late | While varnholm's two nodes could not reach each other, and for 3 to 4 s after, 76 reads there were stale, by up to 3.5 s. | 873015624 |
+| | finding | seed and round |
+| --- | --- | --- |
+| 26 | After all nodes were killed or stopped at once, they were ready in 3.1 to 3.5 s. Where we looked, one shard was a second behind the rest. The machine was mostly 2 to 5% idle, but twice over 20%. **The same seeds had no slow start in the check before**, on other machines; [a direct comparison](late-returns.md#was-it-a-step-back) showed no step back, and cannot rule one out. | 916473025, 6; 347120985, 1, 4 and 5; 471445578, 2; 982211951, 5; 816429375, 1 |
+| 27 | In groups of two, other starts took 3.1 to 5.2 s: a site on empty disks (up to 4.2 s), a node restarted during its drain, just after a partition (4.5 and 5.2 s), and one after a clean stop. The machine was 2 to 4% idle. | 274058319, 3 and 6; 471445578, 5 and 6; 982211951, 8 |
+| 28 | In groups of two, a site was stale until 3.1 s after its links stopped flapping; and another until 3.3 s after the pause of one other site's node, which a restart at the third had overlapped. | 471445578, 1; 274058319, 6 |
+| 29 | While its shard changed nodes, a small document got 503 at that site for under a second, [as documented](../docs/node-groups.md#when-shards-move). It was then sent nothing that the pool could pay for, so it went 3 s without an acknowledgement. The rule cannot tell this from a stall, and we left it so. | 471445578, 4 and 6; 927530486, 2; 408817236, 1 |
+| 30 | In groups of two, a healthy site's pool was stale in three answers: two while it was both split and draining, and one with no fault, 2 s into a round. No text was. | 347120985, 2 and 6 |
+| 31 | In node groups, answers took up to 5.5 s, each time as two or three sites came back together on a machine that was 2 to 6% idle. At 10,000 edits/s, a stream was silent for 3.1 s just after the load. | 274058319, 3 and 6; 358146920, 1; 347120985, 6; 615093742, 1; 564804931, 5 |
+| 32 | At 5% packet loss on every link, 6 reads at northmoor were stale, by up to 1.2 s. At 25% of what it sends, to clients too, it was stale for most of the time, by up to 2.9 s, and 128 answers took over 5 s. | 842751693 |
+| 33 | With up to 45% steal: thousands of stale reads, starts of up to 6.1 s, and answers of up to 5.6 s. | 649208573, 1 and 2 |
 
 Idle and steal are the worst 2 s within 4 s of a finding.
 
+### What became of findings 16 to 25
+
+| | kind | finding, of a8b4760 | now |
+| --- | --- | --- | --- |
+| 16 | late | A start of 3.3 s, with very large edits and clashes. | [Two causes mended](late-returns.md) (80ada64, dbfff12). Its seed was not run again; **slow starts are still seen** (26, 27) |
+| 17 | **wrong** | With the pool dry, an edit twice got 429 although its hold covered it. | [Fixed](pool-holds-and-limit.md) in 2ddc538. Not seen on either seed or any other, though the rule now applies during faults too |
+| 18 | late | A site failed during another's handover, and the two healthy ones stalled for 6.5 s. | [Fixed](handover.md) in 630180e. `--faults handover` shows it on a8b4760 within a minute, and did not on the final code |
+| 19 | late | A site was still stale just over 3 s after its slow links healed. | Mended in 94ef9a3 and 567af86. Its seed is still running; but see 28 |
+| 20 | late | In node groups, a healthy site's pool was stale. | One cause mended in 9a3b42e. **Still seen** (30) |
+| 21 | late | Stale sites, slow answers and slow starts, when the rig's own links ran late. | That rig is gone. Its seeds are still running |
+| 22 | late | A healthy site was stale by just over 1 s, during or after a fault at another. | Not seen on its seed so far, which is still running |
+| 23 | late | Slow starts and stale reads, with up to 40% steal. | **The same** under such steal (33) |
+| 24 | late | Stale at times at 5% packet loss, and mostly at 25%. | **Still seen**, by less (32) |
+| 25 | late | A site was stale by up to 3.5 s while its two nodes could not reach each other. | Fixed in 7263c5a, 2c464d3 and e61f8db. No read was stale in two such splits on separate machines |
+
 ### Before the code was frozen
 
-Shorter runs of the checker's new parts (49 rounds, 1,176 faults, 8,685,463 edits acknowledged, on six commits) found these.
+We ran the code as it was being mended: 28 runs on one machine (70 rounds, 1,253 faults, 4,138,984 edits acknowledged), and one on separate machines (seed 604718293, 245,394 edits, none wrong).
 
 | | kind | finding | afterwards |
 | --- | --- | --- | --- |
-| 13 | **wrong** | Two versions raced for one name while a site was cut off and another lost its disk. One got 200, and the name then gave the other (5d48df4, seed 905517342, round 7). A direct test had both acknowledged in 10 of 480 races. | **The promise was narrowed.** Nobody left can tell which was acknowledged, so names now share the contract's exception for edit IDs, and the other text is kept in `rivals` (170631a). The rule that followed (af98df1) excuses this very case: it is not as strict as the one before |
-| 14 | **wrong** | After that change, a version that got 409 was kept as a rival (af98df1, the same seed, round 2). One site down was enough. | fixed in b908239; 120 such races were then all answered 200 |
-| 15 | late | A healthy site's pool was stale for a moment whenever a shard moved between its nodes (seeds 830561294, 207746193). | fixed in fa8204d; the first seed is clean, but see 20 |
-| 16 | late | A start of 3.3 s, with very large edits in the load (b908239, seed 905517342, round 2). | nothing was changed for it |
+| 34 | **wrong** | Two contents under one ID were both kept, with no fault but a drain, on a crowded machine (seed 408817236, just after 630180e). | Fixed in 9888991 and ccea7b7, with a scenario. The seed has nothing wrong on the final code |
+| 35 | **wrong** | A node that was paused for 4.3 s between a request's head and its body blamed the client, with 400 (73cc494, seed 729104653, round 3). | Fixed in 2e40c29: it is 503 |
+
+Seven runs at load averages of 55 to 200 were late, by up to 36,269; that says little. On quiet machines four rounds were late. Three were like findings 26 and 29. In the fourth, with 8 clashes a second,
+a site was paused at the instant of another's handover, and the third was stale by up to 1.3 s (a0ad6d1, seed 330495867, round 2); **nothing was changed for that**. One round is void: we deleted the program under it, and its node could not start (seed 395017482).
 
 ## What the checker gained
 
-Old seeds draw the same faults. Each new rule catches a planted bug, and so now does `stranded`. Someone else read each rule that was replaced, and the change to the rig.
+Old seeds draw the same faults. No rule excuses more than it did, and each change catches a planted bug.
 
-- **`--tools`**: searches are judged as reads and replacements by quotation as edits; named versions and the list of documents have rules of their own.
-- **The pool's answers** are held to the limit that they give, and a healthy site's may not be stale (`stale-pool`). A node now says "stale" rather than show a sum over the limit, which could have hidden one.
-- **Histories that were given up**: `go test ./internal/conformance -run GaveUp` overrides a site, or restores every disk, while clients go on using their old versions. All three cases failed before 16e02d3.
-- **A retired site** (8dbe7dd, narrowed by its second reader in fb933cf) is excused while another is lost, as the design says. This excuses more than before, and only that.
-- **The links have a process of their own** (9f1288c). They had shared the load's, and when that dialled thousands of connections at once they ran up to 0.9 s late for seconds on end,
-  far beyond the 120 ms for which time limits are promised. Load, faults, rules and limits are the same. A late link is still noted beside a finding, and excuses nothing.
+- **`--faults handover`** drains a node, watches its neighbour for a change of owner, and takes another site away within 1.2 s of that.
+- **A drain excuses nobody** until its node is restarted. Before, it excused its own site, and with one other fault all three. **Nor does a split inside a site**, if it is the only fault.
+- **A hold covers its edit during faults too**, and on retries. Only a wrong clock excuses a 429. This half of the rule had no planted bug before.
+
+We read two changed tests, 2e40c29 and a4b67d2. Both are as strict as before.
 
 ## The check before
 
-It ran on fbef5da, 051e6ba, a82284e and f054365, with five soaks of an hour on 051e6ba; its tables are in this file as of a2d6e0b. Nothing was lost, charged twice or overspent, and no text was wrong.
+There were two. Their tables are in this file as of b141565 and a2d6e0b. In neither was anything lost, charged twice or overspent, or any text wrong.
+**The second**, of a8b4760, had four soaks of an hour (2,826 faults, 20,481,375 edits) and runs on separate machines. It left findings 16 to 25, and moved the rig's links into a process of their own (9f1288c), because they had run up to 0.9 s late.
+**The first** had five such soaks, of 051e6ba.
 
 | | kind | finding | what became of it |
 | --- | --- | --- | --- |
-| 1 | **wrong** | Edits that waited at a paused site were acknowledged with no `tokens` and the wrong `day`. | fixed in 2c68f83; not seen since |
-| 2 | **wrong** | A stale answer about the pool had `spent` plus `held` over the limit. No ledger was over. | f054365 was too little; [fixed](pool-holds-and-limit.md#a-sum-of-shards-seen-at-different-moments) in 6925ac7. Both seeds are clean, under a stricter rule |
-| 3 | late | In node groups, a site back from a pause was stale for 3.3 to 5 s more while another was in trouble. | [traced](node-recovery-traced.md) to the rig's late links; gone with them, and still there under the old rig (21) |
-| 4 | late | One small document was stale by 3.4 s while another site had a slow disk. | fixed in f83be41; its seed is clean under both rigs |
-| 5 | late | In node groups, a healthy site was stale by 1.0 to 1.5 s during or just after a fault at another. | several causes mended; **still seen** (22) |
-| 6 | late | In node groups, starts of 3.1 to 5.2 s. | not seen under the mended rig; **still seen** under the old one (21) |
-| 7 | late | On separate machines, with very large edits, starts of 3.1 to 3.9 s. | [made faster](large-starts.md); now at most 2.4 s there, but see 16 |
-| 8 | late | northmoor was stale now and then at 1% packet loss, and throughout at 5%. | [links are braided](links-loss.md): none at 1%, moments at 5% (24) |
+| 1 | **wrong** | Edits that waited at a paused site were acknowledged with no `tokens` and the wrong `day`. | fixed in 2c68f83 |
+| 2 | **wrong** | A stale answer about the pool had `spent` plus `held` over the limit. No ledger was over. | [fixed](pool-holds-and-limit.md#a-sum-of-shards-seen-at-different-moments) in 6925ac7 |
+| 3, 6 | late | In node groups, slow returns from a pause, and starts of up to 5.2 s. | [traced](node-recovery-traced.md) to the rig's late links; but see 26 and 27 |
+| 4 | late | One small document was stale by 3.4 s while another site had a slow disk. | fixed in f83be41 |
+| 5, 8, 15 | late | Stale sites and pools: in node groups, and under packet loss. | partly mended, and went on as 22, 24 and 20 |
+| 7 | late | On separate machines, with very large edits, starts of 3.1 to 3.9 s. | [made faster](large-starts.md); now at most 2.6 s there |
 | 9 | late | Starts of up to 7.5 s after eight minutes of about one very large edit a second. | [a stated limit](../docs/architecture.md#limits); not run again |
-| 10 | late | At 10,000 edits/s, on a machine with 1 to 4% idle, sites were stale by a second or two. | five times the stated load; see seed 564804931 above |
-| 11 | late | The judge did not excuse a listed double fault. | the rule was wrong, and is replaced |
-| 12 | crash | After every disk had gone back a few seconds, a node panicked over an old version. | fixed in 16e02d3: [such versions get 410](branches.md). In the run without syncs no node crashed, and no version named two texts |
+| 10 | late | At 10,000 edits/s, sites were stale by a second or two. | five times the stated load; not seen under the mended rig |
+| 11 | late | The judge did not excuse a listed double fault. | the rule was wrong, and was replaced |
+| 12 | crash | After every disk had gone back a few seconds, a node panicked over an old version. | fixed in 16e02d3: [such versions get 410](branches.md) |
+| 13 | **wrong** | Two versions raced for one name while a site was cut off and another lost its disk. One got 200, and the name then gave the other. | **The promise was narrowed**: names share the contract's exception for edit IDs, and the other text is kept in `rivals` (170631a). The rule that followed (af98df1) is not as strict as the one before |
+| 14 | **wrong** | After that change, a version that got 409 was kept as a rival. | fixed in b908239 |
 
-It also read four changed tests. c59f47c, fbef5da and 5298b88 were as strict or stricter. a9d73e1, the bench's window when a cut is healed from outside, was **not as strict in one case**: if a return takes over 3 s, waits in its earlier part are left out.
+The first check also found one changed test **not as strict in one case**: a9d73e1, the bench's window when a cut is healed from outside, leaves out the earlier waits of a return that takes over 3 s.
