@@ -79,7 +79,21 @@ The simulator cleared the second: 500 such restarts amid clashes took 0.65 s at 
 | cc26f7a with no checkpoint in a replica's first 5 s (not kept) | 2.05 | 3.89 | 3.95 |
 
 **We could not show a step back**, though so few runs cannot rule one out, and our cure was worse than no cure. In every build a start takes 1.1 s at first and grows as the run goes on, most where checkpoints are rarest.
-So the likely cause is six nodes replaying their logs on the same eight cores, and the thing to try is a shorter log, at some cost in CPU at Peak.
+So we blamed the logs: every shard, however small its documents, keeps up to 4 MB to replay, and here six nodes do that on the same eight cores.
+
+### The loser: a shorter log
+
+d187e54 checkpoints once the log is twice the size of the changed documents, from 128 kB on. The same command for 200 s, in both orders, on two machines; and `bench` three times each, alternately, on a third:
+
+| | cc26f7a | a shorter log |
+| --- | --- | --- |
+| starts over 3 s | 9 of 28; 4 of 33 | 6 of 31; 3 of 33 |
+| the slowest, s | 5.4; 3.8 | 3.5; 3.2 |
+| Peak, p99 in ms (the third run of the shorter log was not read) | 4.3; 4.0; 2.9 | 2.8; 9.4 |
+| a tenth of Firm on one node a site, p99 in ms | 97; 95; 75 | 161; 114; 72 |
+
+It trims the worst, cures nothing, and may cost Firm, so the next commit removes it. Starts still grow with the run, **so replay is not the main cause**.
+What else grows is each document's window of 250,000 edits, which a start must decode, and the crowd of clients that return at once. Profile one such start before trying anything else.
 
 ## What remains
 

@@ -110,14 +110,12 @@ func (r *Replica) dropRecords(batch *kv.Batch) {
 
 // checkpointDue weighs the log, which a restart replays, against the documents, which a checkpoint rewrites.
 func (r *Replica) checkpointDue() bool {
-	usual := r.config.Tuning.CheckpointBytes
-	if r.checkpointWanted || r.logBytes < max(1, usual/32) || r.replaying() {
+	if r.checkpointWanted || r.logBytes < r.config.Tuning.CheckpointBytes || r.replaying() {
 		return r.checkpointWanted
 	}
-	// Small documents are saved sooner, since a node replays the logs of all its shards at once.
-	// A huge one is copied leaf by leaf while its checkpoint lasts, so it waits longer.
+	// A huge document is copied leaf by leaf while its checkpoint lasts, so it waits longer for the next.
 	size := r.docs.dirtySize()
-	return r.logBytes >= max(min(2*size, usual), size/2, size-2*usual)
+	return r.logBytes >= max(size/2, size-2*r.config.Tuning.CheckpointBytes)
 }
 
 // replaying reports whether a checkpoint now would leave some of the old log for the next start to replay again.

@@ -29,7 +29,7 @@ type Tuning struct {
 	TailBytes       int // of applied entries, kept for a site that lags
 	PayloadBytes    int // of patches, from which they go ahead of their entry
 	FetchBytes      int
-	CheckpointBytes int // of log between checkpoints, unless the documents are small or huge
+	CheckpointBytes int // of log, at least, between checkpoints
 	ArchiveReceipts int // in one chunk
 	MaxWriters      int // whose highest ID a document keeps in memory
 	MaxUnapplied    int // of this site's entries, before edits are shed
