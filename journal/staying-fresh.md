@@ -67,6 +67,8 @@ Over 40,000 such seeds, 17 then failed. Four were a site in trouble that ousted 
 That commit also mends a wrong answer that [the handover's test](handover.md) found: a site that was paused for 0.6 s looked slow, was left out after one refusal, and both contents were kept (3 of 3,000 runs; then 0 of 6,000).
 It has two guards. The tests need only the one in `defaulters`; the other, `shuns`, closes a way that we found by reading, and no test notices its removal.
 
+Under the real vigil, **8 of seeds 1 to 30,000 fail at cc26f7a**, where 18 did. Left to run on, four of them pass 1 s of staleness (none 1.4 s) or 3 s without an acknowledgement (none 3.5 s). All have clashing IDs.
+
 Rule 7 bears on safety, so the [model](fresh-model.md) got the same change. It found no violation in 7.7 million random runs, with 3.5 million such promises, nor in four exhaustive searches of 20 to 60 million states
 (a clash; acknowledgements; a bad disk and a zombie; retirement). A second reader found no hole either. Story `meeting-given-up-as-it-ends`.
 
