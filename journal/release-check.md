@@ -3,10 +3,11 @@
 An independent check of **cc26f7a**, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
 [The promises](../docs/promises.md) were listed afresh first. [The checks before this one](#the-check-before) are at the end.
 
-**Promises 1 to 5 held: nothing was lost, charged twice or overspent, and no read or other answer was wrong**, in 3,477 faults and 30,798,344 acknowledged edits on one machine, and on separate machines.
+**Promises 1 to 5 held: nothing was lost, charged twice or overspent, and no read or other answer was wrong**, in 5,516 faults and 47,558,875 acknowledged edits on one machine, and on separate machines.
 
-- **Three soaks of an hour**, with new seeds and security on: 1,210 faults and 8,446,013 edits. 3 of their 24 rounds missed a time limit. Groups of three had less than an hour.
-- **Promise 6 is still not always kept**: 21 of 101 rounds on quiet machines missed a time limit. That is more than in the check before. Most often a start took over 3 s (findings 26 and 27).
+- **Three soaks of an hour**, with new seeds and security on: 1,993 faults and 13,451,419 edits. 8 of their 39 rounds missed a time limit. Groups of three had 54 minutes, in two runs.
+- **Promise 6 is still not always kept**: 42 of 142 rounds missed a time limit, leaving out one crowded machine. With one node a site at Peak or less, only starts were late, by up to 0.9 s.
+  In node groups, starts took up to 8.3 s and answers 6.1 s. That is far more than in the check before, [mostly, it seems, from slower machines](#findings).
 - **No hold was refused, and no handover stopped two healthy sites**, under rules that are stricter than before (findings 17 and 18).
 - **On separate machines** it came through power loss, a destroyed site, packet loss, splits inside a site and clocks a day apart. A build without syncs was caught. From 5% loss a site was stale at times.
 
@@ -18,25 +19,29 @@ S is `--secure`, M is `--mixed-connections`, T is `--tools`, G is `--docs 40 --f
 
 | `quillmesh verify` | load | faults | edits acknowledged | wrong | late | steal |
 | --- | --- | --- | --- | --- | --- | --- |
-| `--seed 583920147` S M T | 6 × 6 min of 10 | 408 | 3,303,954 | 0 | 0 | 0.2% |
-| `--seed 916473025 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 12 × 3 min of 20 | 461 | 1,658,501 | 0 | 1, in round 6 | 0.3% |
-| `--seed 274058319 --nodes 2 --clashes 2` S M G | 6 × 6 min of 10 | 341 | 3,483,558 | 0 | 15, in rounds 3, 6 | 0.4% |
-| `--seed 358146920 --nodes 3` S M G | 3 × 6 min of 8 | 137 | 1,751,219 | 0 | 172, in round 1 | 0.3% |
+| `--seed 583920147` S M T | 10 × 6 min | 726 | 5,482,808 | 0 | 3, in round 10 | 1.3% |
+| `--seed 916473025 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 20 × 3 min | 756 | 2,767,197 | 0 | 2, in rounds 6, 17 | 0.9% |
+| `--seed 274058319 --nodes 2 --clashes 2` S M G | 9 × 6 min of 10 | 511 | 5,201,414 | 0 | 410, in rounds 3, 6, 7, 8, 9 | 0.4% |
+| `--seed 358146920 --nodes 3` S M G | 7 × 6 min of 8 | 375 | 4,138,135 | 0 | 2,332, in rounds 1, 4, 5, 6, 7 | 4.3% |
+| `--seed 760319684 --nodes 3` S M T G † | 1 × 6 min of 2 | 73 | 584,069 | 0 | 0 | 0.3% |
 | `--seed 649208573 --nodes 3` S M T G † | 2 × 6 min of 10 | 99 | 1,213,370 | 0 | 5,670, in rounds 1, 2 | 19.4% |
 
-† On 24 cores of a shared machine, which lost up to 45% of its time to steal. It was stopped in its third round, unjudged, and the run above it took its place (finding 33).
+† On 24 cores of a larger machine. For seed 649208573 that was crowded, with up to 45% steal (finding 33), and we stopped it in its third round, unjudged. Seed 358146920 was stopped in its last, when our machine time ran out.
 The second and third soaks were begun twice: other work was still on their machines, so they were stopped after 100 s, before any verdict.
 
-**The seeds of the earlier findings**, up to their rounds. A seed fixes each storm, but not when it begins. The seed of finding 18 had 24 cores before.
+**The seeds of the earlier findings**, up to their rounds. A seed fixes each storm, but not when it begins.
 
 | `quillmesh verify` | finding | load | faults | edits acknowledged | wrong | late | steal |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `--seed 564804931 --rate 10000 --clashes 2` M | 17, 21 | 12 × 30 s | 80 | 3,046,049 | 0 | 1, in round 5 | 0.0% |
-| `--seed 471445578 --nodes 2 --clashes 2` S M G | 17, 20, 21 | 6 × 6 min of 8 | 345 | 3,544,098 | 0 | 18, in rounds 1, 2, 4, 5, 6 | 0.7% |
+| `--seed 471445578 --nodes 2 --clashes 2` S M G | 17, 20, 21 | 8 × 6 min | 458 | 4,709,737 | 0 | 31, in rounds 1, 2, 4, 5, 6, 7, 8 | 0.6% |
+| `--seed 615093742 --nodes 3` S M T G † | 18 | 1 × 6 min | 73 | 581,506 | 0 | 0 | 0.5% |
 | `--seed 615093742 --nodes 3` S M T G | 18 | 1 × 6 min | 67 | 566,603 | 0 | 1, in round 1 | 0.0% |
-| `--seed 792641308` S M T | 19 | 6 × 6 min of 9 | 419 | 3,391,735 | 0 | 0 | 1.7% |
-| `--seed 347120985 --nodes 2 --clashes 2` S M G | 20 | 6 × 6 min of 9 | 339 | 3,556,067 | 0 | 7, in rounds 1, 2, 4, 5, 6 | 1.5% |
-| `--seed 982211951 --nodes 2 --clashes 2` S M G | 21, 22 | 13 × 3 min of 20 | 377 | 3,851,412 | 0 | 2, in rounds 5, 8 | 0.2% |
+| `--seed 792641308` S M T | 19 | 9 × 6 min | 639 | 5,046,428 | 0 | 1, in round 9 | 3.7% |
+| `--seed 347120985 --nodes 2 --clashes 2` S M G | 20 | 9 × 6 min | 541 | 5,356,400 | 0 | 9, in rounds 1, 2, 4, 5, 6, 8, 9 | 1.5% |
+| `--seed 982211951 --nodes 2 --clashes 2` S M G | 21, 22 | 20 × 3 min | 581 | 5,954,564 | 0 | 7, in rounds 5, 8, 16, 18, 19, 20 | 0.3% |
+| `--seed 224858599 --nodes 3` S G | 21 | 1 × 3 min | 30 | 306,075 | 0 | 9, in round 1 | 0.2% |
+| `--seed 806451923 --nodes 3` S G | 21 | 4 × 3 min | 103 | 1,172,742 | 0 | 1,157, in rounds 1, 2 | 0.2% |
 
 **Handovers, splits and a dry pool**, each on four cores. Seed 408817236 is that of finding 34.
 
@@ -77,16 +82,21 @@ All are of cc26f7a, all are *late*, and **all are open**. The numbers go on from
 
 | | finding | seed and round |
 | --- | --- | --- |
-| 26 | After all nodes were killed or stopped at once, they were ready in 3.1 to 3.5 s. Where we looked, one shard was a second behind the rest. The machine was mostly 2 to 5% idle, but twice over 20%. **The same seeds had no slow start in the check before**, on other machines; [a direct comparison](late-returns.md#was-it-a-step-back) showed no step back, and cannot rule one out. | 916473025, 6; 347120985, 1, 4 and 5; 471445578, 2; 982211951, 5; 816429375, 1 |
-| 27 | In groups of two, other starts took 3.1 to 5.2 s: a site on empty disks (up to 4.2 s), a node restarted during its drain, just after a partition (4.5 and 5.2 s), and one after a clean stop. The machine was 2 to 4% idle. | 274058319, 3 and 6; 471445578, 5 and 6; 982211951, 8 |
-| 28 | In groups of two, a site was stale until 3.1 s after its links stopped flapping; and another until 3.3 s after the pause of one other site's node, which a restart at the third had overlapped. | 471445578, 1; 274058319, 6 |
-| 29 | While its shard changed nodes, a small document got 503 at that site for under a second, [as documented](../docs/node-groups.md#when-shards-move). It was then sent nothing that the pool could pay for, so it went 3 s without an acknowledgement. The rule cannot tell this from a stall, and we left it so. | 471445578, 4 and 6; 927530486, 2; 408817236, 1 |
-| 30 | In groups of two, a healthy site's pool was stale in three answers: two while it was both split and draining, and one with no fault, 2 s into a round. No text was. | 347120985, 2 and 6 |
-| 31 | In node groups, answers took up to 5.5 s, each time as two or three sites came back together on a machine that was 2 to 6% idle. At 10,000 edits/s, a stream was silent for 3.1 s just after the load. | 274058319, 3 and 6; 358146920, 1; 347120985, 6; 615093742, 1; 564804931, 5 |
+| 26 | After all nodes were killed or stopped at once, they were ready in 3.1 to 3.5 s with one node a site, and in up to 5.7 s in groups. **It grows as a run goes on.** Where we looked, one shard was a second behind the rest. The machine was mostly under 10% idle, but three times about 20%. | 583920147, 10; 916473025, 6 and 17; 792641308, 9; 816429375, 1; 274058319, 8; 347120985, 1, 4 and 5; 471445578, 2, 7 and 8; 982211951, 5; 358146920, 5 |
+| 27 | Other starts, on a good, empty, old or damaged disk or during a drain, took up to 3.9 s with one node a site, 5.8 s in groups of two and 8.3 s in groups of three. These too grow with a run. The machine was under 10% idle, and for the first and last figures had up to 23% steal. | 583920147, 10; 274058319, 3, 6 and 8; 471445578, 5 to 8; 982211951, 8, 16 and 18 to 20; 358146920, 5 to 7 |
+| 28 | In node groups, a site was stale until 3.1 s after its links stopped flapping, and one until 3.3 s after a double fault. One answered 503 for a shard for 3.8 s, from 3 s after its node's pause. Healthy sites were stale by up to 1.2 s, on a machine that was 1 to 5% idle. | 471445578, 1; 274058319, 6 and 7; 358146920, 6 |
+| 29 | A small document got 503 at one site for about a second or less, as is [documented](../docs/node-groups.md#when-shards-move) when its shard changes nodes. It was then sent nothing that the pool could pay for, so it went 3 s without an acknowledgement. The rule cannot tell this from a stall, and we left it so. | 471445578, 4 and 6; 982211951, 19; 927530486, 2; 408817236, 1 |
+| 30 | In node groups, a healthy site's pool was stale, in about a dozen answers: three while it was draining, and the others in a round's first seconds, as the load began. | 347120985, 2, 6, 8 and 9; 274058319, 8 and 9; 358146920, 6 |
+| 31 | In node groups, answers took up to 6.1 s, on a machine that was at most 6% idle; where we looked, as sites came back from overlapping faults. Nearly all were with nine nodes on eight cores; on 24 there were none. Three streams were silent for up to 3.5 s, as the load began or ended. | 358146920, 1 and 4 to 7; 806451923, 1 and 2; 224858599, 1; 615093742, 1; 274058319, 3 and 6 to 9; 347120985, 6; 471445578, 8; 564804931, 5 |
 | 32 | At 5% packet loss on every link, 6 reads at northmoor were stale, by up to 1.2 s. At 25% of what it sends, to clients too, it was stale for most of the time, by up to 2.9 s, and 128 answers took over 5 s. | 842751693 |
 | 33 | With up to 45% steal: thousands of stale reads, starts of up to 6.1 s, and answers of up to 5.6 s. | 649208573, 1 and 2 |
 
-Idle and steal are the worst 2 s within 4 s of a finding.
+**Is it the code or the machines?** On the same seeds these machines were about 20% idle where those of the check before were 40%. So we ran a8b4760 too, on seed 806451923 and the machine that had just run cc26f7a.
+It had been clean there before; now its first two rounds had 252 late, with 19% idle, against 1,157 and 16%. That points mostly to the machines. It is one run each, and neither it nor
+[a comparison of starts](late-returns.md#was-it-a-step-back) rules out a step back.
+
+Idle and steal are the worst 2 s within 4 s of a finding. Where a rule was broken many times, "up to" is of the report's examples.
+Of most late rounds we kept the report, the faults and the nodes' logs, but not the record.
 
 ### What became of findings 16 to 25
 
@@ -94,11 +104,11 @@ Idle and steal are the worst 2 s within 4 s of a finding.
 | --- | --- | --- | --- |
 | 16 | late | A start of 3.3 s, with very large edits and clashes. | [Two causes mended](late-returns.md) (80ada64, dbfff12). Its seed was not run again; **slow starts are still seen** (26, 27) |
 | 17 | **wrong** | With the pool dry, an edit twice got 429 although its hold covered it. | [Fixed](pool-holds-and-limit.md) in 2ddc538. Not seen on either seed or any other, though the rule now applies during faults too |
-| 18 | late | A site failed during another's handover, and the two healthy ones stalled for 6.5 s. | [Fixed](handover.md) in 630180e. `--faults handover` shows it on a8b4760 within a minute, and did not on the final code |
-| 19 | late | A site was still stale just over 3 s after its slow links healed. | Mended in 94ef9a3 and 567af86. Its seed is still running; but see 28 |
+| 18 | late | A site failed during another's handover, and the two healthy ones stalled for 6.5 s. | [Fixed](handover.md) in 630180e. `--faults handover` shows it on a8b4760 within a minute, and did not on the final code. Its seed is clean on the same 24 cores |
+| 19 | late | A site was still stale just over 3 s after its slow links healed. | Mended in 94ef9a3 and 567af86. Not seen on its seed, or with one node a site; but see 28 |
 | 20 | late | In node groups, a healthy site's pool was stale. | One cause mended in 9a3b42e. **Still seen** (30) |
-| 21 | late | Stale sites, slow answers and slow starts, when the rig's own links ran late. | That rig is gone. Its seeds are still running |
-| 22 | late | A healthy site was stale by just over 1 s, during or after a fault at another. | Not seen on its seed so far, which is still running |
+| 21 | late | Stale sites, slow answers and slow starts, when the rig's own links ran late. | That rig is gone. **Slow answers and starts are still seen** with nine nodes on eight cores (27, 31) |
+| 22 | late | A healthy site was stale by just over 1 s, during or after a fault at another. | Not seen on its seed; **seen on two others** (28) |
 | 23 | late | Slow starts and stale reads, with up to 40% steal. | **The same** under such steal (33) |
 | 24 | late | Stale at times at 5% packet loss, and mostly at 25%. | **Still seen**, by less (32) |
 | 25 | late | A site was stale by up to 3.5 s while its two nodes could not reach each other. | Fixed in 7263c5a, 2c464d3 and e61f8db. No read was stale in two such splits on separate machines |
