@@ -1,12 +1,12 @@
 # The check of release 0.1
 
-An independent check of **cc26f7a**, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
+An independent check of **cc26f7a**, the final code, by someone who had read the documents and [the checker](independent-check.md) but not the implementation.
 [The promises](../docs/promises.md) were listed afresh first. [The checks before this one](#the-check-before) are at the end.
 
-**Promises 1 to 5 held: nothing was lost, charged twice or overspent, and no read or other answer was wrong**, in 5,516 faults and 47,558,875 acknowledged edits on one machine, and on separate machines.
+**Promises 1 to 5 held: nothing was lost, charged twice or overspent, and no read or other answer was wrong**, in 5,654 faults and 48,770,771 acknowledged edits on one machine, and on separate machines.
 
-- **Three soaks of an hour**, with new seeds and security on: 1,993 faults and 13,451,419 edits. 8 of their 39 rounds missed a time limit. Groups of three had 54 minutes, in two runs.
-- **Promise 6 is still not always kept**: 42 of 142 rounds missed a time limit, leaving out one crowded machine. With one node a site at Peak or less, only starts were late, by up to 0.9 s.
+- **Three soaks of an hour**, with new seeds and security on: 2,049 faults and 14,061,593 edits. 9 of their 40 rounds missed a time limit. Groups of three had 54 minutes, in two runs.
+- **Promise 6 is still not always kept**: 43 of 144 rounds missed a time limit, leaving out one crowded machine. With one node a site at Peak or less, only starts were late, by up to 0.9 s.
   In node groups, starts took up to 8.3 s and answers 6.1 s. That is far more than in the check before, [mostly, it seems, from slower machines](#findings).
 - **No hold was refused, and no handover stopped two healthy sites**, under rules that are stricter than before (findings 17 and 18).
 - **On separate machines** it came through power loss, a destroyed site, packet loss, splits inside a site and clocks a day apart. A build without syncs was caught. From 5% loss a site was stale at times.
@@ -21,9 +21,9 @@ S is `--secure`, M is `--mixed-connections`, T is `--tools`, G is `--docs 40 --f
 | --- | --- | --- | --- | --- | --- | --- |
 | `--seed 583920147` S M T | 10 × 6 min | 726 | 5,482,808 | 0 | 3, in round 10 | 1.3% |
 | `--seed 916473025 --pasters 3 --clashes 8 --rate 1000 --watchers 9` S M T | 20 × 3 min | 756 | 2,767,197 | 0 | 2, in rounds 6, 17 | 0.9% |
-| `--seed 274058319 --nodes 2 --clashes 2` S M G | 9 × 6 min of 10 | 511 | 5,201,414 | 0 | 410, in rounds 3, 6, 7, 8, 9 | 0.4% |
+| `--seed 274058319 --nodes 2 --clashes 2` S M G | 10 × 6 min | 567 | 5,811,588 | 0 | 412, in rounds 3, 6, 7, 8, 9, 10 | 0.4% |
 | `--seed 358146920 --nodes 3` S M G | 7 × 6 min of 8 | 375 | 4,138,135 | 0 | 2,332, in rounds 1, 4, 5, 6, 7 | 4.3% |
-| `--seed 760319684 --nodes 3` S M T G † | 1 × 6 min of 2 | 73 | 584,069 | 0 | 0 | 0.3% |
+| `--seed 760319684 --nodes 3` S M T G † | 2 × 6 min | 155 | 1,185,791 | 0 | 0 | 0.2% |
 | `--seed 649208573 --nodes 3` S M T G † | 2 × 6 min of 10 | 99 | 1,213,370 | 0 | 5,670, in rounds 1, 2 | 19.4% |
 
 † On 24 cores of a larger machine. For seed 649208573 that was crowded, with up to 45% steal (finding 33), and we stopped it in its third round, unjudged. Seed 358146920 was stopped in its last, when our machine time ran out.
@@ -86,8 +86,8 @@ All are of cc26f7a, all are *late*, and **all are open**. The numbers go on from
 | 27 | Other starts, on a good, empty, old or damaged disk or during a drain, took up to 3.9 s with one node a site, 5.8 s in groups of two and 8.3 s in groups of three. These too grow with a run. The machine was under 10% idle, and for the first and last figures had up to 23% steal. | 583920147, 10; 274058319, 3, 6 and 8; 471445578, 5 to 8; 982211951, 8, 16 and 18 to 20; 358146920, 5 to 7 |
 | 28 | In node groups, a site was stale until 3.1 s after its links stopped flapping, and one until 3.3 s after a double fault. One answered 503 for a shard for 3.8 s, from 3 s after its node's pause. Healthy sites were stale by up to 1.2 s, on a machine that was 1 to 5% idle. | 471445578, 1; 274058319, 6 and 7; 358146920, 6 |
 | 29 | A small document got 503 at one site for about a second or less, as is [documented](../docs/node-groups.md#when-shards-move) when its shard changes nodes. It was then sent nothing that the pool could pay for, so it went 3 s without an acknowledgement. The rule cannot tell this from a stall, and we left it so. | 471445578, 4 and 6; 982211951, 19; 927530486, 2; 408817236, 1 |
-| 30 | In node groups, a healthy site's pool was stale, in about a dozen answers: three while it was draining, and the others in a round's first seconds, as the load began. | 347120985, 2, 6, 8 and 9; 274058319, 8 and 9; 358146920, 6 |
-| 31 | In node groups, answers took up to 6.1 s, on a machine that was at most 6% idle; where we looked, as sites came back from overlapping faults. Nearly all were with nine nodes on eight cores; on 24 there were none. Three streams were silent for up to 3.5 s, as the load began or ended. | 358146920, 1 and 4 to 7; 806451923, 1 and 2; 224858599, 1; 615093742, 1; 274058319, 3 and 6 to 9; 347120985, 6; 471445578, 8; 564804931, 5 |
+| 30 | In node groups, a healthy site's pool was stale, in about a dozen answers: three while it was draining, and the others in a round's first seconds, as the load began. | 347120985, 2, 6, 8 and 9; 274058319, 8 to 10; 358146920, 6 |
+| 31 | In node groups, answers took up to 6.1 s, on a machine that was at most 6% idle; where we looked, as sites came back from overlapping faults. Nearly all were with nine nodes on eight cores; on 24 there were none. Four streams were silent for up to 3.5 s, as the load began or ended. | 358146920, 1 and 4 to 7; 806451923, 1 and 2; 224858599, 1; 615093742, 1; 274058319, 3 and 6 to 10; 347120985, 6; 471445578, 8; 564804931, 5 |
 | 32 | At 5% packet loss on every link, 6 reads at northmoor were stale, by up to 1.2 s. At 25% of what it sends, to clients too, it was stale for most of the time, by up to 2.9 s, and 128 answers took over 5 s. | 842751693 |
 | 33 | With up to 45% steal: thousands of stale reads, starts of up to 6.1 s, and answers of up to 5.6 s. | 649208573, 1 and 2 |
 
