@@ -79,6 +79,6 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
 - [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
-- [The check of release 0.1](release-check.md): hours of faults on all but the last fix, with very large edits and drains, and again on separate machines.
+- [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines.
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
 - [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
