@@ -27,13 +27,20 @@ type overfull struct {
 }
 
 // Apply merges an edit, which takes the next dot of its site.
-// The document must have applied everything in the edit's Base and Seen.
+// An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches.
 func (d *Doc) Apply(e *Edit) Change {
+	defer d.weighIfGrown()
 	d.generations.reclaim()
+	fits := d.Fits(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
 	d.records[e.Site].push(record{}, &d.generations)
+	if !fits {
+		d.weight.estimated += bytesPerEdit
+		return Change{Rejected: true}
+	}
+	d.weight.addEdit(e)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
 	m.rivals = d.rivals[:0]
 	if m.dense = d.isDense(e); m.dense {
@@ -173,6 +180,7 @@ func (m *merge) sign(length int) {
 // paste leaves the rest of an insert for split to put in at c, and returns its length.
 func (m *merge) paste(c *cursor, text string) int {
 	p, length := m.newPaste(m.dot, text)
+	m.weight.addPaste(m.dot, len(text))
 	p.at = c.place
 	m.toSplit(c.address).paste = p
 	return length
@@ -289,12 +297,14 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 
 // log tells both histories that this edit changed the length of a leaf.
 func (m *merge) log(a address, delta int) {
+	m.weight.estimated += bytesPerEvent
 	m.blocks[a.block].history.add(m.dot, a.leaf, delta)
 	m.logAtRoot(rootChange{a.block, delta, only(never)})
 }
 
 // except is log for a change that the earlier, concurrent edits made too.
 func (m *merge) except(a address, earlier dots, delta int) {
+	m.weight.estimated += bytesPerEvent
 	m.blocks[a.block].history.except(m.dot, earlier, a.leaf, delta, m.version)
 	m.logAtRoot(rootChange{a.block, delta, earlier})
 }

@@ -11,6 +11,8 @@ type authors struct {
 	chars []int // by authorID - 1
 	free  []authorID
 	total int
+
+	nameBytes int
 }
 
 func (d *Doc) intern(a Author) authorID {
@@ -21,6 +23,8 @@ func (d *Doc) intern(a Author) authorID {
 		d.authors.ids = map[Author]authorID{}
 	}
 	a.Name = strings.Clone(a.Name)
+	d.authors.nameBytes += len(a.Name)
+	d.weight.estimated += bytesPerAuthor + len(a.Name)
 	var id authorID
 	if last := len(d.authors.free) - 1; last >= 0 {
 		id, d.authors.free = d.authors.free[last], d.authors.free[:last]
@@ -39,6 +43,7 @@ func (d *Doc) credit(id authorID, chars int) {
 	d.authors.total += chars
 	d.authors.chars[id-1] += chars
 	if d.authors.chars[id-1] == 0 {
+		d.authors.nameBytes -= len(d.names.get(uint32(id)).Name)
 		delete(d.authors.ids, d.names.get(uint32(id)))
 		d.names.set(uint32(id), Author{}, &d.generations)
 		d.authors.free = append(d.authors.free, id)

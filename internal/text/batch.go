@@ -47,10 +47,13 @@ func (d *Doc) plainEdits(edits []*Edit) (n int) {
 }
 
 func (d *Doc) isPlain(e *Edit) bool {
-	if len(e.Patches) != 1 || !d.version.Includes(e.Base) {
+	if len(e.Patches) != 1 || !d.isUsable(e.Base) {
 		return false
 	}
 	p := &e.Patches[0]
+	if p.At < 0 || p.Delete < 0 {
+		return false
+	}
 	return p.Delete+len(p.Insert) > 0 && len(p.Insert) <= d.shape.leafBytes
 }
 

@@ -55,7 +55,8 @@ func (w *twins) edit(s mesh.Site) {
 	if w.IntN(60) < w.habits.retries {
 		w.log(s, *w.requests[max(0, len(w.requests)-1-w.IntN(20))])
 	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.horizon) {
-		w.log(s, Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)})
+		e := Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)}
+		w.log(s, sometimesMalformed(e, d.Len(base)))
 	}
 	for range w.IntN(w.habits.delivery + 1) {
 		from, to := mesh.Site(w.IntN(mesh.Sites)), mesh.Site(w.IntN(mesh.Sites))
@@ -102,7 +103,7 @@ func (w *twins) compare() {
 	}
 	swept := sweptLength(w.twin)
 	for i, got := range w.twin.ApplyAll(w.waiting, nil) {
-		if want := w.want[i]; got.Overlap != want.Overlap || !slices.Equal(got.Patches, want.Patches) {
+		if want := w.want[i]; got.Overlap != want.Overlap || got.Rejected != want.Rejected || !slices.Equal(got.Patches, want.Patches) {
 			w.Fatalf("edit %d of %d, %+v, gave %+v, want %+v", i, len(w.want), w.waiting[i], got, want)
 		}
 	}

@@ -60,6 +60,7 @@ func decode(b []byte, shape *shape) (*Doc, error) {
 	}
 	d.plant(leaves)
 	d.sweep.next = d.carry(address{0, int(swept)})
+	d.weigh()
 	return d, r.End()
 }
 
@@ -270,6 +271,7 @@ func (d *Doc) sound(leaves []*leaf, swept int) bool {
 		if id := authorID(i + 1); chars > 0 {
 			d.authors.ids[d.names.get(uint32(id))] = id
 			d.authors.total += chars
+			d.authors.nameBytes += len(d.names.get(uint32(id)).Name)
 		} else {
 			d.authors.free = append(d.authors.free, id)
 		}

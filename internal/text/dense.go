@@ -68,5 +68,6 @@ func (d *Doc) replant() {
 		next.leaf += n
 	}
 	d.plant(slices.Concat(pieces...))
+	d.part = survey{} // It points into an old block, and would keep its overfull leaves alive.
 	d.history.revision, d.sweep.next = revision+1, d.carry(next)
 }

@@ -28,6 +28,7 @@ type Doc struct {
 	tidiedAt    uint64 // edits, at the last Tidy
 	widest      uint64 // the longest window, in edits, since the leaves were repacked
 	generations generations
+	weight      weight
 	shape       *shape
 	lengths     *lengths // nil unless the window is crowded
 }
@@ -44,6 +45,7 @@ func newDoc(start mesh.Vector, shape *shape) *Doc {
 	}
 	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), floors: noFloors}
 	d.blocks, d.history = []*block{b}, newHistory(0)
+	d.weigh()
 	return d
 }
 
@@ -52,6 +54,8 @@ func (d *Doc) Version() mesh.Vector { return d.version }
 
 // Horizon is the oldest usable version.
 func (d *Doc) Horizon() mesh.Vector { return d.horizon }
+
+func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.Includes(d.horizon) }
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {

@@ -37,6 +37,8 @@ type Change struct {
 	Patches []Patch
 	// Overlap means that the edit rewrote words that a concurrent edit had rewritten too.
 	Overlap bool
+	// Rejected means that the edit did not fit (see Doc.Fits). It took its dot, and changed no text.
+	Rejected bool
 }
 
 // Passage is a range of code points with one author.

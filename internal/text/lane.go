@@ -25,6 +25,7 @@ type draftMerge struct {
 	dot  dot
 	seen view
 
+	rejected  bool
 	done      bool
 	abandoned bool // the edit proved to be a copy, which changes the register; it has at most cut a segment
 	origin    int  // where the lane took the first block to start, in the newest text
@@ -54,6 +55,7 @@ func (b *batch) mergeAbreast(d *Doc, scouts []*scout, changes []Change) []Change
 	c.run()
 	swept := d.sweep.next
 	for _, l := range b.lanes {
+		d.weight.estimated += l.doc.weight.estimated
 		d.sweep.next.leaf += l.doc.sweep.next.leaf - swept.leaf // one lane may have split leaves behind the sweep
 		l.doc = Doc{whole: survey{replayed: l.doc.whole.replayed}, part: survey{replayed: l.doc.part.replayed}}
 	}
@@ -69,12 +71,15 @@ func (b *batch) mergeAbreast(d *Doc, scouts []*scout, changes []Change) []Change
 			d.splitIfFull(next - 1)
 		}
 	}
+	d.weighIfGrown()
 	return changes
 }
 
 // enrol gives an edit its dot, and a record with the key by which its rivals are ordered.
 func (d *Doc) enrol(s *scout) {
 	e := s.edit
+	s.draft.rejected = !d.hasVersionsOf(e) || !patchesFit(e.Patches, s.whole.length)
+	d.weight.addEdit(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
@@ -102,7 +107,9 @@ func (b *batch) deal(d *Doc, scouts []*scout) {
 	}
 	for _, s := range scouts {
 		d.enrol(s)
-		s.lane.scouts = append(s.lane.scouts, s)
+		if !s.draft.rejected {
+			s.lane.scouts = append(s.lane.scouts, s)
+		}
 	}
 	slices.SortFunc(b.lanes, byWeight)
 	slices.Reverse(b.lanes)
@@ -115,6 +122,7 @@ func (l *lane) run(d *Doc, before *view) {
 	whole, part := l.doc.whole, l.doc.part
 	l.newest = append(l.newest[:0], d.history.newest...)
 	l.doc = *d
+	l.doc.weight.estimated = 0
 	l.doc.whole, l.doc.part, l.doc.history.newest = whole, part, l.newest
 	for party := range slices.Chunk(l.scouts, partyScouts) {
 		d.findLeaves(party)
@@ -155,6 +163,9 @@ func (d *Doc) complete(s *scout) Change {
 	m, draft := s.merge(d), &s.draft
 	if !draft.done {
 		d.setRecord(m.dot, record{}, &d.generations)
+		if draft.rejected {
+			return Change{Rejected: true}
+		}
 		m.patch(s.edit.Patches[0])
 		m.split()
 		m.markOverlaps()

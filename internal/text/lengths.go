@@ -25,19 +25,19 @@ func (d *Doc) Len(at mesh.Vector) int {
 	}
 	if d.version.Sum()-d.horizon.Sum() <= d.shape.crowdedWindow {
 		d.lengths = nil
-		return d.surveyLen(at)
+		return d.measureLen(at)
 	}
 	if d.lengths == nil {
 		d.lengths = new(lengths) // Its zero value is true: the text before any edit is empty.
 	}
 	known := d.lengths.placeOf(at)
 	if known.version != at {
-		*known = lengthAt{at, d.surveyLen(at)}
+		*known = lengthAt{at, d.measureLen(at)}
 	}
 	return known.length
 }
 
-func (d *Doc) surveyLen(at mesh.Vector) int {
+func (d *Doc) measureLen(at mesh.Vector) int {
 	v := viewOf(at)
 	return d.whole.take(&d.history, &v).length
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -157,6 +158,29 @@ func (w *world) request(s mesh.Site) Edit {
 		e.Patches = append(e.Patches, p)
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
+	return sometimesMalformed(e, length)
+}
+
+// isMalformed goes by the key, so that it is true of an edit's copies too.
+func isMalformed(e *Edit) bool { return e.Key%23 == 22 }
+
+// sometimesMalformed spoils the patches of an edit whose base text has the given length.
+func sometimesMalformed(e Edit, length int) Edit {
+	if !isMalformed(&e) {
+		return e
+	}
+	malformed := [][]Patch{
+		{{At: length + 1, Insert: "x"}},
+		{{At: length / 2, Delete: length - length/2 + 1}},
+		{{At: math.MaxInt, Delete: 1}},
+		{{At: min(1, length), Delete: math.MaxInt, Insert: "x"}},
+		{{At: -1, Insert: "x"}},
+		{{Delete: -1, Insert: "xy"}},
+		{{Insert: "\xff"}},
+		{{Insert: "fits"}, {At: length + 1}},
+		{{Delete: 1}, {Insert: "overlaps"}},
+	}
+	e.Patches = malformed[e.Key/23%uint64(len(malformed))]
 	return e
 }
 
@@ -191,7 +215,14 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 	if e.Key%3 == 0 {
 		d.Freeze().Release() // must not free what other readers hold
 	}
-	change, overlap := d.Apply(e), m.apply(e)
+	fits, change := d.Fits(e), d.Apply(e)
+	if fits == isMalformed(e) || change.Rejected == fits {
+		w.Fatalf("%+v: fits is %v, and rejected is %v", e, fits, change.Rejected)
+	}
+	if !fits {
+		e = &Edit{Site: e.Site, Base: e.Base, Key: e.Key}
+	}
+	overlap := m.apply(e)
 	want := m.text(m.version)
 	w.sites[s].text = want
 	if got := d.Slice(d.Version(), 0, 1<<30); got != want {

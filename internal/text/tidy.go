@@ -45,6 +45,7 @@ func (d *Doc) Tidy() (more bool) {
 			p.trim(&d.history)
 			d.forget(s.done)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
+			d.weigh()
 			return d.worthSweeping()
 		}
 	}

@@ -78,6 +78,9 @@ func (d *Doc) ownBlock(rank int) *block {
 func (d *Doc) ownLeaf(a address) *leaf {
 	l := d.leafAt(a)
 	if !d.generations.owns(l.owner) {
+		if l.owner == borrowed {
+			d.weight.estimated += len(l.data)
+		}
 		l = l.clone(d.generations.now)
 		d.ownBlock(a.block).leaves[a.leaf] = l
 	}

@@ -1,0 +1,113 @@
+package text
+
+import (
+	"maps"
+	"unsafe"
+)
+
+// weight tracks a document's heap bytes. Keeping an exact count would slow every step of a merge.
+// Instead, edits add an estimate, and the document is measured again when the estimates reach an
+// eighth of the last measurement, and after each sweep. The cost for each edit is thus constant.
+type weight struct {
+	measured  int
+	estimated int         // growth since then
+	pastes    map[dot]int // sizes of the long inserts whose strings leaves may still borrow
+}
+
+// Rough growth in bytes, apart from the text itself.
+const (
+	bytesPerEdit   = 16
+	bytesPerPatch  = 32
+	bytesPerEvent  = 12 // in the histories of a block and of the root
+	bytesPerAuthor = 96
+)
+
+// Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
+// histories and authors' names. It does not count old leaves that only a Frozen still holds.
+func (d *Doc) Weight() int { return d.weight.measured + d.weight.estimated }
+
+func (w *weight) addEdit(e *Edit) {
+	w.estimated += bytesPerEdit
+	for _, p := range e.Patches {
+		w.estimated += bytesPerPatch + len(p.Insert)
+	}
+}
+
+func (w *weight) addPaste(ins dot, size int) {
+	if w.pastes == nil {
+		w.pastes = map[dot]int{}
+	}
+	w.pastes[ins] += size
+}
+
+func (d *Doc) weighIfGrown() {
+	if 8*d.weight.estimated > d.weight.measured {
+		d.weigh()
+	}
+}
+
+// weigh visits every leaf and page, but reads no segment or event.
+func (d *Doc) weigh() {
+	n := int(unsafe.Sizeof(*d)) + capacity(d.blocks) + d.history.weight() + d.register.weight() + d.authors.weight()
+	if d.lengths != nil {
+		n += int(unsafe.Sizeof(*d.lengths))
+	}
+	// One leaf that borrows from a paste keeps the whole string alive.
+	alive := map[dot]bool{}
+	for _, b := range d.blocks {
+		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight()
+		for _, l := range b.leaves {
+			n += int(unsafe.Sizeof(*l))
+			if l.owner == borrowed {
+				alive[l.dots[fixedRefs]] = true
+				n += len(l.segments) * int(unsafe.Sizeof(segment{}))
+			} else {
+				n += capacity(l.segments) + capacity(l.data) + capacity(l.dots)
+			}
+		}
+	}
+	maps.DeleteFunc(d.weight.pastes, func(ins dot, _ int) bool { return !alive[ins] })
+	for _, size := range d.weight.pastes {
+		n += size
+	}
+	d.weight.measured, d.weight.estimated = n, 0
+}
+
+func (h *history) weight() int {
+	n := capacity(h.order) + capacity(h.ranks) + capacity(h.settled) + capacity(h.zeros) + capacity(h.newest) + capacity(h.retired)
+	for _, log := range h.logs {
+		n += capacity(log.pages) + capacity(log.firsts)
+		for i := range log.pages {
+			p := &log.pages[i]
+			n += capacity(p.events) + capacity(p.before) + capacity(p.exceptions)
+		}
+	}
+	return n
+}
+
+func (r *register) weight() int {
+	n := r.copies.weight() + r.names.weight()
+	for site := range r.records {
+		n += r.records[site].weight()
+	}
+	return n
+}
+
+func (s *shelf[T]) weight() int {
+	n := capacity(s.pages)
+	for _, p := range s.pages {
+		n += capacity(p.items)
+	}
+	return n
+}
+
+func (a *authors) weight() int {
+	const mapEntry = 56
+	return len(a.chars)*mapEntry + capacity(a.chars) + capacity(a.free) + a.nameBytes
+}
+
+// capacity is the size in bytes of the array behind s.
+func capacity[T any](s []T) int {
+	var item T
+	return cap(s) * int(unsafe.Sizeof(item))
+}
