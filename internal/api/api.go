@@ -26,6 +26,7 @@ type Node interface {
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
 	Read(ctx context.Context, read node.Read) (node.Text, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
+	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
 
 	Pool(ctx context.Context, day time.Time) (node.Pool, error)

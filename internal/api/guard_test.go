@@ -65,6 +65,7 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"GET /v1/docs/{doc}", "", "", "ream"},
 	{"POST /v1/docs/{doc}/edits", "", `{"id":"$ID:1","base":"v1","tokens":$COST,"patches":[{"at":0}]}`, "eam"},
 	{"GET /v1/docs/{doc}/watch", "", "", "ream"},
+	{"POST /v1/docs/{doc}/catch-up", "", `{"since":"v1"}`, "ream"},
 	{"POST /v1/docs/{doc}/cursors", "", `{"id":"$ID","anchor":0,"head":0}`, "ream"},
 	{"GET /v1/docs/{doc}/passages", "", "", "ream"},
 	{"GET /v1/docs/{doc}/owner", "", "", "ream"},

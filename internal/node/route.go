@@ -38,6 +38,7 @@ var (
 	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
 	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
 	methodBequeath = method[heir, bequest]{15, (*Node).bequeathHere}
+	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
 )
 
 type servable interface {
@@ -48,6 +49,7 @@ type servable interface {
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodBequeath,
+	methodCatchUp,
 }
 
 var (

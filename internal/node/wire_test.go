@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -22,6 +23,8 @@ func samples() []packed {
 		&event{1},
 		&bequest{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
+		&CatchUp{Doc: "d", Since: "s", After: "a", Own: []Edit{{Doc: "d", ID: "w:1", Base: "b", Author: author, Patches: []Patch{{At: 1}}}}},
+		&CaughtUp{"v", text.SplitDiff{Others: []Patch{{At: 1}}, Own: []Patch{{Insert: "é"}}, OwnDeleted: []Patch{{Delete: 1}}}},
 	}
 }
 

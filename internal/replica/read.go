@@ -37,7 +37,7 @@ func (read *Read) try(r *Replica, c *call) *problem.Error {
 	if at != newest {
 		version = r.seal.version(d.name, d.forks.versionOf(at))
 	}
-	view := &View{At: at, Since: since}
+	view := &View{At: at, Since: since, secret: r.seal.secret}
 	if !read.Bare {
 		view.Text = d.text.FreezeFor(at)
 	}

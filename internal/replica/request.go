@@ -4,6 +4,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
@@ -78,6 +79,18 @@ type View struct {
 	Text  *text.Frozen
 	At    mesh.Vector // the version to show, which Answer.Version names
 	Since mesh.Vector // of Read.Since
+
+	secret roster.Secret
+}
+
+// KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
+func (v *View) KeyOf(edit *Edit) (uint64, error) {
+	s := seal{secret: v.secret}
+	base, ok := s.parse(edit.Doc, edit.Base)
+	if !ok {
+		return 0, errForged
+	}
+	return s.key(edit, base.Vector), nil
 }
 
 // call is a request on its way to an answer.

@@ -5,7 +5,7 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // Patch replaces Delete code points at offset At with Insert.
 type Patch struct {
 	At     int    `json:"at"`
-	Delete int    `json:"delete,omitempty"`
+	Delete int    `json:"delete,omitzero"`
 	Insert string `json:"insert,omitempty"`
 }
 

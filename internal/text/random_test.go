@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -282,6 +283,8 @@ func (w *world) read(s mesh.Site) {
 		w.Fatalf("Slice(%v, %d, %d) = %s, want %s", older, from, to, got, want)
 	}
 	f := d.FreezeFor([]mesh.Vector{older, newer}[w.IntN(2)])
+	ownKey := m.keyOfSomeInsert(older, newer)
+	split := m.splitDiff(older, newer, ownKey)
 	check := func() error {
 		if got := f.Text(older, from, to); got != want || f.Len(older) != len(chars) {
 			return fmt.Errorf("Text(%v, %d, %d) = %s of %d, want %s of %d", older, from, to, got, f.Len(older), want, len(chars))
@@ -291,6 +294,9 @@ func (w *world) read(s mesh.Site) {
 		}
 		if got, ok := patched(string(chars), f.Diff(older, newer)); !ok || got != newerText {
 			return fmt.Errorf("Diff(%v, %v) gives %s, want %s", older, newer, got, newerText)
+		}
+		if got := f.DiffAround(older, newer, []uint64{ownKey}); !reflect.DeepEqual(got, split) {
+			return fmt.Errorf("DiffAround(%v, %v, %d) = %v, want %v", older, newer, ownKey, got, split)
 		}
 		return nil
 	}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// maxOwnEdits bounds the work that one catch-up can ask for.
+	maxOwnEdits = 64
+	// patchBytes is about what a patch takes in memory, besides its text.
+	patchBytes = 32
+)
+
+type catchUpRequest struct {
+	Since string        `json:"since" jsonschema:"the version that the client has"`
+	After string        `json:"after,omitzero" jsonschema:"a version that the answer must include, such as an acknowledgement's"`
+	Own   []editRequest `json:"own,omitzero" jsonschema:"the client's edits that since lacks, exactly as they were sent; they are not applied"`
+}
+
+type catchUpAnswer struct {
+	Version    string       `json:"version"`
+	Others     []node.Patch `json:"others" jsonschema:"first: every deletion from the text at since, and everyone else's inserts"`
+	Own        []node.Patch `json:"own" jsonschema:"second: all that the client's edits inserted, if version has them"`
+	OwnDeleted []node.Patch `json:"own_deleted" jsonschema:"third: those characters of own that have been deleted since"`
+}
+
+// catchUp tells a client which characters are which, after it has missed some of the stream.
+// It is a POST only because the client's edits do not fit in a URL.
+func (s *server) catchUp(c *call) error {
+	limit := maxOtherBody
+	if c.who.permit(toEdit, c.doc) == nil {
+		limit += maxEditBody
+	}
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, limit); err != nil {
+		return err
+	}
+	var request catchUpRequest
+	if err := unmarshal(b.bytes, &request); err != nil {
+		return err
+	}
+	if request.Since == "" || len(request.Own) > maxOwnEdits {
+		return problem.New(problem.BadRequest, "a catch-up needs since, and takes at most %d edits in own", maxOwnEdits)
+	}
+	question := node.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
+	for _, own := range request.Own {
+		edit, err := c.newEdit(own.editTerms)
+		if err != nil {
+			return err
+		}
+		// This also puts the patches in the form in which the edit was logged.
+		if err := checkPatches(own.Patches); err != nil {
+			return err
+		}
+		edit.Patches = own.Patches
+		question.Own = append(question.Own, edit)
+	}
+	answer, err := s.node.CatchUp(c.r.Context(), question)
+	if err != nil {
+		return err
+	}
+	if err := c.carry(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
+		return err
+	}
+	return c.reply(catchUpAnswer{answer.Version, answer.Others, answer.Own, answer.OwnDeleted})
+}
+
+func sizeOfPatches(patches []node.Patch) (bytes int) {
+	for _, p := range patches {
+		bytes += patchBytes + len(p.Insert)
+	}
+	return bytes
+}

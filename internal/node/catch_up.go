@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// CatchUp asks what has changed since a version, for a client that has sent an edit meanwhile.
+type CatchUp struct {
+	Doc   string
+	Since string
+	After string // a version that the answer must include, if any
+	Own   []Edit // the client's requests, exactly as they were sent
+}
+
+// CaughtUp leads from CatchUp.Since to Version.
+type CaughtUp struct {
+	Version string
+	text.SplitDiff
+}
+
+// CatchUp returns the difference from a version to the newest, with the client's own inserts set apart.
+func (n *Node) CatchUp(ctx context.Context, q CatchUp) (CaughtUp, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	answer, err := methodCatchUp.on(ctx, n, mesh.ShardOf(q.Doc), q)
+	return answer, inTime(err)
+}
+
+func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.Since, After: q.After})
+	if err != nil {
+		return CaughtUp{}, err
+	}
+	view := a.View
+	defer view.Text.Release()
+	var keys []uint64
+	for i := range q.Own {
+		key, err := view.KeyOf((*replica.Edit)(&q.Own[i]))
+		if err != nil {
+			return CaughtUp{}, err
+		}
+		keys = append(keys, key)
+	}
+	answer := CaughtUp{Version: a.Version}
+	err = rendering(ctx, view.Text.Len(view.At), func() {
+		answer.SplitDiff = view.Text.DiffAround(view.Since, view.At, keys)
+	})
+	return answer, err
+}
+
+func (q *CatchUp) write(w *wire.Writer, origin time.Time) {
+	w.Text(q.Doc)
+	w.Text(q.Since)
+	w.Text(q.After)
+	w.Count(len(q.Own))
+	for i := range q.Own {
+		q.Own[i].write(w, origin)
+	}
+}
+
+func (q *CatchUp) read(r *wire.Reader, origin time.Time) {
+	*q = CatchUp{Doc: r.Text(), Since: r.Text(), After: r.Text(), Own: make([]Edit, r.Count())}
+	for i := range q.Own {
+		q.Own[i].read(r, origin)
+	}
+}
+
+func (c *CaughtUp) write(w *wire.Writer, _ time.Time) {
+	w.Text(c.Version)
+	writePatches(w, c.Others)
+	writePatches(w, c.Own)
+	writePatches(w, c.OwnDeleted)
+}
+
+func (c *CaughtUp) read(r *wire.Reader, _ time.Time) {
+	*c = CaughtUp{r.Text(), text.SplitDiff{Others: readPatches(r), Own: readPatches(r), OwnDeleted: readPatches(r)}}
+}
