@@ -19,7 +19,18 @@ type Revocation struct {
 
 // Revoke has every site refuse some credentials from now on.
 func (c *Client) Revoke(ctx context.Context, r Revocation) error {
-	return c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, nil)
+	_, err := c.RevokeAndCheck(ctx, r)
+	return err
+}
+
+// RevokeAndCheck is Revoke, and also reports whether any running node has been shown such a credential
+// since it started. If none has, the name or ID may be mistyped.
+func (c *Client) RevokeAndCheck(ctx context.Context, r Revocation) (seen bool, err error) {
+	var answer struct {
+		Seen bool `json:"seen"`
+	}
+	err = c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, &answer)
+	return answer.Seen, err
 }
 
 // Backup writes a zip archive of every text, named version and ledger. After an error, discard what was written.

@@ -13,11 +13,16 @@ func init() {
 	var r client.Revocation
 	command := &cobra.Command{Use: "revoke", Short: "Have every site refuse a credential, or all of a name's", Args: cobra.NoArgs}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
-		err := c.Revoke(ctx, r)
-		if err == nil {
-			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
+		seen, err := c.RevokeAndCheck(ctx, r)
+		if err != nil {
+			return err
 		}
-		return err
+		if seen {
+			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
+		} else {
+			fmt.Printf("Recorded, but check the spelling: no running node has seen a credential of %q since it started.\n", r.ID+r.Name)
+		}
+		return nil
 	}).Flags()
 	flags.StringVar(&r.ID, "id", "", "the ID of one credential")
 	flags.StringVar(&r.Name, "name", "", "revoke all that were issued to this name until now")

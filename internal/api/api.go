@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/express"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -45,6 +47,8 @@ type Node interface {
 	Override(ctx context.Context, site string) error
 	Drain(ctx context.Context, drain bool) error
 	CopyDisk(w io.Writer) error
+
+	Revocations() Revocations
 }
 
 // Watcher is what the API needs of a *node.Watcher.
@@ -59,6 +63,8 @@ type realNode struct{ *node.Node }
 func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error) {
 	return n.Node.Watch(ctx, doc, since)
 }
+
+func (n realNode) Revocations() Revocations { return n.Node.Revocations() }
 
 // Options configure the API.
 type Options struct {
@@ -79,7 +85,9 @@ type server struct {
 
 	description func() ([]byte, error)
 
-	revoked revocations
+	revocations  Revocations
+	metricsPages *metricsPages
+
 	bodies  *budget
 	members *recent[[]member]
 	agents  *agentTotals
@@ -99,7 +107,6 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		Options: options,
 		node:    n,
 		life:    ctx,
-		revoked: revocations{seen: map[auth.Revocation]bool{}},
 		bodies:  newBudget(bodyBudget),
 		agents:  &agentTotals{},
 		copies:  newCopies(),
@@ -107,12 +114,14 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		shed:    newShedSpacing(),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
+	s.revocations = n.Revocations()
+	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)
 	s.mux = s.newMux()
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
-		go s.followRevocations()
+		s.revocations.Enforce(s.Verifier)
 	}
 	return s
 }
@@ -122,6 +131,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Here rather than where the body is read, because net/http drains a refused one too.
 		setReadDeadline(w, bodyWithin)
 	}
+	insistOnTLS(w, r)
 	if s.admitBrowser(w, r) {
 		s.mux.ServeHTTP(w, r)
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -132,6 +133,15 @@ func (n stuckNode) Edit(context.Context, node.Edit) (node.Ack, error) {
 	return node.Ack{}, context.Canceled
 }
 
+func (n stuckNode) Revocations() Revocations { return stuckRevocations{n.fakeNode.Revocations()} }
+
+type stuckRevocations struct{ Revocations }
+
+func (stuckRevocations) Revoke(ctx context.Context, _ auth.Revocation) (bool, error) {
+	<-ctx.Done()
+	return false, ctx.Err()
+}
+
 func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Options{})
@@ -140,7 +150,9 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 	r.url = stuck.URL
 	var requests sync.WaitGroup
 	for _, request := range []string{"POST /v1/docs/contract/replace", "PUT /v1/docs/contract/versions/a", "POST /v1/admin/revocations"} {
-		requests.Go(func() { r.want(request, `{"id":"a:1","base":"v1","version":"v1","old":"Sale","new":""}`, 503) })
+		requests.Go(func() {
+			r.want(request, `{"id":"AAAAAAAAAAAAAAAAAAAAAAAAAA","base":"v1","version":"v1","old":"Sale","new":""}`, 503)
+		})
 	}
 	requests.Wait()
 }
@@ -264,6 +276,10 @@ func TestOtherPagesAreRefused(t *testing.T) {
 		{"a script tag", "GET /v1/docs/contract", []string{"Sec-Fetch-Site: cross-site"}, 403, false},
 		{"a frame", "GET /v1/admin/backup", []string{"Sec-Fetch-Site: cross-site", "Sec-Fetch-Mode: navigate"}, 403, false},
 		{"a rebound read", "GET /v1/docs/contract", []string{browser, "Host: evil.example:7401"}, 403, false},
+		{"a rebound read, disguised", "GET /v1/docs/contract", []string{"User-Agent: x", "Accept-Language: en-US", "Host: evil.example:7401"}, 403, false},
+		{"the same, with no language", "GET /v1/docs/contract", []string{"User-Agent: x", "Accept-Language: ", "Host: evil.example:7401"}, 403, false},
+		{"the same, as Node.js", "GET /v1/admin/backup", []string{"User-Agent: node", "Accept-Language: *", "Host: evil.example:7401"}, 403, false},
+		{"Node.js, by any name", "GET /v1/pool", []string{"User-Agent: node", "Accept-Language: *", "Sec-Fetch-Mode: cors", "Host: any.example.org"}, 200, false},
 		{"a rebound write", edits, []string{"Host: evil.example:7401", "Origin: http://evil.example:7401"}, 403, false},
 	} {
 		a := r.do(c.request, "", c.headers...)

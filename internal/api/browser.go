@@ -14,8 +14,7 @@ import (
 // cluster's own pages call any node. If it returns false, it has answered the request.
 func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 	origin, site := first(r.Header["Origin"]), first(r.Header["Sec-Fetch-Site"])
-	// Over plain HTTP a browser's GET to its page's own origin has neither header.
-	if origin == "" && site == "" && !strings.HasPrefix(first(r.Header["User-Agent"]), "Mozilla/") {
+	if origin == "" && site == "" && !mayBeBrowser(r) {
 		return true
 	}
 	h := w.Header()
@@ -43,6 +42,27 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 		return true
 	}
 	return false
+}
+
+// mayBeBrowser is for a request with neither Origin nor Sec-Fetch-Site, such as a page's GET to its own origin
+// over plain HTTP. Programs may call a node by any name, so it is browsers that must be recognised.
+// A page can change its User-Agent and its Accept-Language, but cannot remove the latter. Node.js sends
+// that header too, but with Sec-Fetch-Mode, which a page cannot set and a browser never sends alone.
+func mayBeBrowser(r *http.Request) bool {
+	if strings.HasPrefix(first(r.Header["User-Agent"]), "Mozilla/") {
+		return true
+	}
+	return r.Header["Accept-Language"] != nil && r.Header["Sec-Fetch-Mode"] == nil
+}
+
+var httpsForAYear = []string{"max-age=31536000"}
+
+// insistOnTLS tells a browser never to use plain HTTP with this host. That covers all of the host's
+// ports, so localhost is left out: it would lock the browser out of "quillmesh dev" and much else.
+func insistOnTLS(w http.ResponseWriter, r *http.Request) {
+	if r.TLS != nil && r.Method != http.MethodPost && (&url.URL{Host: r.Host}).Hostname() != "localhost" {
+		w.Header()["Strict-Transport-Security"] = httpsForAYear
+	}
 }
 
 var errOtherPage = problem.New(problem.Forbidden, "only the cluster's own pages may call it from a browser")

@@ -14,8 +14,10 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/revocation"
 )
 
 // fakeNode is one site with no peers, for testing what the API itself does. It keeps every
@@ -31,6 +33,9 @@ type fakeNode struct {
 	fullReads int
 	fault     error // for reads, edits and the end of the ledger
 	listeners []func([]byte)
+
+	revocations []auth.Revocation
+	enforcers   []revocation.Enforcer
 }
 
 type fakeDoc struct {
@@ -252,6 +257,46 @@ func (n *fakeNode) Broadcast(message []byte) {
 			hear(message)
 		}
 	})
+}
+
+// fakeRevocations is one list for all the servers on a fake node. While that has a fault the list is
+// incomplete, and a server that starts then is told nothing, as if its disk were empty.
+type fakeRevocations struct{ *fakeNode }
+
+func (n *fakeNode) Revocations() Revocations { return fakeRevocations{n} }
+
+func (l fakeRevocations) Revoke(_ context.Context, r auth.Revocation) (seen bool, err error) {
+	l.with(func() {
+		l.revocations = append(l.revocations, r)
+		l.tellEnforcers()
+		seen = slices.ContainsFunc(l.enforcers, func(e revocation.Enforcer) bool { return e.HasSeen(r) })
+	})
+	return seen, nil
+}
+
+func (l fakeRevocations) All() (all []auth.Revocation) {
+	l.with(func() { all = slices.Clone(l.revocations) })
+	return all
+}
+
+func (l fakeRevocations) Complete() (complete bool) {
+	l.with(func() {
+		complete = l.fault == nil
+		if complete {
+			l.tellEnforcers()
+		}
+	})
+	return complete
+}
+
+func (l fakeRevocations) Enforce(e revocation.Enforcer) {
+	l.with(func() { l.enforcers = append(l.enforcers, e) })
+}
+
+func (l fakeRevocations) tellEnforcers() {
+	for _, e := range l.enforcers {
+		e.SetRevocations(l.revocations)
+	}
 }
 
 func (n *fakeNode) Status(context.Context) node.Status {

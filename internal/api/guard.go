@@ -59,7 +59,7 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 		return caller{}, err
 	}
 	if !listed && !needs.early {
-		return caller{}, problem.New(problem.Recovering, "this node has not yet read which credentials are revoked: ask another")
+		return caller{}, errRevocationsUnknown
 	}
 	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
 		return caller{}, errNotNew

@@ -298,14 +298,3 @@ func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
 	unread.Body.Close()
 	r.eventually("served again", func() bool { return r.do("GET /v1/docs/large?to=1000000", "", idler).StatusCode == 200 })
 }
-
-// After an override, the list may be shorter than one that a running node has read.
-func TestRevocationHoldsThoughTheListHasShrunk(t *testing.T) {
-	r := newSecureRig(t)
-	before, after := r.as("revoked-before", auth.Reader, "*"), r.as("after", auth.Reader, "*")
-	r.wantAs(r.admin, "POST /v1/admin/revocations", `{"name":"revoked-before"}`, 200)
-	r.node.with(func() { r.node.docs[revocationsDoc].texts = append(r.node.docs[revocationsDoc].texts, "") })
-	r.wantAs(r.admin, "POST /v1/admin/revocations", `{"name":"after"}`, 200)
-	r.wantAs(after, "GET /v1/pool", "", 401)
-	r.wantAs(before, "GET /v1/pool", "", 401)
-}

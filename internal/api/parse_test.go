@@ -127,7 +127,6 @@ func BenchmarkEdit(b *testing.B) {
 	for name, verifier := range map[string]*auth.Verifier{"insecure": nil, "secure": authority.Verifier()} {
 		b.Run(name, func(b *testing.B) {
 			s := newServer(b.Context(), instantNode{newFakeNode()}, Options{Verifier: verifier})
-			s.revoked.known.Store(true)
 			body := strings.NewReader(usualEdit)
 			request := httptest.NewRequest("POST", "/v1/docs/contract/edits", body)
 			request.Header.Set("Authorization", "Bearer "+token)

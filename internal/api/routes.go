@@ -5,9 +5,6 @@ import (
 	"net/http/pprof"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/web"
@@ -66,12 +63,12 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/drain", toAdminister, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
 		{"GET /v1/admin/backup", toAdminister, s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
 		{"GET /v1/admin/disk", toAdminister, s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant", nil, nil, media("application/zstd")},
-		{"POST /v1/admin/revocations", toAdminister, s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, auth.Revocation{}},
+		{"POST /v1/admin/revocations", toAdminister, s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 
 		{"GET /healthz", toNothing, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
 		{"GET /readyz", toNothing, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
-		{"GET /metrics", toNothing, plain(promhttp.Handler()), "metrics", "Metrics for Prometheus", nil, nil, media("text/plain")},
+		{"GET /metrics", toNothing, s.metrics, "metrics", "Metrics for Prometheus; the pool's need a credential", nil, nil, media("text/plain")},
 		{"GET /openapi.json", toNothing, s.openAPI, "openapi", "This description", nil, nil, media("application/json")},
 	}
 }

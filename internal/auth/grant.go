@@ -50,10 +50,18 @@ var (
 	scopePattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]*\*?)$`)
 )
 
+func checkName(name string) error {
+	if len(name) > 64 || !namePattern.MatchString(name) {
+		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", name)
+	}
+	return nil
+}
+
 func (g Grant) check() error {
+	if err := checkName(g.Name); err != nil {
+		return err
+	}
 	switch {
-	case len(g.Name) > 64 || !namePattern.MatchString(g.Name):
-		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", g.Name)
 	case !slices.Contains(Roles, g.Role):
 		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
 	case len(g.Docs) == 0:

@@ -69,6 +69,7 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
 	return &Credential{
 		Grant: c.Grant, ID: c.ID, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
+		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
 		verifier: v, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
 	}, nil
 }
@@ -86,37 +87,13 @@ func (v *Verifier) forgetExpired() {
 	}
 }
 
-// Revocation ends the credential with an ID, or all that were issued to a Name until At.
-type Revocation struct {
-	ID   string    `json:"id,omitempty"`
-	Name string    `json:"name,omitempty"`
-	At   time.Time `json:"at"`
-}
-
-type revoked struct {
-	ids   map[string]bool
-	names map[string]time.Time
-}
-
-// SetRevocations replaces the whole list.
-func (v *Verifier) SetRevocations(all []Revocation) {
-	set := &revoked{map[string]bool{}, map[string]time.Time{}}
-	for _, r := range all {
-		if r.ID != "" {
-			set.ids[r.ID] = true
-		}
-		if r.Name != "" && r.At.After(set.names[r.Name]) {
-			set.names[r.Name] = r.At
-		}
-	}
-	v.revoked.Store(set)
-}
-
 // Credential is a verified token. All requests with that token share it, and must not change it.
 type Credential struct {
 	Grant
 	ID              string
 	Issued, Expires time.Time
+
+	lowerID, lowerName string // as revocations are keyed
 
 	verifier *Verifier
 	requests *rate.Limiter
@@ -129,8 +106,7 @@ func (c *Credential) Valid() error {
 	if !time.Now().Before(c.Expires) {
 		return errExpired
 	}
-	set := c.verifier.revoked.Load()
-	if until, named := set.names[c.Name]; set.ids[c.ID] || named && !c.Issued.After(until) {
+	if c.verifier.revoked.Load().has(c) {
 		return errRevoked
 	}
 	return nil

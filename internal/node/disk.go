@@ -61,6 +61,9 @@ func (n *Node) loadDisk() (err error) {
 		return err
 	}
 	n.layout.Store(n.newLayout(table))
+	if err := n.openRevocations(); err != nil {
+		return err
+	}
 	n.steward.copies = 0
 	for shard := range placement.All.Each() {
 		if holds, err := replica.HoldsData(n.disk, shard); err != nil {

@@ -25,6 +25,7 @@ const (
 	topicAsk
 	topicGroup
 	topicBroadcast
+	topicRevocations
 
 	// The replicas' messages: add the shard's number.
 	topicFromHost    peer.Topic = 1 << 8
@@ -100,6 +101,8 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 		n.hearAsk(payload)
 	case topic == topicBroadcast:
 		n.hearBroadcast(payload)
+	case topic == topicRevocations && c.met(): // A node that has not been met may belong to another cluster.
+		n.revocations.Hear(from, payload)
 	case topic == topicCall && c.site == n.site:
 		n.calls.Receive(from, payload)
 	case topic == topicGroup && c.site == n.site:

@@ -26,6 +26,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/probe"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/revocation"
 	"quillmesh.dev/quillmesh/internal/rpc"
 	"quillmesh.dev/quillmesh/internal/store"
 )
@@ -61,6 +62,8 @@ type Node struct {
 	feeds   *feed.Hub
 	gate    *pool.Gate
 	board   *pool.Board
+
+	revocations *revocation.List
 
 	contacts contacts
 	layout   atomic.Pointer[layout]
@@ -113,7 +116,7 @@ func Start(config Config) (*Node, error) {
 		n.disk.Close()
 		return nil, err
 	}
-	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining} {
+	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining, n.keepRevocations} {
 		n.workers.Go(work)
 	}
 	return n, nil
