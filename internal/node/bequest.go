@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -26,7 +26,7 @@ func (b *bequest) write(w *wire.Writer, _ time.Time) { w.Bytes(*b) }
 func (b *bequest) read(r *wire.Reader, _ time.Time)  { *b = r.Bytes() }
 
 // promote tells a learner to take its seat, with whatever its predecessor leaves it. One that is silent leaves nothing.
-func (n *Node) promote(learner *host.Host, as heir, predecessor *contact) {
+func (n *Node) promote(learner *loop.Host, as heir, predecessor *contact) {
 	var left bequest
 	if predecessor != nil {
 		left, _ = methodBequeath.forward(n.life, n, predecessor, as)

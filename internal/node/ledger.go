@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -90,11 +90,11 @@ type ledger struct {
 // shardLedger is sound for as long as its replica runs: after that, its data may be erased.
 type shardLedger struct {
 	*replica.Charges
-	host *host.Host
+	host *loop.Host
 }
 
 func (n *Node) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
-	shards, err := eachHere(n, q.Shards, func(h *host.Host) (shardLedger, error) {
+	shards, err := eachHere(n, q.Shards, func(h *loop.Host) (shardLedger, error) {
 		a, err := h.Call(ctx, &replica.Ledger{Day: q.Day})
 		return shardLedger{a.Charges, h}, err
 	})

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
@@ -48,7 +48,7 @@ func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]Lis
 }
 
 func (n *Node) listHere(ctx context.Context, l listing) ([]string, error) {
-	lists, err := eachHere(n, l.Shards, func(h *host.Host) ([]string, error) {
+	lists, err := eachHere(n, l.Shards, func(h *loop.Host) ([]string, error) {
 		a, err := h.Call(ctx, new(l.List))
 		return a.Docs, err
 	})

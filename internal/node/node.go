@@ -20,8 +20,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/cluster"
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/group"
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/probe"
@@ -56,6 +56,7 @@ type Node struct {
 
 	hadDisk bool // one that it set aside as damaged, so this is no founding
 	disk    *store.Store
+	runner  *loop.Runner
 	links   *peer.Mesh
 	group   *group.Group
 	calls   *rpc.Exchange
@@ -71,8 +72,8 @@ type Node struct {
 	unsaved  chan struct{}
 
 	// hosts are the replicas that answer for this site, and learners those that are being copied here.
-	hosts, learners [mesh.Shards]atomic.Pointer[host.Host]
-	lastSeated      [mesh.Shards]atomic.Pointer[host.Host] // though it may have stopped, for its heir
+	hosts, learners [mesh.Shards]atomic.Pointer[loop.Host]
+	lastSeated      [mesh.Shards]atomic.Pointer[loop.Host] // though it may have stopped, for its heir
 	steward         steward
 	ready           atomic.Bool
 	draining        atomic.Bool
@@ -116,6 +117,7 @@ func Start(config Config) (*Node, error) {
 		n.disk.Close()
 		return nil, err
 	}
+	n.runner = loop.NewRunner(n.disk, loopClock{n})
 	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining, n.keepRevocations} {
 		n.workers.Go(work)
 	}
@@ -141,6 +143,7 @@ func (n *Node) Close() error {
 	n.retireAbsent()
 	n.end(nil)
 	n.workers.Wait()
+	n.runner.Close()
 	n.steward.hush.Keep(false)
 	n.group.Close()
 	n.links.Close()
@@ -174,6 +177,12 @@ func (n *Node) clock() replica.Clock {
 	agreed, lag := n.gate.Wall(now, wall)
 	return replica.Clock{Now: now, Wall: agreed, WallLag: lag, Today: today, Dawning: n.gate.Dawning(now, wall, today)}
 }
+
+// loopClock is the node's time, for its loop.
+type loopClock struct{ node *Node }
+
+func (c loopClock) Now() mesh.Instant    { return c.node.now() }
+func (c loopClock) Clock() replica.Clock { return c.node.clock() }
 
 // every calls f at once, and then at intervals until the node ends.
 func (n *Node) every(interval time.Duration, f func()) {

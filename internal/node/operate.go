@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -128,11 +128,11 @@ func (n *Node) callRoll() {
 func (n *Node) retire(ctx context.Context, shards placement.Set) {
 	ctx, cancel := context.WithTimeout(ctx, retireWithin)
 	defer cancel()
-	eachHere(n, shards, func(h *host.Host) (retiring bool, err error) {
+	eachHere(n, shards, func(h *loop.Host) (retiring bool, err error) {
 		h.Do((*replica.Replica).Retire)
 		for retiring = true; retiring && err == nil; {
 			time.Sleep(steerEvery)
-			retiring, err = host.Inspect(ctx, h, func(r *replica.Replica) bool { return r.Condition().Retiring })
+			retiring, err = loop.Inspect(ctx, h, func(r *replica.Replica) bool { return r.Condition().Retiring })
 			if err == nil {
 				err = ctx.Err()
 			}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/feed"
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -81,7 +81,7 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 }
 
 // render turns a view into text, on the caller's goroutine.
-func (n *Node) render(ctx context.Context, a host.Answer, from, to int, passages bool) (Text, error) {
+func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, passages bool) (Text, error) {
 	view := a.View
 	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.timeOf(a.FreshAt)}
 	if from == to {

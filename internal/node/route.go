@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -141,15 +141,15 @@ func unpack(r *wire.Reader, v any, origin time.Time) error {
 }
 
 // ask puts a request to this node's own replica.
-func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Request) (host.Answer, error) {
+func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Request) (loop.Answer, error) {
 	h, err := n.host(shard)
 	if err != nil {
-		return host.Answer{}, err
+		return loop.Answer{}, err
 	}
 	return h.Call(ctx, request)
 }
 
-func (n *Node) host(shard mesh.Shard) (*host.Host, error) {
+func (n *Node) host(shard mesh.Shard) (*loop.Host, error) {
 	if shard < mesh.Shards {
 		if h := n.hosts[shard].Load(); h != nil {
 			return h, nil
@@ -186,7 +186,7 @@ func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question
 }
 
 // eachHere calls f for several of this node's replicas at once. With an error, it still returns the other answers.
-func eachHere[A any](n *Node, shards placement.Set, f func(*host.Host) (A, error)) (answers []A, err error) {
+func eachHere[A any](n *Node, shards placement.Set, f func(*loop.Host) (A, error)) (answers []A, err error) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for shard := range shards.Each() {

@@ -7,16 +7,16 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // slot is one shard's place on this node. Only one host or eraser uses it at a time.
 type slot struct {
-	host     *host.Host
+	host     *loop.Host
 	role     *role
 	erased   chan error
 	meter    placement.Meter
@@ -44,9 +44,7 @@ func (n *Node) open(shard mesh.Shard, seated bool) {
 		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: !seated,
 		Limit: n.config.Cluster.PoolLimit, Disk: n.disk, Board: n.board, Tuning: replica.Standard,
 	}
-	h := host.Start(func() (*replica.Replica, error) { return replica.Open(config) }, host.Surroundings{
-		Disk:  n.disk,
-		Clock: n.clock,
+	h := n.runner.Start(func() (*replica.Replica, error) { return replica.Open(config) }, loop.Surroundings{
 		Post:  func(status replica.Status) { n.post(shard, role, status) },
 		Send:  func(e replica.Envelope) { n.sendReplica(shard, role.learner.Load(), e) },
 		Warm:  func(to replica.Address) { n.links.Warm(n.nodeAt(shard, to), 1) },
@@ -138,7 +136,7 @@ func (n *Node) bury(shard mesh.Shard) {
 		return
 	}
 	err := slot.host.Err()
-	if slot.host = nil; errors.Is(err, host.ErrStopped) {
+	if slot.host = nil; errors.Is(err, loop.ErrStopped) {
 		return
 	}
 	if now.Sub(slot.failedAt) > 4*maxReopenAfter {
@@ -154,6 +152,8 @@ func (n *Node) bury(shard mesh.Shard) {
 	case errors.Is(err, replica.ErrDamaged):
 		slot.damaged = true
 		s.diary.note(slog.LevelError, "data on disk is damaged: it will be fetched again, once the other sites are seen to hold it", shard, err)
+	case errors.Is(err, loop.ErrPanic):
+		s.diary.note(slog.LevelError, "a replica met a bug, and will start again; the other shards carry on", shard, err)
 	default:
 		s.failedAt.Store(int64(now))
 		s.diary.note(slog.LevelError, "replicas failed, and will start again", shard, err)
@@ -172,7 +172,7 @@ func (n *Node) erase(shard mesh.Shard) {
 }
 
 // running is the shard's replica at this node, seated or learning, if there is one.
-func (n *Node) running(shard mesh.Shard) *host.Host {
+func (n *Node) running(shard mesh.Shard) *loop.Host {
 	if h := n.hosts[shard].Load(); h != nil {
 		return h
 	}

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
@@ -59,7 +59,7 @@ type rendered struct {
 }
 
 // whole returns a document's text, at the version of an answer or a later one.
-func (ts *texts) whole(ctx context.Context, n *Node, doc string, a host.Answer) (t Text, err error) {
+func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) (t Text, err error) {
 	r := ts.of(doc)
 	select {
 	case r.turn <- struct{}{}:

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/feed"
-	"quillmesh.dev/quillmesh/internal/host"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -42,7 +42,7 @@ type source struct {
 	node *Node
 	doc  string
 
-	tap    *host.Tap
+	tap    *loop.Subscription
 	at     feed.Mark // where the tap was last drawn
 	spare  []feed.Edit
 	beatAt time.Time
@@ -62,7 +62,7 @@ func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) 
 	if err != nil {
 		return feed.Update{}, err
 	}
-	tap, start, err := h.Tap(ctx, s.doc)
+	tap, start, err := h.Subscribe(ctx, s.doc)
 	if err != nil {
 		return feed.Update{}, err
 	}

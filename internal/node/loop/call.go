@@ -1,4 +1,4 @@
-package host
+package loop
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
-// patience outlasts the replica's own, and matters only if its goroutine is stuck.
+// patience outlasts the replica's own, and matters only if the loop is stuck.
 var patience = replica.Standard.Patience + 300*time.Millisecond
 
 var (
@@ -27,12 +27,12 @@ type Answer struct {
 
 // call is a request and the goroutine that waits for it.
 type call struct {
-	request replica.Request
-	tap     *Tap // to attach at the very version answered
-	index   int  // in its host's calls
-	answer  Answer
-	done    chan struct{}
-	timer   *time.Timer
+	request      replica.Request
+	subscription *Subscription // to attach at the very version answered
+	index        int           // in its owner's calls
+	answer       Answer
+	done         chan struct{}
+	timer        *time.Timer
 }
 
 var calls = sync.Pool{New: func() any {
@@ -41,7 +41,7 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
-	if _, edit := request.(*replica.Edit); edit && h.swamped.Load() {
+	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
 		return Answer{}, errBusy // Clients that retry at once must not take the time that would end the backlog.
 	}
 	if !h.ration.admits(request, time.Now) {
@@ -50,9 +50,9 @@ func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error
 	return h.call(ctx, request, nil)
 }
 
-func (h *Host) call(ctx context.Context, request replica.Request, tap *Tap) (Answer, error) {
+func (h *Host) call(ctx context.Context, request replica.Request, subscription *Subscription) (Answer, error) {
 	c := calls.Get().(*call)
-	c.request, c.tap = request, tap
+	c.request, c.subscription = request, subscription
 	if err := h.put(input{call: c}); err != nil {
 		c.recycle()
 		return Answer{}, err
@@ -75,7 +75,7 @@ func (h *Host) call(ctx context.Context, request replica.Request, tap *Tap) (Ans
 
 func (c *call) recycle() {
 	c.timer.Stop()
-	c.request, c.tap, c.answer = nil, nil, Answer{}
+	c.request, c.subscription, c.answer = nil, nil, Answer{}
 	calls.Put(c)
 }
 
@@ -87,7 +87,7 @@ func (c *call) refuse(why *problem.Error) {
 // manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
 const manyAnswers = 8
 
-func (h *Host) answer(answers []replica.Answer, freshAt mesh.Instant) {
+func (o *owner) answer(answers []replica.Answer, freshAt mesh.Instant) {
 	var later []*call
 	if len(answers) >= manyAnswers {
 		later = make([]*call, 0, len(answers))
@@ -95,10 +95,12 @@ func (h *Host) answer(answers []replica.Answer, freshAt mesh.Instant) {
 	for i := range answers {
 		a := &answers[i]
 		c := a.Tag.(*call)
-		if h.forget(c); c.tap != nil && a.Err == nil {
-			h.attach(c.tap, a)
+		o.forget(c)
+		if c.subscription != nil && a.Err == nil {
+			o.attach(c.subscription, a)
 		}
-		if c.answer = (Answer{*a, freshAt}); later != nil {
+		c.answer = Answer{*a, freshAt}
+		if later != nil {
 			later = append(later, c)
 		} else {
 			c.done <- struct{}{}
@@ -115,13 +117,13 @@ func wake(calls []*call) {
 	}
 }
 
-func (h *Host) forget(c *call) {
-	last := len(h.calls) - 1
-	h.calls[last].index, h.calls[c.index] = c.index, h.calls[last]
-	h.calls[last], h.calls = nil, h.calls[:last]
+func (o *owner) forget(c *call) {
+	last := len(o.calls) - 1
+	o.calls[last].index, o.calls[c.index] = c.index, o.calls[last]
+	o.calls[last], o.calls = nil, o.calls[:last]
 }
 
-// Inspect returns what look finds, on the replica's goroutine.
+// Inspect returns what look finds, on the loop.
 func Inspect[T any](ctx context.Context, h *Host, look func(*replica.Replica) T) (none T, err error) {
 	found := make(chan T, 1)
 	h.Do(func(r *replica.Replica) { found <- look(r) })

@@ -1,0 +1,274 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// Surroundings is a replica's way to the other replicas. The loop calls its functions, so they must not block.
+type Surroundings struct {
+	Post  func(replica.Status)
+	Send  func(replica.Envelope)
+	Warm  func(replica.Address)
+	Ask   func(pool.Ask)
+	Probe func()
+}
+
+const (
+	// maxQueued requests wait for one replica: about 100 ms of work. More would only be late.
+	maxQueued = 8192
+	// maxQueuedBytes of messages wait for it. The replica fetches again what is dropped.
+	maxQueuedBytes = 128 << 20
+	describeEvery  = 50 * time.Millisecond
+)
+
+// ErrStopped is the end of a host that was told to stop.
+var ErrStopped = errors.New("the replica was stopped")
+
+// input is a request, a message, or anything else to do to the replica.
+type input struct {
+	call    *call
+	from    replica.Address
+	message []byte
+	do      func(*replica.Replica)
+}
+
+// Host is how other goroutines reach one run of one replica in a Runner. It is safe for concurrent use.
+type Host struct {
+	runner     *Runner
+	owner      *owner
+	wake       func()        // the event that tells the loop of input
+	left       chan struct{} // closed once the replica has stopped
+	done       chan struct{}
+	freshAt    atomic.Int64
+	condition  atomic.Pointer[replica.Condition]
+	overloaded atomic.Bool
+	ration     ration
+
+	mu                  sync.Mutex
+	inbox               []input
+	queued, queuedBytes int
+	err                 error
+	estate              *replica.Estate // nil if the replica panicked, or never opened
+}
+
+// Start opens a replica in the background, and runs it until it fails or is stopped.
+func (r *Runner) Start(open func() (*replica.Replica, error), around Surroundings) *Host {
+	h := &Host{runner: r, left: make(chan struct{}), done: make(chan struct{})}
+	h.owner = &owner{host: h, around: around, subscriptions: map[string]*Subscription{}}
+	h.wake = h.owner.wake
+	h.condition.Store(&replica.Condition{Waiting: "reading its disk"})
+	go func() {
+		var opened *replica.Replica
+		var err error
+		if panicked := catch(func() { opened, err = open() }); panicked != nil {
+			err = panicked
+		}
+		r.post(func() { h.owner.join(r.loop, opened, err) })
+	}()
+	return h
+}
+
+// Step hands over a message from another replica, and keeps it.
+func (h *Host) Step(from replica.Address, message []byte) { h.put(input{from: from, message: message}) }
+
+// Do has f called on the loop, unless the host stops first.
+func (h *Host) Do(f func(*replica.Replica)) { h.put(input{do: f}) }
+
+// Condition is at most a tick old.
+func (h *Host) Condition() *replica.Condition { return h.condition.Load() }
+
+// FreshAt is when the replica's text was last known to hold every acknowledged edit; zero if never.
+func (h *Host) FreshAt() mesh.Instant { return mesh.Instant(h.freshAt.Load()) }
+
+// Stop does not wait: Done does.
+func (h *Host) Stop() {
+	h.close(ErrStopped)
+	h.runner.post(h.wake)
+}
+
+// Done is closed once the replica has let go of its disk.
+func (h *Host) Done() <-chan struct{} { return h.done }
+
+// Bequeath waits for the replica to stop, though not for its disk, and returns what it leaves to a learner.
+func (h *Host) Bequeath(ctx context.Context, committed mesh.Vector) ([]byte, error) {
+	select {
+	case <-h.left:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.estate == nil {
+		return nil, errGone
+	}
+	return h.estate.Bequeath(committed), nil
+}
+
+// Err says why the host has stopped, or is stopping.
+func (h *Host) Err() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.err
+}
+
+// close refuses all further input.
+func (h *Host) close(why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err == nil {
+		h.err = why
+	}
+}
+
+func (h *Host) put(in input) error {
+	h.mu.Lock()
+	switch {
+	case h.err != nil:
+		h.mu.Unlock()
+		return errGone
+	case in.call != nil && h.queued >= maxQueued, in.message != nil && h.queuedBytes >= maxQueuedBytes:
+		h.mu.Unlock()
+		return errBusy
+	case in.call != nil:
+		h.queued++
+	}
+	h.queuedBytes += len(in.message)
+	h.inbox = append(h.inbox, in)
+	first := len(h.inbox) == 1
+	h.mu.Unlock()
+	if first {
+		h.runner.post(h.wake)
+	}
+	return nil
+}
+
+// take swaps the inbox for an empty one.
+func (h *Host) take(empty []input) []input {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	inbox := h.inbox
+	h.inbox, h.queued, h.queuedBytes = empty, 0, 0
+	return inbox
+}
+
+// owner is the part of a Host that belongs to the loop's goroutine.
+type owner struct {
+	host    *Host
+	around  Surroundings
+	replica *replica.Replica
+	slot    *Slot // nil until the replica has been opened
+
+	inputs        []input // taken from the inbox
+	fed           int     // how many of those the replica has
+	calls         []*call // that the replica has
+	subscriptions map[string]*Subscription
+	status        replica.Status
+	describedAt   time.Time
+}
+
+func (o *owner) join(l *Loop, opened *replica.Replica, err error) {
+	if err != nil {
+		o.Stopped(err)
+		o.Released()
+		return
+	}
+	o.replica, o.slot = opened, l.Add(opened, o)
+	o.wake()
+}
+
+func (o *owner) wake() {
+	if o.slot == nil {
+		return
+	}
+	if err := o.host.Err(); err != nil {
+		o.slot.Stop(err)
+	}
+	o.slot.Wake()
+}
+
+func (o *owner) Feed(limit int) (more bool) {
+	leftOver := o.fed < len(o.inputs)
+	if !leftOver {
+		o.inputs, o.fed = o.host.take(o.inputs[:0]), 0
+	}
+	for end := min(o.fed+limit, len(o.inputs)); o.fed < end; {
+		in := o.inputs[o.fed]
+		o.inputs[o.fed] = input{}
+		o.fed++
+		switch {
+		case in.call != nil:
+			in.call.index, o.calls = len(o.calls), append(o.calls, in.call)
+			o.replica.Submit(in.call.request, in.call)
+		case in.do != nil:
+			in.do(o.replica)
+		default:
+			o.replica.Step(in.from, in.message) // One that cannot be read is as good as lost.
+		}
+	}
+	// After inputs that were left over, the inbox has not been looked at, and will not announce itself again.
+	return leftOver || o.fed < len(o.inputs)
+}
+
+func (o *owner) Post(status *replica.Status) {
+	if *status != o.status {
+		o.status = *status
+		o.around.Post(*status)
+	}
+}
+
+func (o *owner) Send(envelope replica.Envelope) { o.around.Send(envelope) }
+
+func (o *owner) Publish(ready *replica.Ready) {
+	h := o.host
+	for _, to := range ready.Coming {
+		o.around.Warm(to)
+	}
+	o.notify(ready.Jumped, ready.Changes)
+	h.freshAt.Store(int64(ready.FreshAt))
+	h.overloaded.Store(ready.Swamped)
+	o.answer(ready.Answers, ready.FreshAt)
+	for _, ask := range ready.Asks {
+		o.around.Ask(ask)
+	}
+	if ready.Probe {
+		o.around.Probe()
+	}
+	if !h.Condition().Serving || time.Since(o.describedAt) >= describeEvery {
+		o.describedAt = time.Now()
+		h.condition.Store(new(o.replica.Condition()))
+	}
+}
+
+// Stopped ends everything that waits on the replica.
+func (o *owner) Stopped(why error) {
+	h := o.host
+	h.close(why)
+	h.overloaded.Store(false)
+	if o.replica != nil && !errors.Is(why, ErrPanic) {
+		h.estate = o.replica.Leave()
+	}
+	close(h.left)
+	for _, in := range append(o.inputs, h.take(nil)...) {
+		if in.call != nil {
+			in.call.refuse(errGone)
+		}
+	}
+	for _, c := range o.calls {
+		c.refuse(errGone)
+	}
+	o.notify(true, nil)
+	o.inputs, o.calls = nil, nil
+}
+
+func (o *owner) Released() {
+	o.replica, o.slot = nil, nil
+	close(o.host.done)
+}

@@ -1,0 +1,302 @@
+// Package loop runs all of a node's replicas in turns, on one goroutine.
+//
+// In a turn, each replica that has input or a due timer takes one step. What the steps wrote
+// then goes to the disk in one commit, and what they sent leaves in one burst. There is no fixed
+// tick: a turn begins as soon as there is work, and work gathers only while the loop or the disk is busy.
+//
+// Loop is that logic. It has no goroutine, clock, disk or socket, so the simulator runs it too.
+// Runner and Host give it those on a real node.
+package loop
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const (
+	// inputsPerStep keeps a flooded replica from holding back the others, or its own timers.
+	inputsPerStep = 512
+	// turnLength ends a turn early, so that the first replicas' output does not wait for the last ones' steps.
+	turnLength = time.Millisecond
+	// largeWrite is the size from which a replica's writes get a commit of their own, which delays nobody else.
+	largeWrite = 256 << 10
+	// longestSleep is how long a loop with no replicas sleeps.
+	longestSleep = time.Minute
+)
+
+// ErrPanic is the end of a replica whose code panicked. Its memory cannot be trusted.
+var ErrPanic = errors.New("the replica panicked")
+
+// Environment does a loop's I/O. It calls each done function later, between two turns, and then has a turn taken.
+type Environment interface {
+	Now() mesh.Instant
+	Clock() replica.Clock
+	// Commit starts to write a batch. Several commits may be under way, but never two for one replica.
+	Commit(batch kv.Batch, done func(error))
+	// Background starts slow work, away from the loop.
+	Background(work, done func())
+}
+
+// Replica is what the loop needs of a *replica.Replica.
+type Replica interface {
+	Ready(replica.Clock) *replica.Ready
+	Synced(write uint64)
+	Finish(replica.Result)
+}
+
+// Owner connects one replica to its clients and peers. The loop calls it, so it must not block.
+type Owner interface {
+	// Feed hands the replica at most limit of the inputs that wait for it, and reports whether more wait.
+	Feed(limit int) (more bool)
+	// Post gives the replica's status, before anything else of the same step is acted on.
+	Post(*replica.Status)
+	Send(replica.Envelope)
+	// Publish acts on the rest of a step: all but its status, write, messages and jobs.
+	Publish(*replica.Ready)
+	// Stopped says that the replica will take no more steps.
+	Stopped(why error)
+	// Released follows Stopped, once none of the replica's writes or jobs can touch the disk any more.
+	Released()
+}
+
+// Loop is for one goroutine.
+type Loop struct {
+	env   Environment
+	slots []*Slot
+	next  int     // the index in slots at which the next turn begins
+	steps []*Slot // those that have stepped in this turn
+
+	sharing bool     // the shared commit is under way
+	shared  kv.Batch // its memory is used again
+}
+
+// Slot is one replica's place in a loop.
+type Slot struct {
+	replica Replica
+	owner   Owner
+	dueAt   mesh.Instant   // of its next step
+	ready   *replica.Ready // of this turn
+	stopped bool
+
+	unwritten      kv.Batch // waits for a commit
+	unwrittenBytes int
+	lastWrite      uint64
+	committing     bool
+	jobs           int // that are running
+}
+
+// New returns a loop with no replicas.
+func New(env Environment) *Loop { return &Loop{env: env} }
+
+// Add gives a replica its first step in the next turn.
+func (l *Loop) Add(r Replica, owner Owner) *Slot {
+	s := &Slot{replica: r, owner: owner}
+	l.slots = append(l.slots, s)
+	return s
+}
+
+// Wake gives the replica a step in the next turn, because it has input.
+func (s *Slot) Wake() { s.dueAt = 0 }
+
+// Stop ends the replica, between two turns. The writes that it has already asked for are still made.
+func (s *Slot) Stop(why error) {
+	if !s.stopped {
+		s.stopped = true
+		s.owner.Stopped(why)
+	}
+}
+
+// Writing reports whether the replica has a write that is not yet durable.
+func (s *Slot) Writing() bool { return s.committing || len(s.unwritten) > 0 }
+
+// Turn takes one turn, and returns how soon the next is due if no input comes.
+func (l *Loop) Turn() time.Duration {
+	now := l.stepThoseDue()
+	l.commit()
+	for _, s := range l.steps {
+		s.protect(func() {
+			for _, envelope := range s.ready.Messages {
+				s.owner.Send(envelope)
+			}
+		})
+	}
+	for _, s := range l.steps {
+		s.protect(func() {
+			for _, job := range s.ready.Jobs {
+				l.start(s, job)
+			}
+			s.owner.Publish(s.ready)
+		})
+	}
+	clear(l.steps)
+	l.steps = l.steps[:0]
+	l.release()
+	return l.untilDue(now)
+}
+
+// stepThoseDue goes round the replicas once at most, from where the last turn ended. It returns the time after that.
+func (l *Loop) stepThoseDue() mesh.Instant {
+	began := l.env.Now()
+	now := began
+	for range len(l.slots) {
+		l.next %= len(l.slots)
+		s := l.slots[l.next]
+		if s.stopped || s.dueAt > now {
+			l.next++
+			continue
+		}
+		if now.Sub(began) >= turnLength {
+			break
+		}
+		l.next++
+		s.protect(func() { l.step(s) })
+		now = l.env.Now()
+	}
+	return now
+}
+
+func (l *Loop) step(s *Slot) {
+	more := s.owner.Feed(inputsPerStep)
+	clock := l.env.Clock() // after the inputs, as replica.Clock requires
+	ready := s.replica.Ready(clock)
+	if ready.Err != nil {
+		s.Stop(ready.Err)
+		return
+	}
+	s.dueAt = clock.Now.Add(ready.Wake)
+	if more {
+		s.Wake()
+	}
+	if len(ready.Write.Batch) > 0 {
+		s.unwritten = append(s.unwritten, ready.Write.Batch...)
+		s.unwrittenBytes += size(ready.Write.Batch)
+		s.lastWrite = ready.Write.N
+	}
+	s.owner.Post(&ready.Status)
+	s.ready = ready
+	l.steps = append(l.steps, s)
+}
+
+func size(batch kv.Batch) (bytes int) {
+	for _, op := range batch {
+		bytes += len(op.Value)
+	}
+	return bytes
+}
+
+// write is one replica's part of a commit.
+type write struct {
+	slot    *Slot
+	through uint64
+}
+
+// commit starts the shared commit, unless one is under way. Writes gather for as long as the disk takes.
+func (l *Loop) commit() {
+	var writes []write
+	for _, s := range l.slots {
+		switch {
+		case len(s.unwritten) == 0 || s.committing:
+		case s.unwrittenBytes >= largeWrite:
+			batch, w := s.takeUnwritten(nil)
+			l.env.Commit(batch, w.finish)
+		case !l.sharing:
+			var w write
+			l.shared, w = s.takeUnwritten(l.shared)
+			writes = append(writes, w)
+		}
+	}
+	if writes == nil {
+		return
+	}
+	l.sharing = true
+	l.env.Commit(l.shared, func(err error) {
+		clear(l.shared)
+		l.shared, l.sharing = l.shared[:0], false
+		for _, w := range writes {
+			w.finish(err)
+		}
+	})
+}
+
+// takeUnwritten moves the replica's waiting writes to the end of a batch.
+func (s *Slot) takeUnwritten(batch kv.Batch) (kv.Batch, write) {
+	batch = append(batch, s.unwritten...)
+	clear(s.unwritten)
+	s.unwritten, s.unwrittenBytes, s.committing = s.unwritten[:0], 0, true
+	return batch, write{s, s.lastWrite}
+}
+
+func (w write) finish(err error) {
+	s := w.slot
+	s.committing = false
+	if err != nil {
+		s.unwritten = nil // They must not reach the disk without the write before them.
+		s.Stop(fmt.Errorf("writing to disk: %w", err))
+		return
+	}
+	s.protect(func() { s.replica.Synced(w.through) })
+	s.Wake()
+}
+
+func (l *Loop) start(s *Slot, job replica.Job) {
+	var result replica.Result
+	var err error
+	s.jobs++
+	work := func() { err = catch(func() { result = job() }) }
+	l.env.Background(work, func() {
+		s.jobs--
+		if err != nil {
+			s.Stop(err)
+		}
+		s.protect(func() { s.replica.Finish(result) })
+		s.Wake()
+	})
+}
+
+// release removes the stopped replicas that no longer use the disk.
+func (l *Loop) release() {
+	for i, s := range slices.Backward(l.slots) {
+		if s.stopped && !s.Writing() && s.jobs == 0 {
+			l.slots = slices.Delete(l.slots, i, i+1)
+			s.owner.Released()
+		}
+	}
+}
+
+func (l *Loop) untilDue(now mesh.Instant) time.Duration {
+	first := now.Add(longestSleep)
+	for _, s := range l.slots {
+		if !s.stopped {
+			first = min(first, s.dueAt)
+		}
+	}
+	return max(0, first.Sub(now))
+}
+
+// protect runs code of a replica that has not stopped. A panic in it stops that replica alone.
+func (s *Slot) protect(f func()) {
+	if s.stopped {
+		return
+	}
+	if err := catch(f); err != nil {
+		s.Stop(err)
+	}
+}
+
+// catch turns a panic into an error.
+func catch(f func()) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%w: %v\n%s", ErrPanic, p, debug.Stack())
+		}
+	}()
+	f()
+	return nil
+}

@@ -1,0 +1,110 @@
+package loop
+
+import (
+	"context"
+	"sync"
+
+	"quillmesh.dev/quillmesh/internal/feed"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// Subscription gathers one document's changes for a feed, which encodes them away from the loop.
+type Subscription struct {
+	host *Host
+	doc  string
+	wake chan struct{}
+
+	mu     sync.Mutex
+	edits  []feed.Edit
+	head   feed.Mark
+	broken bool
+}
+
+// Drawn is what a subscription had gathered.
+type Drawn struct {
+	Edits   []feed.Edit
+	Head    feed.Mark
+	FreshAt mesh.Instant // of Head
+}
+
+// Subscribe starts gathering a document's changes, and returns the version that they follow.
+// A document has one subscription: an earlier one breaks.
+func (h *Host) Subscribe(ctx context.Context, doc string) (*Subscription, Drawn, error) {
+	s := &Subscription{host: h, doc: doc, wake: make(chan struct{}, 1)}
+	a, err := h.call(ctx, &replica.Read{Doc: doc, Bare: true}, s)
+	if err != nil {
+		s.Close()
+		return nil, Drawn{}, err
+	}
+	return s, Drawn{Head: feed.Mark{Vector: a.View.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
+}
+
+// Wake is signalled when there may be something to draw.
+func (s *Subscription) Wake() <-chan struct{} { return s.wake }
+
+// Draw takes what has gathered, and keeps spare to gather more in.
+// It is false once the subscription has missed a change, or the host has stopped.
+func (s *Subscription) Draw(spare []feed.Edit) (Drawn, bool) {
+	freshAt := s.host.FreshAt() // First: the host tells its subscriptions of changes before it moves this on.
+	clear(spare)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	drawn := Drawn{s.edits, s.head, freshAt}
+	s.edits = spare[:0]
+	return drawn, !s.broken
+}
+
+// Close stops the gathering.
+func (s *Subscription) Close() {
+	s.interrupt()
+	s.host.Do(func(*replica.Replica) {
+		if s.host.owner.subscriptions[s.doc] == s {
+			delete(s.host.owner.subscriptions, s.doc)
+		}
+	})
+}
+
+func (s *Subscription) interrupt() {
+	s.mu.Lock()
+	s.broken, s.edits = true, nil
+	s.mu.Unlock()
+	signal(s.wake)
+}
+
+func (o *owner) attach(s *Subscription, a *replica.Answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken {
+		return // Its caller gave up.
+	}
+	if earlier := o.subscriptions[s.doc]; earlier != nil {
+		earlier.interrupt()
+	}
+	s.head, o.subscriptions[s.doc] = feed.Mark{Vector: a.View.At, Version: a.Version}, s
+}
+
+func (o *owner) notify(jumped bool, changes []replica.Change) {
+	if jumped {
+		for _, s := range o.subscriptions {
+			s.interrupt()
+		}
+		clear(o.subscriptions)
+	}
+	for i := range changes {
+		if s := o.subscriptions[changes[i].Doc]; s != nil {
+			s.gather(&changes[i])
+		}
+	}
+}
+
+func (s *Subscription) gather(change *replica.Change) {
+	s.mu.Lock()
+	for _, e := range change.Edits {
+		s.edits = append(s.edits, feed.Edit{ID: e.ID, Author: e.Author, Change: text.Change{Patches: e.Patches, Overlap: e.Overlap}})
+	}
+	s.head = feed.Mark{Vector: change.At, Version: change.Version}
+	s.mu.Unlock()
+	signal(s.wake)
+}
