@@ -81,7 +81,8 @@ type Loop struct {
 type Slot struct {
 	replica Replica
 	owner   Owner
-	dueAt   mesh.Instant   // of its next step
+	woken   bool           // it has input
+	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
 	ready   *replica.Ready // of this turn
 	stopped bool
 
@@ -103,7 +104,15 @@ func (l *Loop) Add(r Replica, owner Owner) *Slot {
 }
 
 // Wake gives the replica a step in the next turn, because it has input.
-func (s *Slot) Wake() { s.dueAt = 0 }
+func (s *Slot) Wake() { s.woken = true }
+
+// dueAt is when the replica's next step is due.
+func (s *Slot) dueAt() mesh.Instant {
+	if s.woken {
+		return 0
+	}
+	return s.timerAt
+}
 
 // Stop ends the replica, between two turns. The writes that it has already asked for are still made.
 func (s *Slot) Stop(why error) {
@@ -148,7 +157,7 @@ func (l *Loop) stepThoseDue() mesh.Instant {
 	for range len(l.slots) {
 		l.next %= len(l.slots)
 		s := l.slots[l.next]
-		if s.stopped || s.dueAt > now {
+		if s.stopped || s.dueAt() > now {
 			l.next++
 			continue
 		}
@@ -163,16 +172,15 @@ func (l *Loop) stepThoseDue() mesh.Instant {
 }
 
 func (l *Loop) step(s *Slot) {
-	more := s.owner.Feed(inputsPerStep)
+	s.woken = s.owner.Feed(inputsPerStep)
 	clock := l.env.Clock() // after the inputs, as replica.Clock requires
 	ready := s.replica.Ready(clock)
 	if ready.Err != nil {
 		s.Stop(ready.Err)
 		return
 	}
-	s.dueAt = clock.Now.Add(ready.Wake)
-	if more {
-		s.Wake()
+	if wanted := clock.Now.Add(ready.Wake); s.timerAt <= clock.Now || wanted < s.timerAt {
+		s.timerAt = wanted
 	}
 	if len(ready.Write.Batch) > 0 {
 		s.unwritten = append(s.unwritten, ready.Write.Batch...)
@@ -274,7 +282,7 @@ func (l *Loop) untilDue(now mesh.Instant) time.Duration {
 	first := now.Add(longestSleep)
 	for _, s := range l.slots {
 		if !s.stopped {
-			first = min(first, s.dueAt)
+			first = min(first, s.dueAt())
 		}
 	}
 	return max(0, first.Sub(now))
