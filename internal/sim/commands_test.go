@@ -260,7 +260,7 @@ func (s *story) readText(c command) {
 // ledger prints what each day has cost, counting days from 1.
 func (s *story) ledger(name string) {
 	p, first := s.named(name), pool.DayAt(wallStart, s.setup.Period)
-	for day := first; day <= p.clock().Today; day++ {
+	for day := first; day <= p.Clock().Today; day++ {
 		if err := s.call(p, storyDoc, &errand{request: &replica.Ledger{Day: day}}).Err; err != nil {
 			s.say("%s: ledger refused: %s", name, err.Code)
 			return

@@ -20,7 +20,7 @@ func (p *process) checkDisk(h *hosted) {
 		w.failf("unsynced: %s could not restart now: %v", p.name(), err)
 		return
 	}
-	found := shadow.Ready(p.clock()).Status
+	found := shadow.Ready(p.Clock()).Status
 	vouched := claimed.Witnessed
 	vouched[p.site.id] = max(vouched[p.site.id], h.Condition().Applied[p.site.id])
 	switch {
@@ -38,7 +38,7 @@ func (p *process) checkDisk(h *hosted) {
 
 // worthChecking picks the steps at which to check the disk, since that costs as much as a restart.
 func (h *hosted) worthChecking(was *replica.Status) bool {
-	if len(h.writes) == 0 {
+	if !h.slot.Writing() {
 		return false
 	}
 	h.unchecked++

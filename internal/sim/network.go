@@ -112,7 +112,7 @@ func (p *process) beat() {
 }
 
 func (p *process) probe() {
-	from, sentAt := p.address(), p.now()
+	from, sentAt := p.address(), p.Now()
 	for site := range mesh.Everyone.Without(p.site.id).All() {
 		p.w.transmit(message{p, replica.Address{Site: site}, "probe", func(peer *process) { peer.answerProbe(p, from, sentAt) }})
 	}
@@ -129,15 +129,16 @@ func (p *process) answerProbe(prober *process, address replica.Address, sentAt m
 		if to != prober {
 			return
 		}
-		if to.now().Sub(sentAt) < time.Second {
-			to.gate.Heard(sentAt, to.now(), p.site.id, wall)
+		if to.Now().Sub(sentAt) < time.Second {
+			to.gate.Heard(sentAt, to.Now(), p.site.id, wall)
 		}
 		for _, report := range reports {
 			to.board.Merge(report)
 		}
 		for i, h := range to.hosted {
 			h.Probed(p.site.id, statuses[i], sentAt)
-			to.step(h)
+			h.slot.Wake()
 		}
+		to.turn()
 	}})
 }

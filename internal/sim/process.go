@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
@@ -24,7 +27,7 @@ type site struct {
 	syncTime time.Duration
 }
 
-// process does for its replicas what a real node does.
+// process runs its replicas in the loop of a real node, for which it is the clock, the disk and the background.
 type process struct {
 	w       *World
 	site    *site
@@ -33,6 +36,11 @@ type process struct {
 	hosted  []*hosted
 	board   *pool.Board
 	gate    *pool.Gate
+
+	loop    *loop.Loop
+	turning bool
+	turnAt  time.Duration // when its timer fires
+	commits []*kv.Batch   // under way
 
 	dead      bool
 	paused    bool
@@ -43,15 +51,14 @@ type process struct {
 	deceives  mesh.Roster // as a zombie, the sites that still talk to it
 }
 
-// hosted is one replica in a process.
+// hosted is one replica in a process, and the loop's way from it to the network and the oracle.
 type hosted struct {
 	*replica.Replica
+	process   *process
+	slot      *loop.Slot
 	shard     mesh.Shard
 	status    replica.Status
 	freshAt   time.Duration
-	wakeAt    time.Duration
-	diskAt    time.Duration // when the writes so far will be synced
-	writes    []replica.Write
 	shown     map[string]mesh.Vector // the newest version of each document that it has shown
 	unchecked int                    // steps taken while a write was under way
 	watchers  map[string]*watcher
@@ -72,6 +79,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		w: w, site: s, disk: disk, started: w.now,
 		board: pool.NewBoard(s.id, w.setup.Limit), gate: pool.NewGate(s.id, w.setup.Period),
 	}
+	p.loop = loop.New(p)
 	*role, w.processes = p, append(w.processes, p)
 	for _, shard := range w.shards {
 		p.open(shard)
@@ -92,7 +100,8 @@ func (p *process) open(shard mesh.Shard) {
 		return
 	}
 	r.MayFound(!p.w.founded)
-	h := &hosted{Replica: r, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
+	h := &hosted{Replica: r, process: p, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
+	h.slot = p.loop.Add(r, h)
 	p.hosted = append(p.hosted, h)
 	p.step(h)
 }
@@ -104,11 +113,11 @@ func (p *process) host(shard mesh.Shard) *hosted {
 	return nil
 }
 
-func (p *process) now() mesh.Instant { return mesh.Instant(p.w.now - p.started) }
+func (p *process) Now() mesh.Instant { return mesh.Instant(p.w.now - p.started) }
 func (p *process) wall() time.Time   { return wallStart.Add(p.w.now + p.site.skew) }
 
-func (p *process) clock() replica.Clock {
-	now, wall := p.now(), p.wall()
+func (p *process) Clock() replica.Clock {
+	now, wall := p.Now(), p.wall()
 	p.gate.Opened(p.board.Day())
 	today := p.gate.Today(now, wall)
 	p.w.opened(today)
@@ -152,11 +161,9 @@ func (p *process) kill() {
 		return
 	}
 	p.dead, p.paused, p.backlog = true, false, nil
-	for _, h := range p.hosted {
-		for _, write := range h.writes[:p.w.rand.IntN(len(h.writes)+1)] {
-			if !p.stalled {
-				_ = p.disk.Commit(write.Batch)
-			}
+	for _, batch := range p.commits {
+		if p.w.chance(0.5) && !p.stalled {
+			_ = p.disk.Commit(*batch)
 		}
 	}
 	for _, role := range []**process{&p.site.process, &p.site.zombie, &p.site.learner} {
@@ -166,34 +173,85 @@ func (p *process) kill() {
 	}
 }
 
+// step follows an input to one replica.
 func (p *process) step(h *hosted) {
-	w := p.w
+	h.slot.Wake()
+	p.turn()
+}
+
+// turn has the loop take a turn, and sets the timer for the next.
+func (p *process) turn() {
+	if p.dead || p.turning {
+		return
+	}
+	p.turning = true
+	sleep := p.loop.Turn()
+	p.turning = false
+	if at := p.w.now + sleep; p.turnAt <= p.w.now || at < p.turnAt {
+		p.turnAt = at
+		p.after(sleep, func() {
+			if p.turnAt == at {
+				p.turn()
+			}
+		})
+	}
+}
+
+func (p *process) Commit(batch kv.Batch, done func(error)) {
+	p.commits = append(p.commits, &batch)
+	var sync func()
+	sync = func() {
+		if p.stalled {
+			p.after(time.Millisecond, sync)
+			return
+		}
+		p.commits = slices.DeleteFunc(p.commits, func(b *kv.Batch) bool { return b == &batch })
+		done(p.disk.Commit(batch))
+		p.turn()
+	}
+	p.after(p.w.upTo(p.site.syncTime), sync)
+}
+
+func (p *process) Background(work, done func()) {
+	p.after(p.w.spread(100*time.Millisecond+p.site.syncTime), func() {
+		work()
+		p.after(p.w.spread(100*time.Millisecond), func() {
+			done()
+			p.turn()
+		})
+	})
+}
+
+// Feed has nothing to do, because the simulator hands each input straight to the replica.
+func (h *hosted) Feed(int) bool { return false }
+
+func (h *hosted) Post(status *replica.Status) {
+	p, was := h.process, h.status
 	if p.dead {
 		return
 	}
-	ready := h.Ready(p.clock())
-	if ready.Err != nil {
-		p.stopped(ready.Err)
-		return
-	}
-	w.observe(p, h, &ready.Status)
-	h.freshAt = p.started + time.Duration(ready.FreshAt)
-	was := h.status
-	if h.status = ready.Status; p.dead {
-		return
-	}
-	if p.write(h, ready.Write); p.stalled || h.worthChecking(&was) {
+	p.w.observe(p, h, status)
+	h.status = *status
+	if !p.dead && (p.stalled || h.worthChecking(&was)) {
 		p.checkDisk(h)
 	}
-	for _, m := range ready.Messages {
-		p.send(h, m)
+}
+
+func (h *hosted) Send(envelope replica.Envelope) {
+	if !h.process.dead {
+		h.process.send(h, envelope)
 	}
-	for _, job := range ready.Jobs {
-		p.background(h, job)
+}
+
+func (h *hosted) Publish(ready *replica.Ready) {
+	p := h.process
+	if p.dead {
+		return
 	}
+	h.freshAt = p.started + time.Duration(ready.FreshAt)
 	p.watch(h, ready)
 	for _, answer := range ready.Answers {
-		w.answered(p, h, answer, h.freshAt)
+		p.w.answered(p, h, answer, h.freshAt)
 	}
 	for _, ask := range ready.Asks {
 		p.ask(ask)
@@ -201,52 +259,21 @@ func (p *process) step(h *hosted) {
 	if ready.Probe {
 		p.probe()
 	}
-	if at := w.now + ready.Wake; h.wakeAt <= w.now || at < h.wakeAt {
-		h.wakeAt = at
-		p.after(ready.Wake, func() {
-			if h.wakeAt == at {
-				p.step(h)
-			}
-		})
-	}
 }
 
-func (p *process) stopped(err error) {
-	p.w.tracef("%s stops: %v", p.name(), err)
-	p.w.onStop(p, err)
+// Stopped ends the whole process, since a site here has no way to start one replica again.
+func (h *hosted) Stopped(why error) {
+	p := h.process
+	if errors.Is(why, loop.ErrPanic) {
+		p.w.failf("panic: %s: %v", p.name(), why)
+	} else if !p.dead {
+		p.w.tracef("%s stops: %v", p.name(), why)
+		p.w.onStop(p, why)
+	}
 	p.kill()
 }
 
-func (p *process) write(h *hosted, write replica.Write) {
-	if len(write.Batch) == 0 {
-		return
-	}
-	h.writes = append(h.writes, write)
-	h.diskAt = max(h.diskAt+1, p.w.now+p.w.upTo(p.site.syncTime))
-	p.after(h.diskAt-p.w.now, func() { p.sync(h) })
-}
-
-func (p *process) sync(h *hosted) {
-	if p.stalled {
-		p.after(time.Millisecond, func() { p.sync(h) })
-		return
-	}
-	oldest := h.writes[0]
-	h.writes = h.writes[1:]
-	_ = p.disk.Commit(oldest.Batch)
-	h.Synced(oldest.N)
-	p.step(h)
-}
-
-func (p *process) background(h *hosted, job replica.Job) {
-	p.after(p.w.spread(100*time.Millisecond+p.site.syncTime), func() {
-		result := job()
-		p.after(p.w.spread(100*time.Millisecond), func() {
-			h.Finish(result)
-			p.step(h)
-		})
-	})
-}
+func (h *hosted) Released() {}
 
 // sound reports whether every replica has met the others and backfilled.
 func (p *process) sound() bool {

@@ -80,7 +80,7 @@ func (w *World) expectToSpendAll(p *process) {
 	if w.failure != nil {
 		return
 	}
-	t, doc := w.totals(p, p.clock().Today), pick(w, w.setup.Docs...)
+	t, doc := w.totals(p, p.Clock().Today), pick(w, w.setup.Docs...)
 	e := w.composeOn(w.docs[doc].texts[w.call(p, doc, &errand{request: &replica.Read{Doc: doc}}).Version], doc, w.newID(), t.Limit-t.Spent-t.Held)
 	if e.request.Tokens <= 0 {
 		return
