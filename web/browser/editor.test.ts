@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
+import { pause } from "../src/client/client";
 import { type Cluster, createDocument, type Site, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
 
@@ -131,7 +132,7 @@ test("an edit whose answer is lost is applied once, and a closed tab's text is s
   assert.deepEqual(await first.page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("draft"))), []);
 });
 
-test("after a long absence the text is merged, and the overlap is shown", async (t) => {
+test("after a long absence nothing is guessed: the changes wait, through a reload, for the person to place them", async (t) => {
   await createDocument(cluster, "absence", "The Buyer may end this lease.\nRent is due monthly.");
   const [ada, bo] = await Promise.all([arrive(t, "Ada", cluster.sites[0], "absence"), arrive(t, "Bo", cluster.sites[1], "absence")]);
   // Held inside the page. The browser's own interception lets a request go when its page is left, and the 410s below would then be lies.
@@ -164,8 +165,94 @@ test("after a long absence the text is merged, and the overlap is shown", async 
   assert.equal(text, "The Buyer must end this lease.\nThe rent is due monthly.");
 
   await ada.open(`${cluster.sites[0].url}/d/absence`);
-  assert.equal(await agreed("absence", [ada, bo]), "The Buyer shallmust end this lease.\nThe rent is due monthly in advance.");
-  assert.deepEqual(await ada.page.locator(".review dd").allTextContents(), ["may", "shall", "must"]);
+  await ada.page.waitForSelector(".set-aside .card");
+  await ada.reload();
+  await ada.indicates("refused");
+  assert.deepEqual([await ada.text(), (await cluster.sites[0].client.read("absence", { fresh: true })).text], [text, text]);
+  const cards = ada.page.locator(".set-aside .card");
+  assert.deepEqual((await cards.nth(0).locator("dd").allTextContents()).slice(1), ["may", "shall"]);
+
+  await cards.nth(1).getByText("Find").click();
+  await cards.nth(1).getByText("Replace selection").click();
+  await ada.select("Buyer ", "must");
+  await cards.nth(0).getByText("Replace selection").click();
+  assert.equal(await agreed("absence", [ada, bo]), "The Buyer shall end this lease.\nThe rent is due monthly in advance.");
+  assert.deepEqual(await ada.page.evaluate(() => Object.keys(localStorage).filter((key) => key.startsWith("draft"))), []);
+});
+
+test("an open page whose version is forgotten shows the new text, and deletes nothing from it", async (t) => {
+  await createDocument(cluster, "forgotten", "Pay within 30 days.");
+  const { client } = cluster.sites[1];
+  const { version: base } = await client.read("forgotten");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "forgotten");
+  // A version is usable for 250,000 edits or 7 days, so the 410s here are the test's own. They wait until she has typed.
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await ada.page.route(
+    (url) => /forgotten\/(watch|edits|catch-up)/.test(url.pathname),
+    async (route, request) => {
+      if (!`${request.url()} ${request.postData()}`.includes(base)) return route.fallback();
+      await released;
+      await route.fulfill({ status: 410, json: { code: "version_too_old" } }).catch(() => {});
+    },
+  );
+  await ada.reload();
+  await ada.select("within ", "30");
+  await ada.type("14");
+  await client.edit("forgotten", { base, patches: [{ at: 11, delete: 2, insert: "30 or 90" }] });
+  release();
+
+  await eventually(async () => assert.match(await ada.text(), /or 90/));
+  assert.deepEqual((await ada.page.locator(".set-aside dd").allTextContents()).slice(1), ["30", "14"]);
+  await ada.select("days");
+  await ada.page.keyboard.press("Control+z");
+  await ada.page.click("text=Discard >> visible=true >> nth=-1");
+  assert.equal(await agreed("forgotten", [ada]), "Pay within 30 or 90 days.");
+});
+
+test("what an input method composes is saved once, though someone edits the same paragraph meanwhile", async (t) => {
+  await createDocument(cluster, "ime", "One two.");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "ime");
+  const { client } = cluster.sites[0];
+  const inputMethod = await ada.computer.newCDPSession(ada.page);
+  const compose = (text: string) =>
+    inputMethod.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
+  await ada.select("two");
+  await compose("け");
+  await compose("けい");
+  await client.edit("ime", { base: (await client.read("ime")).version, patches: [{ at: 0, insert: "Zero. " }] });
+  await pause(1000); // for the edit to reach her page, which shows nothing of it yet
+  await compose("けいやく");
+  await inputMethod.send("Input.insertText", { text: "契約" });
+  assert.equal(await agreed("ime", [ada]), "Zero. One two契約.");
+});
+
+test("a Windows line end is not drawn, and is typed around and deleted as one", async (t) => {
+  await createDocument(cluster, "windows", "Rent is due.\r\nTwo\r\nThree\r\nFour\r\n");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "windows");
+  const press = async (...keys: string[]) => {
+    for (const key of keys) await ada.page.keyboard.press(key);
+  };
+  assert.equal(await ada.text(), "Rent is due.\nTwo\nThree\nFour\n");
+  await press("End", "End", "X", "ArrowRight", "A", "End", "Delete", "ArrowDown", "Home", "ArrowLeft", "Y", "Enter", "B");
+  await press("Control+End", "Backspace", "Z");
+  await ada.page.locator(".cm-line").first().click();
+  await press("M");
+  await ada.indicates("saved");
+  assert.equal((await cluster.sites[1].client.read("windows", { fresh: true })).text, "Rent is due.XM\r\nATwoThreeY\r\nB\r\nFourZ");
+});
+
+test("when no site can hear another, the bar says so and goes on saying it", async (t) => {
+  await createDocument(cluster, "apart", "One.");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "apart");
+  t.after(() => cluster.order("heal"));
+  await ada.select("One");
+  for (const site of cluster.sites) await cluster.order("cut", site);
+  await ada.type(" more");
+  await ada.indicates("stale");
+  for (let n = 0; n < 20; n++, await pause(100)) assert.notEqual(await ada.page.getAttribute(".indicator", "data-state"), "saving");
+  await cluster.order("heal");
+  assert.equal(await agreed("apart", [ada]), "One more.");
 });
 
 test("markup in a document or a name stays text, in the editor, the outline, the cursors, the authors and the redline", async (t) => {

@@ -30,8 +30,9 @@ export class Person {
     readonly troubles: string[],
   ) {}
 
-  static async arrive(browser: Browser, name: string): Promise<Person> {
-    const computer = await browser.newContext({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
+  static async arrive(browser: Browser, name: string, proxyURL?: string): Promise<Person> {
+    const proxy = proxyURL ? { server: proxyURL, bypass: "<-loopback>" } : undefined;
+    const computer = await browser.newContext({ proxy, viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
     const troubles: string[] = [];
     computer.setDefaultTimeout(patienceMs);
     computer.on("weberror", (error) => troubles.push(String(error.error().stack)));

@@ -127,3 +127,26 @@ test("a reader's cursors and a hostile text neither run in an editor's page nor 
   assert.equal(await ada.text(), `${hostile} and more`);
   assert.deepEqual(ada.troubles, []);
 });
+
+test("signing out asks before it deletes unsaved changes, and then leaves no words behind", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const { urls, issue } = await startSecure(t);
+  const ada = await Person.arrive(browser, "ignored");
+  const stored = () => ada.page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
+  await eventually(() => ada.page.goto(urls[0]));
+  await signIn(ada, issue("ada", "editor"));
+  await ada.page.fill("input[placeholder]", "Lease");
+  await ada.page.click("text=Create");
+  await ada.indicates("saved");
+  await ada.page.route("**/edits", (route) => route.abort());
+  await ada.page.keyboard.insertText("Confidential");
+  await ada.page.click(".brand");
+  await ada.page.waitForSelector("text=Sign out");
+  assert.match(await stored(), /Confidential/);
+
+  await ada.page.click("text=Sign out");
+  await ada.page.waitForSelector(".question");
+  assert.doesNotMatch(await stored(), /Confidential|lease/);
+  assert.match(ada.troubles.join(), /^dialog: You have unsaved changes in: lease/);
+});

@@ -1,7 +1,7 @@
 // A cluster reduced to what the contract promises, and no kinder: concurrent inserts at one place fall in any order.
 
 import assert from "node:assert/strict";
-import type { ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
+import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
 
 export class Random {
   constructor(private state: number) {}
@@ -25,14 +25,25 @@ interface Item {
   died: number;
 }
 
+type Filter = (item: Item) => boolean;
+
+const inText =
+  (version: number): Filter =>
+  (item) =>
+    item.born <= version && version < item.died;
+
 export type Answer = { version: string } | { code: string };
 
 /** Version n is the text after n edits. */
 export class Cluster {
   /** Versions before this are too old. */
   horizon = 0;
+  /** Versions before this can still be read, but are refused as a base. */
+  promised = 0;
   private items: Item[];
   private log: Edit[] = [];
+  /** Hears of each character that an edit deletes. */
+  onDelete?: (edit: Edit, character: string) => void;
 
   constructor(
     text: string,
@@ -59,7 +70,7 @@ export class Cluster {
     const known = this.log.findIndex((other) => other.id === edit.id);
     if (known >= 0) return JSON.stringify(this.log[known]) === JSON.stringify(edit) ? this.ack(known + 1) : { code: "id_reused" };
     const base = Number(edit.base);
-    if (base < this.horizon && !admitted) return { code: "version_too_old" };
+    if (base < Math.max(this.horizon, this.promised) && !admitted) return { code: "version_too_old" };
 
     const seen = this.at(base);
     const now = this.log.push(edit);
@@ -68,7 +79,10 @@ export class Cluster {
     for (const { at, delete: count = 0, insert = "" } of edit.patches) {
       assert.ok(at >= done && at + count <= seen.length && insert.isWellFormed(), `bad patch in ${JSON.stringify(edit)}`);
       done = at + count;
-      for (const item of seen.slice(at, done)) item.died = Math.min(item.died, now);
+      for (const item of seen.slice(at, done)) {
+        item.died = Math.min(item.died, now);
+        this.onDelete?.(edit, item.character);
+      }
       const low = this.items.indexOf(seen[at - 1]) + 1;
       const high = done < seen.length ? this.items.indexOf(seen[done]) : this.items.length;
       const added = [...insert].map((character) => ({ character, born: now, died: Infinity }));
@@ -81,12 +95,26 @@ export class Cluster {
   changes(from: number, to: number): ChangeEvent {
     return {
       version: String(to),
-      edits: this.log.slice(from, to).map(({ id }, i) => ({ id, patches: this.patches(from + i, from + i + 1) })),
+      edits: this.log.slice(from, to).map(({ id }, i) => ({ id, patches: this.patches(inText(from + i), inText(from + i + 1)) })),
     };
   }
 
   catchUp(from: number, to: number): ChangeEvent {
-    return { version: String(to), edits: [{ patches: this.patches(from, to) }] };
+    return { version: String(to), edits: [{ patches: this.patches(inText(from), inText(to)) }] };
+  }
+
+  catchUpAround({ since, own }: CatchUpRequest, to: number): CatchUp {
+    const from = Number(since);
+    const copies = own.map((edit) => JSON.stringify(edit));
+    const isOwn: Filter = ({ born }) => from < born && born <= to && copies.includes(JSON.stringify(this.log[born - 1]));
+    const withoutOwn: Filter = (item) => inText(to)(item) && !isOwn(item);
+    const withAllOwn: Filter = (item) => inText(to)(item) || isOwn(item);
+    return {
+      version: String(to),
+      others: this.patches(inText(from), withoutOwn),
+      own: this.patches(withoutOwn, withAllOwn),
+      own_deleted: this.patches(withAllOwn, inText(to)),
+    };
   }
 
   private ack(version: number): Answer {
@@ -94,19 +122,19 @@ export class Cluster {
   }
 
   private at(version: number): Item[] {
-    return this.items.filter((item) => item.born <= version && version < item.died);
+    return this.items.filter(inText(version));
   }
 
-  private patches(from: number, to: number): Patch[] {
+  private patches(before: Filter, after: Filter): Patch[] {
     const patches: Required<Patch>[] = [];
     let at = 0;
-    for (const { character, born, died } of this.items) {
-      const [was, is] = [from, to].map((version) => born <= version && version < died);
+    for (const item of this.items) {
+      const [was, is] = [before(item), after(item)];
       if (was !== is) {
         const last = patches.at(-1);
         if (!last || last.at + last.delete !== at) patches.push({ at, delete: 0, insert: "" });
         if (was) patches.at(-1)!.delete++;
-        else patches.at(-1)!.insert += character;
+        else patches.at(-1)!.insert += item.character;
       }
       if (was) at++;
     }

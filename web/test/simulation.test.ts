@@ -1,5 +1,6 @@
 // People type into a few characters of text while requests, answers and streams are lost, late and repeated.
-// No character is typed twice, so the final text shows whether each keystroke took effect exactly once.
+// The oracle follows each character's identity: an edit may delete only what its own author saw and deleted, and each keystroke
+// takes effect exactly once or is set aside in front of its author. The editors also run on an alphabet of four letters: see twin.ts.
 // SEEDS=100000 runs longer; SEED=n repeats one run.
 
 import assert from "node:assert/strict";
@@ -8,17 +9,20 @@ import type { Edit } from "../src/client/protocol";
 import { applyAll, type Change } from "../src/sync/change";
 import { type Draft, type Merge, Sync } from "../src/sync/sync";
 import { type Answer, Cluster, Random } from "./model";
+import { inLetters, twinned } from "./twin";
 
 class World {
   readonly random: Random;
   readonly cluster: Cluster;
+  /** A long text is there to make excerpts partial. It has no twin, which would take most of the time. */
+  private long: boolean;
   readonly typed = new Set<string>();
   readonly deleted = new Set<string>();
-  /** Characters in overlaps that were shown to someone. Their deletion may have been left to that person. */
-  readonly shown = new Set<string>();
+  /** Characters in changes that were set aside, for their authors to insert or delete again. */
+  readonly setAside = new Set<string>();
+  readonly writers = new Map<string, Person>();
   /** Requests that were given up on, and may yet be applied. */
   readonly strays: Edit[] = [];
-  writers = 0;
 
   constructor(
     seed: number,
@@ -28,7 +32,12 @@ class World {
     private tally: Record<string, number>,
   ) {
     this.random = new Random(seed);
-    this.cluster = new Cluster(this.characters(seed % 4 === 0 ? 700 : 12), this.random);
+    this.long = seed % 4 === 0;
+    this.cluster = new Cluster(this.characters(this.long ? 700 : 12), this.random);
+    this.cluster.onDelete = (edit, character) => {
+      const author = this.writers.get(edit.id.split(":")[0])!;
+      assert.ok(author.deleted.has(character), "an edit deleted a character that its author did not");
+    };
   }
 
   /** New characters, about half of which take two UTF-16 units. */
@@ -42,6 +51,11 @@ class World {
     return text;
   }
 
+  editor(make: (spell: <T>(value: T) => T) => Sync): Sync {
+    const original = make((value) => value);
+    return this.long ? original : twinned(original, make(inLetters));
+  }
+
   count(what: string): void {
     this.tally[what] = (this.tally[what] ?? 0) + 1;
   }
@@ -51,12 +65,11 @@ class Person {
   view: string;
   private sync: Sync;
   private answer?: [Edit, Answer];
+  readonly deleted = new Set<string>();
   private own = "";
-  /** After a 410 or a draft placed by likeness, text may show twice until the edit is settled. */
-  private uncertain = false;
 
   constructor(private world: World) {
-    this.sync = new Sync(`w${world.writers++}`, world.cluster.read());
+    this.sync = this.open();
     this.view = this.sync.view();
   }
 
@@ -72,7 +85,10 @@ class Person {
     let at = random.oneIn(8) ? random.below(characters.length + 1) : random.below(Math.min(characters.length, 6) + 1);
     do {
       const end = Math.min(characters.length, at + (random.oneIn(2) ? random.below(4) : 0));
-      for (const character of characters.slice(at, end)) this.world.deleted.add(character);
+      for (const character of characters.slice(at, end)) {
+        this.deleted.add(character);
+        this.world.deleted.add(character);
+      }
       changes.push({ from: units(at), to: units(end), insert: this.world.characters(random.below(3)) });
       at = end + 1 + random.below(3);
     } while (random.oneIn(4) && at <= characters.length);
@@ -88,12 +104,11 @@ class Person {
       this.answer = undefined;
       if ("version" in answer) return this.sync.acknowledged(edit, answer.version);
       this.world.count(answer.code);
-      this.uncertain = true;
       return this.sync.refused(edit, answer.code);
     }
     const edit = this.sync.outgoing(!faults || !this.world.gated || random.oneIn(4));
     if (!edit) return;
-    if (faults && random.oneIn(3)) return void (Number(edit.base) >= cluster.horizon && strays.push(edit));
+    if (faults && random.oneIn(3)) return void (Number(edit.base) >= cluster.promised && strays.push(edit));
     const answer = cluster.post(edit);
     if (!faults || !random.oneIn(4)) this.answer = [edit, answer];
   }
@@ -103,9 +118,19 @@ class Person {
     const between = (low: number) => low + random.below(cluster.newest - low + 1);
     const missing = this.sync.missing();
     if (missing) {
-      this.world.count("reread");
-      return this.show(this.sync.reread(cluster.read(between(Math.max(cluster.horizon, ...missing.map(Number))))));
+      const since = Number(missing.since);
+      const to = between(Math.max(cluster.horizon, since, Number(missing.after ?? 0)));
+      if (since < cluster.horizon) {
+        this.world.count("started over");
+        this.sync.startOver(cluster.read(to), true);
+        return this.redraw();
+      }
+      const catchUp = cluster.catchUpAround(missing, to);
+      this.world.count(catchUp.own_deleted.length > 0 ? "own text deleted" : "caught up");
+      if (catchUp.own.length > 0 && !missing.after) this.world.count("refused but applied");
+      return this.show(this.sync.caughtUp(catchUp));
     }
+    if (faults && random.oneIn(30)) return this.sync.interrupted();
     const version = Number(this.sync.version);
     if (version < cluster.horizon || (faults && random.oneIn(30))) return this.sync.lose();
     const to = between(version);
@@ -118,30 +143,46 @@ class Person {
     const { cluster } = this.world;
     const stored = JSON.stringify(this.sync.draft() ?? null);
     const draft: Draft | null = JSON.parse(stored);
-    const exact = draft && Number(draft.version) >= cluster.horizon;
-    if (!draft) this.sync = new Sync(`w${this.world.writers++}`, cluster.read());
-    else this.sync = Sync.resume(draft, cluster.read(exact ? Number(draft.version) : undefined));
-    if (draft) this.world.count(exact ? "resumed" : "resumed by likeness");
-    if (exact && !draft.guessed) assert.equal(this.sync.view(), this.view);
-    this.view = this.sync.view();
+    const exact = draft && Number(draft.exactlyAt) >= cluster.horizon;
+    const { setAside } = this.sync;
+    if (draft) {
+      const snapshot = cluster.read(exact ? Number(draft.exactlyAt) : undefined);
+      this.sync = this.world.editor((spell) => Sync.resume(spell(draft), spell(snapshot), true));
+      this.world.count(exact ? "resumed" : "resumed too late");
+    } else {
+      this.sync = this.open();
+    }
+    if (exact) assert.equal(this.sync.view(), this.view);
+    assert.deepEqual(this.sync.setAside.slice(0, setAside.length), setAside, "a reload lost what was set aside");
     this.answer = undefined;
-    this.uncertain ||= this.sync.guessed;
+    this.redraw();
+  }
+
+  private open(): Sync {
+    const { writers, cluster } = this.world;
+    const writer = `w${writers.size}`;
+    writers.set(writer, this);
+    return this.world.editor((spell) => new Sync(writer, spell(cluster.read())));
+  }
+
+  private redraw(): void {
+    this.view = this.sync.view();
+    for (const { was, mine } of this.sync.setAside) for (const character of was + mine) this.world.setAside.add(character);
+    this.show({ changes: [], overlaps: [] });
   }
 
   private show({ changes, overlaps }: Merge): void {
     for (const change of changes) this.view = applyAll(this.view, [change]);
     assert.equal(this.view, this.sync.view());
     assert.ok(this.view.isWellFormed());
+    assert.ok(!this.sync.lost, "the cluster's account of an edit was not understood");
     const seen = new Set(this.view);
-    this.uncertain &&= this.sync.unsaved || !!this.sync.awaited || this.sync.adrift;
-    if (!this.uncertain) assert.equal(seen.size, [...this.view].length, "a character is shown twice");
-    for (const character of this.sync.guessed ? "" : this.own) {
-      assert.ok(seen.has(character) || this.world.deleted.has(character), "the person's own text is not shown");
+    assert.equal(seen.size, [...this.view].length, "a character is shown twice");
+    for (const character of this.own) {
+      const accountedFor = seen.has(character) || this.world.deleted.has(character) || this.world.setAside.has(character);
+      assert.ok(accountedFor, "the person's own text is not shown");
     }
-    for (const overlap of overlaps) {
-      assert.ok(overlap.from <= overlap.to && overlap.to <= this.view.length);
-      for (const character of overlap.was) this.world.shown.add(character);
-    }
+    for (const { from, to } of overlaps) assert.ok(from <= to && to <= this.view.length);
   }
 }
 
@@ -153,7 +194,8 @@ function run(world: World): void {
     [() => person.type(), () => person.send(faults), () => person.follow(faults)][random.below(3)]();
     if (!faults) continue;
     if (random.oneIn(25)) person.reload();
-    if (random.oneIn(30)) cluster.horizon = cluster.newest;
+    if (random.oneIn(30)) cluster.promised = cluster.newest;
+    if (random.oneIn(60)) cluster.horizon = cluster.promised;
     if (strays.length > 0 && random.oneIn(10)) cluster.post(strays.splice(random.below(strays.length), 1)[0], true);
   }
   for (let round = 0; !people.every((person) => person.idle) || strays.length > 0; round++) {
@@ -167,8 +209,9 @@ function run(world: World): void {
   const kept = new Set(text);
   assert.equal(kept.size, [...text].length, "a character was doubled");
   for (const character of world.typed) {
-    if (!world.deleted.has(character)) assert.ok(kept.has(character), "a character was lost");
-    else if (kept.has(character)) assert.ok(world.shown.has(character), "a deletion was dropped without a word");
+    if (world.setAside.has(character)) continue;
+    if (world.deleted.has(character)) assert.ok(!kept.has(character), "a deletion was dropped without a word");
+    else assert.ok(kept.has(character), "a character was lost");
   }
 }
 
@@ -194,8 +237,17 @@ test("through losses, catch-ups, resets, reloads and long absences every keystro
   const tally = runSeeds(true);
   t.diagnostic(JSON.stringify(tally));
   if (process.env.SEED) return;
-  for (const path of ["reread", "version_too_old", "id_reused", "resumed", "resumed by likeness"])
-    assert.ok(tally[path] > 0, `never met: ${path}`);
+  const paths = [
+    "caught up",
+    "own text deleted",
+    "refused but applied",
+    "started over",
+    "version_too_old",
+    "id_reused",
+    "resumed",
+    "resumed too late",
+  ];
+  for (const path of paths) assert.ok(tally[path] > 0, `never met: ${path}`);
 });
 
 test("the same when typing has to wait for the stream", () => void runSeeds(true, true));

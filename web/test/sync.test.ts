@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { applyAll } from "../src/sync/change";
 import { type Merge, Sync } from "../src/sync/sync";
 
 function open(text: string) {
@@ -54,11 +53,39 @@ test("a catch-up that may hold the edit on its way is not applied", () => {
   const edit = sync.outgoing(true)!;
   type("one", "", " two");
   sync.receive({ version: "5", edits: [{ patches: [{ at: 1, insert: " one" }] }] });
-  assert.equal(sync.missing(), undefined, "no read before the answer");
+  assert.equal(sync.missing(), undefined, "nothing is asked before the answer");
   sync.acknowledged(edit, "4");
-  assert.deepEqual(sync.missing(), ["0", "4"]);
-  sync.reread({ version: "6", text: "Z a one." });
+  assert.deepEqual(sync.missing(), { since: "0", after: "4", own: [edit] });
+  sync.caughtUp({ version: "6", others: [{ at: 0, insert: "Z " }], own: [{ at: 3, insert: " one" }], own_deleted: [] });
   assert.equal(sync.view(), "Z a one two.");
+});
+
+test("a rival's letters are not taken for the equal ones that the person deleted", () => {
+  const { sync, type } = open("30 days");
+  type("", "3", "");
+  sync.acknowledged(sync.outgoing(true)!, "2");
+  type("", "0", "14");
+  sync.interrupted();
+  const merge = sync.caughtUp({ version: "2", others: [{ at: 0, delete: 2, insert: "90" }], own: [], own_deleted: [] });
+  assert.deepEqual(wordings(merge), [["30", "14", "90"]]);
+  assert.equal(sync.view().slice(merge.overlaps[0].from, merge.overlaps[0].to), "1490");
+  assert.deepEqual(sync.outgoing(true)?.patches, [{ at: 0, insert: "14" }]);
+});
+
+test("the person's own deletion is no overlap, and a rival's words are marked wherever the cluster puts the person's", () => {
+  const { sync, type } = open("a 30 b c");
+  type("a ", "30", "1");
+  type("b", " c", "");
+  sync.acknowledged(sync.outgoing(true)!, "2");
+  type("1", "", "4");
+  sync.interrupted();
+  const others = [
+    { at: 2, delete: 2, insert: "90" },
+    { at: 6, delete: 2 },
+  ];
+  const merge = sync.caughtUp({ version: "2", others, own: [{ at: 4, insert: "1" }], own_deleted: [] });
+  assert.deepEqual(wordings(merge), [["30", "14", "90"]]);
+  assert.equal(sync.view().slice(merge.overlaps[0].from, merge.overlaps[0].to), "9014");
 });
 
 test("no edit starts before the stream has caught up, so the catch-up merges exactly and shows overlaps", () => {
@@ -76,7 +103,11 @@ test("after a 410 the edit is redone under the same ID, and takes no letters fro
   type("Buyer ", "shall", "may");
   const first = sync.outgoing(true)!;
   sync.refused(first, "version_too_old");
-  assert.deepEqual(wordings(sync.reread({ version: "9", text: "Then: The Buyer will pay." })), [["shall", "may", "will"]]);
+  const others = [
+    { at: 0, insert: "Then: " },
+    { at: 10, delete: 5, insert: "will" },
+  ];
+  assert.deepEqual(wordings(sync.caughtUp({ version: "9", others, own: [], own_deleted: [] })), [["shall", "may", "will"]]);
   assert.equal(sync.view(), "Then: The Buyer maywill pay.");
 
   const redo = sync.outgoing(true)!;
@@ -93,19 +124,44 @@ test("an edit that is too large can be taken back", () => {
   assert.equal(sync.unsaved, false);
 });
 
-test("a draft whose version is forgotten goes back to its own clause, not to an untouched copy of it", () => {
-  const filler = (name: string) => Array.from({ length: 60 }, (_, i) => `${name} clause ${i} says ${i * 7919}.\n`).join("");
-  const clause = filler("Shared");
-  const { sync } = open(clause + filler("Middle") + clause);
-  const at = sync.view().lastIndexOf("clause 30");
-  sync.type([{ from: at, to: at + 6, insert: "article" }]);
+test("a draft whose version is forgotten changes nothing, even where the text is the same, and is kept for the person", () => {
+  const text = "The Buyer may end it. ".repeat(1000);
+  const { sync, type } = open(text);
+  type("Buyer ", "may", "shall");
+  sync.outgoing(true);
   assert.ok(JSON.stringify(sync.draft()).length < 1000);
 
-  const now = `A preamble.\n${clause}${filler("Middle")}${clause.replace("clause 28", "part 28").replace("clause 33", "part 33")}`;
-  const resumed = Sync.resume(stored(sync), { version: "9", text: now });
-  resumed.reread({ version: "9", text: now });
-  const from = now.lastIndexOf("clause 30");
-  assert.equal(resumed.view(), applyAll(now, [{ from, to: from + 6, insert: "article" }]));
+  const resumed = Sync.resume(stored(sync), { version: "9", text });
+  assert.equal(resumed.view(), text);
+  assert.equal(resumed.outgoing(true), undefined);
+  const kept = [{ before: "The Buyer ", was: "may", mine: "shall", after: text.slice(13, 53) }];
+  assert.deepEqual(resumed.setAside, kept);
+  assert.deepEqual(Sync.resume(stored(resumed), { version: "9", text }).setAside, kept);
+});
+
+test("an acknowledged edit is set aside only if the new text may lack it", () => {
+  for (const hasSaved of [true, false]) {
+    const { sync, type } = open("a b");
+    type("a", "", "1");
+    sync.acknowledged(sync.outgoing(true)!, "1");
+    type("b", "", "2");
+    sync.startOver({ version: "9", text: "new" }, hasSaved);
+    assert.deepEqual(
+      sync.setAside.map((change) => change.mine),
+      hasSaved ? ["2"] : ["1", "2"],
+    );
+  }
+});
+
+test("when the cluster's account of an edit does not fit, nothing is built on it", () => {
+  const { sync, type } = open("a");
+  type("a", "", "1");
+  sync.acknowledged(sync.outgoing(true)!, "1");
+  type("1", "", "2");
+  sync.interrupted();
+  sync.caughtUp({ version: "2", others: [], own: [{ at: 1, insert: "11" }], own_deleted: [] });
+  assert.equal(sync.outgoing(true), undefined);
+  assert.equal(Sync.resume(stored(sync), { version: "0", text: "a" }, true).setAside[0].mine, "2");
 });
 
 test("an offset at a recent version is carried to the view", () => {

@@ -1,12 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { history, undo } from "@codemirror/commands";
-import { EditorState, Text } from "@codemirror/state";
+import { history, redo, undo } from "@codemirror/commands";
+import { EditorState, Text, type Transaction } from "@codemirror/state";
 import { EventParser } from "../src/client/events";
-import { faithfulText, remoteTransaction } from "../src/editor/binding";
+import { faithfulText, listChanges, remoteTransaction } from "../src/editor/binding";
 import { headings } from "../src/editor/headings";
-import { applyAll } from "../src/sync/change";
-import { diff } from "../src/sync/diff";
 import { Rope } from "../src/sync/rope";
 import { Random } from "./model";
 
@@ -27,19 +25,6 @@ test("a rope agrees with an array of code points", () => {
       rope.replace(change);
       assert.equal(rope.toString(), points.join(""), `seed ${seed}`);
     }
-  }
-});
-
-test("a difference turns one text into the other, and never cuts a code point", () => {
-  for (let seed = 1; seed <= 3000; seed++) {
-    const random = new Random(seed);
-    const points = noise(random, 120);
-    const before = points.join("");
-    for (let n = random.below(8); n > 0; n--) points.splice(random.below(points.length + 1), random.below(6), ...noise(random, 6));
-    const changes = diff(before, points.join(""));
-    assert.equal(applyAll(before, changes), points.join(""), `seed ${seed}`);
-    for (const { from, to, insert } of changes)
-      assert.ok(before.slice(0, from).isWellFormed() && before.slice(to).isWellFormed() && insert.isWellFormed(), `seed ${seed}`);
   }
 });
 
@@ -72,6 +57,30 @@ test("undo takes back only the person's own text, even from around someone else'
   ]).state;
   while (undo({ state, dispatch: (tr) => (state = tr.state) }));
   assert.equal(state.doc.toString(), "THEIRS.!");
+});
+
+test("undo and redo delete only what the person typed, deleted or brought back, however alike the letters are", () => {
+  for (let seed = 1; seed <= 500; seed++) {
+    const random = new Random(seed);
+    let state = EditorState.create({ doc: "aaaa", extensions: [faithfulText, history()] });
+    const owners = Array<string>(4).fill("others");
+    const dispatch = (tr: Transaction, owner: string, mayDelete: string[]) => {
+      for (const { from, to, insert } of listChanges(tr.changes).toReversed()) {
+        for (const deleted of owners.splice(from, to - from, ...Array<string>(insert.length).fill(owner))) {
+          assert.ok(mayDelete.includes(deleted), `seed ${seed}`);
+        }
+      }
+      state = tr.state;
+    };
+    for (let step = 0; step < 60; step++) {
+      const from = random.below(state.doc.length + 1);
+      const change = { from, to: Math.min(state.doc.length, from + random.below(3)), insert: "a".repeat(random.below(4)) };
+      const action = random.below(4);
+      if (action === 0) dispatch(state.update({ changes: change, userEvent: "input.type" }), "person", ["person", "others"]);
+      else if (action === 1) dispatch(remoteTransaction(state, [change]), "others", ["person", "others"]);
+      else (action === 2 ? undo : redo)({ state, dispatch: (tr) => dispatch(tr, "person", ["person"]) });
+    }
+  }
 });
 
 test("headings keep their places as a long text changes", () => {

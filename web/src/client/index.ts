@@ -2,4 +2,5 @@
 export { Client, newWriter } from "./client";
 export * from "./protocol";
 export { type Host, Session } from "./session";
+export type { SetAside } from "../sync/set-aside";
 export { type Draft, Sync } from "../sync/sync";

@@ -12,6 +12,7 @@ export interface Edit {
   patches: Patch[];
   tokens?: number;
   reservation?: string;
+  author?: string;
 }
 
 export interface Ack {
@@ -43,6 +44,24 @@ export interface ChangeEvent {
   version: string;
   /** An edit without an ID is a catch-up: the sum of any number of edits. */
   edits: { id?: string; patches: Patch[] | null }[];
+}
+
+export interface CatchUpRequest {
+  since: string;
+  after?: string;
+  /** The client's edits that `since` lacks, exactly as they were sent. */
+  own: Edit[];
+}
+
+/** Three lists of patches that lead, in this order, from `since` to `version`. */
+export interface CatchUp {
+  version: string;
+  /** Every deletion from the text at `since`, and everyone else's inserts. */
+  others: Patch[];
+  /** All that the client's edits inserted. */
+  own: Patch[];
+  /** The characters of `own` that have been deleted since. */
+  own_deleted: Patch[];
 }
 
 export interface Cursor {
@@ -119,3 +138,6 @@ export class Problem extends Error {
 
 /** Whether asking again, here or elsewhere, would get the same answer. */
 export const isRefusal = (error: unknown): error is Problem => error instanceof Problem && error.status < 500;
+
+/** Whether the cluster can make nothing of a version: it is too old, was given up, or came from a cluster before this one. */
+export const isUnknownVersion = (error: unknown) => isRefusal(error) && (error.status === 410 || error.status === 400);

@@ -1,13 +1,19 @@
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
+import type { SetAside } from "../sync/set-aside";
 import { type Draft, Sync } from "../sync/sync";
 import { type Client, pause } from "./client";
-import { type Ack, type Cursor, isRefusal, type Snapshot, type Status, type WatchEvent } from "./protocol";
+import type { Ack, CatchUp, CatchUpRequest, Cursor, Snapshot, Status, WatchEvent } from "./protocol";
+import { isRefusal, isUnknownVersion } from "./protocol";
 
 /** What a session needs from the page that shows it. */
 export interface Host {
   /** Applies changes to the view, each to the result of the one before. */
   show(changes: Change[], overlaps: Overlap[]): void;
+  /** Replaces the whole view. No position in the old one, in the undo history for example, means anything in it. */
+  startOver(text: string): void;
+  /** Whether the view must not change just now, as while an input method composes. Others' changes then wait. */
+  busy?(): boolean;
   /** Stores what is unsaved before returning. Without a draft, nothing is. */
   keep(draft: Draft | undefined): void;
   /** Calls `flush` soon. Events wait for it, so that a burst costs one redraw. */
@@ -15,11 +21,12 @@ export interface Host {
   cursor?(cursor: Cursor): void;
 }
 
-/** How long an acknowledged edit may stay out of the stream before the text is read again. */
+/** How long an acknowledged edit may stay out of the stream before we ask where it is. */
 const echoMs = 5000;
 /** A new stream calls itself stale while it catches up. That is believed only after so long. */
 const openingMs = 1500;
 const afterRefusalMs = 2000;
+const whileBusyMs = 50;
 
 /** Does the I/O for a Sync: one loop sends its edits, and another follows the document. */
 export class Session {
@@ -35,6 +42,8 @@ export class Session {
   /** When the stream first spoke, and whether it has caught up since. */
   private opened?: number;
   private live = false;
+  /** Since when every status has been stale, on whichever streams. */
+  private staleSince?: number;
   private seeking = false;
   private keeping = true;
   private heard = performance.now();
@@ -49,8 +58,15 @@ export class Session {
 
   /** Reads the text that a draft was made on or, if that version has been forgotten, the newest. */
   static async resume(client: Client, doc: string, draft: Draft): Promise<Sync> {
-    const snapshot = await client.read(doc, { at: draft.version }).catch(() => client.read(doc, { after: [] }));
-    return Sync.resume(draft, snapshot);
+    if (draft.exactlyAt) {
+      try {
+        return Sync.resume(draft, await client.read(doc, { at: draft.exactlyAt }));
+      } catch (error) {
+        if (!isUnknownVersion(error)) throw error;
+      }
+    }
+    const { snapshot, complete } = await readNewest(client, doc, draft.sent?.saved ? [draft.sent.saved] : []);
+    return Sync.resume(draft, snapshot, complete);
   }
 
   /** For how long no site has sent anything. */
@@ -79,7 +95,19 @@ export class Session {
     this.advance();
   }
 
-  /** Resolves once everything typed is on two sites' disks, and in the text at `sync.version`. */
+  /** Forgets a change that was set aside, once the person has placed or discarded it. */
+  dismiss(change: SetAside): void {
+    this.sync.setAside = this.sync.setAside.filter((other) => other !== change);
+    this.keep();
+  }
+
+  /** Takes over changes that another session set aside. */
+  adopt(changes: readonly SetAside[]): void {
+    this.sync.setAside = [...this.sync.setAside, ...changes];
+    this.keep();
+  }
+
+  /** Resolves once everything typed is on two sites' disks, and in the text at `sync.version`, or has been set aside. */
   async saved(): Promise<void> {
     await this.until(() => this.sync.settled);
   }
@@ -99,13 +127,13 @@ export class Session {
 
   private async send(): Promise<void> {
     const { sync } = this;
-    const edit = await this.until(() => sync.outgoing(this.live));
+    const edit = await this.until(() => sync.outgoing(this.live, this.author));
     this.keep();
     try {
-      const ack = await this.client.call<Ack>(`/v1/docs/${this.doc}/edits`, { body: { ...edit, author: this.author } }, this.closed.signal);
+      const ack = await this.client.call<Ack>(`/v1/docs/${this.doc}/edits`, { body: edit }, this.closed.signal);
       this.refusal = undefined;
       sync.acknowledged(edit, ack.version);
-      void pause(echoMs).then(() => sync.awaited === edit.id && this.lose());
+      void this.expectEcho(edit.id);
     } catch (error) {
       if (!isRefusal(error)) throw error;
       sync.refused(edit, error.code);
@@ -118,39 +146,70 @@ export class Session {
 
   private async follow(): Promise<void> {
     const { sync } = this;
-    if (sync.adrift) {
-      const { changes, overlaps } = sync.reread(await this.read(await this.until(() => sync.missing())));
-      this.heard = performance.now();
-      this.host.show(changes, overlaps);
-      this.keep();
-    }
+    const missing = sync.missing();
+    if (missing) await this.recover(missing);
     this.stream = new AbortController();
     this.advance();
-    const since = () => (this.hangUp(), sync.version);
+    let connections = 0;
+    const since = () => {
+      this.hangUp();
+      if (connections++ > 0) sync.interrupted();
+      this.advance();
+      return sync.version;
+    };
     try {
       await this.client.watch(this.doc, since, (events) => this.enqueue(events), this.stream.signal);
     } catch (error) {
-      if (isRefusal(error) && (error.status === 410 || error.status === 400)) sync.lose();
-      else if (!this.stream.signal.aborted) throw error;
+      if (this.stream.signal.aborted) return;
+      if (!isUnknownVersion(error)) throw error;
+      sync.lose();
+      await this.until(() => sync.missing());
     } finally {
       this.hangUp();
     }
   }
 
-  /** Finishes with one connection's events, before anything is asked of the next. */
+  /** Finishes with one connection's events, before anything is asked of the next. That one repeats any that had to wait. */
   private hangUp(): void {
-    this.flush();
+    if (!this.host.busy?.()) this.flush();
+    this.queue = [];
     this.opened = undefined;
     this.live = false;
   }
 
-  private async read(after: string[]): Promise<Snapshot> {
-    const { signal } = this.closed;
-    return this.client.read(this.doc, { after, signal }).catch((error) => {
-      // A draft can outlive its cluster, whose successor takes its versions for forgeries.
-      if (isRefusal(error) && error.status === 400) return this.client.read(this.doc, { fresh: true, signal });
+  /** Brings the view up to date without the stream: by the cluster's account if there is one, and else from a new text. */
+  private async recover(missing: CatchUpRequest): Promise<void> {
+    const { sync, host } = this;
+    const answer = sync.lost ? undefined : await this.askCatchUp(missing);
+    if (answer) {
+      await this.whenIdle(() => {
+        const { changes, overlaps } = sync.caughtUp(answer);
+        host.show(changes, overlaps);
+      });
+    }
+    if (sync.adrift) {
+      const { snapshot, complete } = await readNewest(this.client, this.doc, [sync.version, sync.latest], this.closed.signal);
+      await this.whenIdle(() => {
+        sync.startOver(snapshot, complete);
+        host.startOver(snapshot.text);
+      });
+    }
+    this.heard = performance.now();
+    this.keep();
+  }
+
+  private async askCatchUp(body: CatchUpRequest): Promise<CatchUp | undefined> {
+    try {
+      return await this.client.call<CatchUp>(`/v1/docs/${this.doc}/catch-up`, { body }, this.closed.signal);
+    } catch (error) {
+      if (isUnknownVersion(error) || (isRefusal(error) && error.code === "too_large")) return undefined;
       throw error;
-    });
+    }
+  }
+
+  private async whenIdle(work: () => void): Promise<void> {
+    while (this.host.busy?.()) await pause(whileBusyMs);
+    work();
   }
 
   private enqueue(events: WatchEvent[]): void {
@@ -160,14 +219,15 @@ export class Session {
     for (const event of events) this.queue.push(event);
   }
 
-  /** The view changes only here and in `follow`, together with the Sync, so the two always agree when a key is pressed. */
+  /** The view changes only here and in `recover`, together with the Sync, so the two always agree when a key is pressed. */
   private flush(): void {
+    if (this.host.busy?.()) return this.host.schedule(() => this.flush());
     const changes: Change[][] = [];
     const cursors: Cursor[] = [];
     for (const event of this.queue.splice(0)) {
       if (event.type === "cursor") cursors.push(event.data);
       if (event.type === "status") this.noteStatus(event.data);
-      // A reset's site may be behind what the person has seen. A read can insist that it is not.
+      // A reset's site may be behind what the person has seen. Another site may be able to do better.
       if (event.type === "reset") this.sync.lose();
       if (event.type !== "change") continue;
       const merge = this.sync.receive(event.data);
@@ -183,7 +243,10 @@ export class Session {
 
   private noteStatus({ stale, staleness_ms }: Status): void {
     if (!this.sync.unsaved) this.refusal = undefined;
-    if (stale && performance.now() - this.opened! < openingMs) return;
+    const now = performance.now();
+    this.staleSince = stale ? (this.staleSince ?? now) : undefined;
+    // While no site takes our edit we move from one to the next, and no single stream lasts long.
+    if (stale && now - Math.min(this.opened!, this.staleSince!) < openingMs) return;
     this.live = true;
     this.stalenessMs = stale ? staleness_ms : 0;
     if (this.seeking) return;
@@ -192,10 +255,14 @@ export class Session {
     void Promise.resolve(move).finally(() => (this.seeking = false));
   }
 
-  private lose(): void {
-    this.flush();
-    if (this.sync.awaited) this.sync.lose();
-    this.advance();
+  private async expectEcho(id: string): Promise<void> {
+    await pause(echoMs);
+    if (this.sync.awaited !== id) return;
+    await this.whenIdle(() => {
+      this.flush();
+      if (this.sync.awaited === id) this.sync.lose();
+      this.advance();
+    });
   }
 
   private keep(): void {
@@ -207,7 +274,7 @@ export class Session {
 
   /** Lets both loops look at the new state. */
   private advance(): void {
-    if (this.sync.adrift || this.closed.signal.aborted) this.stream.abort();
+    if (this.sync.missing() || this.closed.signal.aborted) this.stream.abort();
     for (const wake of this.waiting.splice(0)) wake();
   }
 
@@ -218,5 +285,20 @@ export class Session {
       if (value) return value;
       await new Promise<void>((resolve) => this.waiting.push(resolve));
     }
+  }
+}
+
+/** Reads a text that includes some versions. If the cluster has given those up, it reads what is left, which is not `complete`. */
+async function readNewest(
+  client: Client,
+  doc: string,
+  after: string[],
+  signal?: AbortSignal,
+): Promise<{ snapshot: Snapshot; complete: boolean }> {
+  try {
+    return { snapshot: await client.read(doc, { after, signal }), complete: true };
+  } catch (error) {
+    if (!isUnknownVersion(error)) throw error;
+    return { snapshot: await client.read(doc, { fresh: true, signal }), complete: false };
   }
 }

@@ -3,11 +3,20 @@
 
 import type { Draft, Me } from "../client";
 
-const prefix = (doc: string, me: Me) => `draft ${JSON.stringify(me.secure ? me.name : "")} ${doc} `;
+const owner = (me: Me) => `draft ${JSON.stringify(me.secure ? me.name : "")} `;
+const prefix = (doc: string, me: Me) => `${owner(me)}${doc} `;
+const keysFrom = (start: string) => Object.keys(localStorage).filter((key) => key.startsWith(start));
 
 export const draftKey = (doc: string, me: Me, writer: string) => prefix(doc, me) + writer;
 
-export const draftKeys = (doc: string, me: Me) => Object.keys(localStorage).filter((key) => key.startsWith(prefix(doc, me)));
+export const draftKeys = (doc: string, me: Me) => keysFrom(prefix(doc, me));
+
+/** The documents in which a person has unsaved changes on this computer. */
+export const draftedDocuments = (me: Me) => [...new Set(keysFrom(owner(me)).map((key) => key.slice(owner(me).length).split(" ")[0]))];
+
+export function discardDrafts(me: Me): void {
+  for (const key of keysFrom(owner(me))) localStorage.removeItem(key);
+}
 
 export function loadDraft(key: string): Draft | undefined {
   return JSON.parse(localStorage.getItem(key) ?? "null") ?? undefined;

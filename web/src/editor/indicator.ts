@@ -1,6 +1,6 @@
 import type { Session } from "../client";
 import { h, setText } from "../pages/dom";
-import { duration, siteName } from "../pages/words";
+import { duration, plural, siteName } from "../pages/words";
 
 type State = "saved" | "saving" | "stale" | "offline" | "refused";
 
@@ -27,6 +27,7 @@ export class Indicator {
     const kept = this.stored ? "Your changes are kept on this computer" : "Keep this page open: your changes are too large to store";
     const site = siteName(client.link.node.site);
     if (refusal) return ["refused", sync.unsaved ? "Not saved" : "Disconnected", refusal.message];
+    if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
     if (silentMs > 2500) return ["offline", "Offline", sync.unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, sync.unsaved ? kept : `${site} cannot hear the other sites`];
     return sync.unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];

@@ -1,4 +1,4 @@
-import { type Draft, isRefusal, newWriter, Session, Sync } from "../client";
+import { type Draft, isRefusal, newWriter, Session, type SetAside, Sync } from "../client";
 import type { Visit } from "../pages/connect";
 import type { Overlap } from "../sync/overlap";
 import { claim, draftKey, draftKeys, loadDraft, storeDraft } from "./drafts";
@@ -37,14 +37,22 @@ export function leave(doc: string, { key, sync }: Opened): void {
   sessionStorage.setItem(`left ${doc}`, JSON.stringify({ key, latest: sync.latest }));
 }
 
+/** What the open page is told of another tab's draft. */
+export interface Finisher {
+  overlaps(overlaps: Overlap[]): void;
+  /** Takes over changes that only the person can place, and reports whether it could store them. */
+  adopt(changes: readonly SetAside[]): boolean;
+}
+
 /** Finishes other tabs' drafts of the document as those tabs close. Their text arrives like anyone else's. */
-export function finishDrafts({ client, me }: Visit, doc: string, own: string, author: string, report: (overlaps: Overlap[]) => void): void {
+export function finishDrafts({ client, me }: Visit, doc: string, own: string, author: string, page: Finisher): void {
   const seen = new Set([own]);
   async function finish(key: string): Promise<void> {
     const draft = (await claim(key)) && loadDraft(key);
     if (!draft) return;
     const host = {
-      show: (_: unknown, overlaps: Overlap[]) => report(overlaps),
+      show: (_: unknown, overlaps: Overlap[]) => page.overlaps(overlaps),
+      startOver: () => {},
       keep: (next?: Draft) => void storeDraft(key, next),
       schedule: (flush: () => void) => void setTimeout(flush),
     };
@@ -52,7 +60,8 @@ export function finishDrafts({ client, me }: Visit, doc: string, own: string, au
     void session.run();
     await session.saved();
     session.close();
-    storeDraft(key, undefined);
+    const { setAside } = session.sync;
+    if (setAside.length === 0 || page.adopt(setAside)) storeDraft(key, undefined);
   }
   function look(): void {
     for (const key of draftKeys(doc, me).filter((key) => !seen.has(key))) {

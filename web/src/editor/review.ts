@@ -6,14 +6,17 @@ import { marks } from "./marks";
 
 export const reviewMarks = marks();
 
-const longest = 400;
+/** A labelled quotation, for a description list. */
+export function quote(label: string, text: string, longest = 400): HTMLElement[] {
+  const shortened = text.length > longest ? `${text.slice(0, longest)}…` : text;
+  return [h("dt", {}, label), h("dd", {}, text === "" ? h("i", {}, "nothing") : shortened)];
+}
 
 /** Shows the person where their unsaved changes met someone else's, until they have looked at each. */
 export class Review {
   readonly dom = h("aside", { class: "panel review", hidden: true, "aria-label": "Overlaps" });
 
   private overlaps: Overlap[] = [];
-  private notice?: string;
 
   constructor(private view: EditorView) {}
 
@@ -24,8 +27,9 @@ export class Review {
     this.draw();
   }
 
-  note(notice: string | undefined): void {
-    this.notice = notice;
+  /** Forgets all overlaps, whose places mean nothing in a new text. */
+  clear(): void {
+    this.overlaps = [];
     this.draw();
   }
 
@@ -34,14 +38,11 @@ export class Review {
   }
 
   private draw(): void {
-    const { overlaps, notice } = this;
-    this.dom.hidden = overlaps.length === 0 && !notice;
-    this.dom.replaceChildren(h("h2", {}, "While you were away"));
-    if (notice) this.dom.append(h("p", {}, `${notice} `, h("button", { class: "link", onclick: () => this.note(undefined) }, "Dismiss")));
-    if (overlaps.length > 0) {
-      const summary = `Someone else changed the same words in ${plural(overlaps.length, "place")}. Their text and yours are both in the document.`;
-      this.dom.append(h("p", {}, summary), ...overlaps.slice(0, 50).map((overlap) => this.card(overlap)));
-    }
+    const { overlaps } = this;
+    const summary = `Someone else changed the same words in ${plural(overlaps.length, "place")}. Their text and yours are both in the document.`;
+    const cards = overlaps.slice(0, 50).map((overlap) => this.card(overlap));
+    this.dom.hidden = overlaps.length === 0;
+    this.dom.replaceChildren(h("h2", {}, "Changed at the same time"), h("p", {}, summary), ...cards);
     const mark = Decoration.mark({ class: "overlap" });
     reviewMarks.set(
       this.view,
@@ -50,10 +51,6 @@ export class Review {
   }
 
   private card(overlap: Overlap): HTMLElement {
-    const row = (label: string, text: string) => [
-      h("dt", {}, label),
-      h("dd", {}, text === "" ? h("i", {}, "nothing") : text.length > longest ? `${text.slice(0, longest)}…` : text),
-    ];
     const show = () => {
       this.view.dispatch({
         selection: { anchor: overlap.from, head: overlap.to },
@@ -65,7 +62,13 @@ export class Review {
       this.overlaps = this.overlaps.filter((other) => other !== overlap);
       this.draw();
     };
-    const texts = h("dl", {}, ...row("It said", overlap.was), ...row("You wrote", overlap.mine), ...row("They wrote", overlap.theirs));
+    const texts = h(
+      "dl",
+      {},
+      ...quote("It said", overlap.was),
+      ...quote("You wrote", overlap.mine),
+      ...quote("They wrote", overlap.theirs),
+    );
     return h(
       "div",
       { class: "card" },

@@ -1,4 +1,5 @@
 import { Client, isRefusal, type Me, type Node } from "../client";
+import { discardDrafts, draftedDocuments } from "../editor/drafts";
 import { h } from "./dom";
 import { ask, showPage } from "./frame";
 
@@ -50,8 +51,13 @@ export function signIn(client: Client, sameAs?: Me): Promise<Me> {
   });
 }
 
-export function signOut(): void {
-  sessionStorage.removeItem("credential");
+/** Drafts quote the document, so they must not stay behind on a shared computer. They are also the only copy, so it asks first. */
+export function signOut(me: Me): void {
+  const unsaved = draftedDocuments(me);
+  const warning = `You have unsaved changes in: ${unsaved.join(", ")}. To keep them, cancel and open each document.\n\nSign out and delete them?`;
+  if (unsaved.length > 0 && !confirm(warning)) return;
+  discardDrafts(me);
+  sessionStorage.clear();
   location.assign("/");
 }
 

@@ -23,7 +23,8 @@ export async function showDocuments(visit: Visit): Promise<void> {
   }
 
   const account =
-    me.secure && h("p", { class: "lede" }, `Signed in as ${me.name}. `, h("button", { class: "link", onclick: signOut }, "Sign out"));
+    me.secure &&
+    h("p", { class: "lede" }, `Signed in as ${me.name}. `, h("button", { class: "link", onclick: () => signOut(me) }, "Sign out"));
   showPage(
     "Documents · Quillmesh",
     h("div", { class: "narrow" }, h("h1", {}, "Documents"), account, mayEdit(me) && creator(visit), list, more),

@@ -10,8 +10,9 @@ import { finishDrafts, leave, open, type Opened } from "../editor/open";
 import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
 import { Review } from "../editor/review";
+import { SetAsidePanel } from "../editor/set-aside";
 import { Versions } from "../editor/versions";
-import { createView } from "../editor/view";
+import { createView, replaceText } from "../editor/view";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
 import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect";
@@ -31,6 +32,7 @@ class EditorPage implements Host {
   private presence: Presence;
   private authors: Authors;
   private review: Review;
+  private setAside: SetAsidePanel;
   private versions: Versions;
   private signingIn = false;
 
@@ -50,13 +52,14 @@ class EditorPage implements Host {
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.view, this.session);
     this.review = new Review(this.view);
+    this.setAside = new SetAsidePanel(this.view, this.session);
     this.versions = new Versions(this.session, mayEdit(visit.me));
   }
 
   start(): void {
     const { session, view, doc } = this;
     document.title = `${doc} · Quillmesh`;
-    const panels = h("div", { class: "panels" }, this.review.dom, this.versions.dom);
+    const panels = h("div", { class: "panels" }, this.setAside.dom, this.review.dom, this.versions.dom);
     document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, view.dom, panels));
     view.focus();
     this.resumeDraft();
@@ -72,7 +75,13 @@ class EditorPage implements Host {
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
     addEventListener("beforeunload", (event) => this.indicator.stored || event.preventDefault());
-    finishDrafts(this.visit, doc, this.opened.key, session.author!, (overlaps) => this.review.add(overlaps));
+    finishDrafts(this.visit, doc, this.opened.key, session.author!, {
+      overlaps: (overlaps) => this.review.add(overlaps),
+      adopt: (changes) => {
+        session.adopt(changes);
+        return this.indicator.stored;
+      },
+    });
     session.run().catch((error) => this.fail(error));
   }
 
@@ -81,9 +90,22 @@ class EditorPage implements Host {
     this.review.add(overlaps);
   }
 
+  startOver(text: string): void {
+    // The cursor is no longer by the words that the person put it by, so their next key must not land there.
+    this.view.contentDOM.blur();
+    replaceText(this.view, text);
+    this.review.clear();
+  }
+
+  /** Redrawing the words that an input method is composing makes the browser start again, and leave them behind. */
+  busy(): boolean {
+    return this.view.compositionStarted && !document.hidden;
+  }
+
   keep: Host["keep"] = (draft) => {
     this.indicator.stored = storeDraft(this.opened.key, draft);
     this.indicator.refresh();
+    this.setAside.refresh();
   };
 
   schedule(flush: () => void): void {
@@ -118,8 +140,7 @@ class EditorPage implements Host {
     if (!draft) return;
     const anchor = sync.lastChange;
     this.view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y: "center" }) });
-    if (sync.guessed)
-      this.review.note("Your unsaved changes were put back by the words around them. Please check that they are where you meant.");
+    this.setAside.refresh();
   }
 
   private watchSession(): void {

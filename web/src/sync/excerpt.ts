@@ -1,7 +1,7 @@
 // Unsaved changes are written down at every keystroke, so they cannot take 3 MB of text with them.
-// Each takes the words around it instead: enough to find its place if its version has been forgotten.
+// Each takes the words around it instead: enough to remind the person where it belongs, if its version is forgotten.
 
-import { snap, splitsPair } from "./change";
+import { splitsPair } from "./change";
 import { Layer } from "./layer";
 import { isPlain, type Piece, shared, sum, tidy } from "./pieces";
 
@@ -36,64 +36,13 @@ export function takeExcerpts(layer: Layer): Excerpt[] {
   return excerpts;
 }
 
-/**
- * Rebuilds the layer that the excerpts came from. If `text` is not `exact`ly the one that they were
- * taken from, each replaces the stretch most like it, which gives a stand-in for the old text to merge from.
- */
-export function graft(excerpts: readonly Excerpt[], text: string, exact: boolean): Layer {
+/** Rebuilds the layer that the excerpts came from, on the very text that they were taken from. */
+export function restoreLayer(excerpts: readonly Excerpt[], text: string): Layer {
   const pieces: Piece[][] = [];
-  let result = "";
   let done = 0;
   for (const excerpt of excerpts) {
-    const [from, to] = exact ? [excerpt.at, excerpt.at + excerpt.text.length] : locate(excerpt, text, done);
-    pieces.push([{ length: from - done }], excerpt.pieces);
-    result += text.slice(done, from) + excerpt.text;
-    done = to;
+    pieces.push([{ length: excerpt.at - done }], excerpt.pieces);
+    done = excerpt.at + excerpt.text.length;
   }
-  return new Layer(result + text.slice(done), tidy([...pieces.flat(), { length: text.length - done }]));
-}
-
-/** Samples of the excerpt vote for where it starts, at or after `after`. */
-function locate(excerpt: Excerpt, text: string, after: number): [number, number] {
-  const { length } = excerpt.text;
-  const size = Math.min(16, Math.ceil(length / 8));
-  const samples: number[][] = [];
-  for (let i = 0; size > 0 && i + size <= length; i += Math.max(size, length >> 5)) {
-    samples.push(
-      nearest(
-        occurrences(text, excerpt.text.slice(i, i + size), after).map((at) => at - i),
-        excerpt.at,
-        40,
-      ),
-    );
-  }
-  const near = (start: number) => samples.flatMap((starts) => nearest(starts, start, 1)).filter((s) => Math.abs(s - start) <= context);
-  const candidates = [...new Set(samples.flat())].map((start) => ({ start, votes: near(start).length }));
-
-  // Contracts repeat themselves, and an untouched copy of a clause outvotes the one that has been edited.
-  // So any fair likeness qualifies, and the nearest to the old place wins.
-  const best = Math.max(0, ...candidates.map((c) => c.votes));
-  const [start] = nearest(
-    candidates.filter((c) => c.votes > best / 2).map((c) => c.start),
-    excerpt.at,
-    1,
-  );
-  const clamp = (position: number, low: number) => snap(text, Math.min(Math.max(position, low), text.length));
-  if (start === undefined) {
-    const lineStart = clamp(text.lastIndexOf("\n", excerpt.at) + 1, after);
-    return [lineStart, lineStart];
-  }
-  const agreeing = near(start);
-  const from = clamp(agreeing[0], after);
-  return [from, clamp(agreeing.at(-1)! + length, from)];
-}
-
-function occurrences(text: string, sample: string, after: number): number[] {
-  const found: number[] = [];
-  for (let at = text.indexOf(sample, after); at >= 0; at = text.indexOf(sample, at + sample.length)) found.push(at);
-  return found;
-}
-
-function nearest(positions: number[], to: number, count: number): number[] {
-  return positions.toSorted((a, b) => Math.abs(a - to) - Math.abs(b - to)).slice(0, count);
+  return new Layer(text, tidy([...pieces.flat(), { length: text.length - done }]));
 }

@@ -135,6 +135,13 @@ export class Layer {
     return convert(this.pieces, shared, visible, position);
   }
 
+  /** Like `toView`, but the position falls after any of the person's text there. */
+  toViewAfterOwn(position: number): number {
+    let result = this.toView(position);
+    for (const [piece, at] of this.placed()) if (piece.added && at === position) result += visible(piece);
+    return result;
+  }
+
   toShared(position: number): number {
     return convert(this.pieces, visible, shared, position);
   }

@@ -10,22 +10,72 @@ export interface Overlap {
   theirs: string;
 }
 
-/** Finds where two sorted lists of changes to `text` collide. The positions are in the text after `theirs`. */
-export function findOverlaps(text: Rope, mine: readonly Change[], theirs: readonly Change[]): Overlap[] {
-  const overlaps: Overlap[] = [];
-  let first = 0;
-  let shift = 0;
-  for (const own of mine) {
-    while (first < theirs.length && theirs[first].to <= own.from) shift += growth(theirs[first++]);
-    let end = first;
-    while (end < theirs.length && theirs[end].from < own.to) end++;
-    if (end === first) continue;
+/** Whether two changes to one text are close enough to tell the person. */
+export type Collision = (a: Change, b: Change) => boolean;
 
-    const rivals = theirs.slice(first, end);
-    const from = Math.min(own.from, rivals[0].from);
-    const was = text.slice(from, Math.max(own.to, rivals.at(-1)!.to));
-    const rewritten = applyAll(was, rivals, from);
-    overlaps.push({ from: from + shift, to: from + shift + rewritten.length, was, mine: applyAll(was, [own], from), theirs: rewritten });
+export const intersect: Collision = (a, b) => a.from < b.to && b.from < a.to;
+export const intersectOrTouch: Collision = (a, b) => a.from <= b.to && b.from <= a.to;
+
+/**
+ * Finds where two sorted lists of changes to `text` collide. The positions are in the text after `incoming`.
+ * Those incoming changes that are not `byOthers` move the positions, but collide with nothing.
+ */
+export function findOverlaps(
+  text: Rope,
+  mine: readonly Change[],
+  incoming: readonly Change[],
+  collide: Collision,
+  byOthers: (change: Change) => boolean = () => true,
+): Overlap[] {
+  const totalGrowth = (changes: Change[]) => changes.reduce((total, change) => total + growth(change), 0);
+  return collisions(mine, incoming.filter(byOthers), collide).map(({ from, to, own, rivals }) => {
+    const was = text.slice(from, to);
+    return {
+      from: from + totalGrowth(incoming.filter((change) => change.from < from)),
+      to: to + totalGrowth(incoming.filter((change) => change.to <= to)),
+      was,
+      mine: applyAll(was, own, from),
+      theirs: applyAll(was, rivals, from),
+    };
+  });
+}
+
+/** A stretch of text, with all the changes to it that collide with each other. */
+interface Group {
+  from: number;
+  to: number;
+  own: Change[];
+  rivals: Change[];
+}
+
+function collisions(mine: readonly Change[], theirs: readonly Change[], collide: Collision): Group[] {
+  const groups: Group[] = [];
+  let first = 0;
+  for (const own of mine) {
+    while (first < theirs.length && theirs[first].to < own.from) first++;
+    const rivals: Change[] = [];
+    for (let i = first; i < theirs.length && theirs[i].from <= own.to; i++) {
+      if (collide(own, theirs[i])) rivals.push(theirs[i]);
+    }
+    if (rivals.length === 0) continue;
+
+    const to = Math.max(own.to, rivals.at(-1)!.to);
+    const last = groups.at(-1);
+    if (last?.rivals.at(-1) === rivals[0]) {
+      last.to = to;
+      last.own.push(own);
+      last.rivals.push(...rivals.slice(1));
+    } else {
+      groups.push({ from: Math.min(own.from, rivals[0].from), to, own: [own], rivals });
+    }
   }
-  return overlaps;
+  return groups;
+}
+
+/** Moves an overlap's ends through a change to its text. What is inserted at either end is taken in. */
+export function moveOverlap(overlap: Overlap, change: Change): Overlap {
+  const { from, to } = overlap;
+  if (change.from > to) return overlap;
+  if (change.to < from) return { ...overlap, from: from + growth(change), to: to + growth(change) };
+  return { ...overlap, from: Math.min(from, change.from), to: Math.max(to, change.to) + growth(change) };
 }

@@ -1,16 +1,19 @@
 // Keeps one person's view of a document in step with the cluster. It has no clock, socket or DOM:
 // its caller reports what happened, and asks what to send (`outgoing`) or to read (`missing`).
 //
-// One edit is on its way at a time, and keystrokes gather behind it. It is done with when the stream
-// carries it back by ID. An acknowledgement is not enough, because it does not say where the text landed.
+// One edit is on its way at a time, and keystrokes gather behind it. It is done with when the stream carries
+// it back by ID, or a catch-up says where it is. An acknowledgement is not enough: it does not say where the text landed.
+//
+// Only the cluster says which character is which. No two texts are ever compared, because a rival's
+// letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
-import type { ChangeEvent, Edit, Snapshot } from "../client/protocol";
+import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../client/protocol";
 import type { Change } from "./change";
-import { diff } from "./diff";
-import { type Excerpt, graft, takeExcerpts } from "./excerpt";
+import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { Layer } from "./layer";
-import { findOverlaps, type Overlap } from "./overlap";
+import { type Collision, findOverlaps, intersect, intersectOrTouch, moveOverlap, type Overlap } from "./overlap";
 import { isPlain, sum, visible } from "./pieces";
+import { type SetAside, setAside } from "./set-aside";
 import { Trail } from "./trail";
 
 /** The edit that is on its way. */
@@ -30,10 +33,11 @@ interface Sent {
 export interface Draft {
   writer: string;
   count: number;
-  version: string;
-  guessed: boolean;
+  /** The version whose text the excerpts are from. Without one, they are from no version's. */
+  exactlyAt?: string;
   sent?: Sent;
   excerpts: Excerpt[];
+  setAside?: readonly SetAside[];
 }
 
 /** Changes to the view, each to the result of the one before, and then the places to show the person. */
@@ -45,10 +49,12 @@ export interface Merge {
 export class Sync {
   /** The version of the shared text. */
   version: string;
-  /** The stream is of no use until the text has been read again. */
+  /** The stream is of no use until after `caughtUp` or `startOver`. */
   adrift = false;
-  /** The shared text is a stand-in, and not quite the one at `version`. */
-  guessed = false;
+  /** The cluster's account of our edit did not fit, so the shared text is at no version. Only `startOver` helps. */
+  lost = false;
+  /** Changes that wait for the person to place or discard them. */
+  setAside: readonly SetAside[] = [];
 
   private layer: Layer;
   private trail: Trail;
@@ -65,14 +71,21 @@ export class Sync {
     this.trail = new Trail(snapshot.version);
   }
 
-  /** Takes up a draft, on the text at its version if that can still be had, and else on any text. */
-  static resume(draft: Draft, snapshot: Snapshot): Sync {
-    const sync = new Sync(draft.writer, { version: draft.version, text: "" });
-    sync.guessed = draft.guessed || snapshot.version !== draft.version;
-    sync.adrift = sync.guessed || !!draft.sent?.outdated;
-    sync.layer = graft(draft.excerpts, snapshot.text, !sync.guessed);
+  /**
+   * Takes up a draft. On any other text than the one that it was made on, its changes are set aside;
+   * `hasSaved` then says whether that text includes the draft's acknowledged edit.
+   */
+  static resume(draft: Draft, snapshot: Snapshot, hasSaved = false): Sync {
+    const sync = new Sync(draft.writer, snapshot);
     sync.count = draft.count;
-    sync.sent = draft.sent;
+    sync.setAside = draft.setAside ?? [];
+    if (snapshot.version === draft.exactlyAt) {
+      sync.layer = restoreLayer(draft.excerpts, snapshot.text);
+      sync.sent = draft.sent;
+      sync.interrupted();
+    } else {
+      sync.setAside = [...sync.setAside, ...setAside(draft.excerpts, hasSaved && !!draft.sent?.saved)];
+    }
     return sync;
   }
 
@@ -107,9 +120,9 @@ export class Sync {
   }
 
   draft(): Draft | undefined {
-    if (!this.unsaved) return undefined;
-    const { writer, count, version, guessed, sent } = this;
-    return { writer, count, version, guessed, sent, excerpts: takeExcerpts(this.layer) };
+    if (!this.unsaved && this.setAside.length === 0) return undefined;
+    const { writer, count, sent, setAside } = this;
+    return { writer, count, exactlyAt: this.lost ? undefined : this.version, sent, excerpts: takeExcerpts(this.layer), setAside };
   }
 
   /** Records sorted changes that the person made to the view. */
@@ -120,12 +133,12 @@ export class Sync {
   /**
    * The edit to send now, which stays the same until it is answered. Store the draft before sending it.
    * A new one starts only if the stream is `live`, past its opening catch-up. Otherwise that catch-up would
-   * set it adrift, and the stream after the new read would open with another, for as long as the person typed.
+   * set it adrift, and the next stream would open with another, for as long as the person typed.
    */
-  outgoing(live: boolean): Edit | undefined {
+  outgoing(live: boolean, author?: string): Edit | undefined {
     if (live && !this.sent && !this.adrift && !this.layer.isEmpty) {
       this.layer.restage("typed", "sent");
-      this.sent = { copies: [this.word(`${this.writer}:${++this.count}`)] };
+      this.sent = { copies: [this.word(`${this.writer}:${++this.count}`, author)] };
     }
     return this.sent?.saved || this.sent?.outdated ? undefined : this.sent?.copies[0];
   }
@@ -151,34 +164,27 @@ export class Sync {
 
   /** Takes in an event of the stream. */
   receive(event: ChangeEvent): Merge {
-    const catchUp = event.edits.some((edit) => !edit.id);
-    // A catch-up may or may not have our edit inside it, and versions are opaque.
-    if (this.sent && catchUp) this.adrift = true;
-    if (this.adrift) return { changes: [], overlaps: [] };
+    const merge: Merge = { changes: [], overlaps: [] };
+    // The stream's own catch-up may or may not have our edit inside it.
+    if (this.sent && event.edits.some((edit) => !edit.id)) this.adrift = true;
+    if (this.adrift) return merge;
 
-    const { layer } = this;
-    const shown: Change[][] = [];
-    let overlaps: Overlap[] = [];
-    for (const edit of event.edits) {
-      const changes = (edit.patches ?? []).map((patch) => layer.text.toChange(patch));
-      if (!this.sent || edit.id !== this.sent.copies[0].id) {
-        // The person watches other overlaps happen, but was away for those in a catch-up.
-        if (catchUp && event.edits.length === 1) overlaps = findOverlaps(layer.text, layer.changes(), changes);
-        for (const change of changes.toReversed()) shown.push(layer.receive(change));
-      } else if (layer.explains(changes)) {
-        shown.push(layer.align(changes));
-        layer.commit();
-        this.sent = undefined;
+    for (const { id, patches } of event.edits) {
+      if (this.sent && id === this.sent.copies[0].id) {
+        this.takeOwn(merge, patches ?? [], event.version);
+        if (this.lost) return merge;
       } else {
-        // An earlier wording won. Part of this event has been applied, so the text is at no version.
-        this.sent.saved = event.version;
-        this.guessed = this.adrift = true;
-        return { changes: shown.flat(), overlaps };
+        // The person can watch someone type next to them, but was away for a catch-up.
+        this.takeOthers(merge, patches ?? [], id ? intersect : intersectOrTouch);
       }
     }
-    this.version = event.version;
-    this.trail.add(event);
-    return { changes: shown.flat(), overlaps: overlaps.map((o) => this.widen(o)) };
+    this.reach(event);
+    return merge;
+  }
+
+  /** Reports that the stream broke off. Unsaved changes are then merged by one catch-up, which sees each overlap whole. */
+  interrupted(): void {
+    if (!this.settled) this.adrift = true;
   }
 
   /** Reports that the stream cannot go on from `version`. */
@@ -187,35 +193,44 @@ export class Sync {
   }
 
   /**
-   * The versions that a new read must include, once one is due. That is not before the edit on its way
-   * has been answered: only then is it certain whether the read has it.
+   * The catch-up to ask for, once one is due. That is not before the edit on its way has been
+   * answered, or the next stream might set us adrift again.
    */
-  missing(): string[] | undefined {
-    if (!this.adrift) return undefined;
-    if (this.sent?.saved) return [this.version, this.sent.saved];
-    return !this.sent || this.sent.outdated ? [this.version] : undefined;
+  missing(): CatchUpRequest | undefined {
+    const { sent } = this;
+    if (!this.adrift || (sent && !sent.saved && !sent.outdated)) return undefined;
+    return { since: this.version, after: sent?.saved, own: sent?.copies ?? [] };
   }
 
-  /** Merges the unsaved changes into the read that `missing` asked for. The stream may then start from it. */
-  reread(snapshot: Snapshot): Merge {
-    const { layer } = this;
-    if (this.sent?.saved) {
-      layer.commit();
-      this.sent = undefined;
-    }
-    const theirs = diff(layer.text.toString(), snapshot.text);
-    const overlaps = findOverlaps(layer.text, layer.changes(), theirs);
-    const changes = theirs.toReversed().flatMap((change) => layer.receive(change));
+  /** Takes in the answer to `missing`. Unless that leaves us `lost`, the stream may then start from `version`. */
+  caughtUp({ version, others, own, own_deleted }: CatchUp): Merge {
+    const merge: Merge = { changes: [], overlaps: [] };
+    // A copy of an edit that was refused here may have been applied elsewhere.
+    const applied = !!this.sent?.saved || own.length > 0;
+    const sent = applied ? this.layer.changes("sent") : [];
+    const isOwnDeletion = (change: Change) => change.insert === "" && sent.some(({ from, to }) => from <= change.from && change.to <= to);
+    this.takeOthers(merge, others, intersectOrTouch, (change) => !isOwnDeletion(change));
+    if (applied) this.takeOwn(merge, own, version);
+    if (this.lost) return merge;
+    this.takeOthers(merge, own_deleted, () => false);
 
+    this.reach({ version, edits: [{ patches: others }, { patches: own }, { patches: own_deleted }] });
+    this.adrift = false;
+    if (this.sent) this.redo(this.sent.copies);
+    return merge;
+  }
+
+  /**
+   * Goes on from a new text, when the cluster cannot answer `missing`. The view becomes that text, and unsaved changes
+   * are set aside. `hasSaved` says whether the text includes the acknowledged edit, if there is one.
+   */
+  startOver(snapshot: Snapshot, hasSaved: boolean): void {
+    this.setAside = [...this.setAside, ...setAside(takeExcerpts(this.layer), hasSaved && !!this.sent?.saved)];
     this.version = snapshot.version;
+    this.layer = new Layer(snapshot.text);
     this.trail = new Trail(snapshot.version);
-    this.adrift = this.guessed = false;
-    if (this.sent) {
-      const redo = this.word(this.sent.copies[0].id);
-      const earlier = this.sent.copies.filter((copy) => JSON.stringify(copy) !== JSON.stringify(redo));
-      this.sent = redo.patches.length > 0 ? { copies: [redo, ...earlier] } : undefined;
-    }
-    return { changes, overlaps: overlaps.map((o) => this.widen(o)) };
+    this.sent = undefined;
+    this.adrift = this.lost = false;
   }
 
   /** Converts a position in the view to the API's offset at `version`. */
@@ -229,14 +244,52 @@ export class Sync {
     return carry && ((offset) => this.layer.toView(this.layer.text.toUnits(carry(offset))));
   }
 
-  private word(id: string): Edit {
-    return { id, base: this.version, patches: this.layer.changes("sent").map((change) => this.layer.text.toPatch(change)) };
+  private takeOthers(merge: Merge, patches: Patch[], collide: Collision, byOthers?: (change: Change) => boolean): void {
+    const { layer } = this;
+    const changes = patches.map((patch) => layer.text.toChange(patch));
+    const overlaps = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
+    for (const change of changes.toReversed()) extend(merge, layer.receive(change));
+    for (const overlap of overlaps) {
+      merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
+    }
   }
 
-  /** Moves an overlap from the shared text to the view, taking in the person's text at both ends. */
-  private widen(overlap: Overlap): Overlap {
-    const atEnd = this.layer.changes().find((change) => change.to === overlap.to);
-    const to = atEnd ? this.layer.toView(atEnd.from) + atEnd.insert.length : this.layer.toView(overlap.to);
-    return { ...overlap, from: this.layer.toView(overlap.from), to };
+  /** Settles the edit on its way, which `version` includes, by the cluster's account of what it did. */
+  private takeOwn(merge: Merge, patches: Patch[], version: string): void {
+    const { layer } = this;
+    const changes = patches.map((patch) => layer.text.toChange(patch));
+    if (!layer.explains(changes)) {
+      this.sent!.saved = version;
+      this.lost = this.adrift = true;
+      return;
+    }
+    extend(merge, layer.align(changes));
+    layer.commit();
+    this.sent = undefined;
+  }
+
+  private reach(event: ChangeEvent): void {
+    this.version = event.version;
+    this.trail.add(event);
+  }
+
+  /** Words a refused edit afresh, on the present version. It still deletes and inserts the same characters. */
+  private redo(copies: Edit[]): void {
+    const edit = this.word(copies[0].id, copies[0].author);
+    const earlier = copies.filter((copy) => copy.base !== edit.base);
+    this.sent = edit.patches.length > 0 ? { copies: [edit, ...earlier] } : undefined;
+  }
+
+  private word(id: string, author?: string): Edit {
+    const patches = this.layer.changes("sent").map((change) => this.layer.text.toPatch(change));
+    return { id, base: this.version, patches, ...(author && { author }) };
+  }
+}
+
+/** Adds changes to the view, which also move the overlaps found so far. */
+function extend(merge: Merge, changes: readonly Change[]): void {
+  for (const change of changes) {
+    merge.changes.push(change);
+    merge.overlaps = merge.overlaps.map((overlap) => moveOverlap(overlap, change));
   }
 }
