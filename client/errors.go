@@ -17,6 +17,7 @@ const (
 	VersionTooOld  = "version_too_old"
 	OutOfRange     = "out_of_range"
 	NoHeadroom     = "no_headroom"
+	HoldLimit      = "hold_limit"
 	NoMatch        = "no_match"
 	Ambiguous      = "ambiguous"
 )

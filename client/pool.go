@@ -45,6 +45,30 @@ func (c *Client) Charges(ctx context.Context, day string) (charges []Charge, err
 	return charges, err
 }
 
+// OpenHold is a reservation that has been neither settled nor released.
+type OpenHold struct {
+	Doc        string `json:"doc"`
+	ID         string `json:"id"`
+	Holder     string `json:"holder"`
+	Credential string `json:"credential,omitempty"` // for Revoke
+	Hold
+}
+
+// HoldPage is part of the list of open holds, as one site knows it.
+type HoldPage struct {
+	Holds []OpenHold `json:"holds"`
+	Next  string     `json:"next"` // the next page's after, or "" on the last
+	Stale bool       `json:"stale"`
+}
+
+// Holds returns up to limit open holds, or 100 if that is 0: only one holder's, unless that is "".
+// An administrator sees everyone's, and others see only their own.
+func (c *Client) Holds(ctx context.Context, holder, after string, limit int) (page HoldPage, err error) {
+	query := setIfAny(setIfAny(numbers(map[string]int{"limit": limit}), "after", after), "holder", holder)
+	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/pool/holds", query: query}, &page)
+	return page, err
+}
+
 func readCharges(ledger io.Reader) (charges []Charge, err error) {
 	for rows := json.NewDecoder(ledger); ; {
 		var charge Charge

@@ -134,7 +134,7 @@ func (c *Client) Reserve(ctx context.Context, doc string, tokens int64, ttl time
 	return h, err
 }
 
-// Release returns a hold that will not be used.
+// Release returns a hold that will not be used. An administrator may release anyone's.
 func (c *Client) Release(ctx context.Context, doc, reservation string) error {
 	return c.call(ctx, request{method: http.MethodDelete, path: docPath(doc) + "/reservations/" + url.PathEscape(reservation)}, nil)
 }

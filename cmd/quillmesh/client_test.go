@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -125,6 +126,17 @@ func TestClientCommandsOnASecureCluster(test *testing.T) {
 	admin.refuses("limit_too_low", "limit", "15")
 	admin.says("5000", "limit", "5000")
 	ann.at(nodes[1]).eventually(`"limit":5000,"spent":17,"held":0`, "pool", "--json")
+
+	agent, err := client.New(client.Config{URLs: nodes.URLs(), CA: cluster.CA, Credential: cluster.Credential("bot", auth.Agent)})
+	t.check(err)
+	defer agent.Close()
+	hold, err := agent.Reserve(t.Context(), "contract", 1234, 10*time.Minute)
+	t.check(err)
+	admin.eventually("contract  bot     1234", "holds")
+	admin.eventually(hold.Reservation, "holds", "--holder", "bot", "--json")
+	ann.refuses("forbidden", "holds", "--holder", "bot")
+	admin.says("", "release", "contract", hold.Reservation)
+	admin.says(`"held":0`, "pool", "--json")
 
 	admin.says("Revoked", "revoke", "--name", "bot")
 	bot.refuses("revoked", "list")

@@ -27,6 +27,9 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 			if life <= 0 {
 				return errors.New("--expires must be a positive duration")
 			}
+			if grant.Holds <= 0 || grant.HoldPercent <= 0 { // In a credential, 0 stands for the default.
+				return errors.New("--holds and --hold-percent must be more than 0")
+			}
 			authority, err := auth.LoadAuthority(dir)
 			if err != nil {
 				return fmt.Errorf(`--keys must be the directory that "quillmesh init" made: %w`, err)
@@ -49,5 +52,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")
+	flags.IntVar(&grant.Holds, "holds", auth.DefaultHolds, "reservations open at once, in the whole cluster")
+	flags.Float64Var(&grant.HoldPercent, "hold-percent", auth.DefaultHoldPercent, "the share of the pool's limit that they may hold together")
 	root.AddCommand(cmd)
 }

@@ -36,6 +36,8 @@ type Node interface {
 	Period() time.Duration
 	Reserve(ctx context.Context, r node.Reservation) (node.Hold, error)
 	Release(ctx context.Context, doc, hold, owner string) error
+	Holds(ctx context.Context, query node.HoldQuery) (node.HoldPage, error)
+	ReleaseHoldsOf(ctx context.Context, chosen func(node.Holder) bool)
 	SetLimit(ctx context.Context, limit int64) error
 
 	Broadcast(message []byte)
@@ -122,6 +124,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
 		s.revocations.Enforce(s.Verifier)
+		go s.releaseRevokedHolds()
 	}
 	return s
 }

@@ -17,6 +17,7 @@ var statusOf = map[problem.Code]int{
 	problem.BadRequest:       http.StatusBadRequest,
 	problem.Unauthenticated:  http.StatusUnauthorized,
 	problem.Forbidden:        http.StatusForbidden,
+	problem.HoldLimit:        http.StatusForbidden,
 	problem.NoSuchDocument:   http.StatusNotFound,
 	problem.NoSuchVersion:    http.StatusNotFound,
 	problem.NotFound:         http.StatusNotFound,

@@ -229,7 +229,7 @@ func (n *fakeNode) Charges(_ context.Context, _ time.Time, visit func(node.Charg
 func (n *fakeNode) Reserve(_ context.Context, r node.Reservation) (node.Hold, error) {
 	handle := fmt.Sprintf("%x", r.ID)
 	n.with(func() { n.holds[handle] = r })
-	return node.Hold{ID: handle, Tokens: r.Tokens, Day: fakeDay, Expires: fakeDay.Add(r.For)}, nil
+	return node.Hold{Handle: handle, Tokens: r.Tokens, Day: fakeDay, Expires: fakeDay.Add(r.For)}, nil
 }
 
 func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
@@ -241,6 +241,13 @@ func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
 	delete(n.holds, hold)
 	return nil
 }
+
+// Holds are listed, and released after a revocation, in the tests of real nodes.
+func (n *fakeNode) Holds(context.Context, node.HoldQuery) (node.HoldPage, error) {
+	return node.HoldPage{}, nil
+}
+
+func (n *fakeNode) ReleaseHoldsOf(context.Context, func(node.Holder) bool) {}
 
 func (n *fakeNode) SetLimit(_ context.Context, limit int64) (err error) {
 	n.with(func() { n.limit, err = limit, n.fault })

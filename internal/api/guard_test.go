@@ -80,6 +80,7 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"GET /v1/docs/{doc}/redline", "?from=v1", "", "ream"},
 	{"GET /v1/pool", "", "", "ream"},
 	{"GET /v1/pool/charges", "", "", "ream"},
+	{"GET /v1/pool/holds", "", "", "ream"},
 	{"GET /v1/pool/usage", "", "", "ream"},
 	{"PUT /v1/pool/limit", "", `{"limit":5000}`, "m"},
 	{"GET /v1/me", "", "", "ream"},
@@ -154,7 +155,9 @@ func TestEveryEndpointAgainstEveryCredential(t *testing.T) {
 			if strings.Contains(e.pattern, "{doc}") {
 				try(string(role)+" of this document", r.as(letter, role, "contract"), letter, cost, refusal)
 			}
-			if strings.Contains(e.pattern, "{doc}") || e.may == "m" || strings.HasPrefix(e.pattern, "GET /v1/pool/") {
+			// The list of holds keeps to the caller's scope, as that of documents does.
+			namesEveryDoc := strings.HasPrefix(e.pattern, "GET /v1/pool/") && e.pattern != "GET /v1/pool/holds"
+			if strings.Contains(e.pattern, "{doc}") || e.may == "m" || namesEveryDoc {
 				try(string(role)+" of other documents", r.as(letter, role, "contrac", "contract-*"), letter, cost, 403)
 			}
 		}

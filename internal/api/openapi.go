@@ -19,6 +19,9 @@ var (
 		{"after", "string", "the next of the page before"},
 		{"limit", "integer", "at most 1,000; 100 if absent"},
 	}
+	holdsParameters = slices.Concat(listParameters, []parameter{
+		{"holder", "string", "only this name's holds; an administrator sees everyone's, and others only their own"},
+	})
 	readParameters = []parameter{
 		{"from", "integer", "the start of a range, in code points"},
 		{"to", "integer", "the end of a range, in code points"},

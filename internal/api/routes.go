@@ -50,6 +50,7 @@ func (s *server) routes() []route {
 
 		{"GET /v1/pool", toRead, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
 		{"GET /v1/pool/charges", toReadAll, s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
+		{"GET /v1/pool/holds", toRead, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},
 		{"GET /v1/pool/usage", toReadAll, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
 		{"PUT /v1/pool/limit", toAdminister, s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
 

@@ -9,13 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
 type usageAnswer struct {
 	poolAnswer
 	Sites  []spender `json:"sites"`
-	Agents []spender `json:"agents" jsonschema:"the largest 1,000, by the writers of their edit IDs; may lag behind spent"`
+	Agents []spender `json:"agents" jsonschema:"the largest 1,000, by credential name, or without security by the writers of their edit IDs; may lag behind spent"`
 }
 
 type spender struct {
@@ -82,14 +83,23 @@ func (s *server) spentByAgent(ctx context.Context, day time.Time) []spender {
 	return t.agents
 }
 
+// spenderOf names whoever used an ID. With security, that is the name of the only credentials that may
+// use it, whatever the client has put after that name.
+func (s *server) spenderOf(id string) string {
+	if s.Verifier != nil {
+		return auth.OwnerOf(id)
+	}
+	// A client adds "/<run>" to its name, to count afresh each time it starts.
+	if name, _, hasRun := strings.Cut(id, "/"); hasRun {
+		return name
+	}
+	return writerOf(id)
+}
+
 func (s *server) sumAgents(day time.Time) {
 	began, spent := time.Now(), map[string]int64{}
 	err := s.node.Charges(s.life, day, func(charge node.Charge) error {
-		// A client adds "/<run>" to its name, to count afresh each time it starts.
-		name, _, hasRun := strings.Cut(charge.ID, "/")
-		if !hasRun {
-			name = writerOf(charge.ID)
-		}
+		name := s.spenderOf(charge.ID)
 		if _, known := spent[name]; !known && len(spent) >= countedAgents {
 			name = ""
 		}

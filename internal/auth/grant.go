@@ -31,6 +31,12 @@ const (
 	DefaultConnections = 256
 )
 
+// The bounds on the holds of a credential that names none. They are for the whole cluster.
+const (
+	DefaultHolds       = 1000
+	DefaultHoldPercent = 25
+)
+
 // Grant is what a credential allows.
 type Grant struct {
 	// Name is the author of the holder's edits, and begins each of its IDs.
@@ -41,6 +47,9 @@ type Grant struct {
 	// Rate is in requests a second, with bursts of as many. Connections bounds the open requests.
 	Rate        int `json:"rate,omitempty"`
 	Connections int `json:"connections,omitempty"`
+	// Holds bounds the number of open reservations, and HoldPercent their tokens, as a share of the pool's limit.
+	Holds       int     `json:"holds,omitempty"`
+	HoldPercent float64 `json:"hold_percent,omitempty"`
 }
 
 // Lengths are checked apart: a counted repeat compiles to a copy of its class for each count.
@@ -66,8 +75,10 @@ func (g Grant) check() error {
 		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
 	case len(g.Docs) == 0:
 		return fmt.Errorf(`name the documents that %s may use, or "*" for all`, g.Name)
-	case g.Rate < 0 || g.Connections < 0:
-		return fmt.Errorf("the bounds on rate and connections cannot be negative")
+	case g.Rate < 0 || g.Connections < 0 || g.Holds < 0:
+		return fmt.Errorf("the bounds on rate, connections and holds cannot be negative")
+	case g.HoldPercent < 0 || g.HoldPercent > 100:
+		return fmt.Errorf("the share of the pool that may be held must be from 0 to 100 percent")
 	}
 	for _, scope := range g.Docs {
 		if len(strings.TrimSuffix(scope, "*")) > 128 || !scopePattern.MatchString(scope) {
@@ -89,7 +100,9 @@ func (g *Grant) Covers(doc string) bool {
 func (g *Grant) CoversAll() bool { return slices.Contains(g.Docs, "*") }
 
 // Owns reports whether the ID of an edit, reservation or cursor begins with the name and then ':' or '/'.
-func (g *Grant) Owns(id string) bool {
-	rest, named := strings.CutPrefix(id, g.Name)
-	return named && rest != "" && (rest[0] == ':' || rest[0] == '/')
+func (g *Grant) Owns(id string) bool { return g.Name != "" && OwnerOf(id) == g.Name }
+
+// OwnerOf returns the name whose credentials own an ID, or "" if there is none.
+func OwnerOf(id string) string {
+	return id[:max(strings.IndexAny(id, ":/"), 0)]
 }

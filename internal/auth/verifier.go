@@ -67,6 +67,7 @@ func (v *Verifier) read(token string) (*Credential, error) {
 		return nil, errForged
 	}
 	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
+	c.Holds, c.HoldPercent = cmp.Or(c.Holds, DefaultHolds), cmp.Or(c.HoldPercent, DefaultHoldPercent)
 	return &Credential{
 		Grant: c.Grant, ID: c.ID, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
 		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
@@ -85,6 +86,11 @@ func (v *Verifier) forgetExpired() {
 			v.known.Delete(token)
 		}
 	}
+}
+
+// Revoked reports whether the credential with an ID, which was issued to a name at some time, has been revoked.
+func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
+	return v.revoked.Load().has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), Issued: issued})
 }
 
 // Credential is a verified token. All requests with that token share it, and must not change it.

@@ -48,7 +48,7 @@ func (c *Cluster) Credential(name string, role auth.Role) string {
 	if c.Authority == nil {
 		return ""
 	}
-	grant := auth.Grant{Name: name, Role: role, Docs: []string{"*"}, Rate: 1 << 30, Connections: 1 << 30}
+	grant := auth.Grant{Name: name, Role: role, Docs: []string{"*"}, Rate: 1 << 30, Connections: 1 << 30, Holds: 1 << 30, HoldPercent: 100}
 	token, _, err := c.Authority.Issue(grant, time.Now().Add(30*24*time.Hour))
 	if err != nil {
 		panic(err)

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/rpc"
@@ -30,7 +31,7 @@ var (
 	methodNewest   = method[newest, mark]{5, (*Node).newestHere}
 	methodBridge   = method[bridge, event]{6, (*Node).bridgeHere}
 	methodList     = method[listing, []string]{7, (*Node).listHere}
-	methodPool     = method[poolRequest, Hold]{8, (*Node).poolHere}
+	methodPool     = method[poolRequest, struct{}]{8, (*Node).poolHere}
 	methodTotals   = method[dayOf, []share]{9, (*Node).totalsHere}
 	methodLedger   = method[dayOf, uint64]{10, (*Node).ledgerHere}
 	methodCharges  = method[turn, page]{11, (*Node).chargesHere}
@@ -39,6 +40,9 @@ var (
 	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
 	methodBequeath = method[heir, bequest]{15, (*Node).bequeathHere}
 	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
+	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
+	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
+	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
 )
 
 type servable interface {
@@ -50,6 +54,7 @@ var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodBequeath,
 	methodCatchUp,
+	methodReserve, methodUsage, methodHolds,
 }
 
 var (

@@ -23,7 +23,6 @@ type Account struct {
 	requests     [spans]requests
 	passAt       map[string]mesh.Instant // When each hold was last asked for.
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
-	tidyAt       mesh.Instant
 	notice       notice
 	inbox        inboxMark
 

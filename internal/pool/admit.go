@@ -8,6 +8,9 @@ type Request struct {
 	Tokens int64         // Charge: the cost. Reserve: how many to hold. SetLimit: the new limit.
 	Hold   string        // The hold's ID, unique in the shard: the caller puts the document and the client in it.
 	TTL    time.Duration // Reserve: how long until the hold expires.
+	Holder Holder        // Reserve: who asks.
+	// RepeatOnly marks a Reserve whose holder may have no more on hold. It succeeds only if its hold exists already.
+	RepeatOnly bool
 }
 
 // RequestKind says what a Request wants.
@@ -18,7 +21,8 @@ const (
 	// is closed. Otherwise, and for any excess, the edit pays like any other.
 	Charge RequestKind = iota
 	// Reserve holds tokens until they are charged or released, the hold expires,
-	// or the day ends. A repeat does nothing. Once its entry is applied, [Account.Hold] has the answer.
+	// or the day ends. A repeat does nothing. Once its entry is applied, [Account.Hold] has the answer;
+	// if the hold has ended by then, admit the request again.
 	Reserve
 	// Release closes a hold unspent. It succeeds even if there is none.
 	Release
@@ -37,11 +41,16 @@ const (
 	// Outranked: as Wait, but only the pool's last hundredth is left, and another account has waited longer for it.
 	Outranked
 	// Pending: as Wait, but it is not for tokens, so to give up says nothing about the pool. Another
-	// site must pass a hold or the right to change the limit, or hear that it is to be raised.
+	// site must pass a hold or the right to change the limit, or hear that it is to be raised;
+	// or an expired hold must be discarded before its ID can hold anew.
 	Pending
 	// Empty: the charges and holds applied at this site prove that the pool cannot
 	// cover the request. For SetLimit, that they come to more than the new limit.
 	Empty
+	// Closed: a Reserve names a hold that has been settled or released.
+	Closed
+	// OverBound: a Reserve that is RepeatOnly would make a new hold.
+	OverBound
 	// Invalid: the request makes no sense, and never will.
 	Invalid
 )
@@ -54,8 +63,12 @@ func (a *Account) Admit(v View, req Request) (Op, Verdict) {
 	day := a.day(v)
 	p, dawning := a.price(v, day, req), v.Dawning && day == v.Today
 	switch {
-	case day == 0, p.op.raises() && !a.notice.served(v.Now):
+	case day == 0, p.op.raises() && !a.notice.served(v.Now), p.expired:
 		return Op{}, Pending
+	case req.Kind == Reserve && a.ahead.holds.isClosed(req.Hold):
+		return Op{}, Closed
+	case req.RepeatOnly && p.op.kind == opHold:
+		return Op{}, OverBound
 	case !p.elsewhere && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
@@ -89,6 +102,7 @@ type price struct {
 	op        Op
 	needs     [spans]int64
 	elsewhere bool // Another site's log must first pass the hold, or the right to change the limit.
+	expired   bool // A reservation's ID is taken by a hold that has expired, and is not yet discarded.
 }
 
 func (a *Account) price(v View, day Day, req Request) (p price) {
@@ -100,22 +114,33 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 	case Release:
 		p.op = Op{kind: opRelease, Day: day}
 	case Reserve:
-		if _, _, open := b.findHold(req.Hold, day); !open && !b.holds.isClosed(req.Hold) {
-			p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: v.Wall.Add(v.WallLag + req.TTL).UnixMilli()}
-			p.needs[today] = req.Tokens
-		}
-		return p
+		return a.priceHold(v, day, req)
 	case SetLimit:
 		delta := req.Tokens - b.history.limit(day)
-		return price{Op{kind: opAdjust, Day: day, Tokens: delta}, [spans]int64{max(-delta, 0), max(-delta, 0)}, !a.keeps(b.steward)}
+		lowering := max(-delta, 0)
+		return price{op: Op{kind: opAdjust, Day: day, Tokens: delta}, needs: [spans]int64{lowering, lowering}, elsewhere: !a.keeps(b.steward)}
 	}
 	if req.Hold != "" {
 		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
 	}
-	if key, c, open := b.findHold(req.Hold, day); open {
-		p.op.copy, p.op.frees = key.maker, c.tokens
+	if c := b.findHold(req.Hold, day); c != nil {
+		p.op = p.op.ending(c)
 		p.needs[today] = max(p.needs[today]-c.tokens, 0)
 		p.elsewhere = !a.keeps(c.keeper)
+	}
+	return p
+}
+
+func (a *Account) priceHold(v View, day Day, req Request) (p price) {
+	c := a.ahead.findHold(req.Hold, day)
+	switch {
+	case c == nil:
+		expires := v.Wall.Add(v.WallLag + req.TTL).UnixMilli()
+		p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder)}
+		p.needs[today] = req.Tokens
+	case c.expires <= v.Wall.UnixMilli():
+		// Its keeper may be lost, so ask for it as a release would.
+		p.op.hold, p.expired, p.elsewhere = req.Hold, true, !a.keeps(c.keeper)
 	}
 	return p
 }

@@ -118,8 +118,11 @@ func (a *Account) keeper(hold string, day Day) (holdKey, mesh.Site, bool) {
 	if hold == "" {
 		return holdKey{}, a.ahead.agent(a.ahead.steward), true
 	}
-	key, c, ok := a.ahead.findHold(hold, day)
-	return key, a.ahead.agent(c.keeper), ok
+	c := a.ahead.findHold(hold, day)
+	if c == nil {
+		return holdKey{}, 0, false
+	}
+	return c.holdKey, a.ahead.agent(c.keeper), true
 }
 
 // A rank orders rivals for the last tokens. All accounts agree on the order,

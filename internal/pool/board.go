@@ -10,6 +10,9 @@ import (
 // Board holds the newest report of every account, as one node has heard them.
 // It is safe for concurrent use.
 type Board struct {
+	// Tally is of this node's own replicas alone.
+	Tally Tally
+
 	site     mesh.Site
 	founding int64
 	day      atomic.Int64
@@ -103,6 +106,13 @@ func (r *Report) totals(day Day) Totals {
 		return Totals{}
 	}
 	return Totals{Spent: sum(r.spent), Held: r.held, BySite: r.spent}
+}
+
+// Limit is the pool's limit, as last reported.
+func (b *Board) Limit() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.limit()
 }
 
 // limit is the latest that any site has reported.

@@ -96,7 +96,7 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.debit(site, op.Day, 0, -op.frees)
 	case opHold:
 		if op.Day == b.day {
-			b.holds.open[holdKey{op.hold, site}] = holdCopy{op.Tokens, op.at, site}
+			b.holds.add(site, op)
 		}
 		b.debit(site, op.Day, 0, op.Tokens)
 	case opPass:
@@ -118,7 +118,7 @@ func (b *book) open(day Day) {
 	if day > b.day {
 		b.day = day
 		b.purses[today] = purse{quota: b.purses[later].quota}
-		clear(b.holds.open)
+		b.holds.lapse()
 	}
 }
 

@@ -1,8 +1,7 @@
 package pool
 
 import (
-	"maps"
-	"slices"
+	"github.com/google/btree"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -93,35 +92,52 @@ func decodeCounters(r *wire.Reader) (list []counter) {
 }
 
 func (h *holds) encode(w *wire.Writer) {
-	w.Count(len(h.open))
-	for _, key := range sortHoldKeys(slices.Collect(maps.Keys(h.open))) {
-		c := h.open[key]
-		w.Text(key.id)
-		w.Byte(byte(key.maker))
+	w.Int(h.clock)
+	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
+		w.Count(ids.Len())
+		ids.Ascend(func(id string) bool {
+			w.Text(id)
+			return true
+		})
+	}
+	w.Count(h.open.Len())
+	h.open.Ascend(func(c *holdCopy) bool {
+		w.Text(c.id)
+		w.Byte(byte(c.maker))
 		w.Uint(uint64(c.tokens))
 		w.Int(c.expires)
 		w.Byte(byte(c.keeper))
-	}
-	w.Int(h.clock)
-	w.Count(len(h.closed))
-	for _, id := range slices.Sorted(maps.Keys(h.closed)) {
-		w.Text(id)
-		w.Int(h.clock - h.closed[id])
-	}
+		c.holder.encode(w)
+		return true
+	})
 }
 
 func decodeHolds(r *wire.Reader) holds {
 	h := newHolds()
-	for range r.Count() {
-		key := holdKey{r.Text(), r.Site()}
-		h.open[key] = holdCopy{decodeAmount(r), r.Int(), r.Site()}
-	}
 	h.clock = r.Int()
+	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
+		for range r.Count() {
+			ids.ReplaceOrInsert(r.Text())
+		}
+	}
 	for range r.Count() {
-		id := r.Text()
-		h.closed[id] = h.clock - r.Int()
+		c := holdCopy{holdKey: holdKey{r.Text(), r.Site()}, tokens: decodeAmount(r), expires: r.Int(), keeper: r.Site(), holder: decodeHolder(r)}
+		c.discardAt = c.expires
+		h.put(c)
+		h.reschedule(c.id)
 	}
 	return h
+}
+
+func (ref holderRef) encode(w *wire.Writer) {
+	holder := ref.holder()
+	w.Text(holder.Name)
+	w.Text(holder.Credential)
+	w.Int(holder.IssuedMS)
+}
+
+func decodeHolder(r *wire.Reader) holderRef {
+	return refTo(Holder{Name: r.Text(), Credential: r.Text(), IssuedMS: r.Int()})
 }
 
 func (h *history) encode(w *wire.Writer) {

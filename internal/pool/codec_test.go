@@ -95,7 +95,7 @@ func FuzzRequest(f *testing.F) {
 		f.Add(byte(req.Kind), req.Tokens, req.Hold, int64(req.TTL))
 	}
 	f.Fuzz(func(_ *testing.T, kind byte, tokens int64, hold string, ttl int64) {
-		req := Request{RequestKind(kind) % (SetLimit + 1), tokens, hold, time.Duration(ttl)}
+		req := Request{Kind: RequestKind(kind) % (SetLimit + 1), Tokens: tokens, Hold: hold, TTL: time.Duration(ttl)}
 		exercise(NewAccount(0, 0, 1000), NewBoard(0, 1000), req)
 	})
 }

@@ -1,19 +1,48 @@
 package pool
 
 import (
-	"cmp"
-	"maps"
+	"iter"
+	"math"
 	"slices"
 	"time"
+	"unique"
+
+	"github.com/google/btree"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Hold is a reservation: tokens set aside for one edit.
 type Hold struct {
+	ID      string
+	Holder  Holder
 	Day     Day
 	Tokens  int64
 	Expires time.Time
+}
+
+// Holder says who made a hold. Without security it has only a name.
+type Holder struct {
+	Name       string
+	Credential string // The credential's ID.
+	IssuedMS   int64  // When the credential was issued, which decides whether a revocation of its name covers it.
+}
+
+// holderRef is a Holder in one word, since every op has room for one. The zero value is the zero Holder.
+type holderRef struct{ handle unique.Handle[Holder] }
+
+func refTo(holder Holder) holderRef {
+	if holder == (Holder{}) {
+		return holderRef{}
+	}
+	return holderRef{unique.Make(holder)}
+}
+
+func (ref holderRef) holder() Holder {
+	if ref == (holderRef{}) {
+		return Holder{}
+	}
+	return ref.handle.Value()
 }
 
 // A closed ID is remembered for one to two of these, in ms, so that a late
@@ -22,10 +51,16 @@ const closedFor = 30_000
 
 // holds are a book's reservations for its open day. A request that is retried
 // at several sites may make a copy at each; all but one are then discarded.
+//
+// No operation but encoding visits every hold, and the trees are copied on write, so a clone is cheap.
 type holds struct {
-	open   map[holdKey]holdCopy
-	closed map[string]int64 // When each ID was last closed, in units of closedFor.
-	clock  int64            // The latest of those.
+	open  *btree.BTreeG[*holdCopy] // By key.
+	due   *btree.BTreeG[*holdCopy] // The same copies, by keeper and then by discardAt.
+	usage usageByHolder
+
+	// The IDs that were last closed in the period called clock, and in the one before it.
+	closed, closedBefore *btree.BTreeG[string]
+	clock                int64 // In units of closedFor.
 }
 
 type holdKey struct {
@@ -33,113 +68,246 @@ type holdKey struct {
 	maker mesh.Site
 }
 
+func (k holdKey) less(o holdKey) bool {
+	if k.id != o.id {
+		return k.id < o.id
+	}
+	return k.maker < o.maker
+}
+
+// A holdCopy is shared between clones, so it is replaced and never changed.
 type holdCopy struct {
+	holdKey
+	holder  holderRef
 	tokens  int64
 	expires int64     // Unix ms.
 	keeper  mesh.Site // Only its agent's log may close or pass this copy.
+
+	discardAt int64 // Its expiry, or atOnce if it is not the copy that counts.
 }
 
-func newHolds() holds { return holds{open: map[holdKey]holdCopy{}, closed: map[string]int64{}} }
+const atOnce = math.MinInt64
 
-func (h holds) clone() holds {
-	h.open, h.closed = maps.Clone(h.open), maps.Clone(h.closed)
+func lessByKey(a, b *holdCopy) bool { return a.holdKey.less(b.holdKey) }
+
+func lessByDiscard(a, b *holdCopy) bool {
+	if a.keeper != b.keeper {
+		return a.keeper < b.keeper
+	}
+	if a.discardAt != b.discardAt {
+		return a.discardAt < b.discardAt
+	}
+	return lessByKey(a, b)
+}
+
+const treeDegree = 16
+
+func newIDSet() *btree.BTreeG[string] { return btree.NewOrderedG[string](treeDegree) }
+
+func newHolds() holds {
+	h := holds{closed: newIDSet(), closedBefore: newIDSet()}
+	h.lapse()
 	return h
 }
 
+func (h holds) clone() holds {
+	h.open, h.due, h.usage = h.open.Clone(), h.due.Clone(), h.usage.clone()
+	h.closed, h.closedBefore = h.closed.Clone(), h.closedBefore.Clone()
+	return h
+}
+
+// lapse forgets every hold, when their day ends.
+func (h *holds) lapse() {
+	h.open, h.due = btree.NewG(treeDegree, lessByKey), btree.NewG(treeDegree, lessByDiscard)
+	h.usage = newUsageByHolder()
+}
+
+// add records the copy that a site's op makes.
+func (h *holds) add(site mesh.Site, op Op) {
+	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at})
+	h.reschedule(op.hold)
+}
+
 func (h *holds) pass(op Op) {
-	key := holdKey{op.hold, op.copy}
-	if c, ok := h.open[key]; ok {
-		c.keeper = op.peer.Site
-		h.open[key] = c
+	if c, ok := h.open.Get(&holdCopy{holdKey: holdKey{op.hold, op.copy}}); ok {
+		passed := *c
+		passed.keeper = op.peer.Site
+		h.put(passed)
 	}
 }
 
-// close forgets the copy that the op frees. If its day is over, it has lapsed already.
+// close applies an op that [Op.ending] made. If the hold's day is over, it has lapsed already.
 func (h *holds) close(op Op, dayIsOpen bool) {
-	if op.hold != "" && op.kind != opDiscard {
+	if op.hold == "" {
+		return
+	}
+	if op.kind != opDiscard {
 		h.remember(op.hold, op.at/closedFor)
 	}
 	if op.frees > 0 && dayIsOpen {
-		delete(h.open, holdKey{op.hold, op.copy})
+		h.remove(holdKey{op.hold, op.copy})
+	}
+	h.reschedule(op.hold)
+}
+
+// ending returns the op, made to end a copy of a hold and return its tokens to this log's quota.
+// Every end of a hold within its day comes through here: a charge, a release or a discard.
+func (op Op) ending(c *holdCopy) Op {
+	op.hold, op.copy, op.frees = c.id, c.maker, c.tokens
+	return op
+}
+
+// put and remove keep the two trees and the usage in step.
+func (h *holds) put(c holdCopy) {
+	h.remove(c.holdKey)
+	h.open.ReplaceOrInsert(&c)
+	h.due.ReplaceOrInsert(&c)
+	h.usage.add(c.holder, Usage{1, c.tokens})
+}
+
+func (h *holds) remove(key holdKey) {
+	if c, ok := h.open.Delete(&holdCopy{holdKey: key}); ok {
+		h.due.Delete(c)
+		h.usage.add(c.holder, Usage{-1, -c.tokens})
+	}
+}
+
+// reschedule sets when each copy of a hold is to be discarded, after a change to which of them counts.
+func (h *holds) reschedule(id string) {
+	counts := h.find(id)
+	for _, c := range h.copies(id) {
+		scheduled := *c
+		scheduled.discardAt = atOnce
+		if c == counts {
+			scheduled.discardAt = c.expires
+		}
+		if scheduled != *c {
+			h.put(scheduled)
+		}
 	}
 }
 
 func (h *holds) remember(id string, when int64) {
-	if when > h.clock {
-		h.clock = when
-		maps.DeleteFunc(h.closed, func(_ string, then int64) bool { return then < when-1 })
+	switch {
+	case when == h.clock+1:
+		h.closed, h.closedBefore, h.clock = newIDSet(), h.closed, when
+	case when > h.clock:
+		h.closed, h.closedBefore, h.clock = newIDSet(), newIDSet(), when
 	}
-	if when >= h.clock-1 {
-		h.closed[id] = max(h.closed[id], when)
+	switch {
+	case when == h.clock:
+		h.closed.ReplaceOrInsert(id)
+		h.closedBefore.Delete(id)
+	case when == h.clock-1 && !h.closed.Has(id):
+		h.closedBefore.ReplaceOrInsert(id)
 	}
 }
 
-func (h *holds) isClosed(id string) bool {
-	_, closed := h.closed[id]
-	return closed
+func (h *holds) isClosed(id string) bool { return h.closed.Has(id) || h.closedBefore.Has(id) }
+
+// copies returns a hold's open copies, the lowest site's first.
+func (h *holds) copies(id string) (copies []*holdCopy) {
+	h.open.AscendGreaterOrEqual(&holdCopy{holdKey: holdKey{id: id}}, func(c *holdCopy) bool {
+		if c.id == id {
+			copies = append(copies, c)
+		}
+		return c.id == id
+	})
+	return copies
 }
 
-// find returns the copy that counts, unless the ID is closed. That is the last
-// to expire, since the client may have been told of any, and then the lowest site's.
-func (h *holds) find(id string) (key holdKey, last holdCopy, found bool) {
-	if !h.isClosed(id) {
-		for site := range mesh.Everyone.All() {
-			if c, ok := h.open[holdKey{id, site}]; ok && (!found || c.expires > last.expires) {
-				key, last, found = holdKey{id, site}, c, true
-			}
+// find returns the copy that counts, or nil if there is none or the ID is closed. That is the
+// last to expire, since the client may have been told of any, and then the lowest site's.
+func (h *holds) find(id string) (last *holdCopy) {
+	for _, c := range h.copies(id) {
+		if last == nil || c.expires > last.expires {
+			last = c
 		}
 	}
-	return key, last, found
-}
-
-func sortHoldKeys(keys []holdKey) []holdKey {
-	slices.SortFunc(keys, func(a, b holdKey) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.maker, b.maker)) })
-	return keys
+	if last == nil || h.isClosed(id) {
+		return nil
+	}
+	return last
 }
 
 // findHold is holds.find, as of a day that is not before the book's.
-func (b *book) findHold(id string, day Day) (holdKey, holdCopy, bool) {
+func (b *book) findHold(id string, day Day) *holdCopy {
 	if id == "" || day > b.day {
-		return holdKey{}, holdCopy{}, false
+		return nil
 	}
 	return b.holds.find(id)
 }
 
+func (c *holdCopy) on(day Day) Hold {
+	return Hold{ID: c.id, Holder: c.holder.holder(), Day: day, Tokens: c.tokens, Expires: time.UnixMilli(c.expires).UTC()}
+}
+
 // Hold returns a reservation as the applied entries have it. It is false for
-// one that is unknown, settled, released or expired, or whose day is over.
-func (a *Account) Hold(id string) (Hold, bool) {
-	_, c, ok := a.applied.holds.find(id)
-	if !ok {
+// one that is unknown, settled, released or discarded, or whose day is over.
+func (a *Account) Hold(v View, id string) (Hold, bool) {
+	c := a.applied.findHold(id, a.day(v))
+	if c == nil {
 		return Hold{}, false
 	}
-	return Hold{a.applied.day, c.tokens, time.UnixMilli(c.expires).UTC()}, true
+	return c.on(a.applied.day), true
+}
+
+// HoldList is a shard's open holds at one moment. It may be read on any goroutine, so a long list delays no edit.
+type HoldList struct {
+	day   Day
+	holds holds
+}
+
+// Holds returns the open holds as the applied entries have them, in constant time.
+func (a *Account) Holds(v View) *HoldList {
+	b := a.applied
+	if a.day(v) > b.day {
+		return &HoldList{holds: newHolds()}
+	}
+	return &HoldList{b.day, holds{open: b.holds.open.Clone(), closed: b.holds.closed.Clone(), closedBefore: b.holds.closedBefore.Clone()}}
+}
+
+// After yields each hold whose ID sorts beyond the given one, once and in that order.
+func (l *HoldList) After(id string) iter.Seq[Hold] {
+	return func(yield func(Hold) bool) {
+		l.holds.open.AscendGreaterOrEqual(&holdCopy{holdKey: holdKey{id, mesh.Sites}}, func(c *holdCopy) bool {
+			if c.discardAt == atOnce && l.holds.find(c.id) != c {
+				return true
+			}
+			return yield(c.on(l.day))
+		})
+	}
 }
 
 const (
-	// tidyEvery is how often an account looks for holds to close.
-	tidyEvery = 100 * time.Millisecond
 	// graceTime is how long an expired hold is kept: an edit that came to another site just in time has yet to fetch it.
 	graceTime = askLife
+	// maxDiscards bounds one turn's entries, so that edits do not queue behind many holds that expire together.
+	maxDiscards = 128
 )
 
-// tidyHolds frees this log's copies that have expired or no longer count, unless a request is waiting to close them.
+// discardHolds frees this log's copies that have expired or no longer count, unless a request is waiting to close them.
 // It leaves the ID open, for a later copy that has not come here yet.
-func (a *Account) tidyHolds(t *turn) {
+func (a *Account) discardHolds(t *turn) {
 	h := &a.ahead.holds
-	if len(h.open) == 0 || t.day > a.ahead.day || t.Now < a.tidyAt {
+	if h.open.Len() == 0 || t.day > a.ahead.day {
 		return
 	}
-	a.tidyAt = t.Now.Add(tidyEvery)
-	var done []holdKey
-	for key, c := range h.open {
-		counts, _, _ := h.find(key.id)
-		expired := c.expires <= t.Wall.Add(-graceTime).UnixMilli()
-		if a.keeps(c.keeper) && (counts != key || expired) && !slices.Contains(t.closing, key) {
-			done = append(done, key)
+	expiredBy, discards := t.Wall.Add(-graceTime).UnixMilli(), 0
+	for keeper := range mesh.Everyone.All() {
+		if !a.keeps(keeper) {
+			continue
 		}
-	}
-	for _, key := range sortHoldKeys(done) {
-		t.ops = append(t.ops, Op{kind: opDiscard, Day: t.day, hold: key.id, copy: key.maker, frees: h.open[key].tokens})
-		t.closing = append(t.closing, key)
+		first, end := &holdCopy{keeper: keeper, discardAt: atOnce}, &holdCopy{keeper: keeper, discardAt: expiredBy + 1}
+		h.due.AscendRange(first, end, func(c *holdCopy) bool {
+			// A copy that is due at once counts again if its ID's closing has been forgotten meanwhile.
+			stands := c.expires > expiredBy && h.find(c.id) == c
+			if discards < maxDiscards && !stands && !slices.Contains(t.closing, c.holdKey) {
+				t.ops = append(t.ops, Op{kind: opDiscard, Day: t.day}.ending(c))
+				t.closing = append(t.closing, c.holdKey)
+				discards++
+			}
+			return discards < maxDiscards
+		})
 	}
 }

@@ -1,6 +1,9 @@
 package pool
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +30,7 @@ func steered(a *Account, at time.Duration, waiting ...Request) []Op {
 
 func expectHold(t *testing.T, a *Account, expires time.Duration) {
 	t.Helper()
-	if hold, ok := a.Hold("h"); !ok || hold.Expires.UnixNano() != int64(expires) {
+	if hold, ok := a.Hold(viewAt(0), "h"); !ok || hold.Expires.UnixNano() != int64(expires) {
 		t.Errorf("the hold is %+v, %v; want it to stand until %v", hold, ok, expires)
 	}
 }
@@ -79,5 +82,89 @@ func TestAnEarlierCopyDoesNotCutAHoldShort(t *testing.T) {
 			t.Errorf("%d tokens are held", a.Totals(5).Held)
 		}
 		expectHold(t, a, 4*time.Second)
+	}
+}
+
+func TestAnExpiredHoldIsNotGivenToARepeat(t *testing.T) {
+	a, repeat := NewAccount(0, 0, roundLimit), reserve("h", 10, time.Second)
+	a.Apply(0, holdOp(time.Second))
+	if _, verdict := a.Admit(viewAt(time.Second), repeat); verdict != Pending {
+		t.Errorf("verdict %d while the expired hold is kept", verdict)
+	}
+	steered(a, 2*time.Second, repeat)
+	op, _ := a.Admit(viewAt(2*time.Second), repeat)
+	a.Apply(0, op)
+	expectHold(t, a, 3*time.Second)
+}
+
+func TestHoldsThatExpireTogetherAreDiscardedInBatches(t *testing.T) {
+	a := NewAccount(0, 0, roundLimit)
+	for i := range 1000 {
+		a.Apply(0, Op{kind: opHold, Day: 5, Tokens: 1, hold: fmt.Sprint(i), at: 1000 + int64(i%2)*time.Hour.Milliseconds()})
+	}
+	for held := int64(1000); held > 500; {
+		ops := steered(a, 2*time.Second)
+		if held -= int64(len(ops)); len(ops) == 0 || len(ops) > maxDiscards || a.Totals(5).Held != held {
+			t.Fatalf("%d ops in one turn leave %d tokens held", len(ops), a.Totals(5).Held)
+		}
+	}
+	if ops := steered(a, 2*time.Second); len(ops) != 0 {
+		t.Errorf("%d holds are discarded early", len(ops))
+	}
+}
+
+// The indexes and the tally are kept up change by change. Here they are compared with a count from scratch.
+func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
+	holders := []Holder{{Name: "a", Credential: "1"}, {Name: "a", Credential: "2", IssuedMS: 7}, {Name: "b"}}
+	random, a, v := rand.New(rand.NewPCG(1, 2)), NewAccount(0, 0, roundLimit), viewAt(0)
+	for step := range 5000 {
+		v.Today = Day(5 + step/1000)
+		site, now := mesh.Site(random.IntN(mesh.Sites)), int64(step)*500
+		op := Op{Day: v.Today, hold: fmt.Sprint(step/100 + random.IntN(8)), at: now + random.Int64N(closedFor)}
+		op.kind = []opKind{opHold, opHold, opHold, opHold, opPass, opDiscard, opDiscard, opRelease}[random.IntN(8)]
+		a.applied.open(v.Today)
+		c, open := a.applied.holds.open.Get(&holdCopy{holdKey: holdKey{op.hold, site}})
+		switch {
+		case op.kind == opHold && open:
+			continue
+		case op.kind == opHold:
+			op.Tokens, op.holder = 1+random.Int64N(9), refTo(holders[random.IntN(len(holders))])
+		case op.kind == opPass:
+			op.copy, op.peer.Site = site, mesh.Site(random.IntN(mesh.Sites))
+		case open:
+			op = op.ending(c)
+		}
+		a.Apply(site, op)
+		if step%97 == 0 {
+			if err := a.Decode(readerOf(a)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.PostUsage(v.Board)
+
+		h, usage := &a.applied.holds, map[Holder]Usage{}
+		var counting []Hold
+		h.open.Ascend(func(c *holdCopy) bool {
+			usage[c.holder.holder()] = usage[c.holder.holder()].Plus(Usage{1, c.tokens})
+			if indexed, _ := h.due.Get(c); indexed != c {
+				t.Fatalf("step %d: %+v is not in the index", step, c)
+			}
+			if h.find(c.id) == c {
+				counting = append(counting, c.on(v.Today))
+			} else if c.discardAt != atOnce {
+				t.Fatalf("step %d: %+v does not count, and is not due", step, c)
+			}
+			return true
+		})
+		if listed := slices.Collect(a.Holds(v).After("")); !slices.Equal(listed, counting) || h.due.Len() != h.open.Len() {
+			t.Fatalf("step %d: listed %v of %v, with %d in the index", step, listed, counting, h.due.Len())
+		}
+		shards := slices.Values([]mesh.Shard{0, 1})
+		for _, holder := range holders {
+			got, tomorrow := v.Board.Tally.Usage(holder, v.Today, shards), v.Board.Tally.Usage(holder, v.Today+1, shards)
+			if got != usage[holder] || tomorrow != (Usage{}) {
+				t.Fatalf("step %d: the tally of %v is %v today and %v tomorrow, want %v today", step, holder, got, tomorrow, usage[holder])
+			}
+		}
 	}
 }

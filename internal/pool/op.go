@@ -17,6 +17,8 @@ type Op struct {
 	copy  mesh.Site // The site that made the copy of the hold that is meant.
 	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
 	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
+
+	holder holderRef // hold: who asked for it.
 }
 
 type opKind uint8
@@ -76,6 +78,9 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Uint(uint64(op.frees))
 		w.Int(op.at)
 	}
+	if op.kind == opHold {
+		op.holder.encode(w)
+	}
 }
 
 // DecodeOp reads what Encode wrote. The caller checks r.Err.
@@ -90,6 +95,9 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	}
 	if op.hold = r.Text(); op.hold != "" {
 		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()
+	}
+	if op.kind == opHold {
+		op.holder = decodeHolder(r)
 	}
 	if op.Tokens < 0 && op.kind != opAdjust {
 		r.Fail()

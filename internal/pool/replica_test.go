@@ -85,7 +85,7 @@ func (r *replica) try(c *call) (done bool) {
 	switch {
 	case verdict == Paid:
 		r.log(op, c)
-	case verdict == Empty || verdict == Invalid:
+	case verdict == Empty || verdict == Invalid || verdict == Closed:
 		c.outcome = refused
 		r.w.audit.refused(c)
 	case c.waited >= patience:

@@ -13,7 +13,7 @@ func charge(tokens int64) Request { return Request{Tokens: tokens} }
 func settle(hold string, tokens int64) Request { return Request{Tokens: tokens, Hold: hold} }
 
 func reserve(hold string, tokens int64, ttl time.Duration) Request {
-	return Request{Reserve, tokens, hold, ttl}
+	return Request{Kind: Reserve, Tokens: tokens, Hold: hold, TTL: ttl}
 }
 
 func setLimit(limit int64) Request { return Request{Kind: SetLimit, Tokens: limit} }
@@ -200,7 +200,7 @@ func TestAHoldPaysForItsEditAtAnySite(t *testing.T) {
 		w.must(acknowledged, site, settle("h", 500))
 		w.shows(mesh.Everyone, 1000, 900, 0)
 		w.must(refused, site, settle("h", 101))
-		w.must(acknowledged, site, reserve("h", 600, time.Minute)) // A late repeat.
+		w.must(refused, site, reserve("h", 1, time.Minute)) // A late repeat is refused, though the pool covers it.
 		w.shows(mesh.Everyone, 1000, 900, 0)
 	}
 }
@@ -220,7 +220,7 @@ func TestAReservationSentToEverySiteHoldsOnce(t *testing.T) {
 		w.submit(LimitShard, site, &call{Request: reserve("h", 500, time.Minute)})
 	}
 	w.shows(mesh.Everyone, 192_000, 0, 500)
-	if hold, ok := w.replica(LimitShard, 2).account.Hold("h"); !ok || hold.Tokens != 500 || hold.Day != w.today() {
+	if hold, ok := w.replica(LimitShard, 2).account.Hold(View{Board: NewBoard(2, 0)}, "h"); !ok || hold.Tokens != 500 || hold.Day != w.today() {
 		t.Errorf("the hold is %+v, %v", hold, ok)
 	}
 	w.must(acknowledged, 2, Request{Kind: Release, Hold: "h"})

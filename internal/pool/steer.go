@@ -37,7 +37,7 @@ func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
 	}
 	a.take(&t)
 	a.weigh(&t, waiting)
-	a.tidyHolds(&t)
+	a.discardHolds(&t)
 	a.answer(&t)
 	for s := range spans {
 		a.gather(&t, s)

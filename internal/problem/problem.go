@@ -29,6 +29,7 @@ const (
 	MethodNotAllowed Code = "method_not_allowed"
 	NameTaken        Code = "name_taken"
 	LimitTooLow      Code = "limit_too_low"
+	HoldLimit        Code = "hold_limit"
 	NoMatch          Code = "no_match"
 	Ambiguous        Code = "ambiguous"
 	Internal         Code = "internal"

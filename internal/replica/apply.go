@@ -78,7 +78,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	switch e.kind {
 	case kindNote:
 		r.steerSoon = r.steerSoon || e.op != pool.Op{} // a give may be ours to take
-		r.answerPool(e.call)
+		r.answerPool(e)
 	case kindCreate:
 		r.applyCreate(e)
 	default:

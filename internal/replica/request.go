@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
-// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals and *PoolRequest.
+// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds and *PoolRequest.
 // Each gets exactly one Answer, within Tuning.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -51,6 +51,9 @@ type Ledger struct{ Day pool.Day }
 // Totals asks for this shard's part of one day's totals.
 type Totals struct{ Day pool.Day }
 
+// Holds asks for this shard's open holds.
+type Holds struct{}
+
 // PoolRequest reserves or releases tokens, or changes the limit.
 type PoolRequest struct{ pool.Request }
 
@@ -70,7 +73,8 @@ type Answer struct {
 	Docs    []string
 	Charges *Charges
 	Totals  pool.Totals
-	Hold    *pool.Hold // after a reservation, unless it is already closed
+	Hold    *pool.Hold // after a reservation
+	Holds   *pool.HoldList
 }
 
 // View is a document at one moment. It may be used on any goroutine.

@@ -12,6 +12,8 @@ var (
 	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of this change of the limit: "+
 		"send the same request again, to any site")
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
+	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
+	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
 	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
 )
 
@@ -44,6 +46,10 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 		return nil
 	case verdict == pool.Invalid:
 		return r.refuse(c, errInvalid)
+	case verdict == pool.Closed:
+		return r.refuse(c, errHoldClosed)
+	case verdict == pool.OverBound:
+		return r.refuseOnceFresh(c, errHoldBound) // another site may just have granted this very hold
 	case verdict == pool.Empty && request.Kind == pool.SetLimit:
 		return r.refuse(c, errLimitTooLow)
 	case verdict == pool.Empty && r.hasRecentNews() && r.state.account.Exhausted(r.poolView(), request):
@@ -99,6 +105,7 @@ func (r *Replica) report() {
 	if report, changed := r.state.account.Report(); changed {
 		r.config.Board.Merge(report)
 	}
+	r.state.account.PostUsage(r.config.Board)
 }
 
 func (request *PoolRequest) try(r *Replica, c *call) *problem.Error {
@@ -108,15 +115,24 @@ func (request *PoolRequest) try(r *Replica, c *call) *problem.Error {
 	return r.pay(&entry{kind: kindNote, call: c}, request.Request)
 }
 
-func (r *Replica) answerPool(c *call) {
-	if c == nil {
+// answerPool answers the request behind an entry that has been applied. A reservation
+// whose hold has ended meanwhile, as at midnight, starts again: it must not succeed with nothing held.
+func (r *Replica) answerPool(e *entry) {
+	if e.call == nil {
 		return
 	}
-	var answer Answer
-	if hold, ok := r.state.account.Hold(c.request.(*PoolRequest).Hold); ok {
-		answer.Hold = &hold
+	request := e.call.request.(*PoolRequest)
+	if request.Kind != pool.Reserve {
+		r.answer(e.call, Answer{})
+	} else if hold, ok := r.state.account.Hold(r.poolView(), request.Hold); ok {
+		r.answer(e.call, Answer{Hold: &hold})
+	} else {
+		r.recall(e)
 	}
-	r.answer(c, answer)
+}
+
+func (*Holds) try(r *Replica, c *call) *problem.Error {
+	return r.answer(c, Answer{Holds: r.state.account.Holds(r.poolView())})
 }
 
 func (t *Totals) try(r *Replica, c *call) *problem.Error {

@@ -153,8 +153,8 @@ var mutants = []mutant{
 	one("outranked-while-the-hold-is-passed", "pool/admit.go", "case p.elsewhere:", "case p.elsewhere && !a.outranked(v, day):"),
 	one("429-for-a-slow-pass", "replica/tokens.go", "return errNotPassed", "return errNoHeadroom"),
 	one("hold-made-by-a-late-clock", "pool/admit.go", "v.WallLag + req.TTL", "req.TTL"),
-	one("first-copy-of-a-hold-counts", "pool/holds.go", "(!found || c.expires > last.expires)", "!found"),
-	one("expiry-closes-every-copy", "pool/holds.go", "Op{kind: opDiscard, Day", "Op{kind: map[bool]opKind{false: opDiscard, true: opRelease}[h.open[key].expires <= t.Wall.UnixMilli()], at: t.Wall.UnixMilli(), Day"),
+	one("first-copy-of-a-hold-counts", "pool/holds.go", "last == nil || c.expires > last.expires", "last == nil"),
+	one("expiry-closes-every-copy", "pool/holds.go", "Op{kind: opDiscard, Day", "Op{kind: map[bool]opKind{false: opDiscard, true: opRelease}[c.expires <= t.Wall.UnixMilli()], at: t.Wall.UnixMilli(), Day"),
 
 	// The bugs that the simulator found, put back.
 	one("bug-seen-not-committed", "replica/apply.go", "known != r.committed {", "known != r.committed && false {"),

@@ -124,6 +124,8 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 	case *replica.PoolRequest:
 		if answer.Hold != nil {
 			w.granted(request.Hold, *answer.Hold)
+		} else if request.Kind == pool.Reserve && answer.Err == nil {
+			w.failf("hold: reservation %s succeeds with nothing held", request.Hold)
 		} else if request.Kind == pool.Release && answer.Err != nil && answer.Err.Code == problem.NoHeadroom {
 			w.failf("hold: a release costs nothing, and is refused: %v", answer.Err)
 		}
