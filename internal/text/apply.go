@@ -7,17 +7,17 @@ type merge struct {
 	*Doc
 	edit       *Edit
 	dot        dot
-	base, seen view
-	draft      *draftMerge // if it is made in a lane
+	base, seen versionSet
+	partial    *partialMerge // if it is made in a partition
 
-	change   Change
-	growth   int        // of the newest text, by the patches so far
-	author   authorID   // set once the edit has added text
-	original dots       // set once the edit proves to be a copy: the copies that came before
-	rivals   []dot      // concurrent edits that deleted some of the same text
-	overfull []overfull // in order
-	dense    bool
-	bookmark bookmark
+	change    Change
+	growth    int        // of the newest text, by the patches so far
+	author    authorID   // set once the edit has added text
+	original  dots       // set once the edit proves to be a copy: the copies that came before
+	conflicts []dot      // concurrent edits that deleted some of the same text
+	overfull  []overfull // in order
+	dense     bool
+	bookmark  bookmark
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.
@@ -41,8 +41,8 @@ func (d *Doc) Apply(e *Edit) Change {
 		return Change{Rejected: true}
 	}
 	d.weight.addEdit(e)
-	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: viewOf(e.Base), seen: viewOf(seen)}
-	m.rivals = d.rivals[:0]
+	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: versionSetOf(e.Base), seen: versionSetOf(seen)}
+	m.conflicts = d.conflicts[:0]
 	if m.dense = d.isDense(e); m.dense {
 		m.change.Patches = make([]Patch, 0, len(e.Patches))
 	}
@@ -55,13 +55,13 @@ func (d *Doc) Apply(e *Edit) Change {
 		}
 	}
 	if m.dense {
-		d.replant()
+		d.rebuildTree()
 	} else {
 		m.split()
 	}
 	m.markOverlaps()
-	if cap(m.rivals) <= 64 {
-		d.rivals = m.rivals
+	if cap(m.conflicts) <= 64 {
+		d.conflicts = m.conflicts
 	}
 	return m.change
 }
@@ -86,7 +86,7 @@ func firstPatch(patches []Patch) (first Patch, rest []Patch) {
 
 func (m *merge) isCopy() bool { return m.original != dots{} }
 
-// splitsAtOnce is false for a copy, since a split reads the register, which agrees with its segments only after its last patch.
+// splitsAtOnce is false for a copy, since a split reads the metadata, which agrees with its segments only after its last patch.
 func (m *merge) splitsAtOnce() bool { return !m.isCopy() && !m.dense }
 
 func (m *merge) patch(p Patch) {
@@ -100,7 +100,7 @@ func (m *merge) patch(p Patch) {
 	} else if p.Delete > 0 {
 		c = m.cutBefore(p.At)
 	}
-	if m.draft == nil || !m.draft.abandoned {
+	if m.partial == nil || !m.partial.abandoned {
 		m.delete(c, p.At, p.At+p.Delete)
 	}
 }
@@ -134,8 +134,8 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 func (m *merge) insert(c *cursor, left insertion, text string) {
 	g := m.gapAfter(*c, left)
 	var found bool
-	if *c, found = g.position(); found && m.draft != nil {
-		m.draft.abandoned = true
+	if *c, found = g.position(); found && m.partial != nil {
+		m.partial.abandoned = true
 		return
 	} else if found {
 		m.addCopy(*c, &g.end)
@@ -148,33 +148,33 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 	leftOrigin, rightOrigin := g.origins(c.address)
 	l, start := m.ownLeaf(c.address), c.place
 	inLeaf := len(text)
-	if inLeaf > m.shape.leafBytes && m.splitsAtOnce() {
-		inLeaf = prefix(text, m.shape.segmentBytes)
+	if inLeaf > m.limits.leafBytes && m.splitsAtOnce() {
+		inLeaf = prefix(text, m.limits.segmentBytes)
 	}
-	length := l.insert(&c.place, in, leftOrigin, rightOrigin, text[:inLeaf], m.shape.segmentBytes)
-	m.blocks[c.block].floors.note(l.dots, &l.segments[start.segment], l.data[start.offset:])
+	length := l.insert(&c.place, in, leftOrigin, rightOrigin, text[:inLeaf], m.limits.segmentBytes)
+	m.blocks[c.block].minDots.note(l.dots, &l.segments[start.segment], l.data[start.offset:])
 	if inLeaf < len(text) {
 		length += m.paste(c, text[inLeaf:])
 	}
 	m.grew(c.address, l)
-	m.sign(length)
+	m.attribute(length)
 	m.log(c.address, length)
 	m.report(c.newest, 0, text)
 	m.growth += length
 	c.newest += length
 }
 
-// sign gives the edit's author the text that it has added.
-func (m *merge) sign(length int) {
-	if m.draft != nil {
-		m.draft.added = length
+// attribute gives the edit's author the text that it has added.
+func (m *merge) attribute(length int) {
+	if m.partial != nil {
+		m.partial.added = length
 		return
 	}
 	if m.author == 0 {
 		m.author = m.intern(m.edit.Author)
 	}
 	m.setRecord(m.dot, recordOf(m.edit.Key, m.author), &m.generations)
-	m.credit(m.author, length)
+	m.countChars(m.author, length)
 }
 
 // paste leaves the rest of an insert for split to put in at c, and returns its length.
@@ -217,9 +217,9 @@ func (m *merge) addCopy(c cursor, end *cursor) {
 func (m *merge) delete(c cursor, from, to int) {
 	from += m.deleteInLeaf(&c, to-from)
 	for from < to {
-		if shares := m.shares(c, &m.base, to-from, make([]share, 0, 24)); len(shares) > 0 {
-			from += m.deleteShares(shares)
-			c = shares[len(shares)-1].cursor
+		if spans := m.leafSpans(c, &m.base, to-from, make([]leafSpan, 0, 24)); len(spans) > 0 {
+			from += m.deleteSpans(spans)
+			c = spans[len(spans)-1].cursor
 			c.newest = m.startOf(c.address).newest + m.leafAt(c.address).newest
 		} else {
 			c, _ = m.find(from)
@@ -228,22 +228,22 @@ func (m *merge) delete(c cursor, from, to int) {
 	}
 }
 
-// deleteShares keeps a few leaves on their way from memory. In a busy clause,
+// deleteSpans keeps a few leaves on their way from memory. In a busy clause,
 // the letters of an old base have been driven apart into a leaf each.
-func (m *merge) deleteShares(shares []share) (done int) {
+func (m *merge) deleteSpans(spans []leafSpan) (done int) {
 	const ahead = 3
 	growth := m.growth
-	for i := -ahead; i < len(shares); i++ {
-		if i+ahead < len(shares) {
-			m.leafAt(shares[i+ahead].address).prefetch()
+	for i := -ahead; i < len(spans); i++ {
+		if i+ahead < len(spans) {
+			m.leafAt(spans[i+ahead].address).prefetch()
 		}
 		if i >= 0 {
-			c := shares[i].cursor
+			c := spans[i].cursor
 			c.newest += m.growth - growth
-			if m.deletePasted(c, shares[i].length) {
-				done += shares[i].length
+			if m.deletePasted(c, spans[i].length) {
+				done += spans[i].length
 			} else {
-				done += m.deleteInLeaf(&c, shares[i].length)
+				done += m.deleteInLeaf(&c, spans[i].length)
 			}
 		}
 	}
@@ -274,8 +274,8 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 			m.growth -= n
 			continue
 		}
-		if k := len(m.rivals); k == 0 || m.rivals[k-1] != l.dots[s.del] {
-			m.rivals = append(m.rivals, l.dots[s.del])
+		if k := len(m.conflicts); k == 0 || m.conflicts[k-1] != l.dots[s.del] {
+			m.conflicts = append(m.conflicts, l.dots[s.del])
 			m.prefetchRecord(l.dots[s.del])
 		}
 		// If this site had seen another deletion, no version has this one without it.
@@ -317,8 +317,8 @@ type rootChange struct {
 
 func (m *merge) logAtRoot(c rootChange) {
 	switch plain := c.earlier[0] == never; {
-	case m.draft != nil:
-		m.draft.changes = append(m.draft.changes, c)
+	case m.partial != nil:
+		m.partial.changes = append(m.partial.changes, c)
 		m.history.newest[c.block] += int32(c.delta * bit(plain))
 	case plain:
 		m.history.add(m.dot, c.block, c.delta)
@@ -340,7 +340,7 @@ func (m *merge) report(newest, deleted int, inserted string) {
 }
 
 func (m *merge) grew(a address, l *leaf) {
-	if m.shape.overfull(l) {
+	if m.limits.overfull(l) {
 		m.toSplit(a)
 	}
 }
@@ -369,10 +369,10 @@ func (m *merge) split() {
 
 // markOverlaps marks both sides, so that the marks do not depend on the order of arrival.
 func (m *merge) markOverlaps() {
-	if len(m.rivals) == 0 || m.isCopy() {
+	if len(m.conflicts) == 0 || m.isCopy() {
 		return
 	}
-	for _, d := range m.rivals {
+	for _, d := range m.conflicts {
 		m.markOverlap(d, &m.generations)
 	}
 	m.markOverlap(m.dot, &m.generations)

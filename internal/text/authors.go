@@ -38,8 +38,8 @@ func (d *Doc) intern(a Author) authorID {
 	return id
 }
 
-// credit notes that an author's stored text, deleted or not, grew or shrank.
-func (d *Doc) credit(id authorID, chars int) {
+// countChars notes that an author's stored text, deleted or not, grew or shrank.
+func (d *Doc) countChars(id authorID, chars int) {
 	d.authors.total += chars
 	d.authors.chars[id-1] += chars
 	if d.authors.chars[id-1] == 0 {

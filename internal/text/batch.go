@@ -2,26 +2,26 @@ package text
 
 import "sync"
 
-// batchEdits are the most that are scouted, or merged abreast, at once.
+// batchEdits are the most that are looked up, or merged in parallel, at once.
 const batchEdits = 256
 
 // batch is the room that ApplyAll works in.
 type batch struct {
-	scouts []*scout
-	lanes  []*lane
-	order  []*scout
+	lookups    []*lookup
+	partitions []*partition
+	order      []*lookup
 }
 
 var batches = sync.Pool{New: func() any {
 	b := new(batch)
-	for range lanes {
-		b.lanes = append(b.lanes, new(lane))
+	for range partitions {
+		b.partitions = append(b.partitions, new(partition))
 	}
 	return b
 }}
 
 // ApplyAll is Apply for each edit in turn, and appends their changes. In a long document it is several
-// times as fast: the edits wait for memory together (scout.go), and many are shared among cores (lane.go).
+// times as fast: the edits wait for memory together (lookup.go), and many are shared among cores (partition.go).
 func (d *Doc) ApplyAll(edits []*Edit, changes []Change) []Change {
 	for len(edits) > 0 {
 		n := d.plainEdits(edits)
@@ -36,7 +36,7 @@ func (d *Doc) ApplyAll(edits []*Edit, changes []Change) []Change {
 }
 
 // IsLong reports whether d is too large to stay in the cache, so that ApplyAll pays.
-func (d *Doc) IsLong() bool { return len(d.blocks) > d.shape.shortBlocks }
+func (d *Doc) IsLong() bool { return len(d.blocks) > d.limits.shortBlocks }
 
 // plainEdits counts the first edits that have one short patch, which is not empty, and a base that lacks all the others.
 func (d *Doc) plainEdits(edits []*Edit) (n int) {
@@ -54,40 +54,40 @@ func (d *Doc) isPlain(e *Edit) bool {
 	if p.At < 0 || p.Delete < 0 {
 		return false
 	}
-	return p.Delete+len(p.Insert) > 0 && len(p.Insert) <= d.shape.leafBytes
+	return p.Delete+len(p.Insert) > 0 && len(p.Insert) <= d.limits.leafBytes
 }
 
 func (d *Doc) applyPlain(edits []*Edit, changes []Change) []Change {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	for len(b.scouts) < len(edits) {
-		b.scouts = append(b.scouts, new(scout))
+	for len(b.lookups) < len(edits) {
+		b.lookups = append(b.lookups, new(lookup))
 	}
-	scouts := b.scouts[:len(edits)]
-	for i, s := range scouts {
-		s.edit, s.base = edits[i], viewOf(edits[i].Base)
+	lookups := b.lookups[:len(edits)]
+	for i, s := range lookups {
+		s.edit, s.base = edits[i], versionSetOf(edits[i].Base)
 	}
-	if len(edits) >= d.shape.abreastEdits {
-		changes = b.mergeAbreast(d, scouts, changes)
+	if len(edits) >= d.limits.parallelEdits {
+		changes = b.mergeInParallel(d, lookups, changes)
 	} else {
-		changes = d.mergeInTurn(scouts, changes)
+		changes = d.mergeSequentially(lookups, changes)
 	}
-	for _, s := range scouts {
+	for _, s := range lookups {
 		s.clear()
 	}
 	return changes
 }
 
-func (d *Doc) mergeInTurn(scouts []*scout, changes []Change) []Change {
-	for len(scouts) > 0 {
-		party := scouts[:min(len(scouts), partyScouts)]
-		d.findBlocks(party)
-		d.findLeaves(party)
-		for _, s := range party {
-			s.handOver(d)
+func (d *Doc) mergeSequentially(lookups []*lookup, changes []Change) []Change {
+	for len(lookups) > 0 {
+		group := lookups[:min(len(lookups), lookupGroup)]
+		d.findBlocks(group)
+		d.findLeaves(group)
+		for _, s := range group {
+			s.giveLayouts(d)
 			changes = append(changes, d.Apply(s.edit))
 		}
-		scouts = scouts[len(party):]
+		lookups = lookups[len(group):]
 	}
 	return changes
 }

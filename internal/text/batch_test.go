@@ -25,16 +25,16 @@ func TestBatchesAgreeWithApply(t *testing.T) {
 type twins struct {
 	*world
 	twin    *Doc
-	narrow  shape
+	narrow  limits
 	waiting []*Edit
 	want    []Change
 }
 
 func runBatches(t *testing.T, seed uint64) {
 	w := twins{world: newWorld(t, seed)}
-	w.shape.densePatches = usualShape.densePatches
-	w.narrow = w.shape
-	w.narrow.abreastEdits = w.pick(2, 2, 6, 1000)
+	w.limits.densePatches = defaultLimits.densePatches
+	w.narrow = w.limits
+	w.narrow.parallelEdits = w.pick(2, 2, 6, 1000)
 	w.twin = newDoc(w.start, &w.narrow)
 	w.log(0, Edit{Base: w.start, Patches: []Patch{{Insert: strings.Repeat("abcdéfg ", w.pick(0, 4, 100))}}})
 	for length := w.pick(10, 40, 300); len(w.requests) < 400; {
@@ -122,7 +122,7 @@ func (w *twins) compare() {
 		}
 	}
 	for _, b := range w.twin.blocks {
-		if len(b.leaves) > w.shape.blockLeaves {
+		if len(b.leaves) > w.limits.blockLeaves {
 			w.Fatalf("a block was left with %d leaves", len(b.leaves))
 		}
 	}
@@ -130,7 +130,7 @@ func (w *twins) compare() {
 
 // sweptLength is how much of the horizon's text lies behind the sweep.
 func sweptLength(d *Doc) (n int) {
-	v := viewOf(d.horizon)
+	v := versionSetOf(d.horizon)
 	for a := (address{}); a.before(d.sweep.next); a = d.following(a) {
 		for s, body := range d.leafAt(a).all() {
 			n += d.lengthAt(&v, d.leafAt(a).dots, s, body)

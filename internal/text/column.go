@@ -17,9 +17,9 @@ const minPacked, maxPacked = 256, 4 << 20
 
 // The coders hold megabytes each. In a pool, they go soon after their work ends.
 var (
-	drafts    = sync.Pool{New: func() any { return new(draft) }}
-	unpackers = sync.Pool{New: func() any {
-		return &unpacker{zstd: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+	columnWriters = sync.Pool{New: func() any { return new(columnWriter) }}
+	columnReaders = sync.Pool{New: func() any {
+		return &columnReader{zstd: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxMemory(2*maxPacked)))}
 	}}
 )
@@ -31,8 +31,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// draft is some columns being written, with the means to compress them.
-type draft struct {
+// columnWriter is some columns being written, with the means to compress them.
+type columnWriter struct {
 	columns      [leafColumns]wire.Writer
 	zstd         *zstd.Encoder
 	huffman      *huff0.Scratch
@@ -41,7 +41,7 @@ type draft struct {
 
 // pack writes each column as its length and then its bytes, compressed if that is shorter.
 // Numbers come first, and the columns after them are text.
-func (d *draft) pack(numbers, texts int) []byte {
+func (d *columnWriter) pack(numbers, texts int) []byte {
 	d.part = d.part[:0]
 	for i, column := range d.columns[:numbers+texts] {
 		d.columns[i] = column[:0]
@@ -56,7 +56,7 @@ func (d *draft) pack(numbers, texts int) []byte {
 	return d.part
 }
 
-func (d *draft) compress(column []byte, isText bool) []byte {
+func (d *columnWriter) compress(column []byte, isText bool) []byte {
 	if d.zstd == nil {
 		d.huffman, d.zstd = new(huff0.Scratch), must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
 			zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
@@ -67,8 +67,8 @@ func (d *draft) compress(column []byte, isText bool) []byte {
 	return appendHuffman(d.packed[:0], column, d.huffman)
 }
 
-// unpacker is the means to read a part. Its room is reused: to a process that has just started, new memory comes slowly.
-type unpacker struct {
+// columnReader is the means to read a part. Its room is reused: to a process that has just started, new memory comes slowly.
+type columnReader struct {
 	columns [leafColumns][]byte
 	zstd    *zstd.Decoder
 }
@@ -76,8 +76,8 @@ type unpacker struct {
 // part is some columns being read. They fail together.
 type part []*wire.Reader
 
-// unpack's part holds until the unpacker's next use.
-func (u *unpacker) unpack(b []byte, columns int) (part, error) {
+// unpack's part holds until the columnReader's next use.
+func (u *columnReader) unpack(b []byte, columns int) (part, error) {
 	r := wire.NewReader(b)
 	p := make(part, columns)
 	for i := range p {
@@ -143,9 +143,9 @@ func (p part) gather(limit uint64) uint64 {
 
 // recents are the dots used last, the latest first. Neighbouring segments
 // name the same few edits again and again, so most dots are written as a rank here.
-type recents [48]dot
+type moveToFront [48]dot
 
-func noRecents() (r recents) {
+func newMoveToFront() (r moveToFront) {
 	for i := range r {
 		r[i] = never
 	}
@@ -153,7 +153,7 @@ func noRecents() (r recents) {
 }
 
 // use moves d to the front, and returns the rank it had, or -1.
-func (r *recents) use(d dot) int {
+func (r *moveToFront) use(d dot) int {
 	carried := d
 	for i := range r {
 		if carried, r[i] = r[i], carried; carried == d {
@@ -164,7 +164,7 @@ func (r *recents) use(d dot) int {
 }
 
 // promote moves the dot of a rank to the front, as d.
-func (r *recents) promote(rank int, d dot) dot {
+func (r *moveToFront) promote(rank int, d dot) dot {
 	copy(r[1:rank+1], r[:rank])
 	r[0] = d
 	return d
@@ -174,8 +174,8 @@ func (r *recents) promote(rank int, d dot) dot {
 // It leaves half the cores alone: edits would queue behind a job for its whole time slice.
 func inParallel(n int, job func(int)) { onCores(min((runtime.GOMAXPROCS(0)+1)/2, 4), n, job) }
 
-// inHaste is inParallel for work that a whole shard waits for.
-func inHaste(n int, job func(int)) { onCores(min(runtime.GOMAXPROCS(0), 8), n, job) }
+// inParallelUrgently is inParallel for work that a whole shard waits for.
+func inParallelUrgently(n int, job func(int)) { onCores(min(runtime.GOMAXPROCS(0), 8), n, job) }
 
 func onCores(cores, n int, job func(int)) {
 	var next atomic.Int64

@@ -20,7 +20,7 @@ func (c *cursor) step(l *leaf) {
 }
 
 // passHidden moves c over the segments of its leaf l that plainly have no text at v.
-func (c *cursor) passHidden(l *leaf, v *view) {
+func (c *cursor) passHidden(l *leaf, v *versionSet) {
 	i, offset, newest := c.segment, c.offset, c.newest
 	segments, dots := l.segments, l.dots
 	for ; i < len(segments); i++ {
@@ -35,7 +35,7 @@ func (c *cursor) passHidden(l *leaf, v *view) {
 
 // locate returns the cursor before the segment that holds code point k
 // of the text at v, and k's index in that segment.
-func (d *Doc) locate(v *view, k int) (c cursor, rest int) {
+func (d *Doc) locate(v *versionSet, k int) (c cursor, rest int) {
 	c.block, k = d.whole.take(&d.history, v).seek(k)
 	b := d.blocks[c.block]
 	c.leaf, k = d.part.take(&b.history, v).seek(k)
@@ -72,20 +72,20 @@ func (d *Doc) nextLeaf(c *cursor) bool {
 	return true
 }
 
-// share is what one leaf has of a range of text, from the leaf's start.
-type share struct {
+// leafSpan is what one leaf has of a range of text, from the leaf's start.
+type leafSpan struct {
 	cursor
 	length int
 }
 
-// shares lists, as far as there is room, the leaves that hold the next count code points of the text
+// leafSpans lists, as far as there is room, the leaves that hold the next count code points of the text
 // at v. It starts from c, at the end of a leaf, and stops at the end of its block. It reads none of them.
-func (d *Doc) shares(c cursor, v *view, count int, room []share) []share {
+func (d *Doc) leafSpans(c cursor, v *versionSet, count int, room []leafSpan) []leafSpan {
 	b := d.blocks[c.block]
 	s := d.part.take(&b.history, v)
 	for c.leaf, c.place = c.leaf+1, (place{}); c.leaf < len(b.leaves) && count > 0 && len(room) < cap(room); c.leaf++ {
 		if n := min(count, s.lengthOf(c.leaf)); n > 0 {
-			room, count = append(room, share{c, n}), count-n
+			room, count = append(room, leafSpan{c, n}), count-n
 			prefetchAt(b.leaves[c.leaf])
 		}
 		c.newest += int(b.history.newest[c.leaf])
@@ -93,15 +93,15 @@ func (d *Doc) shares(c cursor, v *view, count int, room []share) []share {
 	return room
 }
 
-// skip moves c, from the start of a leaf, over the blocks and leaves that are
-// dull by their floors. It goes no further than the start of the leaf at limit.
-func (d *Doc) skip(c *cursor, limit address, dull func(*floors) bool) {
+// skip moves c, from the start of a leaf, over the blocks and leaves whose
+// minDots satisfy canSkip. It goes no further than the start of the leaf at limit.
+func (d *Doc) skip(c *cursor, limit address, canSkip func(*minDots) bool) {
 	for c.address.before(limit) {
 		b := d.blocks[c.block]
-		if c.leaf == 0 && c.block < limit.block && dull(&b.floors) {
+		if c.leaf == 0 && c.block < limit.block && canSkip(&b.minDots) {
 			c.newest += int(d.history.newest[c.block])
 			c.block++
-		} else if l := b.leaves[c.leaf]; dull(&l.floors) {
+		} else if l := b.leaves[c.leaf]; canSkip(&l.minDots) {
 			c.newest += l.newest
 			c.address = d.following(c.address)
 		} else {
@@ -115,8 +115,8 @@ var edge = insertion{dot: near}
 
 // nextInserted moves c up to the next segment that had been inserted at v,
 // and returns its insertion, or edge.
-func (d *Doc) nextInserted(c *cursor, v *view) insertion {
-	var reach view
+func (d *Doc) nextInserted(c *cursor, v *versionSet) insertion {
+	var reach versionSet
 	for crossed := 0; ; crossed++ {
 		for l := d.leafAt(c.address); c.segment < len(l.segments); c.step(l) {
 			if in := l.dots.insertion(&l.segments[c.segment]); d.inserted(v, in) {
@@ -130,7 +130,7 @@ func (d *Doc) nextInserted(c *cursor, v *view) insertion {
 			reach = d.reach(v)
 		}
 		if crossed >= 1 {
-			d.skip(c, d.lastLeaf(), func(f *floors) bool { return !f.ins.anyIn(&reach) })
+			d.skip(c, d.lastLeaf(), func(f *minDots) bool { return !f.ins.anyIn(&reach) })
 		}
 	}
 }

@@ -21,14 +21,14 @@ var errChecksum = errors.New("wrong checksum")
 
 // Decode reads what Encode wrote. It does not trust b, and keeps no part of it.
 func Decode(b []byte) (*Doc, error) {
-	d, err := decode(b, &usualShape)
+	d, err := decode(b, &defaultLimits)
 	if err != nil {
 		return nil, fmt.Errorf("decode a document of %d bytes: %w", len(b), err)
 	}
 	return d, nil
 }
 
-func decode(b []byte, shape *shape) (*Doc, error) {
+func decode(b []byte, limits *limits) (*Doc, error) {
 	end := len(b) - 4
 	if end < 1 || binary.BigEndian.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
 		return nil, errChecksum
@@ -45,28 +45,28 @@ func decode(b []byte, shape *shape) (*Doc, error) {
 			return nil, wire.ErrMalformed
 		}
 	}
-	d := newDoc(previous, shape)
+	d := newDoc(previous, limits)
 	d.version, d.horizon = version, horizon
 	d.sweep = sweep{previous: previous, done: done, target: target, behind: behind, ahead: never}
-	if err := d.decodeRegister(r); err != nil {
+	if err := d.decodeMetadata(r); err != nil {
 		return nil, err
 	}
 	leaves, err := d.decodeLeaves(r)
 	if err != nil {
 		return nil, err
 	}
-	if swept >= uint64(len(leaves)) || len(leaves) > math.MaxUint16*(shape.blockLeaves/2) || !d.sound(leaves, int(swept)) {
+	if swept >= uint64(len(leaves)) || len(leaves) > math.MaxUint16*(limits.blockLeaves/2) || !d.validate(leaves, int(swept)) {
 		return nil, wire.ErrMalformed
 	}
-	d.plant(leaves)
+	d.buildTree(leaves)
 	d.sweep.next = d.carry(address{0, int(swept)})
 	d.weigh()
 	return d, r.End()
 }
 
-func (d *Doc) decodeRegister(r *wire.Reader) error {
-	u := unpackers.Get().(*unpacker)
-	defer unpackers.Put(u)
+func (d *Doc) decodeMetadata(r *wire.Reader) error {
+	u := columnReaders.Get().(*columnReader)
+	defer columnReaders.Put(u)
 	names, err := u.unpack(r.Bytes(), 1)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (d *Doc) decodeRegister(r *wire.Reader) error {
 	return nil
 }
 
-func (d *Doc) decodeRecords(u *unpacker, b []byte, site mesh.Site, from, to uint64) error {
+func (d *Doc) decodeRecords(u *columnReader, b []byte, site mesh.Site, from, to uint64) error {
 	p, err := u.unpack(b, recordColumns)
 	if err != nil {
 		return err
@@ -123,10 +123,10 @@ func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
 		parts[i] = r.Bytes()
 	}
 	groups, errs := make([][]*leaf, len(parts)), make([]error, len(parts))
-	inHaste(len(parts), func(i int) {
-		u := unpackers.Get().(*unpacker)
-		defer unpackers.Put(u)
-		dec := leafDecoder{Doc: d, recents: noRecents(), out: packer{dots: newTable(maxDots)}}
+	inParallelUrgently(len(parts), func(i int) {
+		u := columnReaders.Get().(*columnReader)
+		defer columnReaders.Put(u)
+		dec := leafDecoder{Doc: d, recents: newMoveToFront(), out: packer{dots: newTable(maxDots)}}
 		if dec.part, errs[i] = u.unpack(parts[i], leafColumns); errs[i] == nil {
 			groups[i], errs[i] = dec.leaves()
 		}
@@ -137,7 +137,7 @@ func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
 type leafDecoder struct {
 	*Doc
 	part          part
-	recents       recents
+	recents       moveToFront
 	kind          int // of the last segment
 	live, deleted []byte
 	out           packer
@@ -150,7 +150,7 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 	}
 	for counts := dec.part[colCounts]; len(counts.Rest()) > 0 && !dec.part.failed(); {
 		dec.out.segments, dec.out.data, dec.out.dots = dec.out.segments[:0], dec.out.data[:0], dec.out.dots[:fixedRefs]
-		for range counts.Below(uint64(2 * dec.shape.leafSegments)) {
+		for range counts.Below(uint64(2 * dec.limits.leafSegments)) {
 			if dec.segment(); len(dec.out.dots) > maxDots-4 {
 				return nil, wire.ErrMalformed
 			}
@@ -158,7 +158,7 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 		if len(dec.out.segments) == 0 && len(leaves) > 0 {
 			return nil, wire.ErrMalformed
 		}
-		leaves = append(leaves, newLeaf(roomy(dec.out.segments, 0), roomy(dec.out.data, 0), roomy(dec.out.dots, 0), dec.generations.now))
+		leaves = append(leaves, newLeaf(cloneWithRoom(dec.out.segments, 0), cloneWithRoom(dec.out.data, 0), cloneWithRoom(dec.out.dots, 0), dec.generations.now))
 	}
 	if len(dec.live)+len(dec.deleted) > 0 {
 		return nil, wire.ErrMalformed
@@ -237,13 +237,13 @@ func (dec *leafDecoder) dot(column int) dot {
 	return never
 }
 
-// sound checks the leaves against the register, and derives from both what is not stored.
-func (d *Doc) sound(leaves []*leaf, swept int) bool {
+// validate checks the leaves against the metadata, and derives from both what is not stored.
+func (d *Doc) validate(leaves []*leaf, swept int) bool {
 	d.authors = authors{ids: map[Author]authorID{}, chars: make([]int, d.names.count)}
 	for i, l := range leaves {
-		forgotten := viewOf(d.sweep.previous)
+		forgotten := versionSetOf(d.sweep.previous)
 		if i < swept {
-			forgotten = viewOf(d.sweep.done)
+			forgotten = versionSetOf(d.sweep.done)
 		}
 		for s := range l.all() {
 			ins := l.dots[s.ins]
@@ -279,17 +279,17 @@ func (d *Doc) sound(leaves []*leaf, swept int) bool {
 	return true
 }
 
-// plant builds the tree and its histories over the leaves.
-func (d *Doc) plant(leaves []*leaf) {
-	groups := slices.Collect(slices.Chunk(leaves, d.shape.blockLeaves*3/4))
+// buildTree builds the tree and its histories over the leaves.
+func (d *Doc) buildTree(leaves []*leaf) {
+	groups := slices.Collect(slices.Chunk(leaves, d.limits.blockLeaves*3/4))
 	d.blocks = make([]*block, len(groups))
-	parts := make([]*tally, len(groups))
-	inHaste(len(groups), func(i int) {
-		t := d.tally(groups[i]...)
-		defer tallies.Put(t)
+	parts := make([]*changeSet, len(groups))
+	inParallelUrgently(len(groups), func(i int) {
+		t := d.changesOfLeaves(groups[i]...)
+		defer changeSets.Put(t)
 		d.blocks[i], parts[i] = d.newBlock(groups[i], t), t.clone()
 	})
-	whole := d.newTally()
+	whole := d.newChangeSet()
 	whole.reserve(parts)
 	for _, t := range parts {
 		whole.include(t)

@@ -7,14 +7,14 @@ import "slices"
 // the top. So it lets leaves overflow, finds each patch from the last, and rebuilds the tree once.
 
 func (d *Doc) isDense(e *Edit) bool {
-	if len(e.Patches) < d.shape.densePatches {
+	if len(e.Patches) < d.limits.densePatches {
 		return false
 	}
 	leaves := 0
 	for _, b := range d.blocks {
 		leaves += len(b.leaves)
 	}
-	return len(e.Patches) >= d.shape.denseShare*leaves
+	return len(e.Patches) >= d.limits.denseShare*leaves
 }
 
 // bookmark is where a dense edit last found a code point. Its later patches change nothing before there.
@@ -48,12 +48,12 @@ func (m *merge) walk(c *cursor, k *int) bool {
 	return false
 }
 
-// replant divides every overfull leaf, and builds the tree anew.
-func (d *Doc) replant() {
+// rebuildTree divides every overfull leaf, and builds the tree anew.
+func (d *Doc) rebuildTree() {
 	pieces, swept := make([][]*leaf, len(d.blocks)), make([]int, len(d.blocks))
 	inParallel(len(d.blocks), func(rank int) {
 		for i, l := range d.blocks[rank].leaves {
-			if d.shape.overfull(l) {
+			if d.limits.overfull(l) {
 				pieces[rank] = append(pieces[rank], d.divide(l, place{}, place{len(l.segments), len(l.data)})...)
 			} else {
 				pieces[rank] = append(pieces[rank], l)
@@ -67,7 +67,7 @@ func (d *Doc) replant() {
 	for _, n := range swept {
 		next.leaf += n
 	}
-	d.plant(slices.Concat(pieces...))
-	d.part = survey{} // It points into an old block, and would keep its overfull leaves alive.
+	d.buildTree(slices.Concat(pieces...))
+	d.part = layout{} // It points into an old block, and would keep its overfull leaves alive.
 	d.history.revision, d.sweep.next = revision+1, d.carry(next)
 }

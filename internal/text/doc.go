@@ -3,10 +3,21 @@
 //
 // The document is a sequence of segments (segment.go), tombstones included, kept in
 // leaves (leaf.go, table.go) and blocks (tree.go). An edit names offsets in the text at its
-// base. Histories (history.go, survey.go) turn those into positions, and the merge rule
+// base. Histories (history.go, layout.go) turn those into positions, and the merge rule
 // (rule.go) orders an insert among those that its author had not seen. Once the
 // horizon has passed an edit, Tidy (tidy.go, purge.go) removes what it deleted,
 // and keeps only the text and the author of what it inserted.
+//
+// These terms are used throughout:
+//
+//	dot       the name of an edit: its site and its number there
+//	horizon   the oldest usable version
+//	window    the edits after the horizon
+//	settled   of an edit or its text: included in the horizon, and so in every usable version
+//	sweep     one pass of purging over all the leaves
+//	origins   the characters to the left and right of an insert when it was made
+//	siblings  concurrent inserts with the same origins
+//	copy      an edit that repeats a request that another site logged too
 //
 // Every version given to this package must be one that some site really held,
 // and must lie between the horizon and the newest version.
@@ -17,33 +28,33 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // Doc is one document. It is for one goroutine, even to read; see Freeze.
 type Doc struct {
 	version, horizon mesh.Vector
-	register
-	authors     authors
-	blocks      []*block
-	history     history // of the blocks
-	whole, part survey  // the last of that history, and of a block's
-	rivals      []dot   // room for a merge's
-	pinned      bool    // while edits are merged abreast: no block may split
-	sweep       sweep
-	tidiedAt    uint64 // edits, at the last Tidy
-	widest      uint64 // the longest window, in edits, since the leaves were repacked
-	generations generations
-	weight      weight
-	shape       *shape
-	lengths     *lengths // nil unless the window is crowded
+	metadata
+	authors       authors
+	blocks        []*block
+	history       history // of the blocks
+	whole, part   layout  // the last ones computed: of that history, and of a block's
+	conflicts     []dot   // a buffer that each merge reuses
+	pinned        bool    // while edits are merged in parallel: no block may split
+	sweep         sweep
+	tidiedAt      uint64 // edits, at the last Tidy
+	longestWindow uint64 // the longest window, in edits, since the leaves were repacked
+	generations   generations
+	weight        weight
+	limits        *limits
+	lengths       *lengths // nil unless the window is very long
 }
 
 // New returns an empty document.
-func New() *Doc { return newDoc(mesh.Vector{}, &usualShape) }
+func New() *Doc { return newDoc(mesh.Vector{}, &defaultLimits) }
 
-func newDoc(start mesh.Vector, shape *shape) *Doc {
-	d := &Doc{version: start, horizon: start, generations: generations{now: borrowed + 1}, shape: shape}
+func newDoc(start mesh.Vector, limits *limits) *Doc {
+	d := &Doc{version: start, horizon: start, generations: generations{now: borrowed + 1}, limits: limits}
 	d.sweep = sweep{previous: start, done: start, target: start}
 	d.names.first = 1
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
 	}
-	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), floors: noFloors}
+	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), minDots: noMinDots}
 	d.blocks, d.history = []*block{b}, newHistory(0)
 	d.weigh()
 	return d
@@ -59,7 +70,7 @@ func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.I
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {
-	v := viewOf(at)
+	v := versionSetOf(at)
 	from, to = max(from, 0), min(to, d.whole.take(&d.history, &v).length)
 	if from >= to {
 		return ""

@@ -115,7 +115,7 @@ func TestLeavesFullOfDots(t *testing.T) {
 		write(d, Patch{Delete: 1})
 	}
 	for l := range d.Freeze().leaves() {
-		if len(l.dots) > usualShape.leafDots {
+		if len(l.dots) > defaultLimits.leafDots {
 			t.Fatalf("a leaf has %d dots", len(l.dots))
 		}
 	}
@@ -155,13 +155,13 @@ func TestHuffmanFramesAreZstd(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for _, size := range []int{minPacked, 1023, blockBytes, blockBytes + 1, blockBytes + 13, 5 * blockBytes} {
 		for _, values := range []int{1, 2, 40, 256} {
-			d := new(draft)
+			d := new(columnWriter)
 			for range size {
 				d.columns[0].Byte(byte(r.IntN(values)))
 			}
 			want := slices.Clone(d.columns[0])
 			packed := d.pack(1, 0)
-			if p, err := unpackers.Get().(*unpacker).unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
+			if p, err := columnReaders.Get().(*columnReader).unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
 				t.Errorf("%d bytes of %d values came to %d, and back with error %v", size, values, len(packed), err)
 			}
 		}
@@ -182,7 +182,7 @@ func TestNamesGoWithTheirText(t *testing.T) {
 	}
 }
 
-// The three sites of the load generator use the usual shape, which the model is too slow to fill.
+// The three sites of the load generator use the usual limits, which the model is too slow to fill.
 func TestLoadIsTheSameWithAndWithoutPurging(t *testing.T) {
 	t.Parallel()
 	l := load{perSecond: 100, writers: 550, window: 7000, edits: 25_000}

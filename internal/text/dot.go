@@ -51,21 +51,21 @@ func (ds dots) with(d dot) dots {
 // frontier holds a dot for each value of the site bits.
 type frontier [4]dot
 
-// view is a version, in the form that tests dots quickly.
-type view struct {
+// versionSet is a version, in the form that tests dots quickly.
+type versionSet struct {
 	vector mesh.Vector
 	last   frontier
 }
 
-func viewOf(v mesh.Vector) view {
-	return view{v, frontier{dotOf(0, v[0]), dotOf(1, v[1]), dotOf(2, v[2]), 1<<31 - 1}}
+func versionSetOf(v mesh.Vector) versionSet {
+	return versionSet{v, frontier{dotOf(0, v[0]), dotOf(1, v[1]), dotOf(2, v[2]), 1<<31 - 1}}
 }
 
 // lacks is all ones if d is outside the version, and zero otherwise.
-func (v *view) lacks(d dot) int { return int(int32(v.last[d&3]-d) >> 31) }
+func (v *versionSet) lacks(d dot) int { return int(int32(v.last[d&3]-d) >> 31) }
 
-func (v *view) has(d dot) bool      { return int32(v.last[d&3]-d) >= 0 }
-func (v *view) hasAny(ds dots) bool { return v.has(ds[0]) || v.has(ds[1]) || v.has(ds[2]) }
+func (v *versionSet) has(d dot) bool      { return int32(v.last[d&3]-d) >= 0 }
+func (v *versionSet) hasAny(ds dots) bool { return v.has(ds[0]) || v.has(ds[1]) || v.has(ds[2]) }
 
 // earliest keeps the first of the dots that it is shown, for each site.
 type earliest frontier
@@ -82,7 +82,7 @@ func (e *earliest) note(d dot) {
 }
 
 // anyIn reports whether any dot that e was shown is in v.
-func (e *earliest) anyIn(v *view) bool {
+func (e *earliest) anyIn(v *versionSet) bool {
 	return v.has(e[3]) || v.has(e[0]) || v.has(e[1]) || v.has(e[2])
 }
 
@@ -97,7 +97,7 @@ func (l *latest) note(d dot) {
 	}
 }
 
-func (l *latest) forget(v *view) {
+func (l *latest) forget(v *versionSet) {
 	for site, d := range l {
 		if v.has(d) {
 			l[site] = near
@@ -106,4 +106,4 @@ func (l *latest) forget(v *view) {
 }
 
 // allIn reports whether every dot that l was shown is in v.
-func (l *latest) allIn(v *view) bool { return v.has(l[0]) && v.has(l[1]) && v.has(l[2]) }
+func (l *latest) allIn(v *versionSet) bool { return v.has(l[0]) && v.has(l[1]) && v.has(l[2]) }

@@ -23,7 +23,7 @@ type Edit struct {
 	Base mesh.Vector
 	// Seen is what Site had applied when it logged this copy. Its own earlier edits are implied.
 	Seen mesh.Vector
-	// Key is a hash of the request. It orders rival inserts and identifies copies.
+	// Key is a hash of the request. It orders concurrent inserts at one place, and identifies copies.
 	Key    uint64
 	Author Author
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.

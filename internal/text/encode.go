@@ -83,7 +83,7 @@ const (
 // Encode returns the whole document, with every usable version, for Decode. It uses several cores.
 func (f *Frozen) Encode() []byte {
 	parts, leaves := f.parts()
-	image := bytes.NewBuffer(make([]byte, 0, 256+writeAhead(parts)))
+	image := bytes.NewBuffer(make([]byte, 0, 256+encodeInParallel(parts)))
 	f.write(image, parts, leaves) // which cannot fail
 	return image.Bytes()
 }
@@ -94,37 +94,39 @@ func (f *Frozen) Encode() []byte {
 func (f *Frozen) WriteTo(out io.Writer) (int64, error) {
 	parts, leaves := f.parts()
 	if len(parts) > manyParts && f.version.Sum()-f.horizon.Sum() <= longWindow {
-		writeAhead(parts)
+		encodeInParallel(parts)
 	}
 	return f.write(out, parts, leaves)
 }
 
-// A writing writes one part. The result holds until the draft's next use.
-type writing func(*draft) []byte
+// A partEncoder writes one part. The result holds until the columnWriter's next use.
+type partEncoder func(*columnWriter) []byte
 
 // parts also says how many of them, at the end, are of leaves.
-func (f *Frozen) parts() (parts []writing, ofLeaves int) {
-	parts = []writing{f.encodeNames}
+func (f *Frozen) parts() (parts []partEncoder, ofLeaves int) {
+	parts = []partEncoder{f.encodeNames}
 	for site := range mesh.Everyone.All() {
 		for n := f.sweep.previous[site]; n < f.version[site]; n += recordsInPart {
-			parts = append(parts, func(d *draft) []byte { return f.encodeRecords(d, site, n, min(n+recordsInPart, f.version[site])) })
+			parts = append(parts, func(d *columnWriter) []byte {
+				return f.encodeRecords(d, site, n, min(n+recordsInPart, f.version[site]))
+			})
 		}
 	}
 	groups := f.leafGroups()
 	for _, leaves := range groups {
-		parts = append(parts, func(d *draft) []byte { return f.encodeLeaves(d, leaves) })
+		parts = append(parts, func(d *columnWriter) []byte { return f.encodeLeaves(d, leaves) })
 	}
 	return parts, len(groups)
 }
 
-func (f *Frozen) write(out io.Writer, parts []writing, ofLeaves int) (size int64, err error) {
+func (f *Frozen) write(out io.Writer, parts []partEncoder, ofLeaves int) (size int64, err error) {
 	var sum uint32
 	put := func(b []byte) {
 		if size, sum = size+int64(len(b)), crc32.Update(sum, castagnoli, b); err == nil {
 			_, err = out.Write(b)
 		}
 	}
-	var d draft // not from the pool, where its megabytes would linger
+	var d columnWriter // not from the pool, where its megabytes would linger
 	w := wire.Writer{format}
 	f.writeHead(&w)
 	for i := 0; i < len(parts) && err == nil; i++ {
@@ -146,16 +148,16 @@ func (f *Frozen) write(out io.Writer, parts []writing, ofLeaves int) (size int64
 // shard at once, and the scheduler would have each edit and probe wait its turn among all those goroutines.
 var writers = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 
-// writeAhead does the writings in parallel, and leaves each returning its result. It says how much room they need.
-func writeAhead(parts []writing) int {
+// encodeInParallel runs the encoders in parallel, and replaces each with one that returns its result. It says how much room they need.
+func encodeInParallel(parts []partEncoder) int {
 	var size atomic.Int64
 	inParallel(len(parts), func(i int) {
 		writers <- struct{}{}
 		defer func() { <-writers }()
-		d := drafts.Get().(*draft)
-		defer drafts.Put(d)
+		d := columnWriters.Get().(*columnWriter)
+		defer columnWriters.Put(d)
 		written := slices.Clone(parts[i](d))
-		parts[i] = func(*draft) []byte { return written }
+		parts[i] = func(*columnWriter) []byte { return written }
 		size.Add(int64(len(written) + 8))
 	})
 	return int(size.Load())
@@ -185,7 +187,7 @@ func (f *Frozen) leafGroups() (groups [][]*leaf) {
 	return groups
 }
 
-func (f *Frozen) encodeNames(d *draft) []byte {
+func (f *Frozen) encodeNames(d *columnWriter) []byte {
 	w := &d.columns[0]
 	for i := range f.names.count {
 		a := f.names.get(uint32(i + 1))
@@ -196,13 +198,13 @@ func (f *Frozen) encodeNames(d *draft) []byte {
 }
 
 // encodeRecords writes a site's edits after the first from, up to the first to.
-func (f *Frozen) encodeRecords(out *draft, site mesh.Site, from, to uint64) []byte {
+func (f *Frozen) encodeRecords(out *columnWriter, site mesh.Site, from, to uint64) []byte {
 	columns := &out.columns
 	for n := from + 1; n <= to; n++ {
 		d := dotOf(site, n)
 		rec := f.record(d)
 		spread(columns[colWho:colKeys], uint64(f.authorOf(d))<<recordFlags|uint64(rec.who&(overlapped|wasCopied)))
-		if rec.who != 0 && n > f.horizon[site] { // a settled insert has no more rivals to be ordered against
+		if rec.who != 0 && n > f.horizon[site] { // a settled insert has no more siblings to be ordered against
 			columns[colKeys].Fixed64(rec.key())
 		}
 		if rec.who&wasCopied != 0 {
@@ -224,13 +226,13 @@ func (f *Frozen) ageAndSite(d dot) uint64 {
 
 type leafEncoder struct {
 	*Frozen
-	*draft
-	recents recents
+	*columnWriter
+	recents moveToFront
 	kind    int // of the last segment
 }
 
-func (f *Frozen) encodeLeaves(d *draft, leaves []*leaf) []byte {
-	e := leafEncoder{Frozen: f, draft: d, recents: noRecents()}
+func (f *Frozen) encodeLeaves(d *columnWriter, leaves []*leaf) []byte {
+	e := leafEncoder{Frozen: f, columnWriter: d, recents: newMoveToFront()}
 	for _, l := range leaves {
 		e.columns[colCounts].Count(len(l.segments))
 		for s, body := range l.all() {

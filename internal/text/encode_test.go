@@ -10,7 +10,7 @@ import (
 
 func TestManyDocumentsEncodedAtOnceLeaveCoresFree(t *testing.T) {
 	var busy, tooMany atomic.Int64
-	part := func(*draft) []byte {
+	part := func(*columnWriter) []byte {
 		defer busy.Add(-1)
 		if busy.Add(1) > int64(runtime.GOMAXPROCS(0)+1)/2 {
 			tooMany.Add(1)
@@ -20,7 +20,7 @@ func TestManyDocumentsEncodedAtOnceLeaveCoresFree(t *testing.T) {
 	}
 	var documents sync.WaitGroup
 	for range 2 * runtime.GOMAXPROCS(0) {
-		documents.Go(func() { writeAhead([]writing{part, part, part}) })
+		documents.Go(func() { encodeInParallel([]partEncoder{part, part, part}) })
 	}
 	if documents.Wait(); tooMany.Load() > 0 {
 		t.Errorf("%d parts were begun while half the cores were taken", tooMany.Load())

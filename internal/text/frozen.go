@@ -13,7 +13,7 @@ import (
 // any other, even a short range, it looks into every leaf edited since.
 type Frozen struct {
 	version, horizon mesh.Vector
-	register
+	metadata
 	sweep    sweep
 	blocks   []frozenBlock
 	measured mesh.Vector // the version at which the lengths hold
@@ -31,9 +31,9 @@ func (d *Doc) Freeze() *Frozen { return d.FreezeFor(d.version) }
 
 // FreezeFor is Freeze for a reader of one version, whose ranges are then quick to find.
 func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
-	v := viewOf(at)
+	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
-	f := &Frozen{version: d.version, horizon: d.horizon, register: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
+	f := &Frozen{version: d.version, horizon: d.horizon, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease = d.generations.lease()
 	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
@@ -83,7 +83,7 @@ func (l *leaf) all() iter.Seq2[*segment, []byte] {
 	}
 }
 
-func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
+func (f *Frozen) leafLength(l *leaf, v *versionSet) (n int) {
 	if l.touched.allIn(v) {
 		return l.newest
 	}
@@ -94,7 +94,7 @@ func (f *Frozen) leafLength(l *leaf, v *view) (n int) {
 }
 
 // between yields the leaves that hold a range of the text at v, each with its offset in that text.
-func (f *Frozen) between(v *view, from, to int) iter.Seq2[*leaf, int] {
+func (f *Frozen) between(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
 	return func(yield func(*leaf, int) bool) {
 		start := 0
 		for _, b := range f.leasedBlocks() {
@@ -118,7 +118,7 @@ func (f *Frozen) Len(at mesh.Vector) (n int) {
 	if at == f.measured {
 		return f.length
 	}
-	v := viewOf(at)
+	v := versionSetOf(at)
 	for l := range f.leaves() {
 		n += f.leafLength(l, &v)
 	}
@@ -127,7 +127,7 @@ func (f *Frozen) Len(at mesh.Vector) (n int) {
 
 // Text returns a range of the text at a version, clamped to its length.
 func (f *Frozen) Text(at mesh.Vector, from, to int) string {
-	v := viewOf(at)
+	v := versionSetOf(at)
 	from = max(from, 0)
 	if from >= to {
 		return ""
@@ -145,7 +145,7 @@ func (f *Frozen) Text(at mesh.Vector, from, to int) string {
 
 // Diff returns the patches that turn the text at from into the text at to, which must include from.
 func (f *Frozen) Diff(from, to mesh.Vector) []Patch {
-	before, after := viewOf(from), viewOf(to)
+	before, after := versionSetOf(from), versionSetOf(to)
 	var patches patchWriter
 	at := 0
 	for l := range f.leaves() {
@@ -190,7 +190,7 @@ func (w *patchWriter) finish() []Patch {
 // Passages says who wrote a range of the text at a version. Overlaps are those
 // known when the document was frozen, and an edit's mark lapses when the horizon passes it.
 func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
-	v, horizon := viewOf(at), viewOf(f.horizon)
+	v, horizon := versionSetOf(at), versionSetOf(f.horizon)
 	for l, start := range f.between(&v, from, to) {
 		for s, body := range l.all() {
 			end := start + f.lengthAt(&v, l.dots, s, body)

@@ -10,7 +10,7 @@ import (
 //
 // An end is a constant plus the changes made by a prefix of each site's edits,
 // so each site has a log of them. A log is in pages that begin with running
-// totals, and a query (survey.go) replays part of one page.
+// totals, and a query (layout.go) replays part of one page.
 type history struct {
 	logs      [mesh.Sites]log
 	order     []child  // in document order
@@ -19,16 +19,16 @@ type history struct {
 	zeros     ends
 	newest    []int32 // lengths, by rank
 	newestSum int
-	revision  int // counts whatever spoils a survey
-	retired   []retiree
+	revision  int // counts the changes that invalidate a layout
+	retired   []retiredChild
 	free      []child
 }
 
 // child names a leaf within its block, or a block. It stays the same as others come and go.
 type child uint16
 
-// retiree is a name that the logs use for no edit after a version.
-type retiree struct {
+// retiredChild is a name that the logs use for no edit after a version.
+type retiredChild struct {
 	child   child
 	version mesh.Vector
 }
@@ -75,7 +75,7 @@ func (h *history) lastPage(d dot) *page {
 	if len(p.events)+len(p.exceptions) < 128+len(h.order)/2 || p.last == d {
 		return p
 	}
-	next := page{first: d, last: d, events: p.events[:0], before: p.roomyEnds(), upTo: p.upTo}
+	next := page{first: d, last: d, events: p.events[:0], before: p.cloneEnds(), upTo: p.upTo}
 	h.fold(next.before, p.events)
 	p.events = slices.Clone(p.events)
 	return log.push(next)
@@ -118,7 +118,7 @@ func (h *history) initialEnd(rank int) int32 {
 // join merges the child at a rank with the one before it. The logs stay as they are.
 func (h *history) join(rank int, now mesh.Vector) {
 	h.revision++
-	h.retired = append(h.retired, retiree{h.order[rank-1], now})
+	h.retired = append(h.retired, retiredChild{h.order[rank-1], now})
 	h.newest[rank] += h.newest[rank-1]
 	h.order, h.newest = slices.Delete(h.order, rank-1, rank), slices.Delete(h.newest, rank-1, rank)
 	for c, r := range h.ranks {
@@ -129,7 +129,7 @@ func (h *history) join(rank int, now mesh.Vector) {
 }
 
 // forget drops the events that every usable version includes, and frees the names that only they used.
-func (h *history) forget(horizon *view) {
+func (h *history) forget(horizon *versionSet) {
 	h.revision++
 	wholly := true
 	for site := range h.logs {
@@ -181,7 +181,7 @@ func (h *history) repack() {
 const repackedAtOnce = 1 << 19
 
 // trim drops a log's events up to d, or up to an exception that still counts somewhere.
-func (h *history) trim(l *log, horizon *view, d dot) {
+func (h *history) trim(l *log, horizon *versionSet, d dot) {
 	n := 0
 	for ; ; n++ {
 		p := &l.pages[n]

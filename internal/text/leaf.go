@@ -9,23 +9,23 @@ type leaf struct {
 	stale    int32  // segments purged since the table was compacted
 	newest   int    // its length in the newest text
 	touched  latest // at a version with all of these, it reads as in the newest text
-	floors   floors
+	minDots  minDots
 }
 
-// floors say how old the dots in a stretch are, so that a search can pass over it.
-type floors struct {
+// minDots holds the oldest dots in a leaf or block, so that a search can skip it.
+type minDots struct {
 	ins    earliest
 	left   earliest // of the heads' left origins
 	parent earliest // of the right origins of glued heads, and the left origins of the rest
 }
 
 var (
-	noFloors = floors{noEarliest, noEarliest, noEarliest}
+	noMinDots = minDots{noEarliest, noEarliest, noEarliest}
 	// Every base has a settled segment, so no search passes over a stretch with one.
-	settledFloors = floors{settledEarliest, settledEarliest, settledEarliest}
+	settledMinDots = minDots{settledEarliest, settledEarliest, settledEarliest}
 )
 
-func (f *floors) note(t table, s *segment, body []byte) {
+func (f *minDots) note(t table, s *segment, body []byte) {
 	f.ins.note(t[s.ins])
 	if s.is(head) {
 		left, parent := t.origins(body)
@@ -37,7 +37,7 @@ func (f *floors) note(t table, s *segment, body []byte) {
 	}
 }
 
-func (f *floors) absorb(g *floors) {
+func (f *minDots) absorb(g *minDots) {
 	for i := range g.ins {
 		f.ins.note(g.ins[i])
 		f.left.note(g.left[i])
@@ -52,21 +52,21 @@ func newLeaf(segments []segment, data []byte, t table, owner generation) *leaf {
 }
 
 func (l *leaf) summarize() {
-	l.newest, l.touched, l.floors = 0, noLatest, noFloors
+	l.newest, l.touched, l.minDots = 0, noLatest, noMinDots
 	offset := 0
 	for i := range l.segments {
 		s := &l.segments[i]
 		l.newest += s.newest()
 		l.touched.note(l.dots[s.ins])
 		l.touched.note(l.dots[s.del])
-		l.floors.note(l.dots, s, l.data[offset:])
+		l.minDots.note(l.dots, s, l.data[offset:])
 		offset += int(s.size)
 	}
 }
 
 func (l *leaf) clone(owner generation) *leaf {
 	c := *l
-	c.segments, c.data, c.dots, c.owner = roomy(l.segments, 2), roomy(l.data, 32), roomy(l.dots, 1), owner
+	c.segments, c.data, c.dots, c.owner = cloneWithRoom(l.segments, 2), cloneWithRoom(l.data, 32), cloneWithRoom(l.dots, 1), owner
 	return &c
 }
 
@@ -86,28 +86,28 @@ func (l *leaf) cut(p place, k int) {
 	size := first.textAt() + byteOffset(first.text(body), first.length(), k)
 	rest := segment{first.ins, first.del, first.size - uint16(size), first.bits&^(head|glued) - uint16(k)}
 	if first.is(redeleted) {
-		l.data = widen(l.data, p.offset+size, pairSize)
+		l.data = insertSpace(l.data, p.offset+size, pairSize)
 		copy(l.data[p.offset+size:][:pairSize], l.data[p.offset+first.deletionsAt():])
 		rest.size += pairSize
 	}
 	first.size, first.bits = uint16(size), first.bits&^maxLength|uint16(k)
-	l.segments = widen(l.segments, p.segment, 1)
+	l.segments = insertSpace(l.segments, p.segment, 1)
 	l.segments[p.segment], l.segments[p.segment+1] = first, rest
 }
 
 // insert writes an insert at p, in segments of at most limit bytes, and returns its length.
 // It leaves p after the insert.
 func (l *leaf) insert(p *place, in insertion, left, right dot, text string, limit int) (length int) {
-	l.data = widen(l.data, p.offset, pairSize+len(text))
+	l.data = insertSpace(l.data, p.offset, pairSize+len(text))
 	l.data[p.offset], l.data[p.offset+1] = byte(l.dots.refer(left)), byte(l.dots.refer(right))
 	copy(l.data[p.offset+pairSize:], text)
 
 	pieces := appendSegments(make([]segment, 0, 4), l.dots.refer(in.dot), text, limit)
 	pieces[0].size, pieces[0].bits = pieces[0].size+pairSize, pieces[0].bits|in.bits
-	l.floors.note(l.dots, &pieces[0], l.data[p.offset:])
+	l.minDots.note(l.dots, &pieces[0], l.data[p.offset:])
 	l.touched.note(in.dot)
 	p.offset += pairSize + len(text)
-	l.segments = widen(l.segments, p.segment, len(pieces))
+	l.segments = insertSpace(l.segments, p.segment, len(pieces))
 	p.segment += copy(l.segments[p.segment:], pieces)
 	for i := range pieces {
 		length += pieces[i].length()
@@ -122,7 +122,7 @@ func (l *leaf) redelete(p place, d dot) {
 	ds := l.dots.deletions(s, l.data[p.offset:]).with(d)
 	at := p.offset + s.deletionsAt()
 	if !s.is(redeleted) {
-		l.data = widen(l.data, at, pairSize)
+		l.data = insertSpace(l.data, at, pairSize)
 		s.size, s.bits = s.size+pairSize, s.bits|redeleted
 	}
 	l.data[at], l.data[at+1] = byte(l.dots.refer(ds[1])), byte(l.dots.refer(ds[2]))
@@ -133,12 +133,12 @@ type place struct{ segment, offset int }
 
 // seek finds the segment of l that holds code point k of its text at v. It also
 // returns k's index in that segment, and how much of the newest text comes before it.
-func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
+func (r *metadata) seek(l *leaf, v *versionSet, k int) (p place, rest, newest int) {
 	offset := 0
 	for i := range l.segments {
 		s := &l.segments[i]
 		n := l.dots.plainLength(v, s)
-		if s.doubts(n) {
+		if s.needsFullCheck(n) {
 			n = r.lengthAt(v, l.dots, s, l.data[offset:])
 		}
 		if k < n {
@@ -153,11 +153,11 @@ func (r *register) seek(l *leaf, v *view, k int) (p place, rest, newest int) {
 
 // appendText appends up to count code points of l's text at v, starting skip code
 // points after p. It returns what is left of count.
-func (r *register) appendText(out []byte, l *leaf, v *view, p place, skip, count int) ([]byte, int) {
+func (r *metadata) appendText(out []byte, l *leaf, v *versionSet, p place, skip, count int) ([]byte, int) {
 	for body := l.data[p.offset:]; p.segment < len(l.segments) && count > 0; p.segment++ {
 		s := &l.segments[p.segment]
 		n := l.dots.plainLength(v, s)
-		if s.doubts(n) {
+		if s.needsFullCheck(n) {
 			n = r.lengthAt(v, l.dots, s, body)
 		}
 		if n > skip {

@@ -3,7 +3,7 @@ package text
 import "quillmesh.dev/quillmesh/internal/mesh"
 
 // lengths remembers how long the text is at recent bases. Every edit is checked against that before it is logged,
-// and in a long window the root's survey is all cache misses. But a crowd of writers shares its bases.
+// and in a long window the root's layout is all cache misses. But many writers share the same bases.
 type lengths [1 << lengthsBits]lengthAt
 
 const lengthsBits = 13
@@ -23,7 +23,7 @@ func (d *Doc) Len(at mesh.Vector) int {
 	if at == d.version {
 		return d.history.newestSum
 	}
-	if d.version.Sum()-d.horizon.Sum() <= d.shape.crowdedWindow {
+	if d.version.Sum()-d.horizon.Sum() <= d.limits.cachedWindow {
 		d.lengths = nil
 		return d.measureLen(at)
 	}
@@ -38,6 +38,6 @@ func (d *Doc) Len(at mesh.Vector) int {
 }
 
 func (d *Doc) measureLen(at mesh.Vector) int {
-	v := viewOf(at)
+	v := versionSetOf(at)
 	return d.whole.take(&d.history, &v).length
 }

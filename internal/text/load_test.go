@@ -78,7 +78,7 @@ func (l load) generate() []*Edit {
 	}
 	m.hottest = m.words.Perm(clauses)
 	for now := 0; len(m.order) < l.edits; now++ {
-		m.draft(now)
+		m.prepare(now)
 		for _, e := range m.due[now] {
 			e.Seen = m.docs[e.Site].Version()
 			m.logs[e.Site] = append(m.logs[e.Site], logged{e, now})
@@ -92,8 +92,8 @@ func (l load) generate() []*Edit {
 
 func (l load) editors() int { return l.writers * 150 / 550 }
 
-// draft reads a clause at one site, and decides what to send there later.
-func (m *mix) draft(now int) {
+// prepare reads a clause at one site, and decides what to send there later.
+func (m *mix) prepare(now int) {
 	r, s := m.words.Rand, mesh.Site(m.words.IntN(mesh.Sites))
 	clause := m.hottest[sort.SearchFloat64s(m.zipf, r.Float64()*m.zipf[clauses-1])]
 	from := m.lengths[s].before(clause) + 1 // a clause keeps its first character

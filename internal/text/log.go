@@ -33,7 +33,7 @@ func (l *log) push(p page) *page {
 func (l *log) drop(n int) {
 	l.pages, l.firsts = slices.Delete(l.pages, 0, n), slices.Delete(l.firsts, 0, n)
 	if cap(l.pages) > 2*len(l.pages) {
-		l.pages, l.firsts = roomy(l.pages, len(l.pages)/8), roomy(l.firsts, len(l.pages)/8)
+		l.pages, l.firsts = cloneWithRoom(l.pages, len(l.pages)/8), cloneWithRoom(l.firsts, len(l.pages)/8)
 	}
 }
 
@@ -61,10 +61,10 @@ type exception struct {
 	delta  int32
 }
 
-func (x *exception) voidAt(v *view) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
+func (x *exception) voidAt(v *versionSet) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
 
-// roomyEnds copies p.before. Pages get unequal spare room, to the item, or thousands would outgrow it in one call.
-func (p *page) roomyEnds() ends {
+// cloneEnds copies p.before. Pages get unequal spare room, to the item, or thousands would outgrow it in one call.
+func (p *page) cloneEnds() ends {
 	n := len(p.before)
 	return append(make(ends, 0, n+1+int(p.last>>2)%(n/4+1)), p.before...)
 }
@@ -84,7 +84,7 @@ func (p *page) put(end int, d dot, c child, delta int) {
 	}
 	for delta != 0 {
 		part := min(max(delta, math.MinInt16), math.MaxInt16)
-		p.events = widen(p.events, end, 1)
+		p.events = insertSpace(p.events, end, 1)
 		p.events[end] = event{d, c, int16(part)}
 		delta -= part
 		end++

@@ -5,24 +5,24 @@ import (
 	"unsafe"
 )
 
-// roomy copies s, with room for n more items and whatever the allocator adds.
+// cloneWithRoom copies s, with room for n more items and whatever the allocator adds.
 // Doubling, as append does, would cost a document megabytes.
-func roomy[T any](s []T, n int) []T { return append(slices.Grow([]T(nil), len(s)+n), s...) }
+func cloneWithRoom[T any](s []T, n int) []T { return append(slices.Grow([]T(nil), len(s)+n), s...) }
 
-// widen opens n items at index i.
-func widen[T any](s []T, i, n int) []T {
+// insertSpace opens n items at index i.
+func insertSpace[T any](s []T, i, n int) []T {
 	if len(s)+n > cap(s) {
-		s = roomy(s, n+len(s)/32)
+		s = cloneWithRoom(s, n+len(s)/32)
 	}
 	s = s[:len(s)+n]
 	copy(s[i+n:], s[i:])
 	return s
 }
 
-// snug gives back spare room, if there is enough to be worth a copy.
-func snug[T any](s []T) []T {
+// shrinkToFit gives back spare room, if there is enough to be worth a copy.
+func shrinkToFit[T any](s []T) []T {
 	if cap(s)-len(s) > len(s)/6+8 {
-		return roomy(s, 0)
+		return cloneWithRoom(s, 0)
 	}
 	return s
 }

@@ -36,7 +36,7 @@ func (d *Doc) newPaste(ins dot, text string) (p paste, length int) {
 
 // borrow makes half-full leaves of the text that the last dot of a table inserts.
 func (d *Doc) borrow(t table, text string) (leaves []*leaf) {
-	s := d.shape
+	s := d.limits
 	segments := appendSegments(make([]segment, 0, len(text)/s.segmentBytes+2), ref(len(t)-1), text, s.segmentBytes)
 	for segments := range slices.Chunk(segments, max(1, min(s.leafSegments, s.leafBytes/s.segmentBytes)/2)) {
 		size := 0
@@ -56,7 +56,7 @@ func (m *merge) deletePasted(c cursor, count int) bool {
 		return false
 	}
 	gone := *l // It stays borrowed, so any other change will copy it.
-	gone.segments, gone.dots, gone.newest = slices.Clone(l.segments), roomy(l.dots, 1), 0
+	gone.segments, gone.dots, gone.newest = slices.Clone(l.segments), cloneWithRoom(l.dots, 1), 0
 	del := gone.dots.refer(m.dot)
 	for i := range gone.segments {
 		gone.segments[i].del = del

@@ -6,8 +6,8 @@ package text
 // lists, with no branch to mispredict, and then works only on those that it must.
 type purge struct {
 	*Doc
-	done, target view
-	reach        view // of target
+	done, target versionSet
+	reach        versionSet // of target
 
 	names []dot      // of the settled segments, with those on either side of the leaf
 	heads []openHead // the heads that stay
@@ -21,7 +21,7 @@ type openHead struct {
 
 func (d *Doc) newPurge() *purge {
 	d.generations.reclaim()
-	p := &purge{Doc: d, done: viewOf(d.sweep.done), target: viewOf(d.sweep.target)}
+	p := &purge{Doc: d, done: versionSetOf(d.sweep.done), target: versionSetOf(d.sweep.target)}
 	p.reach = d.reach(&p.target)
 	return p
 }
@@ -46,12 +46,12 @@ func (p *purge) leaf(a address) {
 	if last == 0 {
 		l.summarize()
 	} else {
-		l.floors = settledFloors
+		l.minDots = settledMinDots
 		l.touched.forget(&p.target)
 		p.rewrite(l)
 	}
 	// A dot that is no longer mentioned does no harm, so a few may stay.
-	if l.stale += int32(len(p.due)); l.stale > 16 || p.shape.fill(0, 0, len(l.dots)) > 75 {
+	if l.stale += int32(len(p.due)); l.stale > 16 || p.limits.fill(0, 0, len(l.dots)) > 75 {
 		l.compact()
 	}
 }
@@ -59,7 +59,7 @@ func (p *purge) leaf(a address) {
 // sort fills the lists. It writes every segment to each, and counts only those that belong.
 func (p *purge) sort(l *leaf) {
 	if n := len(l.segments) + 2; cap(p.names) < n {
-		n = max(n, min(2*n, p.shape.leafSegments+2))
+		n = max(n, min(2*n, p.limits.leafSegments+2))
 		p.names, p.heads, p.due = make([]dot, n), make([]openHead, n), make([]place, n)
 	}
 	names, heads, due := p.names[:cap(p.names)], p.heads[:cap(p.heads)], p.due[:cap(p.due)]
@@ -124,7 +124,7 @@ func (p *purge) rewrite(l *leaf) {
 	for !p.inserted(&p.target, l.dots.insertion(&l.segments[last])) {
 		last--
 	}
-	out := packer{l.segments[:0], l.data[:0], l.dots, p.shape.segmentBytes}
+	out := packer{l.segments[:0], l.data[:0], l.dots, p.limits.segmentBytes}
 	var read place
 	for _, at := range p.due {
 		out.addAll(l.segments[read.segment:at.segment], l.data[read.offset:at.offset])
@@ -139,7 +139,7 @@ func (p *purge) rewrite(l *leaf) {
 		p.settle(&out, s, l.data[at.offset:], kept)
 	}
 	out.addAll(l.segments[read.segment:], l.data[read.offset:])
-	l.segments, l.data, l.dots = snug(out.segments), snug(out.data), out.dots
+	l.segments, l.data, l.dots = shrinkToFit(out.segments), shrinkToFit(out.data), out.dots
 }
 
 // settle writes what must be kept of a segment that every usable version has inserted.
@@ -148,7 +148,7 @@ func (p *purge) settle(out *packer, s segment, body []byte, kept dot) {
 	dead := s.length() == 0 || p.target.hasAny(out.dots.deletions(&s, body))
 	author := p.authorOf(out.dots[s.ins])
 	if dead && s.length() > 0 {
-		p.credit(author, -s.length())
+		p.countChars(author, -s.length())
 	}
 	body = body[s.deletionsAt():s.size]
 	if dead {

@@ -21,12 +21,12 @@ var (
 
 func TestAgreesWithModel(t *testing.T) {
 	t.Parallel()
-	const lanes = 4
-	for lane := range uint64(lanes) {
-		t.Run(fmt.Sprint(lane), func(t *testing.T) {
+	const workers = 4
+	for worker := range uint64(workers) {
+		t.Run(fmt.Sprint(worker), func(t *testing.T) {
 			t.Parallel()
-			for seed := lane; seed < *seeds; seed += lanes {
-				runHistory(t, *firstSeed+seed, func(*shape) {})
+			for seed := worker; seed < *seeds; seed += workers {
+				runHistory(t, *firstSeed+seed, func(*limits) {})
 			}
 		})
 	}
@@ -36,7 +36,7 @@ func TestAgreesWithModel(t *testing.T) {
 func TestPastesAgreeWithModel(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 8 {
-		runHistory(t, *firstSeed+seed, func(s *shape) { s.segmentBytes, s.leafBytes = 4, 12 })
+		runHistory(t, *firstSeed+seed, func(s *limits) { s.segmentBytes, s.leafBytes = 4, 12 })
 	}
 }
 
@@ -44,7 +44,7 @@ func TestPastesAgreeWithModel(t *testing.T) {
 type world struct {
 	testing.TB
 	*rand.Rand
-	shape    shape
+	limits   limits
 	habits   habits
 	start    mesh.Vector
 	sites    [mesh.Sites]site
@@ -65,7 +65,7 @@ type site struct {
 // habits vary from seed to seed, so that some histories crowd one spot, some lag, and so on.
 type habits struct{ spots, longest, deletes, retries, delivery, settling, staleness int }
 
-func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
+func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 	finished := false
 	defer func() {
 		if !finished {
@@ -73,7 +73,7 @@ func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
 		}
 	}()
 	w := newWorld(t, seed)
-	reshape(&w.shape)
+	adjust(&w.limits)
 	defer w.readers.Wait()
 	for range w.pick(30, 60, 60, 120, 300) {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -84,18 +84,18 @@ func runHistory(t *testing.T, seed uint64, reshape func(*shape)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.shape = shape{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19}
 	if seed%3 == 0 {
-		w.shape.densePatches = 1 + int(seed%2)
+		w.limits.densePatches = 1 + int(seed%2)
 	}
-	w.shape.leafDots = 8 + w.shape.leafSegments
+	w.limits.leafDots = 8 + w.limits.leafSegments
 	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
 		w.pick(2, 10, 30), w.pick(0, 3, 10), w.pick(1, 10, 1000)}
 	for s := range w.start { // just short of where dots wrap, or change sign
 		w.start[s] = uint64(w.pick(0, 1<<29-20, 1<<30-20, 1<<32-20, 1<<50-20))
 	}
 	for s := range w.sites {
-		w.sites[s] = site{newDoc(w.start, &w.shape), newModel(w.start), ""}
+		w.sites[s] = site{newDoc(w.start, &w.limits), newModel(w.start), ""}
 	}
 	w.held, w.horizon = []mesh.Vector{w.start}, w.start
 	return w
@@ -256,7 +256,7 @@ func (w *world) safeHorizon(s mesh.Site) mesh.Vector {
 func (w *world) restart(s mesh.Site) {
 	f := w.sites[s].doc.Freeze()
 	encoded := f.Encode()
-	d, err := decode(encoded, &w.shape)
+	d, err := decode(encoded, &w.limits)
 	if err != nil {
 		w.Fatal(err)
 	}

@@ -18,7 +18,7 @@ type gap struct {
 func (m *merge) gapAfter(c cursor, left insertion) gap {
 	g := gap{merge: m, start: c, end: c}
 	g.right = m.nextInserted(&g.end, &m.base)
-	target, done := viewOf(m.sweep.target), viewOf(m.sweep.done)
+	target, done := versionSetOf(m.sweep.target), versionSetOf(m.sweep.done)
 	g.swept = [2]dot{m.originName(left, &target), m.originName(g.right, &target)}
 	g.unswept = [2]dot{m.originName(left, &done), m.originName(g.right, &done)}
 	return g
@@ -41,10 +41,10 @@ func (g *gap) position() (at cursor, found bool) {
 		return g.start, false
 	}
 	c, scanning := g.start, false
-	var reach view
+	var reach versionSet
 	long := g.following(c.address).before(g.end.address)
 	if long {
-		c, reach = g.leap(), g.reach(&g.base)
+		c, reach = g.bisectSiblings(), g.reach(&g.base)
 	}
 	for at = c; c.before(&g.end); {
 		if l := g.leafAt(c.address); c.segment < len(l.segments) {
@@ -61,7 +61,7 @@ func (g *gap) position() (at cursor, found bool) {
 			c.step(l)
 		} else if g.nextLeaf(&c); long {
 			// Inserts that hang from others in the gap can only follow or be undecided.
-			g.skip(&c, g.end.address, func(f *floors) bool {
+			g.skip(&c, g.end.address, func(f *minDots) bool {
 				return !f.parent.anyIn(&reach) && (scanning || !f.left.anyIn(&reach))
 			})
 		}
@@ -93,8 +93,8 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 }
 
 // byKey orders inserts that have the same origins.
-func (g *gap) byKey(rival dot) verdict {
-	switch key := g.record(rival).key(); {
+func (g *gap) byKey(sibling dot) verdict {
+	switch key := g.record(sibling).key(); {
 	case key < g.edit.Key:
 		return precedes
 	case key > g.edit.Key:
@@ -113,7 +113,7 @@ func (g *gap) origins(a address) (left, right dot) {
 }
 
 // originName is what a leaf that has been purged up to swept calls a neighbour.
-func (r *register) originName(in insertion, swept *view) dot {
+func (r *metadata) originName(in insertion, swept *versionSet) dot {
 	if r.inserted(swept, in) {
 		return near
 	}
@@ -147,17 +147,17 @@ func (g *gap) holds(d dot) bool {
 	return g.names[d]
 }
 
-// leap returns a position from which the scan reaches the same result as from the
-// start. Rivals with our origins lie in the order of their keys, so it bisects, first
+// bisectSiblings returns a position from which the scan reaches the same result as from the
+// start. Siblings with our origins lie in the order of their keys, so it bisects, first
 // the blocks and then the leaves, for a late leaf with one that precedes us.
-func (g *gap) leap() cursor {
+func (g *gap) bisectSiblings() cursor {
 	best := g.start.address
 	bisect := func(low, high int, at func(int) address) {
 		for low < high {
 			mid := (low + high) / 2
 			probe := cursor{address: at(mid)}
-			g.skip(&probe, g.end.address, func(f *floors) bool { return !f.parent.anyIn(&g.base) })
-			if probe.address.before(g.end.address) && g.rivalPrecedes(probe.address) {
+			g.skip(&probe, g.end.address, func(f *minDots) bool { return !f.parent.anyIn(&g.base) })
+			if probe.address.before(g.end.address) && g.siblingPrecedes(probe.address) {
 				best, low = probe.address, mid+1
 			} else {
 				high = mid
@@ -173,8 +173,8 @@ func (g *gap) leap() cursor {
 	return g.startOf(best)
 }
 
-// rivalPrecedes looks at the first insert with our origins in a leaf that is wholly within the gap.
-func (g *gap) rivalPrecedes(a address) bool {
+// siblingPrecedes looks at the first insert with our origins in a leaf that is wholly within the gap.
+func (g *gap) siblingPrecedes(a address) bool {
 	ourLeft, ourRight := g.origins(a)
 	l := g.leafAt(a)
 	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {

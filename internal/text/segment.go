@@ -27,7 +27,7 @@ const (
 
 	head      = 1 << 10 // begins an insert that is not yet settled
 	glued     = 1 << 11 // a head whose right origin has the same left origin, so that the two stay together
-	copied    = 1 << 12 // the register lists further dots for ins
+	copied    = 1 << 12 // the metadata lists further dots for ins
 	redeleted = 1 << 13 // the body lists further dots for del
 
 	pairSize = 2
@@ -63,24 +63,24 @@ type insertion struct {
 func (t table) insertion(s *segment) insertion { return insertion{t[s.ins], s.bits} }
 
 // inserted reports whether v has an insertion. It may have deleted the text too.
-func (r *register) inserted(v *view, in insertion) bool {
+func (r *metadata) inserted(v *versionSet, in insertion) bool {
 	return v.has(in.dot) || in.bits&copied != 0 && v.hasAny(r.copiesOf(in.dot))
 }
 
 // plainLength is lengthAt for a segment that is neither copied nor redeleted.
 // It is for the hottest loops, and has no branch to mispredict.
-func (t table) plainLength(v *view, s *segment) int {
+func (t table) plainLength(v *versionSet, s *segment) int {
 	return s.length() & v.lacks(t[s.del]) &^ v.lacks(t[s.ins])
 }
 
-// doubts reports whether a plain length may be wrong. It spares the loops a look at the
+// needsFullCheck reports whether a plain length may be wrong. It spares the loops a look at the
 // body of most redeleted segments, since further deletions can only hide what the first did not.
-func (s *segment) doubts(plain int) bool {
+func (s *segment) needsFullCheck(plain int) bool {
 	return int(s.bits&copied)|int(s.bits&redeleted)*plain != 0
 }
 
 // lengthAt is the length that s has in the text at v.
-func (r *register) lengthAt(v *view, t table, s *segment, body []byte) int {
+func (r *metadata) lengthAt(v *versionSet, t table, s *segment, body []byte) int {
 	if r.inserted(v, t.insertion(s)) && !v.has(t[s.del]) && !v.hasAny(t.deletions(s, body)) {
 		return s.length()
 	}

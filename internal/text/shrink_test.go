@@ -4,7 +4,7 @@ import "testing"
 
 // A burst leaves nothing behind once the horizon has passed it, though edits go on.
 func TestHistoryNarrowsAfterBurst(t *testing.T) {
-	narrow := usualShape
+	narrow := defaultLimits
 	narrow.leafSegments, narrow.blockLeaves = 8, 4
 	d := newDoc(New().Version(), &narrow)
 	const burst = 2000

@@ -9,7 +9,7 @@ import (
 // split makes a new child of the end of the child at a rank, which t accounts for.
 // It costs a little for each change and for each page, but never reads a whole log.
 // Long logs are worth a goroutine each, since the work is all waiting for memory.
-func (h *history) split(rank int, t *tally, long bool) {
+func (h *history) split(rank int, t *changeSet, long bool) {
 	h.revision++
 	from, to := h.order[rank], h.adopt(rank+1)
 	moved := int32(total(t.settled))
@@ -60,7 +60,7 @@ func (e ends) split(from, to child, moved int32) ends {
 }
 
 // splitLog relabels a site's changes, and returns their sum.
-func (h *history) splitLog(t *tally, site int, from, to child) (moved int32) {
+func (h *history) splitLog(t *changeSet, site int, from, to child) (moved int32) {
 	changes := t.changes[site]
 	if len(changes) > 0 {
 		h.pageFor(t.dot(site, changes[0])) // changes that cancelled out may have left no page
@@ -70,7 +70,7 @@ func (h *history) splitLog(t *tally, site int, from, to child) (moved int32) {
 	for i := range log.pages {
 		p := &log.pages[i]
 		if int(to) == cap(p.before) {
-			p.before = p.roomyEnds()
+			p.before = p.cloneEnds()
 		}
 		p.before = p.before.split(from, to, moved)
 		for ; len(rest) > 0 && log.reaches(i, t.dot(site, rest[0])); rest = rest[1:] {

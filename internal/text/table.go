@@ -38,7 +38,7 @@ func (t *table) refer(d dot) ref {
 	if r, ok := t.find(d); ok {
 		return r
 	}
-	*t = widen(*t, len(*t), 1)
+	*t = insertSpace(*t, len(*t), 1)
 	(*t)[len(*t)-1] = d
 	return ref(len(*t) - 1)
 }
@@ -99,7 +99,7 @@ func (l *leaf) compact() {
 	}
 	if kept < len(l.dots) {
 		n.apply(l.segments, l.data)
-		l.dots = snug(l.dots[:kept])
+		l.dots = shrinkToFit(l.dots[:kept])
 	}
 }
 

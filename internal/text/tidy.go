@@ -55,7 +55,7 @@ func (d *Doc) Tidy() (more bool) {
 // tidyBudget is the work of one step. An acknowledgement waits for several steps at two sites, so they
 // are short, and lengthen only to keep ahead of the edits: a sweep has some 50 segments to read for each.
 func (d *Doc) tidyBudget() int {
-	most, edits := uint64(d.shape.tidySegments), d.version.Sum()-d.tidiedAt
+	most, edits := uint64(d.limits.tidySegments), d.version.Sum()-d.tidiedAt
 	d.tidiedAt += edits
 	if d.version.Sum()-d.horizon.Sum() > longWindow {
 		return int(min(most/24+1+10*edits, most)) // Its sweeps are rarer, and yield to a backlog.
@@ -67,10 +67,10 @@ func (d *Doc) tidyBudget() int {
 // strewn thinly over memory that the collector can neither compact nor give back, so a sweep copies them.
 func (d *Doc) hasShrunk() bool {
 	window := d.version.Sum() - d.horizon.Sum()
-	if d.widest = max(d.widest, window); 5*window >= 4*d.widest {
+	if d.longestWindow = max(d.longestWindow, window); 5*window >= 4*d.longestWindow {
 		return false
 	}
-	d.widest = window
+	d.longestWindow = window
 	return true
 }
 
@@ -94,7 +94,7 @@ func (p *purge) nextLeaf() (work int) {
 	}
 	if p.joinLeaves(a) {
 		a.leaf--
-		work += 2 * p.shape.leafSegments
+		work += 2 * p.limits.leafSegments
 	}
 	if p.sweep.repacks {
 		l := p.leafAt(a).clone(p.generations.now)
@@ -108,7 +108,7 @@ func (p *purge) nextLeaf() (work int) {
 		b.summarize()
 		if p.joinBlocks(a.block) {
 			p.sweep.next.block--
-			work += p.shape.tidySegments
+			work += p.limits.tidySegments
 		}
 	}
 	return work + 2

@@ -2,9 +2,9 @@ package text
 
 import "slices"
 
-// shape bounds the parts of a document, and with them the work of any one step.
+// limits bounds the parts of a document, and with them the work of any one step.
 // Tests shrink it, so that short texts split and merge at every level.
-type shape struct {
+type limits struct {
 	segmentBytes int
 	leafSegments int
 	leafBytes    int
@@ -14,23 +14,23 @@ type shape struct {
 	// An edit is dense if it has densePatches, and denseShare for each leaf.
 	densePatches, denseShare int
 
-	shortBlocks  int // in a document that is not worth scouting
-	abreastEdits int // in a batch that is worth waking other cores for
+	shortBlocks   int // in a document that is too short for prefetching to pay
+	parallelEdits int // in a batch that is worth waking other cores for
 
-	crowdedWindow uint64 // of edits, beyond which lengths are worth remembering
+	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 }
 
-var usualShape = shape{
+var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
-	densePatches: 2000, denseShare: 6, shortBlocks: 8, abreastEdits: 32, crowdedWindow: 1 << 19,
+	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
 }
 
 // fill is how full a leaf of this size is, in percent.
-func (s *shape) fill(segments, bytes, dots int) int {
+func (s *limits) fill(segments, bytes, dots int) int {
 	return max(100*segments/s.leafSegments, 100*bytes/s.leafBytes, 100*dots/s.leafDots)
 }
 
-func (s *shape) overfull(l *leaf) bool {
+func (s *limits) overfull(l *leaf) bool {
 	return len(l.segments) > s.leafSegments || len(l.data) > s.leafBytes || len(l.dots) > s.leafDots
 }
 
@@ -40,19 +40,19 @@ type block struct {
 	leaves  []*leaf
 	owner   generation // of the slice
 	history history
-	floors  floors
+	minDots minDots
 }
 
-func (d *Doc) newBlock(leaves []*leaf, t *tally) *block {
+func (d *Doc) newBlock(leaves []*leaf, t *changeSet) *block {
 	b := &block{leaves: slices.Clone(leaves), owner: d.generations.now, history: t.history()}
 	b.summarize()
 	return b
 }
 
 func (b *block) summarize() {
-	b.floors = noFloors
+	b.minDots = noMinDots
 	for _, l := range b.leaves {
-		b.floors.absorb(&l.floors)
+		b.minDots.absorb(&l.minDots)
 	}
 }
 
@@ -96,21 +96,21 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
-	if len(pieces) > d.shape.blockLeaves && !d.pinned {
-		d.splitBlock(a.block, func(from, to int) *tally { return d.tally(b.leaves[from:to]...) })
+	if len(pieces) > d.limits.blockLeaves && !d.pinned {
+		d.splitBlock(a.block, func(from, to int) *changeSet { return d.changesOfLeaves(b.leaves[from:to]...) })
 		return
 	}
 	for i := len(pieces) - 1; i > 0; i-- {
-		t := d.tally(pieces[i])
+		t := d.changesOfLeaves(pieces[i])
 		b.history.split(a.leaf, t, false)
-		tallies.Put(t)
+		changeSets.Put(t)
 	}
 	d.splitIfFull(a.block)
 }
 
 func (d *Doc) splitIfFull(rank int) {
-	if b := d.blocks[rank]; len(b.leaves) > d.shape.blockLeaves && !d.pinned {
-		d.splitBlock(rank, func(from, to int) *tally { return d.tallyPart(&b.history, from, to) })
+	if b := d.blocks[rank]; len(b.leaves) > d.limits.blockLeaves && !d.pinned {
+		d.splitBlock(rank, func(from, to int) *changeSet { return d.changesOfChildren(&b.history, from, to) })
 	}
 }
 
@@ -120,9 +120,9 @@ func (d *Doc) divide(l *leaf, from, to place) []*leaf {
 		return nil
 	}
 	piece := &leaf{segments: l.segments[from.segment:to.segment], data: l.data[from.offset:to.offset], dots: l.dots}
-	if len(piece.segments) == 1 || d.shape.fill(len(piece.segments), len(piece.data), 0) <= 75 {
+	if len(piece.segments) == 1 || d.limits.fill(len(piece.segments), len(piece.data), 0) <= 75 {
 		piece = piece.clone(d.generations.now)
-		if piece.compact(); len(piece.segments) == 1 || d.shape.fill(0, 0, len(piece.dots)) <= 75 {
+		if piece.compact(); len(piece.segments) == 1 || d.limits.fill(0, 0, len(piece.dots)) <= 75 {
 			piece.summarize()
 			return []*leaf{piece}
 		}
@@ -135,18 +135,18 @@ func (d *Doc) divide(l *leaf, from, to place) []*leaf {
 }
 
 // splitBlock divides a block into blocks that are half full, and gives each a new history.
-func (d *Doc) splitBlock(rank int, tallyOf func(from, to int) *tally) {
+func (d *Doc) splitBlock(rank int, changesOf func(from, to int) *changeSet) {
 	leaves := d.blocks[rank].leaves
-	count := 2 * len(leaves) / d.shape.blockLeaves
+	count := 2 * len(leaves) / d.limits.blockLeaves
 	blocks := make([]*block, count)
 	for i := count - 1; i >= 0; i-- {
 		from, to := i*len(leaves)/count, (i+1)*len(leaves)/count
-		t := tallyOf(from, to)
+		t := changesOf(from, to)
 		blocks[i] = d.newBlock(leaves[from:to], t)
 		if i > 0 {
-			d.history.split(rank, t, len(d.blocks) > 3*d.shape.blockLeaves)
+			d.history.split(rank, t, len(d.blocks) > 3*d.limits.blockLeaves)
 		}
-		tallies.Put(t)
+		changeSets.Put(t)
 	}
 	d.blocks = slices.Replace(d.blocks, rank, rank+1, blocks...)
 
@@ -172,13 +172,13 @@ func (d *Doc) joinLeaves(a address) bool {
 	}
 	before := address{a.block, a.leaf - 1}
 	l, r := d.leafAt(before), d.leafAt(a)
-	if d.shape.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
+	if d.limits.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
 		return false
 	}
 	b := d.ownBlock(a.block)
 	b.history.join(a.leaf, d.version)
 
-	out := packer{roomy(l.segments, len(r.segments)), roomy(l.data, len(r.data)), slices.Clone(l.dots), d.shape.segmentBytes}
+	out := packer{cloneWithRoom(l.segments, len(r.segments)), cloneWithRoom(l.data, len(r.data)), slices.Clone(l.dots), d.limits.segmentBytes}
 	out.addAll(r.share(&out.dots))
 	joined := newLeaf(out.segments, out.data, out.dots, d.generations.now)
 	b.leaves = slices.Replace(b.leaves, before.leaf, a.leaf+1, joined)
@@ -187,13 +187,13 @@ func (d *Doc) joinLeaves(a address) bool {
 
 // joinBlocks merges a block into the one before it, if both are small.
 func (d *Doc) joinBlocks(rank int) bool {
-	if rank == 0 || 2*(len(d.blocks[rank-1].leaves)+len(d.blocks[rank].leaves)) > d.shape.blockLeaves {
+	if rank == 0 || 2*(len(d.blocks[rank-1].leaves)+len(d.blocks[rank].leaves)) > d.limits.blockLeaves {
 		return false
 	}
 	d.history.join(rank, d.version)
 	leaves := slices.Concat(d.blocks[rank-1].leaves, d.blocks[rank].leaves)
-	t := d.tally(leaves...)
+	t := d.changesOfLeaves(leaves...)
 	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, d.newBlock(leaves, t))
-	tallies.Put(t)
+	changeSets.Put(t)
 	return true
 }

@@ -48,7 +48,7 @@ func (d *Doc) weighIfGrown() {
 
 // weigh visits every leaf and page, but reads no segment or event.
 func (d *Doc) weigh() {
-	n := int(unsafe.Sizeof(*d)) + capacity(d.blocks) + d.history.weight() + d.register.weight() + d.authors.weight()
+	n := int(unsafe.Sizeof(*d)) + capacity(d.blocks) + d.history.weight() + d.metadata.weight() + d.authors.weight()
 	if d.lengths != nil {
 		n += int(unsafe.Sizeof(*d.lengths))
 	}
@@ -85,7 +85,7 @@ func (h *history) weight() int {
 	return n
 }
 
-func (r *register) weight() int {
+func (r *metadata) weight() int {
 	n := r.copies.weight() + r.names.weight()
 	for site := range r.records {
 		n += r.records[site].weight()
@@ -93,7 +93,7 @@ func (r *register) weight() int {
 	return n
 }
 
-func (s *shelf[T]) weight() int {
+func (s *pagedArray[T]) weight() int {
 	n := capacity(s.pages)
 	for _, p := range s.pages {
 		n += capacity(p.items)

@@ -2,11 +2,11 @@ package text
 
 import "quillmesh.dev/quillmesh/internal/mesh"
 
-// register holds what is true of a whole edit, so that its segments need not repeat it.
-type register struct {
-	records [mesh.Sites]shelf[record]
-	copies  shelf[copySet]
-	names   shelf[Author] // by authorID
+// metadata holds what is true of a whole edit, so that its segments need not repeat it.
+type metadata struct {
+	records [mesh.Sites]pagedArray[record]
+	copies  pagedArray[copySet]
+	names   pagedArray[Author] // by authorID
 }
 
 // record describes one edit. It is zero if the edit added no text.
@@ -34,23 +34,23 @@ type copySet struct {
 	upTo   mesh.Vector // includes the first dot of this set and of every earlier one
 }
 
-func (r *register) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
+func (r *metadata) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
 
-func (r *register) prefetchRecord(d dot) { prefetchAt(r.records[d.site()].at(uint32(d >> 2))) }
+func (r *metadata) prefetchRecord(d dot) { prefetchAt(r.records[d.site()].at(uint32(d >> 2))) }
 
-func (r *register) setRecord(d dot, rec record, g *generations) {
+func (r *metadata) setRecord(d dot, rec record, g *generations) {
 	r.records[d.site()].set(uint32(d>>2), rec, g)
 }
 
 // copiesOf lists the edit that inserted under dot d, and its concurrent copies.
-func (r *register) copiesOf(d dot) dots {
+func (r *metadata) copiesOf(d dot) dots {
 	if rec := r.record(d); rec.who&wasCopied != 0 {
 		return r.copies.get(rec.who >> recordFlags).dots
 	}
 	return only(d)
 }
 
-func (r *register) authorOf(d dot) authorID {
+func (r *metadata) authorOf(d dot) authorID {
 	if !d.real() {
 		return authorID(d >> 2)
 	}
@@ -62,11 +62,11 @@ func (r *register) authorOf(d dot) authorID {
 }
 
 // includes reports whether v holds the insert named d, through any of its copies.
-func (r *register) includes(v *view, d dot) bool {
+func (r *metadata) includes(v *versionSet, d dot) bool {
 	return v.has(d) || r.copies.count > 0 && v.hasAny(r.copiesOf(d))
 }
 
-func (r *register) setCopies(ds dots, version mesh.Vector, g *generations) {
+func (r *metadata) setCopies(ds dots, version mesh.Vector, g *generations) {
 	first := ds[0]
 	set := copySet{dots: ds, author: r.authorOf(first)}
 	if r.copies.count > 0 {
@@ -79,7 +79,7 @@ func (r *register) setCopies(ds dots, version mesh.Vector, g *generations) {
 	r.setRecord(first, rec, g)
 }
 
-func (r *register) markOverlap(d dot, g *generations) {
+func (r *metadata) markOverlap(d dot, g *generations) {
 	if rec := r.record(d); rec.who != 0 && rec.who&overlapped == 0 {
 		rec.who |= overlapped
 		r.setRecord(d, rec, g)
@@ -88,7 +88,7 @@ func (r *register) markOverlap(d dot, g *generations) {
 
 // reach widens v until it has the name of every insert that it includes only
 // through a copy. What is outside the result is certainly outside v.
-func (r *register) reach(v *view) view {
+func (r *metadata) reach(v *versionSet) versionSet {
 	wide := *v
 	for i := r.copies.count - 1; i >= 0; i-- {
 		set := r.copies.get(r.copies.first + uint32(i))
@@ -103,13 +103,13 @@ func (r *register) reach(v *view) view {
 }
 
 // forget drops the records of edits in v, which no segment may still name.
-func (r *register) forget(v mesh.Vector) {
+func (r *metadata) forget(v mesh.Vector) {
 	for site := range r.records {
 		r.records[site].dropBefore(uint32(v[site] + 1))
 	}
 	// Whole pages go at once, so it is enough to test the last set of each.
 	for r.copies.count > 0 {
-		end := r.copies.first + uint32(min(r.copies.count, shelfPageSize))
+		end := r.copies.first + uint32(min(r.copies.count, arrayPageSize))
 		if !v.Includes(r.copies.get(end - 1).upTo) {
 			break
 		}
@@ -117,8 +117,8 @@ func (r *register) forget(v mesh.Vector) {
 	}
 }
 
-func (r *register) frozen() register {
-	f := register{copies: r.copies.frozen(), names: r.names.frozen()}
+func (r *metadata) frozen() metadata {
+	f := metadata{copies: r.copies.frozen(), names: r.names.frozen()}
 	for site := range f.records {
 		f.records[site] = r.records[site].frozen()
 	}

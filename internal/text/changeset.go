@@ -8,10 +8,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// tally is the part of a history that some leaves account for. Histories are
-// derived from segments or from each other through tallies, and never stored.
-type tally struct {
-	horizon    view
+// changeSet is the part of a history that some leaves account for. Histories are
+// derived from segments or from each other through change sets, and never stored.
+type changeSet struct {
+	horizon    versionSet
 	now        mesh.Vector
 	settled    []int32 // by child
 	changes    [mesh.Sites][]change
@@ -25,12 +25,12 @@ type change struct {
 	delta int32
 }
 
-var tallies = sync.Pool{New: func() any { return new(tally) }}
+var changeSets = sync.Pool{New: func() any { return new(changeSet) }}
 
-// newTally returns an empty tally, which the caller may put back in tallies.
-func (d *Doc) newTally() *tally {
-	t := tallies.Get().(*tally)
-	t.horizon, t.now = viewOf(d.horizon), d.version
+// newChangeSet returns an empty change set, which the caller may put back in the pool.
+func (d *Doc) newChangeSet() *changeSet {
+	t := changeSets.Get().(*changeSet)
+	t.horizon, t.now = versionSetOf(d.horizon), d.version
 	t.settled, t.exceptions = t.settled[:0], t.exceptions[:0]
 	for site := range t.changes {
 		t.changes[site] = t.changes[site][:0]
@@ -38,9 +38,9 @@ func (d *Doc) newTally() *tally {
 	return t
 }
 
-// tally accounts for leaves as children 0, 1, ... of a block.
-func (d *Doc) tally(leaves ...*leaf) *tally {
-	t := d.newTally()
+// changesOfLeaves accounts for leaves as children 0, 1, ... of a block.
+func (d *Doc) changesOfLeaves(leaves ...*leaf) *changeSet {
+	t := d.newChangeSet()
 	for c, l := range leaves {
 		t.settled = append(t.settled, 0)
 		body := l.data
@@ -63,9 +63,9 @@ func (d *Doc) tally(leaves ...*leaf) *tally {
 	return t
 }
 
-// tallyPart accounts for a range of a history's children. Its logs are much shorter than their segments.
-func (d *Doc) tallyPart(h *history, from, to int) *tally {
-	t := d.newTally()
+// changesOfChildren accounts for a range of a history's children. Its logs are much shorter than their segments.
+func (d *Doc) changesOfChildren(h *history, from, to int) *changeSet {
+	t := d.newChangeSet()
 	for rank := from; rank < to; rank++ {
 		t.settled = append(t.settled, h.initialEnd(rank)-h.initialEnd(rank-1))
 	}
@@ -91,7 +91,7 @@ func (d *Doc) tallyPart(h *history, from, to int) *tally {
 	return t
 }
 
-func (t *tally) note(d dot, c child, delta int) {
+func (t *changeSet) note(d dot, c child, delta int) {
 	if t.horizon.has(d) {
 		t.settled[c] += int32(delta)
 		return
@@ -99,7 +99,7 @@ func (t *tally) note(d dot, c child, delta int) {
 	t.changes[d.site()] = append(t.changes[d.site()], change{uint32(d.age(t.now)), c, int32(delta)})
 }
 
-func (t *tally) noteAll(ds dots, c child, delta int) {
+func (t *changeSet) noteAll(ds dots, c child, delta int) {
 	if t.horizon.hasAny(ds) {
 		t.settled[c] += int32(delta)
 		return
@@ -113,16 +113,16 @@ func (t *tally) noteAll(ds dots, c child, delta int) {
 }
 
 // clone copies what include needs, with no spare room.
-func (t *tally) clone() *tally {
-	u := &tally{settled: slices.Clone(t.settled), exceptions: slices.Clone(t.exceptions)}
+func (t *changeSet) clone() *changeSet {
+	u := &changeSet{settled: slices.Clone(t.settled), exceptions: slices.Clone(t.exceptions)}
 	for site, changes := range t.changes {
 		u.changes[site] = slices.Clone(changes)
 	}
 	return u
 }
 
-// reserve makes room to include some tallies.
-func (t *tally) reserve(parts []*tally) {
+// reserve makes room to include some change sets.
+func (t *changeSet) reserve(parts []*changeSet) {
 	var changes [mesh.Sites]int
 	exceptions := 0
 	for _, u := range parts {
@@ -138,7 +138,7 @@ func (t *tally) reserve(parts []*tally) {
 }
 
 // include adds all of u as one more child.
-func (t *tally) include(u *tally) {
+func (t *changeSet) include(u *changeSet) {
 	c := child(len(t.settled))
 	t.settled = append(t.settled, int32(total(u.settled)))
 	for site, changes := range u.changes {
@@ -152,12 +152,12 @@ func (t *tally) include(u *tally) {
 	}
 }
 
-func (t *tally) dot(site int, x change) dot {
+func (t *changeSet) dot(site int, x change) dot {
 	return dotOf(mesh.Site(site), t.now[site]-uint64(x.age))
 }
 
 // sort puts the oldest changes first, and leaves one for each edit and child.
-func (t *tally) sort() {
+func (t *changeSet) sort() {
 	for site := range t.changes {
 		sorted := t.oldestFirst(t.changes[site], t.now[site]-t.horizon.vector[site])
 		merged := sorted[:0]
@@ -174,7 +174,7 @@ func (t *tally) sort() {
 }
 
 // oldestFirst is a radix sort: a comparison sort would be most of the pause when a block splits.
-func (t *tally) oldestFirst(changes []change, ages uint64) []change {
+func (t *changeSet) oldestFirst(changes []change, ages uint64) []change {
 	for shift := 0; ages>>shift > 0 && len(changes) > 1; shift += 8 {
 		var starts [256]int32
 		for _, x := range changes {
@@ -196,7 +196,7 @@ func (t *tally) oldestFirst(changes []change, ages uint64) []change {
 }
 
 // history builds the history of t's children.
-func (t *tally) history() history {
+func (t *changeSet) history() history {
 	h := newHistory(t.settled...)
 	for site, changes := range t.changes {
 		for _, x := range changes {

@@ -5,21 +5,21 @@ import (
 	"sync/atomic"
 )
 
-// crew does two rounds of short jobs on a few cores, with one step between them.
+// workers run two rounds of short jobs on a few cores, with one step between them.
 //
 // A round lasts only a few times as long as it takes to wake a thread. So the same goroutines stay for
 // both, they spin a little before they sleep, and nobody waits for one that has not yet taken a job.
-type crew struct {
+type workers struct {
 	firsts, seconds int
 	first, second   func(int)
 	between         func()
 
 	taken, done atomic.Int64
-	half, whole gate
+	half, whole latch
 }
 
 // run needs at least one job in each round.
-func (c *crew) run() {
+func (c *workers) run() {
 	c.half.opened, c.whole.opened = make(chan struct{}), make(chan struct{})
 	for range min((runtime.GOMAXPROCS(0)+1)/2, 4) - 1 {
 		go c.work()
@@ -28,7 +28,7 @@ func (c *crew) run() {
 	c.whole.await()
 }
 
-func (c *crew) work() {
+func (c *workers) work() {
 	for {
 		switch i := int(c.taken.Add(1)) - 1; {
 		case i < c.firsts:
@@ -49,7 +49,8 @@ func (c *crew) work() {
 	}
 }
 
-type gate struct {
+// latch blocks its waiters until it has been opened once.
+type latch struct {
 	isOpen atomic.Bool
 	opened chan struct{}
 }
@@ -57,12 +58,12 @@ type gate struct {
 // spins take about 60 µs.
 const spins = 200_000
 
-func (g *gate) open() {
+func (g *latch) open() {
 	g.isOpen.Store(true)
 	close(g.opened)
 }
 
-func (g *gate) await() {
+func (g *latch) await() {
 	for range spins {
 		if g.isOpen.Load() {
 			return

@@ -2,10 +2,10 @@ package text
 
 import "quillmesh.dev/quillmesh/internal/mesh"
 
-// survey is where a history's children end at one version: at the sum of four
+// layout is where a history's children end at one version: at the sum of four
 // totals that the history has ready, corrected by the changes replayed from there.
-// Later edits do not spoil it, so one serves all the questions about an edit's base.
-type survey struct {
+// Later edits do not invalidate it, so one serves all the questions about an edit's base.
+type layout struct {
 	of       *history
 	revision int
 	at       mesh.Vector
@@ -14,22 +14,22 @@ type survey struct {
 	length   int
 
 	pages     [mesh.Sites]int // that hold the version
-	stretches [mesh.Sites]stretch
+	replays   [mesh.Sites]replayRange
 	aim, near int // a code point, and about the rank of its child
 }
 
-// take makes s a survey of h at v, unless it is one. Each step asks
-// for the memory that the next will read, so a scout takes them apart.
-func (s *survey) take(h *history, v *view) *survey {
+// take makes s a layout of h at v, unless it is one. Each step asks
+// for the memory that the next will read, so a lookup calls the steps separately.
+func (s *layout) take(h *history, v *versionSet) *layout {
 	if s.of != h || s.revision != h.revision || s.at != v.vector {
 		s.findPages(h, v)
-		s.findStretches(v)
+		s.findReplays(v)
 		s.finish(v)
 	}
 	return s
 }
 
-func (s *survey) findPages(h *history, v *view) {
+func (s *layout) findPages(h *history, v *versionSet) {
 	s.of, s.revision, s.at, s.aim, s.near = h, h.revision, v.vector, 0, 0
 	for site := range h.logs {
 		log := &h.logs[site]
@@ -38,11 +38,11 @@ func (s *survey) findPages(h *history, v *view) {
 	}
 }
 
-func (s *survey) findStretches(v *view) {
+func (s *layout) findReplays(v *versionSet) {
 	for site := range s.of.logs {
-		s.stretches[site], s.totals[site] = stretch{}, s.of.zeros
+		s.replays[site], s.totals[site] = replayRange{}, s.of.zeros
 		if pages := s.of.logs[site].pages; len(pages) > 0 {
-			s.stretches[site], s.totals[site] = nearerEnd(pages[s.pages[site]:], v.last[site])
+			s.replays[site], s.totals[site] = nearerEnd(pages[s.pages[site]:], v.last[site])
 			prefetchAt(&s.totals[site][s.of.order[len(s.of.order)-1]])
 			if i := s.pages[site]; i > 0 && !v.vector.Includes(pages[i].upTo) {
 				prefetchAt(&pages[i-1])
@@ -51,38 +51,38 @@ func (s *survey) findStretches(v *view) {
 	}
 }
 
-func (s *survey) finish(v *view) {
+func (s *layout) finish(v *versionSet) {
 	h := s.of
 	s.replayed = append(s.replayed[:0], make([]int32, len(h.order))...)
 	s.length = s.roughEnd(len(h.order) - 1)
 	for site := range h.logs {
 		if pages := h.logs[site].pages; len(pages) > 0 {
-			s.replay(s.stretches[site], v.last[site])
+			s.replay(s.replays[site], v.last[site])
 			s.replayExceptions(pages[:s.pages[site]+1], v)
 		}
 	}
 }
 
-// stretch is a page's events, and the end from which to replay them.
-type stretch struct {
+// replayRange is a page's events, and the end from which to replay them.
+type replayRange struct {
 	events    []event
 	backwards bool
 }
 
 // nearerEnd chooses how to reach d on the first of some pages, and starts to fetch what that will read.
-func nearerEnd(pages []page, d dot) (stretch, ends) {
+func nearerEnd(pages []page, d dot) (replayRange, ends) {
 	p := &pages[0]
 	i := p.guess(d)
 	prefetch(p.exceptions)
 	if len(pages) > 1 && 2*i > len(p.events) {
 		prefetch(p.events[max(0, i-8):])
-		return stretch{p.events, true}, pages[1].before
+		return replayRange{p.events, true}, pages[1].before
 	}
 	prefetch(p.events[:min(len(p.events), i+8)])
-	return stretch{p.events, false}, p.before
+	return replayRange{p.events, false}, p.before
 }
 
-func (s *survey) replay(from stretch, d dot) {
+func (s *layout) replay(from replayRange, d dot) {
 	events, replayed, ranks, sum := from.events, s.replayed, s.of.ranks, 0
 	if from.backwards {
 		for i := len(events) - 1; i >= 0 && events[i].dot.after(d); i-- {
@@ -100,7 +100,7 @@ func (s *survey) replay(from stretch, d dot) {
 
 // replayExceptions adds the exceptions of these pages that count at v. There are few:
 // v must have one of two concurrent edits and lack the other.
-func (s *survey) replayExceptions(pages []page, v *view) {
+func (s *layout) replayExceptions(pages []page, v *versionSet) {
 	for i := len(pages) - 1; i >= 0 && !v.vector.Includes(pages[i].upTo); i-- {
 		for k := range pages[i].exceptions {
 			x := &pages[i].exceptions[k]
@@ -116,13 +116,13 @@ func (s *survey) replayExceptions(pages []page, v *view) {
 }
 
 // roughEnd is where the child at a rank ends, but for what was replayed.
-func (s *survey) roughEnd(rank int) int {
+func (s *layout) roughEnd(rank int) int {
 	c := s.of.order[rank]
 	return int(s.of.settled[c] + s.totals[0][c] + s.totals[1][c] + s.totals[2][c])
 }
 
 // lengthOf is the length of the child at a rank.
-func (s *survey) lengthOf(rank int) int {
+func (s *layout) lengthOf(rank int) int {
 	n := s.roughEnd(rank) + int(s.replayed[rank])
 	if rank > 0 {
 		n -= s.roughEnd(rank - 1)
@@ -132,7 +132,7 @@ func (s *survey) lengthOf(rank int) int {
 
 // seek finds the child that holds code point k, and k's index in it.
 // It strides to about the right place, and then walks.
-func (s *survey) seek(k int) (rank, rest int) {
+func (s *layout) seek(k int) (rank, rest int) {
 	if k != s.aim {
 		s.stride(k)
 	}
@@ -152,7 +152,7 @@ func (s *survey) seek(k int) (rank, rest int) {
 	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
 }
 
-func (s *survey) stride(k int) {
+func (s *layout) stride(k int) {
 	s.aim, s.near = k, 0
 	for _, stride := range [...]int{64, 8} {
 		for s.near+stride < len(s.replayed) && s.roughEnd(s.near+stride-1) <= k {
@@ -162,8 +162,8 @@ func (s *survey) stride(k int) {
 }
 
 // bisect is one step of the other way to aim, within the n ranks from near on. It reads
-// less than stride, and has no branch, so that the steps of several surveys overlap.
-func (s *survey) bisect(n int) {
+// less than stride, and has no branch, so that the steps of several layouts overlap.
+func (s *layout) bisect(n int) {
 	s.near += n / 2 &^ ((s.aim - s.roughEnd(s.near+n/2-1)) >> 31)
 }
 

@@ -1,59 +1,59 @@
 package text
 
-// partyScouts go together. What they read must fit a core's own cache.
-const partyScouts = 16
+// lookupGroup is how many lookups are interleaved. What they read must fit a core's own cache.
+const lookupGroup = 16
 
-// scout goes ahead of an edit with one patch.
+// lookup finds and prefetches the leaves for an edit with one patch, before it is merged.
 //
 // Finding an edit's place in a long history is a chain of some thirty cache misses, each of which waits
-// for the last. The chains of different edits are independent, so a party of scouts follows several in step.
-// They change nothing in the document: they leave warm caches, and surveys, which know when they are out of date.
-type scout struct {
+// for the last. The chains of different edits are independent, so a group of lookups interleaves them.
+// They change nothing in the document: they leave warm caches, and layouts, which know when they are out of date.
+type lookup struct {
 	edit        *Edit
-	base        view
-	whole, part survey
+	base        versionSet
+	whole, part layout
 	first, last int // the blocks beyond which the merge neither reads nor writes
 	block       *block
 	at          int     // in the text at base: the document's, and then the first block's
 	leaves      []*leaf // that the patch will read
 	room        [8]*leaf
 
-	lane  *lane
-	draft draftMerge
+	partition *partition
+	partial   partialMerge
 }
 
 // clear keeps only the memory.
-func (s *scout) clear() {
-	*s = scout{whole: survey{replayed: s.whole.replayed}, part: survey{replayed: s.part.replayed}, draft: s.draft.emptied()}
+func (s *lookup) clear() {
+	*s = lookup{whole: layout{replayed: s.whole.replayed}, part: layout{replayed: s.part.replayed}, partial: s.partial.reset()}
 }
 
-func inStep(party []*scout, steps ...func(*scout)) {
+func interleave(group []*lookup, steps ...func(*lookup)) {
 	for _, step := range steps {
-		for _, s := range party {
+		for _, s := range group {
 			step(s)
 		}
 	}
 }
 
 // findBlocks reads only the root.
-func (d *Doc) findBlocks(party []*scout) {
-	inStep(party,
-		func(s *scout) { s.whole.findPages(&d.history, &s.base) },
-		func(s *scout) {
-			s.whole.findStretches(&s.base)
+func (d *Doc) findBlocks(group []*lookup) {
+	interleave(group,
+		func(s *lookup) { s.whole.findPages(&d.history, &s.base) },
+		func(s *lookup) {
+			s.whole.findReplays(&s.base)
 			p := &s.edit.Patches[0]
 			s.whole.aim = max(0, p.At-bit(p.Insert != ""))
 		})
 	for n := len(d.blocks); n > 1; n -= n / 2 {
-		for _, s := range party {
+		for _, s := range group {
 			s.whole.bisect(n)
 		}
 	}
-	inStep(party, (*scout).findBlocks)
+	interleave(group, (*lookup).findBlocks)
 }
 
 // findBlocks bounds the merge by the patch's two neighbours in the base text: no gap reaches past those.
-func (s *scout) findBlocks() {
+func (s *lookup) findBlocks() {
 	whole, p, end := &s.whole, &s.edit.Patches[0], len(s.whole.of.order)-1
 	whole.finish(&s.base)
 	if s.first, s.last = 0, end; whole.aim >= whole.length {
@@ -69,16 +69,16 @@ func (s *scout) findBlocks() {
 	}
 }
 
-// findLeaves reads only the scouts' first blocks.
-func (d *Doc) findLeaves(party []*scout) {
-	for _, s := range party {
+// findLeaves reads only the lookups' first blocks.
+func (d *Doc) findLeaves(group []*lookup) {
+	for _, s := range group {
 		s.block = d.blocks[s.first]
 		prefetchAt(s.block)
 	}
-	inStep(party, (*scout).fetchBlock, (*scout).findPages, (*scout).findStretches, (*scout).listLeaves, (*scout).fetchLeaves)
+	interleave(group, (*lookup).fetchBlock, (*lookup).findPages, (*lookup).findReplays, (*lookup).listLeaves, (*lookup).fetchLeaves)
 }
 
-func (s *scout) fetchBlock() {
+func (s *lookup) fetchBlock() {
 	h := &s.block.history
 	for site := range h.logs {
 		prefetch(h.logs[site].firsts)
@@ -89,15 +89,15 @@ func (s *scout) fetchBlock() {
 	prefetch(h.newest)
 }
 
-func (s *scout) findPages() {
+func (s *lookup) findPages() {
 	s.part.findPages(&s.block.history, &s.base)
 	if pages := s.block.history.logs[s.edit.Site].pages; len(pages) > 0 {
 		prefetchAt(&pages[len(pages)-1])
 	}
 }
 
-func (s *scout) findStretches() {
-	s.part.findStretches(&s.base)
+func (s *lookup) findReplays() {
+	s.part.findReplays(&s.base)
 	for _, totals := range s.part.totals {
 		prefetch(totals)
 	}
@@ -108,7 +108,7 @@ func (s *scout) findStretches() {
 	}
 }
 
-func (s *scout) listLeaves() {
+func (s *lookup) listLeaves() {
 	s.part.finish(&s.base)
 	if s.leaves = s.room[:0]; s.at >= s.part.length {
 		return
@@ -123,7 +123,7 @@ func (s *scout) listLeaves() {
 	}
 }
 
-func (s *scout) fetchLeaves() {
+func (s *lookup) fetchLeaves() {
 	for i, l := range s.leaves {
 		prefetch(l.dots)
 		prefetch(l.segments)
@@ -133,8 +133,8 @@ func (s *scout) fetchLeaves() {
 	}
 }
 
-// handOver gives d the surveys, and keeps the memory of its old ones.
-func (s *scout) handOver(d *Doc) {
-	d.whole, s.whole = s.whole, survey{replayed: d.whole.replayed}
-	d.part, s.part = s.part, survey{replayed: d.part.replayed}
+// giveLayouts gives d the layouts, and keeps the memory of its old ones.
+func (s *lookup) giveLayouts(d *Doc) {
+	d.whole, s.whole = s.whole, layout{replayed: d.whole.replayed}
+	d.part, s.part = s.part, layout{replayed: d.part.replayed}
 }

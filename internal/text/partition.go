@@ -1,0 +1,189 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+)
+
+// There are more partitions than cores, since their weights are only a guess.
+const partitions = 8
+
+// partition merges some of a batch's edits, in order, while other partitions merge the rest.
+//
+// Edits whose blocks overlap share a partition, so a partition has its blocks to itself. What all have in
+// common (the root, the metadata, the authors) is only read meanwhile: a partition notes its changes to
+// them, and these partial merges are then completed in the batch's order. The result is that of Apply.
+type partition struct {
+	lookups []*lookup
+	weight  int
+	doc     Doc     // a shallow copy
+	newest  []int32 // the blocks' lengths, as far as this partition knows
+}
+
+// partialMerge is a merge that is done within its blocks, and nowhere else.
+type partialMerge struct {
+	dot  dot
+	seen versionSet
+
+	rejected  bool
+	done      bool
+	abandoned bool // the edit proved to be a copy, which changes the metadata; it has at most cut a segment
+	origin    int  // where the partition took the first block to start, in the newest text
+	patches   []Patch
+	added     int
+	author    authorID // if it has text here already
+	changes   []rootChange
+	overlaps  bool
+	conflicts []dot // that may lack their marks
+}
+
+func (m *partialMerge) reset() partialMerge {
+	return partialMerge{changes: m.changes[:0], conflicts: m.conflicts[:0]}
+}
+
+func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []Change {
+	d.generations.reclaim()
+	before, group := versionSetOf(d.version), min(lookupGroup, (len(lookups)+7)/8)
+	d.pinned = true
+	c := workers{
+		firsts:  (len(lookups) + group - 1) / group,
+		first:   func(i int) { d.findBlocks(lookups[i*group : min(len(lookups), (i+1)*group)]) },
+		between: func() { b.distribute(d, lookups) },
+		seconds: partitions,
+		second:  func(i int) { b.partitions[i].run(d, &before) },
+	}
+	c.run()
+	swept := d.sweep.next
+	for _, l := range b.partitions {
+		d.weight.estimated += l.doc.weight.estimated
+		d.sweep.next.leaf += l.doc.sweep.next.leaf - swept.leaf // one partition may have split leaves behind the sweep
+		l.doc = Doc{whole: layout{replayed: l.doc.whole.replayed}, part: layout{replayed: l.doc.part.replayed}}
+	}
+	for _, s := range lookups {
+		changes = append(changes, d.complete(s))
+	}
+	d.pinned = false
+
+	// Backwards, since a split moves the blocks after it.
+	next := len(d.blocks)
+	for _, s := range slices.Backward(b.order) {
+		for next = min(next, s.last+1); next > s.first; next-- {
+			d.splitIfFull(next - 1)
+		}
+	}
+	d.weighIfGrown()
+	return changes
+}
+
+// assignDot gives an edit its dot, and a record with the key by which it is ordered among its siblings.
+func (d *Doc) assignDot(s *lookup) {
+	e := s.edit
+	s.partial.rejected = !d.hasVersionsOf(e) || !patchesFit(e.Patches, s.whole.length)
+	d.weight.addEdit(e)
+	seen := e.Seen.Join(e.Base)
+	seen[e.Site] = d.version[e.Site]
+	d.version[e.Site]++
+	s.partial.dot, s.partial.seen = dotOf(e.Site, d.version[e.Site]), versionSetOf(seen)
+	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
+}
+
+// distribute gives the edits their dots, gives each group that overlaps to the lightest partition,
+// and puts the heaviest partition first. It widens each edit's last block to the last of its group so far.
+func (b *batch) distribute(d *Doc, lookups []*lookup) {
+	b.order = append(b.order[:0], lookups...)
+	slices.SortFunc(b.order, func(x, y *lookup) int { return cmp.Compare(x.first, y.first) })
+	for _, l := range b.partitions {
+		l.lookups, l.weight = l.lookups[:0], 0
+	}
+	var l *partition
+	last := -1
+	for _, s := range b.order {
+		if s.first > last {
+			l = slices.MinFunc(b.partitions, byWeight)
+		}
+		l.weight += 1 + min(s.last-s.first, 3) // an edit that spans blocks spans many leaves
+		last = max(last, s.last)
+		s.partition, s.last = l, last
+	}
+	for _, s := range lookups {
+		d.assignDot(s)
+		if !s.partial.rejected {
+			s.partition.lookups = append(s.partition.lookups, s)
+		}
+	}
+	slices.SortFunc(b.partitions, byWeight)
+	slices.Reverse(b.partitions)
+}
+
+func byWeight(x, y *partition) int { return cmp.Compare(x.weight, y.weight) }
+
+// run stops at a copy, and leaves that and the rest to complete.
+func (l *partition) run(d *Doc, before *versionSet) {
+	whole, part := l.doc.whole, l.doc.part
+	l.newest = append(l.newest[:0], d.history.newest...)
+	l.doc = *d
+	l.doc.weight.estimated = 0
+	l.doc.whole, l.doc.part, l.doc.history.newest = whole, part, l.newest
+	for group := range slices.Chunk(l.lookups, lookupGroup) {
+		d.findLeaves(group)
+		for _, s := range group {
+			l.doc.blocks = d.blocks[:s.last+1] // so that nothing asks for the document's last leaf
+			if l.mergePartly(s, before); !s.partial.done {
+				return
+			}
+		}
+	}
+}
+
+func (l *partition) mergePartly(s *lookup, before *versionSet) {
+	d, partial := &l.doc, &s.partial
+	s.whole.of = &d.history
+	s.giveLayouts(d)
+	partial.origin = d.history.newestBefore(s.first)
+	m := s.merge(d)
+	m.partial = partial
+	m.patch(s.edit.Patches[0])
+	m.split()
+	partial.done, partial.patches, partial.overlaps = !partial.abandoned, m.change.Patches, len(m.conflicts) > 0
+	if partial.added > 0 {
+		partial.author = d.authors.ids[s.edit.Author]
+	}
+	partial.conflicts = slices.DeleteFunc(m.conflicts, func(conflict dot) bool {
+		who := d.record(conflict).who
+		return who&overlapped != 0 || who == 0 && before.has(conflict)
+	})
+}
+
+func (s *lookup) merge(d *Doc) merge {
+	return merge{Doc: d, edit: s.edit, dot: s.partial.dot, base: s.base, seen: s.partial.seen, conflicts: s.partial.conflicts[:0]}
+}
+
+// complete does what a partition left undone of an edit. The root then has all the edits up to this one.
+func (d *Doc) complete(s *lookup) Change {
+	m, partial := s.merge(d), &s.partial
+	if !partial.done {
+		d.setRecord(m.dot, record{}, &d.generations)
+		if partial.rejected {
+			return Change{Rejected: true}
+		}
+		m.patch(s.edit.Patches[0])
+		m.split()
+		m.markOverlaps()
+		return m.change
+	}
+	shift := d.history.newestBefore(s.first) - partial.origin
+	for i := range partial.patches {
+		partial.patches[i].At += shift
+	}
+	for _, c := range partial.changes {
+		m.logAtRoot(c)
+	}
+	if m.author = partial.author; partial.added > 0 {
+		m.attribute(partial.added)
+	}
+	if m.change.Patches = partial.patches; partial.overlaps {
+		m.conflicts = append(partial.conflicts, m.dot) // never empty
+		m.markOverlaps()
+	}
+	return m.change
+}
