@@ -1,4 +1,4 @@
-.PHONY: performance build test lint soak sim vigil mutants
+.PHONY: generate performance build test lint soak sim vigil mutants
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -46,3 +46,7 @@ BASELINE ?= a0fbfdc
 RUNS ?= 3
 performance:
 	perf/run.sh $(BASELINE) $(RUNS)
+
+# The Go code for the .proto files is committed, so only whoever changes one needs protoc (Debian's protobuf-compiler).
+generate:
+	protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" --go_out=. --go_opt=paths=source_relative $$(git ls-files -co --exclude-standard '*.proto')

@@ -2,7 +2,19 @@
 // batches that are written whole or not at all.
 package kv
 
-import "io"
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// ErrDamaged means that a row does not hold what was written there.
+var ErrDamaged = errors.New("this replica's data is damaged")
+
+// Damaged says which row it is.
+func Damaged(what string, err error) error { return fmt.Errorf("%w: %s: %w", ErrDamaged, what, err) }
 
 // Reader reads what has been committed.
 type Reader interface {
@@ -11,6 +23,8 @@ type Reader interface {
 	// Scan visits the keys in [from, to) in order, until visit returns false.
 	// Key and value are valid only during the visit.
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
+	// Keys is Scan without the values, which may be large.
+	Keys(from, to []byte, visit func(key []byte) bool) error
 }
 
 // View is a Reader that later commits do not change.
@@ -34,6 +48,7 @@ type Verb uint8
 const (
 	Set         Verb = iota
 	Append           // adds Value to the end of the key's value; never mixed with Set on one key
+	Delete           // removes one key
 	DeleteRange      // removes the keys in [Key, Value)
 )
 
@@ -50,6 +65,7 @@ type Batch []Op
 
 func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, value, nil}) }
 func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value, nil}) }
+func (b *Batch) Delete(key []byte)           { *b = append(*b, Op{Delete, key, nil, nil}) }
 func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to, nil}) }
 
 // Stream is Set for a value that is made as it is written.
@@ -67,3 +83,30 @@ func After(prefix []byte) []byte {
 	end[len(end)-1]++
 	return end
 }
+
+// Table is the keys that begin with one prefix.
+type Table []byte
+
+// Key is the key of the row that the numbers name. Rows sort by their numbers.
+func (t Table) Key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, len(t)+8*len(numbers)), t...)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// Named is the key of the row that has the given name.
+func (t Table) Named(name string) []byte { return append(slices.Clip(t), name...) }
+
+// NameOf undoes Named.
+func (t Table) NameOf(key []byte) string { return string(key[len(t):]) }
+
+// Within is the part of a table that belongs to one name, which must not hold a zero byte.
+func (t Table) Within(name string) Table { return append(t.Named(name), 0) }
+
+// End is the first key beyond the table.
+func (t Table) End() []byte { return After(t) }
+
+// LastNumber is the last of the numbers that were given to Key.
+func LastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }

@@ -52,7 +52,7 @@ var commands = map[string]func(*story, command){
 	"resume":  each(func(s *story, name string) { s.named(name).resume() }),
 	"stall":   each(func(s *story, name string) { s.named(name).stalled = true }),
 	"unstall": each(func(s *story, name string) { s.named(name).stalled = false }),
-	"backup":  func(s *story, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.clone() },
+	"backup":  func(s *story, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.Clone() },
 	"skew":    func(s *story, c command) { s.site(c.words[0]).skew = c.duration("by", 0) },
 
 	"retire":   each(func(s *story, name string) { s.named(name).hosted[0].Retire() }),
@@ -323,7 +323,7 @@ func (s *story) startOn(c command) {
 			other.found()
 			site.disk = other.sites[site.id].disk
 		default:
-			site.disk = s.disks[disk].clone()
+			site.disk = s.disks[disk].Clone()
 		}
 		s.start(site.id)
 	}
@@ -333,7 +333,7 @@ func (s *story) startOn(c command) {
 func (s *story) replaceOn(c command) {
 	site := s.site(c.words[0])
 	site.process.linger()
-	site.disk = site.disk.clone()
+	site.disk = site.disk.Clone()
 	s.startOn(c)
 }
 

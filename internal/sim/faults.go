@@ -71,16 +71,16 @@ func (w *World) mayBreak(id mesh.Site) bool {
 
 func (w *World) backUp() {
 	s := w.sites[w.anySite()]
-	s.backups = append(s.backups, s.disk.clone())
+	s.backups = append(s.backups, s.disk.Clone())
 }
 
 // spoil gives a site whose process is gone an empty disk, or an old one.
 func (w *World) spoil(s *site) {
 	s.bad, s.disk = true, newDisk()
 	if len(s.backups) > 0 && w.chance(0.6) {
-		s.disk = pick(w, s.backups...).clone()
+		s.disk = pick(w, s.backups...).Clone()
 	}
-	w.tracef("%s gets a disk of %d rows", siteName(s.id), len(s.disk.rows))
+	w.tracef("%s gets a disk of %d rows", siteName(s.id), s.disk.Rows())
 }
 
 func (w *World) loseDisk() {
@@ -100,7 +100,7 @@ func (w *World) replace() {
 	w.tracef("%s is replaced, and lives on", siteName(s.id))
 	old.linger()
 	if w.spoil(s); w.chance(0.4) {
-		s.disk = old.disk.clone()
+		s.disk = old.disk.Clone()
 	}
 	w.revive(s.id)
 	var wander func()

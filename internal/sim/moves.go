@@ -28,9 +28,9 @@ func (w *World) moveThen(takeOver func(learner *process)) {
 	if s.learner != nil {
 		return
 	}
-	w.launch(&s.learner, s, pick(w, append(slices.Clip(s.backups), newDisk())...).clone())
+	w.launch(&s.learner, s, pick(w, append(slices.Clip(s.backups), newDisk())...).Clone())
 	learner := s.learner
-	w.tracef("%s starts on a disk of %d rows", learner.name(), len(learner.disk.rows))
+	w.tracef("%s starts on a disk of %d rows", learner.name(), learner.disk.Rows())
 	var check func()
 	check = func() {
 		if s.learner == learner && learner.hasCopied() && w.mayBreak(s.id) {

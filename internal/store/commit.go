@@ -50,6 +50,8 @@ func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 		case kv.Append:
 			part{op.Value, ref}.write(&value)
 			b.Merge(key, value, nil)
+		case kv.Delete:
+			b.Delete(key, nil)
 		case kv.DeleteRange:
 			if string(op.Key) < string(op.Value) {
 				b.DeleteRange(key, dataKey(op.Value), nil)

@@ -30,6 +30,20 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	return s.scan(s.db, from, to, visit)
 }
 
+// Keys is Scan without the values, which may be large.
+func (s *Store) Keys(from, to []byte, visit func(key []byte) bool) error {
+	era, err := s.users.enter()
+	if err != nil {
+		return err
+	}
+	defer s.users.leave(era)
+	return s.keys(s.db, from, to, visit)
+}
+
+func (s *Store) keys(r pebble.Reader, from, to []byte, visit func(key []byte) bool) error {
+	return s.iterate(r, from, to, func(it *pebble.Iterator) (bool, error) { return visit(it.Key()[1:]), nil })
+}
+
 func (s *Store) get(r pebble.Reader, key []byte) ([]byte, error) {
 	stored, closer, err := r.Get(dataKey(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -46,6 +60,17 @@ func (s *Store) get(r pebble.Reader, key []byte) ([]byte, error) {
 }
 
 func (s *Store) scan(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
+	var value []byte
+	return s.iterate(r, from, to, func(it *pebble.Iterator) (bool, error) {
+		stored, err := it.ValueAndErr()
+		if err == nil {
+			value, err = s.expand(value[:0], stored)
+		}
+		return err == nil && visit(it.Key()[1:], value), err
+	})
+}
+
+func (s *Store) iterate(r pebble.Reader, from, to []byte, step func(*pebble.Iterator) (more bool, err error)) error {
 	if string(from) >= string(to) {
 		return nil
 	}
@@ -53,14 +78,8 @@ func (s *Store) scan(r pebble.Reader, from, to []byte, visit func(key, value []b
 	if err != nil {
 		return s.health.judge(err)
 	}
-	var stored, value []byte
-	for ok := it.First(); ok; ok = it.Next() {
-		if stored, err = it.ValueAndErr(); err != nil {
-			break
-		}
-		if value, err = s.expand(value[:0], stored); err != nil || !visit(it.Key()[1:], value) {
-			break
-		}
+	for more := it.First(); more; more = more && it.Next() {
+		more, err = step(it)
 	}
 	return s.health.judge(errors.Join(err, it.Close()))
 }
@@ -87,6 +106,10 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.store.scan(v.snapshot, from, to, visit)
 }
 
+func (v *view) Keys(from, to []byte, visit func(key []byte) bool) error {
+	return v.store.keys(v.snapshot, from, to, visit)
+}
+
 func (v *view) Close() {
 	v.closing.Do(func() {
 		v.snapshot.Close()
@@ -98,4 +121,5 @@ type closedView struct{}
 
 func (closedView) Get([]byte) ([]byte, error)                       { return nil, ErrClosed }
 func (closedView) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return ErrClosed }
+func (closedView) Keys(_, _ []byte, _ func([]byte) bool) error      { return ErrClosed }
 func (closedView) Close()                                           {}

@@ -1,0 +1,123 @@
+// Package chunk keeps immutable pieces of documents, each named by the hash of its bytes.
+// Images, history and large edits are all made of chunks, so one way of copying them serves for all.
+//
+// A chunk belongs to one document, and its key begins with that document's name.
+// So erasing a document is deleting one range of keys.
+package chunk
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+// Size is the length of the chunks into which an image is cut. A large edit is one chunk, of up to MaxSize.
+const (
+	Size    = 1 << 20
+	MaxSize = 64 << 20
+)
+
+// Kind says how long a chunk is kept.
+type Kind uint8
+
+const (
+	Image   Kind = iota + 1 // until its document has a newer image
+	History                 // for as long as history is kept
+)
+
+// Ref names a chunk within its document. The zero Ref names none.
+type Ref struct {
+	Kind Kind
+	Hash [sha256.Size]byte
+	Size int
+}
+
+// ID names a chunk within its shard.
+type ID struct {
+	Doc string
+	Ref
+}
+
+// RefOf names the chunk that holds data.
+func RefOf(kind Kind, data []byte) Ref { return Ref{kind, sha256.Sum256(data), len(data)} }
+
+func (r Ref) IsZero() bool { return r.Kind == 0 }
+
+// Names reports whether data is this chunk.
+func (r Ref) Names(data []byte) bool { return len(data) == r.Size && r == RefOf(r.Kind, data) }
+
+func (r Ref) Proto() *pb.ChunkRef {
+	return &pb.ChunkRef{Kind: uint32(r.Kind), Hash: r.Hash[:], Size: uint64(r.Size)}
+}
+
+// RefFrom undoes Proto. Whatever is malformed becomes a Ref that names no chunk.
+func RefFrom(m *pb.ChunkRef) Ref {
+	r := Ref{Kind: Kind(m.GetKind()), Size: int(min(m.GetSize(), MaxSize))}
+	copy(r.Hash[:], m.GetHash())
+	return r
+}
+
+// Proto returns the chunk as part of a message. Data may be nil.
+func (id ID) Proto(data []byte) *pb.Chunk {
+	return &pb.Chunk{Document: id.Doc, Ref: id.Ref.Proto(), Data: data}
+}
+
+// IDFrom undoes Proto.
+func IDFrom(m *pb.Chunk) ID { return ID{m.GetDocument(), RefFrom(m.GetRef())} }
+
+// ErrMissing means that the disk does not have a chunk, or has other bytes under its name.
+var ErrMissing = errors.New("a chunk is missing")
+
+// Store is one shard's chunks. It has no state but the disk's, so jobs may use it.
+type Store struct {
+	Disk  kv.Disk
+	Table kv.Table
+}
+
+func (s Store) ofKind(doc string, kind Kind) kv.Table { return append(s.Table.Within(doc), byte(kind)) }
+
+func (s Store) key(id ID) []byte { return append(s.ofKind(id.Doc, id.Kind), id.Hash[:]...) }
+
+// Put adds a chunk to a batch. The caller has checked that id names data.
+func (s Store) Put(batch *kv.Batch, id ID, data []byte) { batch.Set(s.key(id), data) }
+
+// Delete adds the removal of a chunk to a batch.
+func (s Store) Delete(batch *kv.Batch, id ID) { batch.Delete(s.key(id)) }
+
+// Get reads a chunk, and checks it against its hash.
+func (s Store) Get(id ID) ([]byte, error) {
+	data, err := s.Disk.Get(s.key(id))
+	if err == nil && !id.Names(data) {
+		return nil, ErrMissing
+	}
+	return data, err
+}
+
+// Has reports whether the disk has a chunk, without reading it.
+func (s Store) Has(id ID) (has bool, err error) {
+	key := s.key(id)
+	err = s.Disk.Keys(key, append(slices.Clip(key), 0), func([]byte) bool {
+		has = true
+		return false
+	})
+	return has, err
+}
+
+// DeleteOtherImages adds to a batch the removal of all of a document's image chunks but the given ones.
+// That includes whatever an interrupted Writer left.
+func (s Store) DeleteOtherImages(batch *kv.Batch, doc string, keep []Ref) error {
+	kept := map[string]bool{}
+	for _, ref := range keep {
+		kept[string(s.key(ID{doc, ref}))] = true
+	}
+	images := s.ofKind(doc, Image)
+	return s.Disk.Keys(images, images.End(), func(key []byte) bool {
+		if !kept[string(key)] {
+			batch.Delete(slices.Clone(key))
+		}
+		return true
+	})
+}
