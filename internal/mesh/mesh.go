@@ -49,6 +49,9 @@ func (r Roster) All() iter.Seq[Site] {
 	}
 }
 
+// Third is the site that is neither a nor b, which must differ.
+func Third(a, b Site) Site { return Everyone.Without(a).Without(b).First() }
+
 // Shards is the number of shards in every cluster.
 const Shards = 64
 

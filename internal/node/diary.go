@@ -90,12 +90,12 @@ func (d *diary) observe(n *Node, shard mesh.Shard, now mesh.Instant) {
 		tell("hosting")
 	}
 	condition, status := h.Condition(), n.ownStatus(shard)
-	if status.Open && status.Roster != was.roster {
-		was.roster = status.Roster
-		tell("in an epoch of %s", strings.Join(n.namesOf(status.Roster), ", "))
+	if status.Open && status.Members != was.roster {
+		was.roster = status.Members
+		tell("in an epoch of %s", strings.Join(n.namesOf(status.Members), ", "))
 	}
 	if status.Retired && !was.retired {
-		tell("retired %s", n.namesOf(mesh.Everyone &^ status.Roster)[0])
+		tell("retired %s", n.namesOf(mesh.Everyone &^ status.Members)[0])
 	}
 	if condition.SnapshotsInstalled > was.snapshots {
 		tell("caught up by snapshot")

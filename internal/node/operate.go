@@ -87,7 +87,7 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 	}
 	n.retire(ctx, mine)
 	for shard := range mine.Each() {
-		if status := n.ownStatus(shard); !status.Retired || status.Roster.Has(c.Site) {
+		if status := n.ownStatus(shard); !status.Retired || status.Members.Has(c.Site) {
 			return none, problem.New(problem.CutOff, "%s is not retired: that takes the other two sites, both running. See `quillmesh status`, and try again", n.sites[c.Site])
 		}
 	}

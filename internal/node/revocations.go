@@ -34,7 +34,7 @@ func (n *Node) clusterForRevocations() (cluster revocation.Cluster) {
 		}
 	}
 	for shard := range layout.mine.Each() {
-		h, roster := n.hosts[shard].Load(), n.ownStatus(shard).Roster
+		h, roster := n.hosts[shard].Load(), n.ownStatus(shard).Members
 		if h != nil && h.Condition().Serving && roster.Len() == 2 && roster.Has(n.site) {
 			cluster.Partners |= roster.Without(n.site)
 		}

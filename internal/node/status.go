@@ -154,12 +154,12 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		report, _ := n.board.Report(pool.Address{Shard: shard, Site: n.site})
 		s := ShardStatus{
 			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
-			Epoch: condition.Epoch, Roster: n.namesOf(status.Roster), Applied: condition.Applied,
+			Epoch: condition.Epoch, Roster: n.namesOf(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs,
 		}
 		if status.Retired {
-			s.Retired = n.namesOf(mesh.Everyone &^ status.Roster)[0]
+			s.Retired = n.namesOf(mesh.Everyone &^ status.Members)[0]
 		}
 		if plan != nil && plan[shard] != n.Name() {
 			s.MovingTo = plan[shard]

@@ -163,7 +163,7 @@ func (n *Node) heldElsewhere(shard mesh.Shard, layout *layout) bool {
 	holders, members := mesh.RosterOf(n.site), mesh.Roster(0)
 	for site := range mesh.Everyone.Without(n.site).All() {
 		if status, _, ok := n.statusAt(layout.hosts[site][shard], shard); ok && status.Card.Whole {
-			holders, members = holders.With(site), members|status.Roster
+			holders, members = holders.With(site), members|status.Members
 		}
 	}
 	return members != 0 && members&^holders == 0
@@ -184,7 +184,7 @@ func (n *Node) hasNeighbour() bool {
 func (n *Node) neighbourRecovers(layout *layout) bool {
 	for shard, c := range layout.hosts[n.site] {
 		if c != nil && c.answering(n.now()) {
-			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Sound && !(status.Live && status.Open) {
+			if status, _, ok := n.statusAt(c, mesh.Shard(shard)); !ok || !status.Sound && !(status.Active && status.Open) {
 				return true
 			}
 		}

@@ -52,7 +52,7 @@ func (n *Node) decide(t *placement.Table) {
 		if slot.host != nil && slot.role.status != nil && slot.role.status.Open {
 			t.Founded = t.Founded.With(mesh.Shard(shard))
 			if shard == 0 && t.Lineage == 0 {
-				t.Lineage = slot.role.status.Lineage
+				t.Lineage = slot.role.status.ClusterID
 			}
 		}
 	}
@@ -179,7 +179,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 			others[i] = placement.Witness{
 				Asked: word.asked, Sound: status.Sound && !word.failing,
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
-				Needs: !status.Live || !status.CaughtUp || !status.Roster.Has(third) || !status.Timely.Has(third),
+				Needs: !status.Active || !status.CaughtUp || !status.Members.Has(third) || !status.Up.Has(third),
 			}
 		}
 		i++

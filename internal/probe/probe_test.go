@@ -48,8 +48,8 @@ func TestStatusesAreNeverOlderThanThePing(t *testing.T) {
 			}
 			if status, ok := tracker.Status(shard); ok {
 				reported++
-				if end, over := ended[status.Process]; status.Process == 0 || over && end < tracker.Sent() {
-					t.Fatalf("seed %d: status %d ended at %d, but answers a ping of %d", seed, status.Process, end, tracker.Sent())
+				if end, over := ended[status.Incarnation]; status.Incarnation == 0 || over && end < tracker.Sent() {
+					t.Fatalf("seed %d: status %d ended at %d, but answers a ping of %d", seed, status.Incarnation, end, tracker.Sent())
 				}
 			}
 		}
@@ -70,7 +70,7 @@ func TestIdleShardsAddNothingToAPong(t *testing.T) {
 	if len(pong.Statuses) != 1 || !tracker.Take(pong) {
 		t.Fatalf("after one change the pong was %+v", pong)
 	}
-	if status, ok := tracker.Status(63); !ok || status.Process != 7 {
+	if status, ok := tracker.Status(63); !ok || status.Incarnation != 7 {
 		t.Errorf("an idle shard's status is %+v, %v", status, ok)
 	}
 }
@@ -94,4 +94,6 @@ func FuzzReadPong(f *testing.F) {
 	})
 }
 
-func named(n uint64) replica.Status { return replica.Status{Progress: replica.Progress{Process: n}} }
+func named(n uint64) replica.Status {
+	return replica.Status{Progress: replica.Progress{Incarnation: n}}
+}

@@ -104,11 +104,11 @@ func (r *Replica) recognise(c *call, d *document, edit *Edit) (known bool, why *
 		ack := acknowledgement(r.claims.payer(key), !c.recalled)
 		ack.Version = r.version(d)
 		return true, r.answer(c, ack)
-	case applied && why == nil && (!r.open || r.epoch.Ballot.Less(r.card.Promised)):
+	case applied && why == nil && (!r.logs.Open() || r.epoch.Ballot.Less(r.card.Promised)):
 		return true, errUncommitted // this very edit, voided or drafted, may yet be kept by the next epoch
 	case applied && why == nil:
 		return true, r.refuseOnceFresh(c, errReused) // a meeting without this site may have kept both
-	case known && r.hears == 0:
+	case known && r.health.Heard() == 0:
 		return true, r.refuse(c, errUncommitted)
 	case known:
 		return true, errUncommitted

@@ -39,7 +39,7 @@ func (r *Replica) apply() {
 
 // backlog counts the entries that are committed and not yet applied.
 func (r *Replica) backlog() (entries int) {
-	for s, committed := range r.committed {
+	for s, committed := range r.logs.Committed() {
 		entries += int(committed - min(committed, r.state.applied[s]))
 	}
 	return entries
@@ -48,22 +48,22 @@ func (r *Replica) backlog() (entries int) {
 func (r *Replica) applyNext(site mesh.Site) bool {
 	seq := r.state.applied[site] + 1
 	// The other two may commit an entry first, but its acknowledgement promises this site's disk too.
-	if seq > r.committed[site] || site == r.config.Site && seq > r.durable[site] {
+	if seq > r.logs.Committed()[site] || site == r.config.Site && seq > r.logs.Durable()[site] {
 		return false
 	}
-	slot := r.logs[site].at(seq)
-	e := slot.entry
+	e := r.logs.At(site, seq).Entry
 	if !r.state.applied.Includes(e.seen) {
 		// What its site had applied is committed, even if no vote for that is remembered after a restart.
-		if known := r.committed.Join(e.seen.Meet(r.logs.held())); known != r.committed {
-			r.committed, r.out.Wake = known, 0
+		if r.logs.Learn(e.seen) {
+			r.out.Wake = 0
 		}
 		return false
 	}
 	if !r.joinsQueue(e) {
 		r.merge()
 	}
-	slot.entry, r.stirred = nil, true
+	slot := r.logs.Take(site, seq)
+	r.stirred = true
 	if e.kind == kindBegin {
 		r.state.begin(e)
 		r.state.applied[site] = seq
@@ -72,7 +72,7 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	r.state.applied[site], r.state.seen[site] = seq, r.state.seen[site].Join(e.seen)
 	r.state.account.Apply(site, e.op)
 	if site != r.config.Site && (e.kind != kindNote || e.op != pool.Op{}) {
-		r.unseen += 1 + len(slot.data)/256
+		r.unseen += 1 + len(slot.Data)/256
 	}
 
 	switch e.kind {

@@ -55,8 +55,8 @@ func (r *Replica) archive() {
 // a snapshot gives up its own copies of those that it leaves out, so one archive would not be enough.
 func (r *Replica) dropMirrored(stable mesh.Vector) {
 	var mirrored mesh.Vector
-	for s := range r.hears.All() {
-		if p := &r.peers[s]; p.Installed && p.Epoch == r.epoch.Ballot {
+	for s := range r.health.Heard().All() {
+		if p := r.peers.Of(s); p.Installed && p.View == r.epoch.Ballot {
 			mirrored = mirrored.Join(p.Archived)
 		}
 	}

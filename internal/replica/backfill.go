@@ -13,19 +13,19 @@ import (
 // Until it is done, whatever needs the archive waits.
 func (r *Replica) backfill() {
 	// The ledger is in no hurry, and should not take bandwidth from the catch-up proper.
-	if r.backfilled() || r.archiveBusy || r.installing || r.hears == 0 || !r.caughtUp ||
+	if r.backfilled() || r.archiveBusy || r.installing || r.health.Heard() == 0 || !r.fetcher.CaughtUp() ||
 		r.pending(r.backfilling, r.config.Tuning.BulkRetry/2) {
 		return
 	}
-	donors := r.hears
-	for s := range r.hears.All() {
-		if other := r.others().Without(s).First(); !r.peers[s].Sound && r.peers[other].Sound && r.hears.Has(other) {
+	donors := r.health.Heard()
+	for s := range r.health.Heard().All() {
+		if other := r.others().Without(s).First(); !r.peers.Of(s).Sound && r.peers.Of(other).Sound && r.health.Heard().Has(other) {
 			donors = donors.Without(s) // it may be backfilling too
 		}
 	}
-	donor := r.nearest(donors, r.backfilling.donor)
+	donor := r.health.Nearest(donors, r.backfilling.donor)
 	r.backfilling = errand{mesh.RosterOf(donor), r.now()}
-	r.send(Address{Site: donor}, encodeMessage(&receiptsWanted{r.lineage, r.archived, r.state.filed}))
+	r.send(Address{Site: donor}, encodeMessage(&receiptsWanted{r.peers.ClusterID(), r.archived, r.state.filed}))
 }
 
 type receiptsWanted struct {
@@ -49,7 +49,7 @@ func readReceiptsWanted(r *wire.Reader) *receiptsWanted {
 }
 
 func (m *receiptsWanted) deliver(r *Replica, from Address) {
-	if m.lineage != r.lineage {
+	if m.lineage != r.peers.ClusterID() {
 		return
 	}
 	reply := &receipts{receiptsWanted: *m, through: r.archived}
@@ -115,7 +115,7 @@ func readReceipts(r *wire.Reader) *receipts {
 
 func (m *receipts) deliver(r *Replica, _ Address) {
 	through := m.through.Meet(r.state.filed).Join(m.after)
-	if m.lineage != r.lineage || r.archiveBusy || r.installing || m.after != r.archived || through == m.after {
+	if m.lineage != r.peers.ClusterID() || r.archiveBusy || r.installing || m.after != r.archived || through == m.after {
 		return
 	}
 	r.backfilling = errand{}

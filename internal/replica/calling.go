@@ -10,22 +10,22 @@ import (
 
 // calling decides when to call a meeting, and with whom. Only progress depends on it.
 type calling struct {
-	wantSince     moment
-	cardChangedAt moment
+	wantSince     mesh.Moment
+	cardChangedAt mesh.Moment
 	obstacle      error       // why the last plan failed
 	shunned       mesh.Roster // has lately held up a meeting
-	shunnedAt     moment
-	arbitersSince moment // when they were first needed in this epoch
+	shunnedAt     mesh.Moment
+	arbitersSince mesh.Moment // when they were first needed in this epoch
 }
 
 func (r *Replica) call() {
 	r.review()
 	sites := r.wanted()
 	if sites == 0 {
-		r.wantSince, r.obstacle = moment{}, nil
+		r.wantSince, r.obstacle = mesh.Moment{}, nil
 		return
 	}
-	if r.wantSince.isZero() {
+	if r.wantSince.IsZero() {
 		r.wantSince = r.now()
 	}
 	waited := r.since(r.wantSince)
@@ -47,8 +47,8 @@ func (r *Replica) overdue(site mesh.Site, waited time.Duration) bool {
 }
 
 func (r *Replica) slowToSave(site mesh.Site) bool {
-	since := r.peers[site].savingSince
-	return !since.isZero() && r.since(since) >= r.config.Tuning.MeetingTime/3
+	since := r.sites[site].savingSince
+	return !since.IsZero() && r.since(since) >= r.config.Tuning.MeetingTime/3
 }
 
 // review keeps shunned up to date. It lasts a little beyond the meeting, in case another is needed at once.
@@ -58,9 +58,9 @@ func (r *Replica) review() {
 		r.shunned &^= r.wellHeard() // The partner knows better.
 	case r.unopened > 0 && !r.inMeeting():
 		r.shunned, r.shunnedAt = cmp.Or(r.defaulters(), r.shunned&^(r.promises.From&r.wellHeard())), r.now()
-	case r.shunned&r.timely()&^r.saving()&^r.epoch.Roster != 0:
+	case r.shunned&r.health.Up()&^r.saving()&^r.epoch.Roster != 0:
 		r.shunned = 0 // It is out, and well again. A run of clashes must not keep it out.
-	case r.unopened > 0 || !r.wantSince.isZero():
+	case r.unopened > 0 || !r.wantSince.IsZero():
 		r.shunnedAt = r.now()
 	case r.since(r.shunnedAt) >= r.config.Tuning.Silence:
 		r.shunned = 0
@@ -78,11 +78,11 @@ func (r *Replica) shuns() mesh.Roster {
 // unread is the other sites whose cards may not be used (rule 3), or are about to change, so that a call would be refused.
 func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
 	for s := range sites.Without(r.config.Site).All() {
-		p := &r.peers[s]
-		old := !r.cardChangedAt.isZero() && p.cardAsked.at <= r.cardChangedAt.at
+		p := &r.sites[s]
+		old := !r.cardChangedAt.IsZero() && p.cardAsked.Instant() <= r.cardChangedAt.Instant()
 		nameless := p.card.Disk == 0 // a seat must name a disk that will still be known after a crash
 		installing := r.live() && p.card.Promised == r.epoch.Ballot && p.card.Met != r.epoch.Ballot && r.since(r.cardChangedAt) < r.config.Tuning.MeetingTime
-		if old || nameless || installing || !p.savingSince.isZero() {
+		if old || nameless || installing || !p.savingSince.IsZero() {
 			unread = unread.With(s)
 		}
 	}
@@ -90,8 +90,8 @@ func (r *Replica) unread(sites mesh.Roster) (unread mesh.Roster) {
 }
 
 func (r *Replica) saving() (sites mesh.Roster) {
-	for s := range r.hears.All() {
-		if !r.peers[s].savingSince.isZero() {
+	for s := range r.health.Heard().All() {
+		if !r.sites[s].savingSince.IsZero() {
 			sites = sites.With(s)
 		}
 	}
@@ -101,7 +101,7 @@ func (r *Replica) saving() (sites mesh.Roster) {
 // laggards would keep a meeting waiting.
 // A slow outsider is among them: it can call its own meeting, and then nobody waits for it.
 func (r *Replica) laggards() mesh.Roster {
-	laggards := r.shuns() | r.hears&r.fading()
+	laggards := r.shuns() | r.health.Heard()&r.fading()
 	if r.card.Met == r.epoch.Ballot {
 		laggards |= (r.distant() | r.saving()) &^ r.epoch.Roster
 	}
@@ -112,7 +112,7 @@ func (r *Replica) plan(sites mesh.Roster) {
 	call := roster.Call{Caller: r.config.Site, Roster: sites, Force: r.forcing()}
 	call.Cards[call.Caller] = r.card
 	for s := range sites.Without(call.Caller).All() {
-		call.Cards[s] = r.peers[s].card
+		call.Cards[s] = r.sites[s].card
 	}
 	if r.epoch.Ballot.IsZero() {
 		call.Secret = roster.Secret{r.random(), r.random()}
@@ -125,19 +125,19 @@ func (r *Replica) plan(sites mesh.Roster) {
 
 // wanted is the sites that this replica would like to meet now, itself included; or none.
 func (r *Replica) wanted() mesh.Roster {
-	if r.inMeeting() || !r.caughtUp {
+	if r.inMeeting() || !r.fetcher.CaughtUp() {
 		return 0
 	}
 	sites := (r.arbiters() &^ r.shuns()).With(r.config.Site)
-	for s := range r.hears.All() {
-		if r.peers[s].CaughtUp {
+	for s := range r.health.Heard().All() {
+		if r.peers.Of(s).CaughtUp {
 			sites = sites.With(s)
 		}
 	}
 	switch {
 	case sites.Len() < 2:
 		return 0
-	case !r.card.Works() || !r.open || r.clash || r.forcing():
+	case !r.card.Works() || !r.logs.Open() || r.clash || r.forcing():
 		if r.wouldOust(sites) {
 			return 0
 		}
@@ -154,9 +154,9 @@ func (r *Replica) wouldOust(sites mesh.Roster) bool {
 	if sites == mesh.Everyone {
 		return false
 	}
-	partner, third := &r.peers[sites.Without(r.config.Site).First()], (mesh.Everyone &^ sites).First()
-	failing := r.prompt().Has(third) && !(r.peers[third].Live && r.peers[third].CaughtUp)
-	return partner.Live && !partner.Roster.Has(r.config.Site) && partner.Hears.Has(third) && !failing
+	partner, third := r.peers.Of(sites.Without(r.config.Site).First()), (mesh.Everyone &^ sites).First()
+	failing := r.health.Prompt().Has(third) && !(r.peers.Of(third).Active && r.peers.Of(third).CaughtUp)
+	return partner.Active && !partner.Members.Has(r.config.Site) && partner.Hears.Has(third) && !failing
 }
 
 // absentee is a member of the roster whom it is time to drop, to free its tokens and the horizon.
@@ -169,14 +169,14 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 	for s := range r.others().All() {
 		partner := r.others().Without(s).First()
 		absence := r.absence(s)
-		if absence < tuning.Silence || r.absence(partner) >= tuning.Silence || r.peers[partner].Hears.Has(s) && !r.hears.Has(s) {
+		if absence < tuning.Silence || r.absence(partner) >= tuning.Silence || r.peers.Of(partner).Hears.Has(s) && !r.health.Heard().Has(s) {
 			continue
 		}
 		patience := tuning.DropAfter
-		if p := &r.peers[s]; r.hears.Has(s) && !p.Live {
+		if p := r.peers.Of(s); r.health.Heard().Has(s) && !p.Active {
 			patience *= 2 // It is catching up, and will call a meeting of its own.
 		}
-		if absence >= patience || !r.hears.Has(s) && (r.retiring || r.state.account.Short(r.poolView())) {
+		if absence >= patience || !r.health.Heard().Has(s) && (r.retiring || r.state.account.Short(r.poolView())) {
 			return s, true
 		}
 	}
@@ -186,8 +186,8 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 // illChosen reports whether a meeting would leave out a member that, as far as this site can tell, is working.
 // It is then more likely the caller that is in trouble.
 func (r *Replica) illChosen(m *roster.Meeting) bool {
-	for s := range (r.timely() &^ m.Roster &^ r.shuns()).All() {
-		if p := &r.peers[s]; p.CaughtUp && !r.slowToSave(s) && r.epoch.Roster.Has(s) && !p.card.Met.IsZero() {
+	for s := range (r.health.Up() &^ m.Roster &^ r.shuns()).All() {
+		if p := r.peers.Of(s); p.CaughtUp && !r.slowToSave(s) && r.epoch.Roster.Has(s) && !r.sites[s].card.Met.IsZero() {
 			return !m.Forced
 		}
 	}
@@ -200,7 +200,7 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 	// Writes wait for a clash, and sites that see it at once call one and the same meeting.
 	together := r.clash && r.card.Works()
 	for s := range sites.Without(r.config.Site).All() {
-		if s < r.config.Site && (!r.peers[s].Live || r.card.Works()) {
+		if s < r.config.Site && (!r.peers.Of(s).Active || r.card.Works()) {
 			wait += step * time.Duration(min(1+r.unopened, 2))
 		}
 	}
@@ -211,10 +211,10 @@ func (r *Replica) deference(sites mesh.Roster) time.Duration {
 		wait += step / 2 * time.Duration(r.config.Site) // The others may have another roster in mind, and so another order.
 	}
 	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !r.card.Works() {
-		switch partner := &r.peers[sites.Without(r.config.Site).First()]; {
-		case r.refused && r.promises.Meeting.Roster == sites && partner.Timely.Has(third): // The partner will want it there.
+		switch partner := r.peers.Of(sites.Without(r.config.Site).First()); {
+		case r.refused && r.promises.Meeting.Roster == sites && partner.Up.Has(third): // The partner will want it there.
 			wait += 4 * step
-		case !r.laggards().Has(third) && (r.hears|partner.Timely).Has(third) || r.card.Met.IsZero() && partner.Hears.Has(third): // It may be only a moment behind.
+		case !r.laggards().Has(third) && (r.health.Heard()|partner.Up).Has(third) || r.card.Met.IsZero() && partner.Hears.Has(third): // It may be only a moment behind.
 			wait += 2 * step
 		}
 	}

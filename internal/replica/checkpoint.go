@@ -2,7 +2,6 @@ package replica
 
 import (
 	"io"
-	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -17,7 +16,7 @@ type checkpointing struct {
 	checkpointWanted bool
 	logBytes         int         // written since the last one began
 	loaded           mesh.Vector // what was committed in the log that this replica started from
-	horizonsChecked  moment
+	horizonsChecked  mesh.Moment
 }
 
 // checkpoint freezes the state now, and leaves the slow part to a job.
@@ -97,14 +96,9 @@ func (m *image) done(size int) {
 
 // dropRecords deletes the log up to the last record that left nothing in it but stable entries.
 func (r *Replica) dropRecords(batch *kv.Batch) {
-	stable := r.state.stable()
-	for i, rec := range slices.Backward(r.records) {
-		if stable.Includes(rec.held) {
-			batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, rec.n+1))
-			r.dropPayloads(batch, rec.n)
-			r.records = slices.Clone(r.records[i+1:])
-			return
-		}
+	if n, found := r.logs.DropRecords(r.state.stable()); found {
+		batch.DeleteRange(r.keys.of(tableLog), r.keys.of(tableLog, n+1))
+		r.dropPayloads(batch, n)
 	}
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
 	kept := map[*receipt]bool{}
 	for s := range mesh.Everyone.All() {
 		for _, slot := range r.unapplied(s) {
-			mine := slot.entry.receipt
+			mine := slot.Entry.receipt
 			if mine == nil || mine.dot.Seq > start[s] || mayBeCommitted(mine) {
 				continue
 			}
@@ -44,13 +44,13 @@ func (r *Replica) settleClashes(start mesh.Vector) (voided []roster.Dot) {
 // that this site was never sent some entry, which frees the meeting to void it. So while this process
 // can still witness in that epoch, it takes from such a peer only what is beyond voiding.
 func (r *Replica) offered(p *Progress) mesh.Vector {
-	mayWitness := r.promises != nil && r.promises.Meeting.Ballot == p.Epoch || p.Epoch == r.epoch.Ballot && r.witnessing() != 0
-	if p.Live || !mayWitness {
+	mayWitness := r.promises != nil && r.promises.Meeting.Ballot == p.View || p.View == r.epoch.Ballot && r.witnessing() != 0
+	if p.Active || !mayWitness {
 		return p.Held
 	}
 	certain := p.Committed
 	for _, epoch := range []*roster.Epoch{&r.epoch, r.ahead} {
-		if epoch != nil && epoch.Ballot == p.Epoch {
+		if epoch != nil && epoch.Ballot == p.View {
 			certain = certain.Join(epoch.Start)
 		}
 	}

@@ -19,7 +19,7 @@ type document struct {
 	writers writers
 	forks   forks
 
-	used    moment
+	used    mesh.Moment
 	dirty   bool // it has changed since the last checkpoint began
 	saving  bool // a checkpoint of it is on its way to the disk
 	untidy  bool

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -42,7 +43,7 @@ func (r *Replica) startDraft(m *roster.Meeting, working bool) {
 		r.relog()
 	}
 	if r.draft = nil; working {
-		r.draft = &draft{meeting: m.Ballot, base: r.epoch.Ballot, after: r.logs[r.config.Site].held() + 1}
+		r.draft = &draft{meeting: m.Ballot, base: r.epoch.Ballot, after: r.logs.Held()[r.config.Site] + 1}
 		r.draft.day, r.draft.tokens = r.state.account.Assured(r.poolView())
 	}
 }
@@ -50,7 +51,7 @@ func (r *Replica) startDraft(m *roster.Meeting, working bool) {
 // disown lets the drafted edits' requests start again.
 func (d *draft) disown(r *Replica) {
 	for _, s := range d.slots {
-		r.release(s.entry)
+		r.release(s.Entry)
 	}
 	d.closed = true
 }
@@ -58,7 +59,7 @@ func (d *draft) disown(r *Replica) {
 // mayDraft reports whether an edit may be admitted though the site is not writable.
 func (r *Replica) mayDraft() bool {
 	d := r.draft
-	if d == nil || d.closed || r.clash || r.installing || r.hears == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
+	if d == nil || d.closed || r.clash || r.installing || r.health.Heard() == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
 		return false
 	}
 	return d.landed && r.card.Live() && r.state.epoch < r.epoch.Number || r.epoch.Ballot == d.base && r.inMeeting()
@@ -78,7 +79,7 @@ func (r *Replica) addDraft(s slot) {
 	if d.slots = append(d.slots, s); d.landed {
 		r.hold(site, s)
 	} else {
-		r.claim(s.entry, site, d.after+uint64(len(d.slots)))
+		r.claim(s.Entry, site, d.after+uint64(len(d.slots)))
 	}
 }
 
@@ -95,10 +96,10 @@ func (r *Replica) land() {
 		return
 	}
 	for i, s := range d.slots {
-		if r.claims.remove(s.entry.receipt); d.after+uint64(i) == r.logs[site].held() {
+		if r.claims.remove(s.Entry.receipt); d.after+uint64(i) == r.logs.Held()[site] {
 			r.hold(site, s)
 		} else {
-			r.recall(s.entry) // It came back from a peer.
+			r.recall(s.Entry) // It came back from a peer.
 		}
 	}
 	d.landed = true
@@ -111,19 +112,19 @@ func (r *Replica) sendDrafts() {
 		return
 	}
 	if d.sent < len(d.slots) {
-		m := &drafts{d.meeting, d.base, run{site: r.config.Site, after: d.after + uint64(d.sent)}}
+		m := &drafts{d.meeting, d.base, shardlog.Run{Site: r.config.Site, After: d.after + uint64(d.sent)}}
 		for _, s := range d.slots[d.sent:] {
-			m.entries = append(m.entries, s.data)
+			m.Entries = append(m.Entries, s.Data)
 		}
 		data := encodeMessage(m)
-		for s := range (r.hears & r.promises.Meeting.Roster).All() {
+		for s := range (r.health.Heard() & r.promises.Meeting.Roster).All() {
 			r.send(Address{Site: s}, data)
-			r.noteSent(s, []run{m.run}, len(data))
+			r.sender.SendingRuns(s, []shardlog.Run{m.Run}, len(data))
 		}
 		d.sent = len(d.slots)
 	}
 	if d.landed && d.meeting == r.epoch.Ballot {
-		r.pushed = r.pushed.Join(forAll(d.after + uint64(d.sent)))
+		r.sender.Skip(d.after + uint64(d.sent))
 	}
 	if d.landed && (r.state.epoch == r.epoch.Number || d.meeting != r.epoch.Ballot) {
 		r.draft = nil
@@ -133,20 +134,20 @@ func (r *Replica) sendDrafts() {
 // drafts are entries of the epoch that a meeting will make, if that carries on from base.
 type drafts struct {
 	meeting, base roster.Ballot
-	run
+	shardlog.Run
 }
 
 func (m *drafts) write(w *wire.Writer) {
 	w.Byte(isDrafts)
 	m.meeting.Write(w)
 	m.base.Write(w)
-	writeRuns(w, []run{m.run})
+	shardlog.WriteRuns(w, []shardlog.Run{m.Run})
 }
 
 func readDrafts(r *wire.Reader) *drafts {
-	m := &drafts{meeting: roster.ReadBallot(r), base: roster.ReadBallot(r)}
-	if runs := readRuns(r); len(runs) == 1 {
-		m.run = runs[0]
+	m := &drafts{meeting: shardlog.ReadBallot(r), base: shardlog.ReadBallot(r)}
+	if runs := shardlog.ReadRuns(r); len(runs) == 1 {
+		m.Run = runs[0]
 	} else {
 		r.Fail()
 	}
@@ -167,8 +168,8 @@ func (m *drafts) deliver(r *Replica, _ Address) {
 func (r *Replica) takeDrafts() {
 	r.received = slices.DeleteFunc(r.received, func(m *drafts) bool {
 		if m.meeting == r.epoch.Ballot && m.base == r.epoch.Base {
-			r.inbox.add(m.meeting, m.run)
-			r.awaited[m.site] = m.end()
+			r.logs.Receive(m.meeting, m.Run)
+			r.sender.Await(m.Site, m.End())
 		}
 		return !r.epoch.Ballot.Less(m.meeting) || m.meeting.Less(r.card.Promised)
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 )
@@ -11,42 +12,27 @@ func (r *Replica) follow() {
 		return
 	}
 	r.drainInbox()
-	if next := r.ahead; next != nil && !r.bypasses(next.Ballot) && r.inbox.reach(next.Ballot, r.keptIn(next)).Includes(next.Start) {
+	if next := r.ahead; next != nil && !r.bypasses(next.Ballot) && r.logs.Joinable(next.Ballot, r.keptIn(next)).Includes(next.Start) {
 		r.adopt(*next)
 	}
 }
 
 func (r *Replica) drainInbox() {
-	if len(r.inbox.parcels) == 0 {
-		return
-	}
-	for s := range mesh.Everyone.All() {
-		for r.out.Err == nil {
-			entries := r.inbox.following(r.epoch.Ballot, s, r.logs[s].held())
-			if entries == nil {
-				break
-			}
-			r.holdAll(s, entries)
-		}
-	}
-	r.inbox.prune(r.epoch.Ballot, r.logs.held())
-}
-
-func (r *Replica) holdAll(site mesh.Site, entries [][]byte) {
-	for _, data := range entries {
+	for site, data := range r.logs.Drain() {
 		e, err := r.payloads.decode(site, data)
 		if err != nil {
 			r.fail(damaged("entry", err))
 			return
 		}
-		r.hold(site, slot{data, e})
+		r.hold(site, slot{Data: data, Entry: e})
 	}
 }
 
 // hold appends an entry to a site's log. An edit claims its ID from this moment.
 func (r *Replica) hold(site mesh.Site, s slot) {
-	if r.logs[site].append(s); s.entry.kind == kindEdit {
-		r.claim(s.entry, site, r.logs[site].held())
+	seq := r.logs.Append(site, s)
+	if s.Entry.kind == kindEdit {
+		r.claim(s.Entry, site, seq)
 	}
 }
 
@@ -64,9 +50,9 @@ func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
 // keptIn is how much of the logs is certain to be part of a later epoch's.
 func (r *Replica) keptIn(next *roster.Epoch) mesh.Vector {
 	if next.Base == r.epoch.Ballot {
-		return r.logs.held().Meet(next.Start)
+		return r.logs.Held().Meet(next.Start)
 	}
-	return r.committed
+	return r.logs.Committed()
 }
 
 // adopt replaces the logs with those of a later epoch, in one write (rule 8).
@@ -78,7 +64,7 @@ func (r *Replica) adopt(next roster.Epoch) {
 	keep := r.keptIn(&next)
 	r.cut(keep)
 	for _, dot := range next.Voided {
-		if dot.Seq <= keep[dot.Site] && dot.Seq > r.committed[dot.Site] {
+		if dot.Seq <= keep[dot.Site] && dot.Seq > r.logs.Committed()[dot.Site] {
 			r.void(dot)
 		}
 	}
@@ -92,7 +78,7 @@ func (r *Replica) adopt(next roster.Epoch) {
 func (r *Replica) settleIn() {
 	begin := (&entry{kind: kindBegin, seen: r.epoch.Start, epoch: r.epoch.Number, roster: r.epoch.Roster, branch: r.epoch.Branch}).encode()
 	for s := range r.epoch.Roster.All() {
-		r.inbox.parcels = append(r.inbox.parcels, parcel{epoch: r.epoch.Ballot, run: run{s, r.epoch.Start[s], [][]byte{begin}}})
+		r.logs.Offer(r.epoch.Ballot, shardlog.Dot{Site: s, Seq: r.epoch.Start[s] + 1}, begin)
 	}
 	r.drainInbox()
 	r.land()
@@ -104,8 +90,8 @@ func (r *Replica) settleIn() {
 
 // mayAdopt stops the replica rather than let it forget a committed entry.
 func (r *Replica) mayAdopt(next *roster.Epoch) bool {
-	overridden := r.epoch.Ballot.Less(next.Forced) && !next.ForcedStart.Includes(r.committed)
-	if overridden || !next.Start.Includes(r.committed) {
+	overridden := r.epoch.Ballot.Less(next.Forced) && !next.ForcedStart.Includes(r.logs.Committed())
+	if overridden || !next.Start.Includes(r.logs.Committed()) {
 		r.fail(ErrAbandoned)
 	}
 	return r.out.Err == nil
@@ -113,50 +99,41 @@ func (r *Replica) mayAdopt(next *roster.Epoch) bool {
 
 // enter forgets all that held only within the epoch before.
 func (r *Replica) enter(next roster.Epoch) {
-	var formerly mesh.Vector
-	if r.installed() && next.Base == r.epoch.Ballot {
-		formerly = r.witnessed
-	}
+	r.logs.Enter(next.Ballot, next.Base, r.installed())
+	r.fresh.Enter(next.Start)
+	r.sender.Enter()
 	r.epoch = next
 	r.card.Enter(&next)
 	r.syncedCard.Enter(&next)
 	r.seal.secret = next.Secret
-	r.lineage = r.seal.lineage()
-	r.commitment = commitment{witnessed: r.witnessed, committed: r.committed, formerly: formerly}
-	r.echoed = r.echoed.Meet(next.Start) // An override may have given up the rest.
-	r.relayed, r.shunned = mesh.Vector{}, r.shunned&^next.Roster
+	r.peers.SetClusterID(r.seal.lineage())
+	r.clash, r.carryOn, r.shunned = false, 0, r.shunned&^next.Roster
 	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
 		r.ahead = nil
 	}
 	for s := range r.others().All() {
-		r.peers[s].present = r.now()
-		r.count(s)
+		r.sites[s].present = r.now()
+		if !r.peers.Foreign().Has(s) {
+			r.logs.Count(s, r.peers.Of(s).Votes())
+		}
 	}
 }
 
 func (r *Replica) cut(keep mesh.Vector) {
 	for s := range mesh.Everyone.All() {
-		for _, lost := range r.logs[s].beyond(keep[s]) {
-			r.release(lost.entry)
+		for _, lost := range r.logs.Beyond(s, keep[s]) {
+			r.release(lost.Entry)
 		}
-		r.logs[s].cut(keep[s])
 	}
-	r.forgetBeyond(keep)
-	r.pushed = r.pushed.Meet(forAll(keep[r.config.Site]))
+	r.logs.Cut(keep)
+	r.sender.Rewind(keep[r.config.Site])
 }
 
-func (r *Replica) void(dot roster.Dot) {
-	l := &r.logs[dot.Site]
-	s := l.at(dot.Seq)
-	r.release(s.entry)
-	note := s.entry.voided()
-	data := note.encode()
-	l.bytes += len(data) - len(s.data)
-	*s = slot{data, note}
-
-	before := r.logs.held()
-	before[dot.Site] = dot.Seq - 1
-	r.forgetBeyond(before)
+func (r *Replica) void(dot shardlog.Dot) {
+	loser := r.logs.At(dot.Site, dot.Seq).Entry
+	r.release(loser)
+	note := loser.voided()
+	r.logs.Replace(dot, slot{Data: note.encode(), Entry: note})
 }
 
 // release undoes hold. A request that was waiting for the entry starts again.
@@ -168,4 +145,4 @@ func (r *Replica) release(e *entry) {
 }
 
 // unapplied is the slots of a site's log that are still to be applied.
-func (r *Replica) unapplied(site mesh.Site) []slot { return r.logs[site].beyond(r.state.applied[site]) }
+func (r *Replica) unapplied(site mesh.Site) []slot { return r.logs.Beyond(site, r.state.applied[site]) }

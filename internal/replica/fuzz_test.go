@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"quillmesh.dev/quillmesh/internal/core/replication"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -19,7 +21,9 @@ func sampleEntry() *entry {
 	}
 }
 
-func sampleRuns() []run { return []run{{site: 1, after: 7, entries: [][]byte{sampleEntry().encode()}}} }
+func sampleRuns() []shardlog.Run {
+	return []shardlog.Run{{Site: 1, After: 7, Entries: [][]byte{sampleEntry().encode()}}}
+}
 
 func sampleSnapshot() *snapshot {
 	return &snapshot{tail: sampleRuns(), state: []byte("state"), docs: []savedDocument{{"contract", []byte("row"), []byte("image")}}}
@@ -29,7 +33,7 @@ func sampleSnapshot() *snapshot {
 func FuzzMessage(f *testing.F) {
 	epoch := &roster.Epoch{Roster: mesh.Everyone, Voided: []roster.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
-		&update{epoch: epoch, runs: sampleRuns()}, &fetch{}, &ahead{7, []byte{0}}, &kept{7}, &drafts{run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
+		&update{replication.Update{View: epoch, Runs: sampleRuns()}}, &fetch{}, &ahead{7, []byte{0}}, &kept{7}, &drafts{Run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
 		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {
@@ -55,7 +59,7 @@ func FuzzRecords(f *testing.F) {
 	blank, receipts := r.blankState(), []*receipt{receiptOf(sampleEntry(), 1, 8)}
 	doc := document{window: window{marks: []mark{{}}}, writers: writers{used: map[string]numbers{"agent": {highest: 7}}}}
 	f.Add(sampleEntry().encode())
-	f.Add((&record{runs: sampleRuns()}).encode())
+	f.Add((&shardlog.Record{Runs: sampleRuns()}).Encode())
 	f.Add(encode(blank.write))
 	f.Add(encode((&Status{}).Write))
 	f.Add(encode(func(w *wire.Writer) { doc.writeRow(w, 0) }))
@@ -66,7 +70,7 @@ func FuzzRecords(f *testing.F) {
 				t.Fatalf("an entry does not read back: %v", err)
 			}
 		}
-		_, _ = decodeRecord(data)
+		_, _ = shardlog.DecodeRecord(data)
 		_, _ = decodeChunk(0, data)
 		state := r.blankState()
 		state.read(wire.NewReader(data))

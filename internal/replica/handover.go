@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -16,7 +17,7 @@ import (
 type inheritance struct {
 	bequeathed roster.Votes // speak for the site even if this process never inherits
 	will       *will        // waits for the logs to reach its own
-	willRead   moment
+	willRead   mesh.Moment
 }
 
 // will is all that a stopped process must not forget.
@@ -27,13 +28,13 @@ type will struct {
 	sent            [mesh.Sites]mesh.Vector
 	epoch           roster.Epoch
 	held, committed mesh.Vector
-	runs            []run
+	runs            []shardlog.Run
 }
 
 // Estate is what remains of a replica that has stopped.
 type Estate struct {
 	will will
-	logs logs
+	logs *shardlog.Logs[*entry] // nil if there is nothing to inherit but the votes
 }
 
 // Leave ends the process. Nothing else may be called after it.
@@ -41,10 +42,8 @@ func (r *Replica) Leave() *Estate {
 	e := &Estate{will: will{votes: r.ownVotes()}}
 	if w := &e.will; r.out.Err == nil && !r.card.Met.IsZero() {
 		w.card, w.serial, w.epoch = r.card, r.latest.Serial, r.epoch
-		w.held, w.committed, e.logs = r.logs.held(), r.committed, r.logs
-		for s := range r.others().All() {
-			w.sent[s] = r.peers[s].sent
-		}
+		w.held, w.committed, e.logs = r.logs.Held(), r.logs.Committed(), r.logs
+		w.sent = r.sender.Sent()
 	}
 	return e
 }
@@ -53,7 +52,9 @@ func (r *Replica) Leave() *Estate {
 // Whoever asks after that gets only the votes: two heirs could each meet a different site.
 func (e *Estate) Bequeath(committed mesh.Vector) []byte {
 	w := e.will
-	w.runs = e.logs.runs(committed.Join(e.logs.trimmed()), w.held, unlimited)
+	if e.logs != nil {
+		w.runs = e.logs.Runs(committed.Join(e.logs.Trimmed()), w.held, shardlog.Unlimited)
+	}
 	*e = Estate{will: will{votes: w.votes}}
 	return encode(w.write)
 }
@@ -64,7 +65,7 @@ func (r *Replica) Promote(bequest []byte) {
 	r.inputs = append(r.inputs, func() {
 		rd := wire.NewReader(bequest)
 		w := readWill(rd)
-		if theirs := (seal{secret: w.epoch.Secret}); rd.End() != nil || !w.card.Met.IsZero() && r.isForeign(theirs.lineage()) {
+		if theirs := (seal{secret: w.epoch.Secret}); rd.End() != nil || !w.card.Met.IsZero() && r.peers.IsForeign(theirs.lineage()) {
 			w = &will{}
 		}
 		r.bequeathed, r.will, r.willRead = w.votes, w, r.now()
@@ -72,7 +73,7 @@ func (r *Replica) Promote(bequest []byte) {
 			r.ahead = &w.epoch
 		}
 		for _, run := range w.runs {
-			r.inbox.add(w.epoch.Ballot, run)
+			r.logs.Receive(w.epoch.Ballot, run)
 		}
 	})
 }
@@ -95,7 +96,7 @@ func (r *Replica) inherit() {
 
 func (r *Replica) holdsAllOf(w *will) bool {
 	if w.epoch.Ballot == r.epoch.Ballot {
-		return r.logs.held().Includes(w.held)
+		return r.logs.Held().Includes(w.held)
 	}
 	// But for an override, a later epoch starts with all that an earlier one has committed, or ever can.
 	return w.epoch.Ballot.Less(r.epoch.Ballot) && !w.epoch.Ballot.Less(r.epoch.Forced)
@@ -104,19 +105,18 @@ func (r *Replica) holdsAllOf(w *will) bool {
 // become takes over a process. Its card reaches the disk with the logs, and nobody is shown it before.
 func (r *Replica) become(w *will) {
 	r.card.Inherit(&w.card)
-	r.witnessed, r.skipped = w.votes.Witnessed, w.votes.Skipped
-	r.committed = r.committed.Join(w.committed) // It may have acknowledged what it never witnessed.
+	r.skipped = w.votes.Skipped
+	r.logs.ResetVote(w.votes.Witnessed)
+	r.logs.Learn(w.committed) // It may have acknowledged what it never witnessed.
 	r.latest.Serial = max(r.latest.Serial, w.serial)
-	for s := range r.others().All() {
-		r.peers[s].sent = r.peers[s].sent.Join(w.sent[s])
-	}
+	r.sender.InheritSent(w.sent)
 	r.saveCard(nil)
 	r.out.Probe = true // for the cards that its meeting needs (rule 3)
 }
 
 // ownVotes is what this site has witnessed, as far as this process knows.
 func (r *Replica) ownVotes() roster.Votes {
-	votes := roster.Votes{Met: r.card.Met, Witnessed: r.witnessed}
+	votes := roster.Votes{Met: r.card.Met, Witnessed: r.logs.Voted()}
 	if votes.Met.IsZero() {
 		votes = r.bequeathed
 	}
@@ -134,12 +134,12 @@ func (w *will) write(out *wire.Writer) {
 	w.epoch.Write(out)
 	out.Vector(w.held)
 	out.Vector(w.committed)
-	writeRuns(out, w.runs)
+	shardlog.WriteRuns(out, w.runs)
 }
 
 func readWill(r *wire.Reader) *will {
 	return &will{
 		roster.ReadVotes(r), roster.ReadCard(r), r.Uint(), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()},
-		roster.ReadEpoch(r), r.Vector(), r.Vector(), readRuns(r),
+		roster.ReadEpoch(r), r.Vector(), r.Vector(), shardlog.ReadRuns(r),
 	}
 }

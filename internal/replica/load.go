@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -29,64 +29,59 @@ func (r *Replica) load() error {
 			r.claims.add(receipt)
 		}
 	}
-	r.checkpointed, r.committed = r.state.applied, r.state.applied
+	r.checkpointed = r.state.applied
 	return r.loadLogs()
 }
 
 func (r *Replica) loadLogs() error {
-	var tail [mesh.Sites][][]byte // the entries beyond floor
 	var failure error
-	floor := r.state.stable()
-	r.records, r.logBytes = nil, 0
+	replay := shardlog.NewReplay(r.state.stable(), r.state.applied)
+	r.logBytes = 0
 	err := r.config.Disk.Scan(r.keys.of(tableLog), r.keys.end(tableLog), func(key, value []byte) bool {
-		failure = r.replay(lastNumber(key), slices.Clone(value), floor, &tail)
+		failure = r.replay(replay, lastNumber(key), slices.Clone(value))
 		return failure == nil
 	})
 	if err = errors.Join(err, failure); err != nil {
 		return err
 	}
-
-	r.logs = logs{}
-	for s := range mesh.Everyone.All() {
-		r.logs[s].trim(floor[s])
-		applied := min(r.state.applied[s]-floor[s], uint64(len(tail[s])))
-		for _, data := range tail[s][:applied] {
-			r.logs[s].append(slot{data: data})
-		}
-		r.holdAll(s, tail[s][applied:])
+	if err := r.logs.Restore(replay, r.reloadEntry); err != nil {
+		return damaged("log", err)
 	}
-	r.written, r.durable, r.loaded = r.logs.held(), r.logs.held(), r.committed
-	r.pushed = forAll(r.written[r.config.Site])
-	if !r.written.Includes(r.epoch.Start.Join(r.committed)) {
+	held := r.logs.Held()
+	if !held.Includes(r.epoch.Start) {
 		return damaged("log", errors.New("it ends too soon"))
 	}
+	r.loaded = r.logs.Committed()
+	r.sender.Rewind(held[r.config.Site])
+	r.sender.Skip(held[r.config.Site])
 	r.relog()
 	return r.out.Err
 }
 
-func (r *Replica) replay(n uint64, data []byte, floor mesh.Vector, tail *[mesh.Sites][][]byte) error {
-	rec, err := decodeRecord(data)
+// reloadEntry decodes an entry from the disk, unless the checkpoint has applied it.
+func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry, error) {
+	if dot.Seq <= r.state.applied[dot.Site] {
+		return nil, nil
+	}
+	e, err := r.payloads.decode(dot.Site, data)
+	if err == nil && e.kind == kindEdit {
+		r.claim(e, dot.Site, dot.Seq)
+	}
+	return e, err
+}
+
+func (r *Replica) replay(replay *shardlog.Replay, n uint64, data []byte) error {
+	rec, err := shardlog.DecodeRecord(data)
 	if err == nil {
-		err = r.unstubRecord(n, rec.runs)
+		err = r.unstubRecord(n, rec.Runs)
+	}
+	if err == nil {
+		err = replay.Add(n, rec)
 	}
 	if err != nil {
 		return damaged("log", err)
 	}
-	for s, from := range rec.from.Join(floor) {
-		keep := from - floor[s]
-		if keep > uint64(len(tail[s])) {
-			return damaged("log", errors.New("a record is missing"))
-		}
-		tail[s] = tail[s][:keep]
-	}
-	held := rec.from
-	for _, run := range rec.runs {
-		skip := min(max(run.after, floor[run.site])-run.after, uint64(len(run.entries)))
-		tail[run.site] = append(tail[run.site], run.entries[skip:]...)
-		held[run.site] = run.end()
-	}
-	r.records = append(r.records, logEnd{n, held})
-	r.lastWrite, r.committed, r.logBytes = max(r.lastWrite, n), r.committed.Join(rec.committed), r.logBytes+len(data)
+	r.lastWrite, r.logBytes = max(r.lastWrite, n), r.logBytes+len(data)
 	return nil
 }
 

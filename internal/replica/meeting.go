@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -13,12 +14,14 @@ import (
 // takes one round trip, however far away the caller is. Writes go on meanwhile as drafts (draft.go).
 type meetings struct {
 	promises *roster.Promises // of the meeting that the card is promised to
-	joined   moment
+	joined   mesh.Moment
 	unopened int             // meetings joined since an epoch was last open here: each gets longer than the last
 	skipped  []roster.Ballot // the last few that were promised since the last install
 	refused  bool
-	ownSent  moment
+	ownSent  mesh.Moment
 	briefed  mesh.Roster    // the participants that have been sent all the promises
+	clash    bool           // two contents are held under one ID: see witnessing
+	carryOn  mesh.Roster    // see witnessing
 	early    []earlyPromise // that came while a snapshot was being installed
 	calling
 	retirement
@@ -69,7 +72,7 @@ func (f *refusal) write(w *wire.Writer) {
 	f.ballot.Write(w)
 }
 
-func readRefusal(r *wire.Reader) *refusal { return &refusal{roster.ReadBallot(r)} }
+func readRefusal(r *wire.Reader) *refusal { return &refusal{shardlog.ReadBallot(r)} }
 
 func (f *refusal) deliver(r *Replica, _ Address) {
 	r.refused = r.refused || r.promises != nil && f.ballot == r.card.Promised
@@ -87,7 +90,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 	if !r.card.MayPromise(r.config.Site, m) {
 		return false
 	}
-	r.gathering = false
+	r.sender.Hurry()
 	r.replicate() // What this site has written must be sent while it is still live: see offered.
 	working := r.writable() && !r.clash
 	r.card.Promise(m)
@@ -96,13 +99,11 @@ func (r *Replica) join(m *roster.Meeting) bool {
 		r.carryOn = 0
 	}
 
-	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.held(), Clash: r.clash, Votes: r.ownVotes()}
+	own := roster.Promise{Epoch: r.epoch.Ballot, Held: r.logs.Held(), Clash: r.clash, Votes: r.ownVotes()}
 	own.Votes.CarriesOn = r.carryOn
-	for s := range r.others().All() {
-		own.Sent[s] = r.peers[s].sent
-	}
+	own.Sent = r.sender.Sent()
 	promises := &roster.Promises{Meeting: m}
-	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, moment{}, moment{}
+	r.promises, r.joined, r.refused, r.ownSent, r.wantSince = promises, r.now(), false, mesh.Moment{}, mesh.Moment{}
 	r.briefed = 0
 	r.unopened++
 	r.skipped = append(r.skipped[max(0, len(r.skipped)-maxSkipped):], m.Ballot)
@@ -115,7 +116,7 @@ func (r *Replica) join(m *roster.Meeting) bool {
 
 // inMeeting reports whether a meeting is under way that may yet succeed.
 func (r *Replica) inMeeting() bool {
-	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.open
+	unfinished := r.epoch.Ballot.Less(r.card.Promised) || r.epoch.Ballot == r.card.Promised && !r.logs.Open()
 	if !unfinished || r.promises == nil {
 		return false
 	}
@@ -126,7 +127,7 @@ func (r *Replica) inMeeting() bool {
 // meetingTime grows with each failure, so that even slow sites meet in the end, unless two can do without the third.
 func (r *Replica) meetingTime() time.Duration {
 	if partner := r.others() &^ r.defaulters(); partner.Len() == 1 &&
-		roster.MayPair(r.config.Site, partner.First(), &r.card, &r.peers[partner.First()].card) {
+		roster.MayPair(r.config.Site, partner.First(), &r.card, &r.sites[partner.First()].card) {
 		return r.config.Tuning.MeetingTime
 	}
 	return r.config.Tuning.MeetingTime * time.Duration(min(r.unopened, 8))
@@ -136,7 +137,7 @@ func (r *Replica) meetingTime() time.Duration {
 func (r *Replica) doomed() bool {
 	if p := r.promises; p != nil {
 		for s := range (p.Meeting.Roster & r.others() &^ p.From).All() {
-			if peer := &r.peers[s]; peer.cardAsked.at > r.joined.at && peer.card.Process != p.Meeting.Stamps[s].Process {
+			if peer := &r.sites[s]; peer.cardAsked.Instant() > r.joined.Instant() && peer.card.Process != p.Meeting.Stamps[s].Process {
 				return true
 			}
 		}
@@ -181,10 +182,10 @@ func (r *Replica) meet() {
 	}
 	r.early = nil
 
-	if r.unopened > 0 && r.live() && r.open {
-		r.unopened, r.arbitersSince = 0, moment{}
+	if r.unopened > 0 && r.live() && r.logs.Open() {
+		r.unopened, r.arbitersSince = 0, mesh.Moment{}
 	}
-	if r.arbiters() == 0 || r.arbitersSince.isZero() {
+	if r.arbiters() == 0 || r.arbitersSince.IsZero() {
 		r.arbitersSince = r.now()
 	}
 
@@ -195,7 +196,7 @@ func (r *Replica) meet() {
 	}
 	r.relayPromises()
 	if r.gathered() {
-		if base, start := r.promises.Start(); base == r.epoch.Ballot && r.logs.held().Includes(start) {
+		if base, start := r.promises.Start(); base == r.epoch.Ballot && r.logs.Held().Includes(start) {
 			next := r.promises.Next(&r.epoch)
 			next.Voided = r.settleClashes(next.Start)
 			r.adopt(next)
@@ -212,7 +213,23 @@ func (r *Replica) takeSeat() {
 		return
 	}
 	r.card.Install(r.promises.Meeting)
-	r.witnessed, r.skipped, r.overriding = r.epoch.Start, nil, moment{}
+	r.logs.ResetVote(r.epoch.Start)
+	r.skipped, r.overriding = nil, mesh.Moment{}
 	r.counters.Meetings++
 	r.saveCard(nil)
+}
+
+// relayPromises sends a participant the third's promise, which it may not get in time to install with the others.
+func (r *Replica) relayPromises() {
+	p := r.promises
+	if p == nil || !p.Complete() || p.From != mesh.Everyone {
+		return
+	}
+	for s := range (r.health.Heard() &^ r.briefed).All() {
+		peer, third := r.peers.Of(s), r.others().Without(s).First()
+		if !peer.Up.Has(third) && peer.View.Less(p.Meeting.Ballot) {
+			r.briefed = r.briefed.With(s)
+			r.tell(mesh.RosterOf(s), &promise{*p})
+		}
+	}
 }

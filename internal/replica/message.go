@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -31,9 +32,9 @@ func decodeMessage(data []byte) (message, error) {
 	r := wire.NewReader(data)
 	switch byte(r.Below(uint64(messageKinds))) {
 	case isUpdate:
-		m = readUpdate(r)
+		m = &update{replication.ReadUpdate(r)}
 	case isFetch:
-		m = readFetch(r)
+		m = &fetch{replication.ReadFetch(r)}
 	case isPromise:
 		m = readPromise(r)
 	case isRefusal:
@@ -65,7 +66,7 @@ func encodeMessage(m message) []byte {
 // The sizes from which a message would hold up acknowledgements. What was asked for goes to a site
 // that is catching up, whose link is new and slow to start, and must not delay its probes and meetings.
 const (
-	bulkBytes      = 256 << 10
+	bulkBytes      = replication.BulkBytes
 	bulkReplyBytes = 24 << 10
 )
 

@@ -22,7 +22,7 @@ type payload struct {
 	name    uint64 // among the sites
 	row     uint64 // on this disk. It is never used twice, so that no deletion can overtake a write.
 	size    int    // of the encoded patches
-	began   moment
+	began   mesh.Moment
 	writing bool
 	stored  bool
 	record  uint64 // the last write that refers to the row
@@ -82,10 +82,10 @@ func (r *Replica) sendAhead(p *payload) bool {
 	if p == nil || p.message == nil {
 		return false
 	}
-	for s := range r.hears.All() {
+	for s := range r.health.Heard().All() {
 		r.send(Address{Site: s}, p.message)
 	}
-	p.message, p.sentTo, p.began, r.payloads = nil, r.hears, r.now(), append(r.payloads, p)
+	p.message, p.sentTo, p.began, r.payloads = nil, r.health.Heard(), r.now(), append(r.payloads, p)
 	r.store(p, p.body(), func() {}, func() { r.stirred = true })
 	return true
 }
@@ -93,10 +93,10 @@ func (r *Replica) sendAhead(p *payload) bool {
 // travelling reports whether an edit should still wait for its payload.
 func (r *Replica) travelling(c *call) bool {
 	p := c.payload
-	if p == nil || p.began.isZero() {
+	if p == nil || p.began.IsZero() {
 		return p != nil && p.message == nil
 	}
-	arrived := p.stored && p.sentTo&r.hears&^p.keptBy == 0
+	arrived := p.stored && p.sentTo&r.health.Heard()&^p.keptBy == 0
 	return !arrived && r.since(p.began) < r.config.Tuning.PayloadWait
 }
 

@@ -2,54 +2,21 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// persistence tracks how much of the logs is on disk.
+// persistence numbers the writes, and knows what waits for each.
 type persistence struct {
 	lastWrite uint64
-	written   mesh.Vector // handed to the disk
-	durable   mesh.Vector // and synced
 	unsynced  []write
 
 	cardChanged, epochChanged bool
 	afterNextWrite            []func()
-
-	records []logEnd // on disk, or on their way
-}
-
-// logEnd is where the logs end after write n.
-type logEnd struct {
-	n    uint64
-	held mesh.Vector
 }
 
 type write struct {
-	logEnd
+	n    uint64
 	then []func()
-}
-
-// record is what one write does to the logs: it cuts them to from, and adds the runs.
-// One record for a whole batch, not a row for each entry, is the group commit.
-type record struct {
-	from      mesh.Vector
-	committed mesh.Vector
-	runs      []run
-}
-
-func (rec *record) encode() []byte {
-	w := make(wire.Writer, 0, 64+runsSize(rec.runs))
-	w.Vector(rec.from)
-	w.Vector(rec.committed)
-	writeRuns(&w, rec.runs)
-	return w
-}
-
-func decodeRecord(data []byte) (record, error) {
-	r := wire.NewReader(data)
-	rec := record{r.Vector(), r.Vector(), readRuns(r)}
-	return rec, r.End()
 }
 
 func encode(write func(*wire.Writer)) []byte {
@@ -60,18 +27,16 @@ func encode(write func(*wire.Writer)) []byte {
 
 // persist writes whatever changed, in one atomic batch.
 func (r *Replica) persist() {
-	held := r.logs.held()
-	if !r.cardChanged && !r.epochChanged && (held == r.written || r.waits(!r.written.Includes(held.Meet(r.awaited)))) {
+	if !r.cardChanged && !r.epochChanged && !r.sender.SyncIsDue() {
 		return
 	}
 	r.lastWrite++
 	var batch kv.Batch
-	if held != r.written || r.epochChanged {
-		rec := record{r.written, r.committed, r.logs.runs(r.written, held, unlimited)}
-		r.stubRecord(rec.runs)
-		data := rec.encode()
+	if r.logs.Held() != r.logs.Written() || r.epochChanged {
+		rec := r.logs.Write(r.lastWrite)
+		r.stubRecord(rec.Runs)
+		data := rec.Encode()
 		batch.Set(r.keys.of(tableLog, r.lastWrite), data)
-		r.records = append(r.records, logEnd{r.lastWrite, held})
 		r.logBytes += len(data)
 	}
 	if r.epochChanged {
@@ -80,8 +45,8 @@ func (r *Replica) persist() {
 	if r.cardChanged {
 		batch.Set(r.keys.of(tableCard), encode(r.card.Record.Write))
 	}
-	r.unsynced = append(r.unsynced, write{logEnd{r.lastWrite, held}, r.afterNextWrite})
-	r.written, r.cardChanged, r.epochChanged, r.afterNextWrite = held, false, false, nil
+	r.unsynced = append(r.unsynced, write{r.lastWrite, r.afterNextWrite})
+	r.cardChanged, r.epochChanged, r.afterNextWrite = false, false, nil
 	r.out.Write = Write{r.lastWrite, batch}
 }
 
@@ -108,20 +73,12 @@ func (r *Replica) onceSynced(then func()) {
 }
 
 func (r *Replica) synced(n uint64) {
+	r.logs.Synced(n)
 	for len(r.unsynced) > 0 && r.unsynced[0].n <= n {
 		w := r.unsynced[0]
 		r.unsynced = r.unsynced[1:]
-		r.durable = r.durable.Join(w.held)
 		for _, then := range w.then {
 			then()
 		}
-	}
-}
-
-// forgetBeyond notes that the logs were cut: what the disk holds past keep no longer counts.
-func (p *persistence) forgetBeyond(keep mesh.Vector) {
-	p.written, p.durable = p.written.Meet(keep), p.durable.Meet(keep)
-	for i := range p.unsynced {
-		p.unsynced[i].held = p.unsynced[i].held.Meet(keep)
 	}
 }

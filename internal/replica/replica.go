@@ -14,6 +14,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"quillmesh.dev/quillmesh/internal/core/freshness"
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/replication"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
@@ -56,24 +61,23 @@ type Replica struct {
 	syncedCard roster.Card
 	epoch      roster.Epoch
 	seal       seal
-	lineage    uint64
+	ahead      *roster.Epoch // a later epoch, not yet adopted
 	meetings
 	drafting
 	inheritance
 
-	logs     logs
-	inbox    inbox
+	logs     *shardlog.Logs[*entry]
+	health   *health.Detector
+	peers    peers.Table
+	sender   *replication.Sender
+	fetcher  *replication.Fetcher
+	fresh    *freshness.Tracker
 	payloads payloads
 	persistence
-	commitment
-	peers   [mesh.Sites]peer
-	hears   mesh.Roster
-	started moment
+	sites   [mesh.Sites]otherSite
+	started mesh.Moment
 	latest  Progress
-	replication
-	pacing
-	catchingUp
-	freshness
+	snapshotting
 
 	state  state
 	docs   documents
@@ -89,6 +93,7 @@ type Replica struct {
 // Open starts a new process on whatever the disk holds.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, keys: keys(config.Shard)}
+	r.assemble()
 	r.card.Process = r.random()
 	err := r.loadRow(tableCard, "card", func(rd *wire.Reader) { r.card.Record = roster.ReadRecord(rd) })
 	if err = errors.Join(err, r.loadPayloads(), r.load()); err != nil {
@@ -100,6 +105,20 @@ func Open(config Config) (*Replica, error) {
 		r.saveCard(nil)
 	}
 	return r, nil
+}
+
+// assemble makes the parts of the protocol.
+func (r *Replica) assemble() {
+	site, tuning := r.config.Site, &r.config.Tuning
+	r.logs = shardlog.New[*entry](site, nil)
+	r.health = health.New(tuning.Silence)
+	r.fresh = freshness.New(site)
+	shared := &replication.Config{
+		Site: site, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: func() mesh.Instant { return r.clock.Now },
+		Beat: tuning.Beat, FetchAfter: tuning.FetchAfter, Retry: tuning.Retry, MaxLag: tuning.Silence,
+		FetchBytes: tuning.FetchBytes, TailBytes: tuning.TailBytes,
+	}
+	r.sender, r.fetcher = replication.NewSender(shared), replication.NewFetcher(shared)
 }
 
 // Step hands over a message from another site. The replica keeps data.
@@ -169,6 +188,7 @@ func (r *Replica) begin(clock Clock) {
 	clear(r.out.Changes)
 	clear(r.out.Answers)
 	r.clock = clock
+	r.health.SetTime(clock.Now)
 	r.out = Ready{
 		Err: r.out.Err, Wake: r.config.Tuning.IdleTick,
 		Messages: r.out.Messages[:0], Changes: r.out.Changes[:0], Answers: r.out.Answers[:0],
@@ -199,12 +219,15 @@ func (r *Replica) advance(tick bool) {
 	r.replicate()
 	r.install()
 	r.checkpoint(tick)
-	r.trim()
+	r.sender.Trim(r.state.stable())
 	r.tidy()
 	r.report()
 
-	r.out.Status, r.out.FreshAt = Status{r.progress(), r.shownCard()}, r.freshAt()
+	r.out.Status, r.out.FreshAt = Status{r.progress(), r.shownCard()}, r.fresh.FreshAt()
 	r.out.Swamped = r.swamped()
+	if until, deferred := r.sender.Deferred(); deferred {
+		r.out.Wake = min(r.out.Wake, until.Sub(r.clock.Now))
+	}
 	if r.busy() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick)
 	}
@@ -212,7 +235,7 @@ func (r *Replica) advance(tick bool) {
 
 // busy reports whether a timer may soon have something to do.
 func (r *Replica) busy() bool {
-	return len(r.waiting)+len(r.logged) > 0 || r.lacking || !r.wantSince.isZero() || r.inMeeting() ||
+	return len(r.waiting)+len(r.logged) > 0 || r.fetcher.Lacking() || !r.wantSince.IsZero() || r.inMeeting() ||
 		r.state.account.Busy() || !r.backfilled()
 }
 

@@ -8,7 +8,7 @@ import (
 // retirement frees a pair from the third site, so that either may restart without it (rule 9).
 type retirement struct {
 	retiring                  bool
-	overrideAsked, overriding moment
+	overrideAsked, overriding mesh.Moment
 	pledging                  roster.Ballot // the epoch in which this process pledged
 	pledged                   roster.Ballot // the same, once that is on disk
 }
@@ -29,7 +29,7 @@ func (r *Replica) heedOverride() {
 		return
 	}
 	if why, _ := r.unwritable(); why != nil {
-		r.overriding, r.overrideAsked = r.now(), moment{}
+		r.overriding, r.overrideAsked = r.now(), mesh.Moment{}
 	}
 }
 
@@ -41,16 +41,16 @@ func (r *Replica) retired() bool {
 }
 
 func (r *Replica) retire() {
-	if r.hears.Len() != 1 {
+	if r.health.Heard().Len() != 1 {
 		r.retiring = false // nobody to retire, or nobody to do it with
 	}
 	pair := r.epoch.Roster
-	if !r.live() || !r.open || pair == mesh.Everyone {
+	if !r.live() || !r.logs.Open() || pair == mesh.Everyone {
 		return
 	}
-	partner, third := &r.peers[pair.Without(r.config.Site).First()], &r.peers[(mesh.Everyone&^pair).First()]
-	together := partner.Epoch == r.epoch.Ballot
-	longGone := min(r.since(third.heard), r.since(r.started)) >= r.config.Tuning.RetireAfter
+	partner, third := r.peers.Of(pair.Without(r.config.Site).First()), (mesh.Everyone &^ pair).First()
+	together := partner.View == r.epoch.Ballot
+	longGone := min(r.since(r.health.LastAnswer(third)), r.since(r.started)) >= r.config.Tuning.RetireAfter
 
 	if r.pledging != r.epoch.Ballot && (r.retiring || longGone || together && partner.Pledged) {
 		ballot := r.epoch.Ballot

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -14,7 +15,7 @@ type calls struct {
 	couldWrite bool
 	unpaid     []pool.Request // of the waiting calls
 	steerSoon  bool
-	partnered  moment // when another site was last live in this epoch, or meeting with this one
+	partnered  mesh.Moment // when another site was last live in this epoch, or meeting with this one
 }
 
 var (
@@ -96,7 +97,7 @@ func (r *Replica) outOfPatience(c *call) bool {
 func (r *Replica) expireLogged() {
 	for len(r.logged) > 0 {
 		c := r.logged[0]
-		if c.logged && !c.done && !r.outOfPatience(c) && r.hears != 0 {
+		if c.logged && !c.done && !r.outOfPatience(c) && r.health.Heard() != 0 {
 			return
 		}
 		if c.logged {
@@ -137,7 +138,7 @@ func (r *Replica) refuseOnceFresh(c *call, why *problem.Error) *problem.Error {
 
 // awaitNews waits for the other sites, unless none can be heard.
 func (r *Replica) awaitNews(c *call, why *problem.Error) *problem.Error {
-	if r.hears == 0 && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Retry {
+	if r.health.Heard() == 0 && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Retry {
 		return r.refuse(c, why)
 	}
 	return why

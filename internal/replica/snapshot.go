@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
@@ -18,7 +19,7 @@ type snapshot struct {
 	since   mesh.Vector // documents untouched since this are left out
 	applied mesh.Vector
 	stable  mesh.Vector
-	tail    []run // beyond stable
+	tail    []shardlog.Run // beyond stable
 	state   []byte
 	docs    []savedDocument
 	size    int
@@ -32,7 +33,7 @@ type savedDocument struct {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (m *snapshot) write(w *wire.Writer) {
-	size := 1024 + len(m.state) + runsSize(m.tail)
+	size := 1024 + len(m.state) + shardlog.Size(m.tail)
 	for _, d := range m.docs {
 		size += 16 + len(d.name) + len(d.row) + len(d.image)
 	}
@@ -43,7 +44,7 @@ func (m *snapshot) write(w *wire.Writer) {
 	w.Vector(m.since)
 	w.Vector(m.applied)
 	w.Vector(m.stable)
-	writeRuns(w, m.tail)
+	shardlog.WriteRuns(w, m.tail)
 	w.Bytes(m.state)
 	w.Count(len(m.docs))
 	for _, d := range m.docs {
@@ -58,7 +59,7 @@ func readSnapshot(r *wire.Reader) *snapshot {
 	all := r.Rest()
 	m := &snapshot{
 		epoch: roster.ReadEpoch(r), since: r.Vector(), applied: r.Vector(), stable: r.Vector(),
-		tail: readRuns(r), state: r.Bytes(), size: len(all),
+		tail: shardlog.ReadRuns(r), state: r.Bytes(), size: len(all),
 	}
 	for range r.Count() {
 		m.docs = append(m.docs, savedDocument{r.Text(), r.Bytes(), r.Bytes()})
@@ -94,11 +95,10 @@ type order struct {
 }
 
 func (m *snapshotWanted) deliver(r *Replica, from Address) {
-	p := &r.peers[from.Site]
-	if m.nonce == p.ordered || r.isForeign(m.lineage) || !r.state.applied.Includes(m.applied) {
+	if m.nonce == r.ordered[from.Site] || r.peers.IsForeign(m.lineage) || !r.state.applied.Includes(m.applied) {
 		return
 	}
-	p.ordered = m.nonce
+	r.ordered[from.Site] = m.nonce
 	r.orders = slices.DeleteFunc(r.orders, func(o order) bool { return o.to == from })
 	r.orders = append(r.orders, order{from, m.since})
 }
@@ -110,14 +110,14 @@ func (r *Replica) takeOrders() (fill func() (deliver func(), err error)) {
 	r.orders = nil
 	head := snapshot{epoch: r.epoch, applied: r.state.applied, stable: r.state.stable()}
 	if len(orders) > 0 {
-		through := r.logs.held()
+		through := r.logs.Held()
 		if !r.live() {
-			through = r.committed.Join(r.epoch.Start) // for the reason given at offered
+			through = r.logs.Committed().Join(r.epoch.Start) // for the reason given at offered
 		}
-		head.tail = r.logs.runs(head.stable, through, unlimited)
+		head.tail = r.logs.Runs(head.stable, through, shardlog.Unlimited)
 	}
 	for _, o := range orders {
-		r.noteSent(o.to.Site, head.tail, 0)
+		r.sender.SendingRuns(o.to.Site, head.tail, 0)
 	}
 	return func() (func(), error) {
 		var envelopes []Envelope

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -14,41 +15,18 @@ type Status struct {
 }
 
 // Progress is the part of a Status that also goes with every update.
-type Progress struct {
-	Process uint64
-	Serial  uint64 // counts this process's changes, since messages overtake each other
-	Epoch   roster.Ballot
-	Lineage uint64 // the same for all replicas of one cluster's shard; 0 before its first epoch
-	Roster  mesh.Roster
-	Hears   mesh.Roster
-	Timely  mesh.Roster // the sites whose entries it needs nobody to relay
-
-	Installed bool // this process has installed Epoch, and Witnessed is its vote
-	Live      bool // and it has promised nothing since
-	Open      bool // two sites have installed Epoch
-	Pledged   bool // not to meet the third site as a pair
-	Retired   bool // the third site, so that this one may restart without it
-	CaughtUp  bool // it could join a meeting without holding anyone up
-	Saving    bool // its card has changed, and is not yet on disk
-	Sound     bool // its disk is a full copy: it has met the others, and backfilled
-
-	Trimmed   mesh.Vector // it can send the entries beyond these
-	Held      mesh.Vector // up to these
-	Witnessed mesh.Vector
-	Committed mesh.Vector
-	Archived  mesh.Vector // its disk has the receipts up to these
-}
+type Progress = peers.Progress
 
 func (r *Replica) progress() Progress {
 	installed := r.installed()
 	p := Progress{
-		Process: r.card.Process, Serial: r.latest.Serial,
-		Epoch: r.epoch.Ballot, Lineage: r.lineage, Roster: r.epoch.Roster, Hears: r.hears, Timely: r.timely(),
-		Installed: installed, Live: r.live(), Open: r.open,
+		Incarnation: r.card.Process, Serial: r.latest.Serial,
+		View: r.epoch.Ballot, ClusterID: r.peers.ClusterID(), Members: r.epoch.Roster, Hears: r.health.Heard(), Up: r.health.Up(),
+		Installed: installed, Active: r.live(), Open: r.logs.Open(),
 		Pledged:  installed && r.pledged == r.epoch.Ballot,
 		Retired:  installed && r.retired(),
-		CaughtUp: r.caughtUp, Sound: r.serving && r.backfilled(), Saving: r.card.Stamp() != r.syncedCard.Stamp(),
-		Trimmed: r.logs.trimmed(), Held: r.logs.held(), Witnessed: r.witnessed, Committed: r.committed, Archived: r.archived,
+		CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.backfilled(), Saving: r.card.Stamp() != r.syncedCard.Stamp(),
+		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(), Archived: r.archived,
 	}
 	if p != r.latest {
 		p.Serial++
@@ -67,46 +45,12 @@ func (r *Replica) shownCard() roster.Card {
 	return card
 }
 
-func (p *Progress) flags() [8]*bool {
-	return [...]*bool{&p.Installed, &p.Live, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving}
-}
-
-func (p *Progress) write(w *wire.Writer) {
-	w.Fixed64(p.Process)
-	w.Uint(p.Serial)
-	p.Epoch.Write(w)
-	w.Fixed64(p.Lineage)
-	var bits byte
-	for i, flag := range p.flags() {
-		if *flag {
-			bits |= 1 << i
-		}
-	}
-	*w = append(*w, byte(p.Roster), byte(p.Hears), byte(p.Timely), bits)
-	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Witnessed, p.Committed, p.Archived} {
-		w.Vector(v)
-	}
-}
-
-func readProgress(r *wire.Reader) Progress {
-	p := Progress{
-		Process: r.Fixed64(), Serial: r.Uint(), Epoch: roster.ReadBallot(r), Lineage: r.Fixed64(),
-		Roster: r.Roster(), Hears: r.Roster(), Timely: r.Roster(),
-	}
-	bits := r.Byte()
-	for i, flag := range p.flags() {
-		*flag = bits&(1<<i) != 0
-	}
-	p.Trimmed, p.Held, p.Witnessed, p.Committed, p.Archived = r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
-	return p
-}
-
 func (s *Status) Write(w *wire.Writer) {
-	s.Progress.write(w)
+	s.Progress.Write(w)
 	s.Card.Write(w)
 }
 
-func ReadStatus(r *wire.Reader) Status { return Status{readProgress(r), roster.ReadCard(r)} }
+func ReadStatus(r *wire.Reader) Status { return Status{peers.ReadProgress(r), roster.ReadCard(r)} }
 
 // Condition describes a replica to its own node and to an operator.
 type Condition struct {
@@ -129,7 +73,7 @@ type Counters struct {
 
 func (r *Replica) Condition() Condition {
 	c := Condition{
-		Serving: r.serving, Foreign: r.foreign(), Backfilled: r.backfilled(), Retiring: r.retiring,
+		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.backfilled(), Retiring: r.retiring,
 		Epoch: r.epoch.Number, Applied: r.state.applied, Docs: len(r.docs.loaded), Counters: r.counters,
 	}
 	if why, _ := r.unwritable(); why != nil {

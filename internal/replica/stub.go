@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -68,24 +69,24 @@ func (ps payloads) decode(site mesh.Site, data []byte) (*entry, error) {
 }
 
 // each visits the entries of some runs that were made in payloads.
-func (ps payloads) each(runs []run, visit func(p *payload, data *[]byte)) {
+func (ps payloads) each(runs []shardlog.Run, visit func(p *payload, data *[]byte)) {
 	for i := 0; i < len(runs) && len(ps) > 0; i++ {
-		for k, data := range runs[i].entries {
+		for k, data := range runs[i].Entries {
 			if p := ps.of(data); p != nil {
-				visit(p, &runs[i].entries[k])
+				visit(p, &runs[i].Entries[k])
 			}
 		}
 	}
 }
 
 // stubPush shortens what is about to be pushed to a site.
-func (r *Replica) stubPush(to mesh.Site, runs []run) {
+func (r *Replica) stubPush(to mesh.Site, runs []shardlog.Run) {
 	r.payloads.each(runs, func(p *payload, data *[]byte) {
 		if !p.sentTo.Has(to) {
 			return
 		}
 		if *data = p.stub(p.name); !p.keptBy.Has(to) {
-			r.noteSent(to, runs, p.size) // so that a fetch does not send it a second time
+			r.sender.SendingRuns(to, runs, p.size) // so that a fetch does not send it a second time
 		}
 	})
 }
@@ -112,7 +113,7 @@ func (r *Replica) unstubPush(entries [][]byte, u *update, from Address) [][]byte
 }
 
 // stubRecord shortens the record of the write that is being made.
-func (r *Replica) stubRecord(runs []run) {
+func (r *Replica) stubRecord(runs []shardlog.Run) {
 	r.payloads.each(runs, func(p *payload, data *[]byte) {
 		if p.stored {
 			*data, p.record = p.stub(p.row), r.lastWrite
@@ -121,9 +122,9 @@ func (r *Replica) stubRecord(runs []run) {
 }
 
 // unstubRecord makes record n whole.
-func (r *Replica) unstubRecord(n uint64, runs []run) error {
+func (r *Replica) unstubRecord(n uint64, runs []shardlog.Run) error {
 	for _, run := range runs {
-		for i, data := range run.entries {
+		for i, data := range run.Entries {
 			row, head, ok := readStub(data)
 			if !ok {
 				continue
@@ -132,7 +133,7 @@ func (r *Replica) unstubRecord(n uint64, runs []run) error {
 			if p == nil {
 				return errors.New("a large edit's patches are missing")
 			}
-			run.entries[i], p.record = p.join(head), n
+			run.Entries[i], p.record = p.join(head), n
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -21,13 +22,13 @@ func TestARecordRefersOnlyToAStoredPayload(t *testing.T) {
 	p := samplePayload()
 	r, whole := &Replica{payloads: payloads{p}}, p.join(sampleEntry().encodeHead(0))
 	for _, p.stored = range []bool{false, true} {
-		runs := []run{{entries: [][]byte{whole}}}
+		runs := []shardlog.Run{{Entries: [][]byte{whole}}}
 		r.stubRecord(runs)
-		if _, _, isStub := readStub(runs[0].entries[0]); isStub != p.stored {
+		if _, _, isStub := readStub(runs[0].Entries[0]); isStub != p.stored {
 			t.Errorf("stored is %v, and stub is %v", p.stored, isStub)
 		}
-		if err := r.unstubRecord(1, runs); err != nil || !bytes.Equal(runs[0].entries[0], sampleEntry().encode()) {
-			t.Errorf("it reads back as %q, %v", runs[0].entries[0], err)
+		if err := r.unstubRecord(1, runs); err != nil || !bytes.Equal(runs[0].Entries[0], sampleEntry().encode()) {
+			t.Errorf("it reads back as %q, %v", runs[0].Entries[0], err)
 		}
 	}
 }

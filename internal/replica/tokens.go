@@ -28,7 +28,7 @@ func (r *Replica) Asked(ask pool.Ask) {
 func (r *Replica) poolView() pool.View {
 	return pool.View{
 		Now: r.clock.Now, Wall: r.clock.Wall, WallLag: r.clock.WallLag, Today: r.clock.Today, Dawning: r.clock.Dawning,
-		Present: r.hears.With(r.config.Site), Board: r.config.Board,
+		Present: r.health.Heard().With(r.config.Site), Board: r.config.Board,
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 
 func (r *Replica) hasRecentNews() bool {
 	for s := range r.others().All() {
-		if r.absence(s) >= pool.RecentNews-r.peers[s].roundTrip {
+		if r.absence(s) >= pool.RecentNews-r.health.RoundTrip(s) {
 			return false
 		}
 	}
@@ -71,7 +71,7 @@ func (r *Replica) hasRecentNews() bool {
 
 // awaitTokens has the account work for a call, which is told of the pool only if tokens are surely what it lacks.
 func (r *Replica) awaitTokens(c *call, request pool.Request, verdict pool.Verdict) *problem.Error {
-	sure := r.sure.at > c.arrived
+	sure := r.fresh.SureAfter(c.arrived)
 	// If the last few tokens are at a site that has just failed, the first in line can wait for them alone.
 	if sure && verdict == pool.Outranked && r.clock.Now.Sub(c.arrived) >= r.config.Tuning.Patience/3 {
 		return r.refuse(c, errNoHeadroom)

@@ -8,17 +8,17 @@ import (
 // writable reports whether this site may add to its log. It must have applied the epoch's
 // starting state: only then does it know its quota, the IDs in use and the horizon.
 func (r *Replica) writable() bool {
-	return r.live() && !r.card.Heir && r.open && r.state.epoch == r.epoch.Number && !r.installing && r.hears != 0
+	return r.live() && !r.card.Heir && r.logs.Open() && r.state.epoch == r.epoch.Number && !r.installing && r.health.Heard() != 0
 }
 
 func (r *Replica) prepareToWrite() bool {
-	for s := range r.hears.All() {
-		if p := &r.peers[s]; p.Live && p.Epoch == r.epoch.Ballot || r.inMeeting() {
+	for s := range r.health.Heard().All() {
+		if p := r.peers.Of(s); p.Active && p.View == r.epoch.Ballot || r.inMeeting() {
 			r.partnered = r.now()
 		}
 	}
 	writable := r.writable()
-	r.serving = r.serving || writable && !r.sure.isZero()
+	r.serving = r.serving || writable && r.fresh.EverSure()
 	return writable
 }
 
@@ -27,11 +27,11 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	switch {
 	case !r.serving && r.obstacle != nil:
 		return problem.New(problem.Recovering, "%v", r.obstacle), false
-	case !r.serving && r.hears == 0:
+	case !r.serving && r.health.Heard() == 0:
 		return errAlone, false
 	case !r.serving:
 		return errRecovering, false
-	case r.hears == 0:
+	case r.health.Heard() == 0:
 		return errCutOff, false
 	case r.obstacle != nil && !r.writable():
 		return problem.New(problem.CutOff, "%v", r.obstacle), false
@@ -42,8 +42,8 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 			return problem.New(problem.CutOff, "%v", roster.ErrLostDisks), false
 		}
 		return errCutOff, false
-	case r.logs[r.config.Site].held()-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
-		r.logs[r.config.Site].bytes >= maxLogBytes:
+	case r.logs.Held()[r.config.Site]-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
+		r.logs.Bytes(r.config.Site) >= maxLogBytes:
 		return errOverloaded, false
 	}
 	return nil, false
@@ -52,7 +52,7 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 // lastWhole reports whether both other sites are here, with blank disks.
 func (r *Replica) lastWhole() bool {
 	for s := range r.others().All() {
-		if !r.hears.Has(s) || r.peers[s].card.Whole {
+		if !r.health.Heard().Has(s) || r.sites[s].card.Whole {
 			return false
 		}
 	}
@@ -75,7 +75,7 @@ func (r *Replica) awaitWritable(c *call, why *problem.Error, wait bool) *problem
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry) {
 	e.seen = r.state.applied
-	if s := (slot{encodeOwn(e), e}); r.writable() {
+	if s := (slot{Data: encodeOwn(e), Entry: e}); r.writable() {
 		r.hold(r.config.Site, s)
 	} else {
 		r.addDraft(s)
@@ -91,7 +91,7 @@ func (r *Replica) append(e *entry) {
 func (r *Replica) relog() {
 	r.state.account.ForgetLogged()
 	for _, slot := range r.unapplied(r.config.Site) {
-		e := slot.entry
+		e := slot.Entry
 		r.state.account.Logged(e.op)
 		if e.kind == kindHorizon && r.card.Met == r.epoch.Ballot {
 			if d := r.doc(e.doc); d != nil {

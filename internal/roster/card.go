@@ -3,19 +3,13 @@
 // nothing. Rule numbers are those of docs/architecture.md.
 package roster
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
-// Ballot orders meetings, and names the epoch that one makes. The zero ballot means none.
-type Ballot struct {
-	Round uint64
-	Mark  uint64 // differs between any two meetings of one round
-}
-
-func (b Ballot) IsZero() bool { return b.Round == 0 }
-
-func (b Ballot) Less(c Ballot) bool {
-	return b.Round < c.Round || b.Round == c.Round && b.Mark < c.Mark
-}
+// Ballot orders meetings, and names the epoch that one makes.
+type Ballot = shardlog.Ballot
 
 // Seat says which process speaks for a site, from which disk, and since when.
 type Seat struct {

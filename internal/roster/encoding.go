@@ -1,16 +1,10 @@
 package roster
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
-
-func (b Ballot) Write(w *wire.Writer) {
-	w.Uint(b.Round)
-	w.Uint(b.Mark)
-}
-
-func ReadBallot(r *wire.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }
 
 func writeSeats(w *wire.Writer, seats []Seat, voters Voters) {
 	for _, seat := range seats {
@@ -24,9 +18,9 @@ func writeSeats(w *wire.Writer, seats []Seat, voters Voters) {
 
 func readSeats(r *wire.Reader, seats []Seat) Voters {
 	for s := range seats {
-		seats[s] = Seat{r.Uint(), r.Uint(), ReadBallot(r)}
+		seats[s] = Seat{r.Uint(), r.Uint(), shardlog.ReadBallot(r)}
 	}
-	return Voters{r.Roster(), ReadBallot(r)}
+	return Voters{r.Roster(), shardlog.ReadBallot(r)}
 }
 
 func (d Disks) write(w *wire.Writer) {
@@ -47,7 +41,7 @@ func (c *Record) Write(w *wire.Writer) {
 }
 
 func ReadRecord(r *wire.Reader) Record {
-	c := Record{Disk: r.Uint(), Whole: r.Bool(), Installed: ReadBallot(r), Promised: ReadBallot(r), Pledge: r.Roster()}
+	c := Record{Disk: r.Uint(), Whole: r.Bool(), Installed: shardlog.ReadBallot(r), Promised: shardlog.ReadBallot(r), Pledge: r.Roster()}
 	c.Voters = readSeats(r, c.Seats[:])
 	return c
 }
@@ -64,7 +58,7 @@ func (c *Card) Write(w *wire.Writer) {
 }
 
 func ReadCard(r *wire.Reader) Card {
-	return Card{ReadRecord(r), r.Uint(), r.Uint(), ReadBallot(r), readDisks(r), ReadBallot(r), r.Bool(), r.Bool()}
+	return Card{ReadRecord(r), r.Uint(), r.Uint(), shardlog.ReadBallot(r), readDisks(r), shardlog.ReadBallot(r), r.Bool(), r.Bool()}
 }
 
 func (s Secret) write(w *wire.Writer) {
@@ -96,9 +90,9 @@ func (m *Meeting) write(w *wire.Writer) {
 }
 
 func readMeeting(r *wire.Reader) *Meeting {
-	m := &Meeting{Ballot: ReadBallot(r), Roster: r.Roster()}
+	m := &Meeting{Ballot: shardlog.ReadBallot(r), Roster: r.Roster()}
 	for s := range m.Stamps {
-		m.Stamps[s] = Stamp{r.Uint(), ReadBallot(r), ReadBallot(r), ReadBallot(r), r.Roster(), r.Uint()}
+		m.Stamps[s] = Stamp{r.Uint(), shardlog.ReadBallot(r), shardlog.ReadBallot(r), shardlog.ReadBallot(r), r.Roster(), r.Uint()}
 	}
 	m.Voters = readSeats(r, m.Seats[:])
 	m.Founding, m.Secret, m.Forced = r.Bool(), readSecret(r), r.Bool()
@@ -119,9 +113,9 @@ func (v *Votes) Write(w *wire.Writer) {
 }
 
 func ReadVotes(r *wire.Reader) Votes {
-	v := Votes{Met: ReadBallot(r), Witnessed: r.Vector(), CarriesOn: r.Roster()}
+	v := Votes{Met: shardlog.ReadBallot(r), Witnessed: r.Vector(), CarriesOn: r.Roster()}
 	for range r.Count() {
-		v.Skipped = append(v.Skipped, ReadBallot(r))
+		v.Skipped = append(v.Skipped, shardlog.ReadBallot(r))
 	}
 	return v
 }
@@ -144,7 +138,7 @@ func (p *Promises) Write(w *wire.Writer) {
 func ReadPromises(r *wire.Reader) Promises {
 	p := Promises{Meeting: readMeeting(r), From: r.Roster()}
 	for s := range p.From.All() {
-		p.Of[s] = Promise{ReadBallot(r), r.Vector(), r.Bool(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
+		p.Of[s] = Promise{shardlog.ReadBallot(r), r.Vector(), r.Bool(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
 	}
 	if p.From&^p.Meeting.Roster != 0 {
 		r.Fail()
@@ -172,11 +166,11 @@ func (e *Epoch) Write(w *wire.Writer) {
 
 func ReadEpoch(r *wire.Reader) Epoch {
 	e := Epoch{
-		Ballot: ReadBallot(r), Number: r.Uint(), Roster: r.Roster(), Base: ReadBallot(r), Start: r.Vector(),
-		Secret: readSecret(r), Branch: ReadBranch(r), Disks: readDisks(r), Forced: ReadBallot(r), ForcedStart: r.Vector(),
+		Ballot: shardlog.ReadBallot(r), Number: r.Uint(), Roster: r.Roster(), Base: shardlog.ReadBallot(r), Start: r.Vector(),
+		Secret: readSecret(r), Branch: ReadBranch(r), Disks: readDisks(r), Forced: shardlog.ReadBallot(r), ForcedStart: r.Vector(),
 	}
 	for range r.Count() {
-		e.Voided = append(e.Voided, Dot{r.Site(), r.Uint()})
+		e.Voided = append(e.Voided, Dot{Site: r.Site(), Seq: r.Uint()})
 	}
 	return e
 }

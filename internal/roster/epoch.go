@@ -3,14 +3,12 @@ package roster
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Dot names one entry of a shard.
-type Dot struct {
-	Site mesh.Site
-	Seq  uint64
-}
+type Dot = shardlog.Dot
 
 // Epoch is what a meeting decided. Two replicas in the same epoch hold
 // prefixes of the same three logs, each at least as long as Start.

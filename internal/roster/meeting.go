@@ -102,7 +102,7 @@ func Plan(call *Call) (*Meeting, error) {
 	if m.Founding {
 		m.Secret = call.Secret
 	}
-	m.Ballot = Ballot{max(round, round-round%era+born%era), m.digest()}
+	m.Ballot = Ballot{Round: max(round, round-round%era+born%era), Mark: m.digest()}
 	for s := range m.Roster.All() {
 		if card := &call.Cards[s]; m.Seats[s].Process != card.Process {
 			m.Seats[s] = Seat{card.Process, card.Disk, m.Ballot}

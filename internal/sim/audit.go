@@ -16,7 +16,7 @@ func (w *World) converge(limit time.Duration) {
 		for i, first := range w.sites[0].process.hosted {
 			for _, s := range w.sites {
 				h := s.process.hosted[i]
-				if !h.status.Live || h.status.Held != first.status.Held || h.Condition().Applied != h.status.Held {
+				if !h.status.Active || h.status.Held != first.status.Held || h.Condition().Applied != h.status.Held {
 					return false
 				}
 			}

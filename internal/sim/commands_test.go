@@ -75,7 +75,7 @@ func (s *story) until(c command) {
 	holds := func() bool { return slices.Contains(facts(s.named(name)), fact) }
 	switch fact {
 	case "ready":
-		holds = func() bool { h := s.named(name).hosted[0]; return h.status.Live && h.Condition().Waiting == "" }
+		holds = func() bool { h := s.named(name).hosted[0]; return h.status.Active && h.Condition().Waiting == "" }
 	case "is intercepted":
 		holds = func() bool {
 			return slices.ContainsFunc(s.rules, func(r *rule) bool {
@@ -299,7 +299,7 @@ func (s *story) mend(command) {
 // giveUp tells the oracle that history goes back to what one site holds, and which edits that costs.
 func (s *story) giveUp(c command) {
 	h, d := s.named(c.words[0]).hosted[0], s.docs[storyDoc]
-	s.committed[h.shard], s.newest[h.shard] = h.status.Committed, h.status.Epoch
+	s.committed[h.shard], s.newest[h.shard] = h.status.Committed, h.status.View
 	for _, letter := range c.words[1] {
 		e := s.byRune[letter]
 		e.acked, e.shown = 0, false

@@ -21,13 +21,13 @@ func (p *process) checkDisk(h *hosted) {
 		return
 	}
 	found := shadow.Ready(p.Clock()).Status
-	vouched := claimed.Witnessed
+	vouched := claimed.Voted
 	vouched[p.site.id] = max(vouched[p.site.id], h.Condition().Applied[p.site.id])
 	switch {
 	case found.Card.Promised.Less(claimed.Card.Promised):
 		w.failf("unsynced: %s shows a promise that is not on its disk", p.name())
-	case !claimed.Installed || claimed.Epoch.Less(found.Epoch):
-	case found.Epoch != claimed.Epoch:
+	case !claimed.Installed || claimed.View.Less(found.View):
+	case found.View != claimed.View:
 		w.failf("unsynced: %s votes in an epoch that is not on its disk", p.name())
 	case !found.Held.Includes(vouched):
 		w.failf("unsynced: %s vouches for %v, and its disk has %v", p.name(), vouched, found.Held)

@@ -67,26 +67,26 @@ func (o *oracle) init(setup Setup) {
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
 	if now.Card.Heir && !was.Card.Heir {
-		w.tracef("%s inherits shard %d, having witnessed %v", p.name(), h.shard, now.Witnessed)
-	} else if now.Live && !was.Live {
-		if was.Card.Heir && now.Roster != mesh.Everyone {
+		w.tracef("%s inherits shard %d, having witnessed %v", p.name(), h.shard, now.Voted)
+	} else if now.Active && !was.Active {
+		if was.Card.Heir && now.Members != mesh.Everyone {
 			w.HeirsInPairs++
 		}
 		w.Epochs++
-		w.tracef("%s installs epoch %d of shard %d with roster %03b, from %v", siteName(s.id), now.Epoch.Round%1e6, h.shard, now.Roster, now.Witnessed)
+		w.tracef("%s installs epoch %d of shard %d with roster %03b, from %v", siteName(s.id), now.View.Round%1e6, h.shard, now.Members, now.Voted)
 		// Rule 8: an epoch starts with everything that was ever committed. Newer commits would be in a newer epoch.
-		if w.newest[h.shard].Less(now.Epoch) && !now.Held.Includes(w.committed[h.shard]) {
+		if w.newest[h.shard].Less(now.View) && !now.Held.Includes(w.committed[h.shard]) {
 			w.failf("lost: %s starts an epoch from %v, but %v was committed", siteName(s.id), now.Held, w.committed[h.shard])
 		}
 	}
-	if now.Open && w.newest[h.shard].Less(now.Epoch) {
-		w.newest[h.shard] = now.Epoch
+	if now.Open && w.newest[h.shard].Less(now.View) {
+		w.newest[h.shard] = now.View
 	}
 	w.committed[h.shard] = w.committed[h.shard].Join(now.Committed)
 	if now.Retired && !was.Retired {
 		w.Retirements++
 	}
-	if s.process == p && now.Sound && now.Live && !(was.Sound && was.Live) {
+	if s.process == p && now.Sound && now.Active && !(was.Sound && was.Active) {
 		h.status = *now
 		s.bad = s.bad && !p.sound()
 		w.founded = w.founded || w.allSound()

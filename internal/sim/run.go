@@ -183,7 +183,7 @@ func (w *World) expectBack(p *process) {
 		limit = 30 * time.Second
 	}
 	behind := func(h *hosted) bool {
-		return !h.status.Live || !h.Condition().Serving || !h.Condition().Applied.Includes(committed[h.shard])
+		return !h.status.Active || !h.Condition().Serving || !h.Condition().Applied.Includes(committed[h.shard])
 	}
 	if !w.runUntil(limit, func() bool { return !slices.ContainsFunc(p.hosted, behind) }) {
 		w.failf("slow: %s is not back within %v:%s", p.name(), limit, w.describe())

@@ -179,9 +179,9 @@ func facts(p *process) (facts []string) {
 			facts = append(facts, fact)
 		}
 	}
-	add(status.Live && status.Open, "live in "+rosterName(status.Roster))
-	add(status.Live && !status.Open, "installed")
-	add(!status.Live && status.Epoch.Less(status.Card.Promised), "promised")
+	add(status.Active && status.Open, "live in "+rosterName(status.Members))
+	add(status.Active && !status.Open, "installed")
+	add(!status.Active && status.View.Less(status.Card.Promised), "promised")
 	add(status.Card.Heir, "an heir")
 	add(status.Card.Pledge != 0, "pledged")
 	add(status.Card.Voters.Sites.Len() == 2, "voters "+rosterName(status.Card.Voters.Sites))

@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// rig is site 0, which hears both others. Site 1 is the nearer.
+type rig struct {
+	now     mesh.Instant
+	logs    *shardlog.Logs[struct{}]
+	peers   peers.Table
+	view    roster.Epoch
+	sender  *Sender
+	fetcher *Fetcher
+}
+
+func newRig() *rig {
+	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, nil)}
+	detector := health.New(time.Second)
+	detector.SetTime(r.now)
+	detector.Answered(1, r.now.Add(-80*time.Millisecond))
+	detector.Answered(2, r.now.Add(-160*time.Millisecond))
+	detector.Update(0)
+	config := &Config{
+		Logs: r.logs, Health: detector, Peers: &r.peers, Now: func() mesh.Instant { return r.now },
+		Beat: 5 * time.Millisecond, FetchAfter: 150 * time.Millisecond, Retry: 700 * time.Millisecond, MaxLag: time.Second, FetchBytes: 4 << 20,
+	}
+	r.sender, r.fetcher = NewSender(config), NewFetcher(config)
+	return r
+}
+
+func (r *rig) append(site mesh.Site, size int) {
+	r.logs.Append(site, shardlog.Slot[struct{}]{Data: make([]byte, size)})
+}
+
+func (r *rig) progress() *peers.Progress { return &peers.Progress{Held: r.logs.Held()} }
+
+// push returns how many entries go to a site now.
+func (r *rig) push(to mesh.Site) int {
+	u, _ := r.sender.Next(to, r.progress(), &r.view)
+	r.sender.Sending(to, &u, u.Size())
+	entries := 0
+	for _, run := range u.Runs {
+		entries += len(run.Entries)
+	}
+	return entries
+}
+
+func (r *rig) plan() Plan {
+	return r.fetcher.Plan(&Situation{Offered: [mesh.Sites]mesh.Vector{1: r.peers.Of(1).Held, 2: r.peers.Of(2).Held}})
+}
+
+func TestOnlyTheQuickestVoterIsHurried(t *testing.T) {
+	r := newRig()
+	r.append(0, 1)
+	r.sender.Pace(true)
+	if r.push(1) != 1 || r.push(2) != 1 || r.push(1) != 0 {
+		t.Fatal("an entry is not pushed once to each site")
+	}
+	r.logs.Count(1, shardlog.Report{Installed: true, Voted: mesh.Vector{1}})
+	r.append(0, 1)
+	r.sender.Pace(true)
+	if r.push(1) != 1 || r.push(2) != 0 {
+		t.Error("within a beat, it is not just the site that voted first that gets the entry")
+	}
+	until, deferred := r.sender.Deferred()
+	r.now = until
+	r.sender.Pace(true)
+	if !deferred || r.push(2) != 1 {
+		t.Error("the other site does not get it at the beat")
+	}
+	if got := r.sender.Sent()[2]; got != (mesh.Vector{2}) {
+		t.Errorf("it remembers sending %v", got)
+	}
+}
+
+func TestASyncWaitsForTheBeatUnlessAnAcknowledgementNeedsIt(t *testing.T) {
+	r := newRig()
+	r.sender.Pace(true)
+	r.append(1, 1)
+	r.sender.Pace(true)
+	if r.sender.SyncIsDue() {
+		t.Error("it does not wait")
+	}
+	r.sender.Await(1, 1)
+	if !r.sender.SyncIsDue() {
+		t.Error("it keeps an acknowledgement waiting")
+	}
+}
+
+func TestTheThirdSitesEntriesAreRelayedOnlyToASiteThatMissesIt(t *testing.T) {
+	r := newRig()
+	r.append(2, 1)
+	r.peers.Record(1, &peers.Progress{Serial: 1, CaughtUp: true, Up: mesh.RosterOf(0, 2)})
+	if r.push(1) != 0 {
+		t.Error("they are relayed needlessly")
+	}
+	r.peers.Record(1, &peers.Progress{Serial: 2, CaughtUp: true, Up: mesh.RosterOf(0)})
+	if r.push(1) != 1 || r.push(1) != 0 {
+		t.Error("they are not relayed once")
+	}
+}
+
+func TestWhatIsLackingIsFetchedFromTheNearestSiteThatStillHasIt(t *testing.T) {
+	r := newRig()
+	for _, site := range []mesh.Site{1, 2} {
+		r.peers.Record(site, &peers.Progress{Serial: 1, Held: mesh.Vector{0, 5}})
+	}
+	if plan := r.plan(); plan != (Plan{}) || !r.fetcher.Lacking() {
+		t.Errorf("entries get no time to come unasked: %+v", plan)
+	}
+	r.now = r.now.Add(150 * time.Millisecond)
+	if plan := r.plan(); plan.FetchFrom != mesh.RosterOf(1) || r.plan() != (Plan{}) {
+		t.Errorf("the nearest site is not asked once: %+v", plan)
+	}
+	r.now = r.now.Add(700 * time.Millisecond)
+	if plan := r.plan(); plan.FetchFrom != mesh.RosterOf(2) {
+		t.Errorf("the retry does not go to the other: %+v", plan)
+	}
+	for _, site := range []mesh.Site{1, 2} {
+		r.peers.Record(site, &peers.Progress{Serial: 2, Held: mesh.Vector{0, 5}, Trimmed: mesh.Vector{0, 1}})
+	}
+	if plan := r.plan(); plan.SnapshotFrom != mesh.RosterOf(1, 2) || r.fetcher.CaughtUp() {
+		t.Errorf("trimmed entries do not call for a snapshot: %+v", plan)
+	}
+}
+
+// Each answer led to another fetch, so repeats multiplied them without end (found by seed 23770 at dee5f88).
+func TestOnlyOneAnswerLeadsToTheNextFetch(t *testing.T) {
+	var f Fetcher
+	ask := func() { f.donor, f.fetches = mesh.RosterOf(1), f.fetches+1 }
+	answer := func(number uint64) (ended bool) {
+		f.Received(1, &Update{Fetched: number})
+		return f.donor == 0
+	}
+	ask()
+	ask()
+	if !answer(1) {
+		t.Error("a late answer is not taken")
+	}
+	ask()
+	if answer(1) || answer(2) {
+		t.Error("a repeat, or the answer to a retry, ends a later fetch")
+	}
+	if !answer(3) {
+		t.Error("the last fetch's answer is not taken")
+	}
+}
+
+func TestALargeMessageFromTheDonorEndsTheFetchThatCrossedIt(t *testing.T) {
+	f := Fetcher{donor: mesh.RosterOf(1), fetches: 2, answered: 1}
+	ends := func(from mesh.Site, size int) bool {
+		f.Received(from, &Update{Fetched: 1, Runs: []shardlog.Run{{Entries: [][]byte{make([]byte, size)}}}})
+		return f.donor == 0
+	}
+	if ends(1, BulkBytes/2) || ends(2, BulkBytes) || !ends(1, BulkBytes) {
+		t.Error("it is not just the donor's large messages that end the wait")
+	}
+}
+
+// The donor used to ignore this fetch, as one that had crossed its large answer.
+func TestAFetchAfterAViewChangeNeedClaimOnlyWhatWasCommitted(t *testing.T) {
+	r := newRig()
+	r.append(0, BulkBytes)
+	r.append(0, 1)
+	r.logs.Learn(mesh.Vector{1})
+	answers := func(have mesh.Vector) bool {
+		u, ok := r.sender.Answer(1, &Fetch{Number: 1, Have: have}, r.progress(), &r.view)
+		if ok {
+			r.sender.Sending(1, &u, u.Size())
+		}
+		return ok
+	}
+	if !answers(mesh.Vector{}) || answers(mesh.Vector{}) {
+		t.Error("a large answer is not sent just once")
+	}
+	if !answers(r.logs.Committed()) {
+		t.Error("the next fetch is ignored")
+	}
+}

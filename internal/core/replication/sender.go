@@ -1,0 +1,226 @@
+package replication
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/roster"
+)
+
+// Sender decides what goes to the other sites, and when.
+type Sender struct {
+	config *Config
+	links  [mesh.Sites]link
+	pacer
+}
+
+// link is what has gone to one other site.
+type link struct {
+	pushed  uint64         // this site's entries
+	relayed uint64         // the third site's entries
+	told    peers.Progress // in the last update
+	sent    mesh.Vector    // the most that ever went to it, by any way and in any view
+
+	bulk      mesh.Vector  // the end of the last large message
+	bulkUntil mesh.Instant // until when that may be on its way
+
+	lastVote uint64       // its vote on this site's entries
+	voteDue  mesh.Instant // after which its next vote is overdue
+}
+
+func NewSender(config *Config) *Sender { return &Sender{config: config} }
+
+// Next returns the update that is now due to a site, if one is. Own is this replica's progress in the given view.
+// The caller sends it, and calls Sending.
+//
+// This site's new entries go out while its own disk is still syncing them.
+// That is safe because a replica that restarts never writes in the same view again.
+func (s *Sender) Next(to mesh.Site, own *peers.Progress, view *roster.Epoch) (Update, bool) {
+	pushed := s.unpushed(to)
+	runs := append(pushed, s.unrelayed(to, view)...)
+	if !s.config.Health.Heard().Has(to) {
+		return Update{}, false // It will fetch them when it is back.
+	}
+	if runs == nil && !s.newsIsDue(to, own) {
+		return Update{}, false
+	}
+	u := Update{Progress: *own, Runs: runs, Awaited: pushed != nil && s.reliesOn(to)}
+	link := &s.links[to]
+	if link.told.View != own.View {
+		u.View = view
+	}
+	link.told = *own
+	return u, true
+}
+
+// unpushed takes those of this site's entries that are now to go to another.
+func (s *Sender) unpushed(to mesh.Site) []shardlog.Run {
+	site, logs, link := s.config.Site, s.config.Logs, &s.links[to]
+	after, held := max(link.pushed, logs.Trimmed()[site]), logs.Held()[site]
+	if after >= held || s.waits(s.reliesOn(to)) {
+		return nil
+	}
+	s.expectVote(to)
+	link.pushed = held
+	return []shardlog.Run{logs.Run(site, after, held, shardlog.Unlimited)}
+}
+
+// unrelayed takes those of the third site's entries that are now to go to a peer.
+//
+// When a site hears the third one late or not at all, its partner passes on the third's entries as they come.
+// Fetching would bring them too, but a round trip later each time, and meanwhile the partner's own entries,
+// which depend on them, could not be applied. The partner also starts as soon as it misses the third itself:
+// if that site has failed, its last entries are waiting for the other survivor's vote.
+func (s *Sender) unrelayed(to mesh.Site, view *roster.Epoch) []shardlog.Run {
+	site, logs, link := s.config.Site, s.config.Logs, &s.links[to]
+	third, peer := mesh.Third(site, to), s.config.Peers.Of(to)
+
+	needed := !peer.Up.Has(third) || !s.config.Health.Up().Has(third)
+	inStep := peer.CaughtUp && (peer.View == view.Ballot || peer.View == view.Base)
+	if !needed || !inStep || !peer.Up.Has(site) {
+		link.relayed = 0
+		return nil
+	}
+	after, held := max(link.relayed, peer.Held[third], logs.Trimmed()[third]), logs.Held()[third]
+	if after >= held || s.waits(false) {
+		return nil
+	}
+	link.relayed = held
+	return []shardlog.Run{logs.Run(third, after, held, shardlog.Unlimited)}
+}
+
+// newsIsDue reports whether a site should get an update now, though there are no entries for it.
+func (s *Sender) newsIsDue(to mesh.Site, own *peers.Progress) bool {
+	return isNews(own, &s.links[to].told, s.config.Site, to) && !s.waits(s.owesVote(to))
+}
+
+// isNews reports whether a change matters to a site. The rest can wait for its next probe.
+func isNews(now, told *peers.Progress, from, to mesh.Site) bool {
+	switch {
+	case now.View != told.View, now.Installed != told.Installed, now.Up != told.Up:
+		return true
+	case now.Pledged != told.Pledged, now.Retired != told.Retired:
+		return true
+	case now.Voted[to] != told.Voted[to], now.Voted[from] != told.Voted[from]:
+		return true
+	}
+	// The receiver usually counts the third site's own vote on that site's entries, but that may now never come.
+	return now.Voted != told.Voted && now.Up.Len() < 2
+}
+
+// Answer returns the update that answers a fetch. The caller sends it, and calls Sending.
+// There is none if the asker lacks what is already on its way to it.
+func (s *Sender) Answer(from mesh.Site, f *Fetch, own *peers.Progress, view *roster.Epoch) (Update, bool) {
+	link := &s.links[from]
+	if s.config.Now() < link.bulkUntil && !f.Have.Includes(link.bulk) {
+		return Update{}, false
+	}
+	u := Update{Progress: *own, View: view, Fetched: f.Number}
+	if f.View == view.Ballot {
+		u.Runs = s.config.Logs.Runs(f.Have, u.Progress.Held, s.config.FetchBytes)
+	} else if f.View.Less(view.Ballot) && f.Committed.Includes(u.Progress.Trimmed) {
+		u.Runs = s.config.Logs.Runs(f.Committed, u.Progress.Held, s.config.FetchBytes)
+	}
+	return u, true
+}
+
+// Sending records that an update of so many bytes is about to go to a site.
+func (s *Sender) Sending(to mesh.Site, u *Update, size int) {
+	s.SendingRuns(to, u.Runs, size)
+	if u.Fetched != 0 && size >= BulkBytes {
+		// After a view change, a fetch can claim only committed entries, though the rest have arrived.
+		s.links[to].bulk = s.links[to].bulk.Meet(s.config.Logs.Committed())
+	}
+}
+
+// SendingRuns is Sending for entries that go in any other message. No entry may leave this replica without one or the other.
+func (s *Sender) SendingRuns(to mesh.Site, runs []shardlog.Run, size int) {
+	link := &s.links[to]
+	var end mesh.Vector
+	for _, run := range runs {
+		end[run.Site] = run.End()
+	}
+	link.sent = link.sent.Join(end)
+	if size >= BulkBytes {
+		const pessimisticBytesPerSecond = 8 << 20
+		link.bulk = end
+		link.bulkUntil = s.config.Now().Add(s.config.Retry + time.Duration(size)*time.Second/pessimisticBytesPerSecond)
+	}
+}
+
+// Sent is the most that this incarnation has ever sent to each site.
+// A site cannot have voted for an entry that nobody sent it, which helps a view change to settle an ID conflict.
+func (s *Sender) Sent() (sent [mesh.Sites]mesh.Vector) {
+	for site := range s.links {
+		sent[site] = s.links[site].sent
+	}
+	return sent
+}
+
+// InheritSent adds what the predecessor in a handoff had sent.
+func (s *Sender) InheritSent(sent [mesh.Sites]mesh.Vector) {
+	for site := range s.config.others().All() {
+		s.links[site].sent = s.links[site].sent.Join(sent[site])
+	}
+}
+
+// Enter is called when the replica enters another view.
+func (s *Sender) Enter() {
+	for site := range s.links {
+		s.links[site].relayed = 0
+	}
+}
+
+// Rewind has this site's entries beyond seq pushed, even if others of the same numbers were pushed before.
+func (s *Sender) Rewind(seq uint64) {
+	for site := range s.links {
+		s.links[site].pushed = min(s.links[site].pushed, seq)
+	}
+}
+
+// Skip says that this site's entries up to seq need no push.
+func (s *Sender) Skip(seq uint64) {
+	for site := range s.links {
+		s.links[site].pushed = max(s.links[site].pushed, seq)
+	}
+}
+
+// Trim frees the stable entries, but keeps a tail for any site that may ask for it.
+// A site that is further behind than the tail is cheaper to serve with a snapshot.
+func (s *Sender) Trim(stable mesh.Vector) {
+	logs := s.config.Logs
+	spare := stable.Meet(logs.Written())
+	for site := range mesh.Everyone.All() {
+		for seq := logs.Trimmed()[site] + 1; seq <= spare[site] && !s.keepsOldest(site, seq); seq++ {
+			logs.Trim(site, seq)
+		}
+	}
+}
+
+// keepsOldest reports whether to keep seq, the oldest entry of a site's log.
+func (s *Sender) keepsOldest(site mesh.Site, seq uint64) bool {
+	tail, bytes := s.config.TailBytes, s.config.Logs.Bytes(site)
+	if bytes <= tail/16 {
+		return true
+	}
+	// After a crash, a disk holds a little less than its site last reported.
+	unsynced := uint64(tail >> 11)
+	for other := range s.config.others().All() {
+		peer := s.config.Peers.Of(other)
+		switch {
+		case peer.Committed[site] >= seq+unsynced:
+			// It has the entry.
+		case s.config.Health.Heard().Has(other):
+			if bytes <= 32*tail {
+				return true
+			}
+		case peer.Held[site]+unsynced >= seq-1: // It is away, but would not need a snapshot yet.
+			if bytes <= tail/2 {
+				return true
+			}
+		}
+	}
+	return false
+}

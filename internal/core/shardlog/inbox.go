@@ -1,0 +1,144 @@
+package shardlog
+
+import (
+	"iter"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// inboxBytes bounds the inbox. Whatever it forgets is fetched again.
+const inboxBytes = 96 << 20
+
+// inbox keeps entries that cannot join a log yet: they come after a gap, they belong to a view that this
+// replica has still to enter, or mayJoin holds them back. It lets a replica that is catching up
+// splice onto the moving end of a log with no further round trip.
+type inbox struct {
+	runs  []bufferedRun
+	bytes int
+}
+
+// bufferedRun is a run as it is in the logs of one view.
+type bufferedRun struct {
+	view Ballot
+	Run
+	bytes int
+}
+
+// Receive puts entries of the given view in the inbox. They may repeat or skip those already received.
+func (l *Logs[E]) Receive(view Ballot, run Run) {
+	in, size := &l.inbox, Size([]Run{run})
+	if in.bytes+size > inboxBytes {
+		*in = inbox{}
+	}
+	in.bytes += size
+	for i := range in.runs {
+		b := &in.runs[i]
+		if b.view == view && b.Site == run.Site && b.End() == run.After {
+			b.Entries = append(b.Entries, run.Entries...)
+			b.bytes += size
+			return
+		}
+	}
+	in.runs = append(in.runs, bufferedRun{view, run, size})
+}
+
+// Offer is Receive for one entry that the caller made itself, and so could not fetch again.
+// It never makes the inbox overflow, which would lose the entries that this one follows.
+func (l *Logs[E]) Offer(view Ballot, dot Dot, data []byte) {
+	l.inbox.runs = append(l.inbox.runs, bufferedRun{view: view, Run: Run{dot.Site, dot.Seq - 1, [][]byte{data}}})
+}
+
+// Drain yields each entry in the inbox that may now join its log. The caller must Append it, or end the loop.
+func (l *Logs[E]) Drain() iter.Seq2[mesh.Site, []byte] {
+	return func(yield func(mesh.Site, []byte) bool) {
+		if len(l.inbox.runs) == 0 {
+			return
+		}
+		for s := range mesh.Everyone.All() {
+			if !l.drainLog(s, yield) {
+				return
+			}
+		}
+		l.inbox.prune(l.votes.view, l.Held())
+	}
+}
+
+func (l *Logs[E]) drainLog(site mesh.Site, yield func(mesh.Site, []byte) bool) bool {
+	for {
+		held := l.logs[site].held()
+		entries := l.joinable(l.votes.view, site, held)
+		if len(entries) == 0 {
+			return true
+		}
+		for _, data := range entries {
+			if !yield(site, data) {
+				return false
+			}
+		}
+		if l.logs[site].held() != held+uint64(len(entries)) {
+			panic("shardlog: an entry was drained from the inbox, and not appended")
+		}
+	}
+}
+
+// Received is how far the inbox continues logs of the given view that end at from. Nothing up to there need be fetched.
+func (l *Logs[E]) Received(view Ballot, from mesh.Vector) mesh.Vector {
+	return reach(view, from, l.inbox.following)
+}
+
+// Joinable is how far Drain would carry logs of the given view that end at from.
+// It is less than Received only while mayJoin holds an entry back.
+func (l *Logs[E]) Joinable(view Ballot, from mesh.Vector) mesh.Vector {
+	return reach(view, from, l.joinable)
+}
+
+func reach(view Ballot, end mesh.Vector, following func(Ballot, mesh.Site, uint64) [][]byte) mesh.Vector {
+	for s := range mesh.Everyone.All() {
+		for {
+			entries := following(view, s, end[s])
+			if len(entries) == 0 {
+				break
+			}
+			end[s] += uint64(len(entries))
+		}
+	}
+	return end
+}
+
+// joinable is following, up to the first entry that mayJoin holds back.
+func (l *Logs[E]) joinable(view Ballot, site mesh.Site, seq uint64) [][]byte {
+	entries := l.inbox.following(view, site, seq)
+	if l.mayJoin == nil {
+		return entries
+	}
+	for i, data := range entries {
+		if !l.mayJoin(site, data) {
+			return entries[:i]
+		}
+	}
+	return entries
+}
+
+// following returns some of the entries that come right after seq, if there are any.
+func (in *inbox) following(view Ballot, site mesh.Site, seq uint64) [][]byte {
+	for i := range in.runs {
+		b := &in.runs[i]
+		if b.view == view && b.Site == site && b.After <= seq && seq < b.End() {
+			return b.Entries[seq-b.After:]
+		}
+	}
+	return nil
+}
+
+// prune forgets what a replica in this view, with these entries, can no longer use.
+func (in *inbox) prune(view Ballot, held mesh.Vector) {
+	in.runs = slices.DeleteFunc(in.runs, func(b bufferedRun) bool {
+		alreadyHeld := b.view == view && b.End() <= held[b.Site]
+		if !alreadyHeld && !b.view.Less(view) {
+			return false
+		}
+		in.bytes -= b.bytes
+		return true
+	})
+}

@@ -1,0 +1,176 @@
+// Package shardlog holds one replica's copy of a shard's three logs, and decides which entries are committed.
+//
+// Each site appends only to its own log, and copies the other two. An entry passes these stages in order:
+//
+//	received   it waits in the inbox for the entries before it, or for its view (inbox.go)
+//	held       it is in the log, in memory (logs.go)
+//	written    it has been handed to the disk (disk.go)
+//	durable    the disk has synced it
+//	voted      this site has said so, while it had the right to vote (votes.go)
+//	committed  two sites have voted for it in the same view
+//
+// Every stage from held onwards is a prefix of each log, so a mesh.Vector describes it.
+// The package never looks inside an entry. docs/protocol.md explains why the commit rule is safe.
+package shardlog
+
+import (
+	"fmt"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Slot is one place in a log. E is the caller's decoded form of an entry.
+type Slot[E any] struct {
+	Data  []byte
+	Entry E // zero once it has been taken to be applied
+}
+
+// Logs is the newest part of the three logs, as they are in one view. Entries are numbered from 1.
+type Logs[E any] struct {
+	site    mesh.Site
+	mayJoin func(site mesh.Site, data []byte) bool
+
+	logs  [mesh.Sites]log[E]
+	inbox inbox
+	disk  disk
+	votes votes
+}
+
+// New returns the empty logs of a replica at the given site.
+//
+// A received entry stays in the inbox until mayJoin allows it, and so do the entries behind it.
+// Until then it is neither held nor voted for. A nil mayJoin allows every entry.
+func New[E any](site mesh.Site, mayJoin func(site mesh.Site, data []byte) bool) *Logs[E] {
+	return &Logs[E]{site: site, mayJoin: mayJoin}
+}
+
+// Held is where the logs end.
+func (l *Logs[E]) Held() mesh.Vector {
+	return mesh.Vector{l.logs[0].held(), l.logs[1].held(), l.logs[2].held()}
+}
+
+// Trimmed counts the entries that have been dropped from the front of each log.
+func (l *Logs[E]) Trimmed() mesh.Vector {
+	return mesh.Vector{l.logs[0].trimmed, l.logs[1].trimmed, l.logs[2].trimmed}
+}
+
+// Bytes is the size of the entries that a site's log has in memory.
+func (l *Logs[E]) Bytes(site mesh.Site) int { return l.logs[site].bytes }
+
+// At returns an entry that is held and not trimmed.
+func (l *Logs[E]) At(site mesh.Site, seq uint64) Slot[E] { return *l.logs[site].at(seq) }
+
+// Beyond returns the entries of a site's log that follow seq. The caller must not change the slice.
+func (l *Logs[E]) Beyond(site mesh.Site, seq uint64) []Slot[E] { return l.logs[site].beyond(seq) }
+
+// Append adds an entry to the end of a site's log, and returns its number.
+func (l *Logs[E]) Append(site mesh.Site, slot Slot[E]) uint64 {
+	l.logs[site].append(slot)
+	return l.logs[site].held()
+}
+
+// Take returns a committed entry so that it can be applied. The log keeps only its bytes, for other sites to fetch.
+func (l *Logs[E]) Take(site mesh.Site, seq uint64) Slot[E] {
+	if seq > l.votes.committed[site] {
+		panic(fmt.Sprintf("shardlog: entry %d of site %d is applied, but only %v is committed", seq, site, l.votes.committed))
+	}
+	slot := l.logs[site].at(seq)
+	taken := *slot
+	*slot = Slot[E]{Data: taken.Data}
+	return taken
+}
+
+// Cut drops the entries beyond keep, which a view change did not carry over.
+func (l *Logs[E]) Cut(keep mesh.Vector) {
+	if !keep.Includes(l.votes.committed) {
+		panic(fmt.Sprintf("shardlog: the logs are cut to %v, but %v is committed", keep, l.votes.committed))
+	}
+	for s := range l.logs {
+		l.logs[s].cut(keep[s])
+	}
+	l.disk.forgetBeyond(keep)
+}
+
+// Replace swaps an entry that is not committed for another. It is written again, with all that follow it.
+func (l *Logs[E]) Replace(dot Dot, slot Slot[E]) {
+	if dot.Seq <= l.votes.committed[dot.Site] {
+		panic(fmt.Sprintf("shardlog: entry %v is replaced, but %v is committed", dot, l.votes.committed))
+	}
+	log := &l.logs[dot.Site]
+	old := log.at(dot.Seq)
+	log.bytes += len(slot.Data) - len(old.Data)
+	*old = slot
+
+	unchanged := l.Held()
+	unchanged[dot.Site] = dot.Seq - 1
+	l.disk.forgetBeyond(unchanged)
+}
+
+// Trim frees the memory of a site's entries up to seq. They must be committed and written.
+func (l *Logs[E]) Trim(site mesh.Site, seq uint64) {
+	if seq > min(l.votes.committed[site], l.disk.written[site]) {
+		panic(fmt.Sprintf("shardlog: site %d is trimmed to %d, with %v committed and %v written", site, seq, l.votes.committed, l.disk.written))
+	}
+	l.logs[site].trim(seq)
+}
+
+// Run copies out a site's entries in (after, through], and stops early once it has limit bytes.
+func (l *Logs[E]) Run(site mesh.Site, after, through uint64, limit int) Run {
+	run := Run{Site: site, After: after}
+	for seq := after + 1; seq <= through && limit > 0; seq++ {
+		data := l.logs[site].at(seq).Data
+		run.Entries = append(run.Entries, data)
+		limit -= len(data)
+	}
+	return run
+}
+
+// Runs is Run for all three logs. It leaves out a log whose first wanted entry has been trimmed.
+func (l *Logs[E]) Runs(after, through mesh.Vector, limit int) []Run {
+	var runs []Run
+	for s := range mesh.Everyone.All() {
+		if after[s] < through[s] && after[s] >= l.logs[s].trimmed {
+			runs = append(runs, l.Run(s, after[s], through[s], limit))
+		}
+	}
+	return runs
+}
+
+// log is the newest part of one site's entries.
+type log[E any] struct {
+	trimmed uint64 // entries before slots[0]
+	slots   []Slot[E]
+	bytes   int
+}
+
+func (l *log[E]) held() uint64           { return l.trimmed + uint64(len(l.slots)) }
+func (l *log[E]) at(seq uint64) *Slot[E] { return &l.slots[seq-l.trimmed-1] }
+
+func (l *log[E]) beyond(seq uint64) []Slot[E] { return l.slots[min(seq, l.held())-l.trimmed:] }
+
+func (l *log[E]) append(slot Slot[E]) {
+	l.slots = append(l.slots, slot)
+	l.bytes += len(slot.Data)
+}
+
+func (l *log[E]) cut(seq uint64) {
+	tail := l.beyond(seq)
+	l.forget(tail)
+	l.slots = l.slots[:len(l.slots)-len(tail)]
+}
+
+func (l *log[E]) trim(seq uint64) {
+	if seq <= l.trimmed {
+		return
+	}
+	rest := l.beyond(seq)
+	l.forget(l.slots[:len(l.slots)-len(rest)])
+	l.trimmed, l.slots = seq, rest
+}
+
+func (l *log[E]) forget(slots []Slot[E]) {
+	for _, slot := range slots {
+		l.bytes -= len(slot.Data)
+	}
+	clear(slots)
+}

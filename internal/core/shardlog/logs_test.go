@@ -1,0 +1,203 @@
+package shardlog
+
+import (
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+var first, second = Ballot{Round: 1}, Ballot{Round: 2}
+
+// newLogs returns the logs of site 0, in the first view.
+func newLogs(mayJoin func(mesh.Site, []byte) bool) *Logs[string] {
+	l := New[string](0, mayJoin)
+	l.Enter(first, Ballot{}, false)
+	return l
+}
+
+// run makes an entry of each letter.
+func run(site mesh.Site, after uint64, letters string) Run {
+	r := Run{Site: site, After: after}
+	for _, letter := range letters {
+		r.Entries = append(r.Entries, []byte{byte(letter)})
+	}
+	return r
+}
+
+func add(l *Logs[string], site mesh.Site, letters string) {
+	for _, data := range run(site, 0, letters).Entries {
+		l.Append(site, Slot[string]{data, string(data)})
+	}
+}
+
+func drain(l *Logs[string]) {
+	for site, data := range l.Drain() {
+		add(l, site, string(data))
+	}
+}
+
+func letters(l *Logs[string], site mesh.Site) string {
+	var all strings.Builder
+	for _, slot := range l.Beyond(site, l.Trimmed()[site]) {
+		all.Write(slot.Data)
+	}
+	return all.String()
+}
+
+func sync(l *Logs[string], n uint64) Record {
+	rec := l.Write(n)
+	l.Synced(n)
+	return rec
+}
+
+func expect[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func TestAnEntryIsCommittedByTwoVotesInOneView(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 0, "ab")
+	l.Write(1)
+	l.Vote(mesh.Everyone)
+	expect(t, "the vote before the sync", l.Voted(), mesh.Vector{})
+
+	l.Synced(1)
+	l.Vote(mesh.Everyone)
+	l.Count(1, Report{View: second, Installed: true, Voted: mesh.Vector{2}})
+	l.Count(2, Report{View: first, Voted: mesh.Vector{2}})
+	l.Commit(true)
+	expect(t, "with a vote from another view, and one from a site that has not installed", l.Committed(), mesh.Vector{})
+	expect(t, "open", l.Open(), false)
+
+	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{1}})
+	l.Commit(false)
+	expect(t, "before this site's install is durable", l.Committed(), mesh.Vector{})
+	l.Commit(true)
+	expect(t, "with two votes", l.Committed(), mesh.Vector{1})
+	expect(t, "open", l.Open(), true)
+}
+
+func TestNothingIsCommittedBeyondTheLogs(t *testing.T) {
+	l := newLogs(nil)
+	l.Count(1, Report{View: first, Committed: mesh.Vector{0, 3}})
+	add(l, 1, "a")
+	l.Commit(false)
+	expect(t, "committed", l.Committed(), mesh.Vector{0, 1})
+}
+
+func TestAVoteFromTheViewBeforeStillCountsWithThisSitesVoteThere(t *testing.T) {
+	for _, wasInstalled := range []bool{true, false} {
+		l := newLogs(nil)
+		add(l, 0, "a")
+		sync(l, 1)
+		l.Vote(mesh.Everyone)
+		add(l, 0, "b")
+		l.Enter(second, first, wasInstalled)
+		l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{2}})
+		l.Commit(false)
+		expect(t, "the first entry alone is committed", l.Committed() == mesh.Vector{1}, wasInstalled)
+	}
+}
+
+func TestALateVoteFollowsOnlyTheThirdSitesVote(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 1, "abc")
+	sync(l, 1)
+	l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{0, 3}})
+	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{0, 2}})
+	l.VoteLate(mesh.RosterOf(1))
+	expect(t, "following the log's own site", l.Voted(), mesh.Vector{})
+	l.VoteLate(mesh.RosterOf(2))
+	expect(t, "following the third", l.Voted(), mesh.Vector{0, 2})
+}
+
+func TestTheInboxOrdersEntriesAndKeepsThoseOfALaterView(t *testing.T) {
+	l := newLogs(nil)
+	l.Receive(first, run(1, 2, "cd"))
+	l.Receive(second, run(1, 4, "E"))
+	drain(l)
+	expect(t, "behind a gap", letters(l, 1), "")
+	l.Receive(first, run(1, 0, "abc"))
+	drain(l)
+	expect(t, "with the gap filled", letters(l, 1), "abcd")
+	l.Enter(second, first, false)
+	drain(l)
+	expect(t, "in the later view", letters(l, 1), "abcdE")
+}
+
+func TestAnEntryWaitsInTheInboxUntilItMayJoin(t *testing.T) {
+	waiting := "b"
+	l := newLogs(func(_ mesh.Site, data []byte) bool { return string(data) != waiting })
+	l.Receive(first, run(1, 0, "abc"))
+	l.Receive(first, run(2, 0, "x"))
+	expect(t, "received", l.Received(first, l.Held()), mesh.Vector{0, 3, 1})
+	expect(t, "joinable", l.Joinable(first, l.Held()), mesh.Vector{0, 1, 1})
+	drain(l)
+	expect(t, "held", l.Held(), mesh.Vector{0, 1, 1})
+	waiting = ""
+	drain(l)
+	expect(t, "afterwards", letters(l, 1), "abc")
+}
+
+func TestASyncDoesNotCountForEntriesThatWereCutMeanwhile(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 1, "abc")
+	l.Write(1)
+	l.Cut(mesh.Vector{0, 1})
+	add(l, 1, "XY")
+	l.Synced(1)
+	expect(t, "durable", l.Durable(), mesh.Vector{0, 1})
+}
+
+func TestRecordsReplayToTheSameLogs(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 1, "abcd")
+	records := []Record{sync(l, 1)}
+	l.Learn(mesh.Vector{0, 1})
+	l.Cut(mesh.Vector{0, 3})
+	l.Replace(Dot{1, 2}, Slot[string]{Data: []byte("-")})
+	add(l, 1, "X")
+	records = append(records, sync(l, 2))
+
+	replay := NewReplay(mesh.Vector{}, mesh.Vector{})
+	for i, rec := range records {
+		decoded, err := DecodeRecord(rec.Encode())
+		expect(t, "decoding", err, nil)
+		expect(t, "replaying", replay.Add(uint64(i+1), decoded), nil)
+	}
+	restarted := newLogs(nil)
+	expect(t, "restoring", restarted.Restore(replay, func(_ Dot, data []byte) (string, error) { return string(data), nil }), nil)
+	expect(t, "the log", letters(restarted, 1), "a-cX")
+	expect(t, "committed", restarted.Committed(), mesh.Vector{0, 1})
+	expect(t, "durable", restarted.Durable(), mesh.Vector{0, 4})
+
+	if NewReplay(mesh.Vector{}, mesh.Vector{}).Add(2, records[1]) == nil {
+		t.Error("a missing record goes unnoticed")
+	}
+	if _, found := restarted.DropRecords(mesh.Vector{0, 3}); found {
+		t.Error("a record is dropped that a replay still needs")
+	}
+	through, _ := restarted.DropRecords(mesh.Vector{0, 4})
+	expect(t, "the last record dropped", through, 2)
+}
+
+func TestBreakingAnInvariantPanics(t *testing.T) {
+	for name, breach := range map[string]func(*Logs[string]){
+		"cutting a committed entry":     func(l *Logs[string]) { l.Cut(mesh.Vector{}) },
+		"replacing a committed entry":   func(l *Logs[string]) { l.Replace(Dot{0, 1}, Slot[string]{}) },
+		"applying an uncommitted entry": func(l *Logs[string]) { l.Take(0, 2) },
+		"trimming an unwritten entry":   func(l *Logs[string]) { l.Trim(0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLogs(nil)
+			add(l, 0, "ab")
+			l.Learn(mesh.Vector{1})
+			defer func() { expect(t, "it panics", recover() != nil, true) }()
+			breach(l)
+		})
+	}
+}

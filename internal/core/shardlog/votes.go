@@ -1,0 +1,111 @@
+package shardlog
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// votes counts votes in the current view. A vote says that a site has synced a prefix of each log.
+// Package view decides when this site has the right to cast one.
+type votes struct {
+	view, base Ballot // the current view, and the one whose logs it carries on
+
+	own       mesh.Vector // in the last view that this incarnation installed, though it may since have entered a later one
+	ownInBase mesh.Vector // zero unless this incarnation installed the base view
+
+	others    [mesh.Sites]mesh.Vector
+	installed mesh.Roster // the other sites that have installed the view
+	reported  mesh.Vector // what is known to be committed from the others' word
+
+	open      bool
+	committed mesh.Vector // never beyond the logs
+}
+
+// Report is what another site says of its votes.
+type Report struct {
+	View      Ballot
+	Installed bool // its incarnation installed View, so that Voted is its vote there
+	Open      bool
+	Voted     mesh.Vector
+	Committed mesh.Vector
+}
+
+// Committed is the entries that are held here and known to be committed.
+func (l *Logs[E]) Committed() mesh.Vector { return l.votes.committed }
+
+// Voted is this site's vote.
+func (l *Logs[E]) Voted() mesh.Vector { return l.votes.own }
+
+// VoteOf is another site's vote in the current view, as far as it has been heard.
+func (l *Logs[E]) VoteOf(site mesh.Site) mesh.Vector { return l.votes.others[site] }
+
+// Open reports whether two sites are known to have installed the view, which commits the entries that it starts with.
+func (l *Logs[E]) Open() bool { return l.votes.open }
+
+// Enter begins the count of a new view, which carries on the logs of base.
+// WasInstalled says whether this incarnation had durably installed the view that it leaves.
+func (l *Logs[E]) Enter(view, base Ballot, wasInstalled bool) {
+	old := l.votes
+	l.votes = votes{view: view, base: base, own: old.own, committed: old.committed}
+	if wasInstalled && base == old.view {
+		l.votes.ownInBase = old.own
+	}
+}
+
+// ResetVote sets this site's vote: to a view's start on installing it, or to its predecessor's after a handoff.
+func (l *Logs[E]) ResetVote(voted mesh.Vector) { l.votes.own = voted }
+
+// Vote votes for all that is durable in the given sites' logs.
+func (l *Logs[E]) Vote(logs mesh.Roster) {
+	for s := range logs.All() {
+		l.votes.own[s] = max(l.votes.own[s], l.disk.durable[s])
+	}
+}
+
+// VoteLate votes for the durable entries that one other site logged and the third has already voted for.
+// Voters are the sites whose votes may be followed in this way.
+func (l *Logs[E]) VoteLate(voters mesh.Roster) {
+	v := &l.votes
+	for voter := range voters.All() {
+		s := mesh.Third(l.site, voter)
+		v.own[s] = max(v.own[s], min(l.disk.durable[s], v.others[voter][s]))
+	}
+}
+
+// Count takes in another site's report. Two votes commit an entry only if they were cast in the same view.
+func (l *Logs[E]) Count(site mesh.Site, report Report) {
+	v := &l.votes
+	if report.View == v.base && report.Installed {
+		// This site entered the view first, and votes from the view before are still on their way.
+		v.reported = v.reported.Join(report.Voted.Meet(v.ownInBase))
+	}
+	if report.View != v.view {
+		return
+	}
+	v.reported = v.reported.Join(report.Committed)
+	v.open = v.open || report.Open
+	if report.Installed {
+		v.others[site] = v.others[site].Join(report.Voted)
+		v.installed = v.installed.With(site)
+	}
+}
+
+// Commit applies the commit rule: an entry is committed once two sites have voted for it in one view.
+// This site's own vote counts only if it has durably installed the current view.
+func (l *Logs[E]) Commit(installed bool) {
+	v := &l.votes
+	votes, voters := v.others, v.installed
+	if installed {
+		votes[l.site] = v.own
+		voters = voters.With(l.site)
+	}
+	v.open = v.open || voters.Len() >= 2
+
+	a, b, c := votes[0], votes[1], votes[2]
+	byTwo := a.Meet(b).Join(a.Meet(c)).Join(b.Meet(c))
+	l.Learn(byTwo.Join(v.reported))
+}
+
+// Learn takes in entries that are known to be committed, as far as they are held, and reports whether any was news.
+func (l *Logs[E]) Learn(committed mesh.Vector) bool {
+	before := l.votes.committed
+	l.votes.committed = before.Join(committed.Meet(l.Held()))
+	return l.votes.committed != before
+}
