@@ -76,6 +76,7 @@ type Node struct {
 	lastSeated      [mesh.Shards]atomic.Pointer[loop.Host] // though it may have stopped, for its heir
 	steward         steward
 	ready           atomic.Bool
+	stopping        atomic.Bool
 	draining        atomic.Bool
 	busy            atomic.Bool
 	forcedUntil     atomic.Int64
@@ -131,15 +132,15 @@ func (n *Node) Site() string { return n.config.Self.Site }
 func (n *Node) Name() string { return n.config.Self.Name }
 
 // Ready reports whether the replicas that this node hosts have caught up and may answer.
-// Once ready, a node stays so: cut off, it still serves reads, marked stale.
-func (n *Node) Ready() bool { return n.ready.Load() }
+// Once ready, a node stays so until it is closed: cut off, it still serves reads, marked stale.
+func (n *Node) Ready() bool { return n.ready.Load() && !n.stopping.Load() }
 
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }
 
 // Close stops the node. After store.ErrDamaged, starting it again sets the damaged data aside.
 func (n *Node) Close() error {
-	n.ready.Store(false)
+	n.stopping.Store(true)
 	n.retireAbsent()
 	n.end(nil)
 	n.workers.Wait()
