@@ -54,6 +54,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Agents' tools](api-agents-tools.md): searches share the next copy of the text; a replace must name its base.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
 - [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.
+- [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.
 - [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.
 - [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.

@@ -90,13 +90,14 @@ type server struct {
 	revocations  Revocations
 	metricsPages *metricsPages
 
-	bodies  *budget
-	members *recent[[]member]
-	agents  *agentTotals
-	copies  *copies
-	cursors *rooms
-	huge    *spacing
-	shed    *spacing
+	bodies   *budget
+	members  *recent[[]member]
+	agents   *agentTotals
+	redlines *turns
+	copies   *copies
+	cursors  *rooms
+	huge     *spacing
+	shed     *spacing
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -116,6 +117,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		shed:    newShedSpacing(),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
+	s.redlines = newRedlineTurns()
 	s.revocations = n.Revocations()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}

@@ -86,7 +86,7 @@ func (b *backupWriter) write(ctx context.Context, today time.Time) error {
 }
 
 func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
-	for version, err := range b.eachVersion(ctx, doc, true) {
+	for version, err := range b.eachVersion(ctx, doc) {
 		if err == nil {
 			err = b.add("versions/"+doc+"/"+version.Name, version.Text)
 		}

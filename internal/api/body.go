@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -32,31 +31,12 @@ var (
 	errSlowBody = problem.New(problem.Overloaded, "the body did not arrive within %v: send it again, all at once", bodyWithin)
 )
 
-// budget is the memory left for large bodies. It is taken as their bytes arrive,
-// so that declaring a large body and sending nothing takes none of it.
-type budget struct{ left atomic.Int64 }
-
-func newBudget(bytes int64) *budget {
-	b := new(budget)
-	b.left.Store(bytes)
-	return b
-}
-
-func (b *budget) take(n int) bool {
-	if b.left.Add(-int64(n)) < 0 {
-		b.give(n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(n int) { b.left.Add(int64(n)) }
-
 // body is a request's bytes, in a pooled buffer or on the budget.
 type body struct {
 	bytes []byte
 	small *[smallBody]byte
 	taken int
+	owner caller // of what was taken
 }
 
 var smallBuffers = sync.Pool{New: func() any { return new([smallBody]byte) }}
@@ -72,7 +52,7 @@ func (b *body) recycle() {
 func (s *server) release(b *body) {
 	b.recycle()
 	if b.taken > 0 {
-		s.bodies.give(b.taken)
+		s.bodies.give(b.owner, b.taken)
 	}
 }
 
@@ -84,6 +64,7 @@ func (s *server) readBody(c *call, b *body, limit int) error {
 		}
 		return tooLarge(limit)
 	}
+	b.owner = c.who
 	b.small = smallBuffers.Get().(*[smallBody]byte)
 	b.bytes = b.small[:0]
 	for progress := bodyProgress; ; {
@@ -116,7 +97,7 @@ func (s *server) grow(b *body, declared int64, limit int) bool {
 		limit = int(declared)
 	}
 	size := min(4*cap(b.bytes), limit+1)
-	if !s.bodies.take(size - b.taken) {
+	if !s.bodies.take(b.owner, size-b.taken) {
 		return false
 	}
 	larger := wire.Append(make([]byte, 0, size), b.bytes)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -9,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/clause"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 const (
@@ -16,6 +16,8 @@ const (
 	// however many agents search it: four copies a second of the 3 MB contract.
 	copyRate = 12 << 20
 	copyLife = 5 * time.Second
+	// maxInspected is in code points: ten times the 3 MB contract.
+	maxInspected = 32 << 20
 )
 
 // copies shares indexed copies of whole documents between outlines and searches. A request
@@ -23,7 +25,7 @@ const (
 type copies struct {
 	// Work on whole documents is kept to a quarter of the cores. Reading one has turns of its own,
 	// because it may wait for another node, and a copy that is already here would meanwhile go stale.
-	working, reading turns
+	working, reading *turns
 
 	mu    sync.Mutex
 	byDoc map[string]*docCopies
@@ -44,62 +46,67 @@ type docCopy struct {
 
 func newCopies() *copies {
 	atOnce := max(1, runtime.GOMAXPROCS(0)/4)
-	return &copies{working: make(turns, atOnce), reading: make(turns, atOnce), byDoc: map[string]*docCopies{}}
+	return &copies{working: newTurns(atOnce), reading: newTurns(atOnce), byDoc: map[string]*docCopies{}}
 }
 
-type turns chan struct{}
-
-// take runs work that takes milliseconds of a core or more.
-func (ts turns) take(ctx context.Context, work func()) error {
-	select {
-	case ts <- struct{}{}:
-		defer func() { <-ts }()
-		work()
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// checkInspectable refuses a text that would take too long, or too much memory, to copy and go through.
+func checkInspectable(length int) error {
+	if length > maxInspected {
+		return problem.New(problem.TooLarge, "an outline, a search or a redline takes a text of up to %d characters, and this has %d: read it in ranges", maxInspected, length)
 	}
+	return nil
 }
 
 // inspect shows look the whole of the text that a read asks for, whatever its range.
-func (s *server) inspect(ctx context.Context, read node.Read, look func(*clause.Text)) (state, error) {
+func (s *server) inspect(ctx context.Context, who caller, read node.Read, look func(*clause.Text)) (state, error) {
 	// The empty read does the waiting, and says which version would do.
 	read.Range = &node.Range{}
 	wanted, err := s.node.Read(ctx, read)
+	if err == nil {
+		err = checkInspectable(wanted.Length)
+	}
 	if err != nil {
 		return state{}, err
 	}
-	found := &docCopy{read: wanted, taken: time.Now()}
-	if found.index = s.copies.of(read.Doc, wanted.Version); found.index == nil {
+	found := &docCopy{read: wanted, taken: time.Now(), index: s.copies.of(read.Doc, wanted.Version)}
+	if found.index == nil {
 		if read.At != "" {
-			return s.inspectOld(ctx, read, look)
+			return s.inspectOld(ctx, who, read, look)
 		}
-		if found, err = s.nextCopy(ctx, read.Doc, wanted.Version); err != nil {
+		if found, err = s.nextCopy(ctx, who, read.Doc, wanted.Version); err != nil {
 			return state{}, err
 		}
 	}
-	err = s.copies.working.take(ctx, func() { look(found.index) })
+	return s.lookAt(ctx, who, found, look)
+}
+
+func (s *server) lookAt(ctx context.Context, who caller, found *docCopy, look func(*clause.Text)) (state, error) {
+	err := s.copies.working.take(ctx, who, func() error {
+		look(found.index)
+		return nil
+	})
 	return stateOf(found.read, time.Since(found.taken)), err
 }
 
 // inspectOld copies a version for one request alone. It keeps its turn until it has looked, or such copies would pile up.
-func (s *server) inspectOld(ctx context.Context, read node.Read, look func(*clause.Text)) (seen state, err error) {
-	late := s.copies.reading.take(ctx, func() {
-		var old node.Text
-		if old, err = s.node.Read(ctx, node.Read{Doc: read.Doc, At: read.At}); err == nil {
-			taken := time.Now()
-			err = s.copies.working.take(ctx, func() { look(clause.New(old.Text)) })
-			seen = stateOf(old, time.Since(taken))
+func (s *server) inspectOld(ctx context.Context, who caller, read node.Read, look func(*clause.Text)) (seen state, err error) {
+	err = s.copies.reading.take(ctx, who, func() error {
+		old, err := s.node.Read(ctx, node.Read{Doc: read.Doc, At: read.At})
+		if err != nil {
+			return err
 		}
+		seen, err = s.lookAt(ctx, who, &docCopy{read: old, taken: time.Now(), index: clause.New(old.Text)}, look)
+		return err
 	})
-	return seen, cmp.Or(late, err)
+	return seen, err
 }
 
 // excerpt reads, in turn, a version that the node is known to have.
-func (s *server) excerpt(ctx context.Context, read node.Read) (text node.Text, err error) {
-	if late := s.copies.reading.take(ctx, func() { text, err = s.node.Read(ctx, read) }); late != nil {
-		return text, late
-	}
+func (s *server) excerpt(ctx context.Context, who caller, read node.Read) (text node.Text, err error) {
+	err = s.copies.reading.take(ctx, who, func() (err error) {
+		text, err = s.node.Read(ctx, read)
+		return err
+	})
 	return text, err
 }
 
@@ -113,7 +120,7 @@ func (cs *copies) of(doc, version string) *clause.Text {
 }
 
 // nextCopy waits for a copy that is begun after this call, so it holds all that a read here has shown.
-func (s *server) nextCopy(ctx context.Context, doc, after string) (*docCopy, error) {
+func (s *server) nextCopy(ctx context.Context, who caller, doc, after string) (*docCopy, error) {
 	cs := s.copies
 	cs.mu.Lock()
 	d := cs.byDoc[doc]
@@ -123,7 +130,7 @@ func (s *server) nextCopy(ctx context.Context, doc, after string) (*docCopy, err
 	}
 	if d.next == nil {
 		d.next = &docCopy{done: make(chan struct{})}
-		time.AfterFunc(time.Until(d.notBefore), func() { s.takeCopy(doc, after, d) })
+		time.AfterFunc(time.Until(d.notBefore), func() { s.takeCopy(who, doc, after, d) })
 	}
 	next := d.next
 	cs.mu.Unlock()
@@ -136,7 +143,7 @@ func (s *server) nextCopy(ctx context.Context, doc, after string) (*docCopy, err
 	}
 }
 
-func (s *server) takeCopy(doc, after string, d *docCopies) {
+func (s *server) takeCopy(who caller, doc, after string, d *docCopies) {
 	cs := s.copies
 	cs.mu.Lock()
 	taking := d.next
@@ -149,7 +156,7 @@ func (s *server) takeCopy(doc, after string, d *docCopies) {
 
 	ctx, cancel := context.WithTimeout(s.life, answerWithin)
 	defer cancel()
-	taking.read, taking.err = s.excerpt(ctx, node.Read{Doc: doc, After: after})
+	taking.read, taking.err = s.excerpt(ctx, who, node.Read{Doc: doc, After: after})
 	taking.taken = time.Now()
 	taking.index = clause.New(taking.read.Text)
 

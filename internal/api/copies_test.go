@@ -27,11 +27,11 @@ func TestSlowCopiesMakeNoSearchStale(t *testing.T) {
 		n.staleness = 300 * time.Millisecond
 		s := &server{node: n, life: t.Context(), copies: newCopies()}
 		var agents sync.WaitGroup
-		for i := range 2 * cap(s.copies.reading) { // More copies than there are turns.
+		for i := range 2 * cap(s.copies.reading.common) { // More copies than there are turns.
 			doc := string(rune('a' + i))
 			n.Create(t.Context(), doc)
 			agents.Go(func() {
-				if got, err := s.inspect(t.Context(), node.Read{Doc: doc}, func(*clause.Text) {}); err != nil || got.StalenessMS != 300 {
+				if got, err := s.inspect(t.Context(), caller{}, node.Read{Doc: doc}, func(*clause.Text) {}); err != nil || got.StalenessMS != 300 {
 					t.Errorf("the node gave a text that was 300 ms old, and the search says %d ms: %v", got.StalenessMS, err)
 				}
 			})

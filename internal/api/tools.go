@@ -40,7 +40,7 @@ func (s *server) outline(c *call) (err error) {
 	defer cancel()
 	var answer outlineAnswer
 	from, to := bounds(read.Range)
-	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) {
+	answer.state, err = s.inspect(ctx, c.who, read, func(text *clause.Text) {
 		answer.Headings, answer.Next = text.Outline(from, to, depth, limit)
 	})
 	if err == nil {
@@ -74,7 +74,7 @@ func (s *server) search(c *call) (err error) {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	var answer searchAnswer
-	answer.state, err = s.inspect(ctx, read, func(text *clause.Text) { answer.Found = text.Search(query) })
+	answer.state, err = s.inspect(ctx, c.who, read, func(text *clause.Text) { answer.Found = text.Search(query) })
 	if err == nil {
 		err = c.carry(len(answer.Matches) * (2*query.Context + len(query.Words)))
 	}
@@ -115,7 +115,7 @@ func (s *server) replace(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	var ack node.Ack
-	at, err := s.locate(ctx, c.doc, request)
+	at, err := s.locate(ctx, c.who, c.doc, request)
 	switch {
 	case err == nil:
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
@@ -129,7 +129,7 @@ func (s *server) replace(c *call) error {
 	return c.acknowledge(edit.ID, ack)
 }
 
-func (s *server) locate(ctx context.Context, doc string, r replaceRequest) (int, error) {
+func (s *server) locate(ctx context.Context, who caller, doc string, r replaceRequest) (int, error) {
 	read := node.Read{Doc: doc, At: r.Base, Range: &node.Range{From: min(r.From, maxOffset), To: min(r.To, maxOffset)}}
 	if r.To-r.From <= textPiece {
 		text, err := s.node.Read(ctx, read)
@@ -142,14 +142,15 @@ func (s *server) locate(ctx context.Context, doc string, r replaceRequest) (int,
 	if _, err := s.node.Read(ctx, node.Read{Doc: doc, At: r.Base, Range: &node.Range{}}); err != nil {
 		return 0, err
 	}
-	text, err := s.excerpt(ctx, read)
+	text, err := s.excerpt(ctx, who, read)
 	if err != nil {
 		return 0, err
 	}
 	var at int
-	if late := s.copies.working.take(ctx, func() { at, err = clause.Locate(r.Old, text.Text, r.From) }); late != nil {
-		return 0, late
-	}
+	err = s.copies.working.take(ctx, who, func() (err error) {
+		at, err = clause.Locate(r.Old, text.Text, r.From)
+		return err
+	})
 	return at, err
 }
 

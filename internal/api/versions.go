@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/redline"
 )
 
 // A named version is a hidden document beside its original: a line of JSON, its label, and then
@@ -38,6 +37,8 @@ type storedLabel struct {
 type versionAnswer struct {
 	versionCopy
 	Rivals []versionCopy `json:"rivals,omitzero" jsonschema:"others that were kept under this name, because a site was lost while they raced for it"`
+
+	length int // of all that is stored under the name, in code points
 }
 
 type versionCopy struct {
@@ -73,7 +74,7 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 			return versionAnswer{}, fmt.Errorf("label of %s: %w", read.Doc, err)
 		}
 		if !whole {
-			return versionAnswer{versionCopy: versionCopy{label: l.label}}, nil
+			return versionAnswer{versionCopy: versionCopy{label: l.label}, length: stored.Length}, nil
 		}
 		copies, rest = append(copies, versionCopy{l.label, text[:l.Bytes]}), text[l.Bytes:]
 	}
@@ -151,9 +152,17 @@ func (s *server) writeVersion(ctx context.Context, doc string, l label) error {
 	if err != nil {
 		return err
 	}
+	// The attempt comes first, so that any site that has this copy also knows that the name was tried.
+	if err := s.addToIndex(ctx, doc, indexLine{label: l}); err != nil {
+		return err
+	}
 	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, string(line)+"\n"+original.Text)
 	if hasCode(err, problem.IDReused) {
 		return nil
+	}
+	if err == nil {
+		// Without this line, a listing only has to load the copy.
+		_ = s.addToIndex(ctx, doc, indexLine{label: l, Written: true})
 	}
 	return err
 }
@@ -178,79 +187,37 @@ func (s *server) versions(c *call) error {
 		return err
 	}
 	var answer versionsAnswer
-	for version, err := range s.eachVersion(ctx, c.doc, false) {
+	indexed := sync.OnceValue(func() map[string]label { return s.indexedLabels(ctx, c.doc) })
+	for hidden, err := range s.eachDoc(ctx, c.doc+versionMark, "", usualPage) {
 		if err != nil {
 			return err
 		}
-		answer.Versions = append(answer.Versions, version.label)
+		name := strings.TrimPrefix(hidden, c.doc+versionMark)
+		if l, known := indexed()[name]; known {
+			answer.Versions = append(answer.Versions, l)
+			continue
+		}
+		version, err := s.readVersion(ctx, c.doc, name, false)
+		if err == nil {
+			answer.Versions = append(answer.Versions, version.label)
+		} else if !hasCode(err, problem.NoSuchVersion) {
+			return err
+		}
 	}
 	return c.reply(answer)
 }
 
-func (s *server) eachVersion(ctx context.Context, doc string, whole bool) iter.Seq2[versionAnswer, error] {
+// eachVersion yields a document's named versions, with their texts.
+func (s *server) eachVersion(ctx context.Context, doc string) iter.Seq2[versionAnswer, error] {
 	return func(yield func(versionAnswer, error) bool) {
 		for hidden, err := range s.eachDoc(ctx, doc+versionMark, "", usualPage) {
 			var version versionAnswer
 			if err == nil {
-				version, err = s.readVersion(ctx, doc, strings.TrimPrefix(hidden, doc+versionMark), whole)
+				version, err = s.readVersion(ctx, doc, strings.TrimPrefix(hidden, doc+versionMark), true)
 			}
 			if !hasCode(err, problem.NoSuchVersion) && !yield(version, err) {
 				return
 			}
 		}
 	}
-}
-
-// compareFor is how long a redline may look for the smallest changes.
-const compareFor = 1500 * time.Millisecond
-
-type redlineAnswer struct {
-	From    string           `json:"from"`
-	To      string           `json:"to"`
-	Changes []redline.Change `json:"changes"`
-}
-
-func (s *server) redline(c *call) error {
-	q := c.query()
-	from, to, around := q.version("from"), q.version("to"), q.number("context", usualContext, 0, maxContext)
-	if from == "" {
-		q.refuse("from is required: give @name or a version")
-	}
-	if q.err != nil {
-		return q.err
-	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	old, err := s.resolve(ctx, c, from)
-	if err != nil {
-		return err
-	}
-	new, err := s.resolve(ctx, c, to)
-	if err != nil {
-		return err
-	}
-	answer := redlineAnswer{From: old.Version, To: new.Version}
-	err = s.copies.working.take(ctx, func() {
-		end, _ := ctx.Deadline()
-		answer.Changes = redline.Compare(old.Text, new.Text, around, time.Now().Add(min(compareFor, time.Until(end)/2)))
-	})
-	if err != nil {
-		return err
-	}
-	return c.reply(answer)
-}
-
-// resolve reads @name, a version, or for nothing the newest text.
-func (s *server) resolve(ctx context.Context, c *call, which string) (text node.Text, err error) {
-	if name, named := strings.CutPrefix(which, "@"); named {
-		var version versionAnswer
-		version, err = s.readVersion(ctx, c.doc, name, true)
-		text = node.Text{Text: version.Text, Version: version.Version}
-	} else {
-		text, err = s.node.Read(ctx, node.Read{Doc: c.doc, At: which})
-	}
-	if err != nil {
-		return text, err
-	}
-	return text, c.carry(len(text.Text))
 }

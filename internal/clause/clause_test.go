@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -121,4 +122,45 @@ func BenchmarkContract(b *testing.B) {
 			text.Search(query)
 		}
 	})
+}
+
+func TestMatchesAreNamedForTheirSections(t *testing.T) {
+	var got []string
+	for _, m := range New(sample).Search(Query{Words: "a", To: math.MaxInt, Limit: 99}).Matches {
+		got = append(got, m.Heading)
+	}
+	if want := []string{"", "Sale", "1. Parties", "1.1. Zoë", "Annex", "7. Last"}; !slices.Equal(slices.Compact(got), want) {
+		t.Errorf("got %q\nwant %q", got, want)
+	}
+}
+
+func TestEveryPageAgreesWithTheWholeOutline(t *testing.T) {
+	text := New(sample)
+	all, _ := text.Outline(0, math.MaxInt, 9, 100)
+	for from := range len(sample) {
+		for to := from; to < len(sample); to++ {
+			for depth := 1; depth <= 3; depth++ {
+				want := slices.DeleteFunc(slices.Clone(all), func(h Heading) bool { return h.From < from || h.From >= to || h.Level > depth })
+				wantNext := 0
+				if len(want) > 2 {
+					want, wantNext = want[:2], want[2].From
+				}
+				if got, next := text.Outline(from, to, depth, 2); !slices.Equal(got, want) || next != wantNext {
+					t.Fatalf("from %d to %d at depth %d: %v then %d, want %v then %d", from, to, depth, got, next, want, wantNext)
+				}
+			}
+		}
+	}
+}
+
+func TestMemoryDoesNotGrowWithTheHeadings(t *testing.T) {
+	text := New(strings.Repeat("# \n", 1<<20) + "needle")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	text.Outline(0, math.MaxInt, 9, 1)
+	text.Search(Query{Words: "needle", MatchCase: true, To: math.MaxInt, Limit: 1})
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 1<<20 {
+		t.Errorf("one heading and one match of a 3 MB text allocated %d bytes", allocated)
+	}
 }

@@ -1,9 +1,6 @@
 package clause
 
-import (
-	"sort"
-	"strings"
-)
+import "strings"
 
 // Heading opens a section. Its level counts the sections that hold it, itself included.
 type Heading struct {
@@ -17,59 +14,93 @@ const maxTitle = 80
 
 // Outline returns up to limit headings that start in [from, to) and are no deeper than
 // depth. If there are more, next is where the first of them starts; else it is 0.
+//
+// It keeps only the page that was asked for, since a text can have a heading in every three bytes.
 func (t *Text) Outline(from, to, depth, limit int) (headings []Heading, next int) {
-	all := t.headings()
-	for _, h := range all[sort.Search(len(all), func(i int) bool { return all[i].From >= from }):] {
-		switch {
-		case h.From >= to:
-			return headings, 0
-		case h.Level > depth:
-		case len(headings) == limit:
-			return headings, h.From
-		default:
-			headings = append(headings, h)
-		}
-	}
-	return headings, 0
-}
-
-// titleAt names the innermost section that holds an offset.
-func (t *Text) titleAt(offset int) string {
-	all := t.headings()
-	if i := sort.Search(len(all), func(i int) bool { return all[i].From > offset }); i > 0 {
-		return all[i-1].Title
-	}
-	return ""
-}
-
-func (t *Text) findHeadings() (headings []Heading) {
-	type section struct{ heading, rank int }
+	const notOnPage = -1
+	type section struct{ rank, heading int }
 	var open []section // not yet ended, outermost first
-	end := func(rank, at int) {
+	unended := 0       // of the headings on the page
+	end := func(rank, index int) {
 		for len(open) > 0 && open[len(open)-1].rank >= rank {
-			headings[open[len(open)-1].heading].To = at
+			if i := open[len(open)-1].heading; i != notOnPage {
+				headings[i].To = t.offsetOf(index)
+				unended--
+			}
 			open = open[:len(open)-1]
 		}
 	}
+	start, stop := t.indexOf(from), t.indexOf(to)
+	for line := range t.headingLines {
+		end(line.rank, line.index)
+		pageEnded := next != 0 || line.index >= stop
+		if pageEnded && unended == 0 {
+			return headings, next
+		}
+		opened, level := section{line.rank, notOnPage}, len(open)+1
+		switch {
+		case pageEnded || line.index < start || level > depth:
+		case len(headings) == limit:
+			next = t.offsetOf(line.index)
+		default:
+			opened.heading = len(headings)
+			headings = append(headings, Heading{Level: level, Title: line.shortTitle(), From: t.offsetOf(line.index)})
+			unended++
+		}
+		open = append(open, opened)
+	}
+	end(0, len(t.text))
+	return headings, next
+}
+
+// nameSections gives each match the title of the innermost section that holds it. The matches are in order.
+func (t *Text) nameSections(matches []Match) {
+	if len(matches) == 0 {
+		return
+	}
+	var current headingLine
+	index := t.indexOf(matches[0].From)
+	for line := range t.headingLines {
+		for index < line.index {
+			matches[0].Heading = current.shortTitle()
+			matches = matches[1:]
+			if len(matches) == 0 {
+				return
+			}
+			index = t.indexOf(matches[0].From)
+		}
+		current = line
+	}
+	for i := range matches {
+		matches[i].Heading = current.shortTitle()
+	}
+}
+
+// headingLine is a line that opens a section. It ends every open section of its own rank or a higher one.
+type headingLine struct {
+	index, rank int
+	title       string
+}
+
+// shortTitle is a copy, or an answer that nobody reads would keep the whole text.
+func (l headingLine) shortTitle() string {
+	return strings.Clone(strings.TrimSpace(Head(l.title, maxTitle)))
+}
+
+func (t *Text) headingLines(yield func(headingLine) bool) {
 	index, marked := 0, 0
 	for line := range strings.Lines(t.text) {
-		start := index
-		index += len(line)
 		rank, title := markedHeading(line)
 		if rank > 0 {
 			marked = rank
 		} else if rank, title = numberedHeading(line); rank > 0 {
 			rank += marked
-		} else {
-			continue
 		}
-		from := t.offsetOf(start)
-		end(rank, from)
-		open = append(open, section{len(headings), rank})
-		headings = append(headings, Heading{Level: len(open), Title: strings.Clone(strings.TrimSpace(Head(title, maxTitle))), From: from})
+		if rank > 0 && !yield(headingLine{index, rank, title}) {
+			return
+		}
+		index += len(line)
 	}
-	end(0, t.offsetOf(len(t.text)))
-	return headings
 }
 
 // markedHeading recognises "## Title".

@@ -33,7 +33,13 @@ type Found struct {
 }
 
 // Search finds matches that do not overlap each other.
-func (t *Text) Search(q Query) (found Found) {
+func (t *Text) Search(q Query) Found {
+	found := t.find(q)
+	t.nameSections(found.Matches)
+	return found
+}
+
+func (t *Text) find(q Query) (found Found) {
 	text, words := t.text, q.Words
 	if !q.MatchCase {
 		text, words = t.folded(), fold(words)
@@ -50,9 +56,7 @@ func (t *Text) Search(q Query) (found Found) {
 			found.Total += strings.Count(text[start:end], words)
 			return found
 		}
-		match := t.match(start, start+len(words), q.Context)
-		match.Heading = t.titleAt(match.From)
-		found.Matches = append(found.Matches, match)
+		found.Matches = append(found.Matches, t.match(start, start+len(words), q.Context))
 		found.Total++
 		start += len(words)
 	}

@@ -10,10 +10,9 @@ import (
 
 // Text is an unchanging text, with indexes that are built when first needed. It is safe for concurrent use.
 type Text struct {
-	text     string
-	marks    func() []mark
-	folded   func() string
-	headings func() []Heading
+	text   string
+	marks  func() []mark
+	folded func() string
 }
 
 // New takes valid UTF-8.
@@ -21,7 +20,6 @@ func New(text string) *Text {
 	t := &Text{text: text}
 	t.marks = sync.OnceValue(func() []mark { return marksOf(text) })
 	t.folded = sync.OnceValue(func() string { return fold(text) })
-	t.headings = sync.OnceValue(t.findHeadings)
 	return t
 }
 

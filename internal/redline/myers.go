@@ -7,6 +7,7 @@ import "time"
 type myers struct {
 	a, b     []int32
 	deadline time.Time
+	most     int    // spans, after which it splits no further; no bound if zero
 	spans    []span // in tokens
 }
 
@@ -36,20 +37,21 @@ const enough = 1024
 
 // middle finds a point that a short script passes through, between lists that differ at both ends.
 func (m *myers) middle(a, b []int32) (x, y int, found bool) {
-	if len(a) == 0 || len(b) == 0 || len(a)+len(b) == 2 {
+	if len(a) == 0 || len(b) == 0 || len(a)+len(b) == 2 || m.most > 0 && len(m.spans) >= m.most {
 		return 0, 0, false
 	}
 	steps := min((len(a)+len(b)+1)/2, enough)
 	forward, backward := newFront(a, b, steps, false), newFront(a, b, steps, true)
 	for d := 0; d <= steps; d++ {
-		if time.Now().After(m.deadline) {
+		if time.Now().After(m.deadline) || !forward.advance(d, m.deadline) {
 			return 0, 0, false
 		}
-		forward.advance(d)
 		if x, y, met := forward.meets(backward, d); met {
 			return x, y, true
 		}
-		backward.advance(d)
+		if !backward.advance(d, m.deadline) {
+			return 0, 0, false
+		}
 		if x, y, met := forward.meets(backward, d); met {
 			return x, y, true
 		}
@@ -80,8 +82,11 @@ func (f *front) on(k int) int {
 	return -1
 }
 
-// advance finds how far d differences reach.
-func (f *front) advance(d int) {
+// longRun is a run of equal tokens that is worth a look at the clock. In a repetitive text every diagonal has one.
+const longRun = 1024
+
+// advance finds how far d differences reach, unless the deadline passes.
+func (f *front) advance(d int, deadline time.Time) bool {
 	for k := -d; k <= d; k += 2 {
 		x := f.on(k)
 		if d == 0 {
@@ -96,13 +101,18 @@ func (f *front) advance(d int) {
 		if x < 0 {
 			continue
 		}
+		from := x
 		for x < len(f.a) && x-k < len(f.b) && f.same(x, x-k) {
 			x++
+		}
+		if x-from > longRun && time.Now().After(deadline) {
+			return false
 		}
 		if f.reach[k+len(f.reach)/2] = x; 2*x-k > f.bestX+f.bestY {
 			f.bestX, f.bestY = x, x-k
 		}
 	}
+	return true
 }
 
 func (f *front) same(x, y int) bool {

@@ -21,18 +21,28 @@ type Change struct {
 	After    string `json:"after"`
 }
 
+// These keep a comparison to some tens of megabytes, whatever the texts.
+const (
+	// maxTokens is the lines, or the words and spaces, of one side of a piece: about 6 MB of prose.
+	maxTokens = 2 << 20
+	// maxDistinct is the different tokens in a piece.
+	maxDistinct = 1 << 18
+	// maxChanges is where the search for smaller changes stops, among lines and again among words.
+	maxChanges = 100_000
+)
+
 // span is a pair of ranges, of bytes or of tokens, that differ.
 type span struct{ oldStart, oldEnd, newStart, newEnd int }
 
 // Compare gives each change with context code points of the old text on either side.
-// What it has not compared by the deadline it reports in larger pieces, which are still exact.
+// What it cannot compare by the deadline, or within its bounds on memory, it reports in larger pieces, which are still exact.
 func Compare(old, new string, context int, deadline time.Time) []Change {
 	if old == new {
 		return nil
 	}
 	var spans []span
-	for _, lines := range differences(old, new, span{0, len(old), 0, len(new)}, strings.Lines, deadline) {
-		for _, s := range differences(old, new, lines, words, deadline) {
+	for _, lines := range differences(old, new, withoutCommonLines(old, new), strings.Lines, maxChanges, deadline) {
+		for _, s := range differences(old, new, lines, words, maxChanges-len(spans), deadline) {
 			// One rewritten phrase reads better than its words one by one.
 			if n := len(spans) - 1; n >= 0 && old[spans[n].oldEnd:s.oldStart] == " " {
 				spans[n].oldEnd, spans[n].newEnd = s.oldEnd, s.newEnd
@@ -57,32 +67,70 @@ func Compare(old, new string, context int, deadline time.Time) []Change {
 	return changes
 }
 
-// differences narrows a span of bytes to the runs of tokens that differ within it.
-func differences(old, new string, within span, split func(string) iter.Seq[string], deadline time.Time) []span {
-	if time.Now().After(deadline) {
+// withoutCommonLines leaves out the lines with which both texts begin and end, which need no tokens.
+func withoutCommonLines(old, new string) span {
+	same := 0
+	for same < min(len(old), len(new)) && old[same] == new[same] {
+		same++
+	}
+	start := strings.LastIndexByte(old[:same], '\n') + 1
+
+	same = 0
+	for same < min(len(old), len(new))-start && old[len(old)-1-same] == new[len(new)-1-same] {
+		same++
+	}
+	_, ending, _ := strings.Cut(old[len(old)-same:], "\n")
+	return span{start, len(old) - len(ending), start, len(new) - len(ending)}
+}
+
+// differences narrows a span of bytes to the runs of tokens that differ within it, of which it looks for about most.
+func differences(old, new string, within span, split func(string) iter.Seq[string], most int, deadline time.Time) []span {
+	oneSided := within.oldStart == within.oldEnd || within.newStart == within.newEnd
+	if oneSided || most <= 0 || time.Now().After(deadline) {
 		return []span{within}
 	}
 	numbers := map[string]int32{}
-	number := func(text string, start, end int) (tokens []int32, starts []int) {
-		for token := range split(text[start:end]) {
-			n, known := numbers[token]
-			if !known {
-				n = int32(len(numbers))
-				numbers[token] = n
-			}
-			tokens, starts = append(tokens, n), append(starts, start)
-			start += len(token)
-		}
-		return tokens, append(starts, end)
+	a, oldStarts, fits := number(old[within.oldStart:within.oldEnd], split, numbers)
+	if !fits {
+		return []span{within}
 	}
-	a, oldStarts := number(old, within.oldStart, within.oldEnd)
-	b, newStarts := number(new, within.newStart, within.newEnd)
-	m := myers{a: a, b: b, deadline: deadline}
+	b, newStarts, fits := number(new[within.newStart:within.newEnd], split, numbers)
+	if !fits {
+		return []span{within}
+	}
+	m := myers{a: a, b: b, deadline: deadline, most: most}
 	m.compare(span{0, len(a), 0, len(b)})
 	for i, s := range m.spans {
-		m.spans[i] = span{oldStarts[s.oldStart], oldStarts[s.oldEnd], newStarts[s.newStart], newStarts[s.newEnd]}
+		m.spans[i] = span{
+			within.oldStart + int(oldStarts[s.oldStart]), within.oldStart + int(oldStarts[s.oldEnd]),
+			within.newStart + int(newStarts[s.newStart]), within.newStart + int(newStarts[s.newEnd]),
+		}
 	}
 	return m.spans
+}
+
+// number gives equal tokens equal numbers, and says at which byte each starts and the last one ends.
+func number(text string, split func(string) iter.Seq[string], numbers map[string]int32) (tokens []int32, starts []uint32, fits bool) {
+	count := 0
+	for range split(text) {
+		count++
+		if count > maxTokens {
+			return nil, nil, false
+		}
+	}
+	tokens, starts = make([]int32, 0, count), make([]uint32, 1, count+1)
+	for token := range split(text) {
+		n, known := numbers[token]
+		if !known {
+			if len(numbers) == maxDistinct {
+				return nil, nil, false
+			}
+			n = int32(len(numbers))
+			numbers[token] = n
+		}
+		tokens, starts = append(tokens, n), append(starts, starts[len(starts)-1]+uint32(len(token)))
+	}
+	return tokens, starts, true
 }
 
 // words yields each run of letters and digits, and every other character by itself.

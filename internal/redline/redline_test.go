@@ -3,6 +3,7 @@ package redline
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -123,4 +124,55 @@ func BenchmarkRepetition(b *testing.B) {
 	for b.Loop() {
 		Compare(old, new, 60, time.Now().Add(100*time.Millisecond))
 	}
+}
+
+func TestMemoryIsBoundedWhateverTheTexts(t *testing.T) {
+	dots, lines := strings.Repeat(".", 8<<20), strings.Repeat("\n", 8<<20)
+	var distinct strings.Builder
+	for i := range 1 << 20 {
+		fmt.Fprintln(&distinct, i)
+	}
+	for name, texts := range map[string][2]string{
+		"from nothing":    {"", dots},
+		"one long line":   {"a" + dots, dots + "b"},
+		"many lines":      {"a" + lines, lines + "b"},
+		"distinct tokens": {"a" + distinct.String(), distinct.String() + "b"},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		changes := Compare(texts[0], texts[1], 0, time.Now().Add(time.Minute))
+		runtime.ReadMemStats(&after)
+		if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; allocated > 100 {
+			t.Errorf("%s: allocated %d MB", name, allocated)
+		}
+		if apply(texts[0], changes) != texts[1] {
+			t.Errorf("%s: the changes do not give the new text", name)
+		}
+	}
+}
+
+func TestChangesAreBoundedInNumber(t *testing.T) {
+	old, new := strings.Repeat("a,b\n\n", 120_000), strings.Repeat("c,d\n\n", 120_000)
+	if changes := differences(old, new, span{0, len(old), 0, len(new)}, words, 1000, time.Now().Add(time.Minute)); len(changes) > 1100 {
+		t.Errorf("%d changes", len(changes))
+	}
+}
+
+func TestSmallChangeInAHugeTextIsFoundExactly(t *testing.T) {
+	lines := strings.Repeat("\n", 4<<20)
+	changes := Compare(lines+"The Buyer may pay."+lines, lines+"The Buyer shall pay."+lines, 0, time.Now().Add(time.Minute))
+	if len(changes) != 1 || changes[0].Deleted != "may" || changes[0].Inserted != "shall" {
+		t.Errorf("got %.200v", changes)
+	}
+}
+
+// apply is for ASCII.
+func apply(old string, changes []Change) string {
+	var built strings.Builder
+	done := 0
+	for _, c := range changes {
+		built.WriteString(old[done:c.At] + c.Inserted)
+		done = c.At + len(c.Deleted)
+	}
+	return built.String() + old[done:]
 }
