@@ -25,6 +25,13 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.history.encode(w)
 }
 
+// Freeze returns a function that writes what Encode would write now. It may run on any
+// goroutine, so that a checkpoint of many holds does not delay the shard's edits.
+func (a *Account) Freeze() func(*wire.Writer) {
+	frozen := &Account{applied: a.applied.clone()}
+	return frozen.Encode
+}
+
 // Decode replaces the applied book with one that any site's Encode wrote, and
 // forgets the logged ops. If it returns an error, the account is as it was.
 func (a *Account) Decode(r *wire.Reader) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // viewAt is a moment of day 5, at which both clocks show the same.
@@ -166,5 +167,16 @@ func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
 				t.Fatalf("step %d: the tally of %v is %v today and %v tomorrow, want %v today", step, holder, got, tomorrow, usage[holder])
 			}
 		}
+	}
+}
+
+func TestAFrozenAccountKeepsItsHolds(t *testing.T) {
+	a := NewAccount(0, 0, roundLimit)
+	a.Apply(0, holdOp(time.Second))
+	want, write := bytesOf(a), a.Freeze()
+	a.Apply(0, Op{kind: opRelease, Day: 5, hold: "h", frees: 10})
+	var got wire.Writer
+	if write(&got); !slices.Equal(got, want) {
+		t.Errorf("a later release changed the checkpoint from %v to %v", want, got)
 	}
 }

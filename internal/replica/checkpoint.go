@@ -29,7 +29,7 @@ func (r *Replica) checkpoint(tick bool) {
 	}
 
 	var batch kv.Batch
-	batch.Set(r.keys.of(tableState), encode(r.state.write))
+	encodeState := r.state.freeze()
 	r.dropRecords(&batch)
 	docs, images := r.docs.dirty, make([]image, len(r.docs.dirty))
 	for i, d := range docs {
@@ -46,6 +46,7 @@ func (r *Replica) checkpoint(tick bool) {
 
 	disk, keys, applied, fill := r.config.Disk, r.keys, r.state.applied, r.takeOrders()
 	job := func() Result {
+		batch.Set(keys.of(tableState), encodeState())
 		for i, d := range docs {
 			images[i].addTo(&batch, keys.named(tableTexts, d.name))
 		}

@@ -60,7 +60,7 @@ func FuzzRecords(f *testing.F) {
 	doc := document{window: window{marks: []mark{{}}}, writers: writers{used: map[string]numbers{"agent": {highest: 7}}}}
 	f.Add(sampleEntry().encode())
 	f.Add((&shardlog.Record{Runs: sampleRuns()}).Encode())
-	f.Add(encode(blank.write))
+	f.Add(blank.freeze()())
 	f.Add(encode((&Status{}).Write))
 	f.Add(encode(func(w *wire.Writer) { doc.writeRow(w, 0) }))
 	f.Add(s2.Encode(nil, encode(func(w *wire.Writer) { writeReceipts(w, receipts) })))

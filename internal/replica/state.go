@@ -54,7 +54,9 @@ func (s *state) stable() mesh.Vector {
 	return stable
 }
 
-func (s *state) write(w *wire.Writer) {
+// freeze returns a function that encodes the state as it is now, and may run on any goroutine.
+func (s *state) freeze() func() []byte {
+	w := new(wire.Writer)
 	w.Vector(s.applied)
 	w.Uint(s.epoch)
 	w.Byte(byte(s.roster))
@@ -64,7 +66,11 @@ func (s *state) write(w *wire.Writer) {
 		w.Vector(s.seen[site])
 		writeReceipts(w, s.receipts[site])
 	}
-	s.account.Encode(w)
+	writeAccount := s.account.Freeze()
+	return func() []byte {
+		writeAccount(w)
+		return *w
+	}
 }
 
 func (s *state) read(r *wire.Reader) {
