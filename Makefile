@@ -31,7 +31,7 @@ soak:
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:
-	go test ./internal/sim -run 'Seeds|Holds' -v -timeout 0 -seeds 100000 $(SIM)
+	go test ./internal/sim -run 'Seeds|Holds|Clocks' -v -timeout 0 -seeds 100000 $(SIM)
 
 # The time limits of promise 6, in the simulator. Some seeds still fail: see journal/staying-fresh.md.
 vigil:

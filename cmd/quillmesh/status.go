@@ -58,6 +58,9 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	for _, why := range s.Waiting {
 		fmt.Fprintf(out, "Waiting: %s\n", why)
 	}
+	for _, warning := range s.Clocks {
+		fmt.Fprintf(out, "Warning: %s\n", warning)
+	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nSITE\tNODE\tSTATE\tROUND TRIP\tSHARDS\tBUILD\tURL")
 	slices.SortFunc(s.Nodes, func(a, b node.NodeStatus) int {

@@ -97,6 +97,7 @@ type clusterAnswer struct {
 	Ready      bool          `json:"ready"`
 	Backfilled bool          `json:"backfilled" jsonschema:"every replica at this site is a full copy, and none is moving"`
 	Waiting    []string      `json:"waiting,omitempty"`
+	Clocks     []string      `json:"clocks,omitempty" jsonschema:"a warning for each clock that disagrees with the cluster's time"`
 	Sites      []siteSummary `json:"sites"`
 }
 
@@ -118,7 +119,7 @@ type nodeSummary struct {
 
 func (s *server) cluster(c *call) error {
 	status := s.node.Status(c.r.Context())
-	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting}
+	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks}
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))
 	}

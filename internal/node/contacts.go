@@ -30,6 +30,7 @@ type contact struct {
 	tracker *probe.Tracker
 	pongs   pongs
 	news    news
+	clock   clockReading
 	digest  uint64 // of its table
 	run     uint64 // of its process, if it is at this site
 }
@@ -87,6 +88,12 @@ func (c *contact) askedAt() mesh.Instant {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.tracker.Sent()
+}
+
+func (c *contact) lastClock() clockReading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.clock
 }
 
 func (c *contact) latest() news {

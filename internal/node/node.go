@@ -119,7 +119,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.runner = loop.NewRunner(n.disk, loopClock{n})
-	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining, n.keepRevocations} {
+	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining, n.keepRevocations, n.keepComparingClocks} {
 		n.workers.Go(work)
 	}
 	return n, nil

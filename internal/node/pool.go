@@ -40,10 +40,11 @@ func (n *Node) Period() time.Duration { return n.config.Cluster.PoolPeriod }
 
 // dayAt is the day that holds a time, or today for the zero time.
 func (n *Node) dayAt(t time.Time) (pool.Day, error) {
+	today := n.clock().Today
 	if !t.IsZero() {
-		return pool.DayAt(t, n.Period()), nil
+		return today.On(pool.DateAt(t, n.Period())), nil
 	}
-	if today := n.clock().Today; today != 0 {
+	if today != 0 {
 		return today, nil
 	}
 	return 0, errNoDay

@@ -235,6 +235,8 @@ func (n *Node) hearPong(c *contact, message []byte) {
 		return
 	}
 	c.news, c.digest = news, gossip.digest
+	c.clock = clockReading{news.Wall, now, now.Sub(pong.Ping.Sent)}
+	n.gate.Heard(pong.Ping.Sent, now, c.site, news.Wall)
 	c.foreign.Store(false)
 	if c.site == n.site && c.met() && (c.run != pong.At.Run || c.quiet(now)) {
 		n.calls.Abandon(c.id) // It has restarted, or the way to it has changed, too quickly to be missed.
@@ -244,7 +246,6 @@ func (n *Node) hearPong(c *contact, message []byte) {
 		c.run = pong.At.Run
 		return
 	}
-	n.gate.Heard(pong.Ping.Sent, now, c.site, news.Wall)
 	for shard := range (pong.Ping.For & layout.hostedBy(c)).Each() {
 		status, runs := c.tracker.Status(shard)
 		if h := n.running(shard); h != nil && runs {

@@ -18,6 +18,7 @@ type Status struct {
 	Node    string        `json:"node"`
 	Ready   bool          `json:"ready"`
 	Waiting []string      `json:"waiting,omitempty"` // what this site's replicas wait for, and what an operator can do
+	Clocks  []string      `json:"clocks,omitempty"`  // a warning for each clock that disagrees with the cluster's time
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
@@ -79,6 +80,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	defer cancel()
 	layout := n.layout.Load()
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: true}
+	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
 	}

@@ -114,7 +114,7 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum to
 	} else {
 		return totals{}, false, why
 	}
-	if day < n.clock().Today {
+	if day.Date() < n.clock().Today.Date() {
 		sum.Held = 0 // Holds lapse when their day ends.
 	}
 	return sum, moving, nil

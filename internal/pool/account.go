@@ -28,6 +28,7 @@ type Account struct {
 
 	live      bool   // Steer has run in this epoch, so this is the process that writes.
 	steeredAt uint64 // In microseconds.
+	steeredOn Day
 	present   mesh.Roster
 	gave      bool // The applied gives may have changed since the last report.
 	report    Report
@@ -107,10 +108,11 @@ func (a *Account) Assured(v View) (Day, int64) {
 	return day, a.ahead.quota(a.self.Site, today, day) / mesh.Sites
 }
 
-// Totals is this shard's part of any day's totals, from the applied entries.
+// Totals is this shard's part of the totals of any day's date, from the applied entries.
 // The sum over all shards is the pool's.
 func (a *Account) Totals(day Day) Totals {
-	t := a.applied.history.totals(day)
+	day = max(day, a.applied.day.On(day.Date())) // The caller may not have heard of the last rewind.
+	t := a.applied.history.totals(day.Date())
 	if a.self.Shard == LimitShard {
 		t.Limit = a.applied.history.limit(day)
 	}
@@ -119,6 +121,24 @@ func (a *Account) Totals(day Day) Totals {
 
 // day is the day to spend on: the newest that anyone is known to have opened.
 func (a *Account) day(v View) Day { return max(v.Today, a.ahead.day, v.Board.Day()) }
+
+// excepted is the dates that an op for later dates must leave alone, because their tokens may be spent.
+// It has all that this shard has opened, so a giver has the tokens that it gives. It also has all that any
+// report has named, so a taker gets tokens for no date on which their giver kept them.
+// A taker must read the board's counters before it calls this.
+func (a *Account) excepted(board *Board, day Day) dateSet {
+	ranges := append(a.ahead.opened().ranges(), board.openedDates().ranges()...)
+	return cover(append(ranges, only(day.Date())), day.Date())
+}
+
+// moveOp returns a give or a take.
+func (a *Account) moveOp(t *turn, kind opKind, s span, peer Address, tokens int64) Op {
+	op := Op{kind: kind, Day: t.day, span: s, peer: peer, Tokens: tokens}
+	if s == later {
+		op.except = a.excepted(t.Board, t.day)
+	}
+	return op
+}
 
 // keeps reports whether this log acts for the given site.
 func (a *Account) keeps(site mesh.Site) bool { return a.ahead.agent(site) == a.self.Site }

@@ -26,7 +26,7 @@ const (
 	Reserve
 	// Release closes a hold unspent. It succeeds even if there is none.
 	Release
-	// SetLimit sets the limit for today and all later days. Only LimitShard's accounts take it.
+	// SetLimit sets the limit for today and every date that is not yet opened. Only LimitShard's accounts take it.
 	SetLimit
 )
 
@@ -116,9 +116,13 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 	case Reserve:
 		return a.priceHold(v, day, req)
 	case SetLimit:
-		delta := req.Tokens - b.history.limit(day)
-		lowering := max(-delta, 0)
-		return price{op: Op{kind: opAdjust, Day: day, Tokens: delta}, needs: [spans]int64{lowering, lowering}, elsewhere: !a.keeps(b.steward)}
+		p.op = Op{
+			kind: opAdjust, Day: day, Tokens: req.Tokens - b.history.limit(day),
+			standing: req.Tokens - b.history.standingLimit(), except: a.excepted(v.Board, day),
+		}
+		p.needs = [spans]int64{today: max(-p.op.Tokens, 0), later: max(-p.op.standing, 0)}
+		p.elsewhere = !a.keeps(b.steward)
+		return p
 	}
 	if req.Hold != "" {
 		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
@@ -157,7 +161,7 @@ func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
 
 // known is the whole pool's totals, as far as this site has applied them.
 func (a *Account) known(v View, day Day) Totals {
-	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day))
+	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day.Date()))
 	if a.self.Shard == LimitShard {
 		t.Limit = max(t.Limit, a.applied.history.limit(day))
 	}

@@ -100,7 +100,7 @@ func (a *Account) give(t *turn, ask Ask) int64 {
 		a.pressedUntil = t.Now.Add(askLife)
 	}
 	t.quota[ask.span] -= tokens
-	t.ops = append(t.ops, Op{kind: opGive, Day: t.day, span: ask.span, peer: ask.From, Tokens: tokens})
+	t.ops = append(t.ops, a.moveOp(t, opGive, ask.span, ask.From, tokens))
 	return tokens
 }
 

@@ -1,19 +1,30 @@
 package pool
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // An audit counts every entry when the first replica applies it, without the
 // accounts' help, and fails the test as soon as a day is overspent.
 type audit struct {
 	w       *world
 	seen    [mesh.Shards]mesh.Vector
-	spent   map[Day]int64
-	held    map[Day]int64
+	spent   map[Date]int64
+	held    map[Date]int64
 	holds   map[auditedHold]int64
 	limits  []dayLimit // As the administrators asked.
 	paid    map[int]entry
 	clashes map[int]bool // Edit IDs that were sent with different costs.
 	newest  Day
+}
+
+type dayLimit struct {
+	day    Day
+	limit  int64
+	except dateSet // Dates that were opened before a rewind.
 }
 
 type auditedHold struct {
@@ -23,26 +34,26 @@ type auditedHold struct {
 
 func newAudit(w *world, limit int64) audit {
 	return audit{
-		w: w, spent: map[Day]int64{}, held: map[Day]int64{}, holds: map[auditedHold]int64{},
-		limits: []dayLimit{{0, limit}}, paid: map[int]entry{}, clashes: map[int]bool{},
+		w: w, spent: map[Date]int64{}, held: map[Date]int64{}, holds: map[auditedHold]int64{},
+		limits: []dayLimit{{limit: limit}}, paid: map[int]entry{}, clashes: map[int]bool{},
 	}
 }
 
 func (a *audit) limit(day Day) (limit int64) {
 	for _, l := range a.limits {
-		if l.day <= day {
+		if l.day.Date() == day.Date() && l.day <= day || l.day < day && !l.except.has(day.Date()) {
 			limit = l.limit
 		}
 	}
 	return limit
 }
 
-func (a *audit) free(day Day) int64 { return a.limit(day) - a.spent[day] - a.held[day] }
+func (a *audit) free(day Day) int64 { return a.limit(day) - a.spent[day.Date()] - a.held[day.Date()] }
 
 func (a *audit) applied(r *replica, e entry) {
-	for s, p := range &r.account.applied.purses {
-		if min(p.quota[0], p.quota[1], p.quota[2]) < 0 {
-			a.w.fatalf("%v: quota of span %d is %v after %+v", r.at, s, p.quota, e.op)
+	for _, run := range r.account.applied.calendar.runs {
+		if min(run.quota[0], run.quota[1], run.quota[2]) < 0 {
+			a.w.fatalf("%v: the quota from date %d is %v after %+v", r.at, run.from, run.quota, e.op)
 		}
 	}
 	seen := &a.seen[r.at.Shard][e.site]
@@ -52,9 +63,9 @@ func (a *audit) applied(r *replica, e entry) {
 	*seen++
 	a.count(e)
 	a.newest = max(a.newest, e.op.Day)
-	for day := max(e.op.Day, a.newest-10); day <= a.newest; day++ {
-		if a.free(day) < 0 {
-			a.w.fatalf("day %d: %d spent and %d held of %d, after %+v", day, a.spent[day], a.held[day], a.limit(day), e.op)
+	for _, date := range slices.Concat(slices.Collect(maps.Keys(a.spent)), slices.Collect(maps.Keys(a.held))) {
+		if day := a.newest.On(date); a.free(day) < 0 {
+			a.w.fatalf("day %d: %d spent and %d held of %d, after %+v", day, a.spent[day.Date()], a.held[day.Date()], a.limit(day), e.op)
 		}
 	}
 }
@@ -66,22 +77,26 @@ func (a *audit) count(e entry) {
 		if a.holds[key] == 0 {
 			a.w.fatalf("%+v was closed twice", key)
 		}
-		a.held[op.Day] -= a.holds[key]
+		a.held[op.Day.Date()] -= a.holds[key]
 		delete(a.holds, key)
 	}
 	switch op.kind {
 	case opHold:
 		a.holds[auditedHold{op.Day, holdKey{op.hold, e.site}}] = e.call.Tokens
-		a.held[op.Day] += e.call.Tokens
+		a.held[op.Day.Date()] += e.call.Tokens
 	case opAdjust:
-		a.limits = append(a.limits, dayLimit{op.Day, e.call.Tokens})
+		change := dayLimit{day: op.Day, limit: e.call.Tokens}
+		if a.w.twoClocksErr {
+			change.except = op.except
+		}
+		a.limits = append(a.limits, change)
 	case opCharge:
 		rival, duplicate := a.paid[e.call.id]
 		if duplicate && rival.beats(e) {
 			return
 		}
-		a.spent[rival.op.Day] -= rival.op.Tokens
-		a.spent[op.Day] += e.call.Tokens
+		a.spent[rival.op.Day.Date()] -= rival.op.Tokens
+		a.spent[op.Day.Date()] += e.call.Tokens
 		if e.call.id != 0 {
 			a.paid[e.call.id] = e
 		}
@@ -102,7 +117,7 @@ func (w *world) checkTotals() {
 	}
 	w.run(1500 * ms)
 	for day := w.today() - 15; day <= w.today(); day++ {
-		want := [3]int64{w.audit.limit(day), w.audit.spent[day], w.audit.held[day]}
+		want := [3]int64{w.audit.limit(day), w.audit.spent[day.Date()], w.audit.held[day.Date()]}
 		for s := range mesh.Everyone.All() {
 			var t Totals
 			for shard := range mesh.Shard(mesh.Shards) {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +21,8 @@ type Board struct {
 
 	mu      sync.Mutex
 	reports [accounts]Report
-	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like purse.taken.
+	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
+	opened  dateSet                             // Has every date that any report has named as opened.
 	outlook outlook
 	fresh   bool // outlook is of these reports.
 }
@@ -42,6 +44,9 @@ func (b *Board) Merge(r Report) bool {
 		b.count(today, r)
 	}
 	old := &b.reports[r.From.index()]
+	if r.opened != old.opened {
+		b.opened = cover(append(b.opened.ranges(), r.opened.ranges()...), b.Day().Date())
+	}
 	if !r.newer(old) {
 		return false
 	}
@@ -63,6 +68,12 @@ func (b *Board) count(s span, r Report) {
 // Day is the newest day that any account is known to have used.
 func (b *Board) Day() Day { return Day(b.day.Load()) }
 
+func (b *Board) openedDates() dateSet {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.opened
+}
+
 // Report returns an account's newest report, if it has been heard from.
 func (b *Board) Report(of Address) (Report, bool) {
 	b.mu.Lock()
@@ -83,7 +94,7 @@ func (b *Board) Reports() (reports []Report) {
 }
 
 // Totals sums a day over this site's replicas. It is false if one of them has
-// not reported or has moved on to a later day: then sum [Account.Totals] instead.
+// not reported, or has last reported on another date and may have spent on this one: then sum [Account.Totals] instead.
 func (b *Board) Totals(day Day) (t Totals, complete bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -92,17 +103,25 @@ func (b *Board) Totals(day Day) (t Totals, complete bool) {
 }
 
 func (b *Board) totals(day Day) (t Totals, complete bool) {
-	t.Limit, complete = b.limit(), true
+	t.Limit, complete = b.limit(day), true
 	for shard := range mesh.Shard(mesh.Shards) {
 		r := &b.reports[Address{shard, b.site}.index()]
-		complete = complete && r.seq > 0 && r.Day <= day
+		complete = complete && r.tellsOf(day)
 		t.Add(r.totals(day))
 	}
 	return t, complete
 }
 
+// tellsOf reports whether the report has its shard's totals for the day's date.
+func (r *Report) tellsOf(day Day) bool {
+	if r.seq == 0 || r.Day > day {
+		return false
+	}
+	return r.Day.Date() == day.Date() || !r.opened.has(day.Date())
+}
+
 func (r *Report) totals(day Day) Totals {
-	if r.Day != day {
+	if r.Day.Date() != day.Date() {
 		return Totals{}
 	}
 	return Totals{Spent: sum(r.spent), Held: r.held, BySite: r.spent}
@@ -112,18 +131,25 @@ func (r *Report) totals(day Day) Totals {
 func (b *Board) Limit() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.limit()
+	return b.limit(b.Day())
 }
 
 // limit is the latest that any site has reported.
-func (b *Board) limit() int64 {
-	limit, changes := b.founding, uint64(0)
+func (b *Board) limit(day Day) int64 {
+	var latest *Report
 	for site := range mesh.Everyone.All() {
-		if r := &b.reports[Address{LimitShard, site}.index()]; r.changes > changes {
-			limit, changes = r.limit, r.changes
+		r := &b.reports[Address{LimitShard, site}.index()]
+		if latest == nil || cmp.Or(cmp.Compare(r.changes, latest.changes), cmp.Compare(r.Day, latest.Day)) > 0 {
+			latest = r
 		}
 	}
-	return limit
+	switch {
+	case latest.changes == 0:
+		return b.founding
+	case day > latest.Day && day.Date() != latest.Day.Date():
+		return latest.standingLimit
+	}
+	return latest.limit
 }
 
 // totalsWith is totals, with one shard's part given first-hand.

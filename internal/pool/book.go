@@ -9,29 +9,31 @@ import (
 // A book is one shard's part of the pool. It is a function of the ops applied
 // to it and of the epochs' starts, whatever causal order the ops came in.
 //
-// Only the newest day that an op has named is open. Nobody who has seen that op
-// spends on an earlier day again, so of those the book keeps only the totals.
+// Only the newest day that an op has named is open, and nobody who has seen that op uses an earlier
+// day again. So the book keeps holds and counters for that day alone. Quota belongs to a date,
+// which a later day may open again. What was held or in transit when its day ended does not come back.
 type book struct {
-	epoch   uint64
-	roster  mesh.Roster
-	day     Day
-	purses  [spans]purse
-	holds   holds
-	steward mesh.Site // Whose log may change the limit.
-	history history
+	epoch    uint64
+	roster   mesh.Roster
+	day      Day
+	calendar calendar
+	moved    [spans]moved
+	holds    holds
+	steward  mesh.Site // Whose log may change the limit.
+	history  history
 }
 
-// A purse is the tokens of one span.
-type purse struct {
-	quota [mesh.Sites]int64
+// moved counts the tokens of one span that have left or entered the shard's quota.
+type moved struct {
 	given [accounts]int64 // By beneficiary.
 	taken [accounts]int64 // By the giving shard, and the site of this one that it named.
 }
 
 func newBook(shard mesh.Shard, limit int64) *book {
-	b := &book{holds: newHolds(), history: history{founding: limit}}
-	for s := range b.purses {
-		b.purses[s].quota[0] = share(limit, int(shard), mesh.Shards)
+	b := &book{
+		calendar: newCalendar([mesh.Sites]int64{share(limit, int(shard), mesh.Shards)}),
+		holds:    newHolds(),
+		history:  history{founding: limit},
 	}
 	b.begin(0, mesh.Everyone)
 	return b
@@ -39,6 +41,7 @@ func newBook(shard mesh.Shard, limit int64) *book {
 
 func (b *book) clone() *book {
 	c := *b
+	c.calendar = b.calendar.clone()
 	c.holds = b.holds.clone()
 	c.history.days = slices.Clone(b.history.days)
 	c.history.limits = slices.Clone(b.history.limits)
@@ -49,15 +52,7 @@ func (b *book) clone() *book {
 // so a second call on the same state leaves no trace of the first.
 func (b *book) begin(epoch uint64, roster mesh.Roster) {
 	b.epoch, b.roster = epoch, roster
-	for s := range b.purses {
-		p := &b.purses[s]
-		total, rank := sum(p.quota), 0
-		p.quota = [mesh.Sites]int64{}
-		for site := range roster.All() {
-			p.quota[site] = share(total, rank, roster.Len())
-			rank++
-		}
-	}
+	b.calendar.split(roster)
 }
 
 // agent is the one site that acts for the given one in this epoch: it takes
@@ -69,30 +64,33 @@ func (b *book) agent(site mesh.Site) mesh.Site {
 	return b.roster.First()
 }
 
-// quota is what a site has of a span, as of a day that is not before the book's.
+// quota is what a site has of a span, as of a day.
 func (b *book) quota(site mesh.Site, s span, day Day) int64 {
-	if day > b.day {
-		s = later
+	if s == later {
+		return b.calendar.standing(site)
 	}
-	return b.purses[s].quota[site]
+	return b.calendar.quota(site, day.Date())
 }
+
+// opened has every date whose quota may differ from the standing quota.
+func (b *book) opened() dateSet { return b.calendar.opened(b.day.Date()) }
 
 // taken is how much of a counter has been taken, as of a day that is not before the book's.
 func (b *book) taken(counter Address, s span, day Day) int64 {
 	if s == today && day > b.day {
 		return 0
 	}
-	return b.purses[s].taken[counter.index()]
+	return b.moved[s].taken[counter.index()]
 }
 
 func (b *book) apply(site mesh.Site, op Op) {
 	b.open(op.Day)
 	switch op.kind {
 	case opCharge:
-		b.holds.close(op, op.Day == b.day)
+		b.closeHold(op)
 		b.debit(site, op.Day, op.Tokens, -op.frees)
 	case opRelease, opDiscard:
-		b.holds.close(op, op.Day == b.day)
+		b.closeHold(op)
 		b.debit(site, op.Day, 0, -op.frees)
 	case opHold:
 		if op.Day == b.day {
@@ -105,53 +103,53 @@ func (b *book) apply(site mesh.Site, op Op) {
 		} else if op.Day == b.day {
 			b.holds.pass(op)
 		}
-	case opGive, opTake:
-		b.move(site, op)
+	case opGive:
+		b.move(site, op, &b.moved[op.span].given, -op.Tokens)
+	case opTake:
+		b.move(site, op, &b.moved[op.span].taken, op.Tokens)
 	case opAdjust:
-		b.history.adjust(op.Day, op.Tokens)
-		b.credit(site, today, op.Day, op.Tokens)
-		b.credit(site, later, op.Day, op.Tokens)
+		b.history.adjust(limitChange{op.Day, op.Tokens, op.standing, op.except})
+		b.calendar.add(site, op.Day.Date(), op.Tokens)
+		b.calendar.addStanding(site, op.except, op.standing)
 	}
 }
 
 func (b *book) open(day Day) {
+	b.calendar.open(only(day.Date()))
+	if day.Rewinds() > b.day.Rewinds() {
+		b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
+	}
 	if day > b.day {
 		b.day = day
-		b.purses[today] = purse{quota: b.purses[later].quota}
+		b.moved[today] = moved{}
 		b.holds.lapse()
 	}
 }
 
-func (b *book) move(site mesh.Site, op Op) {
-	if op.span == today && op.Day < b.day {
-		return
+func (b *book) closeHold(op Op) {
+	if op.Day.Rewinds() == b.day.Rewinds() {
+		b.holds.close(op, op.Day == b.day)
 	}
-	p, i := &b.purses[op.span], op.peer.index()
-	if op.kind == opGive {
-		p.given[i] += op.Tokens
-		b.credit(site, op.span, op.Day, -op.Tokens)
-	} else if gain := op.Tokens - p.taken[i]; gain > 0 {
-		p.taken[i] = op.Tokens
-		b.credit(site, op.span, op.Day, gain)
+}
+
+// move adds a give or a take to its counter, and changes the site's quota by gain.
+func (b *book) move(site mesh.Site, op Op, counters *[accounts]int64, gain int64) {
+	if op.span == later || op.Day == b.day {
+		counters[op.peer.index()] += op.Tokens
+	}
+	if op.span == later {
+		b.calendar.addStanding(site, op.except, gain)
+	} else {
+		b.calendar.add(site, op.Day.Date(), gain)
 	}
 }
 
 func (b *book) debit(site mesh.Site, day Day, spent, held int64) {
-	b.history.add(day, site, spent, held)
-	b.credit(site, today, day, -spent-held)
-}
-
-// credit changes a site's quota for a day, or for each day after it.
-func (b *book) credit(site mesh.Site, s span, day Day, tokens int64) {
-	if s == later {
-		b.purses[later].quota[site] += tokens
-	}
-	if s == today && day == b.day || s == later && day < b.day {
-		b.purses[today].quota[site] += tokens
-	}
+	b.history.add(day.Date(), site, spent, held)
+	b.calendar.add(site, day.Date(), -spent-held)
 }
 
 func (b *book) refund(site mesh.Site, op Op) {
-	b.history.add(op.Day, site, -op.Tokens, 0)
-	b.credit(b.agent(site), today, op.Day, op.Tokens)
+	b.history.add(op.Day.Date(), site, -op.Tokens, 0)
+	b.calendar.add(b.agent(site), op.Day.Date(), op.Tokens)
 }

@@ -17,10 +17,10 @@ func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
 		{kind: opCharge, Day: 5, Tokens: 10},
 		{kind: opHold, Day: 5, Tokens: 10, hold: "h"},
 		{kind: opGive, Day: 5, Tokens: 10},
-		{kind: opGive, Day: 5, Tokens: 10, span: later},
+		{kind: opGive, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
 		{kind: opTake, Day: 5, Tokens: 10},
-		{kind: opTake, Day: 5, Tokens: 10, span: later},
-		{kind: opAdjust, Day: 5, Tokens: -10},
+		{kind: opTake, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
+		{kind: opAdjust, Day: 5, Tokens: -10, standing: -10, except: pack(only(5))},
 	} {
 		a, b := NewAccount(0, 0, roundLimit), NewAccount(0, 1, roundLimit)
 		a.Apply(0, op)
@@ -28,7 +28,7 @@ func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
 		b.Apply(1, tomorrow)
 		b.Apply(0, op)
 		if !bytes.Equal(bytesOf(a), bytesOf(b)) {
-			t.Errorf("%+v: today's quotas are %v in one order and %v in the other", op, a.applied.purses[today].quota, b.applied.purses[today].quota)
+			t.Errorf("%+v: the quotas are %v in one order and %v in the other", op, a.applied.calendar.runs, b.applied.calendar.runs)
 		}
 	}
 }

@@ -15,9 +15,9 @@ func (a *Account) Encode(w *wire.Writer) {
 	w.Byte(byte(b.roster))
 	w.Uint(uint64(b.day))
 	w.Byte(byte(b.steward))
-	for s := range b.purses {
-		p := &b.purses[s]
-		encodeBySite(w, p.quota)
+	b.calendar.encode(w)
+	for s := range b.moved {
+		p := &b.moved[s]
 		encodeCounters(w, listCounters(&p.given))
 		encodeCounters(w, listCounters(&p.taken))
 	}
@@ -36,9 +36,9 @@ func (a *Account) Freeze() func(*wire.Writer) {
 // forgets the logged ops. If it returns an error, the account is as it was.
 func (a *Account) Decode(r *wire.Reader) error {
 	b := &book{epoch: r.Uint(), roster: r.Roster(), day: Day(decodeAmount(r)), steward: r.Site()}
-	for s := range b.purses {
-		p := &b.purses[s]
-		p.quota = decodeBySite(r)
+	b.calendar = decodeCalendar(r)
+	for s := range b.moved {
+		p := &b.moved[s]
 		for _, totals := range []*[accounts]int64{&p.given, &p.taken} {
 			for _, c := range decodeCounters(r) {
 				totals[c.peer.index()] = c.total
@@ -153,27 +153,29 @@ func (h *history) encode(w *wire.Writer) {
 	w.Count(len(h.limits))
 	for _, l := range h.limits {
 		w.Uint(uint64(l.day))
-		w.Int(l.limit)
+		w.Int(l.today)
+		w.Int(l.standing)
+		l.except.encode(w)
 	}
 	w.Count(len(h.days))
-	var previous Day
+	var previous Date
 	for _, d := range h.days {
-		w.Int(int64(d.day - previous))
+		w.Int(int64(d.date - previous))
 		encodeBySite(w, d.bySite)
 		w.Int(d.held)
-		previous = d.day
+		previous = d.date
 	}
 }
 
 func decodeHistory(r *wire.Reader) history {
 	h := history{founding: r.Int(), changes: r.Uint()}
 	for range r.Below(keptDays + 1) {
-		h.limits = append(h.limits, dayLimit{Day(decodeAmount(r)), r.Int()})
+		h.limits = append(h.limits, limitChange{Day(decodeAmount(r)), r.Int(), r.Int(), decodeDateSet(r)})
 	}
-	var day Day
+	var date Date
 	for range r.Below(keptDays + 1) {
-		day += Day(r.Int())
-		h.days = append(h.days, dayTotals{day, decodeBySite(r), r.Int()})
+		date += Date(r.Int())
+		h.days = append(h.days, dayTotals{date, decodeBySite(r), r.Int()})
 	}
 	return h
 }

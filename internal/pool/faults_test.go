@@ -107,3 +107,39 @@ func (s *storm) request() {
 		s.events[at] = append(s.events[at], func() { s.submit(shard, site, c) })
 	}
 }
+
+// TestRandomClocks is TestRandomFaults with two sites' clocks, or all three, jumping among a few dates.
+func TestRandomClocks(t *testing.T) {
+	for seed := range uint64(*seeds / 2) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			limit := []int64{100, 5000, 1_000_000}[seed%3]
+			period := []time.Duration{longDay, 2 * time.Second}[seed%2]
+			w := newWorld(t, seed, limit, period)
+			w.twoClocksErr = true
+			s := storm{world: w, limit: limit, holds: true, limits: seed%4 > 0}
+			w.drive(15*time.Second, func() {
+				s.blow()
+				if w.every(3 * time.Second) {
+					skew := time.Duration([]int{-2, 0, 0, 1, 3, 365}[w.rand.IntN(6)]) * period
+					for site := range mesh.Everyone.Without(s.site()).All() {
+						w.sites[site].skew = skew
+					}
+				}
+			})
+
+			w.heal()
+			w.loss, w.jitter = 0, 0
+			for _, site := range w.sites {
+				site.skew = 0
+			}
+			w.run(patience + 2*time.Second)
+			if want := DateAt(w.wall(0), period); w.today().Date() != want && period == longDay {
+				w.fatalf("today is date %d, and every clock says %d", w.today().Date(), want)
+			}
+			w.checkTotals()
+			w.setClocks(1000 * period) // A date that is opened again may have lost the tokens that were in transit.
+			w.checkNothingStranded()
+		})
+	}
+}

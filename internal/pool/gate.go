@@ -12,8 +12,13 @@ import (
 // has been put right must not team up with the next clock to run fast.
 const readingLife = 2 * time.Second
 
-// Gate says which day is open: the newest that two sites' clocks agree has
-// begun. So one fast clock opens nothing, and one slow clock delays nothing.
+// rewindMargin is how far before the open day's start two sites' clocks must be for the day to go back.
+// Clocks that are set back by less, just after midnight, soon reach that day again by themselves.
+const rewindMargin = 2 * time.Second
+
+// Gate says which day is open. It follows two sites' clocks, forwards at once and backwards
+// after a second or two. So one fast clock opens nothing, and one slow clock delays nothing.
+// Safety never rests on it: accounts keep every date within its limit, whichever days it opens.
 // A node has one gate, which is safe for concurrent use.
 type Gate struct {
 	site   mesh.Site
@@ -21,6 +26,7 @@ type Gate struct {
 
 	mu       sync.Mutex
 	readings [mesh.Sites]reading
+	peaks    [mesh.Sites]peak
 	day      Day
 }
 
@@ -30,38 +36,84 @@ type reading struct {
 	trip time.Duration // It was taken at most so long before it came.
 }
 
+// A peak is the latest of a site's clocks, over the last one to two seconds in which it was heard. A site
+// has a clock on each node, and if the day went back for one that is slow, the next would bring it forward again.
+type peak struct {
+	since             mesh.Instant
+	current, previous time.Time // What the latest clock showed at the zero Instant, in this second and the one before.
+}
+
+func (p *peak) note(r reading) {
+	if age := r.at.Sub(p.since); age > readingLife {
+		*p = peak{since: r.at}
+	} else if age >= readingLife/2 {
+		*p = peak{since: r.at, previous: p.current}
+	}
+	if origin := r.wall.Add(r.trip - r.at.Sub(0)); origin.After(p.current) {
+		p.current = origin
+	}
+}
+
+func (p *peak) before(now mesh.Instant, t time.Time) bool {
+	origin := t.Add(-now.Sub(0))
+	return p.current.Before(origin) && p.previous.Before(origin)
+}
+
 // NewGate returns a gate at the given site, for days of the given length.
 func NewGate(site mesh.Site, period time.Duration) *Gate { return &Gate{site: site, period: period} }
 
-// Heard records a wall clock's reading that has just come from a node of
-// another site, and when it was asked for. Each site should be heard at least once a second.
+// Heard records a wall clock's reading that has just come from another node,
+// and when it was asked for. Each site should be heard at least once a second.
 func (g *Gate) Heard(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readings[site] = reading{wall, now, now.Sub(asked)}
+	g.note(site, reading{wall, now, now.Sub(asked)})
+}
+
+func (g *Gate) note(site mesh.Site, r reading) {
+	r.wall = r.wall.Round(0) // Drops the monotonic part, which would hide a clock's being set.
+	g.readings[site] = r
+	g.peaks[site].note(r)
 }
 
 // Opened records that a day was opened before or elsewhere. Pass it
-// [Board.Day], and no day that was ever spent on reopens, even after a restart.
+// [Board.Day], so that the gate knows of every rewind, even after a restart.
 func (g *Gate) Opened(day Day) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.day = max(g.day, day)
 }
 
-// Today returns the open day, given this node's clocks. It never goes back.
+// Today returns the open day, given this node's clocks. It never falls, though its date may.
 // It is 0 until the gate knows of any day, and then accounts make requests wait.
 func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.readings[g.site] = reading{wall: wall, at: now}
-	var days [mesh.Sites]Day
+	g.note(g.site, reading{wall: wall, at: now})
+	var dates [mesh.Sites]Date
 	for site, r := range g.readings {
-		days[site] = r.day(now, 0, g.period)
+		dates[site] = r.date(now, 0, g.period)
 	}
-	slices.Sort(days[:])
-	g.day = max(g.day, days[mesh.Sites-2])
+	slices.Sort(dates[:])
+	agreed := dates[mesh.Sites-2]
+	switch {
+	case agreed > g.day.Date():
+		g.day = g.day.On(agreed)
+	case 0 < agreed && agreed < g.day.Date() && g.mayRewind(now):
+		g.day = dayOf(g.day.Rewinds()+1, agreed)
+	}
 	return g.day
+}
+
+// mayRewind reports whether all the clocks of two sites have lately been well before the open day.
+func (g *Gate) mayRewind(now mesh.Instant) bool {
+	bound, sites := g.day.Start(g.period).Add(-rewindMargin), 0
+	for site, r := range g.readings {
+		if r.recent(now) && g.peaks[site].before(now, bound) {
+			sites++
+		}
+	}
+	return sites >= 2 && g.day.Rewinds() < maxRewinds
 }
 
 // Wall is the time by which holds expire: the middle one of the sites' clocks, or of two the earlier.
@@ -74,7 +126,7 @@ func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.D
 	defer g.mu.Unlock()
 	earliest, latest, n := [mesh.Sites]time.Time{own}, [mesh.Sites]time.Time{own}, 1
 	for site := range mesh.Everyone.Without(g.site).All() {
-		if r := g.readings[site]; !r.wall.IsZero() && now.Sub(r.at) <= readingLife {
+		if r := g.readings[site]; r.recent(now) {
 			earliest[n] = r.wall.Add(now.Sub(r.at))
 			latest[n] = earliest[n].Add(r.trip)
 			n++
@@ -92,27 +144,35 @@ func middle(times []time.Time) time.Time {
 // readingLag is the most by which a reading is late because of its journey.
 const readingLag = 250 * time.Millisecond
 
-// Dawning reports whether today is over by this node's clock, and the next day
-// will open in a moment, when word of another site's midnight arrives.
+// Dawning reports whether another day will open in a moment. Either today is over by this node's clock, and
+// word of another site's midnight is on its way, or two sites' clocks have just been set back to before today.
 func (g *Gate) Dawning(now mesh.Instant, wall time.Time, today Day) bool {
-	if DayAt(wall, g.period) <= today {
-		return false
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for site := range mesh.Everyone.Without(g.site).All() {
-		if g.readings[site].day(now, readingLag, g.period) > today {
-			return true
+	if DateAt(wall, g.period) > today.Date() {
+		for site := range mesh.Everyone.Without(g.site).All() {
+			if g.readings[site].date(now, readingLag, g.period) > today.Date() {
+				return true
+			}
 		}
 	}
-	return false
+	setBack := 0
+	for _, r := range g.readings {
+		if r.recent(now) && r.date(now, r.trip+rewindMargin, g.period) < today.Date() {
+			setBack++
+		}
+	}
+	return setBack >= 2
 }
 
-// day is what the clock will show after the given time, or 0 if the reading is too old to tell.
-func (r reading) day(now mesh.Instant, after, period time.Duration) Day {
-	age := now.Sub(r.at)
-	if r.wall.IsZero() || age > readingLife {
+func (r reading) recent(now mesh.Instant) bool {
+	return !r.wall.IsZero() && now.Sub(r.at) <= readingLife
+}
+
+// date is what the clock will show after the given time, or 0 if the reading is too old to tell.
+func (r reading) date(now mesh.Instant, after, period time.Duration) Date {
+	if !r.recent(now) {
 		return 0
 	}
-	return DayAt(r.wall.Add(age+after), period)
+	return DateAt(r.wall.Add(now.Sub(r.at)+after), period)
 }

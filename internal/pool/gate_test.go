@@ -36,9 +36,25 @@ func TestGate(t *testing.T) {
 	g.Heard(now, now, 2, clock(1020))
 	expect("this one is slow", 10, 102)
 	g.Heard(now, now, 1, clock(10))
-	expect("a day does not reopen", 10, 102)
+	expect("two have only just been set back", 10, 102)
 	g.Opened(200)
-	expect("a day was opened elsewhere", 10, 200)
+	expect("a day was opened elsewhere, which no clock has been near", 10, dayOf(1, 1))
+	g.Opened(200)
+	expect("word of the days before a rewind", 10, dayOf(1, 1))
+	g.Heard(now, now, 1, clock(1020))
+	expect("two agree again", 10, dayOf(1, 102))
+
+	for range 30 {
+		now = now.Add(100 * time.Millisecond)
+		g.Heard(now, now, 1, clock(1020))
+		expect("one slow clock of two", 10, dayOf(1, 102))
+	}
+	for range 21 {
+		now = now.Add(100 * time.Millisecond)
+		g.Heard(now, now, 1, clock(500))
+		g.Today(now, clock(500))
+	}
+	expect("two have been slow for two seconds", 500, dayOf(2, 50))
 }
 
 func TestADayDoesNotReopenAfterARestart(t *testing.T) {

@@ -11,37 +11,39 @@ import (
 // test with days of a second can still look back an hour.
 const keptDays = 4096
 
-// history is what each day spent and held, and what its limit was. Days on which
+// history is what each date spent and held, and what its limit was. Dates on which
 // nothing happened take no room.
 type history struct {
-	days     []dayTotals // In order.
-	limits   []dayLimit  // In order. Each holds until the next.
-	founding int64       // The limit before those.
-	changes  uint64      // How many times the limit has changed.
+	days     []dayTotals   // In order.
+	limits   []limitChange // In order.
+	founding int64         // The limit before those.
+	changes  uint64        // How many times the limit has changed.
 }
 
 type dayTotals struct {
-	day    Day
+	date   Date
 	bySite [mesh.Sites]int64
 	held   int64
 }
 
-type dayLimit struct {
-	day   Day
-	limit int64
+// A limitChange is what an adjust op did.
+type limitChange struct {
+	day             Day
+	today, standing int64
+	except          dateSet
 }
 
-func (h *history) find(day Day) (int, bool) {
-	if last := len(h.days) - 1; last >= 0 && h.days[last].day == day {
+func (h *history) find(date Date) (int, bool) {
+	if last := len(h.days) - 1; last >= 0 && h.days[last].date == date {
 		return last, true
 	}
-	return slices.BinarySearchFunc(h.days, day, func(d dayTotals, day Day) int { return cmp.Compare(d.day, day) })
+	return slices.BinarySearchFunc(h.days, date, func(d dayTotals, date Date) int { return cmp.Compare(d.date, date) })
 }
 
-func (h *history) add(day Day, site mesh.Site, spent, held int64) {
-	i, found := h.find(day)
+func (h *history) add(date Date, site mesh.Site, spent, held int64) {
+	i, found := h.find(date)
 	if !found {
-		h.days = slices.Insert(h.days, i, dayTotals{day: day})
+		h.days = slices.Insert(h.days, i, dayTotals{date: date})
 	}
 	h.days[i].bySite[site] += spent
 	h.days[i].held += held
@@ -50,8 +52,8 @@ func (h *history) add(day Day, site mesh.Site, spent, held int64) {
 	}
 }
 
-func (h *history) totals(day Day) Totals {
-	i, found := h.find(day)
+func (h *history) totals(date Date) Totals {
+	i, found := h.find(date)
 	if !found {
 		return Totals{}
 	}
@@ -60,23 +62,44 @@ func (h *history) totals(day Day) Totals {
 }
 
 // adjust relies on changes coming in one order, which the steward sees to.
-func (h *history) adjust(day Day, delta int64) {
+func (h *history) adjust(change limitChange) {
 	h.changes++
-	if last := len(h.limits) - 1; last >= 0 && h.limits[last].day >= day {
-		h.limits[last].limit += delta
-		return
+	if len(h.limits) > 0 {
+		last := &h.limits[len(h.limits)-1]
+		if last.day == change.day && last.except == change.except {
+			last.today += change.today
+			last.standing += change.standing
+			return
+		}
 	}
-	h.limits = append(h.limits, dayLimit{day, h.limit(day) + delta})
+	h.limits = append(h.limits, change)
 	if len(h.limits) > keptDays {
-		h.founding, h.limits = h.limits[0].limit, h.limits[1:]
+		h.founding += h.limits[0].standing
+		h.limits = h.limits[1:]
 	}
 }
 
+// limit is the limit of a day's date, after the changes that were made up to that day.
 func (h *history) limit(day Day) int64 {
-	for _, l := range slices.Backward(h.limits) {
-		if l.day <= day {
-			return l.limit
+	limit := h.founding
+	for _, change := range h.limits {
+		if change.day > day {
+			break
+		}
+		if change.day.Date() == day.Date() {
+			limit += change.today
+		} else if !change.except.has(day.Date()) {
+			limit += change.standing
 		}
 	}
-	return h.founding
+	return limit
+}
+
+// standingLimit is the limit of the dates that are not yet opened.
+func (h *history) standingLimit() int64 {
+	limit := h.founding
+	for _, change := range h.limits {
+		limit += change.standing
+	}
+	return limit
 }

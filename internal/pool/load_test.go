@@ -57,7 +57,7 @@ func TestThePoolRunsDry(t *testing.T) {
 			}
 			paid := slices.DeleteFunc(slices.Clone(calls), func(c *call) bool { return c.outcome != acknowledged })
 			last, after := paid[len(paid)-max(len(paid)/100, 1000):], calls[len(calls)-test.load.perSecond/2:]
-			spent := w.audit.spent[w.today()]
+			spent := w.audit.spent[w.today().Date()]
 			t.Logf("left %d; first refusal at %.3f%%, slowest %v; waited: %.2f%% of all, %.1f%% of the last %d, %.1f%% once empty; %d asks, %d gives and takes",
 				test.limit-spent, 100*float64(firstRefusal)/float64(test.limit), slowest,
 				100*waits(paid), 100*waits(last), len(last), 100*waits(after), w.asks, w.moves)

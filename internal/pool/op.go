@@ -19,6 +19,9 @@ type Op struct {
 	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
 
 	holder holderRef // hold: who asked for it.
+
+	standing int64   // adjust: what is added to the limit of the dates that are not excepted.
+	except   dateSet // adjust, and a give or take for later: the dates that it leaves alone. They include its own.
 }
 
 type opKind uint8
@@ -27,12 +30,12 @@ const (
 	opNone    opKind = iota
 	opCharge         // Spend Tokens, closing the hold if one is named.
 	opGive           // Move Tokens from this site's quota into a counter.
-	opTake           // Take what a counter has gained, up to a total of Tokens.
+	opTake           // Take the Tokens that a counter has gained since the last take.
 	opHold           // Set Tokens aside.
 	opRelease        // Close a hold unspent.
 	opDiscard        // Undo an expired or second copy of a hold, leaving its ID open.
 	opPass           // Let another site's log close a hold, or change the limit.
-	opAdjust         // Add Tokens, which may be negative, to the limit from Day on.
+	opAdjust         // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
 	opKinds
 )
 
@@ -41,14 +44,14 @@ type span uint8
 
 const (
 	today span = iota // The op's day.
-	later             // Each day after it. These move only when the limit changes.
+	later             // Each date that is not yet opened. These move only when the limit changes.
 	spans
 )
 
 // IsCharge reports whether the op belongs in the ledger.
 func (op Op) IsCharge() bool { return op.kind == opCharge }
 
-func (op Op) raises() bool { return op.kind == opAdjust && op.Tokens > 0 }
+func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.standing) > 0 }
 
 // Voided is what must remain of a charge whose edit is struck from the log. If it closed
 // a hold, it still does: later ops may have spent the tokens that this freed.
@@ -72,6 +75,12 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Byte(byte(op.span))
 		op.peer.encode(w)
 	}
+	if op.kind == opAdjust {
+		w.Int(op.standing)
+	}
+	if op.kind == opAdjust || op.span == later {
+		op.except.encode(w)
+	}
 	w.Text(op.hold)
 	if op.hold != "" {
 		w.Byte(byte(op.copy))
@@ -92,6 +101,12 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	op.Day, op.Tokens = Day(decodeAmount(r)), r.Int()
 	if op.kind == opGive || op.kind == opTake || op.kind == opPass {
 		op.span, op.peer = span(r.Below(uint64(spans))), decodeAddress(r)
+	}
+	if op.kind == opAdjust {
+		op.standing = r.Int()
+	}
+	if op.kind == opAdjust || op.span == later {
+		op.except = decodeDateSet(r)
 	}
 	if op.hold = r.Text(); op.hold != "" {
 		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()

@@ -9,6 +9,10 @@
 // the total and logs a take. An epoch starts by splitting the shard's quota
 // afresh over its roster, which takes back what an absent site had.
 //
+// Tokens belong to a [Date], and each account keeps its quota for every date. So if the
+// clocks go back and a date is opened again, as a new [Day], it has only what was left.
+// Changes of the limit, and the moves that go with them, skip the dates that were already opened.
+//
 // Safety rests on those rules alone (book.go). The [Board], on which accounts
 // post [Report]s, and the [Ask]s that they send each other, only steer quota
 // towards demand, and may be late, lost or repeated.
@@ -20,17 +24,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
-
-// Day counts pool periods since the Unix epoch.
-type Day int64
-
-// DayAt is the day that a wall clock's reading falls in.
-func DayAt(wall time.Time, period time.Duration) Day { return Day(wall.UnixNano() / int64(period)) }
-
-// Start is when the day begins, in UTC.
-func (d Day) Start(period time.Duration) time.Time {
-	return time.Unix(0, int64(d)*int64(period)).UTC()
-}
 
 // LimitShard is the shard whose logs record changes of the limit.
 const LimitShard mesh.Shard = 0
@@ -69,7 +62,7 @@ type View struct {
 type Totals struct {
 	Limit  int64             // Of the whole pool. Among accounts, only LimitShard's give it.
 	Spent  int64             // The sum of BySite.
-	Held   int64             // For a past day, what was still held when it ended.
+	Held   int64             // Includes what was still held when a day of this date ended.
 	BySite [mesh.Sites]int64 // Spent, by the site that took the edit.
 }
 

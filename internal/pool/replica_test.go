@@ -76,7 +76,7 @@ func (r *replica) view() View {
 }
 
 func (r *replica) try(c *call) (done bool) {
-	c.waited, c.spent = r.w.now.Sub(c.sent), r.w.audit.spent[r.w.today()]
+	c.waited, c.spent = r.w.now.Sub(c.sent), r.w.audit.spent[r.w.today().Date()]
 	if _, duplicate := r.paid[c.id]; duplicate {
 		c.outcome = acknowledged
 		return true

@@ -21,37 +21,43 @@ type figures struct {
 	Quota int64 // What it may still spend on that day.
 	Rate  int64 // The tokens a second that it has spent lately.
 
-	epoch   uint64
-	live    bool
-	present mesh.Roster // The sites in the roster that it hears.
-	later   int64       // Its quota for each later day.
-	ticket  int64       // Not 0 while requests wait.
-	spent   [mesh.Sites]int64
-	held    int64
-	limit   int64
-	changes uint64
-	raising bool
+	epoch         uint64
+	live          bool
+	present       mesh.Roster // The sites in the roster that it hears.
+	later         int64       // Its quota for each date that is not yet opened.
+	ticket        int64       // Not 0 while requests wait.
+	spent         [mesh.Sites]int64
+	held          int64
+	limit         int64
+	standingLimit int64
+	opened        dateSet // Has every date that the applied ops have opened or excepted.
+	changes       uint64
+	raising       bool
 }
 
 // Report returns the account's state, and whether that has changed since the
-// last call. An idle account's does not change, even from day to day.
+// last call. An idle account's does not change, even from day to day, unless the clocks have ever gone back.
 func (a *Account) Report() (r Report, changed bool) {
 	b, day := a.applied, a.ahead.day
-	t := b.history.totals(day)
+	if a.steeredOn.Rewinds() > 0 {
+		day = max(day, a.steeredOn) // Its date may have been open before, so boards cannot take it to be unspent.
+	}
+	t := b.history.totals(day.Date())
 	f := figures{
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
 		epoch: b.epoch, live: a.live, present: a.present & b.roster,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
+		standingLimit: b.history.standingLimit(), opened: b.opened(),
 	}
 	if a.report.seq > 0 && f == a.report.figures && !a.gave {
 		return a.report, false
 	}
 	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given}
 	if a.gave || day != a.report.Day {
-		r.given = [spans][]counter{later: listCounters(&b.purses[later].given)}
+		r.given = [spans][]counter{later: listCounters(&b.moved[later].given)}
 		if b.day == day {
-			r.given[today] = listCounters(&b.purses[today].given)
+			r.given[today] = listCounters(&b.moved[today].given)
 		}
 	}
 	a.report, a.gave = r, false
@@ -82,13 +88,13 @@ func (r *Report) newer(o *Report) bool {
 
 // quota is what the account has of a span, as of a day.
 func (r *Report) quota(s span, day Day) int64 {
-	if s == later || day > r.Day {
+	if s == later || (day > r.Day && day.Date() != r.Day.Date()) {
 		return r.later
 	}
 	return r.Quota
 }
 
-// Encode takes about 45 bytes, and 5 for each account that the shard has given to today.
+// Encode takes about 60 bytes, and 5 for each account that the shard has given to today.
 func (r Report) Encode(w *wire.Writer) {
 	r.From.encode(w)
 	w.Uint(uint64(r.Day))
@@ -104,6 +110,8 @@ func (r Report) Encode(w *wire.Writer) {
 	w.Int(r.limit)
 	w.Uint(r.changes)
 	w.Bool(r.raising)
+	w.Int(r.standingLimit)
+	r.opened.encode(w)
 	w.Uint(r.seq)
 	encodeCounters(w, r.given[today])
 	encodeCounters(w, r.given[later])
@@ -115,6 +123,7 @@ func DecodeReport(r *wire.Reader) Report {
 		From: decodeAddress(r), Day: Day(decodeAmount(r)), Quota: r.Int(), Rate: decodeAmount(r),
 		epoch: r.Uint(), live: r.Bool(), present: r.Roster(), later: r.Int(), ticket: r.Int(),
 		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(), raising: r.Bool(),
+		standingLimit: r.Int(), opened: decodeDateSet(r),
 	}
 	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}}
 }

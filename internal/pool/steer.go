@@ -31,6 +31,7 @@ func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
 	if t.day == 0 {
 		return nil, nil
 	}
+	a.steeredOn = t.day
 	t.outlook = v.Board.look(t.day)
 	for s := range spans {
 		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
@@ -65,12 +66,12 @@ func (a *Account) take(t *turn) {
 	for s := range spans {
 		if s == later || a.applied.day == t.day { // The shard's own gives need not wait for a report.
 			own := Address{Shard: a.self.Shard}.index()
-			copy(totals[s][own:own+mesh.Sites], a.applied.purses[s].given[own:])
+			copy(totals[s][own:own+mesh.Sites], a.applied.moved[s].given[own:])
 		}
 		for i, total := range totals[s] {
 			from := addressAt(i)
 			if gain := total - a.ahead.taken(from, s, t.day); gain > 0 && a.keeps(from.Site) {
-				t.ops = append(t.ops, Op{kind: opTake, Day: t.day, span: s, peer: from, Tokens: total})
+				t.ops = append(t.ops, a.moveOp(t, opTake, s, from, gain))
 				t.quota[s] += gain
 				a.requests[s].received(t.Now, from.Shard, gain)
 			}

@@ -41,7 +41,7 @@ func TestALaggingShardTearsTheSum(t *testing.T) {
 			}
 			torn.Add(a.Totals(w.today()))
 			for i := range accounts {
-				unseen += a.applied.purses[today].taken[i] - a.applied.purses[today].given[i]
+				unseen += a.applied.moved[today].taken[i] - a.applied.moved[today].given[i]
 			}
 		}
 		if got := [3]int64{torn.Limit, torn.Spent, torn.Held}; got != c.want || !torn.Torn() || whole.Torn() {

@@ -30,15 +30,16 @@ type world struct {
 	now    mesh.Instant
 	events map[mesh.Instant][]func()
 
-	sites    [mesh.Sites]*site
-	replicas [accounts]*replica
-	cut      [mesh.Sites][mesh.Sites]bool
-	loss     float64       // Of every message. As many again are repeated.
-	jitter   time.Duration // Reorders them.
-	epochs   uint64
-	audit    audit
-	asks     int
-	moves    int // Gives and takes.
+	sites        [mesh.Sites]*site
+	replicas     [accounts]*replica
+	cut          [mesh.Sites][mesh.Sites]bool
+	loss         float64       // Of every message. As many again are repeated.
+	jitter       time.Duration // Reorders them.
+	twoClocksErr bool          // Otherwise a change of the limit must reach every later date.
+	epochs       uint64
+	audit        audit
+	asks         int
+	moves        int // Gives and takes.
 }
 
 type site struct {

@@ -120,12 +120,12 @@ func (k keys) file(batch *kv.Batch, receipts []*receipt) {
 	chunk := encode(func(w *wire.Writer) { writeReceipts(w, receipts) })
 	batch.Set(k.of(tableReceipts, uint64(last.Site), last.Seq), s2.Encode(nil, chunk))
 
-	var days []pool.Day
+	var dates []pool.Date
 	rows := map[string]int{} // where in the batch each row of IDs is
 	for _, c := range receipts {
-		if c.charged() && !slices.Contains(days, c.op.Day) {
-			days = append(days, c.op.Day)
-			batch.Set(k.of(tableLedger, uint64(c.op.Day), uint64(last.Site), last.Seq), []byte{1})
+		if c.charged() && !slices.Contains(dates, c.op.Day.Date()) {
+			dates = append(dates, c.op.Day.Date())
+			batch.Set(k.of(tableLedger, uint64(c.op.Day.Date()), uint64(last.Site), last.Seq), []byte{1})
 		}
 		key, low := k.idRow(c.claim)
 		at, ok := rows[string(key)]

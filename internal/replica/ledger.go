@@ -21,7 +21,7 @@ type Charge struct {
 type Charges struct {
 	disk   kv.Reader
 	keys   keys
-	day    pool.Day
+	date   pool.Date
 	filed  mesh.Vector // the archive never changes below this
 	recent []Charge
 }
@@ -30,10 +30,10 @@ func (l *Ledger) try(r *Replica, c *call) *problem.Error {
 	if !r.backfilled() {
 		return errBackfilling
 	}
-	charges := &Charges{disk: r.config.Disk, keys: r.keys, day: l.Day, filed: r.state.filed}
+	charges := &Charges{disk: r.config.Disk, keys: r.keys, date: l.Day.Date(), filed: r.state.filed}
 	for _, receipts := range r.state.receipts {
 		for _, receipt := range receipts {
-			if receipt.charged() && receipt.op.Day == l.Day {
+			if receipt.charged() && receipt.op.Day.Date() == charges.date {
 				charges.recent = append(charges.recent, receipt.row())
 			}
 		}
@@ -46,7 +46,7 @@ func (c *receipt) row() Charge { return Charge{c.doc, c.id, c.op.Tokens} }
 // Each visits every row, and stops at the first error.
 func (c *Charges) Each(visit func(Charge) error) error {
 	var chunks [][]byte
-	day := c.keys.of(tableLedger, uint64(c.day))
+	day := c.keys.of(tableLedger, uint64(c.date))
 	err := c.disk.Scan(day, kv.After(day), func(key, _ []byte) bool {
 		chunks = append(chunks, append(c.keys.of(tableReceipts), key[len(day):]...))
 		return true
@@ -68,7 +68,7 @@ func (c *Charges) eachOf(key []byte, visit func(Charge) error) error {
 	site := mesh.Site(binary.BigEndian.Uint64(key[tableBytes:]) % mesh.Sites)
 	receipts, err := decodeChunk(site, chunk)
 	for _, receipt := range between(receipts, 0, c.filed[site]) {
-		if err == nil && receipt.charged() && receipt.op.Day == c.day {
+		if err == nil && receipt.charged() && receipt.op.Day.Date() == c.date {
 			err = visit(receipt.row())
 		}
 	}

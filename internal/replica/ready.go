@@ -14,7 +14,7 @@ type Clock struct {
 	Now     mesh.Instant
 	Wall    time.Time     // safety never rests on it
 	WallLag time.Duration // the most by which it is behind
-	Today   pool.Day      // the newest day that two sites' clocks have opened
+	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
 }
 

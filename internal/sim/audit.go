@@ -47,7 +47,7 @@ func (w *World) audit(bothMayBeKept bool) {
 
 	for _, s := range w.sites {
 		charged := map[charge]int64{}
-		for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		for _, day := range w.dates() {
 			for _, row := range w.auditDay(s.process, day) {
 				if charged[charge{row.Doc, row.ID}] != 0 {
 					w.failf("%s charged %s twice", siteName(s.id), row.ID)

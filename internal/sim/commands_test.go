@@ -53,7 +53,7 @@ var commands = map[string]func(*story, command){
 	"stall":   each(func(s *story, name string) { s.named(name).stalled = true }),
 	"unstall": each(func(s *story, name string) { s.named(name).stalled = false }),
 	"backup":  func(s *story, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.Clone() },
-	"skew":    func(s *story, c command) { s.site(c.words[0]).skew = c.duration("by", 0) },
+	"skew":    func(s *story, c command) { s.setClock(s.site(c.words[0]), c.duration("by", 0)) },
 
 	"retire":   each(func(s *story, name string) { s.named(name).hosted[0].Retire() }),
 	"override": each(func(s *story, name string) { s.named(name).hosted[0].Override() }),
@@ -260,7 +260,9 @@ func (s *story) readText(c command) {
 // ledger prints what each day has cost, counting days from 1.
 func (s *story) ledger(name string) {
 	p, first := s.named(name), pool.DayAt(wallStart, s.setup.Period)
-	for day := first; day <= p.Clock().Today; day++ {
+	today := p.Clock().Today
+	first = today.On(first.Date())
+	for day := first; day <= today; day++ {
 		if err := s.call(p, storyDoc, &errand{request: &replica.Ledger{Day: day}}).Err; err != nil {
 			s.say("%s: ledger refused: %s", name, err.Code)
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
@@ -177,15 +178,41 @@ func (w *World) slowDisk() {
 	w.after(w.outage(), func() { s.syncTime = time.Millisecond })
 }
 
-// skewClock keeps to the stated limit of one fast clock: only the first site's ever runs ahead.
+// skewClock sets one clock wrong. Only the first site's ever runs ahead, so that no day may open early.
 func (w *World) skewClock() {
 	s := w.sites[w.anySite()]
-	if s.skew = -w.spread(48 * time.Hour); s.id == 0 && w.chance(0.5) {
-		s.skew = -s.skew
+	skew := -w.spread(48 * time.Hour)
+	if s.id == 0 && w.chance(0.5) {
+		skew = -skew
 	}
+	w.setClock(s, skew)
 	w.slowed = w.slowed || s.skew < 0
 	w.tracef("%s's clock is off by %v", siteName(s.id), s.skew)
 	w.after(2*w.outage(), func() { s.skew = 0 })
+}
+
+// skewTwoClocks moves two sites' clocks together, among few enough dates that the same ones open again and again.
+func (w *World) skewTwoClocks() {
+	skew := pick[time.Duration](w, -2, -1, 0, 0, 1, 2, 365) * w.setup.Period
+	pair := mesh.Everyone.Without(w.anySite())
+	w.tracef("the clocks of %03b are off by %v", pair, skew)
+	w.slowed = w.slowed || skew != 0 // a fast clock is set back too, when it is put right
+	for id := range pair.All() {
+		w.setClock(w.sites[id], skew)
+	}
+}
+
+// putClocksRight ends the faults of skewTwoClocks, and requires every site to be back on the true date in time.
+func (w *World) putClocksRight() {
+	for _, s := range w.sites {
+		s.skew = 0
+	}
+	w.heal()
+	today := func() pool.Date { return pool.DateAt(wallStart.Add(w.now), w.setup.Period) }
+	wrong := func(s *site) bool { return s.process.Clock().Today.Date() != today() }
+	if w.failure == nil && !w.runUntil(3*time.Second, func() bool { return !slices.ContainsFunc(w.sites[:], wrong) }) {
+		w.failf("frozen: the clocks are right, and a site's day is not")
+	}
 }
 
 func (w *World) retire() {

@@ -25,7 +25,10 @@ type oracle struct {
 	founded  bool
 
 	reservations map[string]*reservation
-	slowed       bool // a clock has been set back
+	slowed       bool                      // a clock has been set back
+	wrongClocks  mesh.Roster               // the sites whose clocks have ever been wrong
+	fastest      [mesh.Sites]time.Duration // the most that each has been ahead
+	rewinds      int64                     // the most that any process has counted
 
 	committed [mesh.Shards]mesh.Vector   // by anybody
 	newest    [mesh.Shards]roster.Ballot // of the epochs that have opened
@@ -51,7 +54,7 @@ type ack struct {
 // Coverage counts what a run reached, so that a change cannot quietly make the simulator toothless.
 type Coverage struct {
 	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Epochs, Retirements, Snapshots, Purged int
-	Watched, Jumps, Moves, HeirsInPairs, Holds, Limits, Emptied, Reclaimed                      int
+	Watched, Jumps, Moves, HeirsInPairs, Holds, Limits, Emptied, Reclaimed, Rewinds             int
 }
 
 func (o *oracle) init(setup Setup) {
@@ -101,14 +104,49 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	}
 }
 
-// opened checks the day gate: only one clock is ever fast, so no day may open early.
+// opened checks the day gate: no day opens early unless two clocks have been fast, and none goes back unless two have been wrong.
 func (w *World) opened(day pool.Day) {
 	if w.days[day] {
 		return
 	}
-	if w.days[day] = true; day > pool.DayAt(wallStart.Add(w.now), w.setup.Period) {
-		w.failf("early: day %d has opened before its time", day)
+	w.days[day] = true
+	if day.Date() > pool.DateAt(wallStart.Add(w.now+w.secondFastest()), w.setup.Period) {
+		w.failf("early: date %d has opened before its time", day.Date())
 	}
+	if day.Rewinds() > w.rewinds {
+		w.rewinds = day.Rewinds()
+		w.Rewinds++
+		if w.wrongClocks.Len() < 2 {
+			w.failf("rewound: the day has gone back to date %d, though no two clocks were ever wrong", day.Date())
+		}
+	}
+}
+
+// setClock puts a site's clock off by skew.
+func (w *World) setClock(s *site, skew time.Duration) {
+	s.skew = skew
+	w.fastest[s.id] = max(w.fastest[s.id], skew)
+	if skew != 0 {
+		w.wrongClocks = w.wrongClocks.With(s.id)
+	}
+}
+
+// secondFastest is the most by which two sites' clocks have both been ahead.
+func (w *World) secondFastest() time.Duration {
+	return slices.Sorted(slices.Values(w.fastest[:]))[mesh.Sites-2]
+}
+
+// dates returns a day for each date that has been open, in order.
+func (w *World) dates() (days []pool.Day) {
+	var newest pool.Day
+	for day := range w.days {
+		newest = max(newest, day)
+	}
+	for day := range w.days {
+		days = append(days, newest.On(day.Date()))
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
 }
 
 func (w *World) allSound() bool {

@@ -35,7 +35,15 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	if w.setup.AllShards {
 		w.dearest = w.setup.Limit / 4
 	}
+	if seed >= clockSeeds {
+		for at := time.Second; at < 12*time.Second; at += time.Second + w.upTo(3*time.Second) {
+			w.after(at, w.skewTwoClocks)
+		}
+	}
 	w.chaos(12*time.Second, calm)
+	if seed >= clockSeeds && w.failure == nil {
+		w.putClocksRight()
+	}
 	for _, phase := range []func(){w.heal, w.loseOne, w.heal, func() { w.audit(!calm) }} {
 		if w.failure == nil {
 			phase()
@@ -54,6 +62,9 @@ const allShardsEvery = 199
 
 // payloadSeeds is the first of the seeds in which edits count as large, so that their patches go ahead of them.
 const payloadSeeds = 1_000_000_000_000
+
+// clockSeeds is the first of the seeds in which two sites' clocks jump together, forwards and back.
+const clockSeeds = 9 * payloadSeeds
 
 // drySeeds is the first of the seeds, up to payloadSeeds, in which the pool is all but dry and clients lean on holds.
 const drySeeds = payloadSeeds / 2

@@ -89,6 +89,11 @@ func TestHoldsInADryPool(t *testing.T) {
 	someSeeds(t, drySeeds)
 }
 
+func TestTwoWrongClocks(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, clockSeeds)
+}
+
 // someSeeds runs a fifth as many seeds of a special kind.
 func someSeeds(t *testing.T, kind uint64) {
 	for n := range *seeds / 5 {
