@@ -23,6 +23,7 @@ type Board struct {
 	reports [accounts]Report
 	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
 	opened  dateSet                             // Has every date that any report has named as opened.
+	ended   [mesh.Shards]endedInbox             // The same, for earlier days that had the board's date.
 	outlook outlook
 	fresh   bool // outlook is of these reports.
 }
@@ -38,10 +39,12 @@ func (b *Board) Merge(r Report) bool {
 	if r.Day > b.Day() {
 		b.day.Store(int64(r.Day))
 		b.inbox[today] = [mesh.Shards][accounts]int64{}
+		clear(b.ended[:])
 	}
 	b.count(later, r)
 	if r.Day == b.Day() {
 		b.count(today, r)
+		b.countEnded(r)
 	}
 	old := &b.reports[r.From.index()]
 	if r.opened != old.opened {

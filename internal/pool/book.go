@@ -9,15 +9,16 @@ import (
 // A book is one shard's part of the pool. It is a function of the ops applied
 // to it and of the epochs' starts, whatever causal order the ops came in.
 //
-// Only the newest day that an op has named is open, and nobody who has seen that op uses an earlier
-// day again. So the book keeps holds and counters for that day alone. Quota belongs to a date,
-// which a later day may open again. What was held or in transit when its day ended does not come back.
+// Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
+// on an earlier day again. Quota belongs to a date, which a later day may open again.
+// Holds end with their day, and their tokens do not come back to its date.
 type book struct {
 	epoch    uint64
 	roster   mesh.Roster
 	day      Day
 	calendar calendar
 	moved    [spans]moved
+	ended    endedDays
 	holds    holds
 	steward  mesh.Site // Whose log may change the limit.
 	history  history
@@ -42,6 +43,7 @@ func newBook(shard mesh.Shard, limit int64) *book {
 func (b *book) clone() *book {
 	c := *b
 	c.calendar = b.calendar.clone()
+	c.ended = slices.Clone(b.ended)
 	c.holds = b.holds.clone()
 	c.history.days = slices.Clone(b.history.days)
 	c.history.limits = slices.Clone(b.history.limits)
@@ -104,9 +106,11 @@ func (b *book) apply(site mesh.Site, op Op) {
 			b.holds.pass(op)
 		}
 	case opGive:
-		b.move(site, op, &b.moved[op.span].given, -op.Tokens)
+		b.counters(op).given[op.peer.index()] += op.Tokens
+		b.move(site, op, -op.Tokens)
 	case opTake:
-		b.move(site, op, &b.moved[op.span].taken, op.Tokens)
+		b.counters(op).taken[op.peer.index()] += op.Tokens
+		b.move(site, op, op.Tokens)
 	case opAdjust:
 		b.history.adjust(limitChange{op.Day, op.Tokens, op.standing, op.except})
 		b.calendar.add(site, op.Day.Date(), op.Tokens)
@@ -120,6 +124,9 @@ func (b *book) open(day Day) {
 		b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
 	}
 	if day > b.day {
+		if b.moved[today] != (moved{}) {
+			*b.ended.counters(b.day) = b.moved[today]
+		}
 		b.day = day
 		b.moved[today] = moved{}
 		b.holds.lapse()
@@ -132,11 +139,16 @@ func (b *book) closeHold(op Op) {
 	}
 }
 
-// move adds a give or a take to its counter, and changes the site's quota by gain.
-func (b *book) move(site mesh.Site, op Op, counters *[accounts]int64, gain int64) {
-	if op.span == later || op.Day == b.day {
-		counters[op.peer.index()] += op.Tokens
+// counters returns the counters that a give or a take adds to.
+func (b *book) counters(op Op) *moved {
+	if op.span == today && op.Day < b.day {
+		return b.ended.counters(op.Day)
 	}
+	return &b.moved[op.span]
+}
+
+// move changes a site's quota on the dates that a give or a take is for.
+func (b *book) move(site mesh.Site, op Op, gain int64) {
 	if op.span == later {
 		b.calendar.addStanding(site, op.except, gain)
 	} else {

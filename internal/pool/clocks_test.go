@@ -34,7 +34,7 @@ func (w *world) hasExactly(tokens int64) {
 func TestADayOpenedAgainHasWhatWasLeft(t *testing.T) {
 	w := newWorld(t, 1, 10_000, longDay)
 	w.must(acknowledged, 0, charge(3000))
-	w.must(acknowledged, 1, reserve("h", 500, time.Hour))
+	w.must(acknowledged, 2, reserve("h", 500, time.Hour))
 	w.run(time.Second)
 	w.setClocks(year)
 	w.must(acknowledged, 1, charge(9000))
@@ -47,6 +47,20 @@ func TestADayOpenedAgainHasWhatWasLeft(t *testing.T) {
 	w.setClocks(year)
 	w.shows(mesh.Everyone, 10_000, 9000, 0)
 	w.hasExactly(1000)
+}
+
+func TestTokensInTransitWhenTheClocksJumpAreNotLost(t *testing.T) {
+	w := newWorld(t, 1, 10_000, longDay)
+	large := w.submit(LimitShard, 2, &call{Request: charge(9000)})
+	w.run(130 * ms) // The other sites have given, and their reports are on the way.
+	w.sites[2].skew = year
+	w.setClocks(year)
+	w.sites[2].skew = 0
+	if large.outcome != acknowledged || large.day != w.today() {
+		t.Fatalf("the edit was %s on day %d, and should have been overtaken by the jump", large.outcome, large.day)
+	}
+	w.setClocks(0)
+	w.hasExactly(10_000)
 }
 
 func TestALimitChangeSkipsADayThatWasOpenedEarly(t *testing.T) {
@@ -93,6 +107,18 @@ func TestAReleasedIDIsRememberedAfterARewind(t *testing.T) {
 	w.call(LimitShard, 0, reserve("h", 500, time.Hour))
 	w.run(time.Second)
 	w.shows(mesh.Everyone, 10_000, 0, 0)
+}
+
+// Site 0 is told of the new day while its reading of site 1's clock is still from before the jump.
+func TestAnOldReadingDoesNotUndoAJump(t *testing.T) {
+	right, second := Day(20_000).Start(longDay), mesh.Instant(time.Second)
+	g := NewGate(0, longDay)
+	g.Heard(second, second, 1, right)
+	g.Today(second.Add(100*ms), right)
+	g.Opened(20_365)
+	if got := g.Today(second.Add(200*ms), right); got != 20_365 {
+		t.Errorf("the day went back to date %d", got.Date())
+	}
 }
 
 // Each site has three nodes, whose clocks are wrong by fixed amounts of up to a minute. Readings take up

@@ -17,10 +17,9 @@ func (a *Account) Encode(w *wire.Writer) {
 	w.Byte(byte(b.steward))
 	b.calendar.encode(w)
 	for s := range b.moved {
-		p := &b.moved[s]
-		encodeCounters(w, listCounters(&p.given))
-		encodeCounters(w, listCounters(&p.taken))
+		b.moved[s].encode(w)
 	}
+	b.ended.encode(w)
 	b.holds.encode(w)
 	b.history.encode(w)
 }
@@ -38,13 +37,9 @@ func (a *Account) Decode(r *wire.Reader) error {
 	b := &book{epoch: r.Uint(), roster: r.Roster(), day: Day(decodeAmount(r)), steward: r.Site()}
 	b.calendar = decodeCalendar(r)
 	for s := range b.moved {
-		p := &b.moved[s]
-		for _, totals := range []*[accounts]int64{&p.given, &p.taken} {
-			for _, c := range decodeCounters(r) {
-				totals[c.peer.index()] = c.total
-			}
-		}
+		b.moved[s] = decodeMoved(r)
 	}
+	b.ended = decodeEndedDays(r)
 	b.holds, b.history = decodeHolds(r), decodeHistory(r)
 	if b.roster == 0 {
 		r.Fail()
@@ -56,6 +51,20 @@ func (a *Account) Decode(r *wire.Reader) error {
 	a.applied = b
 	a.ForgetLogged()
 	return nil
+}
+
+func (m *moved) encode(w *wire.Writer) {
+	encodeCounters(w, listCounters(&m.given))
+	encodeCounters(w, listCounters(&m.taken))
+}
+
+func decodeMoved(r *wire.Reader) (m moved) {
+	for _, totals := range []*[accounts]int64{&m.given, &m.taken} {
+		for _, c := range decodeCounters(r) {
+			totals[c.peer.index()] = c.total
+		}
+	}
+	return m
 }
 
 func encodeBySite(w *wire.Writer, bySite [mesh.Sites]int64) {

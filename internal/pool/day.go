@@ -7,7 +7,7 @@ type Date int64
 
 // Day is one opening of a date. A date is opened again if the clocks go back, so a Day also counts how many
 // times they have gone back: its rewinds. Days are ordered by rewinds first, so the open day only ever grows.
-// Holds and tokens in transit belong to a day. The zero Day means that no day is known yet.
+// Holds, and the counters of gives and takes, belong to a day. The zero Day means that no day is known yet.
 type Day int64
 
 const (

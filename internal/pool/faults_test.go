@@ -138,7 +138,6 @@ func TestRandomClocks(t *testing.T) {
 				w.fatalf("today is date %d, and every clock says %d", w.today().Date(), want)
 			}
 			w.checkTotals()
-			w.setClocks(1000 * period) // A date that is opened again may have lost the tokens that were in transit.
 			w.checkNothingStranded()
 		})
 	}

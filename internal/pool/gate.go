@@ -28,6 +28,7 @@ type Gate struct {
 	readings [mesh.Sites]reading
 	peaks    [mesh.Sites]peak
 	day      Day
+	toldAt   mesh.Instant // When it last learned of a newer day from elsewhere.
 }
 
 type reading struct {
@@ -81,7 +82,9 @@ func (g *Gate) note(site mesh.Site, r reading) {
 func (g *Gate) Opened(day Day) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.day = max(g.day, day)
+	if day > g.day {
+		g.day, g.toldAt = day, g.readings[g.site].at
+	}
 }
 
 // Today returns the open day, given this node's clocks. It never falls, though its date may.
@@ -92,7 +95,9 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	g.note(g.site, reading{wall: wall, at: now})
 	var dates [mesh.Sites]Date
 	for site, r := range g.readings {
-		dates[site] = r.date(now, 0, g.period)
+		if g.counts(r, now) {
+			dates[site] = r.date(now, 0, g.period)
+		}
 	}
 	slices.Sort(dates[:])
 	agreed := dates[mesh.Sites-2]
@@ -105,11 +110,17 @@ func (g *Gate) Today(now mesh.Instant, wall time.Time) Day {
 	return g.day
 }
 
+// counts reports whether a reading may move the day. One from before the gate was told of that day may not:
+// the gate that opened it may have seen that clock jump since, and the two would undo each other's work.
+func (g *Gate) counts(r reading, now mesh.Instant) bool {
+	return r.recent(now) && r.at.Add(-r.trip) >= g.toldAt
+}
+
 // mayRewind reports whether all the clocks of two sites have lately been well before the open day.
 func (g *Gate) mayRewind(now mesh.Instant) bool {
 	bound, sites := g.day.Start(g.period).Add(-rewindMargin), 0
 	for site, r := range g.readings {
-		if r.recent(now) && g.peaks[site].before(now, bound) {
+		if g.counts(r, now) && g.peaks[site].before(now, bound) {
 			sites++
 		}
 	}

@@ -37,8 +37,13 @@ func TestGate(t *testing.T) {
 	expect("this one is slow", 10, 102)
 	g.Heard(now, now, 1, clock(10))
 	expect("two have only just been set back", 10, 102)
+	now = now.Add(time.Millisecond)
+	expect("nor a moment later", 10, 102)
 	g.Opened(200)
-	expect("a day was opened elsewhere, which no clock has been near", 10, dayOf(1, 1))
+	expect("a day was opened elsewhere", 10, 200)
+	g.Heard(now, now, 1, clock(10))
+	g.Heard(now, now, 2, clock(1020))
+	expect("two clocks have not been near it, before or since", 10, dayOf(1, 1))
 	g.Opened(200)
 	expect("word of the days before a rewind", 10, dayOf(1, 1))
 	g.Heard(now, now, 1, clock(1020))
@@ -47,7 +52,7 @@ func TestGate(t *testing.T) {
 	for range 30 {
 		now = now.Add(100 * time.Millisecond)
 		g.Heard(now, now, 1, clock(1020))
-		expect("one slow clock of two", 10, dayOf(1, 102))
+		expect("one slow clock", 10, dayOf(1, 102))
 	}
 	for range 21 {
 		now = now.Add(100 * time.Millisecond)

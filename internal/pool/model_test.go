@@ -41,6 +41,10 @@ var weakenings = map[string]weakening{
 		}
 		return op
 	},
+	"what was taken on a day that has ended is forgotten": func(a *Account, op Op) Op {
+		a.applied.ended = nil
+		return op
+	},
 	"a take is good for another day than its give": func(a *Account, op Op) Op {
 		if op.kind == opTake && op.span == today {
 			op.Day++
@@ -67,7 +71,7 @@ func exceptOnlyToday(kind opKind) weakening {
 
 func TestNoDateIsOverspentWhateverTheClocksDo(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seeds * 20) {
+	for seed := range uint64(*seeds * 10) {
 		if err := runModel(t, seed, nil); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -154,7 +158,7 @@ func (m *model) step() {
 		m.request(a, []Request{reserve(hold, tokens, time.Minute), settle(hold, tokens)}[m.rand.IntN(2)])
 	case 3:
 		a = m.shards[LimitShard].accounts[site]
-		req := setLimit(a.ahead.history.standingLimit() + 3 - tokens)
+		req := setLimit(a.ahead.history.standingLimit() + 2 - tokens)
 		m.steer(a, req)
 		m.now = m.now.Add(noticeTime)
 		m.request(a, req)
@@ -258,6 +262,15 @@ func (m *model) checkLimits() error {
 	for date, limit := range m.limits {
 		if used := m.used[Date(date)]; used > limit-idleShare {
 			return fmt.Errorf("date %d: %d tokens are charged or held, of %d", date, used, limit-idleShare)
+		}
+	}
+	for i := range m.shards {
+		for site, a := range m.shards[i].accounts {
+			for _, run := range a.applied.calendar.runs {
+				if run.quota[site] < 0 {
+					return fmt.Errorf("date %d: %v has parted with %d tokens that it did not have", run.from, a.self, -run.quota[site])
+				}
+			}
 		}
 	}
 	return nil

@@ -13,6 +13,8 @@ type Report struct {
 	figures
 	seq   uint64           // Follows the process's clock, so that it goes on rising when a snapshot replaces the account.
 	given [spans][]counter // Applied gives, and so committed.
+
+	givenBefore []endedCounter // The same, on earlier days that had the report's date.
 }
 
 type figures struct {
@@ -53,9 +55,10 @@ func (a *Account) Report() (r Report, changed bool) {
 	if a.report.seq > 0 && f == a.report.figures && !a.gave {
 		return a.report, false
 	}
-	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given}
+	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given, givenBefore: a.report.givenBefore}
 	if a.gave || day != a.report.Day {
 		r.given = [spans][]counter{later: listCounters(&b.moved[later].given)}
+		r.givenBefore = b.givenBefore(day)
 		if b.day == day {
 			r.given[today] = listCounters(&b.moved[today].given)
 		}
@@ -66,7 +69,7 @@ func (a *Account) Report() (r Report, changed bool) {
 
 // Equal reports whether two reports are the same.
 func (r Report) Equal(o Report) bool {
-	return r.figures == o.figures && r.seq == o.seq &&
+	return r.figures == o.figures && r.seq == o.seq && slices.Equal(r.givenBefore, o.givenBefore) &&
 		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later])
 }
 
@@ -115,6 +118,7 @@ func (r Report) Encode(w *wire.Writer) {
 	w.Uint(r.seq)
 	encodeCounters(w, r.given[today])
 	encodeCounters(w, r.given[later])
+	encodeEndedCounters(w, r.givenBefore)
 }
 
 // DecodeReport reads what Encode wrote. The caller checks r.Err.
@@ -125,5 +129,5 @@ func DecodeReport(r *wire.Reader) Report {
 		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(), raising: r.Bool(),
 		standingLimit: r.Int(), opened: decodeDateSet(r),
 	}
-	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}}
+	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}, decodeEndedCounters(r)}
 }

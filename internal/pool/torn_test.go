@@ -58,7 +58,7 @@ func TestALaggingRefundTearsTheSum(t *testing.T) {
 	const limit, day = 1000, 5
 	lagging, spender := newBook(1, 0), newBook(2, 0)
 	late := Op{kind: opCharge, Day: day, Tokens: limit}
-	lagging.apply(0, Op{kind: opAdjust, Tokens: limit})
+	lagging.apply(0, Op{kind: opAdjust, standing: limit})
 	lagging.apply(0, late)
 	prompt := lagging.clone()
 	prompt.apply(1, Op{kind: opCharge, Day: day - 1, Tokens: limit})

@@ -1,0 +1,161 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// keptEndedDays is for how many days that have ended a book keeps the counters.
+const keptEndedDays = 8
+
+// endedDays has the counters of the newest days that have ended, of those on which tokens moved, in order.
+// A day can end with tokens given and not yet taken. If its date is opened again, they are taken then.
+type endedDays []endedDay
+
+type endedDay struct {
+	day Day
+	moved
+}
+
+func (e endedDays) find(day Day) (int, bool) {
+	for i := range e {
+		if e[i].day >= day {
+			return i, e[i].day == day
+		}
+	}
+	return len(e), false
+}
+
+// counters returns a day's counters, to be added to. If the day is too old to keep, what is added is lost.
+func (e *endedDays) counters(day Day) *moved {
+	i, found := e.find(day)
+	if found {
+		return &(*e)[i].moved
+	}
+	*e = slices.Insert(*e, i, endedDay{day: day})
+	counters := &(*e)[i].moved
+	if len(*e) > keptEndedDays {
+		*e = (*e)[1:]
+	}
+	return counters
+}
+
+// taken is how much of a counter was taken. It is false if the book may have forgotten that.
+func (e endedDays) taken(day Day, counter Address) (int64, bool) {
+	i, found := e.find(day)
+	if found {
+		return e[i].taken[counter.index()], true
+	}
+	return 0, i > 0 || len(e) < keptEndedDays
+}
+
+// An endedCounter is a counter of a day that has ended.
+type endedCounter struct {
+	day Day
+	counter
+}
+
+// givenBefore lists the applied gives of the earlier days that had the same date as the given one.
+func (b *book) givenBefore(day Day) (list []endedCounter) {
+	add := func(earlier Day, m *moved) {
+		if earlier < day && earlier.Date() == day.Date() {
+			for _, c := range listCounters(&m.given) {
+				list = append(list, endedCounter{earlier, c})
+			}
+		}
+	}
+	for i := range b.ended {
+		add(b.ended[i].day, &b.ended[i].moved)
+	}
+	add(b.day, &b.moved[today])
+	return list
+}
+
+// An endedInbox has the counters of ended days in one shard's favour, by their day and the address that moved.taken uses.
+type endedInbox map[endedKey]int64
+
+type endedKey struct {
+	day  Day
+	from Address
+}
+
+// countEnded is Board.count for the earlier days of the board's date.
+func (b *Board) countEnded(r Report) {
+	for _, c := range r.givenBefore {
+		key, shard := endedKey{c.day, Address{r.From.Shard, c.peer.Site}}, c.peer.Shard
+		if c.total <= b.ended[shard][key] {
+			continue
+		}
+		if b.ended[shard] == nil {
+			b.ended[shard] = endedInbox{}
+		}
+		b.ended[shard][key] = c.total
+		b.arrivals[shard].Add(1)
+	}
+}
+
+// endedCounters returns the totals that were given to an account's shard on the earlier days of the board's date.
+func (b *Board) endedCounters(to Address) (list []endedCounter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	inbox := b.ended[to.Shard]
+	for _, key := range slices.SortedFunc(maps.Keys(inbox), endedKey.compare) {
+		list = append(list, endedCounter{key.day, counter{key.from, inbox[key]}})
+	}
+	return list
+}
+
+func (k endedKey) compare(o endedKey) int {
+	return cmp.Or(cmp.Compare(k.day, o.day), cmp.Compare(k.from.index(), o.from.index()))
+}
+
+// takeEnded takes what was in transit when earlier days of today's date ended. Each take names the day of its give.
+func (a *Account) takeEnded(t *turn) {
+	for _, c := range t.Board.endedCounters(a.self) {
+		if c.day >= t.day || c.day.Date() != t.day.Date() || !a.keeps(c.peer.Site) {
+			continue
+		}
+		taken, known := a.ahead.taken(c.peer, today, c.day), true
+		if c.day < a.ahead.day {
+			taken, known = a.ahead.ended.taken(c.day, c.peer)
+		}
+		if gain := c.total - taken; known && gain > 0 {
+			t.ops = append(t.ops, Op{kind: opTake, Day: c.day, peer: c.peer, Tokens: gain})
+			t.quota[today] += gain
+		}
+	}
+}
+
+func (e endedDays) encode(w *wire.Writer) {
+	w.Count(len(e))
+	for i := range e {
+		w.Uint(uint64(e[i].day))
+		e[i].moved.encode(w)
+	}
+}
+
+func decodeEndedDays(r *wire.Reader) (e endedDays) {
+	for range r.Below(keptEndedDays + 1) {
+		e = append(e, endedDay{Day(decodeAmount(r)), decodeMoved(r)})
+	}
+	return e
+}
+
+func encodeEndedCounters(w *wire.Writer, list []endedCounter) {
+	w.Count(len(list))
+	for _, c := range list {
+		w.Uint(uint64(c.day))
+		c.peer.encode(w)
+		w.Uint(uint64(c.total))
+	}
+}
+
+func decodeEndedCounters(r *wire.Reader) (list []endedCounter) {
+	for range r.Below((keptEndedDays+1)*accounts + 1) {
+		list = append(list, endedCounter{Day(decodeAmount(r)), counter{decodeAddress(r), decodeAmount(r)}})
+	}
+	return list
+}
