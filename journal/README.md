@@ -27,6 +27,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 ## The pool
 
 - [Escrow](pool-escrow.md): the debit is the admission, and tokens move only by a give and a take.
+- [Two wrong clocks](pool-clocks.md): the day can go back, because quota belongs to a date and a change of the limit skips the dates already opened.
 - [Steering](pool-steering.md): accounts pull quota ahead of demand, and run dry together.
 - [Holds and the limit](pool-holds-and-limit.md): one log closes each hold; how the limit changes within a day; every way in which an edit that was paid for got 429.
 - [Who holds the pool](pool-holders.md): holds are listed, bounded for each credential and freed by a revocation; how hard the bound is; no scan of open holds.
