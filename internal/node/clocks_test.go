@@ -3,6 +3,7 @@ package node_test
 import (
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -64,6 +65,10 @@ func TestTheDayFollowsTwoClocksBack(t *testing.T) {
 	must(t, err)
 	named := "the clock of " + right.String() + " is 43800h0m0s behind"
 	eventually(t, func() error { return complain(!strings.Contains(warnings(), named), "status names no clock") })
+	said, err := exec.Command(labtest.Binary(t), "status", "--url", right.URL).CombinedOutput()
+	if err != nil || !strings.Contains(string(said), "Warning: "+named) {
+		t.Errorf("the status command names no clock: %v\n%s", err, said)
+	}
 	eventually(t, func() error { return complain(!strings.Contains(right.LogTail(200), named), "the log names no clock") })
 
 	setTwoClocks(0, 3000)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/probe"
 	"quillmesh.dev/quillmesh/internal/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -14,7 +15,7 @@ import (
 // A neighbour can be back before its link or its probes are missed. Only its new run shows that calls were lost.
 func TestCallsToANeighbourEndWhenItRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{sites: []string{"k", "n", "v"}, run: 1, started: time.Now()}
+		n := &Node{gate: pool.NewGate(0, time.Hour), sites: []string{"k", "n", "v"}, run: 1, started: time.Now()}
 		n.layout.Store(n.newLayout(&placement.Table{}))
 		n.calls = rpc.New(t.Context(), func(string, []byte) {}, nil)
 		mate := n.contact("k/2")
