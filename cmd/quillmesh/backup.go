@@ -79,7 +79,14 @@ func restoreBackup(ctx context.Context, c *client.Client, args []string) error {
 func restoreDoc(ctx context.Context, c *client.Client, archive fs.FS, doc string) error {
 	versions, _ := fs.Glob(archive, "versions/"+doc+"/*")
 	files := append(versions, "docs/"+doc)
-	if err := checkRestorable(ctx, c, archive, doc, files); err != nil {
+	if _, err := c.Create(ctx, doc); err != nil {
+		return err
+	}
+	now, err := c.Read(ctx, doc, client.ReadOptions{Fresh: true})
+	if err != nil {
+		return err
+	}
+	if err := checkRestorable(archive, now.Text, files); err != nil {
 		return err
 	}
 	for i, file := range files {
@@ -93,27 +100,29 @@ func restoreDoc(ctx context.Context, c *client.Client, archive fs.FS, doc string
 				continue
 			}
 		}
-		version, err := setText(ctx, c, doc, string(text), true)
-		if err == nil && named {
-			err = c.NameVersion(ctx, doc, name, version)
+		if _, err := rewrite(ctx, c, doc, now, string(text)); err != nil {
+			return err
 		}
+		now, err = c.Read(ctx, doc, client.ReadOptions{Fresh: true})
 		if err != nil {
 			return err
+		}
+		if now.Text != string(text) {
+			return errors.New("someone edited the document while it was being restored, and going on would delete their words")
+		}
+		if named {
+			if err := c.NameVersion(ctx, doc, name, now.Version); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // checkRestorable refuses to overwrite a text that the backup does not hold.
-func checkRestorable(ctx context.Context, c *client.Client, archive fs.FS, doc string, files []string) error {
-	now, err := c.Read(ctx, doc, client.ReadOptions{Fresh: true})
-	if client.Code(err) == client.NoSuchDocument {
-		return nil
-	} else if err != nil {
-		return err
-	}
+func checkRestorable(archive fs.FS, present string, files []string) error {
 	for _, file := range files {
-		if text, err := fs.ReadFile(archive, file); err != nil || strings.HasPrefix(string(text), now.Text) {
+		if text, err := fs.ReadFile(archive, file); err != nil || strings.HasPrefix(string(text), present) {
 			return err
 		}
 	}

@@ -113,7 +113,7 @@ func TestClientCommandsOnASecureCluster(test *testing.T) {
 	ann.refuses("already has other text", "import", "contract", "sale.txt")
 	bot.refuses("an agent's edit costs tokens", "edit", "contract", "--at", "0", "--new", "free")
 
-	example := bot.command("go", "run", "../../examples/agent")
+	example := bot.with("QUILLMESH_URL=https://127.0.0.1:1").command("go", "run", "../../examples/agent", "-url", nodes[0].URL, "-timeout", "1m")
 	example.Dir = ""
 	if out, err := example.CombinedOutput(); err != nil || !strings.Contains(string(out), "charged 17 of the 2000") {
 		t.Fatalf("the example agent: %v\n%s", err, out)
@@ -170,7 +170,7 @@ func TestWatchBackupAndRestore(test *testing.T) {
 	t.check(watch.Start())
 	revised := strings.Replace(agreement, "shall", "will", 1)
 	t.write("revised.txt", revised)
-	t.says("", "import", "contract", "revised.txt", "--replace")
+	t.says("", "import", "contract", "revised.txt", "--replace", "--base", first)
 	if line, err := bufio.NewReader(changes).ReadString('\n'); !strings.Contains(line, `"insert":"will"`) {
 		t.Errorf("watch printed %q: %v", line, err)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -98,10 +99,16 @@ func (o *devOptions) command(action dev.Action) *cobra.Command {
 		args = append(args, "", "")
 		url := fmt.Sprintf("http://127.0.0.1:%d", dev.ControlPort(o.Port))
 		state, err := dev.Send(cmd.Context(), url, action.Name, dev.Order{Target: args[0], Other: args[1]})
-		if err == nil {
-			o.print(cmd.OutOrStdout(), state)
+		if err != nil {
+			return err
 		}
-		return err
+		if action.Name == "heal" { // Or a status straight afterwards would still say "down".
+			ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
+			defer cancel()
+			dev.AwaitLinks(ctx, state)
+		}
+		o.print(cmd.OutOrStdout(), state)
+		return nil
 	}
 	return cmd
 }

@@ -70,7 +70,13 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(args[1], []byte(doc.Text), 0o600)
+		if err := os.WriteFile(args[1], []byte(doc.Text), 0o600); err != nil {
+			return err
+		}
+		if name == "" {
+			fmt.Fprintf(os.Stderr, "To bring changes back, import the file with --replace --base %s\n", doc.Version)
+		}
+		return nil
 	}).Flags().StringVar(&name, "named", "", "export this named version instead")
 }
 

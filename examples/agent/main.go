@@ -3,13 +3,14 @@
 //
 //	go run ./examples/agent
 //
-// For a secure cluster, set QUILLMESH_URL, QUILLMESH_CREDENTIAL and QUILLMESH_CA.
+// For another cluster, give -url. For a secure one, also give -ca and set QUILLMESH_CREDENTIAL.
 package main
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -19,21 +20,33 @@ import (
 	"quillmesh.dev/quillmesh/client"
 )
 
-const doc = "contract"
+const devURLs = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403"
 
 func main() {
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	urls := flag.String("url", cmp.Or(os.Getenv("QUILLMESH_URL"), devURLs), "the nodes' URLs, with commas between ($QUILLMESH_URL)")
+	ca := flag.String("ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate ($QUILLMESH_CA)")
+	doc := flag.String("doc", "contract", "the document to edit")
+	timeout := flag.Duration("timeout", 10*time.Second, "give up after this long")
+	flag.Parse()
+	log.SetFlags(0)
+
+	c, err := connect(*urls, *ca)
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
 	defer cancel()
-	c, err := connect()
-	if err == nil {
-		err = rewrite(ctx, c)
+	log.Printf("Looking for %q at %s", *doc, *urls)
+	err = rewrite(ctx, c, *doc)
+	if errors.Is(err, context.DeadlineExceeded) {
+		log.Fatalf("%v\nStart a cluster with \"quillmesh dev\", or give its address with -url.", err)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func rewrite(ctx context.Context, c *client.Client) error {
+func rewrite(ctx context.Context, c *client.Client, doc string) error {
 	found, err := c.Search(ctx, doc, " shall ", client.SearchOptions{MatchCase: true, Limit: 1})
 	if err != nil {
 		return err
@@ -68,11 +81,10 @@ func askModel(m client.Match) (words string, tokens int64) {
 	return " must ", int64(len(m.Before+m.Text+m.After) / 4)
 }
 
-func connect() (_ *client.Client, err error) {
-	urls := cmp.Or(os.Getenv("QUILLMESH_URL"), "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:7403")
+func connect(urls, caFile string) (_ *client.Client, err error) {
 	config := client.Config{URLs: strings.Split(urls, ","), Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
-	if path := os.Getenv("QUILLMESH_CA"); path != "" {
-		if config.CA, err = os.ReadFile(path); err != nil {
+	if caFile != "" {
+		if config.CA, err = os.ReadFile(caFile); err != nil {
 			return nil, err
 		}
 	}

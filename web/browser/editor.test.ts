@@ -220,11 +220,31 @@ test("what an input method composes is saved once, though someone edits the same
   await ada.select("two");
   await compose("け");
   await compose("けい");
-  await client.edit("ime", { base: (await client.read("ime")).version, patches: [{ at: 0, insert: "Zero. " }] });
+  await client.edit("ime", { base: (await client.read("ime")).version, patches: [{ at: 3, insert: " and" }] });
   await pause(1000); // for the edit to reach her page, which shows nothing of it yet
   await compose("けいやく");
   await inputMethod.send("Input.insertText", { text: "契約" });
-  assert.equal(await agreed("ime", [ada]), "Zero. One two契約.");
+  assert.equal(await agreed("ime", [ada]), "One and two契約.");
+});
+
+test("a rewrite that arrives in the middle of a run of Backspaces is not eaten by the rest", async (t) => {
+  await createDocument(cluster, "backspaces", "EUR 100,000.");
+  const ada = await arrive(t, "Ada", cluster.sites[0], "backspaces");
+  const { client } = cluster.sites[0];
+  const { version: base } = await client.read("backspaces");
+  await ada.select("100,000");
+  // Her page's clock stands still, so her keys are one run however slow this machine is.
+  await ada.page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now;
+  });
+  for (let n = 0; n < 3; n++) await ada.page.keyboard.press("Backspace");
+  await client.edit("backspaces", { base, patches: [{ at: 4, delete: 7, insert: "150,000" }] });
+  await pause(1000); // for the edit to reach her page
+  for (let n = 0; n < 4; n++) await ada.page.keyboard.press("Backspace");
+  await ada.page.evaluate(() => Reflect.deleteProperty(performance, "now"));
+  assert.equal(await agreed("backspaces", [ada]), "EUR 150,000.");
+  assert.ok(await ada.page.isVisible(".review"));
 });
 
 test("a Windows line end is not drawn, and is typed around and deleted as one", async (t) => {

@@ -41,10 +41,15 @@ const ways: Record<string, (person: Person, lead: string, was: string) => Promis
   overtyping: (person, lead, was) => person.select(lead, was),
 };
 
-const runs = [
-  ...cases.map((words) => ({ ...words, way: "Backspace", silence: "both ways" as Silence })),
-  ...cases.map((words) => ({ ...words, way: "Delete", silence: "answers" as Silence })),
-  { ...cases[0], way: "overtyping", silence: "both ways" as Silence },
+const [days, price, sentence] = cases;
+const runs: ((typeof cases)[0] & { way: string; silence: Silence })[] = [
+  { ...days, way: "Delete", silence: "both ways" },
+  { ...price, way: "Backspace", silence: "both ways" },
+  { ...sentence, way: "Backspace", silence: "both ways" },
+  { ...days, way: "Backspace", silence: "answers" },
+  { ...price, way: "Delete", silence: "answers" },
+  { ...sentence, way: "Delete", silence: "answers" },
+  { ...days, way: "overtyping", silence: "both ways" },
 ];
 
 describe("after a silent network", { concurrency: true }, () => {
@@ -66,6 +71,7 @@ describe("after a silent network", { concurrency: true }, () => {
       await ada.type("!");
       await ada.indicates("saved");
       await eventually(async () => assert.ok((await northmoor.client.read(doc)).text.endsWith("!")));
+      await pause(500); // The page takes in the stream's events only when she pauses.
 
       proxy.goSilent(silence);
       await ways[way](ada, lead, was);

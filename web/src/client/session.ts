@@ -12,7 +12,7 @@ export interface Host {
   show(changes: Change[], overlaps: Overlap[]): void;
   /** Replaces the whole view. No position in the old one, in the undo history for example, means anything in it. */
   startOver(text: string): void;
-  /** Whether the view must not change just now, as while an input method composes. Others' changes then wait. */
+  /** Whether the view must not change just now, as while an input method composes or a key deletes again and again. Others' changes then wait. */
   busy?(): boolean;
   /** Stores what is unsaved before returning. Without a draft, nothing is. */
   keep(draft: Draft | undefined): void;

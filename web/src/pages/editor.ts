@@ -19,6 +19,9 @@ import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect"
 import { h } from "./dom";
 import { brand } from "./frame";
 
+/** A little longer than a held key takes to start repeating. */
+const deletionRunMs = 600;
+
 export async function showEditor(visit: Visit, doc: string): Promise<void> {
   new EditorPage(visit, doc, await open(visit, doc)).start();
 }
@@ -35,6 +38,8 @@ class EditorPage implements Host {
   private setAside: SetAsidePanel;
   private versions: Versions;
   private signingIn = false;
+  /** When the last key was pressed, if all it did was delete. */
+  private deletedAt = -Infinity;
 
   constructor(
     private visit: Visit,
@@ -97,9 +102,12 @@ class EditorPage implements Host {
     this.review.clear();
   }
 
-  /** Redrawing the words that an input method is composing makes the browser start again, and leave them behind. */
   busy(): boolean {
-    return this.view.compositionStarted && !document.hidden;
+    // Redrawing the words that an input method is composing makes the browser start again, and leave them behind.
+    const composing = this.view.compositionStarted;
+    // Words that appeared by the cursor in a run of Backspaces would be deleted before the person could see them.
+    const deleting = performance.now() - this.deletedAt < deletionRunMs;
+    return (composing || deleting) && !document.hidden;
   }
 
   keep: Host["keep"] = (draft) => {
@@ -115,6 +123,7 @@ class EditorPage implements Host {
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
 
   private typed(changes: Change[]): void {
+    this.deletedAt = changes.every((change) => change.insert === "") ? performance.now() : -Infinity;
     this.guard(() => this.session.type(changes));
     noteTyping();
   }

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+func TestCommandsDeleteOnlyWhatTheirUserSaw(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	t.write("lease.txt", "Pay in 30 days.\nEnd.\n")
+	t.says("", "import", "lease", "lease.txt")
+	out, err := t.try("export", "lease", "lease.txt")
+	t.check(err)
+	t.says("", "edit", "lease", "--old", "Pay", "--new", "Do not pay")
+
+	t.write("lease.txt", "Pay in 14 days.\nEnd.\n")
+	t.refuses("--base", "import", "lease", "lease.txt", "--replace")
+	t.refuses("--base", "edit", "lease", "--at", "7", "--delete", "2")
+
+	exported := strings.TrimSpace(out[strings.LastIndex(out, " "):])
+	for range 2 {
+		t.says("", "import", "lease", "lease.txt", "--replace", "--base", exported)
+	}
+	t.says("", "export", "lease", "now.txt")
+	t.holds("now.txt", "Do not pay in 14 days.\nEnd.\n")
+
+	// An insert that needs two edits stays in one piece, though the text has moved since its base.
+	long := strings.Repeat("é", editRoom) + "!"
+	t.write("lease.txt", "Pay in 30 days.\n"+long+"\nEnd.\n")
+	t.says("", "import", "lease", "lease.txt", "--replace", "--base", exported)
+	t.says("", "export", "lease", "now.txt")
+	t.holds("now.txt", "Do not pay in 14 days.\n"+long+"\nEnd.\n")
+}
