@@ -59,6 +59,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.
 - [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.
 - [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
+- [The editor deletes only what its user saw](editor-identity.md): the cluster says which character is which, and no texts are compared.
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
 
 ## Speed

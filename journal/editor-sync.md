@@ -1,5 +1,7 @@
 # The editor's sync core
 
+This is the design of 0.1. Its comparing of texts, and its placing of drafts by likeness, lost words and [have been replaced](editor-identity.md).
+
 ## The problem
 
 Typing must show at once, and nothing typed may be lost or doubled. The usual answer, `@codemirror/collab`, keeps a confirmed
