@@ -25,6 +25,9 @@ type contact struct {
 	heardAt atomic.Int64 // of its last pong; zero if none has come
 	foreign atomic.Bool  // it belongs to another cluster
 	linked  atomic.Bool  // the links know its name
+	direct  atomic.Bool  // the link to it works, without a relay
+
+	reportedRun atomic.Uint64 // the last of its processes that a neighbour reported to have ended
 
 	mu      sync.Mutex
 	tracker *probe.Tracker
@@ -32,7 +35,7 @@ type contact struct {
 	news    news
 	clock   clockReading
 	digest  uint64 // of its table
-	run     uint64 // of its process, if it is at this site
+	run     uint64 // of its process
 }
 
 // contacts only grows, and is copied when it does, so that reading it takes no lock.

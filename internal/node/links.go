@@ -26,6 +26,7 @@ const (
 	topicGroup
 	topicBroadcast
 	topicRevocations
+	topicProcessEnded
 
 	// The replicas' messages: add the shard's number.
 	topicFromHost    peer.Topic = 1 << 8
@@ -103,6 +104,8 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 		n.hearBroadcast(payload)
 	case topic == topicRevocations && c.met(): // A node that has not been met may belong to another cluster.
 		n.revocations.Hear(from, payload)
+	case topic == topicProcessEnded && c.site != n.site:
+		n.hearProcessEnded(c, payload)
 	case topic == topicCall && c.site == n.site:
 		n.calls.Receive(from, payload)
 	case topic == topicGroup && c.site == n.site:
@@ -151,6 +154,7 @@ func (n *Node) linkChanged(link peer.Status) {
 	if !n.isWired() {
 		return
 	}
+	n.noteDirectLink(link)
 	if !link.Reachable || link.Via != "" {
 		n.calls.Abandon(link.Name) // They went by a way that has fallen silent.
 	}

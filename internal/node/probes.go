@@ -242,8 +242,8 @@ func (n *Node) hearPong(c *contact, message []byte) {
 		n.calls.Abandon(c.id) // It has restarted, or the way to it has changed, too quickly to be missed.
 	}
 	c.heardAt.Store(int64(now))
+	c.run = pong.At.Run
 	if c.site == n.site {
-		c.run = pong.At.Run
 		return
 	}
 	for shard := range (pong.Ping.For & layout.hostedBy(c)).Each() {

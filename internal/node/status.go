@@ -19,6 +19,7 @@ type Status struct {
 	Ready   bool          `json:"ready"`
 	Waiting []string      `json:"waiting,omitempty"` // what this site's replicas wait for, and what an operator can do
 	Clocks  []string      `json:"clocks,omitempty"`  // a warning for each clock that disagrees with the cluster's time
+	Awaited []AwaitedNode `json:"awaited,omitempty"` // the silent nodes that they wait for; Waiting has a sentence for each
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
@@ -94,6 +95,10 @@ func (n *Node) Status(ctx context.Context) Status {
 	if unmet := n.unmet(); len(unmet) > 0 && layout.table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have met: start %v, or check the addresses", unmet))
 	}
+	s.Awaited = n.awaited(s.Shards, layout)
+	for _, node := range s.Awaited {
+		s.Waiting = append(s.Waiting, node.String())
+	}
 	for _, shard := range s.Shards {
 		s.Backfilled = s.Backfilled && shard.Backfilled && shard.MovingTo == ""
 		if shard.Waiting != "" && !slices.Contains(s.Waiting, shard.Waiting) {
@@ -139,8 +144,8 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *layout) ShardStatus {
 	case n.Name():
 		s.Waiting = "a replica has stopped, and will start again: this node's log says why"
 	default:
-		s.Waiting = fmt.Sprintf("%s is not running its shards. A neighbour takes them over once both other sites hold sound copies; "+
-			"if they cannot, start %[1]s again, or if it is gone for good run `quillmesh override %s` here", s.Node, n.Site())
+		s.Waiting = fmt.Sprintf("%s is not running its shards. A neighbour takes them over once replicas that have kept running "+
+			"at the other sites are known to hold every acknowledged edit", s.Node)
 	}
 	return s
 }

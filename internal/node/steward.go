@@ -108,7 +108,7 @@ func (n *Node) warmForHandovers(layout *layout) {
 func (n *Node) supplanted(layout *layout, before placement.Set) (outdated placement.Set) {
 	s := &n.steward
 	for shard := range (s.copies &^ before & (layout.mine | s.mover.Learning)).Each() {
-		if others := s.scene.Witnesses[shard]; others[0].Sound && others[1].Sound {
+		if s.scene.HeldElsewhere(shard) {
 			outdated = outdated.With(shard)
 		}
 	}

@@ -177,7 +177,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 		if status, word, ok := n.statusAt(layout.hosts[site][shard], shard); ok {
 			third := mesh.Everyone.Without(n.site).Without(site).First()
 			others[i] = placement.Witness{
-				Asked: word.asked, Sound: status.Sound && !word.failing,
+				Asked: word.asked, Sound: status.Sound && !word.failing, Covers: status.CoversFor(n.site),
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
 				Needs: !status.Active || !status.CaughtUp || !status.Members.Has(third) || !status.Up.Has(third),
 			}

@@ -21,6 +21,7 @@ const (
 type Witness struct {
 	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
 	Sound   bool         // its replica has met the others since it started, and is a full copy
+	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
 	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or hears that site late
@@ -46,11 +47,23 @@ func (s *Scene) calm(shard mesh.Shard) bool {
 	return s.Now.Sub(s.Settled) >= settleFor && s.Witnesses[shard][0].Sound && s.Witnesses[shard][1].Sound
 }
 
+// HeldElsewhere reports whether replicas that have kept running at the other sites hold all that was acknowledged.
+func (s *Scene) HeldElsewhere(shard mesh.Shard) bool {
+	return proven(s.Witnesses[shard], func(w Witness) bool { return w.Sound })
+}
+
+// proven reports whether the witnesses that count are enough: both, or one that covers for this site.
+func proven(witnesses [mesh.Sites - 1]Witness, counts func(Witness) bool) bool {
+	a, b := witnesses[0], witnesses[1]
+	return counts(a) && counts(b) || counts(a) && a.Covers || counts(b) && b.Covers
+}
+
 // Mover decides one node's part in moving shards.
 //
 // A shard survives one bad disk at a time, and a moved replica starts as one.
 // So a replica moves only while the other two are sound, and stay put.
 // After a restart of everything they are not, so shards wait for the nodes that hold their data.
+// A retired site has no vote, so a dead node's shards need not wait for it.
 type Mover struct {
 	Site mesh.Site
 	Self string
@@ -110,14 +123,14 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
 	return s.Now.Sub(m.missedSince[shard])
 }
 
-// mayTake wants the word of both other sites from after the wait. One that has failed meanwhile would leave
+// mayTake wants the word of the other voters from after the wait. One that has failed meanwhile would leave
 // the new replica nobody to meet, while the old one, if it is only paused or cut off, could have carried on.
 func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Scene) bool {
 	if host == "" {
 		return s.Informed
 	}
 	agrees := func(w Witness) bool { return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter }
-	return missed >= takeAfter && (s.Forced || agrees(s.Witnesses[shard][0]) && agrees(s.Witnesses[shard][1]))
+	return missed >= takeAfter && (s.Forced || proven(s.Witnesses[shard], agrees))
 }
 
 // leave hands a shard over once both other sites, asked after this one said that it was

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -118,6 +119,11 @@ func (r *Replica) plan(sites mesh.Roster) {
 		call.Secret = roster.Secret{r.random(), r.random()}
 	}
 	m, err := roster.Plan(&call)
+	if partner, ok := r.soundSolePartner(); ok && errors.Is(err, roster.ErrLostDisks) {
+		// The retired site's disk does not matter. The two voters meet first, and take it back afterwards.
+		call.Roster = mesh.RosterOf(call.Caller).With(partner)
+		m, err = roster.Plan(&call)
+	}
 	if r.obstacle = err; err == nil {
 		r.join(m)
 	}
@@ -169,6 +175,9 @@ func (r *Replica) absentee() (mesh.Site, bool) {
 	for s := range r.others().All() {
 		partner := r.others().Without(s).First()
 		absence := r.absence(s)
+		if r.health.Ended(s) {
+			absence = tuning.DropAfter // It will not come back, so there is nothing to wait for.
+		}
 		if absence < tuning.Silence || r.absence(partner) >= tuning.Silence || r.peers.Of(partner).Hears.Has(s) && !r.health.Heard().Has(s) {
 			continue
 		}

@@ -16,6 +16,12 @@ type retirement struct {
 // Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
 func (r *Replica) Retire() { r.retiring = true }
 
+// ProcessEnded reports that another site's process has ended. Its successor must meet both other sites in any case,
+// so retiring that site at once costs nothing. A wrong report can cost time, but never an edit.
+func (r *Replica) ProcessEnded(site mesh.Site) {
+	r.inputs = append(r.inputs, func() { r.health.ReportEnded(site) })
+}
+
 // Override is an operator's word that whatever is missing now is gone for good: the sites
 // within hearing meet though the rules forbid it, and edits that only the missing disks held are lost.
 func (r *Replica) Override() {
@@ -40,6 +46,25 @@ func (r *Replica) retired() bool {
 	return r.epoch.Roster != mesh.Everyone && r.syncedCard.Voters.Sites == r.epoch.Roster
 }
 
+// soundSolePartner finds a site whose replica has kept running, and holds all that this site can have acknowledged.
+func (r *Replica) soundSolePartner() (mesh.Site, bool) {
+	for s := range r.health.Heard().All() {
+		if r.peers.Of(s).CoversFor(r.config.Site) {
+			return s, true
+		}
+	}
+	return 0, false
+}
+
+// retirementDue reports whether a pair should retire the third site without being asked. A pledge made while
+// the partner is away too would retire nobody, and would keep this site from pairing with the third if that returned first.
+func (r *Replica) retirementDue(pair mesh.Roster) bool {
+	third := (mesh.Everyone &^ pair).First()
+	silence := min(r.since(r.health.LastAnswer(third)), r.since(r.started))
+	gone := r.health.Ended(third) || silence >= r.config.Tuning.RetireAfter
+	return gone && r.health.Prompt()&pair != 0
+}
+
 func (r *Replica) retire() {
 	if r.health.Heard().Len() != 1 {
 		r.retiring = false // nobody to retire, or nobody to do it with
@@ -48,11 +73,10 @@ func (r *Replica) retire() {
 	if !r.live() || !r.logs.Open() || pair == mesh.Everyone {
 		return
 	}
-	partner, third := r.peers.Of(pair.Without(r.config.Site).First()), (mesh.Everyone &^ pair).First()
+	partner := r.peers.Of(pair.Without(r.config.Site).First())
 	together := partner.View == r.epoch.Ballot
-	longGone := min(r.since(r.health.LastAnswer(third)), r.since(r.started)) >= r.config.Tuning.RetireAfter
 
-	if r.pledging != r.epoch.Ballot && (r.retiring || longGone || together && partner.Pledged) {
+	if r.pledging != r.epoch.Ballot && (r.retiring || r.retirementDue(pair) || together && partner.Pledged) {
 		ballot := r.epoch.Ballot
 		r.card.Pledge, r.pledging = pair, ballot
 		r.saveCard(func() { r.pledged = ballot })

@@ -44,7 +44,7 @@ var Standard = Tuning{
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
-	DropAfter: 10 * time.Second, RetireAfter: 5 * time.Minute, IdleAfter: time.Minute,
+	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, IdleAfter: time.Minute,
 
 	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,
 

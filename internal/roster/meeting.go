@@ -49,7 +49,7 @@ func (m *Meeting) Workers(epoch Ballot) (sites mesh.Roster) {
 // Why a meeting cannot be called. Each says what the operator can do.
 var (
 	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits to meet both other sites: " +
-		"start any node at the missing site, even an empty one, or run `quillmesh override` if that site is gone for good")
+		"start the missing node, even on an empty disk, or run `quillmesh override` if it is gone for good")
 	ErrLostDisks = errors.New("two or more sites have lost their disks, so acknowledged edits may be missing: " +
 		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
 	ErrFounded = errors.New("all three replicas are blank, and not every node agrees that this shard is new: " +

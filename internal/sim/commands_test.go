@@ -57,6 +57,7 @@ var commands = map[string]func(*story, command){
 
 	"retire":   each(func(s *story, name string) { s.named(name).hosted[0].Retire() }),
 	"override": each(func(s *story, name string) { s.named(name).hosted[0].Override() }),
+	"ended":    each(func(s *story, name string) { s.reportEnded(s.site(name).id) }),
 	"give-up":  (*story).giveUp,
 	"learn":    each(func(s *story, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
 	"promote":  (*story).takeOver,

@@ -69,6 +69,9 @@ const clockSeeds = 9 * payloadSeeds
 // drySeeds is the first of the seeds, up to payloadSeeds, in which the pool is all but dry and clients lean on holds.
 const drySeeds = payloadSeeds / 2
 
+// exitSeeds is the first of the seeds, up to drySeeds, in which processes are reported to have ended.
+const exitSeeds = drySeeds / 2
+
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
@@ -87,6 +90,7 @@ func drawSetup(seed uint64) Setup {
 		Limit:  mesh.Shards * pick[int64](w, 30, 300, 1e9),
 		Period: pick(w, 3*time.Second, 24*time.Hour),
 		Tuning: t,
+		Exits:  exitSeeds <= seed && seed < drySeeds,
 	}
 	if drySeeds <= seed && seed < payloadSeeds {
 		setup.Dry, setup.Limit, setup.Period = true, 40*mesh.Shards, 24*time.Hour
@@ -116,6 +120,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	}
 	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
+	if w.setup.Exits {
+		chosen = append(chosen, exitFaults...)
+	}
 	if calm {
 		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site
 	}

@@ -94,6 +94,16 @@ func TestTwoWrongClocks(t *testing.T) {
 	someSeeds(t, clockSeeds)
 }
 
+func TestSeedsWithReportedExits(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, exitSeeds)
+}
+
+func TestReportedExitCostsNoAvailability(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/4, VigilOverExits)
+}
+
 // someSeeds runs a fifth as many seeds of a special kind.
 func someSeeds(t *testing.T, kind uint64) {
 	for n := range *seeds / 5 {

@@ -41,6 +41,7 @@ type Setup struct {
 	Docs      []string // their shards are the ones simulated,
 	AllShards bool     // unless all are
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
+	Exits     bool     // processes are reported to have ended, truly or not
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

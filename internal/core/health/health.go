@@ -21,6 +21,7 @@ type Detector struct {
 type site struct {
 	answered  mesh.Moment
 	roundTrip time.Duration
+	ended     bool
 }
 
 // New returns a detector that grades a site Down once it has not answered for the given time.
@@ -31,14 +32,20 @@ func (d *Detector) SetTime(now mesh.Instant) { d.now = now }
 
 // Answered records the answer to a probe, which shows that both directions of the link work.
 func (d *Detector) Answered(s mesh.Site, sentAt mesh.Instant) {
-	d.sites[s] = site{mesh.At(d.now), d.now.Sub(sentAt)}
+	d.sites[s] = site{answered: mesh.At(d.now), roundTrip: d.now.Sub(sentAt)}
 }
+
+// ReportEnded grades a site Down at once, because its process is said to have ended. Its next answer undoes that.
+func (d *Detector) ReportEnded(s mesh.Site) { d.sites[s].ended = true }
+
+// Ended reports whether a site's process is said to have ended, and nothing has answered there since.
+func (d *Detector) Ended(s mesh.Site) bool { return d.sites[s].ended }
 
 // Update works out who is heard. The ignored sites are not, whatever they answer.
 func (d *Detector) Update(ignored mesh.Roster) {
 	d.heard = 0
 	for s := range (mesh.Everyone &^ ignored).All() {
-		if d.now.Since(d.sites[s].answered) < d.silence {
+		if d.now.Since(d.sites[s].answered) < d.silence && !d.sites[s].ended {
 			d.heard = d.heard.With(s)
 		}
 	}

@@ -33,6 +33,10 @@ type Progress struct {
 	Archived  mesh.Vector // its disk has the dedup records up to these
 }
 
+// CoversFor reports whether this replica alone is proof that nothing acknowledged is lost with the given site's disk.
+// The two have retired the third site, so each entry needed this one's vote; and it has kept running, as a full copy.
+func (p *Progress) CoversFor(site mesh.Site) bool { return p.Sound && p.Retired && p.Members.Has(site) }
+
 // Votes is the part that the commit rule counts.
 func (p *Progress) Votes() shardlog.Report {
 	return shardlog.Report{View: p.View, Installed: p.Installed, Open: p.Open, Voted: p.Voted, Committed: p.Committed}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// AwaitedNode is a node that does not answer, and that hosts shards which take no edits at this site.
+type AwaitedNode struct {
+	Site   string `json:"site"`
+	Node   string `json:"node"`
+	Shards int    `json:"shards"`
+	Remedy string `json:"remedy"` // what an operator can do
+}
+
+func (a AwaitedNode) String() string {
+	return fmt.Sprintf("%d shards wait for %s/%s, which does not answer and may hold acknowledged edits that no running node can vouch for. %s",
+		a.Shards, a.Site, a.Node, a.Remedy)
+}
+
+// awaited finds the silent hosts, at any site, of the shards that wait here.
+func (n *Node) awaited(shards []ShardStatus, layout *layout) (awaited []AwaitedNode) {
+	now, counts := n.now(), map[*contact]int{}
+	for _, shard := range shards {
+		if shard.Waiting == "" {
+			continue
+		}
+		for site := range mesh.Everyone.All() {
+			host := layout.hosts[site][shard.Shard]
+			if host != nil && !host.answering(now) && n.sites[site] != shard.Retired {
+				counts[host]++
+			}
+		}
+	}
+	for host, count := range counts {
+		awaited = append(awaited, AwaitedNode{Site: n.sites[host.site], Node: host.name, Shards: count, Remedy: n.remedy(host, now)})
+	}
+	slices.SortFunc(awaited, func(a, b AwaitedNode) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Node, b.Node)) })
+	return awaited
+}
+
+// remedy says how to end the wait for a silent node, with the safe way first.
+func (n *Node) remedy(silent *contact, now mesh.Instant) string {
+	site := n.sites[silent.site]
+	if url, ok := n.runningNodeAt(silent.site, now); ok {
+		return fmt.Sprintf("Start it again, or mend its links. If it is gone for good and its shards do not move within seconds, "+
+			"run `quillmesh override %s --url %s --yes`: that loses edits only if another site's disk is lost or old too.", site, url)
+	}
+	return fmt.Sprintf("Start it again, or mend its links. If its disk is gone, start it on an empty one. If no node can run at %s, "+
+		"run `quillmesh override %[1]s --yes` at a node with a good disk, while two sites run: that gives up any edits that only the missing disks held.", site)
+}
+
+// runningNodeAt gives the URL of a node that answers at a site. It is the same node each time, so that the advice is steady.
+func (n *Node) runningNodeAt(site mesh.Site, now mesh.Instant) (url string, ok bool) {
+	if site == n.site {
+		return n.config.Self.URL, true
+	}
+	var urls []string
+	for _, c := range n.contacts.all() {
+		if c.site == site && c.answering(now) {
+			urls = append(urls, c.latest().URL)
+		}
+	}
+	if len(urls) == 0 {
+		return "", false
+	}
+	return slices.Min(urls), true
+}
