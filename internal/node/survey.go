@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 const (
@@ -177,7 +178,8 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 		if status, word, ok := n.statusAt(layout.hosts[site][shard], shard); ok {
 			third := mesh.Everyone.Without(n.site).Without(site).First()
 			others[i] = placement.Witness{
-				Asked: word.asked, Sound: status.Sound && !word.failing, Covers: status.CoversFor(n.site),
+				Asked: word.asked, Sound: status.Sound && !word.failing,
+				Covers: status.CoversFor(n.site), Learned: n.learnersRecord(shard).Knows(&status.Card.Record),
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
 				Needs: !status.Active || !status.CaughtUp || !status.Members.Has(third) || !status.Up.Has(third),
 			}
@@ -185,6 +187,20 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 		i++
 	}
 	return others
+}
+
+// learnersRecord is the record on the disk of this node's learner, if it runs one.
+func (n *Node) learnersRecord(shard mesh.Shard) roster.Record {
+	slot := &n.steward.slots[shard]
+	if slot.host == nil {
+		return roster.Record{}
+	}
+	n.posting.Lock()
+	defer n.posting.Unlock()
+	if slot.role.seated || slot.role.status == nil {
+		return roster.Record{}
+	}
+	return slot.role.status.Card.Record
 }
 
 // word is what came with a status.

@@ -22,6 +22,7 @@ type Witness struct {
 	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
 	Sound   bool         // its replica has met the others since it started, and is a full copy
 	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged
+	Learned bool         // a learner on this node has that retirement on its disk
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
 	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or hears that site late
@@ -49,13 +50,12 @@ func (s *Scene) calm(shard mesh.Shard) bool {
 
 // HeldElsewhere reports whether replicas that have kept running at the other sites hold all that was acknowledged.
 func (s *Scene) HeldElsewhere(shard mesh.Shard) bool {
-	return proven(s.Witnesses[shard], func(w Witness) bool { return w.Sound })
+	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+	return a.Sound && b.Sound || s.covered(shard)
 }
 
-// proven reports whether the witnesses that count are enough: both, or one that covers for this site.
-func proven(witnesses [mesh.Sites - 1]Witness, counts func(Witness) bool) bool {
-	a, b := witnesses[0], witnesses[1]
-	return counts(a) && counts(b) || counts(a) && a.Covers || counts(b) && b.Covers
+func (s *Scene) covered(shard mesh.Shard) bool {
+	return s.Witnesses[shard][0].Covers || s.Witnesses[shard][1].Covers
 }
 
 // Mover decides one node's part in moving shards.
@@ -91,6 +91,8 @@ func (m *Mover) Step(t *Table, s *Scene) {
 			if m.Learning.Has(shard) || s.calm(shard) && (learning|m.Learning).Len() < learnAtOnce {
 				learning = learning.With(shard)
 			}
+		case planned == m.Self && host != "" && s.covered(shard):
+			learning = learning.With(shard) // The host is missed, and its successor must first learn of the retirement.
 		case host == m.Self && s.Learned.Has(shard):
 			if m.leave(t, shard, s) {
 				leaving = leaving.With(shard)
@@ -130,7 +132,9 @@ func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *
 		return s.Informed
 	}
 	agrees := func(w Witness) bool { return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter }
-	return missed >= takeAfter && (s.Forced || proven(s.Witnesses[shard], agrees))
+	suffices := func(w Witness) bool { return agrees(w) && w.Covers && w.Learned }
+	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+	return missed >= takeAfter && (s.Forced || agrees(a) && agrees(b) || suffices(a) || suffices(b))
 }
 
 // leave hands a shard over once both other sites, asked after this one said that it was

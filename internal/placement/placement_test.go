@@ -182,6 +182,20 @@ func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	}
 }
 
+func TestShardIsTakenOnOneSitesWordOnlyIfTheThirdIsRetired(t *testing.T) {
+	const never = 59 * time.Second
+	partner := Witness{Asked: 1, Sound: true, Misses: true, Covers: true}
+	if got := takes(partner, Witness{}, false); got != never {
+		t.Errorf("it was taken after %v, before the retirement was on the new node's disk", got)
+	}
+	partner.Learned = true
+	for _, retired := range []Witness{{}, {Asked: 1, Misses: true}} {
+		if got := takes(retired, partner, false); got != takeAfter {
+			t.Errorf("beside %+v it was taken after %v", retired, got)
+		}
+	}
+}
+
 // A site with a slow disk had been left out of the epoch. Its partner's replica then moved,
 // and the third site, alone, was stale until the disk was quick again.
 func TestNoHandoverWhileAnotherSiteNeedsTheReplica(t *testing.T) {

@@ -38,6 +38,7 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if r.card.Unseated(r.config.Site, &status.Card) {
 		r.fail(ErrFenced)
 	}
+	r.learnRetirement(status)
 	r.probedForFreshness(site, status, sentAt)
 }
 

@@ -56,6 +56,15 @@ func (r *Replica) soundSolePartner() (mesh.Site, bool) {
 	return 0, false
 }
 
+// learnRetirement has a learner write down that its site and another have retired the third. It may take over
+// from a dead node on that other site's word alone, and the retired site's disk may be an old one that names other voters.
+func (r *Replica) learnRetirement(partner *Status) {
+	if r.config.Learner && partner.CoversFor(r.config.Site) && !r.card.Knows(&partner.Card.Record) {
+		r.card.Learn(&partner.Card.Record)
+		r.saveCard(nil)
+	}
+}
+
 // retirementDue reports whether a pair should retire the third site without being asked. A pledge made while
 // the partner is away too would retire nobody, and would keep this site from pairing with the third if that returned first.
 func (r *Replica) retirementDue(pair mesh.Roster) bool {

@@ -39,6 +39,26 @@ type Record struct {
 	Seats     [mesh.Sites]Seat
 }
 
+// Knows reports whether this record's voters and seats are all at least as new as another's.
+func (r Record) Knows(other *Record) bool {
+	before := r
+	r.Learn(other)
+	return r == before
+}
+
+// Learn takes over those of another record's voters and seats that are newer. They must go together:
+// with the voters alone, a blank replica would meet a process that its partner has replaced.
+func (r *Record) Learn(other *Record) {
+	if r.Voters.Since.Less(other.Voters.Since) {
+		r.Voters = other.Voters
+	}
+	for site, seat := range other.Seats {
+		if r.Seats[site].Since.Less(seat.Since) {
+			r.Seats[site] = seat
+		}
+	}
+}
+
 // Card is what one run of one replica, a process, tells the caller of a meeting (rule 1).
 type Card struct {
 	Record

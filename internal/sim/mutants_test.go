@@ -43,6 +43,8 @@ var mutants = []mutant{
 	one("cachedcards", "replica/calling.go", "!r.cardChangedAt.IsZero() && p.cardAsked.Instant() <= r.cardChangedAt.Instant()", "p.cardAsked.IsZero()"),
 	one("anyprocess", "roster/card.go", "Stamp{c.Process, ", "Stamp{0, "),
 	one("nopledge", "roster/meeting.go", " && (card.Pledge == 0 || card.Pledge == m.Roster)", ""),
+	one("learner-forgets-retirement", "replica/peers.go", "	r.learnRetirement(status)\n", ""),
+	one("pledge-without-partner", "replica/retire.go", "gone && r.health.Prompt()&pair != 0", "gone"),
 	one("onestepretire", "replica/retire.go", "r.card.Voters.Sites != pair && together && partner.Pledged", "r.card.Voters.Sites != pair"),
 	all("lateunretire",
 		change{"roster/card.go", "	c.Promised, c.Seats, c.Voters = m.Ballot, m.Seats, m.Voters\n",
