@@ -1,4 +1,4 @@
-.PHONY: generate performance build test lint soak sim vigil mutants
+.PHONY: generate performance build test lint soak sim vigil mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -9,7 +9,7 @@ CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal
 test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
 	go test -race -p 1 $(CLUSTERED)
-	go test ./internal/pool ./internal/sim # their loads and random faults are too slow under the race detector
+	go test ./internal/pool ./internal/sim ./internal/check/model # their loads and random faults are too slow under the race detector
 	go test -tags faults -run Faults ./internal/store
 	go test ./internal/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
 
@@ -40,6 +40,10 @@ vigil:
 # Takes out one safety rule at a time, and prints what notices.
 mutants:
 	go test ./internal/sim -run Mutants -timeout 0 -v -mutants 2000
+
+# The protocol's model: every state within wide bounds, ten million random walks, and a counterexample for each weakened rule.
+model:
+	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
 
 # Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
 BASELINE ?= a0fbfdc

@@ -1,0 +1,114 @@
+// The searches are too slow under the race detector, so `make test` runs them without it.
+
+//go:build !race
+
+package model
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	long  = flag.Bool("long", false, "search the wide bounds too, which takes 3 GB")
+	walks = flag.Uint64("walks", 3000, "how many random walks to take")
+)
+
+type search struct {
+	name  string
+	model Model
+}
+
+var shortSearches = []search{
+	{"view changes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, CatchUps: 1}}},
+	{"a bad disk", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Backups: 1, Zombies: 1}, Symmetric: true}},
+	{"failover beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Failovers: 1}, Start: OneRetired}},
+	{"tokens", Model{Bounds: Bounds{Writes: 2, ViewChanges: 1}, Limit: 1, Days: 1}},
+}
+
+var longSearches = []search{
+	{"three view changes", Model{Bounds: Bounds{Writes: 2, ViewChanges: 3, CatchUps: 1}}},
+	{"four view changes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 4}}},
+	{"backups and a zombie", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1, Zombies: 1}, Symmetric: true}},
+	{"two zombies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 2}, Symmetric: true}},
+	{"founding", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1}, Start: BlankDisks, Symmetric: true}},
+	{"retiring", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 1, BadDisks: 1, Backups: 1, Pledges: 2}, Symmetric: true}},
+	{"retired", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 1}, Start: OneRetired}},
+	{"progress with sane clocks", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 2, BadDisks: 2, Zombies: 1}, Symmetric: true, Clocked: true}},
+	{"tokens in two views", Model{Bounds: Bounds{Writes: 3, ViewChanges: 2}, Limit: 2, Days: 1}},
+	{"tokens on two days", Model{Bounds: Bounds{Writes: 4, ViewChanges: 1}, Limit: 2, Days: 2}},
+	{"retiring, a crash and a failover", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 1, BadDisks: 1, Backups: 1, Zombies: 1, Pledges: 2, Failovers: 1}, Symmetric: true}},
+	{"retired, a crash and a failover", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 1, BadDisks: 1, Zombies: 1, Failovers: 1}, Start: OneRetired}},
+	{"retired, and two failovers from live nodes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 1, BadDisks: 1, Zombies: 2, Failovers: 2}, Start: OneRetired}},
+	{"retired, two crashes and two failovers", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 1, Failovers: 2}, Start: OneRetired}},
+}
+
+func TestEveryStateWithinBounds(t *testing.T) {
+	exhaust := func(searches []search, maxStates int64) {
+		for _, s := range searches {
+			t.Run(s.name, func(t *testing.T) {
+				states, err := s.model.Exhaust(maxStates)
+				if err != nil {
+					t.Error(err)
+				}
+				t.Logf("%d states", states)
+			})
+			runtime.GC()
+		}
+	}
+	exhaust(shortSearches, 1e6)
+	if *long {
+		exhaust(longSearches, 300e6)
+	}
+}
+
+// firstViolation takes so many walks on all cores, and returns the violation with the lowest seed.
+func firstViolation(count uint64, weakened Weakening) error {
+	var (
+		next    atomic.Uint64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		first   error
+		lowest  = count
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := next.Add(1) - 1; seed < count; seed = next.Add(1) - 1 {
+				err := Walk(seed, weakened)
+				if err == nil {
+					continue
+				}
+				next.Store(count)
+				mu.Lock()
+				if seed < lowest {
+					lowest, first = seed, fmt.Errorf("walk %d: %w", seed, err)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return first
+}
+
+func TestRandomWalks(t *testing.T) {
+	if err := firstViolation(*walks, ""); err != nil {
+		t.Error(err)
+	}
+}
+
+// With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.
+func TestEveryRuleIsNeeded(t *testing.T) {
+	for _, weakened := range Weakenings {
+		err := firstViolation(2_000_000, weakened)
+		if _, found := errors.AsType[*Counterexample](err); !found {
+			t.Errorf("nothing breaks if we %s", weakened)
+		}
+		t.Logf("If we %s:\n%v", weakened, err)
+	}
+}
