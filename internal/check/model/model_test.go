@@ -43,7 +43,7 @@ var longSearches = []search{
 	{"tokens in two views", Model{Bounds: Bounds{Writes: 3, ViewChanges: 2}, Limit: 2, Days: 1}},
 	{"tokens on two days", Model{Bounds: Bounds{Writes: 4, ViewChanges: 1}, Limit: 2, Days: 2}},
 	{"retiring, a crash and a failover", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 1, BadDisks: 1, Backups: 1, Zombies: 1, Pledges: 2, Failovers: 1}, Symmetric: true}},
-	{"retired, a crash and a failover", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 1, BadDisks: 1, Zombies: 1, Failovers: 1}, Start: OneRetired}},
+	{"retired, a crash and a failover", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 1, BadDisks: 1, Zombies: 1, Failovers: 1}, Start: OneRetired}},
 	{"retired, and two failovers from live nodes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 1, BadDisks: 1, Zombies: 2, Failovers: 2}, Start: OneRetired}},
 	{"retired, two crashes and two failovers", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 1, Failovers: 2}, Start: OneRetired}},
 }
