@@ -162,7 +162,7 @@ func (n *Node) mayOpen(shard mesh.Shard) bool {
 func (n *Node) heldElsewhere(shard mesh.Shard, layout *layout) bool {
 	holders, members := mesh.RosterOf(n.site), mesh.Roster(0)
 	for site := range mesh.Everyone.Without(n.site).All() {
-		if status, _, ok := n.statusAt(layout.hosts[site][shard], shard); ok && status.Card.Whole {
+		if status, _, ok := n.statusAt(layout.hosts[site][shard], shard); ok && status.State.Whole {
 			holders, members = holders.With(site), members|status.Members
 		}
 	}

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/cluster"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 const (
@@ -179,7 +179,7 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 			third := mesh.Everyone.Without(n.site).Without(site).First()
 			others[i] = placement.Witness{
 				Asked: word.asked, Sound: status.Sound && !word.failing,
-				Covers: status.CoversFor(n.site), Learned: n.learnersRecord(shard).Knows(&status.Card.Record),
+				Covers: status.CoversFor(n.site), Learned: n.learnersRecord(shard).Knows(&status.State.HardState),
 				Leaving: word.leaving, Misses: !status.Hears.Has(n.site),
 				Needs: !status.Active || !status.CaughtUp || !status.Members.Has(third) || !status.Up.Has(third),
 			}
@@ -190,17 +190,17 @@ func (n *Node) witnesses(shard mesh.Shard, layout *layout) (others [mesh.Sites -
 }
 
 // learnersRecord is the record on the disk of this node's learner, if it runs one.
-func (n *Node) learnersRecord(shard mesh.Shard) roster.Record {
+func (n *Node) learnersRecord(shard mesh.Shard) view.HardState {
 	slot := &n.steward.slots[shard]
 	if slot.host == nil {
-		return roster.Record{}
+		return view.HardState{}
 	}
 	n.posting.Lock()
 	defer n.posting.Unlock()
 	if slot.role.seated || slot.role.status == nil {
-		return roster.Record{}
+		return view.HardState{}
 	}
-	return slot.role.status.Card.Record
+	return slot.role.status.State.HardState
 }
 
 // word is what came with a status.

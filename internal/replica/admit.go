@@ -104,7 +104,7 @@ func (r *Replica) recognise(c *call, d *document, edit *Edit) (known bool, why *
 		ack := acknowledgement(r.claims.payer(key), !c.recalled)
 		ack.Version = r.version(d)
 		return true, r.answer(c, ack)
-	case applied && why == nil && (!r.logs.Open() || r.epoch.Ballot.Less(r.card.Promised)):
+	case applied && why == nil && (!r.logs.Open() || r.view.PromisedLater()):
 		return true, errUncommitted // this very edit, voided or drafted, may yet be kept by the next epoch
 	case applied && why == nil:
 		return true, r.refuseOnceFresh(c, errReused) // a meeting without this site may have kept both

@@ -56,7 +56,7 @@ func (r *Replica) archive() {
 func (r *Replica) dropMirrored(stable mesh.Vector) {
 	var mirrored mesh.Vector
 	for s := range r.health.Heard().All() {
-		if p := r.peers.Of(s); p.Installed && p.View == r.epoch.Ballot {
+		if p := r.peers.Of(s); p.Installed && p.View == r.view.Current().Ballot {
 			mirrored = mirrored.Join(p.Archived)
 		}
 	}

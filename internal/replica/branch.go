@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -13,14 +13,14 @@ import (
 // version is what a client's string stands for.
 type version struct {
 	mesh.Vector
-	branch roster.Branch
+	branch view.Timeline
 }
 
 // forks say where each branch that a document was edited in began, oldest first.
 type forks []fork
 
 type fork struct {
-	branch roster.Branch
+	branch view.Timeline
 	after  mesh.Vector // the document's version before
 }
 
@@ -38,7 +38,7 @@ func (fs forks) versionOf(v mesh.Vector) version {
 }
 
 // editIn is called before each edit is merged.
-func (d *document) editIn(branch roster.Branch) {
+func (d *document) editIn(branch view.Timeline) {
 	if n := len(d.forks); n == 0 || d.forks[n-1].branch != branch {
 		d.forks = append(d.forks, fork{branch, d.text.Version()})
 	}
@@ -63,7 +63,7 @@ func (fs forks) write(w *wire.Writer) {
 
 func readForks(r *wire.Reader) (fs forks) {
 	for range r.Count() {
-		fs = append(fs, fork{roster.ReadBranch(r), r.Vector()})
+		fs = append(fs, fork{view.ReadTimeline(r), r.Vector()})
 	}
 	return fs
 }

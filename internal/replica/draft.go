@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -25,7 +25,7 @@ type drafting struct {
 
 // draft lasts from a promise until the epoch has begun here.
 type draft struct {
-	meeting, base roster.Ballot
+	meeting, base view.Ballot
 	after         uint64 // the seq of the entry that will begin this site's log in the epoch
 	slots         []slot
 	sent          int
@@ -37,13 +37,13 @@ type draft struct {
 
 // startDraft is called as this process promises, and ends any earlier draft:
 // a process that has promised again will never install the epoch that it was for.
-func (r *Replica) startDraft(m *roster.Meeting, working bool) {
+func (r *Replica) startDraft(m *view.Proposal, working bool) {
 	if old := r.draft; old != nil && !old.landed {
 		old.disown(r)
 		r.relog()
 	}
 	if r.draft = nil; working {
-		r.draft = &draft{meeting: m.Ballot, base: r.epoch.Ballot, after: r.logs.Held()[r.config.Site] + 1}
+		r.draft = &draft{meeting: m.Ballot, base: r.view.Current().Ballot, after: r.logs.Held()[r.config.Site] + 1}
 		r.draft.day, r.draft.tokens = r.state.account.Assured(r.poolView())
 	}
 }
@@ -59,10 +59,10 @@ func (d *draft) disown(r *Replica) {
 // mayDraft reports whether an edit may be admitted though the site is not writable.
 func (r *Replica) mayDraft() bool {
 	d := r.draft
-	if d == nil || d.closed || r.clash || r.installing || r.health.Heard() == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
+	if d == nil || d.closed || r.view.Conflict() || r.installing || r.health.Heard() == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
 		return false
 	}
-	return d.landed && r.card.Live() && r.state.epoch < r.epoch.Number || r.epoch.Ballot == d.base && r.inMeeting()
+	return d.landed && r.view.LastInstalled() == r.view.Current().Ballot && !r.view.PromisedLater() && r.state.epoch < r.view.Current().Number || r.view.Current().Ballot == d.base && r.view.Changing()
 }
 
 // covers takes an edit's cost from the draft's allowance.
@@ -87,10 +87,10 @@ func (r *Replica) addDraft(s slot) {
 // A process that installs it must write exactly what it drafted, since others may hold that already.
 func (r *Replica) land() {
 	d, site := r.draft, r.config.Site
-	if d == nil || d.landed || d.meeting != r.epoch.Ballot {
+	if d == nil || d.landed || d.meeting != r.view.Current().Ballot {
 		return
 	}
-	if d.base != r.epoch.Base {
+	if d.base != r.view.Current().Base {
 		d.disown(r)
 		r.draft = nil
 		return
@@ -117,23 +117,23 @@ func (r *Replica) sendDrafts() {
 			m.Entries = append(m.Entries, s.Data)
 		}
 		data := encodeMessage(m)
-		for s := range (r.health.Heard() & r.promises.Meeting.Roster).All() {
+		for s := range (r.health.Heard() & r.view.Invited()).All() {
 			r.send(Address{Site: s}, data)
 			r.sender.SendingRuns(s, []shardlog.Run{m.Run}, len(data))
 		}
 		d.sent = len(d.slots)
 	}
-	if d.landed && d.meeting == r.epoch.Ballot {
+	if d.landed && d.meeting == r.view.Current().Ballot {
 		r.sender.Skip(d.after + uint64(d.sent))
 	}
-	if d.landed && (r.state.epoch == r.epoch.Number || d.meeting != r.epoch.Ballot) {
+	if d.landed && (r.state.epoch == r.view.Current().Number || d.meeting != r.view.Current().Ballot) {
 		r.draft = nil
 	}
 }
 
 // drafts are entries of the epoch that a meeting will make, if that carries on from base.
 type drafts struct {
-	meeting, base roster.Ballot
+	meeting, base view.Ballot
 	shardlog.Run
 }
 
@@ -159,7 +159,7 @@ func (m *drafts) deliver(r *Replica, _ Address) {
 	if len(r.received) < r.config.Tuning.MaxUnapplied {
 		r.received = append(r.received, m)
 	}
-	if !r.epoch.Ballot.Less(m.meeting) {
+	if !r.view.Current().Ballot.Less(m.meeting) {
 		r.takeDrafts()
 	}
 }
@@ -167,10 +167,10 @@ func (m *drafts) deliver(r *Replica, _ Address) {
 // takeDrafts moves to the inbox the drafts that have turned out to be entries.
 func (r *Replica) takeDrafts() {
 	r.received = slices.DeleteFunc(r.received, func(m *drafts) bool {
-		if m.meeting == r.epoch.Ballot && m.base == r.epoch.Base {
+		if m.meeting == r.view.Current().Ballot && m.base == r.view.Current().Base {
 			r.logs.Receive(m.meeting, m.Run)
 			r.sender.Await(m.Site, m.End())
 		}
-		return !r.epoch.Ballot.Less(m.meeting) || m.meeting.Less(r.card.Promised)
+		return !r.view.Current().Ballot.Less(m.meeting) || m.meeting.Less(r.view.Promised())
 	})
 }

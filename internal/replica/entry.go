@@ -3,9 +3,9 @@ package replica
 import (
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -31,7 +31,7 @@ type entry struct {
 	edit   text.Edit
 	epoch  uint64 // the Number of the epoch that it begins
 	roster mesh.Roster
-	branch roster.Branch
+	branch view.Timeline
 
 	receipt *receipt // an edit's claim on its ID
 	call    *call    // the request to answer when it is applied
@@ -98,7 +98,7 @@ func decodeEntry(site mesh.Site, data []byte) (*entry, error) {
 	r := wire.NewReader(data)
 	e := &entry{kind: entryKind(r.Below(uint64(entryKinds))), seen: r.Vector(), op: pool.DecodeOp(r)}
 	if e.kind == kindBegin {
-		if e.epoch, e.roster, e.branch = r.Uint(), r.Roster(), roster.ReadBranch(r); !e.roster.Has(site) {
+		if e.epoch, e.roster, e.branch = r.Uint(), r.Roster(), view.ReadTimeline(r); !e.roster.Has(site) {
 			r.Fail()
 		}
 	} else if e.kind != kindNote {

@@ -2,17 +2,21 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
-// follow moves entries from the inbox to the logs, adopting a later epoch as soon as its start is at hand.
+// follow moves entries from the inbox to the logs, and enters a later view as soon as all that it starts with is at hand.
 func (r *Replica) follow() {
 	if r.installing {
 		return
 	}
 	r.drainInbox()
-	if next := r.ahead; next != nil && !r.bypasses(next.Ballot) && r.logs.Joinable(next.Ballot, r.keptIn(next)).Includes(next.Start) {
+	next := r.view.Later()
+	if next == nil || r.view.Bypasses(next.Ballot) {
+		return
+	}
+	if r.logs.Joinable(next.Ballot, r.view.KeptIn(next)).Includes(next.Start) {
 		r.adopt(*next)
 	}
 }
@@ -36,86 +40,74 @@ func (r *Replica) hold(site mesh.Site, s slot) {
 	}
 }
 
-// claim notices two contents under one ID, unless the meeting has already kept both.
+// claim notices two contents under one ID, unless a view change has already kept both.
 func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
 	e.receipt = receiptOf(e, site, seq)
 	r.claims.add(e.receipt)
+	start := r.view.Current().Start
 	for rival := e.receipt.next; rival != nil; rival = rival.next {
-		if rival.content != e.receipt.content && (seq > r.epoch.Start[site] || rival.dot.Seq > r.epoch.Start[rival.dot.Site]) {
-			r.clash = true
+		bothKept := seq <= start[site] && rival.dot.Seq <= start[rival.dot.Site]
+		if rival.content != e.receipt.content && !bothKept {
+			r.view.NoteConflict()
 		}
 	}
 }
 
-// keptIn is how much of the logs is certain to be part of a later epoch's.
-func (r *Replica) keptIn(next *roster.Epoch) mesh.Vector {
-	if next.Base == r.epoch.Ballot {
-		return r.logs.Held().Meet(next.Start)
-	}
-	return r.logs.Committed()
-}
-
 // adopt replaces the logs with those of a later epoch, in one write (rule 8).
 // It is an install if this process is promised to that epoch, and otherwise seats nobody.
-func (r *Replica) adopt(next roster.Epoch) {
+func (r *Replica) adopt(next view.View) {
 	if !r.mayAdopt(&next) {
 		return
 	}
-	keep := r.keptIn(&next)
+	keep := r.view.KeptIn(&next)
 	r.cut(keep)
-	for _, dot := range next.Voided {
+	for _, dot := range next.NoOps {
 		if dot.Seq <= keep[dot.Site] && dot.Seq > r.logs.Committed()[dot.Site] {
 			r.void(dot)
 		}
 	}
 	r.enter(next)
-	r.epochChanged = true
+	r.viewChanged = true
 	r.settleIn()
 }
 
 // settleIn completes the logs of the epoch just entered. Every replica writes the same
 // begin entries for itself, so that a site's drafts can follow its own without waiting for it.
 func (r *Replica) settleIn() {
-	begin := (&entry{kind: kindBegin, seen: r.epoch.Start, epoch: r.epoch.Number, roster: r.epoch.Roster, branch: r.epoch.Branch}).encode()
-	for s := range r.epoch.Roster.All() {
-		r.logs.Offer(r.epoch.Ballot, shardlog.Dot{Site: s, Seq: r.epoch.Start[s] + 1}, begin)
+	current := r.view.Current()
+	begin := (&entry{kind: kindBegin, seen: current.Start, epoch: current.Number, roster: current.Members, branch: current.Timeline}).encode()
+	for s := range current.Members.All() {
+		r.logs.Offer(current.Ballot, shardlog.Dot{Site: s, Seq: current.Start[s] + 1}, begin)
 	}
 	r.drainInbox()
 	r.land()
 	r.takeDrafts()
 	r.drainInbox()
 	r.relog()
-	r.takeSeat()
+	if r.view.Install() {
+		r.logs.ResetVote(current.Start)
+		r.counters.Meetings++
+	}
 }
 
 // mayAdopt stops the replica rather than let it forget a committed entry.
-func (r *Replica) mayAdopt(next *roster.Epoch) bool {
-	overridden := r.epoch.Ballot.Less(next.Forced) && !next.ForcedStart.Includes(r.logs.Committed())
-	if overridden || !next.Start.Includes(r.logs.Committed()) {
+func (r *Replica) mayAdopt(next *view.View) bool {
+	if r.view.Abandons(next) {
 		r.fail(ErrAbandoned)
 	}
 	return r.out.Err == nil
 }
 
-// enter forgets all that held only within the epoch before.
-func (r *Replica) enter(next roster.Epoch) {
-	r.logs.Enter(next.Ballot, next.Base, r.installed())
+// enter has each part forget all that held only within the view before.
+func (r *Replica) enter(next view.View) {
+	r.logs.Enter(next.Ballot, next.Base, r.view.Installed())
+	r.view.Enter(next)
 	r.fresh.Enter(next.Start)
 	r.sender.Enter()
-	r.epoch = next
-	r.card.Enter(&next)
-	r.syncedCard.Enter(&next)
 	r.seal.secret = next.Secret
 	r.peers.SetClusterID(r.seal.lineage())
-	r.clash, r.carryOn, r.shunned = false, 0, r.shunned&^next.Roster
-	if r.ahead != nil && !next.Ballot.Less(r.ahead.Ballot) {
-		r.ahead = nil
-	}
-	for s := range r.others().All() {
-		r.sites[s].present = r.now()
-		if !r.peers.Foreign().Has(s) {
-			r.logs.Count(s, r.peers.Of(s).Votes())
-		}
+	for s := range (r.others() &^ r.peers.Foreign()).All() {
+		r.logs.Count(s, r.peers.Of(s).Votes())
 	}
 }
 

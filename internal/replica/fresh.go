@@ -4,24 +4,23 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/freshness"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // probedForFreshness counts a probe's answer if the two processes are a quorum.
 func (r *Replica) probedForFreshness(site mesh.Site, status *Status, sentAt mesh.Instant) {
-	if !roster.MayPair(r.config.Site, site, &r.card, &status.Card) {
+	if !r.view.IsQuorumWith(site, &status.State) {
 		return
 	}
-	theirs := freshness.Tally{Installed: status.Card.Met, Voted: status.Voted, Committed: status.Committed, Recovering: !status.Sound}
+	theirs := freshness.Tally{Installed: status.State.Installed, Voted: status.Voted, Committed: status.Committed, Recovering: !status.Sound}
 	r.fresh.Probed(site, sentAt, r.tally(), theirs)
 }
 
 func (r *Replica) tally() freshness.Tally {
-	return freshness.Tally{Installed: r.card.Met, Voted: r.logs.Voted(), Committed: r.logs.Committed(), Recovering: !r.serving}
+	return freshness.Tally{Installed: r.view.LastInstalled(), Voted: r.logs.Voted(), Committed: r.logs.Committed(), Recovering: !r.serving}
 }
 
 func (r *Replica) freshen(tick bool) {
-	if tick && !r.card.Met.IsZero() {
+	if tick && !r.view.LastInstalled().IsZero() {
 		r.fresh.Sample(r.clock.Now, r.tally())
 	}
 	if r.fresh.Applied(r.state.applied) {
@@ -32,7 +31,7 @@ func (r *Replica) freshen(tick bool) {
 // vouchedFor reports whether a committed entry may be acknowledged here. A process speaks for its site only in
 // an epoch that it installed: any successor starts from all of that, but knows nothing of what a zombie has caught up with.
 func (r *Replica) vouchedFor(dot shardlog.Dot) bool {
-	return r.installed() && r.fresh.MayAcknowledge(dot)
+	return r.view.Installed() && r.fresh.MayAcknowledge(dot)
 }
 
 // sureFor reports whether every entry committed before the call arrived is applied here.

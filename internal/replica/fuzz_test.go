@@ -8,8 +8,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -31,10 +31,10 @@ func sampleSnapshot() *snapshot {
 
 // FuzzMessage checks that whatever is accepted is written back in a form that reads the same.
 func FuzzMessage(f *testing.F) {
-	epoch := &roster.Epoch{Roster: mesh.Everyone, Voided: []roster.Dot{{Site: 2, Seq: 8}}}
+	epoch := &view.View{Members: mesh.Everyone, NoOps: []shardlog.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
 		&update{replication.Update{View: epoch, Runs: sampleRuns()}}, &fetch{}, &ahead{7, []byte{0}}, &kept{7}, &drafts{Run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
-		&promise{roster.Promises{Meeting: &roster.Meeting{Roster: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
+		&promise{view.Promises{Proposal: &view.Proposal{Members: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {
 			f.Fatalf("%T: %v", m, err)
@@ -75,18 +75,20 @@ func FuzzRecords(f *testing.F) {
 		state := r.blankState()
 		state.read(wire.NewReader(data))
 		ReadStatus(wire.NewReader(data))
-		roster.ReadRecord(wire.NewReader(data))
+		view.ReadHardState(wire.NewReader(data))
 		row := wire.NewReader(data)
 		_, _, _, _ = row.Vector(), readWindow(row, 0), readWriters(row), readForks(row)
 	})
 }
 
-func FuzzWill(f *testing.F) {
-	f.Add(encode((&will{votes: roster.Votes{Skipped: []roster.Ballot{{Round: 1}}}, runs: sampleRuns()}).write))
+func FuzzHandoff(f *testing.F) {
+	f.Add(encode((&view.Handoff{Votes: view.Votes{Skipped: []view.Ballot{{Round: 1}}}, Runs: sampleRuns()}).Write))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
-		if w := readWill(r); r.End() == nil {
-			if once := encode(w.write); !bytes.Equal(encode(readWill(wire.NewReader(once)).write), once) {
+		if w := view.ReadHandoff(r); r.End() == nil {
+			once := encode(w.Write)
+			again := view.ReadHandoff(wire.NewReader(once))
+			if !bytes.Equal(encode(again.Write), once) {
 				t.Fatalf("%+v does not read back", w)
 			}
 		}
@@ -95,7 +97,7 @@ func FuzzWill(f *testing.F) {
 
 // FuzzVersion checks that only the very string that was issued, for that document, is accepted.
 func FuzzVersion(f *testing.F) {
-	s := seal{secret: roster.Secret{1, 2}}
+	s := seal{secret: view.Secret{1, 2}}
 	issued := s.version("contract", version{mesh.Vector{1, 300, 1 << 40}, 1 << 31})
 	f.Add("contract", issued)
 	f.Add("contract2", issued)

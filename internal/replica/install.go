@@ -39,9 +39,9 @@ func (m *snapshot) deliver(r *Replica, _ Address) {
 		return
 	}
 	r.awaiting = errand{}
-	useful := m.epoch.Ballot != r.epoch.Ballot || !r.logs.Held().Includes(m.applied)
-	if useful && !m.epoch.Ballot.Less(r.epoch.Ballot) && m.applied.Includes(r.state.applied) && r.checkpointed.Includes(m.since) &&
-		(m.epoch.Ballot == r.epoch.Ballot || r.mayAdopt(&m.epoch)) {
+	useful := m.epoch.Ballot != r.view.Current().Ballot || !r.logs.Held().Includes(m.applied)
+	if useful && !m.epoch.Ballot.Less(r.view.Current().Ballot) && m.applied.Includes(r.state.applied) && r.checkpointed.Includes(m.since) &&
+		(m.epoch.Ballot == r.view.Current().Ballot || r.mayAdopt(&m.epoch)) {
 		r.arrived, r.installing, r.attempts = m, true, 0
 	}
 }
@@ -82,7 +82,7 @@ func (r *Replica) tailWith(m *snapshot) *shardlog.Record {
 				longest = theirs
 			}
 		}
-		if held := r.logs.Held()[s]; m.epoch.Ballot == r.epoch.Ballot && held > longest.End() {
+		if held := r.logs.Held()[s]; m.epoch.Ballot == r.view.Current().Ballot && held > longest.End() {
 			longest.Entries = append(longest.Entries, r.logs.Run(s, longest.End(), held, shardlog.Unlimited).Entries...)
 		}
 		rec.Runs = append(rec.Runs, longest)

@@ -11,7 +11,7 @@ import (
 type table byte
 
 const (
-	tableCard     table = 'c' // the roster.Record
+	tableCard     table = 'c' // the view.HardState
 	tableEpoch    table = 'e' // the epoch that the log belongs to
 	tableLog      table = 'l' // by write number: a record of what that write cut and added
 	tablePayloads table = 'p' // by a random number: the patches of a large edit, which records may refer to

@@ -5,23 +5,23 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
-	"quillmesh.dev/quillmesh/internal/roster"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // load takes the checkpoint and the log beyond it from the disk: at a start, and after a snapshot.
 func (r *Replica) load() error {
-	var epoch roster.Epoch
+	var epoch view.View
 	r.state, r.docs, r.claims = r.blankState(), documents{}, claims{}
 	err := errors.Join(
-		r.loadRow(tableEpoch, "epoch", func(rd *wire.Reader) { epoch = roster.ReadEpoch(rd) }),
+		r.loadRow(tableEpoch, "epoch", func(rd *wire.Reader) { epoch = view.ReadView(rd) }),
 		r.loadRow(tableState, "checkpoint", r.state.read),
 		r.loadRow(tableArchived, "archive", func(rd *wire.Reader) { r.archived = rd.Vector() }),
 	)
 	if err != nil {
 		return err
 	}
-	if epoch.Ballot != r.epoch.Ballot {
+	if epoch.Ballot != r.view.Current().Ballot {
 		r.enter(epoch)
 	}
 	for _, receipts := range r.state.receipts {
@@ -48,7 +48,7 @@ func (r *Replica) loadLogs() error {
 		return damaged("log", err)
 	}
 	held := r.logs.Held()
-	if !held.Includes(r.epoch.Start) {
+	if !held.Includes(r.view.Current().Start) {
 		return damaged("log", errors.New("it ends too soon"))
 	}
 	r.loaded = r.logs.Committed()

@@ -2,6 +2,9 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/replication"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -36,9 +39,9 @@ func decodeMessage(data []byte) (message, error) {
 	case isFetch:
 		m = &fetch{replication.ReadFetch(r)}
 	case isPromise:
-		m = readPromise(r)
+		m = &promise{view.ReadPromises(r)}
 	case isRefusal:
-		m = readRefusal(r)
+		m = &refusal{shardlog.ReadBallot(r)}
 	case isSnapshotWanted:
 		m = readSnapshotWanted(r)
 	case isSnapshot:
@@ -69,6 +72,14 @@ const (
 	bulkBytes      = replication.BulkBytes
 	bulkReplyBytes = 24 << 10
 )
+
+// tell sends a message to some sites, but not to this one.
+func (r *Replica) tell(sites mesh.Roster, m message) {
+	data := encodeMessage(m)
+	for s := range sites.Without(r.config.Site).All() {
+		r.send(Address{Site: s}, data)
+	}
+}
 
 func (r *Replica) send(to Address, data []byte) { r.post(to, data, len(data) >= bulkBytes) }
 

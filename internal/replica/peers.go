@@ -1,44 +1,13 @@
 package replica
 
-import (
-	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
-)
-
-// otherSite is what this replica knows of another site's part in meetings.
-type otherSite struct {
-	present     mesh.Moment // when it last did its share as a member of the roster
-	card        roster.Card
-	cardAsked   mesh.Moment
-	savingSince mesh.Moment // by its cards; Saving may be from a later update, which brings none
-}
-
-func (r *Replica) startClocks(clock Clock) {
-	r.started = mesh.At(clock.Now)
-	r.card.BornMS = uint64(max(0, clock.Wall.UnixMilli()))
-	for s := range r.sites {
-		r.sites[s].present = r.started
-	}
-}
+import "quillmesh.dev/quillmesh/internal/mesh"
 
 func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if !r.hear(site, &status.Progress) {
 		return
 	}
 	r.health.Answered(site, sentAt)
-	p := &r.sites[site]
-	if p.cardAsked.IsZero() || sentAt >= p.cardAsked.Instant() {
-		p.card, p.cardAsked = status.Card, mesh.At(sentAt)
-		if !status.Saving {
-			p.savingSince = mesh.Moment{}
-		} else if p.savingSince.IsZero() {
-			p.savingSince = r.now()
-		}
-	}
-	if r.card.Unseated(r.config.Site, &status.Card) {
-		r.fail(ErrFenced)
-	}
-	r.learnRetirement(status)
+	r.fail(r.view.Probed(site, &status.Progress, &status.State, sentAt))
 	r.probedForFreshness(site, status, sentAt)
 }
 

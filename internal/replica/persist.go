@@ -10,8 +10,7 @@ type persistence struct {
 	lastWrite uint64
 	unsynced  []write
 
-	cardChanged, epochChanged bool
-	afterNextWrite            []func()
+	viewChanged bool
 }
 
 type write struct {
@@ -27,39 +26,28 @@ func encode(write func(*wire.Writer)) []byte {
 
 // persist writes whatever changed, in one atomic batch.
 func (r *Replica) persist() {
-	if !r.cardChanged && !r.epochChanged && !r.sender.SyncIsDue() {
+	if !r.view.Unsaved() && !r.viewChanged && !r.sender.SyncIsDue() {
 		return
 	}
 	r.lastWrite++
 	var batch kv.Batch
-	if r.logs.Held() != r.logs.Written() || r.epochChanged {
+	if r.logs.Held() != r.logs.Written() || r.viewChanged {
 		rec := r.logs.Write(r.lastWrite)
 		r.stubRecord(rec.Runs)
 		data := rec.Encode()
 		batch.Set(r.keys.of(tableLog, r.lastWrite), data)
 		r.logBytes += len(data)
 	}
-	if r.epochChanged {
-		batch.Set(r.keys.of(tableEpoch), encode(r.epoch.Write))
+	if r.viewChanged {
+		batch.Set(r.keys.of(tableEpoch), encode(r.view.Current().Write))
 	}
-	if r.cardChanged {
-		batch.Set(r.keys.of(tableCard), encode(r.card.Record.Write))
+	if r.view.Unsaved() {
+		hard := r.view.Save(r.lastWrite)
+		batch.Set(r.keys.of(tableCard), encode(hard.Write))
 	}
-	r.unsynced = append(r.unsynced, write{r.lastWrite, r.afterNextWrite})
-	r.cardChanged, r.epochChanged, r.afterNextWrite = false, false, nil
+	r.unsynced = append(r.unsynced, write{n: r.lastWrite})
+	r.viewChanged = false
 	r.out.Write = Write{r.lastWrite, batch}
-}
-
-// saveCard writes the card, and calls then once that and all before it is on disk.
-func (r *Replica) saveCard(then func()) {
-	card := r.card
-	r.cardChanged, r.cardChangedAt = true, r.now()
-	r.afterNextWrite = append(r.afterNextWrite, func() {
-		r.syncedCard = card
-		if then != nil {
-			then()
-		}
-	})
 }
 
 // onceSynced calls then when the writes so far are on disk. Call it only after persist.
@@ -74,6 +62,7 @@ func (r *Replica) onceSynced(then func()) {
 
 func (r *Replica) synced(n uint64) {
 	r.logs.Synced(n)
+	r.view.Synced(n)
 	for len(r.unsynced) > 0 && r.unsynced[0].n <= n {
 		w := r.unsynced[0]
 		r.unsynced = r.unsynced[1:]

@@ -3,9 +3,9 @@ package replica
 import (
 	"cmp"
 
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -15,7 +15,7 @@ type claim struct{ doc, id string }
 // receipt is what is remembered of one logged copy of an edit: the ledger's row, and the ID's content.
 type receipt struct {
 	claim
-	dot     roster.Dot
+	dot     shardlog.Dot
 	content uint32
 	applied bool
 	pays    bool // it is applied, and no other copy pays instead
@@ -26,7 +26,7 @@ type receipt struct {
 
 func receiptOf(e *entry, site mesh.Site, seq uint64) *receipt {
 	return &receipt{
-		claim: claim{e.doc, e.id}, dot: roster.Dot{Site: site, Seq: seq},
+		claim: claim{e.doc, e.id}, dot: shardlog.Dot{Site: site, Seq: seq},
 		content: contentOf(e.edit.Key, e.op.Tokens), op: e.op,
 	}
 }
@@ -106,7 +106,7 @@ func readReceiptList(r *wire.Reader, site mesh.Site) []*receipt {
 	receipts := make([]*receipt, r.Count())
 	previous := &receipt{}
 	for i := range receipts {
-		c := &receipt{dot: roster.Dot{Site: site, Seq: previous.dot.Seq + r.Uint()}, applied: true}
+		c := &receipt{dot: shardlog.Dot{Site: site, Seq: previous.dot.Seq + r.Uint()}, applied: true}
 		if c.doc = previous.doc; r.Bool() {
 			c.doc = r.Text()
 		}

@@ -19,16 +19,16 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Why a replica stops, besides the errors of its disk.
 var (
-	ErrFenced    = errors.New("another process has taken this replica's seat")
+	ErrFenced    = view.ErrFenced
 	ErrDamaged   = errors.New("this replica's data is damaged")
 	ErrAbandoned = errors.New("this disk holds edits that were given up by an operator's override: " +
 		"keep a copy of it, and start the node on an empty one")
@@ -48,7 +48,7 @@ type Config struct {
 	Tuning  Tuning
 }
 
-// Replica is one process, in the sense of package roster.
+// Replica is one incarnation, in the sense of package view.
 type Replica struct {
 	config Config
 	keys   keys
@@ -57,15 +57,11 @@ type Replica struct {
 	out    Ready
 	tickAt mesh.Instant
 
-	card       roster.Card
-	syncedCard roster.Card
-	epoch      roster.Epoch
-	seal       seal
-	ahead      *roster.Epoch // a later epoch, not yet adopted
-	meetings
+	seal seal
 	drafting
-	inheritance
+	early []earlyPromise
 
+	view     *view.Machine
 	logs     *shardlog.Logs[*entry]
 	health   *health.Detector
 	peers    peers.Table
@@ -74,9 +70,7 @@ type Replica struct {
 	fresh    *freshness.Tracker
 	payloads payloads
 	persistence
-	sites   [mesh.Sites]otherSite
-	started mesh.Moment
-	latest  Progress
+	latest Progress
 	snapshotting
 
 	state  state
@@ -93,28 +87,33 @@ type Replica struct {
 // Open starts a new process on whatever the disk holds.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, keys: keys(config.Shard)}
-	r.assemble()
-	r.card.Process = r.random()
-	err := r.loadRow(tableCard, "card", func(rd *wire.Reader) { r.card.Record = roster.ReadRecord(rd) })
-	if err = errors.Join(err, r.loadPayloads(), r.load()); err != nil {
+	var hard view.HardState
+	if err := r.loadRow(tableCard, "hard state", func(rd *wire.Reader) { hard = view.ReadHardState(rd) }); err != nil {
 		return nil, err
 	}
-	r.syncedCard = r.card
-	if r.card.Disk == 0 {
-		r.card.Disk = r.random()
-		r.saveCard(nil)
+	r.assemble(hard)
+	if err := errors.Join(r.loadPayloads(), r.load()); err != nil {
+		return nil, err
 	}
 	return r, nil
 }
 
 // assemble makes the parts of the protocol.
-func (r *Replica) assemble() {
+func (r *Replica) assemble(hard view.HardState) {
 	site, tuning := r.config.Site, &r.config.Tuning
 	r.logs = shardlog.New[*entry](site, nil)
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
+	now := func() mesh.Instant { return r.clock.Now }
+	r.view = view.NewMachine(view.Config{
+		Site: site, Learner: r.config.Learner, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: now, Random: r.random,
+		QuotaShort:   func() bool { return r.state.account.Short(r.poolView()) },
+		SendPromises: func(to mesh.Roster, promises *view.Promises) { r.tell(to, &promise{*promises}) },
+		SendRefusal:  func(to mesh.Roster, ballot view.Ballot) { r.tell(to, &refusal{ballot}) },
+		Timeout:      tuning.MeetingTime, Retry: tuning.Retry, Silence: tuning.Silence, DropAfter: tuning.DropAfter, RetireAfter: tuning.RetireAfter,
+	}, hard)
 	shared := &replication.Config{
-		Site: site, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: func() mesh.Instant { return r.clock.Now },
+		Site: site, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: now,
 		Beat: tuning.Beat, FetchAfter: tuning.FetchAfter, Retry: tuning.Retry, MaxLag: tuning.Silence,
 		FetchBytes: tuning.FetchBytes, TailBytes: tuning.TailBytes,
 	}
@@ -156,7 +155,7 @@ func (r *Replica) Submit(request Request, tag any) {
 }
 
 // MayFound says whether the node is sure that this shard has never existed (rule 10).
-func (r *Replica) MayFound(may bool) { r.card.MayFound = may }
+func (r *Replica) MayFound(may bool) { r.view.SetMayFound(may) }
 
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {
@@ -182,7 +181,8 @@ func (r *Replica) Ready(clock Clock) *Ready {
 
 func (r *Replica) begin(clock Clock) {
 	if r.tickAt == 0 {
-		r.startClocks(clock)
+		r.clock = clock
+		r.view.Start(clock.Wall)
 	}
 	clear(r.out.Messages)
 	clear(r.out.Changes)
@@ -196,10 +196,11 @@ func (r *Replica) begin(clock Clock) {
 }
 
 func (r *Replica) advance(tick bool) {
-	r.listen()
+	r.health.Update(r.peers.Strangers())
+	r.view.Observe()
 	r.follow()
-	r.inherit()
-	r.meet()
+	r.succeed()
+	r.changeView()
 	r.commit()
 	r.apply()
 	r.freshen(tick)
@@ -223,7 +224,7 @@ func (r *Replica) advance(tick bool) {
 	r.tidy()
 	r.report()
 
-	r.out.Status, r.out.FreshAt = Status{r.progress(), r.shownCard()}, r.fresh.FreshAt()
+	r.out.Status, r.out.FreshAt = Status{r.progress(), r.view.Shown()}, r.fresh.FreshAt()
 	r.out.Swamped = r.swamped()
 	if until, deferred := r.sender.Deferred(); deferred {
 		r.out.Wake = min(r.out.Wake, until.Sub(r.clock.Now))
@@ -235,7 +236,7 @@ func (r *Replica) advance(tick bool) {
 
 // busy reports whether a timer may soon have something to do.
 func (r *Replica) busy() bool {
-	return len(r.waiting)+len(r.logged) > 0 || r.fetcher.Lacking() || !r.wantSince.IsZero() || r.inMeeting() ||
+	return len(r.waiting)+len(r.logged) > 0 || r.fetcher.Lacking() || r.view.Busy() ||
 		r.state.account.Busy() || !r.backfilled()
 }
 

@@ -20,11 +20,10 @@ func (u *update) deliver(r *Replica, from Address) {
 	if !r.hear(from.Site, &u.Progress) {
 		return
 	}
-	if u.View != nil && r.epoch.Ballot.Less(u.View.Ballot) {
-		// The last one heard of, not the highest: the only holder of that may be gone.
-		r.ahead = u.View
+	if u.View != nil {
+		r.view.HeardOf(u.View)
 	}
-	offered := r.offered(&u.Progress)
+	offered := r.view.Offered(&u.Progress)
 	for _, run := range u.Runs {
 		if run.After >= offered[run.Site] {
 			continue
@@ -50,7 +49,7 @@ func (f *fetch) write(w *wire.Writer) {
 
 func (f *fetch) deliver(r *Replica, from Address) {
 	progress := r.progress()
-	u, ok := r.sender.Answer(from.Site, &f.Fetch, &progress, &r.epoch)
+	u, ok := r.sender.Answer(from.Site, &f.Fetch, &progress, r.view.Current())
 	if ok {
 		r.sendUpdate(from, &update{u})
 	}
@@ -58,18 +57,18 @@ func (f *fetch) deliver(r *Replica, from Address) {
 
 // pace lets work that no acknowledgement waits for be batched, but only while all is steady.
 func (r *Replica) pace(tick bool) {
-	steady := r.live() && r.logs.Open() && !r.installing && len(r.orders) == 0
+	steady := r.view.Active() && r.logs.Open() && !r.installing && len(r.orders) == 0
 	r.sender.Pace(steady && !tick)
 }
 
 // replicate pushes new entries, and any news that a peer is waiting for.
 func (r *Replica) replicate() {
-	if r.config.Learner {
+	if r.view.Learner() {
 		return
 	}
 	progress := r.progress()
 	for s := range r.others().All() {
-		u, ok := r.sender.Next(s, &progress, &r.epoch)
+		u, ok := r.sender.Next(s, &progress, r.view.Current())
 		if !ok {
 			continue
 		}
@@ -93,14 +92,14 @@ func (r *Replica) sendUpdate(to Address, u *update) {
 // catchUp asks for whatever the other sites have and this one lacks.
 func (r *Replica) catchUp() {
 	situation := replication.Situation{
-		View: r.epoch.Ballot, Applied: r.state.applied,
-		Serving: r.serving, Installing: r.installing, Changing: r.inMeeting(), AllPromised: r.gathered(),
+		View: r.view.Current().Ballot, Applied: r.state.applied,
+		Serving: r.serving, Installing: r.installing, Changing: r.view.Changing(), AllPromised: r.view.AllPromised(),
 	}
-	if r.ahead != nil {
-		situation.Later, situation.KeptInLater = r.ahead.Ballot, r.keptIn(r.ahead)
+	if later := r.view.Later(); later != nil {
+		situation.Later, situation.KeptInLater = later.Ballot, r.view.KeptIn(later)
 	}
 	for s := range r.health.Heard().All() {
-		situation.Offered[s] = r.offered(r.peers.Of(s))
+		situation.Offered[s] = r.view.Offered(r.peers.Of(s))
 	}
 	plan := r.fetcher.Plan(&situation)
 	if plan.SnapshotFrom != 0 {

@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
@@ -84,7 +84,7 @@ type View struct {
 	At    mesh.Vector // the version to show, which Answer.Version names
 	Since mesh.Vector // of Read.Since
 
-	secret roster.Secret
+	secret view.Secret
 }
 
 // KeyOf returns the key by which the text knows an edit, whether or not that has been applied.

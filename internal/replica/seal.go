@@ -8,14 +8,14 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // seal signs versions and hashes edits with the shard's secret.
 type seal struct {
-	secret  roster.Secret
+	secret  view.Secret
 	scratch wire.Writer
 }
 
@@ -77,7 +77,7 @@ func (s *seal) parse(doc, spelt string) (v version, ok bool) {
 	var buffer [versionBytes]byte
 	n, err := versionEncoding.Decode(buffer[:], []byte(spelt))
 	r := wire.NewReader(buffer[:n])
-	v, signature := version{r.Vector(), roster.ReadBranch(r)}, r.Fixed64()
+	v, signature := version{r.Vector(), view.ReadTimeline(r)}, r.Fixed64()
 	// Base64 skips newlines and varints can be padded, but a version has one spelling, the shortest.
 	shortest := versionEncoding.EncodedLen(len(s.spell(v, signature)))
 	return v, err == nil && r.End() == nil && len(spelt) == shortest && signature == s.sign(doc, v)

@@ -6,16 +6,16 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // snapshot is a donor's checkpoint and its log beyond that: a whole copy of a
 // replica, but for the archive and for documents that the receiver already has.
 type snapshot struct {
-	epoch   roster.Epoch
+	epoch   view.View
 	since   mesh.Vector // documents untouched since this are left out
 	applied mesh.Vector
 	stable  mesh.Vector
@@ -58,7 +58,7 @@ func (m *snapshot) write(w *wire.Writer) {
 func readSnapshot(r *wire.Reader) *snapshot {
 	all := r.Rest()
 	m := &snapshot{
-		epoch: roster.ReadEpoch(r), since: r.Vector(), applied: r.Vector(), stable: r.Vector(),
+		epoch: view.ReadView(r), since: r.Vector(), applied: r.Vector(), stable: r.Vector(),
 		tail: shardlog.ReadRuns(r), state: r.Bytes(), size: len(all),
 	}
 	for range r.Count() {
@@ -108,11 +108,11 @@ func (m *snapshotWanted) deliver(r *Replica, from Address) {
 func (r *Replica) takeOrders() (fill func() (deliver func(), err error)) {
 	orders, disk, keys := r.orders, r.config.Disk, r.keys
 	r.orders = nil
-	head := snapshot{epoch: r.epoch, applied: r.state.applied, stable: r.state.stable()}
+	head := snapshot{epoch: *r.view.Current(), applied: r.state.applied, stable: r.state.stable()}
 	if len(orders) > 0 {
 		through := r.logs.Held()
-		if !r.live() {
-			through = r.logs.Committed().Join(r.epoch.Start) // for the reason given at offered
+		if !r.view.Active() {
+			through = r.logs.Committed().Join(r.view.Current().Start) // for the reason given at offered
 		}
 		head.tail = r.logs.Runs(head.stable, through, shardlog.Unlimited)
 	}

@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -12,7 +12,7 @@ type state struct {
 	applied mesh.Vector
 	epoch   uint64 // the Number of the newest epoch begun
 	roster  mesh.Roster
-	branch  roster.Branch
+	branch  view.Timeline
 	seen    [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
 	account *pool.Account
 
@@ -74,7 +74,7 @@ func (s *state) freeze() func() []byte {
 }
 
 func (s *state) read(r *wire.Reader) {
-	s.applied, s.epoch, s.roster, s.branch, s.filed = r.Vector(), r.Uint(), r.Roster(), roster.ReadBranch(r), r.Vector()
+	s.applied, s.epoch, s.roster, s.branch, s.filed = r.Vector(), r.Uint(), r.Roster(), view.ReadTimeline(r), r.Vector()
 	for site := range mesh.Everyone.All() {
 		s.seen[site], s.receipts[site] = r.Vector(), readReceiptList(r, site)
 	}

@@ -2,32 +2,28 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Status answers a probe. It can be compared, and is constant while the shard is idle.
-// Because it holds the card, a replica can call a meeting without a round trip to look.
+// Because it holds the hard state, a replica can propose a view change without a round trip to ask.
 type Status struct {
 	Progress
-	Card roster.Card // as it is on disk
+	State view.State // as it is on disk
 }
 
 // Progress is the part of a Status that also goes with every update.
 type Progress = peers.Progress
 
 func (r *Replica) progress() Progress {
-	installed := r.installed()
 	p := Progress{
-		Incarnation: r.card.Process, Serial: r.latest.Serial,
-		View: r.epoch.Ballot, ClusterID: r.peers.ClusterID(), Members: r.epoch.Roster, Hears: r.health.Heard(), Up: r.health.Up(),
-		Installed: installed, Active: r.live(), Open: r.logs.Open(),
-		Pledged:  installed && r.pledged == r.epoch.Ballot,
-		Retired:  installed && r.retired(),
-		CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.backfilled(), Saving: r.card.Stamp() != r.syncedCard.Stamp(),
+		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
+		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.backfilled(),
 		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(), Archived: r.archived,
 	}
+	r.view.Describe(&p)
 	if p != r.latest {
 		p.Serial++
 		r.latest = p
@@ -35,22 +31,12 @@ func (r *Replica) progress() Progress {
 	return p
 }
 
-// shownCard is the card as it is on disk, with what never goes there and promises nothing.
-func (r *Replica) shownCard() roster.Card {
-	card := r.syncedCard
-	card.MayFound, card.BornMS = r.card.MayFound, r.card.BornMS
-	if r.config.Learner {
-		card.Disk = 0 // so nobody seats it under its own name (see unread), and fences the process that it is about to become
-	}
-	return card
-}
-
 func (s *Status) Write(w *wire.Writer) {
 	s.Progress.Write(w)
-	s.Card.Write(w)
+	s.State.Write(w)
 }
 
-func ReadStatus(r *wire.Reader) Status { return Status{peers.ReadProgress(r), roster.ReadCard(r)} }
+func ReadStatus(r *wire.Reader) Status { return Status{peers.ReadProgress(r), view.ReadState(r)} }
 
 // Condition describes a replica to its own node and to an operator.
 type Condition struct {
@@ -73,8 +59,8 @@ type Counters struct {
 
 func (r *Replica) Condition() Condition {
 	c := Condition{
-		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.backfilled(), Retiring: r.retiring,
-		Epoch: r.epoch.Number, Applied: r.state.applied, Docs: len(r.docs.loaded), Counters: r.counters,
+		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.backfilled(), Retiring: r.view.Retiring(),
+		Epoch: r.view.Current().Number, Applied: r.state.applied, Docs: len(r.docs.loaded), Counters: r.counters,
 	}
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail

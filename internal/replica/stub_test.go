@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -44,7 +44,7 @@ func TestASecondEntryLeavesTheFirstAlone(t *testing.T) {
 }
 
 func TestALargeEditHasTheUsualKey(t *testing.T) {
-	s := seal{secret: roster.Secret{1, 2}}
+	s := seal{secret: view.Secret{1, 2}}
 	edit := &Edit{ID: "a:1", Patches: []text.Patch{{At: 3, Insert: strings.Repeat("shall ", wire.Piece)}}}
 	patches, base := encode(func(w *wire.Writer) { writePatches(w, edit.Patches) }), mesh.Vector{1, 2, 3}
 	if got, want := s.keyOfEncoded(edit, base, patches), s.key(edit, base); got != want {

@@ -62,7 +62,7 @@ func (r *Replica) pay(e *entry, request pool.Request) *problem.Error {
 
 func (r *Replica) hasRecentNews() bool {
 	for s := range r.others().All() {
-		if r.absence(s) >= pool.RecentNews-r.health.RoundTrip(s) {
+		if r.view.Absence(s) >= pool.RecentNews-r.health.RoundTrip(s) {
 			return false
 		}
 	}

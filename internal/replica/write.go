@@ -1,19 +1,19 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // writable reports whether this site may add to its log. It must have applied the epoch's
 // starting state: only then does it know its quota, the IDs in use and the horizon.
 func (r *Replica) writable() bool {
-	return r.live() && !r.card.Heir && r.logs.Open() && r.state.epoch == r.epoch.Number && !r.installing && r.health.Heard() != 0
+	return r.view.MayWrite() && r.state.epoch == r.view.Current().Number && !r.installing && r.health.Heard() != 0
 }
 
 func (r *Replica) prepareToWrite() bool {
 	for s := range r.health.Heard().All() {
-		if p := r.peers.Of(s); p.Active && p.View == r.epoch.Ballot || r.inMeeting() {
+		if p := r.peers.Of(s); p.Active && p.View == r.view.Current().Ballot || r.view.Changing() {
 			r.partnered = r.now()
 		}
 	}
@@ -25,21 +25,21 @@ func (r *Replica) prepareToWrite() bool {
 // unwritable says why an edit cannot be logged now, and whether it is worth its while to wait.
 func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	switch {
-	case !r.serving && r.obstacle != nil:
-		return problem.New(problem.Recovering, "%v", r.obstacle), false
+	case !r.serving && r.view.Obstacle() != nil:
+		return problem.New(problem.Recovering, "%v", r.view.Obstacle()), false
 	case !r.serving && r.health.Heard() == 0:
 		return errAlone, false
 	case !r.serving:
 		return errRecovering, false
 	case r.health.Heard() == 0:
 		return errCutOff, false
-	case r.obstacle != nil && !r.writable():
-		return problem.New(problem.CutOff, "%v", r.obstacle), false
+	case r.view.Obstacle() != nil && !r.writable():
+		return problem.New(problem.CutOff, "%v", r.view.Obstacle()), false
 	case !r.writable():
 		return errRejoining, true
 	case r.since(r.partnered) > 2*r.config.Tuning.Silence:
-		if r.lastWhole() {
-			return problem.New(problem.CutOff, "%v", roster.ErrLostDisks), false
+		if r.view.OthersAreBlank() {
+			return problem.New(problem.CutOff, "%v", view.ErrLostDisks), false
 		}
 		return errCutOff, false
 	case r.logs.Held()[r.config.Site]-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
@@ -47,16 +47,6 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 		return errOverloaded, false
 	}
 	return nil, false
-}
-
-// lastWhole reports whether both other sites are here, with blank disks.
-func (r *Replica) lastWhole() bool {
-	for s := range r.others().All() {
-		if !r.health.Heard().Has(s) || r.sites[s].card.Whole {
-			return false
-		}
-	}
-	return true
 }
 
 const maxLogBytes = 256 << 20
@@ -93,7 +83,7 @@ func (r *Replica) relog() {
 	for _, slot := range r.unapplied(r.config.Site) {
 		e := slot.Entry
 		r.state.account.Logged(e.op)
-		if e.kind == kindHorizon && r.card.Met == r.epoch.Ballot {
+		if e.kind == kindHorizon && r.view.LastInstalled() == r.view.Current().Ballot {
 			if d := r.doc(e.doc); d != nil {
 				d.logged = d.logged.Join(e.edit.Base)
 			}

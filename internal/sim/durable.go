@@ -3,8 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -24,14 +24,14 @@ func (p *process) checkDisk(h *hosted) {
 	vouched := claimed.Voted
 	vouched[p.site.id] = max(vouched[p.site.id], h.Condition().Applied[p.site.id])
 	switch {
-	case found.Card.Promised.Less(claimed.Card.Promised):
+	case found.State.Promised.Less(claimed.State.Promised):
 		w.failf("unsynced: %s shows a promise that is not on its disk", p.name())
 	case !claimed.Installed || claimed.View.Less(found.View):
 	case found.View != claimed.View:
 		w.failf("unsynced: %s votes in an epoch that is not on its disk", p.name())
 	case !found.Held.Includes(vouched):
 		w.failf("unsynced: %s vouches for %v, and its disk has %v", p.name(), vouched, found.Held)
-	case claimed.Pledged && found.Card.Pledge == 0:
+	case claimed.Pledged && found.State.Pledge == 0:
 		w.failf("unsynced: %s shows a pledge that is not on its disk", p.name())
 	}
 }
@@ -46,7 +46,7 @@ func (h *hosted) worthChecking(was *replica.Status) bool {
 }
 
 func (p *process) checkPromise(h *hosted, message []byte) {
-	if ballot := roster.ReadPromises(wire.NewReader(message[1:])).Meeting.Ballot; h.status.Card.Promised.Less(ballot) {
+	if ballot := view.ReadPromises(wire.NewReader(message[1:])).Proposal.Ballot; h.status.State.Promised.Less(ballot) {
 		p.w.failf("unsynced: %s sends a promise that is not on its disk", p.name())
 	}
 }

@@ -119,7 +119,7 @@ func (w *World) replace() {
 // linger makes a zombie of a site's process.
 func (p *process) linger() {
 	p.site.process, p.site.zombie = nil, p
-	p.dangerous = slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.Card.Met.IsZero() || h.status.Card.Pledge != 0 })
+	p.dangerous = slices.ContainsFunc(p.hosted, func(h *hosted) bool { return h.status.State.Installed.IsZero() || h.status.State.Pledge != 0 })
 }
 
 func (w *World) pause() {

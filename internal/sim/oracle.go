@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // oracle judges answers as they come. It knows no merge rule.
@@ -30,8 +30,8 @@ type oracle struct {
 	fastest      [mesh.Sites]time.Duration // the most that each has been ahead
 	rewinds      int64                     // the most that any process has counted
 
-	committed [mesh.Shards]mesh.Vector   // by anybody
-	newest    [mesh.Shards]roster.Ballot // of the epochs that have opened
+	committed [mesh.Shards]mesh.Vector // by anybody
+	newest    [mesh.Shards]view.Ballot // of the epochs that have opened
 	Coverage
 }
 
@@ -69,10 +69,10 @@ func (o *oracle) init(setup Setup) {
 // observe sees each status before anything that follows from it is sent.
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
-	if now.Card.Heir && !was.Card.Heir {
+	if now.State.Successor && !was.State.Successor {
 		w.tracef("%s inherits shard %d, having witnessed %v", p.name(), h.shard, now.Voted)
 	} else if now.Active && !was.Active {
-		if was.Card.Heir && now.Members != mesh.Everyone {
+		if was.State.Successor && now.Members != mesh.Everyone {
 			w.HeirsInPairs++
 		}
 		w.Epochs++
@@ -94,12 +94,12 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 		s.bad = s.bad && !p.sound()
 		w.founded = w.founded || w.allSound()
 	}
-	if s.zombie == p && now.Card.Pledge != 0 && !p.dangerous {
+	if s.zombie == p && now.State.Pledge != 0 && !p.dangerous {
 		if p.dangerous = true; !w.mayBreak(s.id) {
 			p.kill() // it would be a second bad disk
 		}
 	}
-	if s.zombie == p && p.dangerous && now.Card.Promised != was.Card.Promised {
+	if s.zombie == p && p.dangerous && now.State.Promised != was.State.Promised {
 		s.bad = true // the seat is the zombie's again, so the site's own disk is an old one
 	}
 }

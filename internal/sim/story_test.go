@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 const scenarios = "testdata/scenarios"
@@ -149,7 +149,7 @@ func reason(err error) string {
 		short string
 	}{
 		{replica.ErrFenced, "fenced"}, {replica.ErrAbandoned, "its history was given up"},
-		{roster.ErrNoQuorum, "no quorum"}, {roster.ErrLostDisks, "two disks are lost"}, {roster.ErrFounded, "the shard is not new"},
+		{view.ErrNoQuorum, "no quorum"}, {view.ErrLostDisks, "two disks are lost"}, {view.ErrFounded, "the shard is not new"},
 	} {
 		if strings.Contains(err.Error(), known.err.Error()) {
 			return known.short
@@ -181,10 +181,10 @@ func facts(p *process) (facts []string) {
 	}
 	add(status.Active && status.Open, "live in "+rosterName(status.Members))
 	add(status.Active && !status.Open, "installed")
-	add(!status.Active && status.View.Less(status.Card.Promised), "promised")
-	add(status.Card.Heir, "an heir")
-	add(status.Card.Pledge != 0, "pledged")
-	add(status.Card.Voters.Sites.Len() == 2, "voters "+rosterName(status.Card.Voters.Sites))
+	add(!status.Active && status.View.Less(status.State.Promised), "promised")
+	add(status.State.Successor, "an heir")
+	add(status.State.Pledge != 0, "pledged")
+	add(status.State.Voters.Sites.Len() == 2, "voters "+rosterName(status.State.Voters.Sites))
 	add(condition.SnapshotsInstalled > 0, "took a snapshot")
 	add(!condition.Backfilled, "backfilling")
 	add(condition.Foreign != 0, "strangers "+rosterName(condition.Foreign))

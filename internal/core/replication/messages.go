@@ -11,8 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -28,7 +28,7 @@ type Logs interface {
 	Committed() mesh.Vector
 	Voted() mesh.Vector
 	VoteOf(mesh.Site) mesh.Vector
-	Received(view shardlog.Ballot, from mesh.Vector) mesh.Vector
+	Received(ballot shardlog.Ballot, from mesh.Vector) mesh.Vector
 	Bytes(mesh.Site) int
 	Run(site mesh.Site, after, through uint64, limit int) shardlog.Run
 	Runs(after, through mesh.Vector, limit int) []shardlog.Run
@@ -56,7 +56,7 @@ func (c *Config) others() mesh.Roster { return mesh.Everyone.Without(c.Site) }
 // Update carries a replica's progress, which includes its vote, and entries as they are in its view.
 type Update struct {
 	Progress peers.Progress
-	View     *roster.Epoch // when the receiver may not know it
+	View     *view.View // when the receiver may not know it
 	Runs     []shardlog.Run
 	Fetched  uint64 // the number of the Fetch that it answers, if any
 	Awaited  bool   // acknowledgements wait for the receiver's vote on these entries
@@ -79,7 +79,7 @@ func (u *Update) Write(w *wire.Writer) {
 func ReadUpdate(r *wire.Reader) Update {
 	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Runs: shardlog.ReadRuns(r)}
 	if r.Bool() {
-		u.View = new(roster.ReadEpoch(r))
+		u.View = new(view.ReadView(r))
 	}
 	return u
 }

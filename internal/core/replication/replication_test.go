@@ -7,8 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // rig is site 0, which hears both others. Site 1 is the nearer.
@@ -16,7 +16,7 @@ type rig struct {
 	now     mesh.Instant
 	logs    *shardlog.Logs[struct{}]
 	peers   peers.Table
-	view    roster.Epoch
+	current view.View
 	sender  *Sender
 	fetcher *Fetcher
 }
@@ -44,7 +44,7 @@ func (r *rig) progress() *peers.Progress { return &peers.Progress{Held: r.logs.H
 
 // push returns how many entries go to a site now.
 func (r *rig) push(to mesh.Site) int {
-	u, _ := r.sender.Next(to, r.progress(), &r.view)
+	u, _ := r.sender.Next(to, r.progress(), &r.current)
 	r.sender.Sending(to, &u, u.Size())
 	entries := 0
 	for _, run := range u.Runs {
@@ -172,7 +172,7 @@ func TestAFetchAfterAViewChangeNeedClaimOnlyWhatWasCommitted(t *testing.T) {
 	r.append(0, 1)
 	r.logs.Learn(mesh.Vector{1})
 	answers := func(have mesh.Vector) bool {
-		u, ok := r.sender.Answer(1, &Fetch{Number: 1, Have: have}, r.progress(), &r.view)
+		u, ok := r.sender.Answer(1, &Fetch{Number: 1, Have: have}, r.progress(), &r.current)
 		if ok {
 			r.sender.Sending(1, &u, u.Size())
 		}

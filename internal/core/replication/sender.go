@@ -5,8 +5,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/roster"
 )
 
 // Sender decides what goes to the other sites, and when.
@@ -37,9 +37,9 @@ func NewSender(config *Config) *Sender { return &Sender{config: config} }
 //
 // This site's new entries go out while its own disk is still syncing them.
 // That is safe because a replica that restarts never writes in the same view again.
-func (s *Sender) Next(to mesh.Site, own *peers.Progress, view *roster.Epoch) (Update, bool) {
+func (s *Sender) Next(to mesh.Site, own *peers.Progress, current *view.View) (Update, bool) {
 	pushed := s.unpushed(to)
-	runs := append(pushed, s.unrelayed(to, view)...)
+	runs := append(pushed, s.unrelayed(to, current)...)
 	if !s.config.Health.Heard().Has(to) {
 		return Update{}, false // It will fetch them when it is back.
 	}
@@ -49,7 +49,7 @@ func (s *Sender) Next(to mesh.Site, own *peers.Progress, view *roster.Epoch) (Up
 	u := Update{Progress: *own, Runs: runs, Awaited: pushed != nil && s.reliesOn(to)}
 	link := &s.links[to]
 	if link.told.View != own.View {
-		u.View = view
+		u.View = current
 	}
 	link.told = *own
 	return u, true
@@ -73,12 +73,12 @@ func (s *Sender) unpushed(to mesh.Site) []shardlog.Run {
 // Fetching would bring them too, but a round trip later each time, and meanwhile the partner's own entries,
 // which depend on them, could not be applied. The partner also starts as soon as it misses the third itself:
 // if that site has failed, its last entries are waiting for the other survivor's vote.
-func (s *Sender) unrelayed(to mesh.Site, view *roster.Epoch) []shardlog.Run {
+func (s *Sender) unrelayed(to mesh.Site, current *view.View) []shardlog.Run {
 	site, logs, link := s.config.Site, s.config.Logs, &s.links[to]
 	third, peer := mesh.Third(site, to), s.config.Peers.Of(to)
 
 	needed := !peer.Up.Has(third) || !s.config.Health.Up().Has(third)
-	inStep := peer.CaughtUp && (peer.View == view.Ballot || peer.View == view.Base)
+	inStep := peer.CaughtUp && (peer.View == current.Ballot || peer.View == current.Base)
 	if !needed || !inStep || !peer.Up.Has(site) {
 		link.relayed = 0
 		return nil
@@ -112,15 +112,15 @@ func isNews(now, told *peers.Progress, from, to mesh.Site) bool {
 
 // Answer returns the update that answers a fetch. The caller sends it, and calls Sending.
 // There is none if the asker lacks what is already on its way to it.
-func (s *Sender) Answer(from mesh.Site, f *Fetch, own *peers.Progress, view *roster.Epoch) (Update, bool) {
+func (s *Sender) Answer(from mesh.Site, f *Fetch, own *peers.Progress, current *view.View) (Update, bool) {
 	link := &s.links[from]
 	if s.config.Now() < link.bulkUntil && !f.Have.Includes(link.bulk) {
 		return Update{}, false
 	}
-	u := Update{Progress: *own, View: view, Fetched: f.Number}
-	if f.View == view.Ballot {
+	u := Update{Progress: *own, View: current, Fetched: f.Number}
+	if f.View == current.Ballot {
 		u.Runs = s.config.Logs.Runs(f.Have, u.Progress.Held, s.config.FetchBytes)
-	} else if f.View.Less(view.Ballot) && f.Committed.Includes(u.Progress.Trimmed) {
+	} else if f.View.Less(current.Ballot) && f.Committed.Includes(u.Progress.Trimmed) {
 		u.Runs = s.config.Logs.Runs(f.Committed, u.Progress.Held, s.config.FetchBytes)
 	}
 	return u, true

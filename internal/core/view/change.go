@@ -1,0 +1,178 @@
+package view
+
+import (
+	"fmt"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// change is this incarnation's part in the last view change that it promised to. Every participant sends its promise
+// to every other, and works out the same view by itself. So a view change takes one round trip, wherever its proposer is.
+type change struct {
+	promises  *Promises // nil before the first
+	began     mesh.Moment
+	refused   bool
+	sentAt    mesh.Moment // when this site last sent its promise
+	relayedTo mesh.Roster // the participants that have been sent all the promises
+	continues mesh.Roster // the logs of the old view in which this site still votes: see MayVote
+
+	attempts int      // view changes since a view was last open here
+	skipped  []Ballot // the last few that were promised since the last install
+}
+
+const maxSkipped = 16
+
+func (c *change) isFor(ballot Ballot) bool {
+	return c.promises != nil && c.promises.Proposal.Ballot == ballot
+}
+
+// ShouldPromise reports whether to accept an invitation. If so the caller calls Promise. Either way it then calls Receive.
+func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
+	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) {
+		return false
+	}
+	return !m.illChosen(p) && m.state.mayPromise(m.config.Site, p)
+}
+
+// Promise joins a view change, which ends this incarnation's writing in its view.
+// The promise counts, and is sent, only once it is on disk (rule 7).
+//
+// Working says that the replica could write until now, with no ID conflict. Sent is all that it has ever sent to each site.
+func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vector) {
+	site := m.config.Site
+	if !m.state.mayPromise(site, p) {
+		panic(fmt.Sprintf("view: %+v may not promise %+v", m.state, p))
+	}
+	m.state.promise(p)
+
+	var continues mesh.Roster
+	if pair := p.workingIn(m.current.Ballot); working && pair.Len() == 2 && pair.Has(site) {
+		continues = pair
+	}
+	own := Promise{View: m.current.Ballot, Held: m.config.Logs.Held(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
+	own.Votes.Continues = continues
+
+	promises, last := &Promises{Proposal: p}, m.change
+	m.change = change{
+		promises: promises, began: m.now(), continues: continues, attempts: last.attempts + 1,
+		skipped: append(last.skipped[max(0, len(last.skipped)-maxSkipped):], p.Ballot),
+	}
+	m.proposer.wantedSince = mesh.Moment{}
+	m.save(func() {
+		promises.add(site, own)
+		m.change.began = m.now() // The others are not to blame for the time that this disk took.
+	})
+}
+
+// Receive takes in another site's promises, or refuses them if this replica has not promised the same ballot.
+func (m *Machine) Receive(from mesh.Site, theirs *Promises) {
+	p := theirs.Proposal
+	switch {
+	case m.learner || !p.Members.Has(from):
+	case m.change.isFor(p.Ballot):
+		for s := range theirs.From.Without(m.config.Site).All() {
+			m.change.promises.add(s, theirs.Of[s])
+		}
+	case m.state.Successor && p.Ballot == m.state.Promised:
+		// It promised before it moved, so the others may yet finish.
+	default:
+		m.config.SendRefusal(p.Members, p.Ballot)
+		m.refusedToJoin(p)
+	}
+}
+
+// Refused takes in another site's refusal, which lets a view change that cannot succeed be given up early.
+func (m *Machine) Refused(ballot Ballot) {
+	if m.change.promises != nil && ballot == m.state.Promised {
+		m.change.refused = true
+	}
+}
+
+// Invited is the participants of the last view change that this incarnation promised to.
+func (m *Machine) Invited() mesh.Roster { return m.change.promises.Proposal.Members }
+
+// Changing reports whether a view change is under way that may yet succeed.
+// It lasts until the new view is open. Giving one up does not take back the promise.
+func (m *Machine) Changing() bool {
+	if m.change.promises == nil {
+		return false
+	}
+	opening := m.current.Ballot == m.state.Promised && !m.config.Logs.Open()
+	return (m.PromisedLater() || opening) && !m.givenUp()
+}
+
+// AllPromised reports whether every participant has promised, so that only the install remains.
+func (m *Machine) AllPromised() bool {
+	p := m.change.promises
+	return p != nil && p.complete() && m.current.Ballot.Less(p.Proposal.Ballot)
+}
+
+// Bypasses reports whether the view change under way is likely to start from an earlier view than the given one,
+// and to end in a later. A replica that entered the given view could then not install the new one.
+func (m *Machine) Bypasses(view Ballot) bool {
+	if !m.Changing() || !view.Less(m.state.Promised) {
+		return false
+	}
+	base, _ := m.change.promises.start()
+	return base.Less(view)
+}
+
+// Advance sends the promises that are due. Call it in every turn, unless a snapshot is being installed.
+func (m *Machine) Advance() {
+	c := &m.change
+	if c.attempts > 0 && m.Active() && m.config.Logs.Open() {
+		c.attempts = 0
+		m.proposer.neededSince = mesh.Moment{}
+	}
+	if m.needed() == 0 || m.proposer.neededSince.IsZero() {
+		m.proposer.neededSince = m.now()
+	}
+	if m.Changing() && c.promises.From.Has(m.config.Site) && m.since(c.sentAt) >= m.config.Retry {
+		c.sentAt = m.now()
+		m.config.SendPromises(m.Invited(), c.promises)
+	}
+	m.relayPromises()
+}
+
+// relayPromises sends a participant the third's promise, which it may not get in time to install with the others.
+func (m *Machine) relayPromises() {
+	c := &m.change
+	if c.promises == nil || c.promises.From != mesh.Everyone {
+		return
+	}
+	for s := range (m.config.Health.Heard() &^ c.relayedTo).All() {
+		peer := m.config.Peers.Of(s)
+		if !peer.Up.Has(mesh.Third(m.config.Site, s)) && peer.View.Less(c.promises.Proposal.Ballot) {
+			c.relayedTo = c.relayedTo.With(s)
+			m.config.SendPromises(mesh.RosterOf(s), c.promises)
+		}
+	}
+}
+
+// Decided returns the new view, once all have promised and the logs here hold all that it starts with (rule 8).
+// The caller adds its NoOps, cuts the logs to match, and calls Enter and Install.
+func (m *Machine) Decided() (View, bool) {
+	if !m.AllPromised() {
+		return View{}, false
+	}
+	base, start := m.change.promises.start()
+	if base != m.current.Ballot || !m.config.Logs.Held().Includes(start) {
+		return View{}, false
+	}
+	return m.change.promises.next(&m.current), true
+}
+
+// Install makes this incarnation a member of the view that it has just entered, if that is the one that it is promised to.
+// It reports whether it did. The caller then resets this site's vote to the view's start.
+func (m *Machine) Install() bool {
+	if !m.change.isFor(m.current.Ballot) || m.state.Installed == m.current.Ballot {
+		return false
+	}
+	if held := m.config.Logs.Held(); !held.Includes(m.current.Start) {
+		panic(fmt.Sprintf("view: a view that starts with %v is installed on logs that end at %v", m.current.Start, held))
+	}
+	m.state.install(m.change.promises.Proposal)
+	m.change.skipped, m.retirement.overriding = nil, mesh.Moment{}
+	m.save(nil)
+	return true
+}

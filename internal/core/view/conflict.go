@@ -1,0 +1,58 @@
+package view
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+)
+
+// Copy is one logged copy of an edit. Copies under one ID conflict if their contents differ.
+type Copy struct {
+	Dot     shardlog.Dot
+	Content uint32 // a hash
+}
+
+// Candidate is an edit that the Decided view starts with, and that is not yet applied here.
+type Candidate struct {
+	Copy
+	Copies []Copy // every copy that this replica knows of under its ID, itself included
+}
+
+// NoOps picks the edits that the Decided view turns into no-ops, so that each ID keeps one content.
+// The candidates are in the order of their sites, and then of their numbers.
+//
+// A copy that may be committed stays, since it may have been shown. Of the others, a copy stays only if no
+// different one does. The answer depends only on the promises and the logs, so every participant comes to the same.
+func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
+	promises := m.change.promises
+	_, start := promises.start()
+	// rivalsOf is the copies with another content that the new view starts with.
+	rivalsOf := func(c Copy, copies []Copy) (rivals []Copy) {
+		for _, other := range copies {
+			if other.Content != c.Content && other.Dot.Seq <= start[other.Dot.Site] {
+				rivals = append(rivals, other)
+			}
+		}
+		return rivals
+	}
+	mayBeCommitted := func(c Copy, copies []Copy) bool {
+		return promises.mayBeCommitted(&m.current, c.Dot, rivalsOf(c, copies))
+	}
+
+	var noOps []shardlog.Dot
+	kept := map[shardlog.Dot]bool{}
+	for _, c := range candidates {
+		if mayBeCommitted(c.Copy, c.Copies) {
+			continue
+		}
+		loses := slices.ContainsFunc(rivalsOf(c.Copy, c.Copies), func(rival Copy) bool {
+			return kept[rival.Dot] || mayBeCommitted(rival, c.Copies)
+		})
+		if loses {
+			noOps = append(noOps, c.Dot)
+		} else {
+			kept[c.Dot] = true
+		}
+	}
+	return noOps
+}

@@ -1,0 +1,254 @@
+package view
+
+import (
+	"fmt"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Logs is what a Machine reads of its replica's shardlog.Logs.
+type Logs interface {
+	Held() mesh.Vector
+	Voted() mesh.Vector
+	Committed() mesh.Vector
+	Open() bool
+}
+
+// Config connects a Machine to the rest of its replica. It only reads Logs, Health and Peers.
+type Config struct {
+	Site    mesh.Site
+	Learner bool // it copies the shard, and takes no part until it is promoted
+	Logs    Logs
+	Health  *health.Detector
+	Peers   *peers.Table
+
+	Now        func() mesh.Instant
+	Random     func() uint64 // unguessable, and never zero
+	QuotaShort func() bool   // whether requests are waiting for tokens that an absent member holds
+
+	SendPromises func(to mesh.Roster, promises *Promises)
+	SendRefusal  func(to mesh.Roster, ballot Ballot)
+
+	Timeout     time.Duration // after which a first view change is given up
+	Retry       time.Duration // of a promise that had no answer
+	Silence     time.Duration // after which a site is Down
+	DropAfter   time.Duration // of absence, unless the site's tokens are wanted sooner
+	RetireAfter time.Duration
+}
+
+// Machine is one incarnation's part in its shard's views. It says what the replica may do now (rights.go), takes
+// part in view changes (change.go), proposes them (propose.go), retires a lost site (retire.go), and moves (handoff.go).
+//
+// Its hard state reaches the disk through Save and Synced. Nothing is told to another site before that.
+type Machine struct {
+	config  Config
+	started mesh.Moment
+	learner bool
+
+	state     State
+	synced    State       // as it is on disk
+	saves     []save      // on their way there, oldest first
+	changedAt mesh.Moment // when the state last changed
+
+	current  View
+	later    *View // heard of, and not yet entered
+	conflict bool  // the logs hold two contents under one ID
+
+	others     [mesh.Sites]otherSite
+	change     change
+	proposer   proposer
+	retirement retirement
+	succession succession
+}
+
+// otherSite is what another site's answers to probes have shown.
+type otherSite struct {
+	state   State
+	askedAt mesh.Moment // when the probe left that brought state
+	saving  mesh.Moment // since when its answers have said that state is about to change
+	present mesh.Moment // when it last did its share as a member of the view
+}
+
+// save is a state that is to be synced.
+type save struct {
+	state State
+	write uint64 // zero until it is handed to the disk
+	then  func()
+}
+
+// NewMachine begins an incarnation, on a disk with the given hard state. The caller then has it Enter the disk's view.
+func NewMachine(config Config, hard HardState) *Machine {
+	m := &Machine{config: config, learner: config.Learner, state: State{HardState: hard, Incarnation: config.Random()}}
+	m.synced = m.state
+	if hard.Disk == 0 {
+		m.state.Disk = config.Random()
+		m.save(nil)
+	}
+	return m
+}
+
+// Start is called once, in the replica's first turn.
+func (m *Machine) Start(wall time.Time) {
+	m.started = m.now()
+	m.state.BornMS = uint64(max(0, wall.UnixMilli()))
+	for s := range m.others {
+		m.others[s].present = m.started
+	}
+}
+
+// SetMayFound says whether the node is sure that this shard has never existed (rule 10).
+func (m *Machine) SetMayFound(may bool) { m.state.MayFound = may }
+
+// Current is the view that the logs belong to. The caller must not change it.
+func (m *Machine) Current() *View { return &m.current }
+
+// Later is a later view that another site is in, or nil. The caller must not change it.
+func (m *Machine) Later() *View { return m.later }
+
+// HeardOf takes in the view that another site is in.
+func (m *Machine) HeardOf(v *View) {
+	if m.current.Ballot.Less(v.Ballot) {
+		m.later = v // The last one heard of, not the highest: the only holder of that may be gone.
+	}
+}
+
+// KeptIn is how much of the logs is certain to be part of a later view's.
+func (m *Machine) KeptIn(next *View) mesh.Vector {
+	if next.Base == m.current.Ballot {
+		return m.config.Logs.Held().Meet(next.Start)
+	}
+	return m.config.Logs.Committed()
+}
+
+// Abandons reports whether a later view has given up entries that are committed here. Only an override,
+// or two bad disks at once, can do that. The replica must then stop, so that its disk can be kept.
+func (m *Machine) Abandons(next *View) bool {
+	committed := m.config.Logs.Committed()
+	overridden := m.current.Ballot.Less(next.Override) && !next.OverrideStart.Includes(committed)
+	return overridden || !next.Start.Includes(committed)
+}
+
+// Enter notes that the logs are now those of a later view. That gives no right to write or vote there: see Install.
+func (m *Machine) Enter(next View) {
+	if next.Ballot.Less(m.current.Ballot) {
+		panic(fmt.Sprintf("view: %v is entered after %v", next.Ballot, m.current.Ballot))
+	}
+	m.current = next
+	m.state.enter(&next)
+	m.synced.enter(&next)
+	m.conflict, m.change.continues = false, 0
+	m.proposer.excluded &^= next.Members
+	if m.later != nil && !next.Ballot.Less(m.later.Ballot) {
+		m.later = nil
+	}
+	for s := range m.others {
+		m.others[s].present = m.now()
+	}
+}
+
+// Probed takes in another site's answer to a probe that left at sentAt.
+// It returns ErrFenced if that shows that this incarnation has been replaced.
+func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State, sentAt mesh.Instant) error {
+	other := &m.others[site]
+	if other.askedAt.IsZero() || sentAt >= other.askedAt.Instant() {
+		other.state, other.askedAt = *state, mesh.At(sentAt)
+		if !progress.Saving {
+			other.saving = mesh.Moment{}
+		} else if other.saving.IsZero() {
+			other.saving = m.now()
+		}
+	}
+	if m.state.replaced(m.config.Site, state) {
+		return ErrFenced
+	}
+	m.learnRetirement(progress, state)
+	return nil
+}
+
+// IsQuorumWith reports whether every committed entry has a vote from this incarnation or from the given one (rule 12).
+func (m *Machine) IsQuorumWith(site mesh.Site, state *State) bool {
+	return isQuorum(m.config.Site, site, &m.state, state)
+}
+
+// Observe notes which members are doing their share. Call it in every turn, once the grades are up to date.
+func (m *Machine) Observe() {
+	for s := range m.config.Health.Heard().All() {
+		peer, answered := m.config.Peers.Of(s), m.config.Health.LastAnswer(s)
+		sharing := peer.Active && peer.CaughtUp && peer.View == m.current.Ballot
+		if sharing && answered.Instant() > m.others[s].present.Instant() {
+			m.others[s].present = answered
+		}
+	}
+}
+
+// Absence is how long a site has not been doing its share as a member.
+func (m *Machine) Absence(site mesh.Site) time.Duration { return m.since(m.others[site].present) }
+
+// OthersAreBlank reports whether both other sites are here, with empty disks.
+func (m *Machine) OthersAreBlank() bool {
+	for s := range m.otherSites().All() {
+		if !m.config.Health.Heard().Has(s) || m.others[s].state.Whole {
+			return false
+		}
+	}
+	return true
+}
+
+// Shown is the State that probes are told: as it is on disk, with what never goes there and promises nothing.
+func (m *Machine) Shown() State {
+	state := m.synced
+	state.MayFound, state.BornMS = m.state.MayFound, m.state.BornMS
+	if m.learner {
+		// Nobody proposes a view with a replica that names no disk.
+		// That would register the learner, and so fence the incarnation that it is about to become.
+		state.Disk = 0
+	}
+	return state
+}
+
+// Describe fills in those fields of a replica's progress that are about its view.
+func (m *Machine) Describe(p *peers.Progress) {
+	p.Incarnation, p.View, p.Members = m.state.Incarnation, m.current.Ballot, m.current.Members
+	p.Installed, p.Active = m.Installed(), m.Active()
+	p.Pledged = p.Installed && m.retirement.pledgeSynced == m.current.Ballot
+	p.Retired = p.Installed && m.retired()
+	p.Saving = m.state.fingerprint() != m.synced.fingerprint()
+}
+
+// save has the state written, and calls then once it is on disk, with all that was written before it.
+func (m *Machine) save(then func()) {
+	m.saves = append(m.saves, save{state: m.state, then: then})
+	m.changedAt = m.now()
+}
+
+// Unsaved reports whether the hard state has changed since the last Save.
+func (m *Machine) Unsaved() bool { return len(m.saves) > 0 && m.saves[len(m.saves)-1].write == 0 }
+
+// Save returns the hard state, which the caller stores as part of write n. That write must also hold every change to the logs.
+func (m *Machine) Save(n uint64) HardState {
+	for i := range m.saves {
+		if m.saves[i].write == 0 {
+			m.saves[i].write = n
+		}
+	}
+	return m.state.HardState
+}
+
+// Synced says that the writes up to n are on disk.
+func (m *Machine) Synced(n uint64) {
+	for len(m.saves) > 0 && m.saves[0].write != 0 && m.saves[0].write <= n {
+		done := m.saves[0]
+		m.saves = m.saves[1:]
+		m.synced = done.state
+		if done.then != nil {
+			done.then()
+		}
+	}
+}
+
+func (m *Machine) now() mesh.Moment                   { return mesh.At(m.config.Now()) }
+func (m *Machine) since(at mesh.Moment) time.Duration { return m.config.Now().Since(at) }
+func (m *Machine) otherSites() mesh.Roster            { return mesh.Everyone.Without(m.config.Site) }

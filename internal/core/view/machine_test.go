@@ -1,0 +1,324 @@
+package view
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	a, b, c mesh.Site = 0, 1, 2
+
+	timeout = 900 * time.Millisecond
+	silence = 1200 * time.Millisecond
+	step    = 20 * time.Millisecond
+)
+
+// cluster is three Machines and nothing else: logs are vectors, and every probe and message takes one step.
+type cluster struct {
+	*testing.T
+	now      mesh.Instant
+	random   *rand.Rand
+	sites    [mesh.Sites]*testSite
+	inFlight []func()
+}
+
+type testSite struct {
+	*Machine
+	held, voted mesh.Vector
+	open        bool
+	health      *health.Detector
+	peers       peers.Table
+	serial      uint64
+	disk        HardState
+
+	paused  bool // it does nothing, and what is sent to it is lost
+	stalled bool // its disk syncs nothing
+	err     error
+}
+
+func (s *testSite) Held() mesh.Vector      { return s.held }
+func (s *testSite) Voted() mesh.Vector     { return s.voted }
+func (s *testSite) Committed() mesh.Vector { return s.Current().Start }
+func (s *testSite) Open() bool             { return s.open }
+
+// founded returns a cluster whose three sites are working in one view.
+func founded(t *testing.T) *cluster {
+	k := &cluster{T: t, now: mesh.Instant(time.Second), random: rand.New(rand.NewPCG(1, 1))}
+	for site := range mesh.Everyone.All() {
+		k.start(site, HardState{}, View{}, false).SetMayFound(true)
+	}
+	k.expectView(time.Second, mesh.Everyone)
+	k.run(time.Second)
+	return k
+}
+
+func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool) *testSite {
+	s := &testSite{health: health.New(silence), disk: disk, held: view.Start}
+	send := func(to mesh.Roster, deliver func(*testSite)) {
+		for other := range to.Without(site).All() {
+			k.inFlight = append(k.inFlight, func() {
+				if !k.sites[other].paused {
+					deliver(k.sites[other])
+				}
+			})
+		}
+	}
+	s.Machine = NewMachine(Config{
+		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers,
+		Now: func() mesh.Instant { return k.now }, Random: func() uint64 { return k.random.Uint64() | 1 }, QuotaShort: func() bool { return false },
+		SendPromises: func(to mesh.Roster, promises *Promises) {
+			sent := *promises
+			send(to, func(other *testSite) {
+				if other.ShouldPromise(site, sent.Proposal) {
+					other.promise(sent.Proposal)
+				}
+				other.Receive(site, &sent)
+			})
+		},
+		SendRefusal: func(to mesh.Roster, ballot Ballot) { send(to, func(other *testSite) { other.Refused(ballot) }) },
+		Timeout:     timeout, Retry: 700 * time.Millisecond, Silence: silence, DropAfter: 10 * time.Second, RetireAfter: time.Hour,
+	}, disk)
+	s.Enter(view)
+	s.Start(time.UnixMilli(0))
+	k.sites[site] = s
+	return s
+}
+
+func (k *cluster) restart(site mesh.Site) *testSite {
+	return k.start(site, k.sites[site].disk, *k.sites[site].Current(), false)
+}
+
+func (s *testSite) promise(p *Proposal) {
+	s.Promise(p, s.MayWrite() && !s.Conflict(), [mesh.Sites]mesh.Vector{})
+}
+
+func (s *testSite) enter(next View) {
+	s.held, s.open = next.Start, false
+	s.Enter(next)
+	s.Install()
+}
+
+func (k *cluster) probe(s *testSite, site mesh.Site) {
+	other := k.sites[site]
+	other.serial++
+	progress := peers.Progress{Serial: other.serial, Hears: other.health.Heard(), Up: other.health.Up(), CaughtUp: true}
+	other.Describe(&progress)
+	s.peers.Record(site, &progress)
+	s.health.Answered(site, k.now.Add(-step))
+	s.err = errors.Join(s.err, s.Probed(site, &progress, new(other.Shown()), k.now.Add(-step)))
+
+	if s.Current().Ballot.Less(progress.View) && !s.Bypasses(progress.View) {
+		s.enter(*other.Current())
+	}
+	s.open = s.open || s.Installed() && progress.Installed && progress.View == s.Current().Ballot
+}
+
+func (k *cluster) turn(site mesh.Site) {
+	s := k.sites[site]
+	s.health.SetTime(k.now)
+	for other := range mesh.Everyone.Without(site).All() {
+		if !k.sites[other].paused {
+			k.probe(s, other)
+		}
+	}
+	s.health.Update(0)
+	s.Observe()
+	s.Succeed()
+	if !s.Learner() {
+		s.Advance()
+		if s.AllPromised() {
+			_, start := s.change.promises.start()
+			s.held = s.held.Join(start) // as if fetched
+		}
+		if next, decided := s.Decided(); decided {
+			s.enter(next)
+		}
+		s.AdvanceRetirement()
+		if p := s.Propose(true); p != nil {
+			s.promise(p)
+		}
+	}
+	if !s.stalled {
+		s.disk = s.Save(uint64(k.now))
+		s.Synced(uint64(k.now))
+	}
+}
+
+func (k *cluster) run(d time.Duration) {
+	for end := k.now.Add(d); k.now < end; {
+		k.now = k.now.Add(step)
+		arriving := k.inFlight
+		k.inFlight = nil
+		for _, deliver := range arriving {
+			deliver()
+		}
+		for site := range mesh.Everyone.All() {
+			if !k.sites[site].paused {
+				k.turn(site)
+			}
+		}
+	}
+}
+
+func (k *cluster) inView(members mesh.Roster) bool {
+	for site := range members.All() {
+		s := k.sites[site]
+		if !s.MayWrite() || s.Conflict() || s.Current().Members != members {
+			return false
+		}
+	}
+	return true
+}
+
+// expectView runs until the sites work together in a view of their own, and returns how long that took.
+func (k *cluster) expectView(within time.Duration, members mesh.Roster) time.Duration {
+	k.Helper()
+	began := k.now
+	for !k.inView(members) {
+		if k.now.Sub(began) >= within {
+			k.Fatalf("after %v there is no view of %03b", within, members)
+		}
+		k.run(step)
+	}
+	return k.now.Sub(began)
+}
+
+func TestAViewStartsWithTheLongestOfEachLog(t *testing.T) {
+	k := founded(t)
+	k.sites[a].held, k.sites[b].held = mesh.Vector{5, 1, 0}, mesh.Vector{2, 7, 3}
+	k.restart(c)
+	k.expectView(time.Second, mesh.Everyone)
+	if got := k.sites[c].Current().Start; got != (mesh.Vector{5, 7, 3}) {
+		t.Errorf("it starts with %v", got)
+	}
+}
+
+func TestARestartedReplicaNeedsBothOtherSites(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	restarted := k.restart(a)
+	k.run(5 * time.Second)
+	if restarted.MayVote() != 0 || !errors.Is(restarted.Obstacle(), ErrNoQuorum) {
+		t.Errorf("it may vote in %03b, and waits for: %v", restarted.MayVote(), restarted.Obstacle())
+	}
+	k.sites[c].paused = false
+	k.expectView(2*time.Second, mesh.Everyone)
+}
+
+func TestAfterARetirementEitherSurvivorMayRestart(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	k.run(2 * time.Second)
+	k.sites[a].Retire()
+	k.run(time.Second)
+	if k.sites[a].Retiring() {
+		t.Error("the retirement does not end")
+	}
+	k.restart(b)
+	k.expectView(time.Second, mesh.RosterOf(a, b))
+}
+
+func TestAnAbsentMemberIsDroppedAndTakenBack(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	if took := k.expectView(11*time.Second, mesh.RosterOf(a, b)); took < 9*time.Second {
+		t.Errorf("it is dropped after only %v", took)
+	}
+	k.sites[c].paused = false
+	k.expectView(time.Second, mesh.Everyone)
+}
+
+func TestAReplacedIncarnationIsFenced(t *testing.T) {
+	k := founded(t)
+	zombie := k.sites[a]
+	k.restart(a)
+	k.expectView(time.Second, mesh.Everyone)
+	k.probe(zombie, b)
+	if !errors.Is(zombie.err, ErrFenced) || k.sites[a].err != nil {
+		t.Errorf("the old one gets %v, and the new one %v", zombie.err, k.sites[a].err)
+	}
+}
+
+func TestTwoBlankDisksWaitForAnOverride(t *testing.T) {
+	k := founded(t)
+	k.start(a, HardState{}, View{}, false)
+	k.start(b, HardState{}, View{}, false)
+	k.run(3 * time.Second)
+	if err := k.sites[a].Obstacle(); !errors.Is(err, ErrLostDisks) {
+		t.Fatalf("they wait for: %v", err)
+	}
+	before := k.sites[c].Current().Timeline
+	k.sites[a].HeedOverride()
+	k.expectView(time.Second, mesh.Everyone)
+	if k.sites[c].Current().Timeline == before {
+		t.Error("the override begins no new timeline")
+	}
+}
+
+func TestAPromiseIsNeitherSentNorShownUntilItIsSynced(t *testing.T) {
+	k := founded(t)
+	s, before := k.sites[a], k.sites[a].Promised()
+	s.stalled = true
+	s.NoteConflict()
+	k.run(100 * time.Millisecond)
+	if s.Promised() == before || s.MayWrite() {
+		t.Fatal("it has not promised")
+	}
+	if s.Shown().Promised != before || k.sites[b].Promised() != before {
+		t.Error("the promise has left")
+	}
+	s.stalled = false
+	k.run(100 * time.Millisecond)
+	k.expectView(time.Second, mesh.Everyone)
+}
+
+func TestASuccessorIsAQuorumWithOneOtherSite(t *testing.T) {
+	k := founded(t)
+	handoff := k.sites[a].Leave(false)
+	successor := k.start(a, HardState{}, View{}, true)
+	k.run(100 * time.Millisecond)
+	k.sites[c].paused = true
+	successor.Promote(&handoff)
+	k.run(step)
+	if successor.MayWrite() || successor.MayVote() != 0 {
+		t.Error("it works before its view change")
+	}
+	k.expectView(2*time.Second, mesh.RosterOf(a, b))
+}
+
+func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {
+	ofA, ofB := Copy{shardlog.Dot{Site: a, Seq: 1}, 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	both := []Copy{ofA, ofB}
+	for name, test := range map[string]struct {
+		voteOfC mesh.Vector
+		absent  bool
+		noOps   []shardlog.Dot
+	}{
+		"C voted for neither":      {noOps: []shardlog.Dot{ofB.Dot}},
+		"C voted for B's":          {voteOfC: mesh.Vector{0, 1}, noOps: []shardlog.Dot{ofA.Dot}},
+		"C was sent both and lost": {absent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := founded(t).sites[a].Machine
+			view, sent := m.current.Ballot, [mesh.Sites]mesh.Vector{c: {1, 1}}
+			promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
+			promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}, Sent: sent})
+			promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{0, 1}}, Sent: sent})
+			if !test.absent {
+				promises.add(c, Promise{View: view, Held: test.voteOfC, Votes: Votes{View: view, Voted: test.voteOfC}})
+			}
+			m.change.promises = promises
+			if got := m.NoOps([]Candidate{{ofA, both}, {ofB, both}}); !slices.Equal(got, test.noOps) {
+				t.Errorf("the no-ops are %v, not %v", got, test.noOps)
+			}
+		})
+	}
+}

@@ -1,0 +1,141 @@
+package view
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// View is what a view change decided.
+// Two replicas in the same view hold prefixes of the same three logs, each at least as long as Start.
+type View struct {
+	Ballot   Ballot
+	Number   uint64 // counts the views that this one descends from
+	Members  mesh.Roster
+	Base     Ballot // the view whose logs it carries on
+	Start    mesh.Vector
+	NoOps    []shardlog.Dot // entries of Base that lost an ID conflict, and are no-ops from this view on
+	Secret   Secret
+	Timeline Timeline
+	Disks    Disks
+	// The last override may have cut committed entries. A disk from before it
+	// that holds more than OverrideStart belongs to a history that was given up.
+	Override      Ballot
+	OverrideStart mesh.Vector
+}
+
+// Timeline names a stretch of history. A new one begins wherever committed entries may have been lost:
+// at an override, and when two sites start afresh, since both their disks may be old copies.
+type Timeline uint32
+
+func (p *Proposal) beginsTimeline() bool { return p.Override || p.comingFrom(Ballot{}).Len() >= 2 }
+
+// Promise is one participant's account of its logs, at the moment that it stopped writing in its view.
+type Promise struct {
+	View     Ballot
+	Held     mesh.Vector
+	Conflict bool                    // it holds two contents under one ID
+	Votes    Votes                   // its own or, if it has never installed a view, those that its predecessor handed over
+	Sent     [mesh.Sites]mesh.Vector // the most that this incarnation ever sent to each site
+}
+
+// Votes is what a site has voted for, as far as one of its incarnations knows.
+type Votes struct {
+	View      Ballot
+	Voted     mesh.Vector
+	Continues mesh.Roster // the logs in which it may yet vote for more
+	Skipped   []Ballot    // promised since, and not installed: no other incarnation of the site can have, so it has no vote there
+}
+
+func (v *Votes) cover(view Ballot, dot shardlog.Dot) bool {
+	return v.View == view && dot.Seq <= v.Voted[dot.Site]
+}
+
+// Promises is a proposal and the promises that have been gathered for it. As a message it invites the receiver,
+// gives the sender's promise, and passes on the others', so that a view change can finish though its proposer has failed.
+type Promises struct {
+	Proposal *Proposal
+	From     mesh.Roster
+	Of       [mesh.Sites]Promise
+}
+
+func (p *Promises) add(site mesh.Site, promise Promise) {
+	p.From, p.Of[site] = p.From.With(site), promise
+}
+
+func (p *Promises) complete() bool { return p.From == p.Proposal.Members }
+
+// conflictIn reports whether a participant has seen two contents under one ID in a view.
+func (p *Promises) conflictIn(view Ballot) bool {
+	return slices.ContainsFunc(p.Of[:], func(promise Promise) bool { return promise.Conflict && promise.View == view })
+}
+
+// start takes the longest logs among the participants with the highest view (rule 8).
+func (p *Promises) start() (base Ballot, start mesh.Vector) {
+	for s := range p.From.All() {
+		promise := &p.Of[s]
+		switch {
+		case base.Less(promise.View):
+			base, start = promise.View, promise.Held
+		case base == promise.View:
+			start = start.Join(promise.Held)
+		}
+	}
+	return base, start
+}
+
+// next is the view that follows base, but for its NoOps.
+func (p *Promises) next(base *View) View {
+	proposal, next := p.Proposal, *base
+	next.Ballot, next.Number, next.Members, next.NoOps = proposal.Ballot, base.Number+1, proposal.Members, nil
+	next.Base, next.Start = p.start()
+	if base.Ballot.IsZero() {
+		next.Secret = proposal.Secret
+	}
+	for s := range proposal.Members.All() {
+		next.Disks[s] = proposal.Registrations[s].Disk
+	}
+	if proposal.beginsTimeline() {
+		next.Timeline = Timeline(proposal.digest())
+	}
+	if proposal.Override {
+		next.Override, next.OverrideStart = proposal.Ballot, next.Start
+	}
+	return next
+}
+
+// mayBeCommitted reports whether a site other than its own can have voted for an entry of base.
+// If not, nobody has shown it, and the view change is free to make it a no-op.
+// Rivals are the entries with another content under its ID: whoever logged or voted for one did not vote for this first.
+func (p *Promises) mayBeCommitted(base *View, dot shardlog.Dot, rivals []Copy) bool {
+	for s := range base.Members.Without(dot.Site).All() {
+		choseRival := slices.ContainsFunc(rivals, func(rival Copy) bool {
+			return rival.Dot.Site == s || p.Of[s].Votes.cover(base.Ballot, rival.Dot)
+		})
+		if !choseRival && p.mayHaveVoted(s, base.Ballot, dot) {
+			return true
+		}
+	}
+	return dot.Seq <= base.Start[dot.Site]
+}
+
+func (p *Promises) mayHaveVoted(site mesh.Site, base Ballot, dot shardlog.Dot) bool {
+	votes := &p.Of[site].Votes
+	if p.remembers(site) || votes.View == base || slices.Contains(votes.Skipped, base) {
+		mayYetVote := votes.View == base && votes.Continues.Has(dot.Site)
+		return votes.cover(base, dot) || mayYetVote
+	}
+	// The site cannot tell us. But it cannot have voted for an entry that neither of the others ever sent it.
+	for other := range mesh.Everyone.Without(site).All() {
+		if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {
+			return true
+		}
+	}
+	return false
+}
+
+// remembers is false for a site that is absent, or whose incarnation has installed no view since it was registered.
+func (p *Promises) remembers(site mesh.Site) bool {
+	return p.From.Has(site) && !p.Proposal.Fingerprints[site].Installed.Less(p.Proposal.Registrations[site].Since)
+}

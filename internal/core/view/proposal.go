@@ -1,0 +1,204 @@
+package view
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Secret is drawn when a shard is founded. It keys versions and edits, and tells this cluster's disks from another's.
+type Secret [2]uint64
+
+// Proposal is a view change: who takes part, on what ballot, and in what state the proposer saw them.
+type Proposal struct {
+	Ballot        Ballot
+	Members       mesh.Roster
+	Fingerprints  [mesh.Sites]Fingerprint
+	Registrations [mesh.Sites]Registration
+	Voters        Voters
+	Founding      bool
+	Secret        Secret // when founding
+	Override      bool   // an operator overrode the rules
+}
+
+// comingFrom is the participants whose incarnations installed the given view, and no later one.
+func (p *Proposal) comingFrom(view Ballot) (sites mesh.Roster) {
+	for s := range p.Members.All() {
+		if p.Fingerprints[s].Installed == view {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// workingIn is those of them that have not moved since.
+func (p *Proposal) workingIn(view Ballot) (sites mesh.Roster) {
+	for s := range p.comingFrom(view).All() {
+		if p.Fingerprints[s].MovedTo == 0 {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// Why a view change cannot be proposed. Each says what the operator can do.
+var (
+	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits to meet both other sites: " +
+		"start the missing node, even on an empty disk, or run `quillmesh override` if it is gone for good")
+	ErrLostDisks = errors.New("two or more sites have lost their disks, so acknowledged edits may be missing: " +
+		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
+	ErrFounded = errors.New("all three replicas are blank, and not every node agrees that this shard is new: " +
+		"start the missing nodes, or bring back one that held the data")
+)
+
+// ErrFenced means that an incarnation was replaced, and must stop (rule 4).
+var ErrFenced = errors.New("another process has taken this replica's seat")
+
+// request is what a proposer knows when it plans a view change.
+type request struct {
+	proposer mesh.Site
+	members  mesh.Roster
+	states   [mesh.Sites]State // the others' were read after the proposer's own last changed (rule 3)
+	secret   Secret            // used if the shard is being founded
+	override bool
+}
+
+// era is more rounds than a clock has milliseconds. An override begins a new one,
+// so that its history outranks the one that it gave up, whatever the clocks said there.
+const era = 1 << 48
+
+// plan decides whether the sites may form a view, and on what ballot (rules 3 to 6, and 10).
+func plan(r *request) (*Proposal, error) {
+	p := &Proposal{Members: r.members, Founding: true}
+	var round, born uint64
+	for s := range p.Members.All() {
+		state := &r.states[s]
+		p.merge(s, state)
+		round = max(round, state.Promised.Round+1, state.View.Round+1)
+		born = max(born, state.BornMS)
+	}
+	for s := range p.Members.All() {
+		state := &r.states[s]
+		if !state.Installed.IsZero() && p.Registrations[s].Incarnation != state.Incarnation {
+			return nil, ErrFenced
+		}
+	}
+	if err := p.check(r); err != nil {
+		// Not even an operator may found a shard without all three sites.
+		foundsAsPair := p.Founding && p.Members != mesh.Everyone
+		if !r.override || foundsAsPair {
+			return nil, err
+		}
+		p.Override = true
+		round += era - round%era
+	}
+
+	if p.Founding {
+		p.Secret = r.secret
+	}
+	// The clock keeps a ballot above those that restarted replicas have forgotten, so that it need not be outbid first.
+	p.Ballot = Ballot{Round: max(round, round-round%era+born%era), Mark: p.digest()}
+	for s := range p.Members.All() {
+		state := &r.states[s]
+		if p.Registrations[s].Incarnation != state.Incarnation {
+			p.Registrations[s] = Registration{state.Incarnation, state.Disk, p.Ballot}
+		} else {
+			// A successor's registration keeps its ballot, so a view change that fails costs it nothing.
+			p.Registrations[s].Disk = state.Disk
+		}
+	}
+	if p.Members == mesh.Everyone || p.Override {
+		p.Voters = Voters{p.Members, p.Ballot}
+	}
+	return p, nil
+}
+
+// digest makes a proposal the same whoever makes it, so that two proposers do not duel:
+// each takes the other's proposal for a promise.
+func (p *Proposal) digest() uint64 {
+	var w wire.Writer
+	p.write(&w)
+	sum := sha256.Sum256(w)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// newest is a participant's state with the latest view.
+func (r *request) newest() *State {
+	newest := &r.states[r.proposer]
+	for s := range r.members.All() {
+		if newest.View.Less(r.states[s].View) {
+			newest = &r.states[s]
+		}
+	}
+	return newest
+}
+
+// merge adds a participant. Of voters and registrations, those with the highest ballot win.
+func (p *Proposal) merge(site mesh.Site, state *State) {
+	p.Fingerprints[site] = state.fingerprint()
+	p.Founding = p.Founding && state.View.IsZero()
+	if p.Voters.Since.Less(state.Voters.Since) {
+		p.Voters = state.Voters
+	}
+	// Of two copies of one registration, the later knows which disk its incarnation has moved to.
+	latest := !slices.ContainsFunc(p.Fingerprints[:], func(other Fingerprint) bool { return state.Promised.Less(other.Promised) })
+	for s, registration := range state.Registrations {
+		since := p.Registrations[s].Since
+		if since.Less(registration.Since) || since == registration.Since && latest {
+			p.Registrations[s] = registration
+		}
+	}
+}
+
+// countsInPair reports whether an incarnation may be half of a quorum of two (rule 5).
+// It has recovered if it installed a view since it was last registered: it then knows all that its site has voted for.
+func (p *Proposal) countsInPair(site mesh.Site, state *State) bool {
+	recovered := !state.Installed.IsZero() && !state.Installed.Less(p.Registrations[site].Since)
+	free := state.Pledge == 0 || state.Pledge == p.Members
+	return recovered && free
+}
+
+// isQuorum reports whether two incarnations may form a view without the third site, because both have recovered (rule 5).
+// If so, nothing has been committed that neither of them has voted for (rule 12).
+func isQuorum(a, b mesh.Site, ofA, ofB *State) bool {
+	p := Proposal{Members: mesh.RosterOf(a, b)}
+	p.merge(a, ofA)
+	p.merge(b, ofB)
+	registered := p.Registrations[a].Incarnation == ofA.Incarnation && p.Registrations[b].Incarnation == ofB.Incarnation
+	return registered && p.countsInPair(a, ofA) && p.countsInPair(b, ofB)
+}
+
+// supplanted reports whether another disk may have worked for a site since this one did. That the registration names
+// another is not enough, if the newest view suggests that the view change which made it came to nothing.
+func (p *Proposal) supplanted(site mesh.Site, state, newest *State) bool {
+	registration := p.Registrations[site]
+	passedOver := registration.Since.Less(newest.View) && newest.Disks[site] == state.Disk
+	return state.Disk != registration.Disk && state.DiskInstalled != newest.View && !passedOver
+}
+
+// check applies the rules on quorums and on lost disks (rules 5 and 10).
+func (p *Proposal) check(r *request) error {
+	allCount, mayFound, lost := true, true, 0
+	for s := range p.Members.All() {
+		state := &r.states[s]
+		allCount = allCount && p.countsInPair(s, state)
+		mayFound = mayFound && state.MayFound
+		if !state.Whole || p.supplanted(s, state, r.newest()) {
+			lost++
+		}
+	}
+	quorum := p.Members == mesh.Everyone || p.Members == p.Voters.Sites || allCount
+	switch {
+	case !quorum:
+		return ErrNoQuorum
+	case p.Founding && !mayFound:
+		return ErrFounded
+	case !p.Founding && lost >= 2:
+		return ErrLostDisks
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// promise carries view.Promises between the participants of a view change.
+type promise struct{ view.Promises }
+
+func (p *promise) write(w *wire.Writer) {
+	w.Byte(isPromise)
+	p.Write(w)
+}
+
+func (p *promise) deliver(r *Replica, from Address) {
+	if r.installing && !r.view.Learner() {
+		r.early = append(r.early, earlyPromise{p, from})
+		return
+	}
+	if r.view.ShouldPromise(from.Site, p.Proposal) {
+		r.promise(p.Proposal)
+	}
+	r.view.Receive(from.Site, &p.Promises)
+}
+
+// earlyPromise came while a snapshot was being installed, when the logs and the hard state may not change.
+type earlyPromise struct {
+	*promise
+	from Address
+}
+
+// refusal says that its sender will not promise a ballot.
+type refusal struct{ ballot view.Ballot }
+
+func (f *refusal) write(w *wire.Writer) {
+	w.Byte(isRefusal)
+	f.ballot.Write(w)
+}
+
+func (f *refusal) deliver(r *Replica, _ Address) { r.view.Refused(f.ballot) }
+
+// changeView takes whichever steps of a view change are due.
+func (r *Replica) changeView() {
+	if r.installing || r.view.Learner() {
+		return
+	}
+	for _, early := range r.early {
+		early.deliver(r, early.from)
+	}
+	r.early = nil
+
+	r.view.Advance()
+	if next, decided := r.view.Decided(); decided {
+		next.NoOps = r.settleConflicts(next.Start)
+		r.adopt(next)
+	}
+	if r.view.OverridePending() {
+		if why, _ := r.unwritable(); why != nil {
+			r.view.HeedOverride()
+		}
+	}
+	r.view.AdvanceRetirement()
+	if proposal := r.view.Propose(r.fetcher.CaughtUp()); proposal != nil {
+		r.promise(proposal)
+	}
+}
+
+// promise ends this site's writing in its view. If it was working, it goes on with speculative entries.
+func (r *Replica) promise(p *view.Proposal) {
+	// Others take this site's entries freely only while it is active (view.Machine.Offered), so they must all go now.
+	r.sender.Hurry()
+	r.replicate()
+	working := r.writable() && !r.view.Conflict()
+	r.view.Promise(p, working, r.sender.Sent())
+	r.startDraft(p, working)
+}
+
+// settleConflicts picks the edits that become no-ops in a view that starts with the given entries,
+// so that an ID keeps one content.
+func (r *Replica) settleConflicts(start mesh.Vector) []shardlog.Dot {
+	var candidates []view.Candidate
+	for s := range mesh.Everyone.All() {
+		for _, slot := range r.unapplied(s) {
+			mine := slot.Entry.receipt
+			if mine == nil || mine.dot.Seq > start[s] {
+				continue
+			}
+			var copies []view.Copy
+			for other := r.claims[mine.claim]; other != nil; other = other.next {
+				copies = append(copies, view.Copy{Dot: other.dot, Content: other.content})
+			}
+			candidates = append(candidates, view.Candidate{Copy: view.Copy{Dot: mine.dot, Content: mine.content}, Copies: copies})
+		}
+	}
+	return r.view.NoOps(candidates)
+}
+
+// commit casts the votes that the view allows, and counts them with the other sites'.
+func (r *Replica) commit() {
+	r.logs.Vote(r.view.MayVote())
+	r.logs.VoteLate(r.view.MayVoteAfter())
+	r.logs.Commit(r.view.Installed())
+}
+
+// Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
+func (r *Replica) Retire() { r.view.Retire() }
+
+// ProcessEnded reports that another site's process has ended. Its next incarnation needs both other sites in any case,
+// so retiring that site at once costs nothing. A wrong report can cost time, but never an edit.
+func (r *Replica) ProcessEnded(site mesh.Site) {
+	r.inputs = append(r.inputs, func() { r.health.ReportEnded(site) })
+}
+
+// Override is an operator's word that whatever is missing now is gone for good: the sites within hearing
+// form a view though the rules forbid it, and edits that only the missing disks held are lost.
+func (r *Replica) Override() {
+	r.view.Retire()
+	r.inputs = append(r.inputs, r.view.Override)
+}
