@@ -42,6 +42,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
 - [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
 - [Probes](node-probes.md): one for all the shards that two nodes share.
+- [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
 - [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.

@@ -15,7 +15,7 @@ func init() {
 	addNodeCommand(&cobra.Command{
 		Use: "retire SITE", Short: "Retire a site that is away, so that the other two may restart without it", Args: cobra.ExactArgs(1),
 		Long: `Retire a site that is away, so that the other two may restart without it. They do this by themselves
-after five minutes, or when one of them is told to stop. Nothing is lost, and the site may return at any time.`,
+after 15 seconds, or when one of them is told to stop. Nothing is lost, and the site may return at any time.`,
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := c.Retire(ctx, args[0]); err != nil {
 			return err

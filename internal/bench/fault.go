@@ -135,7 +135,7 @@ func (o outage) glance(ctx context.Context, length int) (doc client.Document, er
 	return doc, err
 }
 
-// retire does now what the other sites would do after five minutes.
+// retire does now what the other sites would do after 15 seconds.
 func (o outage) retire(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -43,6 +43,7 @@ var mutants = []mutant{
 	one("anyprocess", "core/view/state.go", "Fingerprint{s.Incarnation, ", "Fingerprint{0, "),
 	one("nopledge", "core/view/proposal.go", "state.Pledge == 0 || state.Pledge == p.Members", "true"),
 	one("learner-forgets-retirement", "core/view/machine.go", "\tm.learnRetirement(progress, state)\n", ""),
+	one("voters-wait-for-a-blank-third", "core/view/propose.go", "errors.Is(err, ErrLostDisks)", "errors.Is(err, ErrFounded)"),
 	one("pledge-without-partner", "core/view/retire.go", "gone && health.Prompt()&pair != 0", "gone"),
 	one("onestepretire", "core/view/retire.go", "m.state.Voters.Sites != pair && partnerPledged", "m.state.Voters.Sites != pair"),
 	all("lateunretire",

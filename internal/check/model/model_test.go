@@ -67,23 +67,24 @@ func TestEveryStateWithinBounds(t *testing.T) {
 	}
 }
 
-// firstViolation takes so many walks on all cores, and returns the violation with the lowest seed.
-func firstViolation(count uint64, weakened Weakening) error {
+// firstViolation takes the walks from one seed up to another on all cores, and returns the violation with the lowest seed.
+func firstViolation(from, to uint64, weakened Weakening) error {
 	var (
 		next    atomic.Uint64
 		workers sync.WaitGroup
 		mu      sync.Mutex
 		first   error
-		lowest  = count
+		lowest  = to
 	)
+	next.Store(from)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for seed := next.Add(1) - 1; seed < count; seed = next.Add(1) - 1 {
+			for seed := next.Add(1) - 1; seed < to; seed = next.Add(1) - 1 {
 				err := Walk(seed, weakened)
 				if err == nil {
 					continue
 				}
-				next.Store(count)
+				next.Store(to)
 				mu.Lock()
 				if seed < lowest {
 					lowest, first = seed, fmt.Errorf("walk %d: %w", seed, err)
@@ -97,15 +98,18 @@ func firstViolation(count uint64, weakened Weakening) error {
 }
 
 func TestRandomWalks(t *testing.T) {
-	if err := firstViolation(*walks, ""); err != nil {
+	if err := firstViolation(0, *walks, ""); err != nil {
 		t.Error(err)
 	}
 }
 
+// headStart skips the walks that are known to find nothing, where a counterexample is very rare.
+var headStart = map[Weakening]uint64{CachedAnswers: 283_000}
+
 // With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, weakened := range Weakenings {
-		err := firstViolation(2_000_000, weakened)
+		err := firstViolation(headStart[weakened], 2_000_000, weakened)
 		if _, found := errors.AsType[*Counterexample](err); !found {
 			t.Errorf("nothing breaks if we %s", weakened)
 		}

@@ -120,7 +120,7 @@ func (m *Maker) amnesia() []*fault {
 }
 
 // opensWithAbsence gives one long round in ten, or every round if asked, to a single absence:
-// past the two minutes of a version and, given time, the five of retirement.
+// past the 15 seconds of retirement and the two minutes of a version.
 func (m *Maker) opensWithAbsence(round int) bool {
 	return slices.Contains(m.Kinds, "absence") || m.usual() && round%10 == 3 && m.Duration >= 3*time.Minute
 }
