@@ -46,6 +46,8 @@ Only the chosen design was built. These were rejected by reasoning:
 - **Two gates undid each other's work.** One learned from the board that the day had jumped ahead, while its reading of a fast clock was still from before the jump. It went back, the other went forward again, and so on: one seed had six rewinds for three jumps, which used up those eight days.
   A reading now moves the day only if it was asked for after the gate was last told of a newer day.
 - **One weakened rule overspent nothing.** A give that excepts too few dates only loses tokens, since the taker's set still protects them. It does leave the giver's quota negative, which the model now checks as well.
+- **The simulator's rule for holds had to learn of rewinds.** In seed 500000001837 two slow clocks take the day back, a hold lapses with its day, and its edit gets 429 from a dry pool. That seed passed while the day could not go back.
+  The rule that a hold covers its edit now ends at a rewind, as it does at midnight, and is not applied once two clocks have been fast. It is applied again to holds made after a rewind.
 - Closed holds' IDs are remembered by the wall clock, so after a year's jump none would have been remembered for a year. A rewind now starts that memory afresh.
 
 ## What is left

@@ -60,8 +60,13 @@ func (w *World) granted(id string, hold pool.Hold) {
 func (w *World) covered(sent *errand) bool {
 	request, now := &sent.edit.request, wallStart.Add(w.now)
 	r := w.reservation(request.Hold)
+	if w.secondFastest() > 0 {
+		return false // two fast clocks may have ended its day, or made it expire
+	}
+	today := pool.DateAt(now, w.setup.Period)
 	for _, g := range r.grants {
-		if g.at <= sent.sent && g.Tokens >= request.Tokens && now.Before(g.Expires) && g.Day == pool.DayAt(now, w.setup.Period) {
+		dayIsOpen := g.Day.Date() == today && g.Day.Rewinds() == w.rewinds
+		if g.at <= sent.sent && g.Tokens >= request.Tokens && now.Before(g.Expires) && dayIsOpen {
 			return !r.spoilt
 		}
 	}
