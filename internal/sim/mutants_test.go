@@ -51,7 +51,7 @@ var mutants = []mutant{
 		change{"core/view/state.go", "\t\ts.Pledge = 0\n", "\t\ts.Pledge, s.Voters = 0, p.Voters\n"}),
 	one("nostamp", "core/view/proposal.go", "if p.Voters.Since.Less(state.Voters.Since) {", "if state.Voters.Sites == p.Members || p.Voters.Sites != p.Members && p.Voters.Since.Less(state.Voters.Since) {"),
 	one("noinherit", "core/view/state.go", "} else if p.Voters.Sites == p.Members {", "} else if false {"),
-	one("probeanyone", "replica/fresh.go", "if !r.view.IsQuorumWith(site, &status.State) {", "if false && !roster.MayPair(r.config.Site, site, &r.card, &status.Card) {"),
+	one("probeanyone", "replica/fresh.go", "if !r.view.IsQuorumWith(site, &status.State) {", "if false {"),
 	one("probenoowntail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.committed.Join(peer.voted)"),
 	one("probenopeertail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.voted.Join(peer.committed)"),
 	one("todayonly", "pool/calendar.go", "sum(r.quota), 0", "sum(c.runs[len(c.runs)-1].quota), 0"),
