@@ -32,17 +32,17 @@ func (d *Doc) Apply(e *Edit) Change {
 	defer d.weighIfGrown()
 	d.generations.reclaim()
 	fits := d.Fits(e)
+	if !fits {
+		e = &Edit{Site: e.Site, Base: d.version}
+	}
+	d.archiveEdit(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
 	d.records[e.Site].push(record{}, &d.generations)
-	if !fits {
-		d.weight.estimated += bytesPerEdit
-		return Change{Rejected: true}
-	}
-	d.weight.addEdit(e)
+	d.weight.estimated += estimateWeight(e)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: versionSetOf(e.Base), seen: versionSetOf(seen)}
-	m.conflicts = d.conflicts[:0]
+	m.conflicts, m.change.Rejected = d.conflicts[:0], !fits
 	if m.dense = d.isDense(e); m.dense {
 		m.change.Patches = make([]Patch, 0, len(e.Patches))
 	}

@@ -6,46 +6,87 @@ import "strings"
 type authorID uint32
 
 // authors counts each author's stored text, so that a name goes with its last character.
+//
+// Only recent authors can be found by name. One who returns after very many others gets a
+// second ID, which costs a little room. An index of every name would be half of their memory.
 type authors struct {
-	ids   map[Author]authorID
-	chars []int // by authorID - 1
-	free  []authorID
-	total int
+	recent, earlier map[Author]authorID
+	chars           []int // by authorID - 1
+	free            []authorID
+	total           int // of chars
+	nameBytes       int
+}
 
-	nameBytes int
+// index makes an author easy to find, for at least the next limit calls.
+func (a *authors) index(author Author, id authorID, limit int) {
+	if a.recent == nil || len(a.recent) >= limit {
+		a.recent, a.earlier = map[Author]authorID{}, a.recent
+	}
+	a.recent[author] = id
 }
 
 func (d *Doc) intern(a Author) authorID {
-	if id, ok := d.authors.ids[a]; ok {
+	if id, ok := d.authors.recent[a]; ok {
 		return id
 	}
-	if d.authors.ids == nil {
-		d.authors.ids = map[Author]authorID{}
+	id, ok := d.authors.earlier[a]
+	if !ok {
+		id = d.addAuthor(a)
 	}
+	d.authors.index(d.names.get(uint32(id)), id, d.limits.recentAuthors)
+	return id
+}
+
+func (d *Doc) addAuthor(a Author) authorID {
 	a.Name = strings.Clone(a.Name)
 	d.authors.nameBytes += len(a.Name)
 	d.weight.estimated += bytesPerAuthor + len(a.Name)
-	var id authorID
 	if last := len(d.authors.free) - 1; last >= 0 {
-		id, d.authors.free = d.authors.free[last], d.authors.free[:last]
+		id := d.authors.free[last]
+		d.authors.free = d.authors.free[:last]
 		d.names.set(uint32(id), a, &d.generations)
-	} else {
-		id = authorID(d.names.end())
-		d.names.push(a, &d.generations)
-		d.authors.chars = append(d.authors.chars, 0)
+		return id
 	}
-	d.authors.ids[a] = id
-	return id
+	d.names.push(a, &d.generations)
+	d.authors.chars = append(d.authors.chars, 0)
+	return authorID(d.names.count)
 }
 
 // countChars notes that an author's stored text, deleted or not, grew or shrank.
 func (d *Doc) countChars(id authorID, chars int) {
-	d.authors.total += chars
-	d.authors.chars[id-1] += chars
-	if d.authors.chars[id-1] == 0 {
-		d.authors.nameBytes -= len(d.names.get(uint32(id)).Name)
-		delete(d.authors.ids, d.names.get(uint32(id)))
-		d.names.set(uint32(id), Author{}, &d.generations)
-		d.authors.free = append(d.authors.free, id)
+	a := &d.authors
+	a.total += chars
+	a.chars[id-1] += chars
+	if a.chars[id-1] > 0 {
+		return
+	}
+	author := d.names.get(uint32(id))
+	if a.recent[author] == id {
+		delete(a.recent, author)
+	}
+	if a.earlier[author] == id {
+		delete(a.earlier, author)
+	}
+	a.nameBytes -= len(author.Name)
+	a.free = append(a.free, id)
+	d.names.set(uint32(id), Author{}, &d.generations)
+}
+
+// restoreAuthors derives the authors from the names, and from how much stored text each has.
+func (d *Doc) restoreAuthors(chars []int) {
+	d.authors = authors{chars: chars}
+	a := &d.authors
+	for i, n := range chars {
+		id := authorID(i + 1)
+		if n == 0 {
+			a.free = append(a.free, id)
+			continue
+		}
+		author := d.names.get(uint32(id))
+		a.total += n
+		a.nameBytes += len(author.Name)
+		if len(a.recent) < d.limits.recentAuthors {
+			a.index(author, id, d.limits.recentAuthors)
+		}
 	}
 }

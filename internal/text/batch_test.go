@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,6 +35,7 @@ func runBatches(t *testing.T, seed uint64) {
 	w := twins{world: newWorld(t, seed)}
 	w.limits.densePatches = defaultLimits.densePatches
 	w.narrow = w.limits
+	w.narrow.archive = archiveLimits{} // or it would never merge a batch together
 	w.narrow.parallelEdits = w.pick(2, 2, 6, 1000)
 	w.twin = newDoc(w.start, &w.narrow)
 	w.log(0, Edit{Base: w.start, Patches: []Patch{{Insert: strings.Repeat("abcdéfg ", w.pick(0, 4, 100))}}})
@@ -149,6 +151,6 @@ func (w *twins) age() {
 		}
 	}
 	if w.IntN(25) == 0 {
-		w.twin = must(decode(w.twin.Freeze().Encode(), &w.narrow))
+		w.twin = must(decode(bytes.NewReader(w.twin.Freeze().Encode()), &w.narrow))
 	}
 }

@@ -18,7 +18,62 @@ var (
 	hot = flag.Bool("hot", false, "run BenchmarkHot, which takes minutes and 8 GB")
 )
 
-func peak(edits int) load { return load{perSecond: 2000, writers: 550, window: 260_000, edits: edits} }
+func peak(edits int) load {
+	return load{clauses: 3000, perSecond: 2000, writers: 550, window: 260_000, edits: edits}
+}
+
+// shortDocument is one of a hundred documents of 30 KB that share the Peak load.
+func shortDocument(edits int) load {
+	return load{clauses: 30, perSecond: 20, writers: 550, window: 260_000, edits: edits}
+}
+
+// BenchmarkShortDocument has a checkpoint every 1,000 edits, and then a restart.
+func BenchmarkShortDocument(b *testing.B) {
+	for _, count := range []int{36_000, 250_000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			edits := shortDocument(count).generate()
+			var d *Doc
+			var image []byte
+			var editing, encoding time.Duration
+			without := liveHeap()
+			for b.Loop() {
+				d, editing, encoding = New(), 0, 0
+				for some := range slices.Chunk(edits, 1000) {
+					start := time.Now()
+					for _, e := range some {
+						d.Apply(e)
+						d.Tidy()
+					}
+					editing += time.Since(start)
+					start = time.Now()
+					f := d.Freeze()
+					image = f.Encode()
+					f.Release()
+					encoding += time.Since(start)
+				}
+			}
+			b.ReportMetric(float64(liveHeap()-without-int64(cap(image)))/1e6, "heap-MB")
+			b.ReportMetric(editing.Seconds()*1e6/float64(count), "edit-µs")
+			b.ReportMetric(encoding.Seconds()*1e6/float64(count), "checkpoint-ms")
+			b.ReportMetric(float64(len(image))/1e6, "encoded-MB")
+			b.ReportMetric(fastest(func() { d = must(Decode(image)) }), "decode-ms")
+			b.ReportMetric(float64(liveHeap()-without-int64(cap(image)))/1e6, "decoded-MB")
+			b.ReportMetric(fastest(func() { must(Decode(image)).Len(mesh.Vector{1}) }), "decode-oldest-ms")
+			runtime.KeepAlive(d)
+			runtime.KeepAlive(edits)
+		})
+	}
+}
+
+// BenchmarkPeakNewAuthors has a new author's name every five edits.
+func BenchmarkPeakNewAuthors(b *testing.B) {
+	l := peak(*age)
+	edits := l.generate()
+	for i, e := range edits {
+		e.Author = Author{Name: fmt.Sprintf("writer-%08x", uint32(i/5)*0x9e3779b1)}
+	}
+	measure(b, l, edits)
+}
 
 func BenchmarkPeak(b *testing.B) { benchmarkLoad(b, peak(*age)) }
 
@@ -36,7 +91,7 @@ func BenchmarkHot(b *testing.B) {
 	if !*hot {
 		b.Skip("needs -hot")
 	}
-	benchmarkLoad(b, load{perSecond: 50_000, writers: 5000, window: 6_000_000, edits: 12_000_000})
+	benchmarkLoad(b, load{clauses: 3000, perSecond: 50_000, writers: 5000, window: 6_000_000, edits: 12_000_000})
 }
 
 func benchmarkLoad(b *testing.B, l load) { measure(b, l, l.generate()) }

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,10 +40,11 @@ type columnWriter struct {
 	packed, part wire.Writer
 }
 
-// pack writes each column as its length and then its bytes, compressed if that is shorter.
+// pack returns a part with its length before it. It writes each column as its length and then its bytes, compressed if that is shorter.
 // Numbers come first, and the columns after them are text.
 func (d *columnWriter) pack(numbers, texts int) []byte {
-	d.part = d.part[:0]
+	const lengthRoom = binary.MaxVarintLen64
+	d.part = append(d.part[:0], make([]byte, lengthRoom)...)
 	for i, column := range d.columns[:numbers+texts] {
 		d.columns[i] = column[:0]
 		d.part.Count(len(column))
@@ -53,7 +55,10 @@ func (d *columnWriter) pack(numbers, texts int) []byte {
 		}
 		d.part.Bytes(column)
 	}
-	return d.part
+	length := binary.AppendUvarint(nil, uint64(len(d.part)-lengthRoom))
+	framed := d.part[lengthRoom-len(length):]
+	copy(framed, length)
+	return framed
 }
 
 func (d *columnWriter) compress(column []byte, isText bool) []byte {
@@ -69,12 +74,22 @@ func (d *columnWriter) compress(column []byte, isText bool) []byte {
 
 // columnReader is the means to read a part. Its room is reused: to a process that has just started, new memory comes slowly.
 type columnReader struct {
+	packed  []byte
 	columns [leafColumns][]byte
 	zstd    *zstd.Decoder
 }
 
 // part is some columns being read. They fail together.
 type part []*wire.Reader
+
+// read takes the next part of an image.
+func (u *columnReader) read(r *imageReader, columns int) (part, error) {
+	u.packed = r.bytes(u.packed)
+	if r.err != nil {
+		return nil, r.err
+	}
+	return u.unpack(u.packed, columns)
+}
 
 // unpack's part holds until the columnReader's next use.
 func (u *columnReader) unpack(b []byte, columns int) (part, error) {
@@ -175,7 +190,11 @@ func (r *moveToFront) promote(rank int, d dot) dot {
 func inParallel(n int, job func(int)) { onCores(min((runtime.GOMAXPROCS(0)+1)/2, 4), n, job) }
 
 // inParallelUrgently is inParallel for work that a whole shard waits for.
-func inParallelUrgently(n int, job func(int)) { onCores(min(runtime.GOMAXPROCS(0), 8), n, job) }
+func inParallelUrgently(n int, job func(int)) {
+	onCores(min(runtime.GOMAXPROCS(0), urgentCores), n, job)
+}
+
+const urgentCores = 8
 
 func onCores(cores, n int, job func(int)) {
 	var next atomic.Int64

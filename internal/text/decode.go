@@ -1,13 +1,13 @@
 package text
 
 import (
-	"cmp"
-	"encoding/binary"
-	"errors"
+	"bufio"
+	"bytes"
 	"fmt"
-	"hash/crc32"
+	"io"
 	"math"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -17,42 +17,43 @@ import (
 // maxAge is older than any dot that a document holds, and young enough to compare.
 const maxAge = 1 << 28
 
-var errChecksum = errors.New("wrong checksum")
+// Decode reads what Encode wrote, in this release or an earlier one. It keeps no part of b.
+//
+// A damaged image gets an error. So does one that was forged with a valid checksum, unless it is a
+// working document or the forgery is in its archive, which is not read until it is needed.
+func Decode(b []byte) (*Doc, error) { return DecodeFrom(bytes.NewReader(b)) }
 
-// Decode reads what Encode wrote. It does not trust b, and keeps no part of it.
-func Decode(b []byte) (*Doc, error) {
-	d, err := decode(b, &defaultLimits)
+// DecodeFrom is Decode for an image that is all of a stream. It holds only a few parts of the
+// image at a time. It may call Read from other goroutines, but never from two at once, or after it returns.
+func DecodeFrom(r io.Reader) (*Doc, error) {
+	d, err := decode(r, &defaultLimits)
 	if err != nil {
-		return nil, fmt.Errorf("decode a document of %d bytes: %w", len(b), err)
+		return nil, fmt.Errorf("decode a document: %w", err)
 	}
 	return d, nil
 }
 
-func decode(b []byte, limits *limits) (*Doc, error) {
-	end := len(b) - 4
-	if end < 1 || binary.BigEndian.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
-		return nil, errChecksum
+func decode(in io.Reader, limits *limits) (*Doc, error) {
+	r := &imageReader{in: bufio.NewReaderSize(in, 512)}
+	imageFormat, err := r.ReadByte()
+	if err != nil {
+		return nil, err
 	}
-	if b[0] != format {
-		return nil, fmt.Errorf("format %d is not known to this build", b[0])
+	if imageFormat < 1 || imageFormat > format {
+		return nil, fmt.Errorf("format %d is not known to this build", imageFormat)
 	}
-	r := wire.NewReader(b[1:end])
-	version, horizon, target, done, previous := r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
-	swept, behind := r.Uint(), dot(r.Below(1<<32))
-	for site := range version {
-		rising := []uint64{previous[site], done[site], target[site], horizon[site], version[site], math.MaxUint64 - maxAge}
-		if !slices.IsSorted(rising) || version[site]-previous[site] >= maxAge {
-			return nil, wire.ErrMalformed
-		}
+	d, swept, err := decodeHead(r, limits)
+	if err != nil {
+		return nil, err
 	}
-	d := newDoc(previous, limits)
-	d.version, d.horizon = version, horizon
-	d.sweep = sweep{previous: previous, done: done, target: target, behind: behind, ahead: never}
-	if err := d.decodeMetadata(r); err != nil {
+	if err := d.decodeMetadata(r, imageFormat); err != nil {
 		return nil, err
 	}
 	leaves, err := d.decodeLeaves(r)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.end(); err != nil {
 		return nil, err
 	}
 	if swept >= uint64(len(leaves)) || len(leaves) > math.MaxUint16*(limits.blockLeaves/2) || !d.validate(leaves, int(swept)) {
@@ -61,37 +62,65 @@ func decode(b []byte, limits *limits) (*Doc, error) {
 	d.buildTree(leaves)
 	d.sweep.next = d.carry(address{0, int(swept)})
 	d.weigh()
-	return d, r.End()
+	return d, nil
 }
 
-func (d *Doc) decodeMetadata(r *wire.Reader) error {
-	u := columnReaders.Get().(*columnReader)
-	defer columnReaders.Put(u)
-	names, err := u.unpack(r.Bytes(), 1)
-	if err != nil {
-		return err
+// decodeHead returns a document that has only its versions, and how many of its leaves have been swept.
+func decodeHead(r *imageReader, limits *limits) (d *Doc, swept uint64, err error) {
+	version, horizon, target, done, previous := r.vector(), r.vector(), r.vector(), r.vector(), r.vector()
+	swept, behind := r.uint(), r.uint()
+	if behind > math.MaxUint32 {
+		r.fail(wire.ErrMalformed)
 	}
-	for len(names[0].Rest()) > 0 {
-		d.names.push(Author{names[0].Text(), names[0].Bool()}, &d.generations)
-	}
-	if err := names.end(); err != nil {
-		return err
-	}
-	for site := range mesh.Everyone.All() {
-		for n := d.sweep.previous[site]; n < d.version[site]; n += recordsInPart {
-			if err := d.decodeRecords(u, r.Bytes(), site, n, min(n+recordsInPart, d.version[site])); err != nil {
-				return err
-			}
+	for site := range version {
+		rising := []uint64{previous[site], done[site], target[site], horizon[site], version[site], math.MaxUint64 - maxAge}
+		if !slices.IsSorted(rising) || version[site]-previous[site] >= maxAge {
+			r.fail(wire.ErrMalformed)
 		}
 	}
-	return nil
+	d = newDoc(previous, limits)
+	d.version, d.horizon = version, horizon
+	d.sweep = sweep{previous: previous, done: done, target: target, behind: dot(behind), ahead: never}
+	return d, swept, r.err
 }
 
-func (d *Doc) decodeRecords(u *columnReader, b []byte, site mesh.Site, from, to uint64) error {
-	p, err := u.unpack(b, recordColumns)
-	if err != nil {
-		return err
+// decodeMetadata reads all that lies between the head and the leaves.
+func (d *Doc) decodeMetadata(r *imageReader, imageFormat byte) error {
+	u := columnReaders.Get().(*columnReader)
+	defer columnReaders.Put(u)
+	decodePart := func(columns int, decode func(part) error) {
+		p, err := u.read(r, columns)
+		if err == nil {
+			err = decode(p)
+		}
+		r.fail(err)
 	}
+	nameParts := uint64(1)
+	if imageFormat > 1 {
+		if image := r.bytes(nil); len(image) > 0 {
+			decodePart(archiveColumns, func(p part) error { return d.decodeArchive(shrinkToFit(image), p) })
+		}
+		nameParts = r.uint()
+	}
+	for ; nameParts > 0 && r.err == nil; nameParts-- {
+		decodePart(1, d.decodeNames)
+	}
+	for site := range mesh.Everyone.All() {
+		for n := d.sweep.previous[site]; n < d.version[site] && r.err == nil; n += recordsInPart {
+			decodePart(recordColumns, func(p part) error { return d.decodeRecords(p, site, n, min(n+recordsInPart, d.version[site])) })
+		}
+	}
+	return r.err
+}
+
+func (d *Doc) decodeNames(p part) error {
+	for len(p[0].Rest()) > 0 {
+		d.names.push(Author{p[0].Text(), p[0].Bool()}, &d.generations)
+	}
+	return p.end()
+}
+
+func (d *Doc) decodeRecords(p part, site mesh.Site, from, to uint64) error {
 	for n := from + 1; n <= to && !p.failed(); n++ {
 		who := uint32(p[colWho:colKeys].gather(uint64(d.names.count+1) << recordFlags))
 		var key uint64
@@ -117,21 +146,41 @@ func (d *Doc) dotAged(n uint64) dot {
 	return never
 }
 
-func (d *Doc) decodeLeaves(r *wire.Reader) ([]*leaf, error) {
-	parts := make([][]byte, r.Count())
-	for i := range parts {
-		parts[i] = r.Bytes()
+// decodeLeaves reads parts in turn, and decodes several at once.
+func (d *Doc) decodeLeaves(r *imageReader) ([]*leaf, error) {
+	count := r.uint()
+	var mutex sync.Mutex // for r and groups
+	var groups [][]*leaf
+	next := func(u *columnReader) (i int, ok bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if uint64(len(groups)) == count {
+			return 0, false
+		}
+		u.packed, groups = r.bytes(u.packed), append(groups, nil)
+		return len(groups) - 1, r.err == nil
 	}
-	groups, errs := make([][]*leaf, len(parts)), make([]error, len(parts))
-	inParallelUrgently(len(parts), func(i int) {
+	inParallelUrgently(int(min(count, urgentCores)), func(int) {
 		u := columnReaders.Get().(*columnReader)
 		defer columnReaders.Put(u)
-		dec := leafDecoder{Doc: d, recents: newMoveToFront(), out: packer{dots: newTable(maxDots)}}
-		if dec.part, errs[i] = u.unpack(parts[i], leafColumns); errs[i] == nil {
-			groups[i], errs[i] = dec.leaves()
+		for i, ok := next(u); ok; i, ok = next(u) {
+			leaves, err := d.decodeLeafPart(u)
+			mutex.Lock()
+			groups[i] = leaves
+			r.fail(err)
+			mutex.Unlock()
 		}
 	})
-	return slices.Concat(groups...), cmp.Or(errs...)
+	return slices.Concat(groups...), r.err
+}
+
+func (d *Doc) decodeLeafPart(u *columnReader) ([]*leaf, error) {
+	p, err := u.unpack(u.packed, leafColumns)
+	if err != nil {
+		return nil, err
+	}
+	dec := leafDecoder{Doc: d, part: p, recents: newMoveToFront(), out: packer{dots: newTable(maxDots)}}
+	return dec.leaves()
 }
 
 type leafDecoder struct {
@@ -239,7 +288,7 @@ func (dec *leafDecoder) dot(column int) dot {
 
 // validate checks the leaves against the metadata, and derives from both what is not stored.
 func (d *Doc) validate(leaves []*leaf, swept int) bool {
-	d.authors = authors{ids: map[Author]authorID{}, chars: make([]int, d.names.count)}
+	chars := make([]int, d.names.count)
 	for i, l := range leaves {
 		forgotten := versionSetOf(d.sweep.previous)
 		if i < swept {
@@ -260,22 +309,14 @@ func (d *Doc) validate(leaves []*leaf, swept int) bool {
 				if author == 0 || author > d.names.count {
 					return false
 				}
-				d.authors.chars[author-1] += s.length()
+				chars[author-1] += s.length()
 			}
 		}
 		if len(l.segments) == 0 && len(leaves) > 1 {
 			return false
 		}
 	}
-	for i, chars := range d.authors.chars {
-		if id := authorID(i + 1); chars > 0 {
-			d.authors.ids[d.names.get(uint32(id))] = id
-			d.authors.total += chars
-			d.authors.nameBytes += len(d.names.get(uint32(id)).Name)
-		} else {
-			d.authors.free = append(d.authors.free, id)
-		}
-	}
+	d.restoreAuthors(chars)
 	return true
 }
 

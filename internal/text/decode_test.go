@@ -1,10 +1,18 @@
 package text
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -14,6 +22,7 @@ import (
 // compressed, so a changed byte reaches the checks behind the decompressor.
 func sample(t testing.TB, seed uint64) []byte {
 	w := newWorld(t, seed)
+	w.limits.archive = archiveLimits{}
 	defer w.readers.Wait()
 	for range 20 {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -30,6 +39,59 @@ func TestDecodeRejectsDamage(t *testing.T) {
 			if _, err := Decode(bad); err == nil {
 				t.Fatalf("damage at byte %d went unnoticed", i)
 			}
+		}
+	}
+}
+
+// The image was written by release 0.1, whose backups must restore.
+func TestDecodeReadsFormat1(t *testing.T) {
+	d := must(Decode(must(os.ReadFile("testdata/format1.image"))))
+	for at, want := range map[mesh.Vector]string{
+		{1, 0, 0}: "The Supplier shall deliver the goods.",
+		{2, 0, 0}: "The Supplier must deliver the goods.",
+		{2, 1, 1}: "The Supplier mustwill deliver the 货物.",
+	} {
+		if got := d.Slice(at, 0, 99); got != want {
+			t.Errorf("the text at %v is %q, want %q", at, got, want)
+		}
+	}
+	got := fmt.Sprint(d.Freeze().Passages(d.Version(), 0, 22))
+	if want := "[{0 13 {ann false} false} {13 17 {bob false} true} {17 21 {clerk true} true} {21 22 {ann false} false}]"; got != want {
+		t.Errorf("the passages are %s, want %s", got, want)
+	}
+}
+
+// largestRead notes the largest buffer that it is asked to fill.
+type largestRead struct {
+	io.Reader
+	size int
+}
+
+func (r *largestRead) Read(b []byte) (int, error) {
+	r.size = max(r.size, len(b))
+	return r.Reader.Read(b)
+}
+
+func TestDecodeFromReadsPartByPart(t *testing.T) {
+	random := make([]byte, 9<<20)
+	rand.NewChaCha8([32]byte{}).Read(random)
+	text := base64.StdEncoding.EncodeToString(random)
+	d := New()
+	write(d, Patch{Insert: text})
+	image := d.Freeze().Encode()
+
+	r := &largestRead{Reader: iotest.HalfReader(bytes.NewReader(image))}
+	if d = must(DecodeFrom(r)); d.Slice(d.Version(), 0, len(text)) != text {
+		t.Error("the text differs")
+	}
+	if r.size > bytesInPart {
+		t.Errorf("one read was for %d bytes of an image of %d", r.size, len(image))
+	}
+	broken := errors.New("the disk failed")
+	for _, size := range []int{0, 3, len(image) / 2, len(image) - 1, len(image)} {
+		_, err := DecodeFrom(io.MultiReader(bytes.NewReader(image[:size]), iotest.ErrReader(broken)))
+		if !errors.Is(err, broken) {
+			t.Errorf("a reader that failed after %d bytes gave %v", size, err)
 		}
 	}
 }

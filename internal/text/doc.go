@@ -6,7 +6,8 @@
 // base. Histories (history.go, layout.go) turn those into positions, and the merge rule
 // (rule.go) orders an insert among those that its author had not seen. Once the
 // horizon has passed an edit, Tidy (tidy.go, purge.go) removes what it deleted,
-// and keeps only the text and the author of what it inserted.
+// and keeps only the text and the author of what it inserted. A document that is
+// mostly history keeps its older versions in encoded form until they are needed (archive.go).
 //
 // These terms are used throughout:
 //
@@ -27,7 +28,9 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 
 // Doc is one document. It is for one goroutine, even to read; see Freeze.
 type Doc struct {
-	version, horizon mesh.Vector
+	version mesh.Vector
+	horizon mesh.Vector // the oldest version in memory, which is the true horizon unless there is an archive
+	archive *archive    // nil for most documents
 	metadata
 	authors       authors
 	blocks        []*block
@@ -64,12 +67,18 @@ func newDoc(start mesh.Vector, limits *limits) *Doc {
 func (d *Doc) Version() mesh.Vector { return d.version }
 
 // Horizon is the oldest usable version.
-func (d *Doc) Horizon() mesh.Vector { return d.horizon }
+func (d *Doc) Horizon() mesh.Vector {
+	if d.archive != nil {
+		return d.archive.horizon
+	}
+	return d.horizon
+}
 
-func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.Includes(d.horizon) }
+func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.Includes(d.Horizon()) }
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {
+	d.use(at)
 	v := versionSetOf(at)
 	from, to = max(from, 0), min(to, d.whole.take(&d.history, &v).length)
 	if from >= to {
@@ -90,5 +99,5 @@ func (d *Doc) Slice(at mesh.Vector, from, to int) string {
 
 // Size is a rough guess at the length of the document's encoding.
 func (d *Doc) Size() int {
-	return 100 + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
+	return 100 + d.archive.weight() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
 }

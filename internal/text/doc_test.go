@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 type trace struct {
@@ -160,7 +161,7 @@ func TestHuffmanFramesAreZstd(t *testing.T) {
 				d.columns[0].Byte(byte(r.IntN(values)))
 			}
 			want := slices.Clone(d.columns[0])
-			packed := d.pack(1, 0)
+			packed := wire.NewReader(d.pack(1, 0)).Bytes()
 			if p, err := columnReaders.Get().(*columnReader).unpack(packed, 1); err != nil || !slices.Equal(p[0].Rest(), want) || values < 256 && len(packed) > size*9/10 {
 				t.Errorf("%d bytes of %d values came to %d, and back with error %v", size, values, len(packed), err)
 			}
@@ -182,10 +183,35 @@ func TestNamesGoWithTheirText(t *testing.T) {
 	}
 }
 
+// A writer who comes back is found by name, though thousands of others have written. Those are not all indexed.
+func TestManyAuthorsSurviveEncoding(t *testing.T) {
+	d := New()
+	count := 3 * defaultLimits.recentAuthors
+	name := func(i int) string {
+		if i%100 == 0 {
+			return "regular"
+		}
+		return fmt.Sprint(i)
+	}
+	for i := range count {
+		d.Apply(&Edit{Base: d.Version(), Author: Author{Name: name(i)}, Patches: []Patch{{At: i, Insert: "x"}}})
+	}
+	indexed := len(d.authors.recent) + len(d.authors.earlier)
+	if d.names.count != count-count/100+1 || indexed > 2*defaultLimits.recentAuthors {
+		t.Errorf("%d edits left %d names, %d of them indexed", count, d.names.count, indexed)
+	}
+	passages := must(Decode(d.Freeze().Encode())).Freeze().Passages(d.Version(), 0, count)
+	for i := range count {
+		if passages[i].Author.Name != name(i) {
+			t.Fatalf("character %d is by %v", i, passages[i].Author)
+		}
+	}
+}
+
 // The three sites of the load generator use the usual limits, which the model is too slow to fill.
 func TestLoadIsTheSameWithAndWithoutPurging(t *testing.T) {
 	t.Parallel()
-	l := load{perSecond: 100, writers: 550, window: 7000, edits: 25_000}
+	l := load{clauses: 3000, perSecond: 100, writers: 550, window: 7000, edits: 25_000}
 	purged, unpurged := New(), New()
 	var behind trail
 	for i, e := range l.generate() {

@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/crc32"
 	"io"
 	"runtime"
@@ -17,15 +18,17 @@ import (
 //	format       one byte
 //	vectors      version, horizon, and the sweep's target, done and previous
 //	sweep        leaves swept, and the dot behind them
-//	names        one part
+//	archive      the snapshot's image, which is empty if there is no archive; otherwise one part follows it
+//	names        a count, and that many parts
 //	records      for each site, a part for every recordsInPart edits since previous
 //	leaves       a count, and that many parts
 //	checksum     CRC-32C of all the above
 //
-// A part is a set of compressed columns that can be written and read by itself.
-// Histories are not stored.
+// A part is a set of compressed columns that can be written and read by itself. Its length comes
+// before it. Histories are not stored. Format 1 has no archive, and one part of names with no count.
 const (
-	format        = 1
+	format        = 2
+	namesInPart   = 1 << 13
 	recordsInPart = 1 << 17
 	bytesInPart   = 1 << 19
 	manyParts     = 64 // would take one core most of a second
@@ -82,9 +85,9 @@ const (
 
 // Encode returns the whole document, with every usable version, for Decode. It uses several cores.
 func (f *Frozen) Encode() []byte {
-	parts, leaves := f.parts()
-	image := bytes.NewBuffer(make([]byte, 0, 256+encodeInParallel(parts)))
-	f.write(image, parts, leaves) // which cannot fail
+	parts := f.forEncoding().parts()
+	image := bytes.NewBuffer(make([]byte, 0, 4+encodeInParallel(parts)))
+	writeParts(image, parts) // which cannot fail
 	return image.Bytes()
 }
 
@@ -92,87 +95,129 @@ func (f *Frozen) Encode() []byte {
 // core and holds one part at a time, and so is little felt by the edits beside it.
 // One that is huge only by its rate of edits needs the other cores for those.
 func (f *Frozen) WriteTo(out io.Writer) (int64, error) {
-	parts, leaves := f.parts()
-	if len(parts) > manyParts && f.version.Sum()-f.horizon.Sum() <= longWindow {
-		encodeInParallel(parts)
+	parts := f.forEncoding().parts()
+	if len(parts) <= manyParts || f.version.Sum()-f.horizon.Sum() > longWindow {
+		return writeParts(out, parts)
 	}
-	return f.write(out, parts, leaves)
+	return writePartsInParallel(out, parts)
 }
 
-// A partEncoder writes one part. The result holds until the columnWriter's next use.
+// A partEncoder returns the next piece of an image. The result holds until the columnWriter's next use.
 type partEncoder func(*columnWriter) []byte
 
-// parts also says how many of them, at the end, are of leaves.
-func (f *Frozen) parts() (parts []partEncoder, ofLeaves int) {
-	parts = []partEncoder{f.encodeNames}
+func (f *Frozen) parts() (parts []partEncoder) {
+	literal := func(b []byte) { parts = append(parts, func(*columnWriter) []byte { return b }) }
+	count := func(n int) { literal(binary.AppendUvarint(nil, uint64(n))) }
+
+	literal(f.head())
+	if f.archive == nil {
+		count(0)
+	} else {
+		count(len(f.archive.snapshot.image))
+		literal(f.archive.snapshot.image)
+		parts = append(parts, f.archive.encode)
+	}
+	count((f.names.count + namesInPart - 1) / namesInPart)
+	for n := 0; n < f.names.count; n += namesInPart {
+		parts = append(parts, func(w *columnWriter) []byte { return f.encodeNames(w, n, min(n+namesInPart, f.names.count)) })
+	}
 	for site := range mesh.Everyone.All() {
 		for n := f.sweep.previous[site]; n < f.version[site]; n += recordsInPart {
-			parts = append(parts, func(d *columnWriter) []byte {
-				return f.encodeRecords(d, site, n, min(n+recordsInPart, f.version[site]))
+			parts = append(parts, func(w *columnWriter) []byte {
+				return f.encodeRecords(w, site, n, min(n+recordsInPart, f.version[site]))
 			})
 		}
 	}
 	groups := f.leafGroups()
+	count(len(groups))
 	for _, leaves := range groups {
-		parts = append(parts, func(d *columnWriter) []byte { return f.encodeLeaves(d, leaves) })
+		parts = append(parts, func(w *columnWriter) []byte { return f.encodeLeaves(w, leaves) })
 	}
-	return parts, len(groups)
+	return parts
 }
 
-func (f *Frozen) write(out io.Writer, parts []partEncoder, ofLeaves int) (size int64, err error) {
-	var sum uint32
-	put := func(b []byte) {
-		if size, sum = size+int64(len(b)), crc32.Update(sum, castagnoli, b); err == nil {
-			_, err = out.Write(b)
-		}
-	}
-	var d columnWriter // not from the pool, where its megabytes would linger
-	w := wire.Writer{format}
-	f.writeHead(&w)
-	for i := 0; i < len(parts) && err == nil; i++ {
-		if i == len(parts)-ofLeaves {
-			w.Count(ofLeaves)
-		}
-		part := parts[i](&d)
-		w.Count(len(part))
-		put(w)
-		put(part)
-		w, parts[i] = w[:0], nil
-	}
-	w.Fixed32(sum)
-	put(w)
-	return size, err
+// summingWriter counts and sums what it writes. It does nothing after an error.
+type summingWriter struct {
+	out  io.Writer
+	size int64
+	sum  uint32
+	err  error
 }
 
-// writers bounds the parts that all documents together have under way. A site that comes back empty asks for every
+func (s *summingWriter) writeParts(parts []partEncoder, w *columnWriter) {
+	for i := 0; i < len(parts) && s.err == nil; i++ {
+		s.write(parts[i](w))
+		parts[i] = nil
+	}
+}
+
+func (s *summingWriter) write(b []byte) {
+	if s.err != nil {
+		return
+	}
+	s.size, s.sum = s.size+int64(len(b)), crc32.Update(s.sum, castagnoli, b)
+	_, s.err = s.out.Write(b)
+}
+
+func (s *summingWriter) end() (int64, error) {
+	s.write(binary.BigEndian.AppendUint32(nil, s.sum))
+	return s.size, s.err
+}
+
+func writeParts(out io.Writer, parts []partEncoder) (int64, error) {
+	s := summingWriter{out: out}
+	s.writeParts(parts, new(columnWriter)) // not from the pool, where its megabytes would linger
+	return s.end()
+}
+
+// writePartsInParallel holds a few parts at a time, however large the image is.
+func writePartsInParallel(out io.Writer, parts []partEncoder) (int64, error) {
+	s := summingWriter{out: out}
+	for some := range slices.Chunk(parts, 32) {
+		if s.err != nil {
+			break
+		}
+		encodeInParallel(some)
+		s.writeParts(some, nil)
+	}
+	return s.end()
+}
+
+// codecSlots bounds the parts that all documents together have under way. A site that comes back empty asks for every
 // shard at once, and the scheduler would have each edit and probe wait its turn among all those goroutines.
-var writers = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
+var codecSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 
 // encodeInParallel runs the encoders in parallel, and replaces each with one that returns its result. It says how much room they need.
 func encodeInParallel(parts []partEncoder) int {
 	var size atomic.Int64
 	inParallel(len(parts), func(i int) {
-		writers <- struct{}{}
-		defer func() { <-writers }()
+		codecSlots <- struct{}{}
+		defer func() { <-codecSlots }()
 		d := columnWriters.Get().(*columnWriter)
 		defer columnWriters.Put(d)
 		written := slices.Clone(parts[i](d))
 		parts[i] = func(*columnWriter) []byte { return written }
-		size.Add(int64(len(written) + 8))
+		size.Add(int64(len(written)))
 	})
 	return int(size.Load())
 }
 
-func (f *Frozen) writeHead(w *wire.Writer) {
+func (f *Frozen) head() []byte {
+	w := wire.Writer{format}
 	for _, v := range []mesh.Vector{f.version, f.horizon, f.sweep.target, f.sweep.done, f.sweep.previous} {
 		w.Vector(v)
 	}
+	w.Count(f.sweptLeaves())
+	w.Uint(uint64(f.sweep.behind))
+	return w
+}
+
+func (f *Frozen) sweptLeaves() int {
 	swept := f.sweep.next.leaf
 	for _, b := range f.blocks[:f.sweep.next.block] {
 		swept += len(b.leaves)
 	}
-	w.Count(swept)
-	w.Uint(uint64(f.sweep.behind))
+	return swept
 }
 
 func (f *Frozen) leafGroups() (groups [][]*leaf) {
@@ -187,9 +232,9 @@ func (f *Frozen) leafGroups() (groups [][]*leaf) {
 	return groups
 }
 
-func (f *Frozen) encodeNames(d *columnWriter) []byte {
+func (f *Frozen) encodeNames(d *columnWriter, from, to int) []byte {
 	w := &d.columns[0]
-	for i := range f.names.count {
+	for i := from; i < to; i++ {
 		a := f.names.get(uint32(i + 1))
 		w.Text(a.Name)
 		w.Bool(a.Agent)

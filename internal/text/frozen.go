@@ -3,6 +3,7 @@ package text
 import (
 	"iter"
 	"strings"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -12,13 +13,18 @@ import (
 // It has no histories, only the blocks' lengths at one version. To read at
 // any other, even a short range, it looks into every leaf edited since.
 type Frozen struct {
-	version, horizon mesh.Vector
+	version, horizon mesh.Vector // as in Doc
 	metadata
 	sweep    sweep
 	blocks   []frozenBlock
 	measured mesh.Vector // the version at which the lengths hold
 	length   int
 	lease    *lease
+	limits   *limits
+	weight   int // without the archive
+
+	archive  *archive // a copy of the Doc's, or nil
+	restored func() *Frozen
 }
 
 type frozenBlock struct {
@@ -31,10 +37,17 @@ func (d *Doc) Freeze() *Frozen { return d.FreezeFor(d.version) }
 
 // FreezeFor is Freeze for a reader of one version, whose ranges are then quick to find.
 func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
+	if d.IsArchived(at) {
+		at = d.version
+	}
 	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, horizon: d.horizon, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
-	f.lease = d.generations.lease()
+	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.Weight()-d.archive.weight()
+	if d.archive != nil {
+		a := *d.archive
+		f.archive, f.restored = &a, sync.OnceValue(f.restore)
+	}
 	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
 		f.blocks[i] = frozenBlock{b.leaves, lengths.lengthOf(i)}
@@ -56,7 +69,12 @@ func (f *Frozen) leasedBlocks() []frozenBlock {
 func (f *Frozen) Version() mesh.Vector { return f.version }
 
 // Horizon is the oldest usable version.
-func (f *Frozen) Horizon() mesh.Vector { return f.horizon }
+func (f *Frozen) Horizon() mesh.Vector {
+	if f.archive != nil {
+		return f.archive.horizon
+	}
+	return f.horizon
+}
 
 func (f *Frozen) leaves() iter.Seq[*leaf] {
 	return func(yield func(*leaf) bool) {
@@ -115,6 +133,7 @@ func (f *Frozen) between(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
 
 // Len is the number of code points in the text at a version.
 func (f *Frozen) Len(at mesh.Vector) (n int) {
+	f = f.holding(at)
 	if at == f.measured {
 		return f.length
 	}
@@ -127,6 +146,7 @@ func (f *Frozen) Len(at mesh.Vector) (n int) {
 
 // Text returns a range of the text at a version, clamped to its length.
 func (f *Frozen) Text(at mesh.Vector, from, to int) string {
+	f = f.holding(at)
 	v := versionSetOf(at)
 	from = max(from, 0)
 	if from >= to {
@@ -145,6 +165,7 @@ func (f *Frozen) Text(at mesh.Vector, from, to int) string {
 
 // Diff returns the patches that turn the text at from into the text at to, which must include from.
 func (f *Frozen) Diff(from, to mesh.Vector) []Patch {
+	f = f.holding(from)
 	before, after := versionSetOf(from), versionSetOf(to)
 	var patches patchWriter
 	at := 0
@@ -190,6 +211,7 @@ func (w *patchWriter) finish() []Patch {
 // Passages says who wrote a range of the text at a version. Overlaps are those
 // known when the document was frozen, and an edit's mark lapses when the horizon passes it.
 func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
+	f = f.holding(at)
 	v, horizon := versionSetOf(at), versionSetOf(f.horizon)
 	for l, start := range f.between(&v, from, to) {
 		for s, body := range l.all() {
@@ -201,12 +223,20 @@ func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 			in := l.dots.insertion(s)
 			p.Author = f.names.get(uint32(f.authorOf(in.dot)))
 			p.Overlap = !f.inserted(&horizon, in) && f.record(in.dot).who&overlapped != 0
-			if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {
-				passages[k].To = p.To
-			} else {
-				passages = append(passages, p)
-			}
+			passages = appendPassage(passages, p)
 		}
 	}
+	if f.archive != nil && len(f.archive.marks) > 0 {
+		return withMarks(passages, f.marksAt(at))
+	}
 	return passages
+}
+
+// appendPassage extends the last passage instead, if nothing tells the two apart.
+func appendPassage(passages []Passage, p Passage) []Passage {
+	if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {
+		passages[k].To = p.To
+		return passages
+	}
+	return append(passages, p)
 }

@@ -38,6 +38,7 @@ func (d *Doc) Len(at mesh.Vector) int {
 }
 
 func (d *Doc) measureLen(at mesh.Vector) int {
+	d.use(at)
 	v := versionSetOf(at)
 	return d.whole.take(&d.history, &v).length
 }

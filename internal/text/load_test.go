@@ -9,10 +9,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-const clauses = 3000
-
 // load is the benchmark's mix of edits at some rate, with time counted in edits.
 type load struct {
+	clauses   int // of the contract
 	perSecond int
 	writers   int
 	window    int // how far the horizon is behind
@@ -59,24 +58,24 @@ func (t *trail) follow(d *Doc, window int) bool {
 // generate returns the edits in the order in which one site applied them. The first writes the contract.
 func (l load) generate() []*Edit {
 	m := mix{load: l, words: prose.New(1), due: map[int][]*Edit{}}
-	first := &Edit{Patches: []Patch{{Insert: string(m.words.AppendWords(nil, clauses*prose.ClauseLength))}}}
+	first := &Edit{Patches: []Patch{{Insert: string(m.words.AppendWords(nil, l.clauses*prose.ClauseLength))}}}
 	m.order = append(m.order, first)
 	for s := range m.docs {
 		m.docs[s] = New()
 		m.docs[s].Apply(first)
-		for c := range clauses {
+		for c := range l.clauses {
 			m.lengths[s].add(c, prose.ClauseLength)
 		}
 	}
 	sum := 0.0
-	for rank := range clauses {
+	for rank := range l.clauses {
 		sum += 1 / float64(rank+1)
 		m.zipf = append(m.zipf, sum)
 	}
 	for i := range l.writers {
 		m.names = append(m.names, Author{fmt.Sprint("writer-", i), i >= l.editors()})
 	}
-	m.hottest = m.words.Perm(clauses)
+	m.hottest = m.words.Perm(l.clauses)
 	for now := 0; len(m.order) < l.edits; now++ {
 		m.prepare(now)
 		for _, e := range m.due[now] {
@@ -95,7 +94,7 @@ func (l load) editors() int { return l.writers * 150 / 550 }
 // prepare reads a clause at one site, and decides what to send there later.
 func (m *mix) prepare(now int) {
 	r, s := m.words.Rand, mesh.Site(m.words.IntN(mesh.Sites))
-	clause := m.hottest[sort.SearchFloat64s(m.zipf, r.Float64()*m.zipf[clauses-1])]
+	clause := m.hottest[sort.SearchFloat64s(m.zipf, r.Float64()*m.zipf[m.clauses-1])]
 	from := m.lengths[s].before(clause) + 1 // a clause keeps its first character
 	length := m.lengths[s].before(clause+1) - from
 	deleted, inserted, wait, writer := m.keystroke(r)

@@ -79,7 +79,7 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 func (d *Doc) assignDot(s *lookup) {
 	e := s.edit
 	s.partial.rejected = !d.hasVersionsOf(e) || !patchesFit(e.Patches, s.whole.length)
-	d.weight.addEdit(e)
+	d.weight.estimated += estimateWeight(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
@@ -146,7 +146,7 @@ func (l *partition) mergePartly(s *lookup, before *versionSet) {
 	m.split()
 	partial.done, partial.patches, partial.overlaps = !partial.abandoned, m.change.Patches, len(m.conflicts) > 0
 	if partial.added > 0 {
-		partial.author = d.authors.ids[s.edit.Author]
+		partial.author = d.authors.recent[s.edit.Author]
 	}
 	partial.conflicts = slices.DeleteFunc(m.conflicts, func(conflict dot) bool {
 		who := d.record(conflict).who

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -84,9 +85,12 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19, 1 + int(seed%7), archiveLimits{}}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
+	}
+	if seed%5 >= 3 {
+		w.limits.archive = archiveLimits{minWindow: 2 << (seed / 5 % 4), charsPerEdit: 20, maxWeight: 1 << 20, maxLogWeight: 500 << (seed / 5 % 3 * 3)}
 	}
 	w.limits.leafDots = 8 + w.limits.leafSegments
 	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
@@ -256,7 +260,7 @@ func (w *world) safeHorizon(s mesh.Site) mesh.Vector {
 func (w *world) restart(s mesh.Site) {
 	f := w.sites[s].doc.Freeze()
 	encoded := f.Encode()
-	d, err := decode(encoded, &w.limits)
+	d, err := decode(bytes.NewReader(encoded), &w.limits)
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -356,7 +360,16 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	for _, p := range passages {
 		names[p.Author] = true
 	}
-	left := d.copies.count + len(d.authors.ids) - len(names) + d.authors.total - d.Len(d.version)
+	stored := map[Author]bool{}
+	for i := range d.names.count {
+		if a := d.names.get(uint32(i + 1)); a != (Author{}) {
+			stored[a] = true
+		}
+	}
+	if !maps.Equal(stored, names) || d.archive != nil {
+		t.Fatalf("the names are %v, want %v; the archive is %v", stored, names, d.archive)
+	}
+	left := d.copies.count + d.authors.total - d.Len(d.version)
 	for site := range d.records {
 		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {

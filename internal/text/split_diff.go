@@ -20,6 +20,7 @@ type SplitDiff struct {
 // DiffAround is Diff for a reader who must know which new characters came from its own edits,
 // which it names by their keys. Equal letters cannot tell it that.
 func (f *Frozen) DiffAround(from, to mesh.Vector, keys []uint64) SplitDiff {
+	f = f.holding(from)
 	before, after := versionSetOf(from), versionSetOf(to)
 	var others, own, ownDeleted patchWriter
 	var atOthers, atOwn, atOwnDeleted int // each in the text that its list applies to

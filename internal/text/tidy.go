@@ -26,10 +26,20 @@ func sweepShare(window uint64) uint64 {
 }
 
 // Settle raises the horizon. Every later base must include h, and so must Version.
-func (d *Doc) Settle(h mesh.Vector) { d.horizon = d.horizon.Join(h) }
+func (d *Doc) Settle(h mesh.Vector) {
+	if d.archive != nil {
+		d.archive.horizon = d.archive.horizon.Join(h)
+	}
+	d.raiseHorizon(h)
+}
 
 // Tidy does a short step of purging, and reports whether there is more to do now.
 func (d *Doc) Tidy() (more bool) {
+	d.tendArchive()
+	return d.sweepStep()
+}
+
+func (d *Doc) sweepStep() (more bool) {
 	s, budget := &d.sweep, d.tidyBudget()
 	if s.next == (address{}) {
 		if !d.worthSweeping() {
@@ -77,8 +87,8 @@ func (d *Doc) hasShrunk() bool {
 func (d *Doc) worthSweeping() bool {
 	s := &d.sweep
 	if s.done == d.horizon {
-		// A document at rest gets one more sweep, for the names that the last one had to keep.
-		return s.done == d.version && s.previous != s.done
+		// Records are dropped one sweep late. If they outnumber the window, they are worth a sweep of their own.
+		return s.done.Sum()-s.previous.Sum() > 2*(d.version.Sum()-s.done.Sum())
 	}
 	return d.horizon.Sum()-s.done.Sum() >= sweepShare(d.version.Sum()-s.done.Sum())
 }

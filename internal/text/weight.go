@@ -23,14 +23,16 @@ const (
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
-// histories and authors' names. It does not count old leaves that only a Frozen still holds.
-func (d *Doc) Weight() int { return d.weight.measured + d.weight.estimated }
+// histories, authors' names and archive. It does not count old leaves that only a Frozen still holds.
+func (d *Doc) Weight() int { return d.weight.measured + d.weight.estimated + d.archive.weight() }
 
-func (w *weight) addEdit(e *Edit) {
-	w.estimated += bytesPerEdit
+// estimateWeight is about how much an edit adds to a document's weight.
+func estimateWeight(e *Edit) int {
+	n := bytesPerEdit
 	for _, p := range e.Patches {
-		w.estimated += bytesPerPatch + len(p.Insert)
+		n += bytesPerPatch + len(p.Insert)
 	}
+	return n
 }
 
 func (w *weight) addPaste(ins dot, size int) {
@@ -103,7 +105,7 @@ func (s *pagedArray[T]) weight() int {
 
 func (a *authors) weight() int {
 	const mapEntry = 56
-	return len(a.chars)*mapEntry + capacity(a.chars) + capacity(a.free) + a.nameBytes
+	return (len(a.recent)+len(a.earlier))*mapEntry + capacity(a.chars) + capacity(a.free) + a.nameBytes
 }
 
 // capacity is the size in bytes of the array behind s.

@@ -44,8 +44,8 @@ func TestWeightIsCloseToTheHeap(t *testing.T) {
 		write(d, Patch{Delete: d.Len(d.Version())})
 		return d
 	}
-	aged := load{perSecond: 200, writers: 550, window: 26_000, edits: 40_000}
-	edits := aged.generate()
+	aged := load{clauses: 3000, perSecond: 200, writers: 550, window: 26_000, edits: 40_000}
+	edits, short := aged.generate(), shortDocument(12_000).generate()
 	for name, build := range map[string]func() *Doc{
 		"pastes":             func() *Doc { return paste(paste(paste(New()))) },
 		"pasted and deleted": func() *Doc { return cut(paste(cut(paste(cut(paste(New())))))) },
@@ -78,6 +78,7 @@ func TestWeightIsCloseToTheHeap(t *testing.T) {
 			}
 			return d
 		},
+		"archived":         func() *Doc { return must(Decode(replay(short, len(short)).Freeze().Encode())) },
 		"aged":             func() *Doc { return replay(edits, aged.window) },
 		"aged and decoded": func() *Doc { return must(Decode(replay(edits, aged.window).Freeze().Encode())) },
 	} {
@@ -91,4 +92,5 @@ func TestWeightIsCloseToTheHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(edits)
+	runtime.KeepAlive(short)
 }

@@ -1,0 +1,90 @@
+package text
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The random histories check archives against the model, with tiny limits. These tests have the default limits.
+
+// checkpoint encodes a document as its owner would, and lets it pick up the snapshot.
+func checkpoint(d *Doc) []byte {
+	f := d.Freeze()
+	image := f.Encode()
+	f.Release()
+	tidyAll(d)
+	return image
+}
+
+func TestArchivedDocumentIsSmallAndReadsTheSame(t *testing.T) {
+	t.Parallel()
+	edits := shortDocument(36_000).generate()
+	d, plain := New(), New() // plain is never tidied, so it never has an archive
+	var old mesh.Vector
+	for i, e := range edits {
+		if got, want := d.Apply(e), plain.Apply(e); got.Overlap != want.Overlap || !slices.Equal(got.Patches, want.Patches) {
+			t.Fatalf("edit %d made %v, but %v without an archive", i, got, want)
+		}
+		d.Tidy()
+		if i%2000 == 0 {
+			checkpoint(d)
+		}
+		if i == 100 {
+			old = d.Version()
+		}
+	}
+	newest, want := d.Version(), plain.Freeze()
+	for name, d := range map[string]*Doc{"running": d, "restarted": must(Decode(checkpoint(d)))} {
+		if 2*d.Weight() > plain.Weight() || d.Horizon() != (mesh.Vector{}) {
+			t.Errorf("%s: it weighs %d with horizon %v, and %d without an archive", name, d.Weight(), d.Horizon(), plain.Weight())
+		}
+		f := d.FreezeFor(old)
+		if f.Text(old, 0, 1<<30) != want.Text(old, 0, 1<<30) || !slices.Equal(f.Diff(old, newest), want.Diff(old, newest)) {
+			t.Errorf("%s: an old version reads differently", name)
+		}
+		f = d.Freeze()
+		f.restored = nil // Passages of the newest text must not need it.
+		if !slices.Equal(f.Passages(newest, 0, 1<<30), want.Passages(newest, 0, 1<<30)) {
+			t.Errorf("%s: the passages differ", name)
+		}
+		if !d.IsArchived(old) {
+			t.Errorf("%s: reading a Frozen brought old versions back into the document", name)
+		}
+		late := &Edit{Site: 1, Base: old, Seen: newest, Key: 1, Patches: []Patch{{At: 5, Delete: 20_000, Insert: "late"}}}
+		got, wanted := d.Apply(late), must(Decode(want.Encode())).Apply(late)
+		if got.Rejected || got.Overlap != wanted.Overlap || !slices.Equal(got.Patches, wanted.Patches) {
+			t.Errorf("%s: an edit on an archived base was merged differently", name)
+		}
+	}
+}
+
+func TestDeletedTextLeavesTheArchive(t *testing.T) {
+	const secret = "the price is 9,731"
+	d := New()
+	keystrokes := func(n int) {
+		for range n {
+			write(d, Patch{Delete: min(1, d.Len(d.Version())), Insert: "x"})
+			d.Tidy()
+		}
+	}
+	snapshotHasSecret := func() bool {
+		whole := must(Decode(must(Decode(checkpoint(d))).archive.snapshot.image)).Freeze()
+		return slices.ContainsFunc(slices.Collect(whole.leaves()), func(l *leaf) bool { return bytes.Contains(l.data, []byte(secret)) })
+	}
+	write(d, Patch{Insert: secret})
+	write(d, Patch{Delete: len(secret)})
+	keystrokes(2000)
+	horizon := d.Version()
+	keystrokes(8000)
+	if !snapshotHasSecret() {
+		t.Fatal("the text was lost while a usable version had it")
+	}
+	d.Settle(horizon)
+	tidyAll(d)
+	if snapshotHasSecret() {
+		t.Error("the text outlived the horizon")
+	}
+}

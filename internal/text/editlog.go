@@ -1,0 +1,62 @@
+package text
+
+import (
+	"bytes"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// editLog is a run of edits, in the order in which one document applied them.
+// It is only appended to, so a copy of it stays valid.
+type editLog struct {
+	data   wire.Writer
+	weight int // about how much the edits add to a document's
+}
+
+// append logs an edit that fits a document at the given version.
+func (l *editLog) append(e *Edit, version mesh.Vector) {
+	l.weight += estimateWeight(e)
+	w := &l.data
+	w.Uint(uint64(e.Site))
+	seen := e.Seen.Meet(version)
+	for site := range version {
+		w.Uint(version[site] - e.Base[site])
+		w.Uint(version[site] - seen[site])
+	}
+	w.Fixed64(e.Key)
+	w.Text(e.Author.Name)
+	w.Bool(e.Author.Agent)
+	w.Count(len(e.Patches))
+	for _, p := range e.Patches {
+		w.Count(p.At)
+		w.Count(p.Delete)
+		w.Text(p.Insert)
+	}
+}
+
+// after returns the rest of l, given an earlier copy of it.
+func (l *editLog) after(start editLog) editLog {
+	return editLog{bytes.Clone(l.data[len(start.data):]), l.weight - start.weight}
+}
+
+// replay applies the edits to a document that is at the version before the first.
+func (l *editLog) replay(d *Doc) error {
+	r := wire.NewReader(l.data)
+	var e Edit
+	for len(r.Rest()) > 0 {
+		e.Site = r.Site()
+		for site, n := range d.version {
+			e.Base[site], e.Seen[site] = n-r.Uint(), n-r.Uint()
+		}
+		e.Key, e.Author = r.Fixed64(), Author{r.Text(), r.Bool()}
+		e.Patches = e.Patches[:0]
+		for range r.Count() {
+			e.Patches = append(e.Patches, Patch{int(r.Uint()), int(r.Uint()), r.Text()})
+		}
+		if r.Err() != nil || d.Apply(&e).Rejected {
+			return wire.ErrMalformed
+		}
+	}
+	return nil
+}
