@@ -174,7 +174,19 @@ func (a *archive) weight() int {
 	if a == nil {
 		return 0
 	}
-	return capacity(a.snapshot.image) + capacity(a.log.data) + capacity(a.marks)
+	n := capacity(a.snapshot.image) + capacity(a.log.data) + capacity(a.marks)
+	if next := a.next.Load(); next != nil {
+		n += capacity(next.image)
+	}
+	return n
+}
+
+// size is about the length of an archive's encoding.
+func (a *archive) size() int {
+	if a == nil {
+		return 0
+	}
+	return len(a.snapshot.image) + len(a.log.data)/2
 }
 
 // holding returns f, or if v is archived, the same document with every usable version in memory.

@@ -46,9 +46,7 @@ func BenchmarkShortDocument(b *testing.B) {
 					}
 					editing += time.Since(start)
 					start = time.Now()
-					f := d.Freeze()
-					image = f.Encode()
-					f.Release()
+					image = checkpoint(d)
 					encoding += time.Since(start)
 				}
 			}

@@ -99,5 +99,5 @@ func (d *Doc) Slice(at mesh.Vector, from, to int) string {
 
 // Size is a rough guess at the length of the document's encoding.
 func (d *Doc) Size() int {
-	return 100 + d.archive.weight() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
+	return 100 + d.archive.size() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
 }

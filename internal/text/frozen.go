@@ -43,7 +43,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, horizon: d.horizon, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
-	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.Weight()-d.archive.weight()
+	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
 	if d.archive != nil {
 		a := *d.archive
 		f.archive, f.restored = &a, sync.OnceValue(f.restore)

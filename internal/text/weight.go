@@ -24,7 +24,9 @@ const (
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
 // histories, authors' names and archive. It does not count old leaves that only a Frozen still holds.
-func (d *Doc) Weight() int { return d.weight.measured + d.weight.estimated + d.archive.weight() }
+func (d *Doc) Weight() int { return d.weight.total() + d.archive.weight() }
+
+func (w *weight) total() int { return w.measured + w.estimated }
 
 // estimateWeight is about how much an edit adds to a document's weight.
 func estimateWeight(e *Edit) int {
