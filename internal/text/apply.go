@@ -235,19 +235,64 @@ func (m *merge) deleteSpans(spans []leafSpan) (done int) {
 	growth := m.growth
 	for i := -ahead; i < len(spans); i++ {
 		if i+ahead < len(spans) {
-			m.leafAt(spans[i+ahead].address).prefetch()
+			if l := m.leafAt(spans[i+ahead].address); !l.deletedFor.Has(m.edit.Site) {
+				l.prefetch()
+			}
 		}
 		if i >= 0 {
 			c := spans[i].cursor
 			c.newest += m.growth - growth
-			if m.deletePasted(c, spans[i].length) {
-				done += spans[i].length
-			} else {
-				done += m.deleteInLeaf(&c, spans[i].length)
-			}
+			done += m.deleteSpan(c, spans[i].length)
 		}
 	}
 	return done
+}
+
+// deleteSpan deletes the first count code points of the base text in the leaf that begins at c.
+func (m *merge) deleteSpan(c cursor, count int) (done int) {
+	if m.leafAt(c.address).deletedFor.Has(m.edit.Site) {
+		m.noteConflict(m.dot) // The other side has its marks already.
+		return count
+	}
+	if m.deletePasted(c, count) {
+		return count
+	}
+	done = m.deleteInLeaf(&c, count)
+	// A short span is cheap to delete again. While edits are merged in parallel, their records are incomplete.
+	if count >= m.limits.leafSegments/8 && !m.pinned {
+		m.noteDeleted(c.address)
+	}
+	return done
+}
+
+// noteDeleted lets this site's later edits skip a leaf, if deleting any of it again would change nothing:
+// the site has seen every segment deleted, and the first deleters need no more overlap marks.
+// Otherwise a tiny edit on an old base could walk a million deleted segments, any number of times.
+func (m *merge) noteDeleted(a address) {
+	l := m.leafAt(a)
+	if l.newest > 0 || l.owner == borrowed {
+		return
+	}
+	horizon := versionSetOf(m.horizon)
+	for s, body := range l.all() {
+		if s.length() == 0 || horizon.has(l.dots[s.del]) {
+			continue
+		}
+		who := m.record(l.dots[s.del]).who
+		needsMark := who != 0 && who&overlapped == 0
+		if needsMark || !m.seen.hasAny(l.dots.deletions(s, body)) {
+			return
+		}
+	}
+	l = m.ownLeaf(a)
+	l.deletedFor = l.deletedFor.With(m.edit.Site)
+}
+
+func (m *merge) noteConflict(d dot) {
+	if k := len(m.conflicts); k == 0 || m.conflicts[k-1] != d {
+		m.conflicts = append(m.conflicts, d)
+		m.prefetchRecord(d)
+	}
 }
 
 // deleteInLeaf deletes up to count code points of the base text, and returns how many.
@@ -274,10 +319,7 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 			m.growth -= n
 			continue
 		}
-		if k := len(m.conflicts); k == 0 || m.conflicts[k-1] != l.dots[s.del] {
-			m.conflicts = append(m.conflicts, l.dots[s.del])
-			m.prefetchRecord(l.dots[s.del])
-		}
+		m.noteConflict(l.dots[s.del])
 		// If this site had seen another deletion, no version has this one without it.
 		if m.seen.has(l.dots[s.del]) {
 			continue

@@ -128,6 +128,29 @@ func TestLeavesFullOfDots(t *testing.T) {
 	}
 }
 
+func TestDeletedLeavesAreSkippedUntilTextIsAdded(t *testing.T) {
+	const length = 4000
+	d := fragmented(length / 2)
+	base := d.Version()
+	rewrite := func(base mesh.Vector, key uint64) Change {
+		return d.Apply(&Edit{Site: 1, Base: base, Key: key, Patches: []Patch{{Delete: d.Len(base), Insert: "x"}}})
+	}
+	for key := range uint64(3) {
+		rewrite(base, key)
+	}
+	leaves := slices.Collect(d.Freeze().leaves())
+	for i, l := range leaves[1:] {
+		if !l.deletedFor.Has(1) || l.deletedFor.Has(2) {
+			t.Fatalf("leaf %d of %d is skipped by sites %v", i+1, len(leaves), l.deletedFor)
+		}
+	}
+	d.Apply(&Edit{Site: 2, Base: base, Key: 7, Patches: []Patch{{At: length / 2, Insert: "new"}}})
+	base[2]++
+	if change := rewrite(base, 8); !change.Overlap || d.Slice(d.Version(), 0, 99) != "xxxx" {
+		t.Errorf("the last rewrite made %+v, and left %q", change, d.Slice(d.Version(), 0, 99))
+	}
+}
+
 func TestReleaseEndsCopying(t *testing.T) {
 	d := New()
 	write(d, Patch{Insert: "text"})

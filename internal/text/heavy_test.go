@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // BenchmarkHeavy times the heaviest edits that a request can hold, in a contract with a full window of history.
@@ -38,6 +40,22 @@ func BenchmarkHeavy(b *testing.B) {
 			}
 			b.ReportMetric(float64(took)/float64(b.N), "ns/op")
 		})
+	}
+}
+
+// BenchmarkDeleteAgain deletes 1,200,000 segments of one character again and again, from all sites, on the same base.
+func BenchmarkDeleteAgain(b *testing.B) {
+	d := fragmented(600_000)
+	base, n := d.Version(), 0
+	deleteAll := func() {
+		d.Apply(&Edit{Site: mesh.Site(n % mesh.Sites), Base: base, Patches: []Patch{{Delete: 1_200_000}}})
+		n++
+	}
+	for range 2 * mesh.Sites {
+		deleteAll()
+	}
+	for b.Loop() {
+		deleteAll()
 	}
 }
 

@@ -1,15 +1,18 @@
 package text
 
+import "quillmesh.dev/quillmesh/internal/mesh"
+
 // leaf is a stretch of the document: segments in order, and their bodies end to end.
 type leaf struct {
-	segments []segment
-	data     []byte
-	dots     table
-	owner    generation
-	stale    int32  // segments purged since the table was compacted
-	newest   int    // its length in the newest text
-	touched  latest // at a version with all of these, it reads as in the newest text
-	minDots  minDots
+	segments   []segment
+	data       []byte
+	dots       table
+	owner      generation
+	stale      int32       // segments purged since the table was compacted
+	deletedFor mesh.Roster // sites whose deletions can change nothing here; see noteDeleted
+	newest     int         // its length in the newest text
+	touched    latest      // at a version with all of these, it reads as in the newest text
+	minDots    minDots
 }
 
 // minDots holds the oldest dots in a leaf or block, so that a search can skip it.
@@ -98,6 +101,7 @@ func (l *leaf) cut(p place, k int) {
 // insert writes an insert at p, in segments of at most limit bytes, and returns its length.
 // It leaves p after the insert.
 func (l *leaf) insert(p *place, in insertion, left, right dot, text string, limit int) (length int) {
+	l.deletedFor = 0
 	l.data = insertSpace(l.data, p.offset, pairSize+len(text))
 	l.data[p.offset], l.data[p.offset+1] = byte(l.dots.refer(left)), byte(l.dots.refer(right))
 	copy(l.data[p.offset+pairSize:], text)
