@@ -190,6 +190,7 @@ type leafDecoder struct {
 	kind          int // of the last segment
 	live, deleted []byte
 	out           packer
+	refs          [1024]ref // a hash index of out.dots, in which refNever marks a free slot
 }
 
 func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
@@ -199,6 +200,7 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 	}
 	for counts := dec.part[colCounts]; len(counts.Rest()) > 0 && !dec.part.failed(); {
 		dec.out.segments, dec.out.data, dec.out.dots = dec.out.segments[:0], dec.out.data[:0], dec.out.dots[:fixedRefs]
+		clear(dec.refs[:])
 		for range counts.Below(uint64(2 * dec.limits.leafSegments)) {
 			if dec.segment(); len(dec.out.dots) > maxDots-4 {
 				return nil, wire.ErrMalformed
@@ -217,11 +219,14 @@ func (dec *leafDecoder) leaves() (leaves []*leaf, err error) {
 
 func (dec *leafDecoder) segment() {
 	before, start := dec.kind, len(dec.out.data)
-	flags := int(dec.part[colFlags+before].Below(flagLimit))
+	flags := int(dec.part[colFlags+before].Byte())
+	if flags >= flagLimit {
+		dec.part.fail()
+	}
 	dec.kind = flags % kinds
 	both := before*kinds + dec.kind
 	ins := dec.dot(colIns + both)
-	s := segment{ins: dec.out.dots.refer(ins)}
+	s := segment{ins: dec.refer(ins)}
 	if flags&flagHead != 0 {
 		s.bits |= head
 		left := dec.origin(colLeft + before)
@@ -232,7 +237,7 @@ func (dec *leafDecoder) segment() {
 	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
-		s.del, source = dec.out.dots.refer(dec.deletion(colDel+both)), &dec.deleted
+		s.del, source = dec.refer(dec.deletion(colDel+both)), &dec.deleted
 	}
 	if flags&flagRedeleted != 0 {
 		s.bits |= redeleted
@@ -250,8 +255,29 @@ func (dec *leafDecoder) segment() {
 	dec.out.segments = append(dec.out.segments, s)
 }
 
+// refer is table.refer, without its search of the whole table for each new dot.
+func (dec *leafDecoder) refer(d dot) ref {
+	switch d {
+	case never:
+		return refNever
+	case near:
+		return refNear
+	case far:
+		return refFar
+	}
+	slot := uint32(d) * 0x9e3779b1 >> 22
+	for ; dec.refs[slot] != refNever; slot = (slot + 1) % uint32(len(dec.refs)) {
+		if dec.out.dots[dec.refs[slot]] == d {
+			return dec.refs[slot]
+		}
+	}
+	dec.refs[slot] = ref(len(dec.out.dots))
+	dec.out.dots = append(dec.out.dots, d)
+	return dec.refs[slot]
+}
+
 func (dec *leafDecoder) pair(first, second dot) {
-	dec.out.data = append(dec.out.data, byte(dec.out.dots.refer(first)), byte(dec.out.dots.refer(second)))
+	dec.out.data = append(dec.out.data, byte(dec.refer(first)), byte(dec.refer(second)))
 }
 
 func (dec *leafDecoder) origin(column int) dot {
@@ -288,36 +314,72 @@ func (dec *leafDecoder) dot(column int) dot {
 
 // validate checks the leaves against the metadata, and derives from both what is not stored.
 func (d *Doc) validate(leaves []*leaf, swept int) bool {
-	chars := make([]int, d.names.count)
-	for i, l := range leaves {
-		forgotten := versionSetOf(d.sweep.previous)
-		if i < swept {
-			forgotten = versionSetOf(d.sweep.done)
-		}
-		for s := range l.all() {
-			ins := l.dots[s.ins]
-			if ins.real() {
-				if forgotten.has(ins) {
-					return false
-				}
-				if d.record(ins).who&wasCopied != 0 {
-					s.bits |= copied
-				}
+	const leavesInJob = 128
+	var mutex sync.Mutex // for chars and valid
+	chars, valid := make([]int, d.names.count), true
+	previous, done := versionSetOf(d.sweep.previous), versionSetOf(d.sweep.done)
+	inParallelUrgently((len(leaves)+leavesInJob-1)/leavesInJob, func(job int) {
+		var room [maxDots]authorChars
+		for i := job * leavesInJob; i < min((job+1)*leavesInJob, len(leaves)); i++ {
+			forgotten := &previous
+			if i < swept {
+				forgotten = &done
 			}
-			if s.length() > 0 {
-				author := int(d.authorOf(ins))
-				if author == 0 || author > d.names.count {
-					return false
-				}
-				chars[author-1] += s.length()
+			counts, ok := d.validateLeaf(leaves[i], forgotten, room[:0])
+			mutex.Lock()
+			valid = valid && ok && (len(leaves[i].segments) > 0 || len(leaves) == 1)
+			for _, c := range counts {
+				chars[c.author-1] += c.chars
 			}
+			mutex.Unlock()
 		}
-		if len(l.segments) == 0 && len(leaves) > 1 {
-			return false
+	})
+	d.restoreAuthors(chars)
+	return valid
+}
+
+type authorChars struct {
+	author authorID
+	chars  int
+}
+
+// validateLeaf marks the copied segments, and appends how much text each insert has in the leaf.
+// No segment may name a forgotten insert.
+func (d *Doc) validateLeaf(l *leaf, forgotten *versionSet, counts []authorChars) ([]authorChars, bool) {
+	var isInsert [256]bool // by ref
+	var chars [256]int32
+	for i := range l.segments {
+		s := &l.segments[i]
+		isInsert[s.ins] = true
+		chars[s.ins] += int32(s.length())
+	}
+	for r, ins := range l.dots {
+		if !isInsert[r] {
+			continue
+		}
+		if ins.real() && forgotten.has(ins) {
+			return nil, false
+		}
+		if ins.real() && d.record(ins).who&wasCopied != 0 {
+			l.markCopied(ref(r))
+		}
+		if chars[r] > 0 {
+			author := d.authorOf(ins)
+			if author == 0 || int(author) > d.names.count {
+				return nil, false
+			}
+			counts = append(counts, authorChars{author, int(chars[r])})
 		}
 	}
-	d.restoreAuthors(chars)
-	return true
+	return counts, true
+}
+
+func (l *leaf) markCopied(ins ref) {
+	for i := range l.segments {
+		if l.segments[i].ins == ins {
+			l.segments[i].bits |= copied
+		}
+	}
 }
 
 // buildTree builds the tree and its histories over the leaves.
