@@ -20,6 +20,7 @@ type edit struct {
 	*record
 	doc      *document
 	home     *site
+	line     string // of the request, such as "POST /path"
 	body, id []byte
 	baseAge  time.Duration
 	shed     bool // do not send it again after overload
@@ -82,8 +83,10 @@ func (r *run) again(e *edit, why string) {
 		send()
 		return
 	}
-	time.AfterFunc(25*time.Millisecond<<min(attempts/3, 4), send)
+	time.AfterFunc(retryPause(attempts), send)
 }
+
+func retryPause(attempts int) time.Duration { return 25 * time.Millisecond << min(attempts/3, 4) }
 
 func (r *run) end(e *edit, how outcome) {
 	e.answered.set(r.now() - e.due)

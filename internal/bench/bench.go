@@ -71,6 +71,7 @@ type run struct {
 	docs         []*document
 	writers      map[string]*writer
 	zipf         zipf
+	workday      *workday // nil unless the scenario is Day
 	pace         atomic.Pointer[pace]
 	doing        atomic.Pointer[string]
 
@@ -88,6 +89,7 @@ type run struct {
 func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, error) {
 	options.Lab.PoolLimit = cmp.Or(options.Lab.PoolLimit, scenario.poolLimit, 1e15)
 	options.Lab.Nodes = cmp.Or(options.Lab.Nodes, scenario.nodes)
+	options.Lab.Secure = options.Lab.Secure || scenario.secure
 	r, err := begin(ctx, options)
 	if err != nil {
 		return nil, err

@@ -16,17 +16,25 @@ import (
 // watchEverywhere adds watchers of the hottest document until the cluster has n, the mirrors included.
 func (r *run) watchEverywhere(n int) {
 	for _, s := range r.homes {
-		r.addWatchers(r.watching, s, n/3-1)
+		r.addWatchers(r.watching, s, n/3-1, fromNewest)
 	}
 }
 
+// A beginning is where a watch starts.
+type beginning bool
+
+const (
+	fromNewest beginning = false // the version that the mirror has
+	fromReset  beginning = true  // the whole text
+)
+
 // addWatchers starts watchers that cost the node as much as any, and us very little: they only drain.
-func (r *run) addWatchers(ctx context.Context, s *site, n int) {
+func (r *run) addWatchers(ctx context.Context, s *site, n int, from beginning) {
 	if n <= 0 || !r.plays(0) {
 		return
 	}
 	m, opened := r.docs[0].mirrors[s.index], make(chan tap)
-	open := func(wait time.Duration) { r.watchers.Go(func() { m.openTap(ctx, wait, opened) }) }
+	open := func(wait time.Duration) { r.watchers.Go(func() { m.openTap(ctx, wait, from, opened) }) }
 	r.watchers.Go(func() {
 		sweep(ctx, opened, func() {
 			r.retries.count(reconnected)
@@ -48,9 +56,9 @@ const reconnected = "a draining watcher connected again"
 type tap int
 
 // openTap tries to open a watch until it can hand one over, or ctx ends.
-func (m *mirror) openTap(ctx context.Context, wait time.Duration, opened chan<- tap) {
+func (m *mirror) openTap(ctx context.Context, wait time.Duration, from beginning, opened chan<- tap) {
 	for ; sleep(ctx, wait) == nil; wait = time.Second {
-		fd, err := m.openWatch()
+		fd, err := m.openWatch(from)
 		if err != nil {
 			m.run.retries.count(reconnected)
 			continue
@@ -64,7 +72,7 @@ func (m *mirror) openTap(ctx context.Context, wait time.Duration, opened chan<- 
 	}
 }
 
-func (m *mirror) openWatch() (fd int, err error) {
+func (m *mirror) openWatch(from beginning) (fd int, err error) {
 	c, err := m.doc.lane(m.site).dial()
 	if err != nil {
 		return 0, err
@@ -74,7 +82,11 @@ func (m *mirror) openWatch() (fd int, err error) {
 		socket = secure.NetConn()
 	}
 	defer socket.Close()
-	if err := c.send("GET /v1/docs/"+m.doc.name+"/watch?since="+m.newest.Load().version, nil); err != nil {
+	line := "GET /v1/docs/" + m.doc.name + "/watch"
+	if from == fromNewest {
+		line += "?since=" + m.newest.Load().version
+	}
+	if err := c.send(line, nil); err != nil {
 		return 0, err
 	}
 	if h, err := c.readHead(); err != nil || h.status != http.StatusOK {

@@ -160,9 +160,11 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 		return err
 	}
 	_, err = c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version,
-		Patches: []client.Patch{{Insert: prose.New(uint64(i + 1)).Contract(size)}}})
+		Patches: []client.Patch{{Insert: firstDraft(i, size)}}})
 	return err
 }
+
+func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }
 
 // clientOf returns a client that prefers one node, and stays at its site.
 func (r *run) clientOf(l *lane) (*client.Client, error) {

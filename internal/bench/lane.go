@@ -22,6 +22,7 @@ type lane struct {
 
 	mu      sync.Mutex
 	idle    []idler // the last to finish goes first, so that few connections stay warm
+	spare   []*conn // for requests other than edits
 	queue   []*edit
 	workers int
 	keep    int // how many workers stay however long they idle
@@ -120,7 +121,10 @@ func (l *lane) close() {
 	for _, w := range l.idle {
 		close(w.inbox)
 	}
-	l.idle = nil
+	for _, c := range l.spare {
+		c.Close()
+	}
+	l.idle, l.spare = nil, nil
 }
 
 type worker struct {
@@ -129,22 +133,29 @@ type worker struct {
 }
 
 func (w *worker) post(e *edit) (status int, answer []byte, err error) {
+	status, answer, inDoubt, err := w.exchange(e.line, e.body, func() { e.sent.set(w.lane.run.now() - e.due) })
+	e.inDoubt = e.inDoubt || inDoubt
+	return status, answer, err
+}
+
+// exchange calls sending just before it writes. The request is in doubt if it may have had an effect that no answer reported.
+func (w *worker) exchange(line string, body []byte, sending func()) (status int, answer []byte, inDoubt bool, err error) {
 	reused := w.conn != nil
 	if !reused {
 		if w.conn, err = w.lane.dial(); err != nil {
-			return 0, nil, err
+			return 0, nil, false, err
 		}
 	}
-	e.sent.set(w.lane.run.now() - e.due)
-	h, answer, err := w.conn.exchange(e.doc.post, e.body)
+	sending()
+	h, answer, err := w.conn.exchange(line, body)
 	if err != nil || h.closes {
 		w.hangUp()
 	}
-	e.inDoubt = e.inDoubt || err != nil || h.status >= 500
 	if reused && err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		return w.post(e) // The node may only have closed an idle connection.
+		status, answer, _, err = w.exchange(line, body, sending) // The node may only have closed an idle connection.
+		return status, answer, true, err
 	}
-	return h.status, answer, err
+	return h.status, answer, err != nil || h.status >= 500, err
 }
 
 func (w *worker) hangUp() {

@@ -84,6 +84,9 @@ func (r *run) measureSite(w window, s *site) SiteFigures {
 		sightings = r.appendSightings(sightings, rec, s, w.away)
 	}
 	f.Rate = w.rate(s)
+	if w.keep == nil {
+		f.Steps = s.timings.within(w, floor)
+	}
 	f.Ack, f.Visible, f.Late, f.LongestGapMS = spread(waits), spread(sightings), spread(lateness), millis(longestGap(answers))
 	return f
 }

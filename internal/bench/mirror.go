@@ -68,6 +68,9 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 		m.stale = event.Stale
 	}
 	for _, edit := range event.Edits {
+		if m.run.workday != nil {
+			m.run.workday.checkReplace(m, edit)
+		}
 		if !m.text.apply(edit.Patches) {
 			m.run.fail("watching", "%s at %s: %q does not fit the text", m.doc.name, m.site.name, edit.ID)
 		}

@@ -13,6 +13,7 @@ type pace struct {
 	rate     float64    // edits a second, arriving at random whatever the cluster does
 	inFlight int        // if set, closed loop instead: this many edits outstanding at each site
 	agents   [3]float64 // each site's share of the agents' edits; equal if zero
+	workday  bool       // the mix is Day's
 	shed     bool       // an edit that meets overload is not sent again
 }
 
@@ -45,14 +46,23 @@ func (r *run) drive(ctx context.Context, home *site) {
 			continue
 		default:
 			due += time.Duration(a.ExpFloat64() / rate * float64(time.Second))
+			if current.workday {
+				r.workday.replaceUntil(home, due)
+			}
 			alarm.SleepUntil(r.start.Add(due))
 		}
-		r.issue(a, home, due, a.Float64() < agents, current.shed)
+		switch agent := a.Float64() < agents; {
+		case current.workday:
+			r.workday.issue(a, home, due, agent)
+		case r.workday != nil: // Day first ages its contract with Peak's mix.
+			r.issueTo(r.docs[0], a, home, due, agent, current.shed)
+		default:
+			r.issueTo(r.docs[r.zipf.draw(a.Rand, len(r.docs))], a, home, due, agent, current.shed)
+		}
 	}
 }
 
-func (r *run) issue(a author, home *site, due time.Duration, agent, shed bool) {
-	doc := r.docs[r.zipf.draw(a.Rand, len(r.docs))]
+func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, agent, shed bool) {
 	if !r.plays(doc.index) {
 		return
 	}
@@ -68,7 +78,7 @@ func (r *run) issue(a author, home *site, due time.Duration, agent, shed bool) {
 		d.writer.number(gap)
 	}
 	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
-	e := &edit{record: rec, doc: doc, home: home, baseAge: due - d.base.at, shed: shed}
+	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at, shed: shed}
 	e.body, e.id = a.encode(d, d.writer.number(index))
 	home.inFlight.Add(1)
 	doc.lane(to).submit(e)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -42,6 +43,8 @@ type SiteFigures struct {
 	Visible      Spread `json:"visible_ms"`     // at the other sites' watchers, above the one-way delay
 	Late         Spread `json:"late_ms"`        // how late we sent: our share of the two above
 	LongestGapMS Number `json:"longest_gap_ms"` // between acknowledgements
+
+	Steps map[step]Spread `json:"steps_ms,omitempty"` // requests other than edits; a reservation is above the floor
 }
 
 // Spread is in milliseconds.
@@ -119,7 +122,7 @@ func (w Window) headline() []Figure {
 			cores = max(cores, n.Cores)
 		}
 	}
-	return []Figure{
+	figures := []Figure{
 		{"rate", w.rate()},
 		{"ack_p50_ms", w.worst(func(s SiteFigures) Number { return s.Ack.P50 })},
 		{"ack_p99_ms", w.ackP99()},
@@ -130,6 +133,20 @@ func (w Window) headline() []Figure {
 		{"node_cores", cores},
 		{"load_cores", load},
 	}
+	for _, kind := range w.steps() {
+		figures = append(figures, Figure{string(kind) + "_p99_ms", w.worst(func(s SiteFigures) Number { return s.Steps[kind].P99 })})
+	}
+	return figures
+}
+
+// steps lists the kinds of request, other than edits, that were timed in the window.
+func (w Window) steps() (timed []step) {
+	for _, kind := range steps {
+		if slices.ContainsFunc(w.Sites, func(s SiteFigures) bool { _, has := s.Steps[kind]; return has }) {
+			timed = append(timed, kind)
+		}
+	}
+	return timed
 }
 
 // Summary is one line: RESULT, and then name=value pairs.
@@ -172,6 +189,15 @@ func (w Window) print(out io.Writer) {
 			s.Ack.P50, s.Ack.P99, s.Ack.P999, s.Ack.Max, s.Visible.P50, s.Visible.P99, s.Visible.P999, s.Late.P99, s.Retried, s.Refused, s.Shed)
 	}
 	table.Flush()
+	for _, kind := range w.steps() {
+		fmt.Fprintf(out, "  %s p50, p99:", kind)
+		for _, s := range w.Sites {
+			if waits, timed := s.Steps[kind]; timed {
+				fmt.Fprintf(out, "  %s %v, %v", s.Site, waits.P50, waits.P99)
+			}
+		}
+		fmt.Fprintln(out)
+	}
 	for i, n := range w.Nodes {
 		fmt.Fprintf(out, "  %s: %v cores, %.0f MB", n.Node, n.Cores, n.ResidentMB)
 		if n.HeapMB > 0 {

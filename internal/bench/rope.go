@@ -66,6 +66,17 @@ func (r *rope) find(at int) (i, offset int) {
 	return i, at
 }
 
+// slice returns up to n characters from an offset.
+func (r *rope) slice(at, n int) string {
+	var text []byte
+	for end := min(at+n, r.length); 0 <= at && at < end; {
+		i, offset := r.find(at)
+		take, rest := min(end-at, r.pieces[i].length-offset), r.pieces[i].text[byteOffset(r.pieces[i].text, offset):]
+		text, at = append(text, rest[:byteOffset(rest, take)]...), at+take
+	}
+	return string(text)
+}
+
 func (r *rope) splice(i, offset, remove int, insert string) {
 	p := &r.pieces[i]
 	from := byteOffset(p.text, offset)

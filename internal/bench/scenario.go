@@ -19,12 +19,13 @@ type Scenario struct {
 
 	poolLimit int64 // of a local cluster, if the story is about the limit
 	nodes     int   // a site, likewise
+	secure    bool  // a local cluster has TLS and credentials, whatever the options say
 	play      func(context.Context, *run) error
 }
 
 // Scenarios returns them all, with their settings at the defaults. The first is Peak.
 func Scenarios() []*Scenario {
-	return []*Scenario{peak(), hot(), ceiling(), overload(), firm(), catchUp(), dryPool(), siteFailure(), nodeFailure(), neighbours()}
+	return []*Scenario{peak(), day(), hot(), ceiling(), overload(), firm(), catchUp(), dryPool(), siteFailure(), nodeFailure(), neighbours()}
 }
 
 func newScenario(name, summary string) *Scenario {

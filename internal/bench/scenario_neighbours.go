@@ -84,7 +84,7 @@ func (r *run) beside(ctx context.Context, n neighbour, alone window) error {
 func crowd(ctx context.Context, m *mirror) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
-	m.run.addWatchers(watching, m.site, crowdSize)
+	m.run.addWatchers(watching, m.site, crowdSize, fromNewest)
 	return sleep(ctx, min(50*time.Second, m.run.lasting(10*time.Second)))
 }
 

@@ -28,6 +28,7 @@ type site struct {
 	nearest []*site        // all three, itself first
 
 	records   records
+	timings   timings
 	inFlight  atomic.Int64
 	allowance atomic.Int64 // how many more connections its lanes may open
 }
