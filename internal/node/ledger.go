@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -89,7 +90,7 @@ type ledger struct {
 
 // shardLedger is sound for as long as its replica runs: after that, its data may be erased.
 type shardLedger struct {
-	*replica.Charges
+	*dedup.Ledger
 	host *loop.Host
 }
 

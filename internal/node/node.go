@@ -63,6 +63,7 @@ type Node struct {
 	feeds   *feed.Hub
 	gate    *pool.Gate
 	board   *pool.Board
+	shared  *replica.Shared
 
 	revocations *revocation.List
 
@@ -102,6 +103,7 @@ func Start(config Config) (*Node, error) {
 		gate: pool.NewGate(site, config.Cluster.PoolPeriod), board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
 	n.statuses, n.ledgers.open = probe.NewBoard(n.run), map[uint64]*ledger{}
+	n.shared = replica.NewShared(4<<30, func() time.Duration { return time.Since(n.started) })
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 	n.feeds = feed.NewHub(n.life, func(doc string) feed.Source { return &source{node: n, doc: doc} })
@@ -174,9 +176,7 @@ func (n *Node) wall() time.Time { return time.Now().Add(n.config.ClockOffset) }
 func (n *Node) clock() replica.Clock {
 	t := time.Now()
 	now, wall := instantsStart.Add(t.Sub(n.started)), t.Add(n.config.ClockOffset)
-	today := n.gate.Today(now, wall)
-	agreed, lag := n.gate.Wall(now, wall)
-	return replica.Clock{Now: now, Wall: agreed, WallLag: lag, Today: today, Dawning: n.gate.Dawning(now, wall, today)}
+	return replica.ReadClock(n.gate, now, wall)
 }
 
 // loopClock is the node's time, for its loop.

@@ -42,7 +42,7 @@ func (n *Node) open(shard mesh.Shard, seated bool) {
 	role.learner.Store(!seated)
 	config := replica.Config{
 		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: !seated,
-		Limit: n.config.Cluster.PoolLimit, Disk: n.disk, Board: n.board, Tuning: replica.Standard,
+		Limit: n.config.Cluster.PoolLimit, Disk: n.disk, Board: n.board, Shared: n.shared, Tuning: replica.Standard,
 	}
 	h := n.runner.Start(func() (*replica.Replica, error) { return replica.Open(config) }, loop.Surroundings{
 		Post:  func(status replica.Status) { n.post(shard, role, status) },

@@ -44,7 +44,7 @@ func (r *Replica) startDraft(m *view.Proposal, working bool) {
 	}
 	if r.draft = nil; working {
 		r.draft = &draft{meeting: m.Ballot, base: r.view.Current().Ballot, after: r.logs.Held()[r.config.Site] + 1}
-		r.draft.day, r.draft.tokens = r.state.account.Assured(r.poolView())
+		r.draft.day, r.draft.tokens = r.state.Account.Assured(r.service.PoolView())
 	}
 }
 
@@ -59,10 +59,10 @@ func (d *draft) disown(r *Replica) {
 // mayDraft reports whether an edit may be admitted though the site is not writable.
 func (r *Replica) mayDraft() bool {
 	d := r.draft
-	if d == nil || d.closed || r.view.Conflict() || r.installing || r.health.Heard() == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
+	if d == nil || d.closed || r.view.Conflict() || r.installing() || r.health.Heard() == 0 || len(d.slots) >= r.config.Tuning.MaxUnapplied {
 		return false
 	}
-	return d.landed && r.view.LastInstalled() == r.view.Current().Ballot && !r.view.PromisedLater() && r.state.epoch < r.view.Current().Number || r.view.Current().Ballot == d.base && r.view.Changing()
+	return d.landed && r.view.LastInstalled() == r.view.Current().Ballot && !r.view.PromisedLater() && r.state.View() < r.view.Current().Number || r.view.Current().Ballot == d.base && r.view.Changing()
 }
 
 // covers takes an edit's cost from the draft's allowance.
@@ -96,10 +96,11 @@ func (r *Replica) land() {
 		return
 	}
 	for i, s := range d.slots {
-		if r.claims.remove(s.Entry.receipt); d.after+uint64(i) == r.logs.Held()[site] {
+		r.state.Release(s.Entry)
+		if d.after+uint64(i) == r.logs.Held()[site] {
 			r.hold(site, s)
 		} else {
-			r.recall(s.Entry) // It came back from a peer.
+			r.service.Recall(s.Entry) // It came back from a peer.
 		}
 	}
 	d.landed = true
@@ -126,7 +127,7 @@ func (r *Replica) sendDrafts() {
 	if d.landed && d.meeting == r.view.Current().Ballot {
 		r.sender.Skip(d.after + uint64(d.sent))
 	}
-	if d.landed && (r.state.epoch == r.view.Current().Number || d.meeting != r.view.Current().Ballot) {
+	if d.landed && (r.state.View() == r.view.Current().Number || d.meeting != r.view.Current().Ballot) {
 		r.draft = nil
 	}
 }
@@ -168,7 +169,7 @@ func (m *drafts) deliver(r *Replica, _ Address) {
 func (r *Replica) takeDrafts() {
 	r.received = slices.DeleteFunc(r.received, func(m *drafts) bool {
 		if m.meeting == r.view.Current().Ballot && m.base == r.view.Current().Base {
-			r.logs.Receive(m.meeting, m.Run)
+			r.receive(m.meeting, m.Run)
 			r.sender.Await(m.Site, m.End())
 		}
 		return !r.view.Current().Ballot.Less(m.meeting) || m.meeting.Less(r.view.Promised())

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -8,7 +11,7 @@ import (
 
 // follow moves entries from the inbox to the logs, and enters a later view as soon as all that it starts with is at hand.
 func (r *Replica) follow() {
-	if r.installing {
+	if r.installing() {
 		return
 	}
 	r.drainInbox()
@@ -22,32 +25,37 @@ func (r *Replica) follow() {
 }
 
 func (r *Replica) drainInbox() {
-	for site, data := range r.logs.Drain() {
-		e, err := r.payloads.decode(site, data)
-		if err != nil {
-			r.fail(damaged("entry", err))
-			return
-		}
-		r.hold(site, slot{Data: data, Entry: e})
+	for site, s := range r.logs.Drain() {
+		r.hold(site, s)
 	}
+}
+
+// admit decodes a received entry, and reports whether it may join the log here, and so be voted for. A large edit may once its payload is on this disk.
+// An entry that this build cannot read never may, and holds up only its own site's log.
+func (r *Replica) admit(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bool) {
+	e, err := entry.Decode(site, data)
+	if err != nil {
+		r.counters.Unreadable = r.counters.Unreadable.With(site)
+		return nil, false
+	}
+	id, isLarge := e.Payload()
+	return e, !isLarge || r.transfer.Payloads.Require(id, site)
 }
 
 // hold appends an entry to a site's log. An edit claims its ID from this moment.
 func (r *Replica) hold(site mesh.Site, s slot) {
 	seq := r.logs.Append(site, s)
-	if s.Entry.kind == kindEdit {
+	if s.Entry.Kind == entry.Edit {
 		r.claim(s.Entry, site, seq)
 	}
 }
 
 // claim notices two contents under one ID, unless a view change has already kept both.
-func (r *Replica) claim(e *entry, site mesh.Site, seq uint64) {
-	e.receipt = receiptOf(e, site, seq)
-	r.claims.add(e.receipt)
+func (r *Replica) claim(e *entry.Entry, site mesh.Site, seq uint64) {
+	r.state.Claim(e, site, seq)
 	start := r.view.Current().Start
-	for rival := e.receipt.next; rival != nil; rival = rival.next {
-		bothKept := seq <= start[site] && rival.dot.Seq <= start[rival.dot.Site]
-		if rival.content != e.receipt.content && !bothKept {
+	for rival := range r.state.Records.Rivals(e.Record) {
+		if seq > start[site] || rival.Seq > start[rival.Site] {
 			r.view.NoteConflict()
 		}
 	}
@@ -75,7 +83,7 @@ func (r *Replica) adopt(next view.View) {
 // begin entries for itself, so that a site's drafts can follow its own without waiting for it.
 func (r *Replica) settleIn() {
 	current := r.view.Current()
-	begin := (&entry{kind: kindBegin, seen: current.Start, epoch: current.Number, roster: current.Members, branch: current.Timeline}).encode()
+	begin := (&entry.Entry{Kind: entry.Begin, Seen: current.Start, View: current.Number, Members: current.Members, Timeline: document.Timeline(current.Timeline)}).Encode()
 	for s := range current.Members.All() {
 		r.logs.Offer(current.Ballot, shardlog.Dot{Site: s, Seq: current.Start[s] + 1}, begin)
 	}
@@ -104,8 +112,8 @@ func (r *Replica) enter(next view.View) {
 	r.view.Enter(next)
 	r.fresh.Enter(next.Start)
 	r.sender.Enter()
-	r.seal.secret = next.Secret
-	r.peers.SetClusterID(r.seal.lineage())
+	r.service.SetSecret(service.Secret(next.Secret))
+	r.peers.SetClusterID(service.Secret(next.Secret).ClusterID())
 	for s := range (r.others() &^ r.peers.Foreign()).All() {
 		r.logs.Count(s, r.peers.Of(s).Votes())
 	}
@@ -124,17 +132,17 @@ func (r *Replica) cut(keep mesh.Vector) {
 func (r *Replica) void(dot shardlog.Dot) {
 	loser := r.logs.At(dot.Site, dot.Seq).Entry
 	r.release(loser)
-	note := loser.voided()
-	r.logs.Replace(dot, slot{Data: note.encode(), Entry: note})
+	note := loser.NoOp()
+	r.logs.Replace(dot, slot{Data: note.Encode(), Entry: note})
 }
 
 // release undoes hold. A request that was waiting for the entry starts again.
-func (r *Replica) release(e *entry) {
-	if e.receipt != nil {
-		r.claims.remove(e.receipt)
-	}
-	r.recall(e)
+func (r *Replica) release(e *entry.Entry) {
+	r.state.Release(e)
+	r.service.Recall(e)
 }
 
 // unapplied is the slots of a site's log that are still to be applied.
-func (r *Replica) unapplied(site mesh.Site) []slot { return r.logs.Beyond(site, r.state.applied[site]) }
+func (r *Replica) unapplied(site mesh.Site) []slot {
+	return r.logs.Beyond(site, r.state.Applied()[site])
+}

@@ -2,39 +2,44 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
 	"testing"
+	"time"
 
-	"github.com/klauspost/compress/s2"
-
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-func sampleEntry() *entry {
-	return &entry{
-		kind: kindEdit, seen: mesh.Vector{4, 5, 6}, doc: "contract", id: "agent:7",
-		edit: text.Edit{Base: mesh.Vector{1, 2, 3}, Seen: mesh.Vector{2, 2, 4}, Key: 9, Patches: []text.Patch{{At: 1, Delete: 2, Insert: "§"}}},
-	}
+func sampleEntry() *entry.Entry {
+	edit := text.Edit{Base: mesh.Vector{1, 2, 3}, Seen: mesh.Vector{2, 2, 4}, Key: 9, Patches: []text.Patch{{At: 1, Delete: 2, Insert: "§"}}}
+	return &entry.Entry{Kind: entry.Edit, Seen: mesh.Vector{4, 5, 6}, Doc: "contract", Edit: document.Edit{Edit: edit, ID: "agent:7"}}
 }
 
 func sampleRuns() []shardlog.Run {
-	return []shardlog.Run{{Site: 1, After: 7, Entries: [][]byte{sampleEntry().encode()}}}
+	return []shardlog.Run{{Site: 1, After: 7, Entries: [][]byte{sampleEntry().Encode()}}}
 }
 
-func sampleSnapshot() *snapshot {
-	return &snapshot{tail: sampleRuns(), state: []byte("state"), docs: []savedDocument{{"contract", []byte("row"), []byte("image")}}}
+func sampleSnapshot() *control {
+	return &control{body: &pb.Snapshot{State: []byte("state"), Documents: []*pb.NamedDocument{{Name: "contract"}}}}
 }
 
 // FuzzMessage checks that whatever is accepted is written back in a form that reads the same.
 func FuzzMessage(f *testing.F) {
 	epoch := &view.View{Members: mesh.Everyone, NoOps: []shardlog.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
-		&update{replication.Update{View: epoch, Runs: sampleRuns()}}, &fetch{}, &ahead{7, []byte{0}}, &kept{7}, &drafts{Run: sampleRuns()[0]}, &refusal{}, &snapshotWanted{}, sampleSnapshot(),
-		&promise{view.Promises{Proposal: &view.Proposal{Members: mesh.Everyone}, From: 5}}, &receiptsWanted{}, &receipts{chunks: [mesh.Sites][][]byte{{{1}}}},
+		&update{replication.Update{View: epoch, Runs: sampleRuns()}}, &fetch{}, &drafts{Run: sampleRuns()[0]}, &refusal{}, sampleSnapshot(),
+		&promise{view.Promises{Proposal: &view.Proposal{Members: mesh.Everyone}, From: 5}}, &control{body: &pb.ChunkRequest{Number: 7}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {
 			f.Fatalf("%T: %v", m, err)
@@ -55,30 +60,42 @@ func FuzzMessage(f *testing.F) {
 
 // FuzzRecords gives the same bytes to the reader of every kind of row on disk.
 func FuzzRecords(f *testing.F) {
-	r := &Replica{}
-	blank, receipts := r.blankState(), []*receipt{receiptOf(sampleEntry(), 1, 8)}
-	doc := document{window: window{marks: []mark{{}}}, writers: writers{used: map[string]numbers{"agent": {highest: 7}}}}
-	f.Add(sampleEntry().encode())
+	large := sampleEntry()
+	large.Edit.Payload, _ = document.PackPayload(nil, document.Size{Patches: 1}, 7)
+	f.Add(sampleEntry().Encode())
+	f.Add(large.Encode())
 	f.Add((&shardlog.Record{Runs: sampleRuns()}).Encode())
-	f.Add(blank.freeze()())
 	f.Add(encode((&Status{}).Write))
-	f.Add(encode(func(w *wire.Writer) { doc.writeRow(w, 0) }))
-	f.Add(s2.Encode(nil, encode(func(w *wire.Writer) { writeReceipts(w, receipts) })))
+	f.Add(must(Open(configOn(kvtest.NewDisk()))).state.Freeze(mesh.Vector{})())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if e, err := decodeEntry(0, data); err == nil {
-			if _, err := decodeEntry(0, e.encode()); err != nil {
+		if e, err := entry.Decode(0, data); err == nil {
+			if _, err := entry.Decode(0, e.Encode()); err != nil {
 				t.Fatalf("an entry does not read back: %v", err)
 			}
 		}
-		_, _ = shardlog.DecodeRecord(data)
-		_, _ = decodeChunk(0, data)
-		state := r.blankState()
-		state.read(wire.NewReader(data))
+		entry.Size(data)
 		ReadStatus(wire.NewReader(data))
-		view.ReadHardState(wire.NewReader(data))
-		row := wire.NewReader(data)
-		_, _, _, _ = row.Vector(), readWindow(row, 0), readWriters(row), readForks(row)
+		tables := tablesOf(nil, 0)
+		for _, key := range [][]byte{tables.hardState, tables.View, tables.State, tables.Log.Key(1), tables.archive.Archived, tables.payloads.Key(1)} {
+			disk := kvtest.NewDisk()
+			disk.Commit(kv.Batch{{Key: key, Value: data}})
+			if _, err := Open(configOn(disk)); err != nil && !errors.Is(err, ErrDamaged) {
+				t.Fatalf("a bad row at %q is not called damage: %v", key, err)
+			}
+		}
 	})
+}
+
+func configOn(disk kv.Disk) Config {
+	shared := NewShared(1<<30, func() time.Duration { return 0 })
+	return Config{Disk: disk, Board: pool.NewBoard(0, 1000), Shared: shared, Limit: 1000, Rand: rand.NewPCG(1, 2), Tuning: Standard}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }
 
 func FuzzHandoff(f *testing.F) {
@@ -95,21 +112,6 @@ func FuzzHandoff(f *testing.F) {
 	})
 }
 
-// FuzzVersion checks that only the very string that was issued, for that document, is accepted.
-func FuzzVersion(f *testing.F) {
-	s := seal{secret: view.Secret{1, 2}}
-	issued := s.version("contract", version{mesh.Vector{1, 300, 1 << 40}, 1 << 31})
-	f.Add("contract", issued)
-	f.Add("contract2", issued)
-	f.Add("contract", issued[:8]+"\n"+issued[8:])
-	f.Add("contract", "")
-	f.Fuzz(func(t *testing.T, doc, version string) {
-		if _, ok := s.parse(doc, version); ok != (doc == "contract" && version == issued) {
-			t.Fatalf("version %q of %q: accepted is %v", version, doc, ok)
-		}
-	})
-}
-
 func TestAnyFlippedBitSpoilsASnapshot(t *testing.T) {
 	data := encodeMessage(sampleSnapshot())
 	for bit := 8; bit < 8*len(data); bit++ {
@@ -118,16 +120,5 @@ func TestAnyFlippedBitSpoilsASnapshot(t *testing.T) {
 			t.Errorf("bit %d went unnoticed", bit)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
-	}
-}
-
-func TestCountedIDs(t *testing.T) {
-	for id, want := range map[string]bool{
-		"a:0": true, "a:b:17": true, ":5": true, "a:18446744073709551615": true,
-		"a:007": false, "a:": false, "17": false, "a:+1": false, "a:1_0": false, "a:18446744073709551616": false,
-	} {
-		if _, _, counted := splitID(id); counted != want {
-			t.Errorf("%q: counted is %v", id, counted)
-		}
 	}
 }

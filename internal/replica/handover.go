@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -10,7 +11,7 @@ import (
 // Estate is what remains of a replica that has stopped so that its shard can move: see view.Handoff.
 type Estate struct {
 	handoff view.Handoff
-	logs    *shardlog.Logs[*entry]
+	logs    *shardlog.Logs[*entry.Entry]
 }
 
 // Leave ends the replica. Nothing else may be called after it.
@@ -39,21 +40,20 @@ func (r *Replica) Promote(handoff []byte) {
 	r.inputs = append(r.inputs, func() {
 		rd := wire.NewReader(handoff)
 		h := view.ReadHandoff(rd)
-		theirs := seal{secret: h.View.Secret}
-		foreign := !h.State.Installed.IsZero() && r.peers.IsForeign(theirs.lineage())
+		foreign := !h.State.Installed.IsZero() && r.isForeign(&h.View)
 		if rd.End() != nil || foreign {
 			h = view.Handoff{}
 		}
 		r.view.Promote(&h)
 		for _, run := range h.Runs {
-			r.logs.Receive(h.View.Ballot, run)
+			r.receive(h.View.Ballot, run)
 		}
 	})
 }
 
 // succeed takes over from the predecessor in a handoff, once the logs here have all that its had.
 func (r *Replica) succeed() {
-	if r.installing {
+	if r.installing() {
 		return
 	}
 	h := r.view.Succeed()

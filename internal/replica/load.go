@@ -4,54 +4,91 @@ import (
 	"errors"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/state"
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // load takes the checkpoint and the log beyond it from the disk: at a start, and after a snapshot.
-func (r *Replica) load() error {
-	var epoch view.View
-	r.state, r.docs, r.claims = r.blankState(), documents{}, claims{}
-	err := errors.Join(
-		r.loadRow(tableEpoch, "epoch", func(rd *wire.Reader) { epoch = view.ReadView(rd) }),
-		r.loadRow(tableState, "checkpoint", r.state.read),
-		r.loadRow(tableArchived, "archive", func(rd *wire.Reader) { r.archived = rd.Vector() }),
-	)
-	if err != nil {
+// After a snapshot it is told the donor, and which documents that was using.
+func (r *Replica) load(donor mesh.Roster, inUse []string) error {
+	var saved view.View
+	if err := r.loadRow(r.tables.View, "view", func(rd *wire.Reader) { saved = view.ReadView(rd) }); err != nil {
 		return err
 	}
-	if epoch.Ballot != r.view.Current().Ballot {
-		r.enter(epoch)
+	if saved.Ballot != r.view.Current().Ballot {
+		r.enter(saved)
 	}
-	for _, receipts := range r.state.receipts {
-		for _, receipt := range receipts {
-			r.claims.add(receipt)
-		}
+	if err := r.loadState(); err != nil {
+		return err
 	}
-	r.checkpointed = r.state.applied
+	r.transfer.Refill(r.state.Docs, donor, inUse)
 	return r.loadLogs()
 }
 
-func (r *Replica) loadLogs() error {
-	var failure error
-	replay := shardlog.NewReplay(r.state.stable(), r.state.applied)
-	r.logBytes = 0
-	err := r.config.Disk.Scan(r.keys.of(tableLog), r.keys.end(tableLog), func(key, value []byte) bool {
-		failure = r.replay(replay, lastNumber(key), slices.Clone(value))
-		return failure == nil
-	})
-	if err = errors.Join(err, failure); err != nil {
+func (r *Replica) loadState() error {
+	saved, err := r.config.Disk.Get(r.tables.State)
+	if err != nil {
 		return err
 	}
-	if err := r.logs.Restore(replay, r.reloadEntry); err != nil {
-		return damaged("log", err)
+	tuning := &r.config.Tuning
+	loaded, err := state.Open(state.Config{
+		Checkpoint: saved, Account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit),
+		Docs: document.Config{
+			Site: r.config.Site, Tables: r.tables.Docs, Tuning: tuning.Tuning, Node: r.config.Shared.documents,
+			Start: r.startJob, Fail: r.fail, Listener: r.service.Listener(),
+		},
+		Archive: dedup.Config{
+			Tables: r.tables.archive, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Changed: r.service.Wake,
+			BlockRecords: tuning.ArchiveRecords, ReplyBytes: tuning.FetchBytes, Retry: tuning.Retry, BulkRetry: tuning.BulkRetry / 2,
+		},
+	})
+	if err != nil {
+		return err
+	}
+	loaded.Docs.SetTime(r.documentTime())
+	if r.state != nil {
+		loaded.Docs.Inherit(r.state.Docs)
+	}
+	r.state = loaded
+	r.service.SetState(loaded)
+	return nil
+}
+
+func (r *Replica) loadLogs() error {
+	var malformed error
+	replay, bytes := shardlog.NewReplay(r.state.Floor(), r.state.Applied()), 0
+	err := r.config.Disk.Scan(r.tables.Log, r.tables.Log.End(), func(key, value []byte) bool {
+		var record shardlog.Record
+		record, malformed = shardlog.DecodeRecord(slices.Clone(value))
+		if malformed == nil {
+			malformed = replay.Add(kv.LastNumber(key), record)
+		}
+		r.lastWrite, bytes = max(r.lastWrite, kv.LastNumber(key)), bytes+len(value)
+		return malformed == nil
+	})
+	if err != nil {
+		return err
+	}
+	if malformed == nil {
+		malformed = r.logs.Restore(replay, r.reloadEntry)
 	}
 	held := r.logs.Held()
-	if !held.Includes(r.view.Current().Start) {
-		return damaged("log", errors.New("it ends too soon"))
+	if malformed == nil && !held.Includes(r.view.Current().Start) {
+		malformed = errors.New("it ends too soon")
 	}
-	r.loaded = r.logs.Committed()
+	if malformed != nil {
+		return kv.Damaged("log", malformed)
+	}
+	r.savedCommitted = r.logs.Committed()
+	r.checkpoints.Loaded(r.state, bytes)
 	r.sender.Rewind(held[r.config.Site])
 	r.sender.Skip(held[r.config.Site])
 	r.relog()
@@ -59,41 +96,27 @@ func (r *Replica) loadLogs() error {
 }
 
 // reloadEntry decodes an entry from the disk, unless the checkpoint has applied it.
-func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry, error) {
-	if dot.Seq <= r.state.applied[dot.Site] {
+func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, error) {
+	if dot.Seq <= r.state.Applied()[dot.Site] {
 		return nil, nil
 	}
-	e, err := r.payloads.decode(dot.Site, data)
-	if err == nil && e.kind == kindEdit {
+	e, err := entry.Decode(dot.Site, data)
+	if err == nil && e.Kind == entry.Edit {
 		r.claim(e, dot.Site, dot.Seq)
 	}
 	return e, err
 }
 
-func (r *Replica) replay(replay *shardlog.Replay, n uint64, data []byte) error {
-	rec, err := shardlog.DecodeRecord(data)
-	if err == nil {
-		err = r.unstubRecord(n, rec.Runs)
-	}
-	if err == nil {
-		err = replay.Add(n, rec)
-	}
-	if err != nil {
-		return damaged("log", err)
-	}
-	r.lastWrite, r.logBytes = max(r.lastWrite, n), r.logBytes+len(data)
-	return nil
-}
-
 // loadRow reads a table of one row.
-func (r *Replica) loadRow(t table, name string, read func(*wire.Reader)) error {
-	data, err := r.config.Disk.Get(r.keys.of(t))
+func (r *Replica) loadRow(t kv.Table, name string, read func(*wire.Reader)) error {
+	data, err := r.config.Disk.Get(t)
 	if data == nil {
 		return err
 	}
 	rd := wire.NewReader(data)
-	if read(rd); rd.End() != nil {
-		return damaged(name, rd.Err())
+	read(rd)
+	if err := rd.End(); err != nil {
+		return kv.Damaged(name, err)
 	}
 	return nil
 }

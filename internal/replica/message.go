@@ -20,20 +20,26 @@ const (
 	isFetch
 	isPromise
 	isRefusal
-	isSnapshotWanted
+	isSnapshotRequest
 	isSnapshot
-	isReceiptsWanted
-	isReceipts
+	isArchiveRequest
+	isArchiveReply
 	isDrafts
-	isAhead
-	isKept
+	isPayloadPush
+	isPayloadSaved
+	isChunkRequest
+	isChunkReply
+	isManifestRequest
+	isManifestReply
+	isIDRequest
+	isIDReply
 	messageKinds
 )
 
 func decodeMessage(data []byte) (message, error) {
 	var m message
 	r := wire.NewReader(data)
-	switch byte(r.Below(uint64(messageKinds))) {
+	switch kind := byte(r.Below(uint64(messageKinds))); kind {
 	case isUpdate:
 		m = &update{replication.ReadUpdate(r)}
 	case isFetch:
@@ -42,20 +48,10 @@ func decodeMessage(data []byte) (message, error) {
 		m = &promise{view.ReadPromises(r)}
 	case isRefusal:
 		m = &refusal{shardlog.ReadBallot(r)}
-	case isSnapshotWanted:
-		m = readSnapshotWanted(r)
-	case isSnapshot:
-		m = readSnapshot(r)
-	case isReceiptsWanted:
-		m = readReceiptsWanted(r)
-	case isReceipts:
-		m = readReceipts(r)
 	case isDrafts:
 		m = readDrafts(r)
-	case isAhead:
-		m = readAhead(r)
-	case isKept:
-		m = readKept(r)
+	default:
+		m = readControl(kind, r)
 	}
 	return m, r.End()
 }

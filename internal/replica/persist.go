@@ -2,6 +2,7 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -10,7 +11,8 @@ type persistence struct {
 	lastWrite uint64
 	unsynced  []write
 
-	viewChanged bool
+	viewChanged    bool
+	savedCommitted mesh.Vector // the entries that the disk knows to be committed
 }
 
 type write struct {
@@ -31,21 +33,22 @@ func (r *Replica) persist() {
 	}
 	r.lastWrite++
 	var batch kv.Batch
+	w := write{n: r.lastWrite}
 	if r.logs.Held() != r.logs.Written() || r.viewChanged {
 		rec := r.logs.Write(r.lastWrite)
-		r.stubRecord(rec.Runs)
 		data := rec.Encode()
-		batch.Set(r.keys.of(tableLog, r.lastWrite), data)
-		r.logBytes += len(data)
+		batch.Set(r.tables.Log.Key(r.lastWrite), data)
+		r.checkpoints.Logged(len(data))
+		w.then = append(w.then, func() { r.savedCommitted = rec.Committed })
 	}
 	if r.viewChanged {
-		batch.Set(r.keys.of(tableEpoch), encode(r.view.Current().Write))
+		batch.Set(r.tables.View, encode(r.view.Current().Write))
 	}
 	if r.view.Unsaved() {
 		hard := r.view.Save(r.lastWrite)
-		batch.Set(r.keys.of(tableCard), encode(hard.Write))
+		batch.Set(r.tables.hardState, encode(hard.Write))
 	}
-	r.unsynced = append(r.unsynced, write{n: r.lastWrite})
+	r.unsynced = append(r.unsynced, w)
 	r.viewChanged = false
 	r.out.Write = Write{r.lastWrite, batch}
 }

@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // Clock is read after the inputs that it is to process were handed over.
@@ -16,6 +16,17 @@ type Clock struct {
 	WallLag time.Duration // the most by which it is behind
 	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
+	// Slowest and Fastest are the extremes of the wall clocks within hearing. Slowest is zero if no other site's is.
+	Slowest, Fastest time.Time
+}
+
+// ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.
+func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
+	c := Clock{Now: now, Today: gate.Today(now, wall)}
+	c.Wall, c.WallLag = gate.Wall(now, wall)
+	c.Dawning = gate.Dawning(now, wall, c.Today)
+	c.Slowest, c.Fastest = gate.Extremes(now, wall)
+	return c
 }
 
 // Ready is what the caller must do, in the order of its fields.
@@ -32,13 +43,15 @@ type Ready struct {
 	// Coming lists those for whom a large message is being made, so that the way may be prepared.
 	Coming []Address
 	// Jobs run in the background, in any order. Each one's Result goes to Finish.
-	Jobs []Job
+	Jobs []job.Job
 	// Jumped means that a snapshot changed documents without any Changes.
 	Jumped bool
-	// Changes come before Answers: every answer reflects all of them.
+	// Changes come before Answers: every read reflects all of them.
 	Changes []Change
 	// FreshAt is when the text, with these changes, was last known to hold every acknowledged edit.
+	// That does not hold for the documents in Lagging, whose edits are still being merged.
 	FreshAt mesh.Instant
+	Lagging []Lag
 	Answers []Answer
 	Asks    []pool.Ask
 	// Swamped means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
@@ -70,27 +83,8 @@ type Envelope struct {
 	Data []byte
 }
 
-// Job is slow work, which may block on the disk and does not touch the replica.
-type Job func() Result
-
-// Result is the end of a Job.
-type Result struct {
-	err  error
-	then func()
-}
-
-// Change takes one document from the version of its previous Change to Version.
-type Change struct {
+// Lag is the FreshAt of one document.
+type Lag struct {
 	Doc     string
-	Version string
-	At      mesh.Vector // what Version names
-	Edits   []Edited
-}
-
-// Edited is one edit's effect on the text as the edit before it left it.
-type Edited struct {
-	ID      string
-	Author  text.Author
-	Patches []text.Patch
-	Overlap bool
+	FreshAt mesh.Instant
 }

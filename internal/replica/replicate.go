@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"time"
-
+	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/replication"
-	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -29,15 +29,24 @@ func (u *update) deliver(r *Replica, from Address) {
 			continue
 		}
 		run.Entries = run.Entries[:min(run.End(), offered[run.Site])-run.After]
-		run.Entries = r.unstubPush(run.Entries, u, from)
 		if len(run.Entries) > 0 {
-			r.logs.Receive(u.Progress.View, run)
+			r.receive(u.Progress.View, run)
 		}
 	}
 	if u.Awaited {
 		r.sender.Await(from.Site, u.Progress.Held[from.Site])
 	}
 	r.fetcher.Received(from.Site, &u.Update)
+}
+
+// receive puts entries in the inbox, and starts to fetch all the payloads that they will need.
+func (r *Replica) receive(in view.Ballot, run shardlog.Run) {
+	r.logs.Receive(in, run)
+	for i, data := range run.Entries {
+		if id, isLarge := entry.PayloadOf(data); isLarge && run.After+uint64(i) >= r.logs.Committed()[run.Site] {
+			r.transfer.Payloads.Require(id, run.Site)
+		}
+	}
 }
 
 type fetch struct{ replication.Fetch }
@@ -57,7 +66,7 @@ func (f *fetch) deliver(r *Replica, from Address) {
 
 // pace lets work that no acknowledgement waits for be batched, but only while all is steady.
 func (r *Replica) pace(tick bool) {
-	steady := r.view.Active() && r.logs.Open() && !r.installing && len(r.orders) == 0
+	steady := r.view.Active() && r.logs.Open() && !r.installing() && r.checkpoints.Ordered() == 0
 	r.sender.Pace(steady && !tick)
 }
 
@@ -71,9 +80,6 @@ func (r *Replica) replicate() {
 		u, ok := r.sender.Next(s, &progress, r.view.Current())
 		if !ok {
 			continue
-		}
-		if len(u.Runs) > 0 && u.Runs[0].Site == r.config.Site {
-			r.stubPush(s, u.Runs[:1])
 		}
 		r.sendUpdate(Address{Site: s}, &update{u})
 	}
@@ -92,8 +98,8 @@ func (r *Replica) sendUpdate(to Address, u *update) {
 // catchUp asks for whatever the other sites have and this one lacks.
 func (r *Replica) catchUp() {
 	situation := replication.Situation{
-		View: r.view.Current().Ballot, Applied: r.state.applied,
-		Serving: r.serving, Installing: r.installing, Changing: r.view.Changing(), AllPromised: r.view.AllPromised(),
+		View: r.view.Current().Ballot, Applied: r.state.Applied(),
+		Serving: r.serving, Installing: r.installing(), Changing: r.view.Changing(), AllPromised: r.view.AllPromised(),
 	}
 	if later := r.view.Later(); later != nil {
 		situation.Later, situation.KeptInLater = later.Ballot, r.view.KeptIn(later)
@@ -103,20 +109,9 @@ func (r *Replica) catchUp() {
 	}
 	plan := r.fetcher.Plan(&situation)
 	if plan.SnapshotFrom != 0 {
-		r.wantSnapshot(plan.SnapshotFrom)
+		r.snapshots.Ask(plan.SnapshotFrom)
 	}
 	if plan.FetchFrom != 0 {
 		r.tell(plan.FetchFrom, &fetch{plan.Fetch})
 	}
-}
-
-// errand is a request to a peer that has not been answered.
-type errand struct {
-	donor mesh.Roster
-	sent  mesh.Moment
-}
-
-// pending reports whether an errand is still worth waiting for.
-func (r *Replica) pending(e errand, patience time.Duration) bool {
-	return e.donor&r.health.Heard() != 0 && r.since(e.sent) < patience
 }

@@ -1,112 +1,69 @@
 package replica
 
 import (
-	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
-// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds and *PoolRequest.
-// Each gets exactly one Answer, within Tuning.Patience, unless the replica is thrown away.
-type Request interface {
-	// try answers the request or logs an entry for it, and returns nil;
-	// or returns the error to give if the request's patience ends first.
-	try(r *Replica, c *call) *problem.Error
+// The requests that a replica takes, and what it gives back. Package service describes them.
+type (
+	Request     = service.Request
+	Edit        = service.Edit
+	Create      = service.Create
+	Read        = service.Read
+	List        = service.List
+	Ledger      = service.Ledger
+	Totals      = service.Totals
+	Holds       = service.Holds
+	PoolRequest = service.PoolRequest
+
+	Answer = service.Answer
+	View   = service.View
+	Change = service.Change
+	Charge = dedup.Charge
+)
+
+// Submit hands over a request, which the replica keeps. Its Answer will carry tag.
+func (r *Replica) Submit(request Request, tag any) { r.service.Submit(request, tag) }
+
+// Watch tells the replica how to find out whether a document has watchers here.
+// Only then is it sure to report each of the document's edits as a Change.
+func (r *Replica) Watch(watched func(doc string) bool) { r.service.Watch(watched) }
+
+// Asked hands over another account's request for tokens.
+func (r *Replica) Asked(ask pool.Ask) { r.inputs = append(r.inputs, func() { r.service.Asked(ask) }) }
+
+// serviceLog is the replica as its Service sees it.
+type serviceLog struct{ r *Replica }
+
+func (l serviceLog) Serving() bool                      { return l.r.serving }
+func (l serviceLog) Writable() bool                     { return l.r.writable() }
+func (l serviceLog) Unwritable() (*problem.Error, bool) { return l.r.unwritable() }
+func (l serviceLog) MaySpeculate() bool                 { return l.r.mayDraft() }
+func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.draft.covers(op) }
+func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
+func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
+func (l serviceLog) Heard() mesh.Roster                 { return l.r.health.Heard() }
+func (l serviceLog) SureAfter(at mesh.Instant) bool     { return l.r.fresh.SureAfter(at) }
+func (l serviceLog) FreshAt() mesh.Instant              { return l.r.fresh.FreshAt() }
+func (l serviceLog) MayChangeView() bool                { return !l.r.logs.Open() || l.r.view.PromisedLater() }
+
+// MayAcknowledge holds only in a view that this incarnation has installed. Any successor starts
+// from all of that view's committed entries, but knows nothing of what a zombie has caught up with.
+func (l serviceLog) MayAcknowledge(site mesh.Site, seq uint64) bool {
+	return l.r.view.Installed() && l.r.fresh.MayAcknowledge(shardlog.Dot{Site: site, Seq: seq})
 }
 
-// Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
-type Edit struct {
-	Doc, ID string
-	Base    string
-	Tokens  int64
-	Hold    string // the ID of the pool.Hold that it settles, if any
-	Author  text.Author
-	Patches []text.Patch
-}
-
-// Create makes an empty document, unless it exists.
-type Create struct{ Doc string }
-
-// Read asks for a View of a document. A watcher that starts at a version sets Since.
-type Read struct {
-	Doc              string
-	After, At, Since string
-	Fresh            bool
-	Brief            bool // wait for half the usual patience
-	Bare             bool // only the version is wanted, so the View has no Text
-}
-
-// List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
-type List struct {
-	Prefix, After string
-	Limit         int
-	System        bool // include names that hold a '~'
-}
-
-// Ledger asks for this shard's charges of one day.
-type Ledger struct{ Day pool.Day }
-
-// Totals asks for this shard's part of one day's totals.
-type Totals struct{ Day pool.Day }
-
-// Holds asks for this shard's open holds.
-type Holds struct{}
-
-// PoolRequest reserves or releases tokens, or changes the limit.
-type PoolRequest struct{ pool.Request }
-
-// Answer ends a request. Which fields are set depends on the request.
-type Answer struct {
-	Tag any // as given to Submit
-	Err *problem.Error
-
-	Version   string
-	Tokens    int64
-	Day       pool.Day
-	DayKnown  bool
-	Duplicate bool // an edit's ID was known, or a document existed
-	Overlap   bool
-
-	View    *View
-	Docs    []string
-	Charges *Charges
-	Totals  pool.Totals
-	Hold    *pool.Hold // after a reservation
-	Holds   *pool.HoldList
-}
-
-// View is a document at one moment. It may be used on any goroutine.
-// Edits are cheaper once its Text has been released.
-type View struct {
-	Text  *text.Frozen
-	At    mesh.Vector // the version to show, which Answer.Version names
-	Since mesh.Vector // of Read.Since
-
-	secret view.Secret
-}
-
-// KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
-func (v *View) KeyOf(edit *Edit) (uint64, error) {
-	s := seal{secret: v.secret}
-	base, ok := s.parse(edit.Doc, edit.Base)
-	if !ok {
-		return 0, errForged
+func (l serviceLog) HasRecentNews() bool {
+	for s := range l.r.others().All() {
+		if l.r.view.Absence(s) >= pool.RecentNews-l.r.health.RoundTrip(s) {
+			return false
+		}
 	}
-	return s.key(edit, base.Vector), nil
-}
-
-// call is a request on its way to an answer.
-type call struct {
-	request  Request
-	tag      any
-	arrived  mesh.Instant
-	probed   bool     // a probe was sent for its sake
-	logged   bool     // an entry stands for it
-	recalled bool     // one did, so its ID was new here
-	unpaid   bool     // it has had to wait for tokens
-	key      uint64   // of an edit, once worked out
-	payload  *payload // of a large edit
-	done     bool
+	return true
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/checkpoint"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -20,8 +21,9 @@ type Progress = peers.Progress
 func (r *Replica) progress() Progress {
 	p := Progress{
 		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
-		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.backfilled(),
-		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(), Archived: r.archived,
+		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(),
+		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(),
+		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(),
 	}
 	r.view.Describe(&p)
 	if p != r.latest {
@@ -43,25 +45,30 @@ type Condition struct {
 	Serving    bool        // it has caught up since it started, and may answer
 	Waiting    string      // what for, and what an operator can do; empty while it can acknowledge edits
 	Foreign    mesh.Roster // sites whose replicas belong to another cluster
-	Backfilled bool
-	Retiring   bool // it was told to retire a site, and that is not yet on disk at both survivors
+	Backfilled bool        // it has every text, all history and the whole ledger
+	Retiring   bool        // it was told to retire a site, and that is not yet on disk at both survivors
 	Epoch      uint64
 	Applied    mesh.Vector
 	Docs       int // in memory
 	Counters
 }
 
+// AppliedTo counts the edits that have been applied to a document, merged or not. It is zero for one that has been idle for a while.
+func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(doc) }
+
 // Counters count from the replica's opening.
 type Counters struct {
-	Meetings, Checkpoints, SnapshotsSent, SnapshotsInstalled uint64
-	LastSnapshotBytes, LastCheckpointBytes                   int
+	Meetings, SnapshotsInstalled uint64
+	Unreadable                   mesh.Roster // the sites that have sent an entry which this build cannot read
+	checkpoint.Counters
 }
 
 func (r *Replica) Condition() Condition {
 	c := Condition{
-		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.backfilled(), Retiring: r.view.Retiring(),
-		Epoch: r.view.Current().Number, Applied: r.state.applied, Docs: len(r.docs.loaded), Counters: r.counters,
+		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.state.Complete(), Retiring: r.view.Retiring(),
+		Epoch: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
 	}
+	c.Counters.Counters = r.checkpoints.Counters
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail
 	}

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+)
 
 // Tuning holds a replica's timeouts and sizes. None bears on safety, though the
 // window's are promised by the contract. The simulator shrinks them to reach rare states.
@@ -18,22 +23,15 @@ type Tuning struct {
 	MeetingTime time.Duration // after which a first meeting is given up
 	DropAfter   time.Duration // of absence, unless a site's tokens are wanted sooner
 	RetireAfter time.Duration
-	IdleAfter   time.Duration // until an unused document leaves memory
 
-	// A version is usable for WindowTime after it is superseded, and then
-	// until it is WindowEdits behind or WindowLimit old.
-	WindowTime, WindowLimit time.Duration
-	WindowEdits             uint64
-	MarkEdits               uint64 // between two steps of the horizon
+	document.Tuning
 
 	TailBytes       int // of applied entries, kept for a site that lags
 	PayloadBytes    int // of patches, from which they go ahead of their entry
 	FetchBytes      int
 	CheckpointBytes int // of log, at least, between checkpoints
-	ArchiveReceipts int // in one chunk
-	MaxWriters      int // whose highest ID a document keeps in memory
+	ArchiveRecords  int // in one block
 	MaxUnapplied    int // of this site's entries, before edits are shed
-	MaxBacklog      int // of all sites' entries, committed and not yet applied, before edits are shed
 	ApplyBatch      int
 }
 
@@ -44,11 +42,14 @@ var Standard = Tuning{
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
-	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, IdleAfter: time.Minute,
+	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second,
 
-	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, MarkEdits: 1000,
+	Tuning: document.Tuning{
+		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
+		IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: 10 * time.Millisecond, ChunkBytes: chunk.Size, MaxBacklog: 5000,
+	},
 
 	PayloadBytes: bulkBytes, PayloadWait: 1500 * time.Millisecond,
-	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveReceipts: 4096,
-	MaxWriters: 16384, MaxUnapplied: 50_000, MaxBacklog: 5000, ApplyBatch: 32,
+	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveRecords: 4096,
+	MaxUnapplied: 50_000, ApplyBatch: 512,
 }

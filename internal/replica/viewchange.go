@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -16,7 +17,7 @@ func (p *promise) write(w *wire.Writer) {
 }
 
 func (p *promise) deliver(r *Replica, from Address) {
-	if r.installing && !r.view.Learner() {
+	if r.installing() && !r.view.Learner() {
 		r.early = append(r.early, earlyPromise{p, from})
 		return
 	}
@@ -44,7 +45,7 @@ func (f *refusal) deliver(r *Replica, _ Address) { r.view.Refused(f.ballot) }
 
 // changeView takes whichever steps of a view change are due.
 func (r *Replica) changeView() {
-	if r.installing || r.view.Learner() {
+	if r.installing() || r.view.Learner() {
 		return
 	}
 	for _, early := range r.early {
@@ -84,18 +85,22 @@ func (r *Replica) settleConflicts(start mesh.Vector) []shardlog.Dot {
 	var candidates []view.Candidate
 	for s := range mesh.Everyone.All() {
 		for _, slot := range r.unapplied(s) {
-			mine := slot.Entry.receipt
-			if mine == nil || mine.dot.Seq > start[s] {
+			mine := slot.Entry.Record
+			if mine == nil || mine.Seq > start[s] {
 				continue
 			}
 			var copies []view.Copy
-			for other := r.claims[mine.claim]; other != nil; other = other.next {
-				copies = append(copies, view.Copy{Dot: other.dot, Content: other.content})
+			for other := range r.state.Records.Copies(mine.Key) {
+				copies = append(copies, copyOf(other))
 			}
-			candidates = append(candidates, view.Candidate{Copy: view.Copy{Dot: mine.dot, Content: mine.content}, Copies: copies})
+			candidates = append(candidates, view.Candidate{Copy: copyOf(mine), Copies: copies})
 		}
 	}
 	return r.view.NoOps(candidates)
+}
+
+func copyOf(record *dedup.Record) view.Copy {
+	return view.Copy{Dot: shardlog.Dot{Site: record.Site, Seq: record.Seq}, Content: record.Content}
 }
 
 // commit casts the votes that the view allows, and counts them with the other sites'.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -8,18 +10,17 @@ import (
 // writable reports whether this site may add to its log. It must have applied the epoch's
 // starting state: only then does it know its quota, the IDs in use and the horizon.
 func (r *Replica) writable() bool {
-	return r.view.MayWrite() && r.state.epoch == r.view.Current().Number && !r.installing && r.health.Heard() != 0
+	return r.view.MayWrite() && r.state.View() == r.view.Current().Number && !r.installing() && r.health.Heard() != 0
 }
 
-func (r *Replica) prepareToWrite() bool {
+// noteServing keeps track of whether another site works with this one, and finds the moment from which this one may answer.
+func (r *Replica) noteServing() {
 	for s := range r.health.Heard().All() {
 		if p := r.peers.Of(s); p.Active && p.View == r.view.Current().Ballot || r.view.Changing() {
 			r.partnered = r.now()
 		}
 	}
-	writable := r.writable()
-	r.serving = r.serving || writable && r.fresh.EverSure()
-	return writable
+	r.serving = r.serving || r.writable() && r.fresh.EverSure()
 }
 
 // unwritable says why an edit cannot be logged now, and whether it is worth its while to wait.
@@ -36,56 +37,50 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	case r.view.Obstacle() != nil && !r.writable():
 		return problem.New(problem.CutOff, "%v", r.view.Obstacle()), false
 	case !r.writable():
-		return errRejoining, true
+		return service.ErrRejoining, true
 	case r.since(r.partnered) > 2*r.config.Tuning.Silence:
 		if r.view.OthersAreBlank() {
 			return problem.New(problem.CutOff, "%v", view.ErrLostDisks), false
 		}
 		return errCutOff, false
-	case r.logs.Held()[r.config.Site]-r.state.applied[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
+	case r.logs.Held()[r.config.Site]-r.state.Applied()[r.config.Site] >= uint64(r.config.Tuning.MaxUnapplied),
 		r.logs.Bytes(r.config.Site) >= maxLogBytes:
-		return errOverloaded, false
+		return service.ErrOverloaded, false
 	}
 	return nil, false
 }
 
 const maxLogBytes = 256 << 20
 
+var errRecovering = problem.New(problem.Recovering, "this node is catching up after a start: try another site, or again in a moment")
+
+var errCutOff = problem.New(problem.CutOff, "no second site is working with this one, so nothing can be saved: "+
+	"send the same request to another site")
+
 var errAlone = problem.New(problem.Recovering, "this node has started and hears no other site, and it answers only once it has met them: "+
 	"start them, or check the --peer addresses and the links")
 
-// awaitWritable is the try of a call that met unwritable.
-func (r *Replica) awaitWritable(c *call, why *problem.Error, wait bool) *problem.Error {
-	if wait {
-		return why
-	}
-	return r.refuse(c, why)
-}
-
 // append adds an entry to this site's log, and debits it in the same step.
-func (r *Replica) append(e *entry) {
-	e.seen = r.state.applied
-	if s := (slot{Data: encodeOwn(e), Entry: e}); r.writable() {
+func (r *Replica) append(e *entry.Entry) {
+	e.Seen = r.state.Applied()
+	if s := (slot{Data: e.Encode(), Entry: e}); r.writable() {
 		r.hold(r.config.Site, s)
 	} else {
 		r.addDraft(s)
 	}
-	r.state.account.Logged(e.op)
+	r.state.Account.Logged(e.Op)
 	r.unseen = 0
-	if e.call != nil {
-		e.call.logged, r.logged = true, append(r.logged, e.call)
-	}
 }
 
 // relog rebuilds what this site's unapplied entries have committed it to, after its log changed under it.
 func (r *Replica) relog() {
-	r.state.account.ForgetLogged()
+	r.state.Account.ForgetLogged()
 	for _, slot := range r.unapplied(r.config.Site) {
 		e := slot.Entry
-		r.state.account.Logged(e.op)
-		if e.kind == kindHorizon && r.view.LastInstalled() == r.view.Current().Ballot {
-			if d := r.doc(e.doc); d != nil {
-				d.logged = d.logged.Join(e.edit.Base)
+		r.state.Account.Logged(e.Op)
+		if e.Kind == entry.Promise && r.view.LastInstalled() == r.view.Current().Ballot {
+			if d := r.state.Docs.Get(e.Doc); d != nil {
+				d.PromiseLogged(e.Edit.Base)
 			}
 		}
 	}

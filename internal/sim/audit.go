@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -35,6 +40,7 @@ func (w *World) audit(bothMayBeKept bool) {
 	}
 	owed := map[charge]int64{}
 	for _, doc := range w.setup.Docs {
+		w.auditHistory(doc)
 		for _, e := range w.auditText(doc) {
 			key := charge{doc, e.request.ID}
 			tokens, rival := owed[key]
@@ -57,6 +63,36 @@ func (w *World) audit(bothMayBeKept bool) {
 		}
 		if !maps.Equal(charged, owed) {
 			w.failf("%s's ledger has %d charges, which are not the %d of the applied edits", siteName(s.id), len(charged), len(owed))
+		}
+	}
+}
+
+// auditHistory checks that each site's disk has every edit of a document up to its last checkpoint, with its patches, and that the sites agree on each.
+func (w *World) auditHistory(doc string) {
+	type place struct {
+		site   mesh.Site
+		number uint64
+	}
+	agreed := map[place]string{}
+	for _, s := range w.sites {
+		tables := replica.Documents(s.process.disk, mesh.ShardOf(doc))
+		record, err := tables.Record(doc)
+		version, found := pb.Vector(record.GetVersion()), map[place]bool{}
+		segments, _, listErr := tables.History(doc, mesh.Vector{}, version, nil, math.MaxInt)
+		err = errors.Join(err, listErr)
+		for _, segment := range segments {
+			err = errors.Join(err, tables.EachEdit(doc, segment, func(number uint64, e *document.Edit) {
+				at, content := place{e.Site, number}, fmt.Sprint(e.ID, e.Author, e.Tokens, e.Base, e.Patches)
+				if agreed[at] != "" && agreed[at] != content {
+					w.failf("history: edit %v of %s is both %s and %s", at, doc, agreed[at], content)
+				}
+				if agreed[at] = content; number <= version[e.Site] {
+					found[at] = true
+				}
+			}))
+		}
+		if err != nil || uint64(len(found)) != version.Sum() {
+			w.failf("history: %s has %d of the %d edits of %s: %v", siteName(s.id), len(found), version.Sum(), doc, err)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -36,6 +37,7 @@ type process struct {
 	hosted  []*hosted
 	board   *pool.Board
 	gate    *pool.Gate
+	shared  *replica.Shared
 
 	loop    *loop.Loop
 	turning bool
@@ -79,7 +81,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		w: w, site: s, disk: disk, started: w.now,
 		board: pool.NewBoard(s.id, w.setup.Limit), gate: pool.NewGate(s.id, w.setup.Period),
 	}
-	p.loop = loop.New(p)
+	p.loop, p.shared = loop.New(p), w.newShared()
 	*role, w.processes = p, append(w.processes, p)
 	for _, shard := range w.shards {
 		p.open(shard)
@@ -90,9 +92,14 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 	p.beat()
 }
 
+// newShared has a stopwatch that stands still, since a core takes no virtual time.
+func (w *World) newShared() *replica.Shared {
+	return replica.NewShared(1<<30, func() time.Duration { return 0 })
+}
+
 func (p *process) open(shard mesh.Shard) {
 	r, err := replica.Open(replica.Config{
-		Site: p.site.id, Shard: shard, Disk: p.disk, Board: p.board, Limit: p.w.setup.Limit,
+		Site: p.site.id, Shard: shard, Disk: p.disk, Board: p.board, Shared: p.shared, Limit: p.w.setup.Limit,
 		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.Tuning, Learner: p.site.learner == p,
 	})
 	if err != nil {
@@ -101,6 +108,7 @@ func (p *process) open(shard mesh.Shard) {
 	}
 	r.MayFound(!p.w.founded)
 	h := &hosted{Replica: r, process: p, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
+	r.Watch(func(doc string) bool { return h.watchers[doc] != nil })
 	h.slot = p.loop.Add(r, h)
 	p.hosted = append(p.hosted, h)
 	p.step(h)
@@ -119,10 +127,9 @@ func (p *process) wall() time.Time   { return wallStart.Add(p.w.now + p.site.ske
 func (p *process) Clock() replica.Clock {
 	now, wall := p.Now(), p.wall()
 	p.gate.Opened(p.board.Day())
-	today := p.gate.Today(now, wall)
-	p.w.opened(today)
-	agreed, lag := p.gate.Wall(now, wall)
-	return replica.Clock{Now: now, Wall: agreed, WallLag: lag, Today: today, Dawning: p.gate.Dawning(now, wall, today)}
+	clock := replica.ReadClock(p.gate, now, wall)
+	p.w.opened(clock.Today)
+	return clock
 }
 
 // name is its site's, with "old" before it for a zombie and "new" for a learner.
@@ -212,10 +219,15 @@ func (p *process) Commit(batch kv.Batch, done func(error)) {
 	p.after(p.w.upTo(p.site.syncTime), sync)
 }
 
-func (p *process) Background(work, done func()) {
-	p.after(p.w.spread(100*time.Millisecond+p.site.syncTime), func() {
+// Background takes a moment for a quick job, and up to 200 ms for any other.
+func (p *process) Background(class job.Class, work, done func()) {
+	before, after := 100*time.Millisecond+p.site.syncTime, 100*time.Millisecond
+	if class == job.Quick {
+		before, after = p.w.setup.QuickJobs, p.w.setup.QuickJobs
+	}
+	p.after(p.w.spread(before), func() {
 		work()
-		p.after(p.w.spread(100*time.Millisecond), func() {
+		p.after(p.w.spread(after), func() {
 			done()
 			p.turn()
 		})
@@ -251,7 +263,7 @@ func (h *hosted) Publish(ready *replica.Ready) {
 	h.freshAt = p.started + time.Duration(ready.FreshAt)
 	p.watch(h, ready)
 	for _, answer := range ready.Answers {
-		p.w.answered(p, h, answer, h.freshAt)
+		p.w.answered(p, h, answer, p.started+time.Duration(answer.FreshAt))
 	}
 	for _, ask := range ready.Asks {
 		p.ask(ask)

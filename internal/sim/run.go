@@ -78,9 +78,9 @@ func drawSetup(seed uint64) Setup {
 	t := replica.Standard
 	t.DropAfter, t.RetireAfter = pick(w, 1300*time.Millisecond, 3*time.Second), pick(w, 2*time.Second, time.Minute)
 	t.IdleAfter = pick(w, 400*time.Millisecond, time.Minute)
-	t.WindowTime, t.WindowEdits, t.MarkEdits = pick(w, 300*time.Millisecond, 3*time.Second), pick[uint64](w, 1, 20), 2
+	t.WindowTime, t.WindowEdits, t.CandidateEdits = pick(w, 300*time.Millisecond, 3*time.Second), pick[uint64](w, 1, 20), 2
 	t.TailBytes, t.FetchBytes, t.CheckpointBytes = pick(w, 16, 400, 1<<20), pick(w, 200, 1<<20), pick(w, 500, 4000, 1<<20)
-	t.ArchiveReceipts, t.MaxWriters, t.ApplyBatch = pick(w, 4, 32, 4096), pick(w, 2, 100), pick(w, 2, 256)
+	t.ArchiveRecords, t.MinReplay, t.ApplyBatch = pick(w, 4, 32, 4096), pick(w, 20*time.Microsecond, 500*time.Microsecond), pick(w, 2, 256)
 	if seed >= payloadSeeds {
 		t.PayloadBytes = pick(w, 1, 18) // every edit, or those of two characters
 	}
@@ -98,6 +98,9 @@ func drawSetup(seed uint64) Setup {
 	} else if seed%allShardsEvery == 0 {
 		setup.AllShards, setup.Limit, setup.Docs = true, 10*mesh.Shards, docIn[:3]
 	}
+	// These come last, so that a seed keeps the settings that it had before they were drawn.
+	setup.Tuning.InlineTime, setup.Tuning.ChunkBytes = pick(w, 0, 20*time.Microsecond, t.InlineTime), pick(w, 100, t.ChunkBytes)
+	setup.QuickJobs = pick(w, time.Millisecond, 50*time.Millisecond)
 	return setup
 }
 

@@ -120,9 +120,9 @@ func storySetup(c command) Setup {
 	t := replica.Standard
 	t.Patience = 3500 * time.Millisecond // The stories hold messages back for nearly that long.
 	t.DropAfter, t.WindowTime = c.duration("drop-after", t.DropAfter), c.duration("window", t.WindowTime)
-	t.WindowEdits, t.MarkEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
+	t.WindowEdits, t.CandidateEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
 	if slices.Contains(c.words, "forgetful") {
-		t.TailBytes, t.CheckpointBytes, t.ArchiveReceipts = 16, 1, 4
+		t.TailBytes, t.CheckpointBytes, t.ArchiveRecords = 16, 1, 4
 	}
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1

@@ -33,14 +33,16 @@ type news struct {
 func (p *process) watch(h *hosted, ready *replica.Ready) {
 	w := p.w
 	for _, doc := range w.setup.Docs {
-		if watcher := h.watchers[doc]; ready.Jumped && watcher != nil && !watcher.adrift {
-			watcher.adrift = true
-			p.after(0, func() { p.rejoin(h, doc, watcher) })
+		if d, applied := w.docs[doc], h.AppliedTo(doc); !d.newest().Includes(applied) {
+			d.news = append(d.news, news{d.newest().Join(applied), w.now})
+		}
+		if ready.Jumped {
+			p.setAdrift(h, doc)
 		}
 	}
 	for _, change := range ready.Changes {
-		if d := w.docs[change.Doc]; !d.newest().Includes(change.At) {
-			d.news = append(d.news, news{d.newest().Join(change.At), w.now})
+		if change.Skipped {
+			p.setAdrift(h, change.Doc)
 		}
 		if watcher := h.watchers[change.Doc]; watcher != nil && !watcher.adrift {
 			for _, e := range change.Edits {
@@ -52,9 +54,20 @@ func (p *process) watch(h *hosted, ready *replica.Ready) {
 		}
 	}
 	for _, doc := range w.setup.Docs {
-		if watcher := h.watchers[doc]; watcher != nil && !watcher.adrift && h.freshAt > watcher.freshAt {
-			w.checkFresh(p, doc, watcher, h.freshAt)
+		freshAt := h.freshAt
+		if i := slices.IndexFunc(ready.Lagging, func(lag replica.Lag) bool { return lag.Doc == doc }); i >= 0 {
+			freshAt = p.started + time.Duration(ready.Lagging[i].FreshAt)
 		}
+		if watcher := h.watchers[doc]; watcher != nil && !watcher.adrift && freshAt > watcher.freshAt {
+			w.checkFresh(p, doc, watcher, freshAt)
+		}
+	}
+}
+
+func (p *process) setAdrift(h *hosted, doc string) {
+	if watcher := h.watchers[doc]; watcher != nil && !watcher.adrift {
+		watcher.adrift = true
+		p.after(0, func() { p.rejoin(h, doc, watcher) })
 	}
 }
 

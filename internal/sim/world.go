@@ -45,6 +45,7 @@ type Setup struct {
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning
+	QuickJobs time.Duration // the most that a quick job waits before it runs, and again before its result is used
 }
 
 // NewWorld starts three blank sites. A trace, if given, gets a line for each fault and each change of epoch.

@@ -11,7 +11,7 @@ import (
 
 // Format names the layout and meaning of all that a node keeps on disk or sends to another.
 // Raise it when a change would make one build misread another's: they then refuse each other's stores and links.
-const Format = "4"
+const Format = "5"
 
 // ErrMalformed means that bytes did not hold what their reader expected.
 var ErrMalformed = errors.New("malformed record")

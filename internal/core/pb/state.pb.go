@@ -10,11 +10,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -334,6 +335,116 @@ func (x *Document) GetGap() *Document_Gap {
 	return nil
 }
 
+// Checkpoint is what a shard's applied entries add up to, apart from its documents.
+type Checkpoint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied []uint64               `protobuf:"varint,1,rep,packed,name=applied,proto3" json:"applied,omitempty"`
+	// The log on the disk holds the entries beyond these.
+	Floor         []uint64           `protobuf:"varint,2,rep,packed,name=floor,proto3" json:"floor,omitempty"`
+	View          uint64             `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
+	Members       uint32             `protobuf:"varint,4,opt,name=members,proto3" json:"members,omitempty"`
+	Timeline      uint32             `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Seen          []*Checkpoint_Seen `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
+	Documents     uint64             `protobuf:"varint,7,opt,name=documents,proto3" json:"documents,omitempty"`
+	Account       []byte             `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
+	DedupRecords  []byte             `protobuf:"bytes,9,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Checkpoint) GetApplied() []uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetFloor() []uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetView() uint64 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSeen() []*Checkpoint_Seen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetDocuments() uint64 {
+	if x != nil {
+		return x.Documents
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetAccount() []byte {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetDedupRecords() []byte {
+	if x != nil {
+		return x.DedupRecords
+	}
+	return nil
+}
+
 // NamedDocument is one row of a snapshot.
 type NamedDocument struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +458,7 @@ type NamedDocument struct {
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +470,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +483,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -409,7 +520,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +532,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +545,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -475,7 +586,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +598,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +611,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetView() []byte {
@@ -564,7 +675,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +687,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +700,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -623,7 +734,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +746,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +759,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -675,7 +786,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +798,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +811,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -733,7 +844,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +856,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +869,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -819,7 +930,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +942,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +955,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -892,7 +1003,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1015,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1028,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -938,7 +1049,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1061,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1074,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -991,7 +1102,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1114,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1127,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1045,7 +1156,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1168,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1181,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1108,7 +1219,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1231,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1244,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1182,7 +1293,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1305,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1318,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1236,7 +1347,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1359,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1372,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -1294,7 +1405,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1417,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1451,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1463,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1510,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1522,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1564,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1576,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,6 +1613,51 @@ func (x *Document_Gap) GetText() bool {
 	return false
 }
 
+// Seen is what every later entry of one site will have seen.
+type Checkpoint_Seen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []uint64               `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint_Seen) Reset() {
+	*x = Checkpoint_Seen{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint_Seen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint_Seen) ProtoMessage() {}
+
+func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint_Seen.ProtoReflect.Descriptor instead.
+func (*Checkpoint_Seen) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Checkpoint_Seen) GetEntries() []uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ArchiveReply_Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1512,7 +1668,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1680,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1693,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -1597,7 +1753,20 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\bR\x04text\"k\n" +
+	"\x04text\x18\x03 \x01(\bR\x04text\"\xb5\x02\n" +
+	"\n" +
+	"Checkpoint\x12\x18\n" +
+	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
+	"\x05floor\x18\x02 \x03(\x04R\x05floor\x12\x12\n" +
+	"\x04view\x18\x03 \x01(\x04R\x04view\x12\x18\n" +
+	"\amembers\x18\x04 \x01(\rR\amembers\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\rR\btimeline\x12.\n" +
+	"\x04seen\x18\x06 \x03(\v2\x1a.quillmesh.Checkpoint.SeenR\x04seen\x12\x1c\n" +
+	"\tdocuments\x18\a \x01(\x04R\tdocuments\x12\x18\n" +
+	"\aaccount\x18\b \x01(\fR\aaccount\x12#\n" +
+	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x1a \n" +
+	"\x04Seen\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"k\n" +
 	"\rNamedDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bdocument\x18\x02 \x01(\v2\x13.quillmesh.DocumentR\bdocument\x12\x15\n" +
@@ -1679,60 +1848,63 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
 	(*Manifest)(nil),           // 2: quillmesh.Manifest
 	(*Document)(nil),           // 3: quillmesh.Document
-	(*NamedDocument)(nil),      // 4: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 5: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 6: quillmesh.Snapshot
-	(*Chunk)(nil),              // 7: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 8: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 9: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 10: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 11: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 12: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 13: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 14: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 15: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 16: quillmesh.IDRow
-	(*IDRequest)(nil),          // 17: quillmesh.IDRequest
-	(*IDReply)(nil),            // 18: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 19: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 20: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 21: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 22: quillmesh.Document.Gap
-	(*ArchiveReply_Block)(nil), // 23: quillmesh.ArchiveReply.Block
+	(*Checkpoint)(nil),         // 4: quillmesh.Checkpoint
+	(*NamedDocument)(nil),      // 5: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 6: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 7: quillmesh.Snapshot
+	(*Chunk)(nil),              // 8: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 9: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 10: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 11: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 12: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 13: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 14: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 15: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 16: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 17: quillmesh.IDRow
+	(*IDRequest)(nil),          // 18: quillmesh.IDRequest
+	(*IDReply)(nil),            // 19: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 20: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 21: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 22: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 23: quillmesh.Document.Gap
+	(*Checkpoint_Seen)(nil),    // 24: quillmesh.Checkpoint.Seen
+	(*ArchiveReply_Block)(nil), // 25: quillmesh.ArchiveReply.Block
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	19, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	20, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	21, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	20, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	21, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	22, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	22, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	3,  // 9: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	4,  // 10: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 11: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	7,  // 12: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	7,  // 13: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 14: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 15: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	7,  // 16: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 17: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	23, // 18: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	16, // 19: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	16, // 20: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	24, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	3,  // 10: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 11: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 12: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	8,  // 13: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	8,  // 14: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 15: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 16: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	8,  // 17: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 18: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	25, // 19: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	17, // 20: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	17, // 21: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -1746,7 +1918,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,8 @@ type Progress struct {
 	Voted     mesh.Vector
 	Committed mesh.Vector
 	Archived  mesh.Vector // its disk has the dedup records up to these
+	// Recoverable is the entries whose effect could be had from its disk alone. It is zero while that lacks some texts.
+	Recoverable mesh.Vector
 }
 
 // CoversFor reports whether this replica alone is proof that nothing acknowledged is lost with the given site's disk.
@@ -58,7 +60,7 @@ func (p *Progress) Write(w *wire.Writer) {
 		}
 	}
 	*w = append(*w, byte(p.Members), byte(p.Hears), byte(p.Up), bits)
-	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived} {
+	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived, p.Recoverable} {
 		w.Vector(v)
 	}
 }
@@ -73,6 +75,7 @@ func ReadProgress(r *wire.Reader) Progress {
 		*flag = bits&(1<<i) != 0
 	}
 	p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived = r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
+	p.Recoverable = r.Vector()
 	return p
 }
 

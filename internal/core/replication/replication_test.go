@@ -22,7 +22,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, nil)}
+	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, func(data []byte) int { return len(data) }, nil)}
 	detector := health.New(time.Second)
 	detector.SetTime(r.now)
 	detector.Answered(1, r.now.Add(-80*time.Millisecond))

@@ -130,7 +130,7 @@ func (l *Logs[E]) Restore(p *Replay, decode func(dot Dot, data []byte) (E, error
 		panic("shardlog: the logs are restored while a write is under way")
 	}
 	for s := range mesh.Everyone.All() {
-		l.logs[s] = log[E]{trimmed: p.floor[s]}
+		l.logs[s] = log[E]{size: l.logs[s].size, trimmed: p.floor[s]}
 		for _, data := range p.entries[s] {
 			entry, err := decode(Dot{s, l.logs[s].held() + 1}, data)
 			if err != nil {

@@ -50,8 +50,8 @@ func (l *Logs[E]) Offer(view Ballot, dot Dot, data []byte) {
 }
 
 // Drain yields each entry in the inbox that may now join its log. The caller must Append it, or end the loop.
-func (l *Logs[E]) Drain() iter.Seq2[mesh.Site, []byte] {
-	return func(yield func(mesh.Site, []byte) bool) {
+func (l *Logs[E]) Drain() iter.Seq2[mesh.Site, Slot[E]] {
+	return func(yield func(mesh.Site, Slot[E]) bool) {
 		if len(l.inbox.runs) == 0 {
 			return
 		}
@@ -64,15 +64,19 @@ func (l *Logs[E]) Drain() iter.Seq2[mesh.Site, []byte] {
 	}
 }
 
-func (l *Logs[E]) drainLog(site mesh.Site, yield func(mesh.Site, []byte) bool) bool {
+func (l *Logs[E]) drainLog(site mesh.Site, yield func(mesh.Site, Slot[E]) bool) bool {
 	for {
 		held := l.logs[site].held()
-		entries := l.joinable(l.votes.view, site, held)
+		entries := l.inbox.following(l.votes.view, site, held)
 		if len(entries) == 0 {
 			return true
 		}
 		for _, data := range entries {
-			if !yield(site, data) {
+			decoded, mayJoin := l.admit(site, data)
+			if !mayJoin {
+				return true
+			}
+			if !yield(site, Slot[E]{data, decoded}) {
 				return false
 			}
 		}
@@ -88,7 +92,7 @@ func (l *Logs[E]) Received(view Ballot, from mesh.Vector) mesh.Vector {
 }
 
 // Joinable is how far Drain would carry logs of the given view that end at from.
-// It is less than Received only while mayJoin holds an entry back.
+// It is less than Received only while admit holds an entry back.
 func (l *Logs[E]) Joinable(view Ballot, from mesh.Vector) mesh.Vector {
 	return reach(view, from, l.joinable)
 }
@@ -106,14 +110,11 @@ func reach(view Ballot, end mesh.Vector, following func(Ballot, mesh.Site, uint6
 	return end
 }
 
-// joinable is following, up to the first entry that mayJoin holds back.
+// joinable is following, up to the first entry that admit holds back.
 func (l *Logs[E]) joinable(view Ballot, site mesh.Site, seq uint64) [][]byte {
 	entries := l.inbox.following(view, site, seq)
-	if l.mayJoin == nil {
-		return entries
-	}
 	for i, data := range entries {
-		if !l.mayJoin(site, data) {
+		if _, mayJoin := l.admit(site, data); !mayJoin {
 			return entries[:i]
 		}
 	}

@@ -27,8 +27,8 @@ type Slot[E any] struct {
 
 // Logs is the newest part of the three logs, as they are in one view. Entries are numbered from 1.
 type Logs[E any] struct {
-	site    mesh.Site
-	mayJoin func(site mesh.Site, data []byte) bool
+	site  mesh.Site
+	admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)
 
 	logs  [mesh.Sites]log[E]
 	inbox inbox
@@ -38,10 +38,15 @@ type Logs[E any] struct {
 
 // New returns the empty logs of a replica at the given site.
 //
-// A received entry stays in the inbox until mayJoin allows it, and so do the entries behind it.
-// Until then it is neither held nor voted for. A nil mayJoin allows every entry.
-func New[E any](site mesh.Site, mayJoin func(site mesh.Site, data []byte) bool) *Logs[E] {
-	return &Logs[E]{site: site, mayJoin: mayJoin}
+// Size says how many bytes an entry stands for, which may be more than its length.
+// Admit decodes a received entry. That stays in the inbox until admit allows it to join its log, and so do the entries behind it.
+// Until then it is neither held nor voted for.
+func New[E any](site mesh.Site, size func(data []byte) int, admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)) *Logs[E] {
+	l := &Logs[E]{site: site, admit: admit}
+	for s := range l.logs {
+		l.logs[s].size = size
+	}
+	return l
 }
 
 // Held is where the logs end.
@@ -54,7 +59,7 @@ func (l *Logs[E]) Trimmed() mesh.Vector {
 	return mesh.Vector{l.logs[0].trimmed, l.logs[1].trimmed, l.logs[2].trimmed}
 }
 
-// Bytes is the size of the entries that a site's log has in memory.
+// Bytes is the size, as given to New, of the entries that a site's log has in memory.
 func (l *Logs[E]) Bytes(site mesh.Site) int { return l.logs[site].bytes }
 
 // At returns an entry that is held and not trimmed.
@@ -98,7 +103,7 @@ func (l *Logs[E]) Replace(dot Dot, slot Slot[E]) {
 	}
 	log := &l.logs[dot.Site]
 	old := log.at(dot.Seq)
-	log.bytes += len(slot.Data) - len(old.Data)
+	log.bytes += log.size(slot.Data) - log.size(old.Data)
 	*old = slot
 
 	unchanged := l.Held()
@@ -141,6 +146,7 @@ type log[E any] struct {
 	trimmed uint64 // entries before slots[0]
 	slots   []Slot[E]
 	bytes   int
+	size    func(data []byte) int
 }
 
 func (l *log[E]) held() uint64           { return l.trimmed + uint64(len(l.slots)) }
@@ -150,7 +156,7 @@ func (l *log[E]) beyond(seq uint64) []Slot[E] { return l.slots[min(seq, l.held()
 
 func (l *log[E]) append(slot Slot[E]) {
 	l.slots = append(l.slots, slot)
-	l.bytes += len(slot.Data)
+	l.bytes += l.size(slot.Data)
 }
 
 func (l *log[E]) cut(seq uint64) {
@@ -170,7 +176,7 @@ func (l *log[E]) trim(seq uint64) {
 
 func (l *log[E]) forget(slots []Slot[E]) {
 	for _, slot := range slots {
-		l.bytes -= len(slot.Data)
+		l.bytes -= l.size(slot.Data)
 	}
 	clear(slots)
 }

@@ -11,7 +11,9 @@ var first, second = Ballot{Round: 1}, Ballot{Round: 2}
 
 // newLogs returns the logs of site 0, in the first view.
 func newLogs(mayJoin func(mesh.Site, []byte) bool) *Logs[string] {
-	l := New[string](0, mayJoin)
+	l := New(0, func(data []byte) int { return len(data) }, func(site mesh.Site, data []byte) (string, bool) {
+		return string(data), mayJoin == nil || mayJoin(site, data)
+	})
 	l.Enter(first, Ballot{}, false)
 	return l
 }
@@ -32,8 +34,8 @@ func add(l *Logs[string], site mesh.Site, letters string) {
 }
 
 func drain(l *Logs[string]) {
-	for site, data := range l.Drain() {
-		add(l, site, string(data))
+	for site, slot := range l.Drain() {
+		l.Append(site, slot)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
@@ -19,11 +18,8 @@ var (
 	errStuck = problem.New(problem.Overloaded, "this site's replica did not answer in time: send the request again, to any site")
 )
 
-// Answer is a replica's answer, and its FreshAt at that moment.
-type Answer struct {
-	replica.Answer
-	FreshAt mesh.Instant
-}
+// Answer is a replica's answer.
+type Answer = replica.Answer
 
 // call is a request and the goroutine that waits for it.
 type call struct {
@@ -43,9 +39,6 @@ var calls = sync.Pool{New: func() any {
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
 	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
 		return Answer{}, errBusy // Clients that retry at once must not take the time that would end the backlog.
-	}
-	if !h.ration.admits(request, time.Now) {
-		return Answer{}, errRationed
 	}
 	return h.call(ctx, request, nil)
 }
@@ -87,7 +80,7 @@ func (c *call) refuse(why *problem.Error) {
 // manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
 const manyAnswers = 8
 
-func (o *owner) answer(answers []replica.Answer, freshAt mesh.Instant) {
+func (o *owner) answer(answers []replica.Answer) {
 	var later []*call
 	if len(answers) >= manyAnswers {
 		later = make([]*call, 0, len(answers))
@@ -99,7 +92,7 @@ func (o *owner) answer(answers []replica.Answer, freshAt mesh.Instant) {
 		if c.subscription != nil && a.Err == nil {
 			o.attach(c.subscription, a)
 		}
-		c.answer = Answer{*a, freshAt}
+		c.answer = *a
 		if later != nil {
 			later = append(later, c)
 		} else {

@@ -50,7 +50,6 @@ type Host struct {
 	freshAt    atomic.Int64
 	condition  atomic.Pointer[replica.Condition]
 	overloaded atomic.Bool
-	ration     ration
 
 	mu                  sync.Mutex
 	inbox               []input
@@ -170,6 +169,7 @@ type owner struct {
 	fed           int     // how many of those the replica has
 	calls         []*call // that the replica has
 	subscriptions map[string]*Subscription
+	lagging       []*Subscription // those whose documents have edits still to be merged
 	status        replica.Status
 	describedAt   time.Time
 }
@@ -181,6 +181,7 @@ func (o *owner) join(l *Loop, opened *replica.Replica, err error) {
 		return
 	}
 	o.replica, o.slot = opened, l.Add(opened, o)
+	opened.Watch(func(doc string) bool { return o.subscriptions[doc] != nil })
 	o.wake()
 }
 
@@ -232,9 +233,10 @@ func (o *owner) Publish(ready *replica.Ready) {
 		o.around.Warm(to)
 	}
 	o.notify(ready.Jumped, ready.Changes)
+	o.noteLags(ready.Lagging)
 	h.freshAt.Store(int64(ready.FreshAt))
 	h.overloaded.Store(ready.Swamped)
-	o.answer(ready.Answers, ready.FreshAt)
+	o.answer(ready.Answers)
 	for _, ask := range ready.Asks {
 		o.around.Ask(ask)
 	}
@@ -252,6 +254,9 @@ func (o *owner) Stopped(why error) {
 	h := o.host
 	h.close(why)
 	h.overloaded.Store(false)
+	if o.replica != nil {
+		_ = catch(o.replica.Close) // If it has panicked once, it may again.
+	}
 	if o.replica != nil && !errors.Is(why, ErrPanic) {
 		h.estate = o.replica.Leave()
 	}

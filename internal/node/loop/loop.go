@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -41,14 +42,14 @@ type Environment interface {
 	// Commit starts to write a batch. Several commits may be under way, but never two for one replica.
 	Commit(batch kv.Batch, done func(error))
 	// Background starts slow work, away from the loop.
-	Background(work, done func())
+	Background(class job.Class, work, done func())
 }
 
 // Replica is what the loop needs of a *replica.Replica.
 type Replica interface {
 	Ready(replica.Clock) *replica.Ready
 	Synced(write uint64)
-	Finish(replica.Result)
+	Finish(job.Result)
 }
 
 // Owner connects one replica to its clients and peers. The loop calls it, so it must not block.
@@ -138,8 +139,8 @@ func (l *Loop) Turn() time.Duration {
 	}
 	for _, s := range l.steps {
 		s.protect(func() {
-			for _, job := range s.ready.Jobs {
-				l.start(s, job)
+			for _, j := range s.ready.Jobs {
+				l.start(s, j)
 			}
 			s.owner.Publish(s.ready)
 		})
@@ -253,12 +254,12 @@ func (w write) finish(err error) {
 	s.Wake()
 }
 
-func (l *Loop) start(s *Slot, job replica.Job) {
-	var result replica.Result
+func (l *Loop) start(s *Slot, j job.Job) {
+	var result job.Result
 	var err error
 	s.jobs++
-	work := func() { err = catch(func() { result = job() }) }
-	l.env.Background(work, func() {
+	work := func() { err = catch(func() { result = j.Run() }) }
+	l.env.Background(j.Class, work, func() {
 		s.jobs--
 		if err != nil {
 			s.Stop(err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -41,7 +42,9 @@ func (b *bench) Commit(batch kv.Batch, done func(error)) {
 	b.commits = append(b.commits, done)
 }
 
-func (b *bench) Background(work, done func()) { b.jobs = append(b.jobs, func() { work(); done() }) }
+func (b *bench) Background(_ job.Class, work, done func()) {
+	b.jobs = append(b.jobs, func() { work(); done() })
+}
 
 func (b *bench) note(format string, args ...any) {
 	b.record = append(b.record, fmt.Sprintf(format, args...))
@@ -106,7 +109,7 @@ func (p *puppet) Feed(limit int) bool {
 
 func (p *puppet) Ready(replica.Clock) *replica.Ready { return &p.ready }
 func (p *puppet) Synced(n uint64)                    { p.bench.note("synced %s%d", p.name, n) }
-func (p *puppet) Finish(replica.Result)              { p.bench.note("finish %s", p.name) }
+func (p *puppet) Finish(job.Result)                  { p.bench.note("finish %s", p.name) }
 func (p *puppet) Post(*replica.Status)               { p.bench.note("step %s", p.name) }
 func (p *puppet) Send(replica.Envelope)              { p.bench.note("send %s", p.name) }
 func (p *puppet) Released()                          { p.bench.note("released %s", p.name) }
@@ -229,8 +232,8 @@ func TestAFailureStopsOnlyItsReplica(t *testing.T) {
 func TestAPanicInAJobStopsOnlyItsReplica(t *testing.T) {
 	b := newBench(t)
 	p := b.add("a", "b")
-	p[0].give(func(r *replica.Ready) { r.Jobs = []replica.Job{func() replica.Result { panic("a bug") }} })
-	p[1].give(func(r *replica.Ready) { r.Jobs = []replica.Job{func() replica.Result { return replica.Result{} }} })
+	p[0].give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { panic("a bug") }}} })
+	p[1].give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { return job.Result{} }}} })
 	b.turn("step a, step b")
 	b.jobs[0]()
 	b.jobs[1]()
@@ -253,7 +256,7 @@ func TestAStoppedReplicaHoldsTheDiskUntilItsWritesAndJobsEnd(t *testing.T) {
 	b := newBench(t)
 	a := b.add("a")[0]
 	a.write(10)
-	a.give(func(r *replica.Ready) { r.Jobs = []replica.Job{func() replica.Result { return replica.Result{} }} })
+	a.give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { return job.Result{} }}} })
 	b.turn("step a, commit a1")
 	a.write(10)
 	b.turn("step a")

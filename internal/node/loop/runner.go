@@ -1,12 +1,14 @@
 package loop
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -48,7 +50,7 @@ type Runner struct {
 // NewRunner starts a loop with no replicas.
 func NewRunner(disk kv.Disk, clock Clock) *Runner {
 	r := &Runner{wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
-	r.loop = New(&environment{clock, r, disk, make(chan func())})
+	r.loop = New(&environment{clock, r, disk, make(chan func()), coresForJobs()})
 	go r.run()
 	return r
 }
@@ -112,6 +114,7 @@ type environment struct {
 	runner  *Runner
 	disk    kv.Disk
 	commits chan func() // to a goroutine that has made one commit, and waits for the next
+	cores   map[job.Class]chan struct{}
 }
 
 func (e *environment) Now() mesh.Instant    { return e.clock.Now() }
@@ -143,11 +146,21 @@ func (e *environment) keepCommitting(commit func()) {
 	}
 }
 
-func (e *environment) Background(work, done func()) {
+func (e *environment) Background(class job.Class, work, done func()) {
 	go func() {
+		if cores := e.cores[class]; cores != nil {
+			cores <- struct{}{}
+			defer func() { <-cores }()
+		}
 		work()
 		e.runner.post(done)
 	}()
+}
+
+// coresForJobs bounds how many jobs of each class run at once, so that the loop itself always finds a core soon.
+func coresForJobs() map[job.Class]chan struct{} {
+	cores := runtime.GOMAXPROCS(0)
+	return map[job.Class]chan struct{}{job.Compute: make(chan struct{}, max(2, cores*3/4)), job.Heavy: make(chan struct{}, max(1, cores/4))}
 }
 
 // signal wakes whoever waits on a channel of capacity one.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"quillmesh.dev/quillmesh/internal/feed"
@@ -20,6 +21,9 @@ type Subscription struct {
 	edits  []feed.Edit
 	head   feed.Mark
 	broken bool
+	// While the document's edits wait to be merged, it is less fresh than its shard.
+	lags    bool
+	freshAt mesh.Instant
 }
 
 // Drawn is what a subscription had gathered.
@@ -51,6 +55,9 @@ func (s *Subscription) Draw(spare []feed.Edit) (Drawn, bool) {
 	clear(spare)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.lags {
+		freshAt = min(freshAt, s.freshAt)
+	}
 	drawn := Drawn{s.edits, s.head, freshAt}
 	s.edits = spare[:0]
 	return drawn, !s.broken
@@ -83,6 +90,30 @@ func (o *owner) attach(s *Subscription, a *replica.Answer) {
 		earlier.interrupt()
 	}
 	s.head, o.subscriptions[s.doc] = feed.Mark{Vector: a.View.At, Version: a.Version}, s
+	s.lags, s.freshAt, o.lagging = true, a.FreshAt, append(o.lagging, s) // until the next step says otherwise
+}
+
+// noteLags is called after a step's changes have been gathered, and before the host's FreshAt moves on.
+func (o *owner) noteLags(lags []replica.Lag) {
+	before := o.lagging
+	o.lagging = nil
+	for _, lag := range lags {
+		if s := o.subscriptions[lag.Doc]; s != nil {
+			s.setLag(true, lag.FreshAt)
+			o.lagging = append(o.lagging, s)
+		}
+	}
+	for _, s := range before {
+		if !slices.Contains(o.lagging, s) {
+			s.setLag(false, 0)
+		}
+	}
+}
+
+func (s *Subscription) setLag(lags bool, freshAt mesh.Instant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lags, s.freshAt = lags, freshAt
 }
 
 func (o *owner) notify(jumped bool, changes []replica.Change) {
@@ -93,7 +124,10 @@ func (o *owner) notify(jumped bool, changes []replica.Change) {
 		clear(o.subscriptions)
 	}
 	for i := range changes {
-		if s := o.subscriptions[changes[i].Doc]; s != nil {
+		if s := o.subscriptions[changes[i].Doc]; s != nil && changes[i].Skipped {
+			s.interrupt()
+			delete(o.subscriptions, s.doc)
+		} else if s != nil {
 			s.gather(&changes[i])
 		}
 	}

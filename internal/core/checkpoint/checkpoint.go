@@ -1,0 +1,249 @@
+// Package checkpoint saves a replica's applied state, so that the log before it can go, and moves that state between sites.
+//
+// A checkpoint writes only what is new since the last, and waits for no document's text. A snapshot is a checkpoint
+// and the log beyond it. It lists the documents' chunks and holds none, so it is small however large the shard is.
+// A Writer takes checkpoints and sends snapshots. A Receiver asks for a snapshot, and decides when it may be installed.
+package checkpoint
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/state"
+	"quillmesh.dev/quillmesh/internal/core/transfer"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Tables is where a shard's checkpoint and log are on a disk.
+type Tables struct {
+	View  kv.Table // one row: the view that the log belongs to
+	Log   kv.Table // by write number: a record of what that write cut and added
+	State kv.Table // one row: all that is applied and is not in a document
+	Docs  document.Tables
+}
+
+// Config is shared by a replica's Writer and Receiver.
+type Config struct {
+	Site     mesh.Site
+	Tables   Tables
+	Logs     *shardlog.Logs[*entry.Entry]
+	Health   *health.Detector
+	Peers    *peers.Table
+	Transfer *transfer.Endpoint
+	Budget   *ReplayBudget
+	Start    job.Starter
+	Now      func() mesh.Instant
+	Random   func() uint64
+	Send     func(to mesh.Site, m proto.Message)
+
+	LogBytes    int           // after which a shard takes a checkpoint. A node's shards together may have twice as many.
+	PayloadLife time.Duration // after which a large edit that was never logged is deleted
+	Retry       time.Duration // of a small message that has had no answer
+	BulkRetry   time.Duration // of a large one
+}
+
+// ReplayBudget counts the bytes of log that a start of the node would replay, so that a start takes
+// about the same time at any age. It belongs to the goroutine that runs the node's replicas.
+type ReplayBudget struct{ bytes int }
+
+// Counters count from a replica's opening.
+type Counters struct {
+	Checkpoints, SnapshotsSent             uint64
+	LastCheckpointBytes, LastSnapshotBytes int
+}
+
+// Writer takes one replica's checkpoints, one at a time.
+type Writer struct {
+	config *Config
+	state  *state.Machine
+
+	saved   mesh.Vector // the entries that the last checkpoint had applied
+	savedAt mesh.Moment
+	busy    bool
+
+	logBytes     int         // written since the last checkpoint began
+	countedBytes int         // how many of those the budget knows of
+	loaded       mesh.Vector // what was committed in the log that this replica started from
+
+	orders  []order
+	ordered [mesh.Sites]uint64 // the nonce of each site's last order
+	Counters
+}
+
+// order is a snapshot that the next checkpoint is to provide.
+type order struct {
+	site  mesh.Site
+	node  string
+	since mesh.Vector
+	reply transfer.Reply
+}
+
+func NewWriter(config *Config) *Writer { return &Writer{config: config} }
+
+// Loaded is called when the state and so many bytes of log have been read from the disk: at a start, and after a snapshot.
+func (w *Writer) Loaded(s *state.Machine, logBytes int) {
+	w.state, w.saved, w.logBytes, w.loaded = s, s.Applied(), logBytes, w.config.Logs.Committed()
+}
+
+// Logged counts bytes that have been added to the log on disk.
+func (w *Writer) Logged(bytes int) { w.logBytes += bytes }
+
+// Close gives back the replica's part of the budget.
+func (w *Writer) Close() { w.config.Budget.bytes -= w.countedBytes }
+
+// Saved is the entries that the checkpoint on disk has applied.
+func (w *Writer) Saved() mesh.Vector { return w.saved }
+
+// Busy reports whether a checkpoint is being written.
+func (w *Writer) Busy() bool { return w.busy }
+
+// Order takes a request for a snapshot from a node of another site, and reports whether one will be sent.
+// A disk that lacks some texts sends none.
+func (w *Writer) Order(site mesh.Site, node string, m *pb.SnapshotRequest, reply transfer.Reply) bool {
+	if m.Nonce == w.ordered[site] || !w.state.Applied().Includes(pb.Vector(m.Applied)) || !w.state.Docs.HasAllTexts() {
+		return false
+	}
+	w.ordered[site] = m.Nonce
+	w.orders = slices.DeleteFunc(w.orders, func(o order) bool { return o.site == site && o.node == node })
+	w.orders = append(w.orders, order{site, node, pb.Vector(m.Since), reply})
+	return true
+}
+
+// Ordered is the sites that wait for a snapshot.
+func (w *Writer) Ordered() (sites mesh.Roster) {
+	for _, o := range w.orders {
+		sites = sites.With(o.site)
+	}
+	return sites
+}
+
+// Due reports whether it is time for a checkpoint, though no site waits for one.
+func (w *Writer) Due() bool {
+	c := w.config
+	c.Budget.bytes += w.logBytes - w.countedBytes
+	w.countedBytes = w.logBytes
+	leftOver := c.Now().Since(w.savedAt) >= c.PayloadLife && c.Transfer.Payloads.Overdue(c.PayloadLife)
+	if w.state.Docs.WantsSave() || c.Transfer.Donor.WantsSave() || leftOver {
+		return true
+	}
+	overBudget := c.Budget.bytes >= 2*c.LogBytes && w.logBytes >= c.Budget.bytes/mesh.Shards
+	return !w.replaying() && (w.logBytes >= c.LogBytes || overBudget)
+}
+
+// replaying reports whether a checkpoint now would leave some of the old log for the next start to replay again.
+func (w *Writer) replaying() bool { return !w.state.Applied().Includes(w.loaded) }
+
+// Forgettable is the entries that may leave the log. Those are the stable ones, unless this disk lacks some texts.
+// Then it cannot send a snapshot, so it keeps all that a site which has the texts could need in order to catch up.
+func (w *Writer) Forgettable() mesh.Vector {
+	entries := w.state.Stable()
+	if !w.state.Docs.HasAllTexts() {
+		for site := range mesh.Everyone.Without(w.config.Site).All() {
+			entries = entries.Meet(w.config.Peers.Of(site).Recoverable)
+		}
+	}
+	return entries.Join(w.state.Floor())
+}
+
+// Surroundings is what a checkpoint must know of the rest of its replica.
+type Surroundings struct {
+	// Receiving means that a snapshot has arrived, and is not yet installed.
+	Receiving bool
+	// Refers reports whether an entry that is still to be applied has the given payload.
+	Refers func(chunk.ID) bool
+	// View and Tail are encoded, and are needed only if a site is waiting. The tail holds the entries beyond Forgettable.
+	View, Tail []byte
+}
+
+// Begin takes note of the state now, and returns the slow part as a job.
+// The caller starts that once all its earlier writes are synced.
+func (w *Writer) Begin(around Surroundings) func() job.Result {
+	c := w.config
+	w.busy, w.savedAt = true, mesh.At(c.Now())
+	if !w.replaying() {
+		w.logBytes = 0
+	}
+	c.Transfer.Donor.Saving()
+	floor := w.Forgettable()
+	encodeState, applied := w.state.Freeze(floor), w.state.Applied()
+	var batch kv.Batch
+	if n, found := c.Logs.DropRecords(floor); found {
+		batch.DeleteRange(c.Tables.Log, c.Tables.Log.Key(n+1))
+	}
+	snapshots := w.takeOrders(around)
+
+	// While chunks are being copied to this disk, one that nothing refers to yet may be about to be needed.
+	copying := around.Receiving || w.state.Docs.Gaps() > 0
+	docs := w.state.Docs.BeginSave(!copying && !c.Transfer.Donor.Lending())
+	payloads := c.Transfer.Payloads.BeginCleanup(docs, c.PayloadLife, func(id chunk.ID) bool { return !copying && !around.Refers(id) })
+
+	return func() job.Result {
+		encoded := encodeState()
+		batch.Set(c.Tables.State, encoded)
+		err := errors.Join(docs.AddTo(&batch), payloads.AddTo(&batch))
+		if err == nil {
+			err = c.Tables.Docs.Disk.Commit(batch)
+		}
+		if err == nil {
+			err = snapshots.fill(c.Tables.Docs, encoded)
+		}
+		return job.Result{Err: err, Then: func() {
+			docs.Finish()
+			payloads.Finish()
+			w.saved, w.busy = applied, false
+			w.Checkpoints, w.LastCheckpointBytes = w.Checkpoints+1, len(encoded)+docs.Bytes
+			w.send(snapshots)
+		}}
+	}
+}
+
+// snapshots are those that one checkpoint provides.
+type snapshots struct {
+	orders   []order
+	messages []*pb.Snapshot
+	inUse    map[string]bool
+}
+
+func (w *Writer) takeOrders(around Surroundings) *snapshots {
+	s := new(snapshots)
+	if len(w.orders) > 0 && w.state.Docs.HasAllTexts() {
+		s.orders, s.inUse = w.orders, w.state.Docs.InUse()
+		w.config.Transfer.Donor.Lend()
+	}
+	w.orders = nil
+	for _, o := range s.orders {
+		s.messages = append(s.messages, &pb.Snapshot{
+			View: around.View, Tail: around.Tail,
+			Since: pb.Numbers(o.since), Applied: pb.Numbers(w.state.Applied()), Floor: pb.Numbers(w.state.Floor()),
+		})
+	}
+	return s
+}
+
+// fill reads the documents' records, once the checkpoint is on the disk.
+func (s *snapshots) fill(docs document.Tables, encodedState []byte) (err error) {
+	for i := 0; i < len(s.messages) && err == nil; i++ {
+		s.messages[i].State = encodedState
+		s.messages[i].Documents, err = docs.ChangedSince(s.orders[i].since, s.inUse)
+	}
+	return err
+}
+
+func (w *Writer) send(s *snapshots) {
+	for i, m := range s.messages {
+		s.orders[i].reply(m)
+		w.SnapshotsSent, w.LastSnapshotBytes = w.SnapshotsSent+1, proto.Size(m)
+	}
+}

@@ -1,0 +1,239 @@
+package checkpoint
+
+import (
+	"errors"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/transfer"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Receiver gets a snapshot for a replica that is too far behind to be sent the entries.
+type Receiver struct {
+	config *Config
+	writer *Writer
+
+	donor      mesh.Roster // that has been asked, and has not answered
+	nonce      uint64
+	askedAt    mesh.Moment
+	remindedAt mesh.Moment
+	attempts   int
+
+	incoming *Incoming
+}
+
+// Incoming is a snapshot that has arrived, and is not yet installed.
+type Incoming struct {
+	Donor mesh.Roster
+	View  view.View
+
+	message         *pb.Snapshot
+	tail            []shardlog.Run
+	adopting        bool
+	adoption        *document.Adoption
+	payloads, texts needed
+	installing      bool
+	writing         bool
+}
+
+// needed is chunks that may have to be on the disk before a snapshot is installed.
+type needed struct {
+	fetch *transfer.Fetch
+	here  bool
+}
+
+func NewReceiver(config *Config, writer *Writer) *Receiver {
+	return &Receiver{config: config, writer: writer}
+}
+
+// Receiving reports whether a snapshot has arrived, and is not yet installed.
+func (r *Receiver) Receiving() bool { return r.incoming != nil }
+
+// Installing reports whether a snapshot is being installed. Until that ends, nothing else may change the logs, the state or the hard state.
+func (r *Receiver) Installing() bool { return r.incoming != nil && r.incoming.installing }
+
+// Ask has a snapshot sent from one of the sites. Call it in every turn for as long as one is needed.
+func (r *Receiver) Ask(donors mesh.Roster) {
+	c := r.config
+	for site := range donors.All() {
+		if c.Peers.Of(site).Recoverable == (mesh.Vector{}) {
+			donors = donors.Without(site) // It lacks some texts itself.
+		}
+	}
+	if donors == 0 || r.incoming != nil {
+		return
+	}
+	if r.donor&donors&c.Health.Heard() == 0 || c.Now().Since(r.askedAt) >= r.patience() {
+		r.donor, r.nonce = mesh.RosterOf(c.Health.Nearest(donors, r.donor)), c.Random()
+		r.askedAt, r.remindedAt = mesh.At(c.Now()), mesh.Moment{}
+		r.attempts++
+	}
+	if c.Now().Since(r.remindedAt) >= c.Retry {
+		r.remindedAt = mesh.At(c.Now())
+		c.Send(r.donor.First(), &pb.SnapshotRequest{Nonce: r.nonce, Since: pb.Numbers(r.writer.saved), Applied: pb.Numbers(r.writer.state.Applied())})
+	}
+}
+
+// patience grows, so that even a long tail on a slow link gets through.
+func (r *Receiver) patience() time.Duration { return r.config.BulkRetry << min(r.attempts/2, 5) }
+
+// Receive takes in a donor's reply.
+func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
+	encodedView, tail := wire.NewReader(m.View), wire.NewReader(m.Tail)
+	in := &Incoming{Donor: mesh.RosterOf(from), View: view.ReadView(encodedView), message: m, tail: shardlog.ReadRuns(tail)}
+	if r.incoming == nil && r.donor != 0 && errors.Join(encodedView.End(), tail.End()) == nil {
+		r.incoming, r.donor = in, 0
+	}
+}
+
+// Situation is what the Receiver must know of the rest of its replica.
+type Situation struct {
+	View view.Ballot
+	// MayEnter reports whether the replica may take its log from another view, which is not earlier than its own.
+	MayEnter func(*view.View) bool
+	// Quiet means that none of the replica's writes is under way.
+	Quiet bool
+}
+
+// Advance takes an incoming snapshot's next step. It returns the snapshot once, when the caller is to Install it.
+func (r *Receiver) Advance(s Situation) *Incoming {
+	in := r.incoming
+	switch {
+	case in == nil || in.writing:
+	case !in.installing && !r.leadsForwards(in, s):
+		r.drop()
+	case in.adoption == nil:
+		r.adoptDocuments(in)
+	case in.installing || r.hasChunksFor(in):
+		in.installing, r.attempts = true, 0
+		if s.Quiet && !r.writer.busy && !r.writer.state.Archive.Busy() {
+			in.writing = true
+			return in
+		}
+	}
+	return nil
+}
+
+// leadsForwards reports whether a snapshot would bring something new, and lose nothing.
+func (r *Receiver) leadsForwards(in *Incoming, s Situation) bool {
+	applied, sameView := pb.Vector(in.message.Applied), in.View.Ballot == s.View
+	if in.View.Ballot.Less(s.View) || sameView && r.config.Logs.Held().Includes(applied) {
+		return false
+	}
+	complete := applied.Includes(r.writer.state.Applied()) && r.writer.saved.Includes(pb.Vector(in.message.Since))
+	return complete && (sameView || s.MayEnter(&in.View))
+}
+
+func (r *Receiver) drop() {
+	r.incoming.payloads.fetch.Cancel()
+	r.incoming.texts.fetch.Cancel()
+	r.incoming = nil
+}
+
+// adoptDocuments waits for any checkpoint that began before the snapshot came, since that may be deleting chunks.
+func (r *Receiver) adoptDocuments(in *Incoming) {
+	if in.adopting || r.writer.busy {
+		return
+	}
+	in.adopting = true
+	docs := r.config.Tables.Docs
+	r.config.Start(job.Quick, func() job.Result {
+		adoption, err := docs.Adopt(in.message.Documents)
+		return job.Result{Err: err, Then: func() { in.adoption = adoption }}
+	})
+}
+
+// hasChunksFor fetches the chunks that must be here before a snapshot is installed, and reports whether they are.
+//
+// An install gives up this disk's own log and records, so afterwards the disk has only those texts that it has copied.
+// They may be copied later, while this replica already votes, only if both other sites have them.
+// Otherwise the loss of the donor could leave no site with some acknowledged edit.
+func (r *Receiver) hasChunksFor(in *Incoming) bool {
+	c := r.config
+	third := (mesh.Everyone.Without(c.Site) &^ in.Donor).First()
+	p := c.Peers.Of(third)
+	thirdHasTexts := c.Health.Heard().Has(third) && !p.View.Less(in.View.Ballot) && p.Recoverable.Includes(pb.Vector(in.message.Floor))
+	hasPayloads := r.require(in, &in.payloads, in.tailPayloads)
+	return (thirdHasTexts || r.require(in, &in.texts, in.adoption.Chunks)) && hasPayloads
+}
+
+// require starts to fetch some chunks from a snapshot's donor, and reports whether they are here.
+func (r *Receiver) require(in *Incoming, n *needed, list func() []chunk.ID) bool {
+	if n.fetch != nil || n.here {
+		return n.here
+	}
+	ids := list()
+	if len(ids) == 0 {
+		n.here = true
+		return true
+	}
+	n.fetch = r.config.Transfer.Puller.Fetch(ids, in.Donor, true, func(ok bool) {
+		n.here = ok
+		if !ok && !in.installing {
+			r.drop() // The next snapshot will find most of its chunks here.
+		}
+	})
+	return false
+}
+
+// tailPayloads lists the large edits of the snapshot's log. A replica has the payload of every entry that it holds.
+func (in *Incoming) tailPayloads() (ids []chunk.ID) {
+	for _, run := range in.tail {
+		for _, data := range run.Entries {
+			if id, isLarge := entry.PayloadOf(data); isLarge {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// InUse names the documents that the donor's clients were using.
+func (in *Incoming) InUse() []string { return in.adoption.InUse() }
+
+// Install puts a snapshot on the disk in one batch, with its log as the given write. Own is the replica's view.
+// Then it calls reload, which must start from the disk as after a restart.
+func (r *Receiver) Install(in *Incoming, own view.Ballot, write uint64, reload func()) {
+	tables := r.config.Tables
+	var batch kv.Batch
+	batch.Set(tables.View, in.message.View)
+	batch.Set(tables.State, in.message.State)
+	batch.DeleteRange(tables.Log, tables.Log.End())
+	batch.Set(tables.Log.Key(write), r.logBeyond(in, in.View.Ballot == own).Encode())
+	r.config.Start(job.Disk, func() job.Result {
+		in.adoption.AddTo(&batch)
+		return job.Result{Err: tables.Docs.Disk.Commit(batch), Then: func() {
+			r.drop()
+			reload()
+		}}
+	})
+}
+
+// logBeyond is the log that goes with a snapshot. Within one view, the entries held here must be kept,
+// because this site may have voted for them. Across views, the snapshot's alone count.
+func (r *Receiver) logBeyond(in *Incoming, sameView bool) *shardlog.Record {
+	logs := r.config.Logs
+	record := &shardlog.Record{From: pb.Vector(in.message.Floor), Committed: logs.Committed()}
+	for site := range mesh.Everyone.All() {
+		longest := shardlog.Run{Site: site, After: record.From[site]}
+		for _, theirs := range in.tail {
+			if theirs.Site == site && theirs.After == longest.After {
+				longest = theirs
+			}
+		}
+		if held := logs.Held()[site]; sameView && held > longest.End() {
+			longest.Entries = append(longest.Entries, logs.Run(site, longest.End(), held, shardlog.Unlimited).Entries...)
+		}
+		record.Runs = append(record.Runs, longest)
+	}
+	return record
+}

@@ -1,0 +1,214 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Tables is where one shard's archive is on a disk.
+type Tables struct {
+	Disk     kv.Disk
+	Archived kv.Table // one row: how far the archive goes
+	Blocks   kv.Table // by site and last entry: a compressed block of records
+	Days     kv.Table // by day, site and last entry: that block has charges of that day
+	IDs      kv.Table // by document, writer and block of numbers: the IDs' contents
+}
+
+// Peers is the other sites' replicas of the shard.
+type Peers interface {
+	// Reachable is the sites that answer.
+	Reachable() mesh.Roster
+	// Nearest picks one of the sites. It avoids those in failed, if it can.
+	Nearest(sites, failed mesh.Roster) mesh.Site
+	// Archived is how far a site has last said that its archive goes.
+	Archived(site mesh.Site) mesh.Vector
+	// Send may lose the message.
+	Send(to mesh.Site, m proto.Message)
+}
+
+// Config is what an Archive is opened with.
+type Config struct {
+	Tables Tables
+	Peers  Peers
+	Start  job.Starter
+	Now    func() mesh.Instant
+	// Changed is called when a Lookup or a Ledger that could not be answered is worth trying again.
+	Changed func()
+
+	BlockRecords int           // how many final records are gathered before they are written
+	ReplyBytes   int           // about the most in one reply of a backfill
+	Retry        time.Duration // of a small request that has had no answer
+	BulkRetry    time.Duration // of a large one
+}
+
+// Archive moves final records from memory to the disk, and looks IDs up there.
+type Archive struct {
+	config   Config
+	recent   *Recent
+	archived mesh.Vector // the disk has the records of all entries up to here
+	busy     bool        // a job is extending that
+	wanted   bool        // another site needs it to go further
+
+	backfill pending
+	lookups  lookups
+}
+
+// pending is a request to a peer that has not been answered.
+type pending struct {
+	site mesh.Roster
+	at   mesh.Instant
+}
+
+// OpenArchive reads how far the archive goes.
+func OpenArchive(config Config, recent *Recent) (*Archive, error) {
+	a := &Archive{config: config, recent: recent}
+	row, err := config.Tables.Disk.Get(config.Tables.Archived)
+	if row == nil {
+		return a, err
+	}
+	r := wire.NewReader(row)
+	a.archived = r.Vector()
+	if err := r.End(); err != nil {
+		return nil, kv.Damaged("archive", err)
+	}
+	return a, nil
+}
+
+// Archived is the entries whose records are on this disk.
+func (a *Archive) Archived() mesh.Vector { return a.archived }
+
+// Backfilled is false from the install of a snapshot until the records behind it have been copied.
+func (a *Archive) Backfilled() bool { return a.archived.Includes(a.recent.filed) }
+
+// Busy reports whether a job is writing to the archive.
+func (a *Archive) Busy() bool { return a.busy }
+
+// File archives the records of stable entries, when there are enough. It lets records leave memory once
+// a second site has archived them too, which it has up to mirrored: whoever installs a snapshot gives
+// up its own copies of the records that the snapshot leaves out, so one archive would not be enough.
+func (a *Archive) File(stable, mirrored mesh.Vector) {
+	if a.busy || !a.Backfilled() {
+		return
+	}
+	if through := mirrored.Meet(a.archived).Meet(stable); !a.recent.filed.Includes(through) {
+		a.recent.drop(through, a.lookups.note)
+	}
+	if stable.Sum() < a.archived.Sum()+uint64(a.config.BlockRecords) && !a.wanted {
+		return
+	}
+	var blocks [mesh.Sites][]*Record
+	for site, records := range a.recent.applied {
+		blocks[site] = slices.Clone(between(records, a.archived[site], stable[site]))
+	}
+	a.wanted = false
+	a.extend(a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
+}
+
+// extend takes the archive to through, with the records that gather returns in a job.
+func (a *Archive) extend(through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
+	a.busy = true
+	tables := a.config.Tables
+	a.config.Start(job.Disk, func() job.Result {
+		blocks, err := gather()
+		if err != nil {
+			return job.Result{Then: func() { a.busy = false }} // A peer's bad reply is as good as lost.
+		}
+		var batch kv.Batch
+		for _, records := range blocks {
+			tables.addBlock(&batch, records)
+		}
+		var row wire.Writer
+		row.Vector(through)
+		batch.Set(tables.Archived, row)
+		return job.Result{Err: tables.Disk.Commit(batch), Then: func() {
+			a.archived, a.busy = through, false
+			a.config.Changed()
+		}}
+	})
+}
+
+// addBlock adds some of one site's records, and indexes them by day and by ID.
+func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
+	if len(records) == 0 {
+		return
+	}
+	last := records[len(records)-1]
+	var block wire.Writer
+	writeRecords(&block, records)
+	batch.Set(t.Blocks.Key(uint64(last.Site), last.Seq), s2.Encode(nil, block))
+
+	var dates []pool.Date
+	places := map[rowKey]int{} // where in the batch each row of IDs is
+	for _, r := range records {
+		if r.isCharged() && !slices.Contains(dates, r.Op.Day.Date()) {
+			dates = append(dates, r.Op.Day.Date())
+			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(last.Site), last.Seq), []byte{1})
+		}
+		key, low := rowOf(r.Key)
+		place, ok := places[key]
+		if !ok {
+			place = len(*batch)
+			places[key] = place
+			batch.Append(t.idKey(key), nil)
+		}
+		(*batch)[place].Value = appendID((*batch)[place].Value, low, r.Content)
+	}
+}
+
+func appendID(row []byte, low byte, content uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(row, low), content)
+}
+
+func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {
+	const largest = 1 << 28
+	if size, err := s2.DecodedLen(block); err != nil || size > largest {
+		return nil, wire.ErrMalformed
+	}
+	data, err := s2.Decode(nil, block)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(data)
+	records := readRecords(r, site)
+	return records, r.End()
+}
+
+// donors is the sites within reach whose archives go far enough, or else all of them, since one may be about to.
+func (a *Archive) donors() mesh.Roster {
+	reachable := a.config.Peers.Reachable()
+	var able mesh.Roster
+	for site := range reachable.All() {
+		if a.config.Peers.Archived(site).Includes(a.recent.filed) {
+			able = able.With(site)
+		}
+	}
+	if able == 0 {
+		return reachable
+	}
+	return able
+}
+
+func (a *Archive) awaits(p pending, patience time.Duration) bool {
+	return p.site&a.config.Peers.Reachable() != 0 && a.config.Now().Sub(p.at) < patience
+}
+
+// ask sends a request to a donor, and to another than the last if that did not answer.
+func (a *Archive) ask(last pending, m proto.Message) pending {
+	donors := a.donors()
+	if donors == 0 {
+		return pending{}
+	}
+	site := a.config.Peers.Nearest(donors, last.site)
+	a.config.Peers.Send(site, m)
+	return pending{mesh.RosterOf(site), a.config.Now()}
+}

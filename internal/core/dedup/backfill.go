@@ -1,0 +1,79 @@
+package dedup
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Backfill asks for the next piece of the records that a snapshot skipped. Only the ledger waits for the last.
+func (a *Archive) Backfill() {
+	if !a.Backfilled() && !a.busy && !a.awaits(a.backfill, a.config.BulkRetry) {
+		a.backfill = a.ask(a.backfill, &pb.ArchiveRequest{After: pb.Numbers(a.archived), Until: pb.Numbers(a.recent.filed)})
+	}
+}
+
+// ServeBackfill answers another site's request.
+func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message)) {
+	after, until, through := pb.Vector(m.After), pb.Vector(m.Until), a.archived
+	if after.Includes(through.Meet(until)) {
+		a.wanted = true
+		return
+	}
+	tables, room := a.config.Tables, a.config.ReplyBytes/mesh.Sites
+	a.config.Start(job.Quick, func() job.Result {
+		answer := &pb.ArchiveReply{After: m.After}
+		var failure error
+		for site := range mesh.Everyone.All() {
+			if min(through[site], until[site]) <= after[site] {
+				through[site] = after[site]
+				continue
+			}
+			var err error
+			through[site], err = tables.readBlocks(answer, site, after[site], through[site], room)
+			failure = errors.Join(failure, err)
+		}
+		answer.Through = pb.Numbers(through)
+		return job.Result{Err: failure, Then: func() { reply(answer) }}
+	})
+}
+
+// readBlocks adds about room bytes of one site's blocks to a reply, and returns how far those reach.
+func (t Tables) readBlocks(answer *pb.ArchiveReply, site mesh.Site, after, through uint64, room int) (uint64, error) {
+	err := t.Disk.Scan(t.Blocks.Key(uint64(site), after+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
+		answer.Blocks = append(answer.Blocks, &pb.ArchiveReply_Block{Site: uint32(site), Data: slices.Clone(block)})
+		room -= len(block)
+		if room <= 0 {
+			through = kv.LastNumber(key)
+		}
+		return room > 0
+	})
+	return through, err
+}
+
+// ReceiveBackfill takes in a reply.
+func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply) {
+	after := pb.Vector(m.After)
+	through := pb.Vector(m.Through).Meet(a.recent.filed).Join(after)
+	if a.busy || after != a.archived || through == after {
+		return
+	}
+	a.backfill = pending{}
+	a.extend(through, func() (lists [mesh.Sites][]*Record, err error) {
+		for _, block := range m.Blocks {
+			site := mesh.Site(block.GetSite() % mesh.Sites)
+			records, err := decodeBlock(site, block.GetData())
+			if err != nil {
+				return lists, err
+			}
+			lists[site] = append(lists[site], between(records, after[site], through[site])...)
+		}
+		return lists, nil
+	})
+}

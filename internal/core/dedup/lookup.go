@@ -1,0 +1,211 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// rowKey names a row of archived IDs. A counted ID, writer:n, shares its row with 255 of its writer's
+// other numbers, so one look at the disk serves for that many edits. Any other ID has a row to itself.
+type rowKey struct {
+	doc, writer string
+	counted     bool
+	block       uint64
+}
+
+// An ID takes five bytes of its row: its number's low byte, and its content.
+const idBytes = 5
+
+func rowOf(key Key) (row rowKey, low byte) {
+	colon := strings.LastIndexByte(key.ID, ':')
+	digits := key.ID[colon+1:]
+	if colon >= 0 && (digits == "0" || !strings.HasPrefix(digits, "0")) {
+		if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			return rowKey{key.Doc, key.ID[:colon], true, n >> 8}, byte(n)
+		}
+	}
+	return rowKey{doc: key.Doc, writer: key.ID}, 0
+}
+
+func (t Tables) idKey(row rowKey) []byte {
+	if row.counted {
+		return t.IDs.Within(row.doc).Within(row.writer).Key(row.block)
+	}
+	return t.IDs.Within(row.doc).Named(row.writer)
+}
+
+func (k rowKey) proto(contents []byte) *pb.IDRow {
+	return &pb.IDRow{Document: k.doc, Writer: k.writer, Counted: k.counted, Block: k.block, Contents: contents}
+}
+
+func rowKeyFrom(m *pb.IDRow) rowKey {
+	return rowKey{m.GetDocument(), m.GetWriter(), m.GetCounted(), m.GetBlock()}
+}
+
+// row is a copy in memory of a row of the archive. From the moment that it is made, each record
+// that leaves Recent is added to it. So once it has been read, it and Recent together know every ID of the row.
+type row struct {
+	key      rowKey
+	contents []byte
+	since    mesh.Vector // what had left Recent when it was made
+	read     bool
+	// atMost bounds the entries that a peer's copy came from. It is used only once they are applied here.
+	atMost mesh.Vector
+}
+
+// lookups holds the rows that have lately been needed, in two generations, so that unused ones are forgotten.
+type lookups struct {
+	young, old map[rowKey]*row
+	rotatedAt  mesh.Instant
+	unasked    []*row
+	asked      []askedRows // of peers
+}
+
+type askedRows struct {
+	pending
+	rows []*row
+}
+
+const (
+	maxRows     = 16384 // in one generation
+	rotateEvery = time.Minute
+)
+
+func (l *lookups) find(key rowKey) *row {
+	if r := l.young[key]; r != nil {
+		return r
+	}
+	return l.old[key]
+}
+
+func (l *lookups) note(r *Record) {
+	key, low := rowOf(r.Key)
+	if cached := l.find(key); cached != nil {
+		cached.contents = appendID(cached.contents, low, r.Content)
+	}
+}
+
+// Lookup reports whether an ID is among those that have left Recent, and whether with this content.
+// If it cannot tell yet, it starts to find out, and Changed will be called. It never reads the disk itself.
+func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, same, sure bool) {
+	if a.recent.filed == (mesh.Vector{}) {
+		return false, false, true
+	}
+	l := &a.lookups
+	rowKey, low := rowOf(key)
+	r := l.young[rowKey]
+	if r == nil {
+		r = a.remember(rowKey)
+	}
+	if !r.read || !applied.Includes(r.atMost) {
+		return false, false, false
+	}
+	for id := range slices.Chunk(r.contents, idBytes) {
+		if len(id) == idBytes && id[0] == low {
+			known, same = true, same || binary.BigEndian.Uint32(id[1:]) == content
+		}
+	}
+	return known, same, true
+}
+
+func (a *Archive) remember(key rowKey) *row {
+	l := &a.lookups
+	r := l.old[key]
+	if r == nil {
+		r = &row{key: key, since: a.recent.filed}
+		l.unasked = append(l.unasked, r)
+	}
+	if l.young == nil || len(l.young) >= maxRows {
+		l.rotate(a.config.Now())
+	}
+	l.young[key] = r
+	return r
+}
+
+func (l *lookups) rotate(now mesh.Instant) {
+	l.young, l.old, l.rotatedAt = map[rowKey]*row{}, l.young, now
+}
+
+// StartLookups reads the rows that Lookup has lacked, from this disk if it has them and otherwise from a peer. Call it in every turn.
+func (a *Archive) StartLookups() {
+	l := &a.lookups
+	if len(l.young)+len(l.old) > 0 && a.config.Now().Sub(l.rotatedAt) >= rotateEvery {
+		l.rotate(a.config.Now())
+	}
+	var last pending
+	l.asked = slices.DeleteFunc(l.asked, func(asked askedRows) bool {
+		if a.awaits(asked.pending, a.config.Retry) {
+			return false
+		}
+		for _, r := range asked.rows {
+			if !r.read && l.find(r.key) == r {
+				l.unasked, last = append(l.unasked, r), asked.pending
+			}
+		}
+		return true
+	})
+	if rows := l.unasked; len(rows) > 0 {
+		l.unasked = nil
+		a.startLookup(rows, last)
+	}
+}
+
+func (a *Archive) startLookup(rows []*row, last pending) {
+	m := &pb.IDRequest{Through: pb.Numbers(a.recent.filed)}
+	for _, r := range rows {
+		m.Rows = append(m.Rows, r.key.proto(nil))
+	}
+	if a.Backfilled() {
+		a.readRows(m, a.ReceiveIDs)
+	} else {
+		a.lookups.asked = append(a.lookups.asked, askedRows{a.ask(last, m), rows})
+	}
+}
+
+// readRows answers a request from this disk.
+func (a *Archive) readRows(m *pb.IDRequest, then func(*pb.IDReply)) {
+	tables, answer := a.config.Tables, &pb.IDReply{Through: pb.Numbers(a.archived)}
+	a.config.Start(job.Quick, func() job.Result {
+		for _, wanted := range m.Rows {
+			key := rowKeyFrom(wanted)
+			contents, err := tables.Disk.Get(tables.idKey(key))
+			if err != nil {
+				return job.Result{Err: err}
+			}
+			answer.Rows = append(answer.Rows, key.proto(contents))
+		}
+		return job.Result{Then: func() { then(answer) }}
+	})
+}
+
+// ServeIDs answers another site's request. Nothing beyond what stable returns can be in the archive.
+func (a *Archive) ServeIDs(m *pb.IDRequest, stable func() mesh.Vector, reply func(proto.Message)) {
+	if !a.archived.Includes(pb.Vector(m.Through)) {
+		a.wanted = true
+		return
+	}
+	a.readRows(m, func(answer *pb.IDReply) {
+		answer.AtMost = pb.Numbers(a.archived.Join(stable()))
+		reply(answer)
+	})
+}
+
+// ReceiveIDs takes in a reply.
+func (a *Archive) ReceiveIDs(m *pb.IDReply) {
+	for _, got := range m.Rows {
+		r := a.lookups.find(rowKeyFrom(got))
+		if r != nil && !r.read && pb.Vector(m.Through).Includes(r.since) {
+			r.contents, r.read, r.atMost = append(r.contents, got.Contents...), true, pb.Vector(m.AtMost)
+		}
+	}
+	a.config.Changed()
+}

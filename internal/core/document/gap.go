@@ -1,0 +1,225 @@
+package document
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// A snapshot brings records and no chunks, so each document that it changes has a Gap.
+// Package transfer fills the gaps, the text first and then the history, and reports here what has arrived.
+
+// gaps knows which of the saved records have gaps.
+type gaps struct {
+	text    map[string]bool // by name: the text is missing, and not only history
+	missing int             // how many of those are true
+	unsaved int             // steps of filling that no checkpoint has taken up yet
+	found   []string        // gaps that TakeGaps has not reported
+	wanted  []string        // texts that requests are waiting for, likewise
+}
+
+func (g *gaps) load(tables Tables) error {
+	g.text = map[string]bool{}
+	return tables.Disk.Scan(tables.Gaps, tables.Gaps.End(), func(key, row []byte) bool {
+		name := tables.Gaps.NameOf(key)
+		g.noteSaved(name, &pb.Document_Gap{Text: slices.Contains(row, gapByte(true))})
+		g.found = append(g.found, name)
+		return true
+	})
+}
+
+func (g *gaps) has(name string) bool {
+	_, has := g.text[name]
+	return has
+}
+
+func (g *gaps) noteSaved(name string, gap *pb.Document_Gap) {
+	g.missing += int(gapByte(gap.GetText())) - int(gapByte(g.text[name]))
+	if gap == nil {
+		delete(g.text, name)
+	} else {
+		g.text[name] = gap.Text
+	}
+}
+
+func (g *gaps) want(name string) {
+	if !slices.Contains(g.wanted, name) {
+		g.wanted = append(g.wanted, name)
+	}
+}
+
+// worthSaving is true for the last steps, which make the replica complete, and otherwise now and then.
+func (g *gaps) worthSaving() bool {
+	return g.unsaved > 0 && (g.unsaved >= min(len(g.text), 256) || g.missing > 0 && g.unsaved >= g.missing)
+}
+
+// HasAllTexts reports whether every document could be loaded from this disk, also after a restart.
+func (s *Set) HasAllTexts() bool { return s.gaps.missing == 0 }
+
+// Gaps counts the documents of which this disk lacks the text or some history.
+func (s *Set) Gaps() int { return len(s.gaps.text) }
+
+// TakeGaps returns the documents that were found to have gaps since the last call, and those whose texts are wanted now.
+func (s *Set) TakeGaps() (found, wanted []string) {
+	found, wanted = s.gaps.found, s.gaps.wanted
+	s.gaps.found, s.gaps.wanted = nil, nil
+	return found, wanted
+}
+
+// GapOf returns what a document lacks, or nil, and its manifest.
+func (s *Set) GapOf(name string) (*Gap, Manifest) {
+	if d := s.Get(name); d != nil {
+		return d.gap, d.manifest
+	}
+	return nil, Manifest{}
+}
+
+// earlier is a text from before a snapshot.
+type earlier struct {
+	text    *text.Doc
+	freshAt mesh.Instant
+}
+
+// Inherit closes the Set that was in use before a snapshot, and keeps those of its texts that this one cannot load yet.
+// If the site is cut off before it has copied them, it can then still serve what it served before.
+func (s *Set) Inherit(old *Set) {
+	for _, was := range old.open {
+		kept := was.earlier
+		if was.text != nil {
+			kept = &earlier{was.text, was.FreshAt(old.now.FreshAt)}
+		}
+		if kept != nil && s.gaps.text[was.name] {
+			d := s.Get(was.name)
+			d.earlier, d.shown = kept, was.shown
+			s.activate(d)
+		}
+	}
+	old.Close()
+}
+
+// Earlier returns the text from before a snapshot, or nil. It is only for reading.
+func (d *Document) Earlier() *text.Doc {
+	if d.earlier == nil {
+		return nil
+	}
+	return d.earlier.text
+}
+
+func (r *record) lacksText() bool { return r.gap != nil && r.gap.Text }
+
+// reopenGap has a document copied afresh, because one of its chunks has turned out to be missing or damaged.
+func (s *Set) reopenGap(d *Document) {
+	gap := Gap{After: d.version, Through: d.version, Text: true}
+	if d.gap != nil {
+		gap.After = d.gap.After
+	}
+	d.gap, d.wanted = &gap, true
+	s.gaps.noteSaved(d.name, &pb.Document_Gap{Text: true})
+	s.gaps.found = append(s.gaps.found, d.name)
+	s.markDirty(d)
+}
+
+// TextArrived says that the disk has every chunk of a manifest whose version includes the document's gap.
+// It may be another than the snapshot's, if that one's donor was lost. It is refused for as long
+// as it holds edits that have not been applied here, or the document's record is being written.
+func (s *Set) TextArrived(name string, m Manifest) bool {
+	d := s.Get(name)
+	if d == nil || !d.version.Includes(m.Version()) || d.busy {
+		return false
+	}
+	m.Replay = max(m.Replay, d.manifest.Replay)
+	d.unindexed = append(d.unindexed, m.Tail...)
+	d.manifest, d.oldImages = m.extended(d.manifest.Tail), true
+	if d.gap.After.Includes(m.ImageVersion) {
+		d.gap = nil // The tail is all the history that was skipped.
+	} else {
+		d.gap = &Gap{After: d.gap.After, Through: d.gap.Through}
+	}
+	s.noteFilled(d)
+	return true
+}
+
+// HistoryArrived says that the disk has the chunks of some segments, and whether those were the last that the gap needs.
+func (s *Set) HistoryArrived(name string, segments []Segment, last bool) {
+	d := s.Get(name)
+	if d == nil {
+		return
+	}
+	d.unindexed = append(d.unindexed, segments...)
+	if last && !d.lacksText() {
+		d.gap = nil
+	}
+	s.noteFilled(d)
+}
+
+func (s *Set) noteFilled(d *Document) {
+	s.gaps.unsaved++
+	s.markDirty(d)
+	s.activate(d)
+}
+
+// Adoption is a snapshot's records as they are to be on this disk.
+type Adoption struct {
+	tables Tables
+	docs   []*pb.NamedDocument
+}
+
+// Adopt works out what to keep of this disk's documents beside a snapshot's. It changes the records that it is given. It is for a job.
+func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
+	for _, doc := range docs {
+		own, err := t.Record(doc.GetName())
+		if err != nil {
+			return nil, err
+		}
+		if doc.Document == nil {
+			doc.Document = new(pb.Document)
+		}
+		adopt(recordFrom(own, 0), doc.Document)
+	}
+	return &Adoption{t, docs}, nil
+}
+
+// adopt gives the donor's record this disk's manifest and gap.
+func adopt(own record, theirs *pb.Document) {
+	gap, manifest := Gap{After: own.version, Through: pb.Vector(theirs.Version), Text: true}, ManifestFrom(theirs.Manifest)
+	if own.gap != nil {
+		gap.After = own.gap.After
+	}
+	if !own.lacksText() && own.version.Includes(manifest.ImageVersion) {
+		// Only a few segments are missing, so this disk keeps its own image.
+		own.manifest.Replay += manifest.Replay
+		manifest = own.manifest.extended(manifest.Tail)
+	}
+	theirs.Manifest = manifest.Proto()
+	theirs.Gap = &pb.Document_Gap{After: pb.Numbers(gap.After), Through: pb.Numbers(gap.Through), Text: gap.Text}
+}
+
+// Chunks lists all that is needed to load the adopted documents. The disk may have some of it already.
+func (a *Adoption) Chunks() (ids []chunk.ID) {
+	for _, doc := range a.docs {
+		for _, ref := range ManifestFrom(doc.Document.Manifest).Chunks() {
+			ids = append(ids, chunk.ID{Doc: doc.Name, Ref: ref})
+		}
+	}
+	return ids
+}
+
+// InUse names the documents that the donor's clients were using, the most edited first.
+func (a *Adoption) InUse() []string {
+	docs := slices.DeleteFunc(slices.Clone(a.docs), func(doc *pb.NamedDocument) bool { return !doc.InUse })
+	edits := func(doc *pb.NamedDocument) uint64 { return pb.Vector(doc.Document.Version).Sum() }
+	slices.SortStableFunc(docs, func(a, b *pb.NamedDocument) int { return cmp.Compare(edits(b), edits(a)) })
+	return mapped(docs, (*pb.NamedDocument).GetName)
+}
+
+// AddTo puts the records in the batch that installs the snapshot. The Set must then be opened afresh.
+func (a *Adoption) AddTo(batch *kv.Batch) {
+	for _, doc := range a.docs {
+		a.tables.putRecord(batch, doc.Name, doc.Document)
+	}
+}

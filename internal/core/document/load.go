@@ -1,0 +1,208 @@
+package document
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// maxTail is the most segments that a record lists before it gets a new image.
+const maxTail = 32
+
+// imageTime is about how long a new image of the document would take to decode.
+func (d *Document) imageTime() time.Duration { return time.Duration(d.weight) * timePerByte }
+
+// imageIsDue weighs the replay against the image that would replace it. Both a load and the writing of
+// images then cost a constant share of the merging. An image of a text that is not loaded costs a load as well.
+func (s *Set) imageIsDue(d *Document) bool {
+	worthwhile := s.tuning.MinReplay + d.imageTime()*5/4
+	if d.text == nil {
+		worthwhile = 10*s.tuning.MinReplay + 2*d.imageTime()
+	}
+	return !d.imaging && (d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail)
+}
+
+// loadIfNeeded starts a load if somebody wants the text, or if it is time for a new image.
+// It reports whether the document must be looked at again.
+func (s *Set) loadIfNeeded(d *Document) bool {
+	wanted := d.wanted || len(d.queue) > 0
+	switch {
+	case d.lacksText():
+		if wanted {
+			s.gaps.want(d.name)
+		}
+		return len(d.queue) > 0 || d.earlier != nil // Otherwise TextArrived will bring it back.
+	case d.earlier != nil:
+		return true
+	case !wanted && !s.imageIsDue(d):
+		return false
+	case !wanted && s.loadingFor != nil, !s.node.reserve(d, wanted, s.now.Instant):
+		return wanted || s.loadingFor != nil
+	case !wanted:
+		s.loadingFor = d
+	}
+	s.startLoad(d)
+	return len(d.queue) > 0
+}
+
+func (s *Set) startLoad(d *Document) {
+	if len(d.queue) > 0 && !d.merged.Includes(d.manifest.ImageVersion) {
+		s.skipQueue(d) // Another site's image has some of them already.
+	}
+	l := load{chunks: s.tables.Chunks(), name: d.name, manifest: d.manifest, unsaved: slices.Clone(d.unsaved), target: d.version}
+	if len(d.queue) > 0 {
+		l.target = d.merged
+	}
+	class, expected := job.Compute, d.imageTime()+d.manifest.Replay
+	if expected < jobTime {
+		class = job.Quick
+	} else if expected > 2*time.Second || !d.wanted && len(d.queue) == 0 {
+		class = job.Heavy
+	}
+	d.inJob = true
+	s.startJob(class, func() job.Result {
+		t, err := l.run()
+		return job.Result{Err: diskError(err), Then: func() {
+			if s.loadingFor == d {
+				s.loadingFor = nil
+			}
+			d.inJob = false
+			if err != nil {
+				s.giveUp(d, err)
+			} else {
+				s.settleIn(d, t)
+			}
+		}}
+	})
+}
+
+// diskError picks out the errors that are not about one document, and so stop the replica.
+func diskError(err error) error {
+	if _, contained := errors.AsType[panicError](err); contained || errors.Is(err, chunk.ErrMissing) {
+		return nil
+	}
+	return err
+}
+
+// giveUp deals with a text that could not be loaded or merged. Missing chunks are fetched again from another site.
+// Anything else would happen again, so the document's requests get an error until its record next leaves memory.
+func (s *Set) giveUp(d *Document, err error) {
+	s.unload(d)
+	if errors.Is(err, chunk.ErrMissing) {
+		s.reopenGap(d)
+	} else {
+		d.failure = err
+	}
+	s.wake(d)
+}
+
+// load makes a text, in a job.
+type load struct {
+	chunks   chunk.Store
+	name     string
+	manifest Manifest
+	unsaved  []openSegment
+	target   mesh.Vector // later edits are left out, because they are queued
+}
+
+func (l *load) run() (t *text.Doc, err error) {
+	if failure := safely(func() { t, err = l.build() }); failure != nil {
+		return nil, failure
+	}
+	return t, err
+}
+
+func (l *load) build() (*text.Doc, error) {
+	t, err := l.decodeImage()
+	for i := 0; i < len(l.manifest.Tail) && err == nil; i++ {
+		var raw []byte
+		raw, err = l.chunks.GetRaw(chunk.ID{Doc: l.name, Ref: l.manifest.Tail[i].Chunk})
+		if err == nil {
+			err = l.replay(t, l.manifest.Tail[i].From, raw)
+		}
+	}
+	for i := 0; i < len(l.unsaved) && err == nil; i++ {
+		err = l.replay(t, l.unsaved[i].From, l.unsaved[i].edits)
+	}
+	if err == nil && t.Version() != l.target {
+		err = panicError{fmt.Errorf("its history leads to version %v, and its record says %v", t.Version(), l.target)}
+	}
+	return t, err
+}
+
+func (l *load) decodeImage() (*text.Doc, error) {
+	if len(l.manifest.Image) == 0 {
+		return text.New(), nil
+	}
+	image := l.chunks.NewReader(l.name, l.manifest.Image)
+	t, err := text.DecodeFrom(image)
+	if image.Err() != nil {
+		return nil, image.Err()
+	} else if err != nil {
+		return nil, panicError{fmt.Errorf("its image cannot be decoded: %w", err)}
+	}
+	return t, nil
+}
+
+// replay merges those of a segment's edits that the text lacks.
+func (l *load) replay(t *text.Doc, from mesh.Vector, raw []byte) error {
+	const together = 128
+	var group []*text.Edit
+	var changes []text.Change
+	flush := func() {
+		changes = t.ApplyAll(group, changes[:0])
+		group = group[:0]
+	}
+	version, r := t.Version(), wire.NewReader(raw)
+	for number, e := range editsOf(r, from) {
+		if number != version[e.Site]+1 || number > l.target[e.Site] {
+			continue
+		}
+		whole, err := e.whole(l.chunks, l.name)
+		if err != nil {
+			return err
+		}
+		version[e.Site], group = number, append(group, whole)
+		if len(group) == together || e.Payload != nil {
+			flush()
+		}
+	}
+	flush()
+	return nil // If the segment is malformed, the text falls short of its target.
+}
+
+// imageIfDue starts to write a new image. The text is not held up meanwhile.
+func (s *Set) imageIfDue(d *Document) {
+	atRest := d.window.watermark == d.version
+	if !s.imageIsDue(d) || d.busy || d.untidy && atRest {
+		return // A checkpoint may be deleting old images. A document at rest will get no other image, so it is purged first.
+	}
+	frozen, replayed := d.text.Freeze(), d.manifest.Replay
+	w, class := s.tables.Chunks().NewWriter(d.name, s.tuning.ChunkBytes), job.Disk
+	if d.imageTime() > 10*jobTime {
+		class = job.Heavy
+	}
+	d.imaging = true
+	s.startJob(class, func() job.Result {
+		version := frozen.Version()
+		_, err := frozen.WriteTo(w)
+		frozen.Release()
+		refs, lastErr := w.Finish()
+		return job.Result{Err: errors.Join(err, lastErr), Then: func() {
+			d.imaging, d.oldImages, d.untidy = false, true, d.text != nil
+			s.activate(d)
+			if !d.lacksText() {
+				d.manifest = Manifest{version, refs, beyond(version, d.manifest.Tail), max(0, d.manifest.Replay-replayed)}
+			}
+			s.markDirty(d)
+			s.saveWanted = s.saveWanted || replayed > 10*s.tuning.MinReplay // The next start should not replay that much.
+		}}
+	})
+}

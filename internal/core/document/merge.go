@@ -1,0 +1,334 @@
+package document
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// residence is a document's text in memory, and the edits that wait to be merged into it.
+type residence struct {
+	text    *text.Doc // nil if it is not loaded, or if a job has it
+	inJob   bool      // a job is loading the text, or merging into it
+	imaging bool      // a job is writing an image of it
+	wanted  bool      // a request waits for it
+	untidy  bool      // it may have something to purge
+	failure error     // why it cannot be loaded or merged
+
+	queue  []Queued
+	merged mesh.Vector   // the version before the queue, if there is one
+	pace   time.Duration // the time that an edit has lately taken beyond what was expected
+	shown  mesh.Vector   // named to a client, though perhaps not yet merged
+
+	earlier *earlier // while the text is being copied after a snapshot
+}
+
+// Queued is an edit that has been applied and not yet merged.
+type Queued struct {
+	*Edit
+	Tag any
+
+	expected  time.Duration // of its merge
+	watermark mesh.Vector   // as it was when the edit was applied
+	freshAt   mesh.Instant  // of the text without this edit
+}
+
+const (
+	// jobTime bounds a job that merges, unless one edit takes longer. The document's requests are served between jobs.
+	jobTime = 4 * time.Millisecond
+	// One edit can take time in proportion to its document's weight, whatever its own size. Above inlineWeight
+	// that is too long to risk on the caller's goroutine.
+	inlineWeight = 128 << 20
+	// A queue of more than reloadBacklogs times MaxBacklog is dropped. Those edits are in the history, where they take less room.
+	reloadBacklogs = 20
+)
+
+func (d *Document) isResident() bool { return d.text != nil || d.inJob }
+
+// Text returns a document's text, if it can be used now and includes the given version, which must have been applied.
+// Otherwise it returns nil, and the Listener will hear when to ask again. The text may lack later edits, and must not be changed.
+func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
+	if !d.isResident() && d.version == (mesh.Vector{}) {
+		s.settleIn(d, text.New())
+	}
+	if d.failure != nil || d.text != nil && d.text.Version().Includes(atLeast) {
+		return d.text, d.failure
+	}
+	d.wanted = true
+	s.activate(d)
+	return nil, nil
+}
+
+// Show notes that the applied version is about to be named to a client, and returns it.
+func (d *Document) Show() mesh.Vector {
+	d.shown = d.version
+	return d.shown
+}
+
+// Shown is the least version that a read may give, so that a client sees what it has been told is there.
+func (d *Document) Shown() mesh.Vector { return d.shown }
+
+// Backlogged reports whether edits come faster than they can be merged, so that this site should admit none.
+func (s *Set) Backlogged(d *Document) bool {
+	return d.isResident() && (len(d.queue) > s.tuning.MaxBacklog || time.Duration(len(d.queue))*d.pace > time.Second)
+}
+
+// FreshAt is when the merged text was last known to hold every acknowledged edit, given that of the applied entries.
+func (d *Document) FreshAt(applied mesh.Instant) mesh.Instant {
+	if d.earlier != nil {
+		return d.earlier.freshAt
+	}
+	if len(d.queue) > 0 {
+		return min(applied, d.queue[0].freshAt)
+	}
+	return applied
+}
+
+// Lagging visits the documents whose texts lack edits that have been applied.
+func (s *Set) Lagging(visit func(*Document)) {
+	for _, d := range s.active {
+		if len(d.queue) > 0 || d.earlier != nil {
+			visit(d)
+		}
+	}
+}
+
+func (s *Set) enqueue(d *Document, q Queued) {
+	if len(d.queue) == 0 {
+		d.merged = d.version
+	}
+	q.watermark, q.freshAt = d.window.watermark, s.now.FreshAt
+	d.queue = append(d.queue, q)
+}
+
+// MergeInline merges the queued edits that are sure to be quick. Call it after applying a batch of entries.
+func (s *Set) MergeInline() {
+	for _, d := range s.active {
+		// Watchers hear of a break here, before this turn's reads, from which new watchers start.
+		if d.earlier != nil && !d.lacksText() {
+			d.earlier = nil
+			s.skipQueue(d)
+		}
+		if len(d.queue) > reloadBacklogs*s.tuning.MaxBacklog && !d.inJob {
+			s.unload(d)
+		}
+		if d.text == nil || len(d.queue) == 0 || d.weight > inlineWeight {
+			continue
+		}
+		if n, expected := d.nextBatch(s.tuning.InlineTime); n == len(d.queue) && expected <= s.tuning.InlineTime && !d.hasPayload(n) {
+			b := &s.scratch
+			b.queued, b.group = d.queue, 1
+			b.run(d.text, s.tables.Chunks(), d.name, s.node.Stopwatch, 2*s.tuning.InlineTime)
+			s.finishMerge(d, d.text, b)
+		}
+	}
+}
+
+// nextBatch is how many of the queued edits should fit in the time, and at least one.
+func (d *Document) nextBatch(limit time.Duration) (n int, expected time.Duration) {
+	for _, q := range d.queue {
+		if n > 0 && expected+q.expected+d.pace > limit {
+			break
+		}
+		n, expected = n+1, expected+q.expected+d.pace
+	}
+	return n, expected
+}
+
+func (d *Document) hasPayload(n int) bool {
+	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil })
+}
+
+// StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,
+// once the requests have had the texts. It reports whether it would like another turn soon.
+func (s *Set) StartJobs() (more bool) {
+	tidied := false
+	s.newWork = false
+	s.active = slices.DeleteFunc(s.active, func(d *Document) bool {
+		if d.text != nil && len(d.queue) == 0 && !tidied {
+			tidied = s.tidy(d)
+		}
+		d.isActive = s.advance(d)
+		more = more || d.untidy && d.text != nil
+		return !d.isActive
+	})
+	return more
+}
+
+// HasNewWork reports whether something has come up since the last StartJobs.
+func (s *Set) HasNewWork() bool { return s.newWork }
+
+// tidy does one short step of purging, and reports whether there is more.
+func (s *Set) tidy(d *Document) bool {
+	d.text.Settle(d.window.watermark)
+	d.untidy = d.text.Tidy()
+	d.weight = d.text.Weight()
+	s.node.hold(d, d.weight, s.now.Instant)
+	return d.untidy
+}
+
+// advance takes a document's next step, and reports whether it must be looked at again.
+func (s *Set) advance(d *Document) bool {
+	switch {
+	case d.failure != nil:
+		s.unload(d)
+		return false
+	case d.inJob:
+		return len(d.queue) > 0
+	case d.text == nil:
+		return s.loadIfNeeded(d)
+	}
+	s.imageIfDue(d)
+	if len(d.queue) > 0 {
+		s.startMerge(d)
+		return true
+	}
+	return d.untidy
+}
+
+// unload gives up a document's text and its queue. Nothing is lost, since the history has every edit.
+func (s *Set) unload(d *Document) {
+	s.node.release(d)
+	if len(d.queue) > 0 {
+		s.skipQueue(d)
+	}
+}
+
+func (s *Set) skipQueue(d *Document) {
+	skipped := d.queue
+	d.queue = nil
+	s.listener.Skipped(d, skipped)
+}
+
+func (s *Set) startMerge(d *Document) {
+	n, expected := d.nextBatch(jobTime)
+	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128}, job.Quick
+	if d.pace > freeTime {
+		b.group = 1 // to find out whose edits are the slow ones
+	}
+	if expected > 10*jobTime {
+		class = job.Compute
+	}
+	if d.pace > jobTime {
+		class = job.Heavy
+	}
+	t, chunks, name, stopwatch := d.text, s.tables.Chunks(), d.name, s.node.Stopwatch
+	d.text, d.inJob = nil, true
+	s.startJob(class, func() job.Result {
+		b.run(t, chunks, name, stopwatch, jobTime)
+		if b.err == nil {
+			b.err = safely(func() { t.Tidy() })
+		}
+		return job.Result{Err: diskError(b.err), Then: func() {
+			d.inJob = false
+			s.finishMerge(d, t, b)
+		}}
+	})
+}
+
+// batch is some of a document's queued edits, and what became of them.
+type batch struct {
+	queued []Queued
+	group  int // how many to merge together, which is quicker, between looks at the stopwatch
+
+	edits   []*text.Edit
+	changes []text.Change   // of the first few, if time ran out
+	times   []time.Duration // of each of those
+	err     error
+}
+
+// run merges until the limit has passed. It touches nothing but the text, so a job may call it.
+func (b *batch) run(t *text.Doc, chunks chunk.Store, name string, stopwatch func() time.Duration, limit time.Duration) {
+	began := stopwatch()
+	now := began
+	for group := range slices.Chunk(b.queued, b.group) {
+		b.edits = b.edits[:0]
+		for _, q := range group {
+			whole, err := q.whole(chunks, name)
+			if err != nil {
+				b.err = err
+				return
+			}
+			b.edits = append(b.edits, whole)
+		}
+		b.err = safely(func() {
+			t.Settle(group[0].watermark)
+			b.changes = t.ApplyAll(b.edits, b.changes)
+		})
+		before := now
+		now = stopwatch()
+		for range group {
+			b.times = append(b.times, (now-before)/time.Duration(len(group)))
+		}
+		if b.err != nil || now-began > limit {
+			return
+		}
+	}
+}
+
+// panicError is a panic of the merge engine. It sets one document aside, and nothing else.
+type panicError struct{ error }
+
+func safely(use func()) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = panicError{fmt.Errorf("the merge failed: %v\n%s", p, debug.Stack())}
+		}
+	}()
+	use()
+	return nil
+}
+
+func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
+	defer b.reset()
+	if b.err != nil {
+		s.giveUp(d, b.err)
+		return
+	}
+	done := d.queue[:len(b.changes)]
+	d.queue = d.queue[len(done):]
+	for i, q := range done {
+		surprise := max(0, b.times[i]-q.size().Time())
+		d.pace = max(surprise/2, d.pace+(surprise-d.pace)/4)
+		d.manifest.Replay += max(0, b.times[i]-q.expected-freeTime)
+		s.node.Charge(q.Payer(), surprise, s.now.Instant)
+	}
+	d.merged = t.Version()
+	s.settleIn(d, t)
+	s.listener.Merged(d, d.merged, done, b.changes)
+	clear(done)
+	if len(d.queue) == 0 {
+		d.queue = nil
+	}
+}
+
+func (b *batch) reset() {
+	clear(b.edits)
+	clear(b.changes)
+	*b = batch{edits: b.edits[:0], changes: b.changes[:0], times: b.times[:0]}
+}
+
+// settleIn takes a text back from whatever made or changed it.
+func (s *Set) settleIn(d *Document, t *text.Doc) {
+	d.text, d.weight, d.untidy = t, t.Weight(), true
+	for _, q := range d.queue[:min(len(d.queue), 64)] {
+		d.weight += q.size().Weight() // A large edit is among the first, or its document is backlogged anyway.
+	}
+	s.node.hold(d, d.weight, s.now.Instant)
+	s.wake(d)
+}
+
+// wake has the requests that wait for a document try again.
+func (s *Set) wake(d *Document) {
+	s.activate(d)
+	if d.wanted {
+		d.wanted = false
+		s.listener.Available()
+	}
+}

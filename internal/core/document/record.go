@@ -1,0 +1,162 @@
+package document
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Tables is where one shard's documents are on a disk. It has no state of its own, so jobs may use it.
+type Tables struct {
+	Disk     kv.Disk
+	Records  kv.Table // by name: a pb.Document
+	Gaps     kv.Table // by name: its record has a gap, and one byte says whether the text is missing
+	Segments kv.Table // by name and version: a pb.Segment
+	Data     kv.Table // the chunks
+}
+
+func (t Tables) Chunks() chunk.Store { return chunk.Store{Disk: t.Disk, Table: t.Data} }
+
+// Record reads a document's saved record, or returns nil if there is none.
+func (t Tables) Record(name string) (*pb.Document, error) {
+	row, err := t.Disk.Get(t.Records.Named(name))
+	if row == nil {
+		return nil, err
+	}
+	return decodeRecord(name, row)
+}
+
+func decodeRecord(name string, row []byte) (*pb.Document, error) {
+	m := new(pb.Document)
+	if err := proto.Unmarshal(row, m); err != nil {
+		return nil, kv.Damaged("document "+name, err)
+	}
+	return m, nil
+}
+
+// eachRecord visits the saved records whose names sort from the given one on, until visit returns false.
+func (t Tables) eachRecord(from string, visit func(name string, m *pb.Document) bool) error {
+	var malformed error
+	err := t.Disk.Scan(t.Records.Named(from), t.Records.End(), func(key, row []byte) bool {
+		var m *pb.Document
+		m, malformed = decodeRecord(t.Records.NameOf(key), row)
+		return malformed == nil && visit(t.Records.NameOf(key), m)
+	})
+	if malformed != nil {
+		return malformed
+	}
+	return err
+}
+
+func (t Tables) putRecord(batch *kv.Batch, name string, m *pb.Document) {
+	batch.Set(t.Records.Named(name), pb.Encode(m))
+	if m.Gap != nil {
+		batch.Set(t.Gaps.Named(name), []byte{gapByte(m.Gap.Text)})
+	}
+}
+
+func gapByte(textIsMissing bool) byte {
+	if textIsMissing {
+		return 1
+	}
+	return 0
+}
+
+// record is all that the shard must know of a document to apply entries to it. It is small, however large the text is.
+type record struct {
+	version mesh.Vector // counts the edits applied from each site, whether or not they have been merged
+	touched mesh.Vector // the shard's applied entries when it last changed
+	window  window
+	forks   forks
+	// The manifest and the open segments together hold every edit of the version.
+	manifest Manifest
+	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
+	gap      *Gap // nil unless this disk lacks something
+}
+
+// Gap is what a snapshot skipped: the edits in (After, Through]. Their history is still to be copied from another site.
+type Gap struct {
+	After, Through mesh.Vector
+	// Text means that some of the manifest's chunks may be missing too, so that the text cannot be loaded yet.
+	Text bool
+}
+
+// Manifest says how to load a document: decode the image, and merge the edits of the tail that it lacks.
+type Manifest struct {
+	ImageVersion mesh.Vector
+	Image        []chunk.Ref // none for a document that has only a tail
+	Tail         []Segment
+	Replay       time.Duration // about how long it takes to merge the edits beyond the image
+}
+
+// Chunks lists all that a load reads.
+func (m Manifest) Chunks() []chunk.Ref {
+	refs := slices.Clone(m.Image)
+	for _, s := range m.Tail {
+		refs = append(refs, s.Chunks()...)
+	}
+	return refs
+}
+
+// Version is what a load gives.
+func (m Manifest) Version() mesh.Vector {
+	version := m.ImageVersion
+	for _, s := range m.Tail {
+		version = version.Join(s.To)
+	}
+	return version
+}
+
+// extended is the manifest with those of the segments that add to it. They must begin within its version.
+func (m Manifest) extended(segments []Segment) Manifest {
+	m.Tail = slices.Concat(m.Tail, beyond(m.Version(), segments))
+	return m
+}
+
+// beyond is the segments that hold any edit that the version lacks.
+func beyond(version mesh.Vector, segments []Segment) []Segment {
+	return slices.DeleteFunc(slices.Clone(segments), func(s Segment) bool { return version.Includes(s.To) })
+}
+
+func (m Manifest) Proto() *pb.Manifest {
+	return &pb.Manifest{
+		ImageVersion: pb.Numbers(m.ImageVersion), Image: mapped(m.Image, chunk.Ref.Proto),
+		Tail: mapped(m.Tail, Segment.Proto), ReplayNanoseconds: int64(m.Replay),
+	}
+}
+
+func ManifestFrom(m *pb.Manifest) Manifest {
+	return Manifest{
+		ImageVersion: pb.Vector(m.GetImageVersion()), Image: mapped(m.GetImage(), chunk.RefFrom),
+		Tail: mapped(m.GetTail(), SegmentFrom), Replay: time.Duration(m.GetReplayNanoseconds()),
+	}
+}
+
+func (r *record) proto(now mesh.Instant) *pb.Document {
+	m := &pb.Document{
+		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
+		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
+	}
+	r.window.writeTo(m, now)
+	if r.gap != nil {
+		m.Gap = &pb.Document_Gap{After: pb.Numbers(r.gap.After), Through: pb.Numbers(r.gap.Through), Text: r.gap.Text}
+	}
+	return m
+}
+
+func recordFrom(m *pb.Document, now mesh.Instant) record {
+	r := record{
+		version: pb.Vector(m.GetVersion()), touched: pb.Vector(m.GetTouched()), window: windowFrom(m, now),
+		forks: mapped(m.GetForks(), forkFrom), manifest: ManifestFrom(m.GetManifest()), weight: int(m.GetWeight()),
+	}
+	if gap := m.GetGap(); gap != nil {
+		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text}
+	}
+	return r
+}

@@ -1,0 +1,157 @@
+package document
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Resources is the memory and the time that all of one node's documents share.
+// It belongs to the goroutine that runs the node's replicas.
+type Resources struct {
+	// Stopwatch reads a monotonic clock. Jobs call it too.
+	Stopwatch func() time.Duration
+
+	limit, used int
+	residents   map[*Document]resident
+	serial      uint64
+
+	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
+	prunedAt  mesh.Instant
+}
+
+// resident is a document whose text takes memory.
+type resident struct {
+	weight int
+	serial uint64 // breaks ties, so that the order of a map decides nothing
+}
+
+// NewResources allows the texts in memory to weigh limit bytes together.
+func NewResources(limit int, stopwatch func() time.Duration) *Resources {
+	return &Resources{Stopwatch: stopwatch, limit: limit, residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{}}
+}
+
+// Used is the weight of the texts in memory.
+func (r *Resources) Used() int { return r.used }
+
+const (
+	// An edit that adds no more than smallEdit to its document's weight is typing, or a rewritten clause.
+	smallEdit = 16 << 10
+	// maxPasted bounds what large edits can make of a document, however much memory there is.
+	maxPasted = 1 << 30
+)
+
+// MaxWeight is the weight to which an edit of the given size may take its document.
+// Large edits stop short of the limit, so that one client's pastes cannot end everybody's typing.
+func (r *Resources) MaxWeight(size Size) int {
+	if size.Weight() <= smallEdit {
+		return r.limit / 2
+	}
+	return min(r.limit/2*3/4, maxPasted)
+}
+
+// hold notes what a document's text weighs now, and makes room if it has outgrown the limit.
+func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
+	held, known := r.residents[d]
+	if !known {
+		r.serial++
+		held = resident{serial: r.serial}
+	}
+	r.used += weight - held.weight
+	held.weight = weight
+	r.residents[d] = held
+	r.makeRoom(0, d, weight, now)
+}
+
+// reserve sets aside the memory for a load, and reports whether there is enough.
+// A load that nobody waits for pushes out only idle texts.
+func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
+	larger := r.limit
+	if wanted {
+		larger = d.weight
+	}
+	if !r.makeRoom(d.weight, d, larger, now) && len(r.residents) > 0 {
+		return false
+	}
+	r.hold(d, d.weight, now)
+	return true
+}
+
+// inUseFor is how long after its last use a text gives way only to a smaller one.
+const inUseFor = time.Second
+
+// makeRoom unloads texts until there is room for so many more bytes, and reports whether there is.
+// The longest idle go first. Then go those that are in use and weigh more than larger, so that
+// a few huge documents cannot keep out everybody else's.
+func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Instant) bool {
+	if r.used+bytes <= r.limit {
+		return true
+	}
+	var victims []*Document
+	for d, held := range r.residents {
+		unloadable := d != keep && d.text != nil && !d.imaging && len(d.queue) == 0
+		if unloadable && (now.Sub(d.usedAt) >= inUseFor || held.weight > larger) {
+			victims = append(victims, d)
+		}
+	}
+	slices.SortFunc(victims, func(a, b *Document) int {
+		return cmp.Or(cmp.Compare(a.usedAt, b.usedAt), cmp.Compare(r.residents[a].serial, r.residents[b].serial))
+	})
+	for _, d := range victims {
+		// Idle texts make a little more room than is needed, so that the next edit does not sort them all again.
+		if r.used+bytes <= r.limit-r.limit/16 || r.used+bytes <= r.limit && now.Sub(d.usedAt) < inUseFor {
+			break
+		}
+		r.release(d)
+	}
+	return r.used+bytes <= r.limit
+}
+
+// release drops a document's text, if it has one.
+func (r *Resources) release(d *Document) {
+	r.used -= r.residents[d].weight
+	delete(r.residents, d)
+	d.text, d.untidy = nil, false
+}
+
+const (
+	// An edit's first freeTime is not charged. Ordinary edits take a tenth of it, and their number is limited elsewhere.
+	freeTime = 200 * time.Microsecond
+	// A payer earns one second of a core in every timeShare, and may owe maxDebt of that time.
+	timeShare = 4
+	maxDebt   = 2 * time.Second
+)
+
+// Payer names whoever is charged for the time that an edit takes: its credential, or else the writer of its ID.
+func (e *Edit) Payer() string { return PayerOf(e.Author.Name, e.ID) }
+
+func PayerOf(author, id string) string {
+	if colon := strings.LastIndexByte(id, ':'); author == "" && colon >= 0 {
+		return id[:colon]
+	}
+	return author
+}
+
+// Charge counts time that one edit took, or is sure to take, against its payer.
+func (r *Resources) Charge(payer string, took time.Duration, now mesh.Instant) {
+	if took <= freeTime {
+		return
+	}
+	r.paidUntil[strings.Clone(payer)] = max(r.paidUntil[payer], now).Add(timeShare * (took - freeTime))
+	if now.Sub(r.prunedAt) > time.Minute {
+		r.prunedAt = now
+		for payer, until := range r.paidUntil {
+			if until < now {
+				delete(r.paidUntil, payer)
+			}
+		}
+	}
+}
+
+// Overdrawn reports whether a payer's edits have had more than their share of this node's time.
+func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
+	return r.paidUntil[payer].Sub(now) > timeShare*maxDebt
+}

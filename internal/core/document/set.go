@@ -1,0 +1,288 @@
+// Package document keeps one shard's documents, each apart from the others.
+//
+// The shard applies an edit in two steps. Apply counts it in the document's small record and adds it to the
+// document's history, which takes the same short time whatever the edit or the document is like. The edit is
+// merged into the text later, and only if somebody wants that text: on the caller's goroutine if that is known to be
+// quick, and otherwise in a job. So the log, the pool and the other documents never wait for a large or a slow one.
+//
+// On disk a document is a manifest of chunks: an image of its text, and the segments of history beyond that.
+// A checkpoint writes only new segments, and needs no text. An image is written when replaying would take longer than decoding it.
+package document
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// Tuning holds the times and sizes. None bears on safety, though the window's are promised by the contract.
+type Tuning struct {
+	// A version is usable for WindowTime after it is superseded, and then until it is WindowEdits behind or WindowLimit old.
+	WindowTime, WindowLimit time.Duration
+	WindowEdits             uint64
+	CandidateEdits          uint64 // between two steps of the watermark
+
+	IdleAfter  time.Duration // until an unused document leaves memory
+	InlineTime time.Duration // that merging may take on the caller's goroutine, for each document in each turn
+	MinReplay  time.Duration // below which a new image is not worth writing
+	ChunkBytes int           // of an image
+	MaxBacklog int           // of edits waiting to be merged, before the document takes no more from this site
+}
+
+// Config is what a Set is opened with.
+type Config struct {
+	Site   mesh.Site
+	Tables Tables
+	Tuning Tuning
+	Node   *Resources
+	Start  job.Starter
+	Fail   func(error) // is told of a disk that cannot be read
+	Listener
+}
+
+// Listener hears what becomes of the edits that a Set is given.
+type Listener interface {
+	// Wants reports whether a document has watchers here, so that each of its edits is to be merged and reported.
+	Wants(doc string) bool
+	// Merged reports the effect of some edits, which took a document's text to the given version. Neither slice may be kept.
+	Merged(d *Document, at mesh.Vector, edits []Queued, changes []text.Change)
+	// Skipped reports edits that will be in the text when it is next loaded, but whose effects will not be reported.
+	Skipped(d *Document, edits []Queued)
+	// Available reports that a text which was asked for in vain is worth asking for again.
+	Available()
+}
+
+// Time is one reading of the clocks.
+type Time struct {
+	Instant mesh.Instant
+	// Slowest and Fastest are the extremes of the wall clocks within hearing. Slowest is zero if only this site's is.
+	Slowest, Fastest time.Time
+	// FreshAt is when the applied entries were last known to hold every acknowledged edit.
+	FreshAt mesh.Instant
+}
+
+// Position tells how far the shard has come.
+type Position interface {
+	Applied() mesh.Vector
+	// Stable is the applied entries to which no entry still to come is concurrent.
+	Stable() mesh.Vector
+	Timeline() Timeline
+}
+
+// Set is one shard's documents. It is for one goroutine.
+type Set struct {
+	site     mesh.Site
+	tables   Tables
+	tuning   Tuning
+	node     *Resources
+	start    job.Starter
+	fail     func(error)
+	listener Listener
+	now      Time
+	closed   bool
+
+	byName map[string]*Document
+	open   []*Document // those whose records are in memory, in the order in which they came
+	active []*Document // those with something to load, merge, purge or write
+	dirty  []*Document // those whose records have changed since the last checkpoint began
+	gaps   gaps
+
+	newWork    bool
+	saveWanted bool
+	loadingFor *Document // the one that is being loaded only to get a new image
+	evictedAt  mesh.Instant
+	promisesAt mesh.Instant
+	sweeping   sweeping
+	scratch    batch
+}
+
+// Document is one document of a Set. The pointer may be used until the Set's next call of Evict.
+type Document struct {
+	name string
+	record
+	residence
+
+	unsaved    []openSegment
+	beingSaved int       // how many of those a checkpoint is writing
+	unindexed  []Segment // copied from another site, and not yet listed in the history
+	oldImages  bool      // the disk may hold chunks of images that the manifest no longer names
+
+	usedAt                  mesh.Instant
+	isActive, isDirty, busy bool // busy: a checkpoint is writing its record
+}
+
+// Open starts from what the disk holds. It reads no document.
+func Open(config Config) (*Set, error) {
+	s := &Set{
+		site: config.Site, tables: config.Tables, tuning: config.Tuning, node: config.Node,
+		start: config.Start, fail: config.Fail, listener: config.Listener, byName: map[string]*Document{},
+	}
+	return s, s.gaps.load(s.tables)
+}
+
+// Close gives back the Set's memory. The results of its jobs are ignored from now on.
+func (s *Set) Close() {
+	s.closed = true
+	for _, d := range s.open {
+		s.node.release(d)
+	}
+}
+
+func (s *Set) startJob(class job.Class, run func() job.Result) {
+	s.start(class, func() job.Result {
+		result := run()
+		return job.Result{Err: result.Err, Then: func() {
+			if !s.closed {
+				result.Then()
+			}
+		}}
+	})
+}
+
+// SetTime is called at the start of each turn.
+func (s *Set) SetTime(now Time) {
+	if s.sweeping.next == 0 && now.Instant != 0 {
+		s.sweeping.next = now.Instant.Add(s.tuning.WindowTime) // A start has enough to do.
+	}
+	s.now = now
+}
+
+// Get returns a document, or nil if there is none of that name here. It may read the record, but never the text.
+func (s *Set) Get(name string) *Document {
+	d := s.byName[name]
+	if d == nil {
+		m, err := s.tables.Record(name)
+		if err != nil {
+			s.fail(err)
+		}
+		if m == nil {
+			return nil
+		}
+		d = s.keep(name, recordFrom(m, s.now.Instant))
+	}
+	d.usedAt = s.now.Instant
+	return d
+}
+
+// Peek returns the version of a document whose record is in memory, and does not count as a use of it.
+func (s *Set) Peek(name string) mesh.Vector {
+	if d := s.byName[name]; d != nil {
+		return d.version
+	}
+	return mesh.Vector{}
+}
+
+func (s *Set) keep(name string, r record) *Document {
+	d := &Document{name: strings.Clone(name), record: r, usedAt: s.now.Instant}
+	s.byName[d.name], s.open = d, append(s.open, d)
+	return d
+}
+
+// Create makes an empty document. There must be none of that name.
+func (s *Set) Create(name string, at Position) *Document {
+	d := s.keep(name, record{})
+	s.touch(d, at)
+	return d
+}
+
+// Apply adds an edit to a document, which must have applied its Base and its Seen.
+// If tag is not nil, the Listener will hear of the edit, and get the tag back.
+func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
+	size := e.size()
+	if d.isResident() || len(d.queue) > 0 || tag != nil || s.listener.Wants(d.name) {
+		s.enqueue(d, Queued{Edit: e, Tag: tag, expected: size.worstTime()})
+	}
+	if n := len(d.unsaved); n == d.beingSaved || len(d.unsaved[n-1].edits) >= segmentBytes {
+		d.unsaved = append(d.unsaved, openSegment{Segment: Segment{From: d.version, To: d.version}})
+	}
+	d.unsaved[len(d.unsaved)-1].add(e)
+	d.forks.enter(at.Timeline(), d.version)
+	d.version[e.Site]++
+	d.weight += size.Weight()
+	d.manifest.Replay += size.worstTime()
+	s.noteCandidate(d, at)
+	s.touch(d, at)
+}
+
+func (s *Set) touch(d *Document, at Position) {
+	d.touched = at.Applied()
+	s.markDirty(d)
+	s.activate(d)
+}
+
+func (s *Set) markDirty(d *Document) {
+	if !d.isDirty {
+		d.isDirty, s.dirty = true, append(s.dirty, d)
+	}
+}
+
+func (s *Set) activate(d *Document) {
+	s.newWork = true
+	if !d.isActive {
+		d.isActive, s.active = true, append(s.active, d)
+	}
+}
+
+func (d *Document) Name() string { return d.name }
+
+// Version counts the edits that have been applied. The text may be behind it.
+func (d *Document) Version() mesh.Vector { return d.version }
+
+// Weight is about how much memory the text takes when it is loaded, deleted text included.
+func (d *Document) Weight() int { return d.weight }
+
+// List returns, in order, up to limit of the names that begin with prefix, sort beyond after, and pass the filter.
+func (s *Set) List(prefix, after string, limit int, filter func(name string) bool) ([]string, error) {
+	listed := func(name string) bool { return strings.HasPrefix(name, prefix) && name > after && filter(name) }
+	var names []string
+	records := s.tables.Records
+	err := s.tables.Disk.Keys(records.Named(max(prefix, after)), kv.After(records.Named(prefix)), func(key []byte) bool {
+		if name := records.NameOf(key); listed(name) {
+			names = append(names, name)
+		}
+		return len(names) < limit
+	})
+	for _, d := range s.open {
+		if listed(d.name) {
+			names = append(names, d.name)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)], err
+}
+
+// Evict lets go of the documents that nobody has used for a while. It may be called as often as the caller likes.
+func (s *Set) Evict() {
+	if s.now.Instant.Sub(s.evictedAt) < s.tuning.IdleAfter/4 {
+		return
+	}
+	s.evictedAt = s.now.Instant
+	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
+		if s.now.Instant.Sub(d.usedAt) < s.tuning.IdleAfter || d.isActive || d.inJob || d.imaging {
+			return false
+		}
+		s.node.release(d)
+		s.saveWanted = s.saveWanted || d.isDirty
+		if d.isDirty || d.busy || s.awaitsPromise(&d.window) {
+			return false
+		}
+		delete(s.byName, d.name)
+		return true
+	})
+}
+
+// InMemory counts the documents whose texts are loaded.
+func (s *Set) InMemory() (count int) {
+	for _, d := range s.open {
+		if d.isResident() {
+			count++
+		}
+	}
+	return count
+}

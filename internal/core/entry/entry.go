@@ -1,0 +1,142 @@
+// Package entry defines what a shard's logs hold.
+package entry
+
+import (
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Kind says which of an Entry's fields are used.
+type Kind uint8
+
+const (
+	Note    Kind = iota // only Seen, and perhaps an Op
+	Create              // of Doc
+	Edit                // of Doc, with its ID and its charge: one fact
+	Promise             // to admit no edit of Doc with a base older than Edit.Base
+	Begin               // a view: each member's log opens with one, which has seen all that the view starts with
+	// largeEdit is how an Edit with a payload is encoded, so that it can be told by its first byte.
+	largeEdit
+	kinds
+)
+
+// Entry is one step of one site's log.
+type Entry struct {
+	Kind Kind
+	Seen mesh.Vector // what its site had applied: it is applied only after those entries
+	Op   pool.Op
+	Doc  string
+	Edit document.Edit
+
+	// Of the view that it begins.
+	View     uint64
+	Members  mesh.Roster
+	Timeline document.Timeline
+
+	Local
+}
+
+// Local is what one replica attaches to an entry. It is neither saved nor sent.
+type Local struct {
+	Record  *dedup.Record // an edit's claim on its ID, from when it is logged
+	Request any           // to be answered when the entry has been applied, if it came in here
+
+	// These are set when it is applied.
+	Payer     *dedup.Record // the copy of the edit that is charged
+	Duplicate bool          // another copy of the edit was applied first, or the document existed
+}
+
+// NoOp is what remains of an edit that lost an ID conflict: its place in the log, and the end of its hold.
+func (e *Entry) NoOp() *Entry { return &Entry{Seen: e.Seen, Op: e.Op.Voided()} }
+
+// Payload names the chunk that holds a large edit's patches.
+func (e *Entry) Payload() (id chunk.ID, isLarge bool) {
+	if e.Edit.Payload == nil {
+		return chunk.ID{}, false
+	}
+	return chunk.ID{Doc: e.Doc, Ref: e.Edit.Payload.Ref}, true
+}
+
+// PayloadOf is Payload for an encoded entry. It is quick for one that has none.
+func PayloadOf(data []byte) (id chunk.ID, isLarge bool) {
+	if e := decodeLarge(data); e != nil {
+		return e.Payload()
+	}
+	return chunk.ID{}, false
+}
+
+// Size is the length of an encoded entry, with its patches if those are in a payload.
+func Size(data []byte) int {
+	if e := decodeLarge(data); e != nil {
+		return len(data) + e.Edit.Payload.Size.Bytes()
+	}
+	return len(data)
+}
+
+func decodeLarge(data []byte) *Entry {
+	if len(data) == 0 || Kind(data[0]) != largeEdit {
+		return nil
+	}
+	e, err := Decode(0, data)
+	if err != nil || e.Edit.Payload == nil {
+		return nil
+	}
+	return e
+}
+
+// Content tells a retry from a different edit under the same ID.
+func Content(key uint64, tokens int64) uint32 {
+	return uint32((key + uint64(tokens)*0x9e3779b97f4a7c15) >> 32)
+}
+
+func (e *Entry) Encode() []byte {
+	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(e.Edit.Patches).Bytes())
+	if e.Edit.Payload != nil {
+		w.Byte(byte(largeEdit))
+	} else {
+		w.Byte(byte(e.Kind))
+	}
+	w.Vector(e.Seen)
+	e.Op.Encode(&w)
+	switch e.Kind {
+	case Begin:
+		w.Uint(e.View)
+		w.Byte(byte(e.Members))
+		w.Uint(uint64(e.Timeline))
+	case Create, Promise:
+		w.Text(e.Doc)
+		w.Vector(e.Edit.Base)
+	case Edit:
+		w.Text(e.Doc)
+		e.Edit.Write(&w)
+	}
+	return w
+}
+
+// Decode reads an entry of the given site's log.
+func Decode(site mesh.Site, data []byte) (*Entry, error) {
+	r := wire.NewReader(data)
+	e := &Entry{Kind: Kind(r.Below(uint64(kinds))), Seen: r.Vector(), Op: pool.DecodeOp(r)}
+	if e.Kind == largeEdit {
+		e.Kind = Edit
+	}
+	switch e.Kind {
+	case Begin:
+		e.View, e.Members, e.Timeline = r.Uint(), r.Roster(), document.Timeline(r.Below(1<<32))
+	case Create, Promise:
+		e.Doc, e.Edit.Base = r.Text(), r.Vector()
+	case Edit:
+		e.Doc, e.Edit.Site = r.Text(), site
+		e.Edit.Read(r)
+	}
+	if e.Kind == Begin && !e.Members.Has(site) || !utf8.ValidString(e.Doc) {
+		r.Fail()
+	}
+	return e, r.End()
+}

@@ -1,0 +1,201 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+const (
+	// maxDocument is in code points.
+	maxDocument = 256 << 20
+	// maxDocuments in one shard keeps a snapshot, which lists them, to some tens of megabytes.
+	maxDocuments = 250_000
+)
+
+var (
+	errNoDocument = problem.New(problem.NoSuchDocument, "there is no such document: create it with PUT")
+	errForged     = problem.New(problem.BadRequest, "that is not a version of this document: use one from a read, an acknowledgement or a watch")
+	errTooOld     = problem.New(problem.VersionTooOld, "that version is too old: read again, and redo the edit on the newer text")
+	errGivenUp    = problem.New(problem.VersionTooOld, "that version holds edits that were given up, by an override or by restoring older disks: "+
+		"read again, and redo the edit on the text that is left")
+	errReused   = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
+	errTooLarge = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
+	errTooHeavy = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
+		"copy its text to a new document, or have the operator raise --memory")
+	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds %d documents: choose another name", maxDocuments)
+	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
+	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
+	errLoading    = problem.New(problem.Behind, "this site is still loading or copying this document: try again, or at another site")
+	errLookingUp  = problem.New(problem.Behind, "this site is still finding out whether this ID has been used: try again, or at another site")
+)
+
+// try admits an edit. The order matters: a retry is recognised before anything can refuse it for good.
+func (edit *Edit) try(s *Service, c *call) *problem.Error {
+	log := s.config.Log
+	if log.Overloaded() {
+		return s.refuse(c, ErrOverloaded)
+	}
+	if s.travelling(c) {
+		return errTravelling
+	}
+	d := s.state.Docs.Get(edit.Doc)
+	if d == nil {
+		return s.refuseOnceFresh(c, errNoDocument)
+	}
+	base, ok := s.signer.parse(edit.Doc, edit.Base)
+	if !ok {
+		return s.refuse(c, errForged)
+	}
+	if c.key == 0 {
+		c.size = document.SizeOf(edit.Patches)
+		if c.size.Bytes() >= s.config.PayloadBytes {
+			return s.pack(c, edit, base.Vector)
+		}
+		c.key = s.signer.key(edit, base.Vector)
+	}
+	if known, why := s.recognise(c, d, edit); known {
+		return why
+	}
+	speculates := edit.Hold == "" && d.Admits(base.Vector) && log.MaySpeculate()
+	if why, wait := log.Unwritable(); why != nil && !speculates {
+		return s.awaitWritable(c, why, wait)
+	}
+	if fits, why := s.checkFit(c, d, edit, base); !fits {
+		return why
+	}
+	if c.large != nil && !c.large.pushed() {
+		return s.push(c, edit)
+	}
+	return s.logEdit(c, d, edit, base.Vector)
+}
+
+// recognise answers a call whose ID is in use, or has it wait until that can be told.
+func (s *Service) recognise(c *call, d *document.Document, edit *Edit) (known bool, why *problem.Error) {
+	log, records := s.config.Log, &s.state.Records
+	key, content := dedup.Key{Doc: d.Name(), ID: edit.ID}, entry.Content(c.key, edit.Tokens)
+	applied, same := false, false
+	for held := range records.Copies(key) {
+		final := held.Applied() && log.MayAcknowledge(held.Site, held.Seq)
+		if !final && held.Content == content {
+			// It may yet be cut, or become a no-op. A 409 now could be followed by this very edit's being applied.
+			why = errUncommitted
+		}
+		known, applied, same = true, applied || held.Applied(), same || final && held.Content == content
+	}
+	if !same {
+		inArchive, sameInArchive, sure := s.state.Archive.Lookup(key, content, s.state.Applied())
+		if !sure {
+			return true, errLookingUp
+		}
+		applied, same = applied || inArchive, sameInArchive
+	}
+	switch {
+	case same && c.recalled && records.Payer(key) == nil && edit.Tokens > 0:
+		return true, s.refuse(c, ErrRejoining) // It is no duplicate, but a snapshot has overtaken its record.
+	case same:
+		ack := acknowledgement(records.Payer(key), !c.recalled)
+		ack.Version = s.versionOf(d, d.Show())
+		return true, s.answer(c, ack)
+	case applied && why == nil && log.MayChangeView():
+		return true, errUncommitted // The next view may yet keep this very edit.
+	case applied && why == nil:
+		return true, s.refuseOnceFresh(c, errReused) // A view change without this site may have kept both.
+	case known && log.Heard() == 0:
+		return true, s.refuse(c, errUncommitted)
+	case known:
+		return true, errUncommitted
+	}
+	return false, nil
+}
+
+// checkFit holds an edit against its document. If it does not fit, the call has been refused or must wait.
+func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base document.Version) (fits bool, why *problem.Error) {
+	switch {
+	case d.OnAnotherTimeline(base, s.state.Timeline()):
+		return false, s.refuseOnceFresh(c, errGivenUp)
+	case !d.Version().Includes(base.Vector):
+		return false, errBehind
+	case !d.Admits(base.Vector):
+		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
+	case !c.large.pushed() && s.config.Resources.Overdrawn(edit.payer(), s.now()):
+		return false, s.refuse(c, errOverdrawn)
+	case s.state.Docs.Backlogged(d):
+		return false, s.refuse(c, errBacklogged)
+	}
+	t, why := s.textOf(c, d, base.Vector)
+	if t == nil {
+		return false, why
+	}
+	if why := checkRange(t.Len(base.Vector), edit.Patches); why != nil {
+		return false, s.refuse(c, why)
+	}
+	if c.size.Inserted > 0 && t.Len(t.Version())+c.size.Inserted > maxDocument {
+		return false, s.refuseOnceFresh(c, errTooLarge)
+	}
+	if d.Weight()+c.size.Weight() > s.config.Resources.MaxWeight(c.size) {
+		return false, s.refuseOnceFresh(c, errTooHeavy)
+	}
+	return true, nil
+}
+
+// textOf returns a document's text, if it is in memory and includes the version. Otherwise the call has been refused or must wait.
+func (s *Service) textOf(c *call, d *document.Document, atLeast mesh.Vector) (*text.Doc, *problem.Error) {
+	t, err := s.state.Docs.Text(d, atLeast)
+	if err != nil {
+		return nil, s.refuse(c, problem.New(problem.Recovering, "this site cannot load this document: try another site, and tell the operator. %v", err))
+	}
+	if t == nil {
+		return nil, errLoading
+	}
+	return t, nil
+}
+
+func checkRange(length int, patches []text.Patch) *problem.Error {
+	for _, p := range patches {
+		if p.At > length || p.Delete > length-p.At {
+			return problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: "+
+				"count offsets in code points of that version", length)
+		}
+	}
+	return nil
+}
+
+func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edit.ID) }
+
+func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {
+	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
+		Edit: text.Edit{Site: s.config.Site, Base: base, Seen: d.Version(), Key: c.key, Author: edit.Author, Patches: edit.Patches},
+		ID:   edit.ID, UnixMS: s.pool.Wall.UnixMilli(),
+	}}
+	if c.large != nil {
+		e.Edit.Patches, e.Edit.Payload = nil, c.large.payload
+	}
+	if edit.Tokens == 0 && edit.Hold == "" {
+		s.log(c, e)
+	} else {
+		why = s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold})
+	}
+	if c.logged && c.large == nil {
+		s.config.Resources.Charge(edit.payer(), c.size.Time(), s.now())
+	}
+	return why
+}
+
+func (create *Create) try(s *Service, c *call) *problem.Error {
+	if d := s.state.Docs.Get(create.Doc); d != nil {
+		return s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: true})
+	}
+	if why, wait := s.config.Log.Unwritable(); why != nil {
+		return s.awaitWritable(c, why, wait)
+	}
+	if s.state.Documents() >= maxDocuments {
+		return s.refuseOnceFresh(c, errTooMany)
+	}
+	s.log(c, &entry.Entry{Kind: entry.Create, Doc: create.Doc})
+	return nil
+}

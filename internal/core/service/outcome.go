@@ -1,0 +1,94 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// Change takes one document from the version of its previous Change to Version.
+type Change struct {
+	Doc     string
+	Version string
+	At      mesh.Vector // what Version names
+	Edits   []Edited    // only if the document is watched
+	// Skipped means that the edits cannot be given, so that a watcher must read the difference.
+	Skipped bool
+}
+
+// Edited is one edit's effect on the text as the edit before it left it.
+type Edited struct {
+	ID      string
+	Author  text.Author
+	Patches []text.Patch
+	Overlap bool
+}
+
+// Applied is told of each entry that has been applied. It answers the request behind it, unless that is an edit, which must be merged first.
+func (s *Service) Applied(e *entry.Entry) {
+	s.changed = true
+	switch c := callOf(e); {
+	case e.Kind == entry.Note:
+		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // What it gives may be this site's to take.
+		s.answerPool(e)
+	case e.Kind == entry.Create && c != nil:
+		d := s.state.Docs.Get(e.Doc)
+		s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: e.Duplicate})
+	}
+}
+
+// versionOf names a state of a document.
+func (s *Service) versionOf(d *document.Document, at mesh.Vector) string {
+	return s.signer.version(d.Name(), d.VersionAt(at))
+}
+
+// acknowledgement tells what was charged, if that is still in memory.
+func acknowledgement(payer *dedup.Record, duplicate bool) Answer {
+	if payer == nil {
+		return Answer{Duplicate: duplicate}
+	}
+	return Answer{Duplicate: duplicate, Tokens: payer.Op.Tokens, Day: payer.Op.Day, DayKnown: payer.Op.IsCharge()}
+}
+
+func (s *Service) acknowledge(e *entry.Entry, version string, overlap bool) {
+	// Each site may apply another's copy first, yet one of the racing copies was new: the one that pays.
+	ack := acknowledgement(e.Payer, e.Payer != e.Record)
+	ack.Version, ack.Overlap = version, overlap
+	s.answer(callOf(e), ack)
+}
+
+// Listener is to be given to the documents. It acknowledges their edits once they are merged, and reports them to watchers.
+func (s *Service) Listener() document.Listener { return listener{s} }
+
+type listener struct{ *Service }
+
+func (s listener) Wants(doc string) bool { return s.watched != nil && s.watched(doc) }
+
+func (s listener) Available() { s.Wake() }
+
+func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.Queued, changes []text.Change) {
+	change, watched := Change{Doc: d.Name(), Version: s.versionOf(d, at), At: at}, s.Wants(d.Name())
+	for i, edit := range edits {
+		e, tagged := edit.Tag.(*entry.Entry)
+		if tagged {
+			s.acknowledge(e, change.Version, changes[i].Overlap)
+		}
+		if repeat := tagged && e.Duplicate && len(changes[i].Patches) == 0; watched && !repeat {
+			change.Edits = append(change.Edits, Edited{edit.ID, edit.Author, changes[i].Patches, changes[i].Overlap})
+		}
+	}
+	s.out.Changes = append(s.out.Changes, change)
+}
+
+func (s listener) Skipped(d *document.Document, edits []document.Queued) {
+	version := s.versionOf(d, d.Show())
+	for _, edit := range edits {
+		if e, tagged := edit.Tag.(*entry.Entry); tagged {
+			s.acknowledge(e, version, false)
+		}
+	}
+	s.out.Changes = append(s.out.Changes, Change{Doc: d.Name(), Version: version, At: d.Version(), Skipped: true})
+}

@@ -1,0 +1,95 @@
+package service
+
+import (
+	"cmp"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var (
+	errBackfilling = problem.New(problem.Behind, "this site is still fetching old ledger rows: try again, or at another site")
+	errAtAndAfter  = problem.New(problem.BadRequest, "the version given as at does not include the one given as after: send only one")
+)
+
+func (read *Read) try(s *Service, c *call) *problem.Error {
+	d := s.state.Docs.Get(read.Doc)
+	if d == nil {
+		return s.refuseOnceFresh(c, errNoDocument)
+	}
+	var after, at, since mesh.Vector
+	switch cmp.Or(s.parseInto(&after, d, read.After), s.parseInto(&at, d, read.At), s.parseInto(&since, d, read.Since)) {
+	case errForged:
+		return s.refuse(c, errForged)
+	case errGivenUp:
+		return s.refuseOnceFresh(c, errGivenUp)
+	}
+	named := after.Join(at).Join(since)
+	switch {
+	case read.Fresh && !s.sureFor(c):
+		return s.awaitNews(c, errUnsure)
+	case !d.Version().Includes(named):
+		return s.awaitNews(c, errBehind)
+	case c.atLeast == nil && read.Fresh:
+		c.atLeast = new(d.Version())
+	case c.atLeast == nil:
+		c.atLeast = new(d.Shown())
+	}
+	wanted := c.atLeast.Join(named)
+	t, why := s.textOf(c, d, wanted)
+	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c)) {
+		t = d.Earlier() // A stale text is better than none.
+	}
+	if t == nil || !t.Version().Includes(wanted) {
+		return why
+	}
+	if read.At == "" {
+		at = t.Version()
+	}
+	if read.Since == "" {
+		since = t.Version()
+	}
+	switch {
+	case !at.Meet(since).Includes(t.Horizon()):
+		return s.refuse(c, errTooOld)
+	case !at.Includes(after):
+		return s.refuse(c, errAtAndAfter)
+	}
+	view := &View{At: at, Since: since, secret: s.signer.secret}
+	if !read.Bare {
+		view.Text = t.FreezeFor(at)
+	}
+	return s.answer(c, Answer{Version: s.versionOf(d, at), View: view, FreshAt: d.FreshAt(s.config.Log.FreshAt())})
+}
+
+// parseInto leaves v as it is if there is no version.
+func (s *Service) parseInto(v *mesh.Vector, d *document.Document, spelt string) *problem.Error {
+	if spelt == "" {
+		return nil
+	}
+	named, ok := s.signer.parse(d.Name(), spelt)
+	switch {
+	case !ok:
+		return errForged
+	case d.OnAnotherTimeline(named, s.state.Timeline()):
+		return errGivenUp
+	}
+	*v = named.Vector
+	return nil
+}
+
+func (list *List) try(s *Service, c *call) *problem.Error {
+	names, err := s.state.Docs.List(list.Prefix, list.After, list.Limit, func(name string) bool { return list.System || !strings.Contains(name, "~") })
+	s.config.Fail(err)
+	return s.answer(c, Answer{Docs: names})
+}
+
+func (l *Ledger) try(s *Service, c *call) *problem.Error {
+	charges := s.state.Archive.Ledger(l.Day)
+	if charges == nil {
+		return errBackfilling
+	}
+	return s.answer(c, Answer{Charges: charges})
+}

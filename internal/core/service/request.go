@@ -1,0 +1,100 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds and *PoolRequest.
+// Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
+type Request interface {
+	// try answers the request or logs an entry for it, and returns nil;
+	// or returns the error to give if the request's patience ends first.
+	try(s *Service, c *call) *problem.Error
+}
+
+// Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
+type Edit struct {
+	Doc, ID string
+	Base    string
+	Tokens  int64
+	Hold    string // the ID of the pool.Hold that it settles, if any
+	Author  text.Author
+	Patches []text.Patch
+}
+
+// Create makes an empty document, unless it exists.
+type Create struct{ Doc string }
+
+// Read asks for a View of a document. A watcher that starts at a version sets Since.
+type Read struct {
+	Doc              string
+	After, At, Since string
+	Fresh            bool
+	Brief            bool // wait for other sites for only half the usual time
+	Bare             bool // only the version is wanted, so the View has no Text
+}
+
+// List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
+type List struct {
+	Prefix, After string
+	Limit         int
+	System        bool // include names that hold a '~'
+}
+
+// Ledger asks for this shard's charges of one day.
+type Ledger struct{ Day pool.Day }
+
+// Totals asks for this shard's part of one day's totals.
+type Totals struct{ Day pool.Day }
+
+// Holds asks for this shard's open holds.
+type Holds struct{}
+
+// PoolRequest reserves or releases tokens, or changes the limit.
+type PoolRequest struct{ pool.Request }
+
+// Answer ends a request. Which fields are set depends on the request.
+type Answer struct {
+	Tag any // as given to Submit
+	Err *problem.Error
+	// FreshAt is when the state that answered, or a Read's text, was last known to hold every acknowledged edit.
+	FreshAt mesh.Instant
+
+	Version   string
+	Tokens    int64
+	Day       pool.Day
+	DayKnown  bool
+	Duplicate bool // an edit's ID was known, or a document existed
+	Overlap   bool
+
+	View    *View
+	Docs    []string
+	Charges *dedup.Ledger
+	Totals  pool.Totals
+	Hold    *pool.Hold // after a reservation
+	Holds   *pool.HoldList
+}
+
+// View is a document at one moment. It may be used on any goroutine.
+// Edits are cheaper once its Text has been released.
+type View struct {
+	Text  *text.Frozen
+	At    mesh.Vector // the version to show, which Answer.Version names
+	Since mesh.Vector // of Read.Since
+
+	secret Secret
+}
+
+// KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
+func (v *View) KeyOf(edit *Edit) (uint64, error) {
+	s := signer{secret: v.secret}
+	base, ok := s.parse(edit.Doc, edit.Base)
+	if !ok {
+		return 0, errForged
+	}
+	return s.key(edit, base.Vector), nil
+}

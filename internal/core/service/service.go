@@ -1,0 +1,315 @@
+// Package service answers clients' requests to one replica. It admits edits and logs them, reads documents,
+// and keeps each request that cannot be answered yet until it can, or until its patience ends.
+//
+// An edit goes through admit.go and tokens.go into the log. When its entry has been applied and merged, outcome.go answers it.
+package service
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/state"
+	"quillmesh.dev/quillmesh/internal/core/transfer"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Log is the replicated log, as a Service sees it.
+type Log interface {
+	// Serving reports whether the replica has caught up since it started, and so may answer.
+	Serving() bool
+	// Writable reports whether this site may add to its log.
+	Writable() bool
+	// Unwritable says why an edit cannot be logged now, if it cannot, and whether it is worth its while to wait.
+	Unwritable() (why *problem.Error, wait bool)
+	// MaySpeculate reports whether an edit may be appended though the log is not writable, during a view change.
+	MaySpeculate() bool
+	// SpeculationCovers takes the cost of such an edit from an allowance, if that is large enough.
+	SpeculationCovers(pool.Op) bool
+	// Append adds an entry to this site's log, and debits it in the same step.
+	Append(*entry.Entry)
+	// Overloaded reports whether committed entries arrive faster than they can be applied.
+	Overloaded() bool
+
+	// Heard is the other sites that answer.
+	Heard() mesh.Roster
+	// HasRecentNews reports whether both other sites have lately been heard to work in this view.
+	HasRecentNews() bool
+	// SureAfter reports whether every entry that was committed by that moment is applied here.
+	SureAfter(mesh.Instant) bool
+	// FreshAt is when the applied entries were last known to hold every acknowledged edit.
+	FreshAt() mesh.Instant
+	// MayAcknowledge reports whether an applied entry may be acknowledged at this site.
+	MayAcknowledge(site mesh.Site, seq uint64) bool
+	// MayChangeView reports whether a view change may yet bring in entries that this site has not seen.
+	MayChangeView() bool
+}
+
+// Config is what a Service is made with.
+type Config struct {
+	Site      mesh.Site
+	Log       Log
+	Board     *pool.Board
+	Resources *document.Resources
+	Payloads  *transfer.Payloads
+	Start     job.Starter
+	Random    func() uint64
+	Fail      func(error) // is told of a disk that cannot be read
+
+	Patience     time.Duration // of a request
+	Retry        time.Duration // after which a request stops waiting for other sites, if none is heard
+	PayloadWait  time.Duration // after which a large edit is logged, though its payload is not everywhere yet
+	PayloadBytes int           // of patches, from which an edit is large
+	MaxWaiting   int
+}
+
+// Output is what the Service's caller must pass on at the end of a turn. Its slices are valid until the next.
+type Output struct {
+	// Changes come before Answers: a View reflects all of them.
+	Changes []Change
+	Answers []Answer
+	Asks    []pool.Ask
+	// Probe asks for the other sites to be probed now, ahead of the usual interval.
+	Probe bool
+}
+
+// Service is for one goroutine.
+type Service struct {
+	config  Config
+	state   *state.Machine
+	signer  signer
+	watched func(doc string) bool
+	pool    pool.View // of this turn, with its clocks
+	out     Output
+
+	submitted  []*call
+	waiting    []*call // to be tried again, oldest first
+	logged     []*call // waiting for their entries, oldest first
+	changed    bool    // something has changed that a waiting call may have waited for
+	woken      bool    // something has come that one did wait for
+	couldWrite bool
+	unpaid     []pool.Request // of the waiting calls
+	steerSoon  bool
+}
+
+// call is a request on its way to an answer.
+type call struct {
+	request  Request
+	tag      any
+	arrived  mesh.Instant
+	probed   bool // a probe was sent for its sake
+	logged   bool // an entry stands for it
+	recalled bool // one did, so its ID was new here
+	unpaid   bool // it has had to wait for tokens
+	done     bool
+
+	key     uint64        // of an edit, once it has been worked out
+	size    document.Size // likewise
+	large   *large        // if the edit is one
+	atLeast *mesh.Vector  // the version that a read must include, once it waits only for the text
+}
+
+var (
+	// ErrRejoining and ErrOverloaded are also reasons that a Log may give.
+	ErrRejoining  = problem.New(problem.Behind, "this site is catching up to rejoin the others: send the same request again, to any site")
+	ErrOverloaded = problem.New(problem.Overloaded, "too many requests are waiting: try again in a moment")
+
+	errUncommitted = problem.New(problem.CutOff, "no second site has confirmed this yet, and it may still be applied: "+
+		"send the same request again, to any site")
+	errBehind = problem.New(problem.Behind, "this site does not have that version yet: try again, or at another site")
+	errUnsure = problem.New(problem.Behind, "this site cannot be sure that it is up to date: try again, or at another site")
+)
+
+// New returns a Service that must be given its state and its secret before its first turn.
+func New(config Config) *Service { return &Service{config: config} }
+
+// SetState is called at the start, and again after a snapshot.
+func (s *Service) SetState(m *state.Machine) { s.state, s.changed = m, true }
+
+// SetSecret gives the shard's secret, with which versions are signed and edits hashed.
+func (s *Service) SetSecret(secret Secret) { s.signer.secret = secret }
+
+// Watch says how to find out whether a document has watchers here. Only then is each of its edits sure to be reported as a Change.
+func (s *Service) Watch(watched func(doc string) bool) { s.watched = watched }
+
+// Submit hands over a request, which the Service keeps. Its Answer will carry tag.
+func (s *Service) Submit(request Request, tag any) {
+	s.submitted = append(s.submitted, &call{request: request, tag: tag})
+}
+
+// BeginTurn takes the clocks, as the pool sees them.
+func (s *Service) BeginTurn(clocks pool.View) {
+	s.pool = clocks
+	clear(s.out.Changes)
+	clear(s.out.Answers)
+	s.out = Output{Changes: s.out.Changes[:0], Answers: s.out.Answers[:0]}
+}
+
+// Output is what this turn has produced.
+func (s *Service) Output() Output { return s.out }
+
+func (s *Service) now() mesh.Instant { return s.pool.Now }
+
+// Changed says that waiting requests may now fare better.
+func (s *Service) Changed() { s.changed = true }
+
+// Wake says that something has come which a request was waiting for, so that all are tried again however many there are.
+func (s *Service) Wake() { s.woken = true }
+
+// Woken reports whether Serve has something to do at once.
+func (s *Service) Woken() bool { return s.woken }
+
+// Busy reports whether any request has no answer yet.
+func (s *Service) Busy() bool { return len(s.waiting)+len(s.logged) > 0 }
+
+// eagerRetries is how many waiting calls are worth trying after every change, rather than at every tick.
+const eagerRetries = 64
+
+// Serve tries the new requests, and those of the waiting ones that may now succeed. At a tick it tries them all.
+func (s *Service) Serve(tick bool) {
+	writable := s.config.Log.Writable()
+	if tick && writable {
+		s.steer()
+	}
+	if tick || s.woken || writable != s.couldWrite || s.changed && len(s.waiting) <= eagerRetries {
+		s.retry()
+	}
+	s.couldWrite = writable
+	for _, c := range s.submitted {
+		c.arrived = s.now()
+		if len(s.waiting) >= s.config.MaxWaiting {
+			s.refuse(c, ErrOverloaded)
+		} else {
+			s.try(c)
+		}
+	}
+	clear(s.submitted)
+	s.submitted = s.submitted[:0]
+	if s.steerSoon && writable && s.steer() {
+		s.retry()
+	}
+	if tick {
+		s.expireLogged()
+	}
+}
+
+func (s *Service) retry() {
+	waiting := s.waiting
+	s.waiting, s.unpaid, s.changed, s.woken = nil, s.unpaid[:0], false, false
+	for _, c := range waiting {
+		s.try(c)
+	}
+}
+
+func (s *Service) try(c *call) {
+	if c.done {
+		return
+	}
+	if !s.config.Log.Serving() {
+		why, _ := s.config.Log.Unwritable()
+		s.refuse(c, why)
+		return
+	}
+	why := c.request.try(s, c)
+	if why != nil && s.outOfPatience(c) {
+		s.refuse(c, why)
+	} else if why != nil {
+		s.waiting = append(s.waiting, c)
+	}
+}
+
+func (s *Service) outOfPatience(c *call) bool {
+	patience := s.config.Patience
+	if read, ok := c.request.(*Read); ok && read.Brief && c.atLeast == nil {
+		patience /= 2
+	}
+	return s.now().Sub(c.arrived) >= patience
+}
+
+// expireLogged gives up on entries that are slow to commit. They stay in the log.
+func (s *Service) expireLogged() {
+	for len(s.logged) > 0 {
+		c := s.logged[0]
+		if c.logged && !c.done && !s.outOfPatience(c) && s.config.Log.Heard() != 0 {
+			return
+		}
+		if c.logged {
+			s.refuse(c, errUncommitted)
+		}
+		s.logged[0], s.logged = nil, s.logged[1:]
+	}
+}
+
+// log appends an entry, and has the call wait for it.
+func (s *Service) log(c *call, e *entry.Entry) {
+	e.Request, c.logged, s.logged = c, true, append(s.logged, c)
+	s.config.Log.Append(e)
+}
+
+func callOf(e *entry.Entry) *call {
+	c, _ := e.Request.(*call)
+	return c
+}
+
+// Recall has the request behind an entry start again, because that entry may not be in the log any more.
+func (s *Service) Recall(e *entry.Entry) {
+	if c := callOf(e); c != nil {
+		e.Request, c.logged, c.recalled = nil, false, true
+		c.key, c.large = 0, nil // A payload belongs to one entry.
+		s.waiting, s.changed = append(s.waiting, c), true
+	}
+}
+
+// answer returns nil, so that a Request's try can end with it. The call may be nil.
+func (s *Service) answer(c *call, a Answer) *problem.Error {
+	if c != nil && !c.done {
+		c.done, a.Tag = true, c.tag
+		if a.View == nil {
+			a.FreshAt = s.config.Log.FreshAt()
+		}
+		s.out.Answers = append(s.out.Answers, a)
+	}
+	return nil
+}
+
+func (s *Service) refuse(c *call, why *problem.Error) *problem.Error {
+	return s.answer(c, Answer{Err: why})
+}
+
+// refuseOnceFresh is for refusals that news from another site might overturn.
+func (s *Service) refuseOnceFresh(c *call, why *problem.Error) *problem.Error {
+	if s.sureFor(c) {
+		return s.refuse(c, why)
+	}
+	return s.awaitNews(c, errUnsure)
+}
+
+// sureFor reports whether every entry committed before the call arrived is applied here. If not, it asks for a probe.
+func (s *Service) sureFor(c *call) bool {
+	if s.config.Log.SureAfter(c.arrived) {
+		return true
+	}
+	if !c.probed {
+		c.probed, s.out.Probe = true, true
+	}
+	return false
+}
+
+// awaitNews waits for the other sites, unless none can be heard.
+func (s *Service) awaitNews(c *call, why *problem.Error) *problem.Error {
+	if s.config.Log.Heard() == 0 && s.now().Sub(c.arrived) >= s.config.Retry {
+		return s.refuse(c, why)
+	}
+	return why
+}
+
+// awaitWritable is the try of a call that the log cannot take now.
+func (s *Service) awaitWritable(c *call, why *problem.Error, wait bool) *problem.Error {
+	if wait {
+		return why
+	}
+	return s.refuse(c, why)
+}

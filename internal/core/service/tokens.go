@@ -1,0 +1,130 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var (
+	errEmpty = problem.New(problem.NoHeadroom, "today's pool does not cover this: "+
+		"spend fewer tokens, wait for the next day, or have an administrator raise the limit")
+	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
+	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of this change of the limit: "+
+		"send the same request again, to any site")
+	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
+	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
+	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
+	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
+)
+
+// Asked hands over another account's request for tokens.
+func (s *Service) Asked(ask pool.Ask) {
+	s.state.Account.Asked(s.now(), ask)
+	s.steerSoon = true
+}
+
+// PoolView is what the account must know of the world now.
+func (s *Service) PoolView() pool.View {
+	view := s.pool
+	view.Present, view.Board = s.config.Log.Heard().With(s.config.Site), s.config.Board
+	return view
+}
+
+// pay logs an entry together with its debit, or has its call wait for tokens.
+func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Error {
+	op, verdict := s.state.Account.Admit(s.PoolView(), request)
+	if !s.config.Log.Writable() && (verdict != pool.Paid || !s.config.Log.SpeculationCovers(op)) {
+		return ErrRejoining
+	}
+	switch {
+	case verdict == pool.Paid:
+		e.Op = op
+		s.log(c, e)
+		return nil
+	case verdict == pool.Invalid:
+		return s.refuse(c, errInvalid)
+	case verdict == pool.Closed:
+		return s.refuse(c, errHoldClosed)
+	case verdict == pool.OverBound:
+		return s.refuseOnceFresh(c, errHoldBound) // another site may just have granted this very hold
+	case verdict == pool.Empty && request.Kind == pool.SetLimit:
+		return s.refuse(c, errLimitTooLow)
+	case verdict == pool.Empty && s.config.Log.HasRecentNews() && s.state.Account.Exhausted(s.PoolView(), request):
+		return s.refuse(c, errEmpty)
+	case verdict == pool.Empty:
+		return s.refuseOnceFresh(c, errEmpty) // another site may just have applied this very edit, or granted its hold
+	}
+	return s.awaitTokens(c, request, verdict)
+}
+
+// awaitTokens has the account work for a call, which is told of the pool only if tokens are surely what it lacks.
+func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdict) *problem.Error {
+	sure := s.config.Log.SureAfter(c.arrived)
+	// If the last few tokens are at a site that has just failed, the first in line can wait for them alone.
+	if sure && verdict == pool.Outranked && s.now().Sub(c.arrived) >= s.config.Patience/3 {
+		return s.refuse(c, errNoHeadroom)
+	}
+	s.steerSoon = s.steerSoon || len(s.unpaid) == 0 && !c.unpaid
+	s.unpaid, c.unpaid = append(s.unpaid, request), true
+	switch {
+	case !sure:
+		return errUnsure // another site may have applied this very edit, or granted its hold
+	case verdict == pool.Pending:
+		return errNotPassed
+	}
+	return errNoHeadroom
+}
+
+// steer moves quota towards demand, and reports whether it logged anything.
+func (s *Service) steer() bool {
+	ops, asks := s.state.Account.Steer(s.PoolView(), s.unpaid)
+	for _, op := range ops {
+		s.config.Log.Append(&entry.Entry{Kind: entry.Note, Op: op})
+	}
+	s.out.Asks, s.steerSoon = append(s.out.Asks, asks...), false
+	return len(ops) > 0
+}
+
+// Report tells the node's board how the account stands, before the turn's answers go out. It is silent until the replica serves: a learner's or an old disk's figures would mislead the others.
+func (s *Service) Report() {
+	if !s.config.Log.Serving() {
+		return
+	}
+	if report, changed := s.state.Account.Report(); changed {
+		s.config.Board.Merge(report)
+	}
+	s.state.Account.PostUsage(s.config.Board)
+}
+
+func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
+	if why, wait := s.config.Log.Unwritable(); why != nil {
+		return s.awaitWritable(c, why, wait)
+	}
+	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Request)
+}
+
+// answerPool answers the request behind an entry that has been applied. A reservation
+// whose hold has ended meanwhile, as at midnight, starts again: it must not succeed with nothing held.
+func (s *Service) answerPool(e *entry.Entry) {
+	c := callOf(e)
+	if c == nil {
+		return
+	}
+	request := c.request.(*PoolRequest)
+	if request.Kind != pool.Reserve {
+		s.answer(c, Answer{})
+	} else if hold, ok := s.state.Account.Hold(s.PoolView(), request.Hold); ok {
+		s.answer(c, Answer{Hold: &hold})
+	} else {
+		s.Recall(e)
+	}
+}
+
+func (*Holds) try(s *Service, c *call) *problem.Error {
+	return s.answer(c, Answer{Holds: s.state.Account.Holds(s.PoolView())})
+}
+
+func (t *Totals) try(s *Service, c *call) *problem.Error {
+	return s.answer(c, Answer{Totals: s.state.Account.Totals(t.Day)})
+}

@@ -1,0 +1,212 @@
+// Package state is what a shard's applied entries add up to: its documents, its tokens and the IDs that it has seen.
+//
+// Applying an entry needs no document's text, so each takes about the same short time. Every site that has applied the
+// same entries has the same state, in whichever causal order it applied them.
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// ErrBadEntry is another site's fault, or a bug. It says nothing against this disk.
+var ErrBadEntry = errors.New("a committed entry cannot be applied")
+
+// Machine is one replica's state. It is for one goroutine.
+type Machine struct {
+	Docs    *document.Set
+	Account *pool.Account
+	Records dedup.Recent
+	Archive *dedup.Archive
+
+	applied   mesh.Vector
+	seen      [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
+	floor     mesh.Vector
+	view      uint64
+	members   mesh.Roster
+	timeline  document.Timeline
+	documents uint64
+}
+
+// Config is what a Machine is opened with.
+type Config struct {
+	Checkpoint []byte        // as Freeze encoded it, or nil for a blank state
+	Account    *pool.Account // a blank one
+	Docs       document.Config
+	Archive    dedup.Config
+}
+
+// Open starts from a checkpoint.
+func Open(config Config) (m *Machine, err error) {
+	m = &Machine{Account: config.Account}
+	if config.Checkpoint != nil {
+		if err := m.decode(config.Checkpoint); err != nil {
+			return nil, kv.Damaged("checkpoint", err)
+		}
+	}
+	if m.Docs, err = document.Open(config.Docs); err != nil {
+		return nil, err
+	}
+	m.Archive, err = dedup.OpenArchive(config.Archive, &m.Records)
+	return m, err
+}
+
+// Applied counts the entries that have been applied from each site's log.
+func (m *Machine) Applied() mesh.Vector { return m.applied }
+
+// View is the number of the newest view that has begun.
+func (m *Machine) View() uint64 { return m.view }
+
+func (m *Machine) Timeline() document.Timeline { return m.timeline }
+
+// Documents counts the shard's documents.
+func (m *Machine) Documents() uint64 { return m.documents }
+
+// Floor is the entries that the log on disk need not hold, as of the last checkpoint.
+func (m *Machine) Floor() mesh.Vector { return m.floor }
+
+// Complete reports whether the disk has every text, all history and the whole ledger. After a snapshot it does not, for a while.
+func (m *Machine) Complete() bool { return m.Archive.Backfilled() && m.Docs.Gaps() == 0 }
+
+// Stable is the applied entries to which no entry still to come is concurrent.
+// No further copy of such an edit can turn up, so its dedup record is final.
+//
+// Only stable entries may leave the log. A replica that has applied something
+// that this one has not has then applied all that left, and can be sent a tail.
+// Any other can be sent a snapshot. Without this, two could each lack what the other threw away.
+func (m *Machine) Stable() mesh.Vector {
+	stable := m.applied
+	for site := range m.members.All() {
+		seen := m.seen[site]
+		seen[site] = m.applied[site]
+		stable = stable.Meet(seen)
+	}
+	return stable
+}
+
+// Claim notes that an edit has been logged, at the given place. Its ID is in use from this moment.
+func (m *Machine) Claim(e *entry.Entry, site mesh.Site, seq uint64) {
+	e.Record = &dedup.Record{
+		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, e.Op.Tokens), Op: e.Op,
+	}
+	m.Records.Add(e.Record)
+}
+
+// Release undoes Claim, for an entry that has been cut from the log. It does nothing for other kinds than edits.
+func (m *Machine) Release(e *entry.Entry) {
+	if e.Record != nil {
+		m.Records.Remove(e.Record)
+	}
+}
+
+// Apply takes the next entry of a site's log. All that the entry has seen must have been applied.
+func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
+	if e.Kind == entry.Begin {
+		m.begin(e)
+		m.applied[site]++
+		return nil
+	}
+	m.applied[site]++
+	m.seen[site] = m.seen[site].Join(e.Seen)
+	m.Account.Apply(site, e.Op)
+	switch e.Kind {
+	case entry.Create:
+		e.Duplicate = m.Docs.Get(e.Doc) != nil
+		if !e.Duplicate {
+			m.Docs.Create(e.Doc, m)
+			m.documents++
+		}
+	case entry.Edit, entry.Promise:
+		return m.applyToDocument(site, e)
+	}
+	return nil
+}
+
+// begin starts a view at the first of its Begin entries, when the applied entries are exactly those that it starts with.
+// A site that joins writes nothing before it has applied those. The others may have speculative entries.
+func (m *Machine) begin(e *entry.Entry) {
+	if e.View <= m.view {
+		return
+	}
+	for site := range (e.Members &^ m.members).All() {
+		m.seen[site] = m.applied
+	}
+	m.view, m.members, m.timeline = e.View, e.Members, e.Timeline
+	m.Account.Begin(e.View, e.Members)
+}
+
+func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
+	d := m.Docs.Get(e.Doc)
+	switch {
+	case d == nil || !d.Version().Includes(e.Edit.Base.Join(e.Edit.Seen)):
+		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
+	case e.Kind == entry.Promise:
+		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
+	case !e.Edit.Base.Includes(d.Watermark()):
+		return fmt.Errorf("%w: entry %d of site %d has a base that has been purged", ErrBadEntry, m.applied[site], site)
+	default:
+		m.applyEdit(d, e)
+	}
+	return nil
+}
+
+// applyEdit tags the edit with its entry if the document's Listener will need that: to answer a request, or to hide a duplicate.
+func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
+	payer, loser := m.Records.Apply(e.Record)
+	if loser != nil && loser.Op.IsCharge() {
+		m.Account.Refund(loser.Site, loser.Op)
+	}
+	e.Payer, e.Duplicate, e.Edit.Tokens = payer, loser != nil, e.Op.Tokens
+	var tag any
+	if e.Request != nil || e.Duplicate {
+		tag = e
+	}
+	m.Docs.Apply(d, &e.Edit, tag, m)
+}
+
+// Freeze begins a checkpoint of all but the documents, with the given floor. It returns a function that encodes that, on any goroutine.
+func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
+	m.floor = floor
+	var records wire.Writer
+	m.Records.Write(&records)
+	checkpoint := &pb.Checkpoint{
+		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
+		Documents: m.documents, DedupRecords: records,
+	}
+	for _, seen := range m.seen {
+		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
+	}
+	writeAccount := m.Account.Freeze()
+	return func() []byte {
+		var account wire.Writer
+		writeAccount(&account)
+		checkpoint.Account = account
+		return pb.Encode(checkpoint)
+	}
+}
+
+func (m *Machine) decode(data []byte) error {
+	var checkpoint pb.Checkpoint
+	if err := proto.Unmarshal(data, &checkpoint); err != nil || len(checkpoint.Seen) != mesh.Sites {
+		return errors.Join(err, wire.ErrMalformed)
+	}
+	m.applied, m.floor, m.documents = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor), checkpoint.Documents
+	m.view, m.members, m.timeline = checkpoint.View, mesh.Roster(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
+	for site, seen := range checkpoint.Seen {
+		m.seen[site] = pb.Vector(seen.GetEntries())
+	}
+	account, records := wire.NewReader(checkpoint.Account), wire.NewReader(checkpoint.DedupRecords)
+	m.Records.Read(records)
+	return errors.Join(m.Account.Decode(account), account.End(), records.End())
+}

@@ -1,0 +1,94 @@
+package transfer
+
+import (
+	"errors"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Donor answers other sites' requests from what is on this disk. It remembers nothing of who asked for what.
+type Donor struct {
+	config     Config
+	lentUntil  mesh.Instant
+	saveWanted bool
+}
+
+// lendFor is how long old images stay after a sign that some site may be copying one.
+const lendFor = 30 * time.Second
+
+// historyPage is the most segments in one reply.
+const historyPage = 512
+
+func NewDonor(config Config) *Donor { return &Donor{config: config} }
+
+// Lend notes that another site is being told of this disk's chunks.
+func (d *Donor) Lend() { d.lentUntil = d.config.Now().Add(lendFor) }
+
+// Lending reports whether old images should be kept for now.
+func (d *Donor) Lending() bool { return d.config.Now() < d.lentUntil }
+
+// WantsSave reports whether a site has asked for more than the checkpoint holds.
+func (d *Donor) WantsSave() bool { return d.saveWanted }
+
+// Saving says that a checkpoint has begun.
+func (d *Donor) Saving() { d.saveWanted = false }
+
+// ServeChunks replies with the chunks that this disk has, and with no data for the others.
+func (d *Donor) ServeChunks(m *pb.ChunkRequest, reply Reply) {
+	d.Lend()
+	chunks := d.config.Tables.Chunks()
+	d.config.Start(job.Quick, func() job.Result {
+		answer := &pb.ChunkReply{Number: m.Number}
+		for _, wanted := range m.Chunks {
+			id := chunk.IDFrom(wanted)
+			data, err := chunks.Get(id)
+			if err != nil && !errors.Is(err, chunk.ErrMissing) {
+				return job.Result{Err: err}
+			}
+			answer.Chunks = append(answer.Chunks, id.Proto(data))
+		}
+		return job.Result{Then: func() { reply(answer) }}
+	})
+}
+
+// ServeManifest replies with a document's manifest or a page of its history, once the checkpoint reaches as far as the asker needs.
+func (d *Donor) ServeManifest(m *pb.ManifestRequest, reply Reply) {
+	d.Lend()
+	tables := d.config.Tables
+	d.config.Start(job.Quick, func() job.Result {
+		answer, err := describe(tables, m)
+		return job.Result{Err: err, Then: func() {
+			if answer == nil {
+				d.saveWanted = true // The asker will ask again.
+			} else {
+				reply(answer)
+			}
+		}}
+	})
+}
+
+func describe(tables document.Tables, m *pb.ManifestRequest) (*pb.ManifestReply, error) {
+	after, through := pb.Vector(m.After), pb.Vector(m.Through)
+	record, err := tables.Record(m.Document)
+	if record == nil || !pb.Vector(record.Version).Includes(through) {
+		return nil, err
+	}
+	answer := &pb.ManifestReply{Number: m.Number, Whole: record.Gap == nil}
+	if !m.History {
+		if !record.Gap.GetText() {
+			answer.Manifest = record.Manifest
+		}
+		return answer, nil
+	}
+	page, next, err := tables.History(m.Document, after, through, m.Cursor, historyPage)
+	for _, segment := range page {
+		answer.History = append(answer.History, segment.Proto())
+	}
+	answer.Cursor = next
+	return answer, err
+}

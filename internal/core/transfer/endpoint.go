@@ -1,0 +1,58 @@
+package transfer
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Endpoint is one replica's end of all its transfers.
+type Endpoint struct {
+	Puller   *Puller
+	Donor    *Donor
+	Payloads *Payloads
+	refiller *Refiller
+}
+
+// Open takes the table that lists provisional payloads, and a random number. Call Refill before anything else.
+func Open(config Config, provisional kv.Table, random uint64) (*Endpoint, error) {
+	e := &Endpoint{Puller: NewPuller(config, random>>1), Donor: NewDonor(config)}
+	var err error
+	e.Payloads, err = OpenPayloads(config, e.Puller, provisional)
+	return e, err
+}
+
+// Refill starts on the gaps of documents that have just been opened, and gives up any earlier ones. See NewRefiller.
+func (e *Endpoint) Refill(docs Documents, donor mesh.Roster, inUse []string) {
+	if e.refiller != nil {
+		e.refiller.Close()
+	}
+	e.refiller = NewRefiller(e.Puller.config, e.Puller, docs, donor, inUse)
+}
+
+// Advance sends whatever requests are due. Call it in every turn.
+func (e *Endpoint) Advance() {
+	e.refiller.Advance()
+	e.Puller.Advance()
+}
+
+// Busy reports whether Advance has timers to check.
+func (e *Endpoint) Busy() bool { return e.Puller.Busy() || e.refiller.Busy() }
+
+// Receive acts on a message from another site, unless it is not one of this package's.
+func (e *Endpoint) Receive(message proto.Message, reply Reply) {
+	switch m := message.(type) {
+	case *pb.ChunkRequest:
+		e.Donor.ServeChunks(m, reply)
+	case *pb.ChunkReply:
+		e.Puller.Receive(m)
+	case *pb.ManifestRequest:
+		e.Donor.ServeManifest(m, reply)
+	case *pb.ManifestReply:
+		e.refiller.Receive(m)
+	case *pb.PayloadPush:
+		e.Payloads.Receive(m, reply)
+	}
+}

@@ -1,0 +1,247 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Puller fetches chunks from other sites, and writes them to this disk.
+type Puller struct {
+	config    Config
+	unchecked []*Fetch // it is not yet known which of their chunks are here already
+	fetches   []*Fetch
+	requests  []*request
+	numbered  uint64
+	// Pulled counts the bytes that have been written.
+	Pulled int
+}
+
+// Fetch is the wish to have some chunks on this disk.
+type Fetch struct {
+	// Urgent means that a client is waiting. It may be set at any time.
+	Urgent bool
+
+	from     mesh.Roster
+	todo     []chunk.ID // not yet asked for
+	inFlight int        // bytes
+	done     func(ok bool)
+}
+
+// request is one message's worth of chunks, from one or more fetches.
+type request struct {
+	number     uint64
+	site       mesh.Site
+	chunks     []chunk.ID
+	fetches    []*Fetch // of each chunk
+	bytes      int
+	urgent     bool
+	tries      int
+	sentAt     mesh.Instant
+	travelTime time.Duration
+	writing    bool
+}
+
+// maxRequestChunks bounds a request for many small chunks.
+const maxRequestChunks = 256
+
+// NewPuller takes a random number from which to count its requests, so that a reply to an earlier process matches none.
+func NewPuller(config Config, firstNumber uint64) *Puller {
+	return &Puller{config: config, numbered: firstNumber}
+}
+
+// Fetch has the chunks copied from the site in from, which holds one site at most. Then it calls done, unless the fetch was cancelled.
+// That is told false if some chunk is needed, and the site lacks it or has stopped answering. What has been written stays.
+func (p *Puller) Fetch(ids []chunk.ID, from mesh.Roster, urgent bool, done func(ok bool)) *Fetch {
+	f := &Fetch{Urgent: urgent, from: from, todo: ids, done: done}
+	p.unchecked = append(p.unchecked, f)
+	return f
+}
+
+// Cancel gives up a fetch. It may be nil, or have ended.
+func (f *Fetch) Cancel() {
+	if f != nil {
+		f.done, f.todo = nil, nil
+	}
+}
+
+func (f *Fetch) ended() bool { return f.done == nil }
+
+func (f *Fetch) end(ok bool) {
+	if done := f.done; done != nil {
+		f.Cancel()
+		done(ok)
+	}
+}
+
+// Busy reports whether Advance has timers to check.
+func (p *Puller) Busy() bool { return len(p.unchecked)+len(p.fetches)+len(p.requests) > 0 }
+
+// Close gives back the Puller's share of the window.
+func (p *Puller) Close() {
+	for _, r := range p.requests {
+		p.config.Window.add(r.urgent, -r.bytes)
+	}
+	p.requests = nil
+}
+
+// Advance sends whatever requests are due. Call it in every turn.
+func (p *Puller) Advance() {
+	if !p.Busy() {
+		return
+	}
+	p.checkDisk()
+	reachable := p.config.Peers.Reachable()
+	for _, f := range p.fetches {
+		if f.from&reachable == 0 {
+			f.end(false)
+		}
+	}
+	p.fetches = slices.DeleteFunc(p.fetches, (*Fetch).ended)
+	for _, r := range slices.Clone(p.requests) {
+		switch {
+		case r.writing:
+		case !slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return !f.ended() }):
+			p.forget(r)
+		case p.overdue(r):
+			p.send(r)
+		}
+	}
+	for _, urgent := range []bool{true, false} {
+		for site := range reachable.All() {
+			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {
+			}
+		}
+	}
+}
+
+func (p *Puller) nextNumber() uint64 {
+	p.numbered++
+	return p.numbered
+}
+
+func (p *Puller) windowBytes() int { return windowRequests * p.config.RequestBytes }
+
+// checkDisk leaves out of the new fetches the chunks that are here already.
+func (p *Puller) checkDisk() {
+	fetches, chunks := p.unchecked, p.config.Tables.Chunks()
+	if len(fetches) == 0 {
+		return
+	}
+	p.unchecked = nil
+	wanted := make([][]chunk.ID, len(fetches))
+	for i, f := range fetches {
+		wanted[i] = f.todo
+	}
+	p.config.Start(job.Quick, func() job.Result {
+		missing := make([][]chunk.ID, len(wanted))
+		for i, ids := range wanted {
+			for _, id := range ids {
+				has, err := chunks.Has(id)
+				if err != nil {
+					return job.Result{Err: err}
+				} else if !has {
+					missing[i] = append(missing[i], id)
+				}
+			}
+		}
+		return job.Result{Then: func() {
+			for i, f := range fetches {
+				if len(missing[i]) == 0 {
+					f.end(true)
+				} else if !f.ended() {
+					f.todo, p.fetches = missing[i], append(p.fetches, f)
+				}
+			}
+		}}
+	})
+}
+
+// ask sends one new request, and reports whether there was anything to ask for.
+func (p *Puller) ask(site mesh.Site, urgent bool) bool {
+	r := &request{site: site, urgent: urgent}
+	for _, f := range p.fetches {
+		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
+			id := f.todo[0]
+			f.todo, f.inFlight = f.todo[1:], f.inFlight+max(1, id.Size)
+			r.chunks, r.fetches, r.bytes = append(r.chunks, id), append(r.fetches, f), r.bytes+id.Size
+		}
+	}
+	if len(r.chunks) == 0 {
+		return false
+	}
+	r.number, p.requests = p.nextNumber(), append(p.requests, r)
+	p.config.Window.add(urgent, r.bytes)
+	p.send(r)
+	return true
+}
+
+func (r *request) hasRoom(id chunk.ID, limit int) bool {
+	return len(r.chunks) == 0 || len(r.chunks) < maxRequestChunks && r.bytes+id.Size <= limit
+}
+
+func (p *Puller) send(r *request) {
+	m := &pb.ChunkRequest{Number: r.number}
+	for _, id := range r.chunks {
+		m.Chunks = append(m.Chunks, id.Proto(nil))
+	}
+	p.config.Peers.Send(r.site, m)
+	r.sentAt = p.config.Now()
+	r.tries++
+}
+
+// overdue allows for all that shares the link with a request. That allowance doubles with each try,
+// because much data that is late is more likely to be on a slow link than lost.
+func (p *Puller) overdue(r *request) bool {
+	r.travelTime = max(r.travelTime, p.config.Window.travelTime())
+	return p.config.Now().Sub(r.sentAt) >= p.config.Retry+r.travelTime<<min(r.tries-1, 4)
+}
+
+func (p *Puller) forget(r *request) {
+	if i := slices.Index(p.requests, r); i >= 0 {
+		p.requests = slices.Delete(p.requests, i, i+1)
+		p.config.Window.add(r.urgent, -r.bytes)
+	}
+}
+
+// Receive takes in a donor's reply.
+func (p *Puller) Receive(m *pb.ChunkReply) {
+	i := slices.IndexFunc(p.requests, func(r *request) bool { return r.number == m.Number })
+	if i < 0 || p.requests[i].writing || len(m.Chunks) != len(p.requests[i].chunks) {
+		return
+	}
+	r, chunks := p.requests[i], p.config.Tables.Chunks()
+	r.writing = true
+	p.config.Start(job.Disk, func() job.Result {
+		var batch kv.Batch
+		good := make([]bool, len(r.chunks))
+		for i, id := range r.chunks {
+			data := m.Chunks[i].GetData()
+			good[i] = id.Names(data)
+			if good[i] {
+				chunks.Put(&batch, id, data)
+			}
+		}
+		return job.Result{Err: chunks.Disk.Commit(batch), Then: func() { p.written(r, good) }}
+	})
+}
+
+func (p *Puller) written(r *request, good []bool) {
+	p.forget(r)
+	for i, f := range r.fetches {
+		if !good[i] {
+			f.end(false)
+			continue
+		}
+		p.Pulled += r.chunks[i].Size
+		f.inFlight -= max(1, r.chunks[i].Size)
+		if f.inFlight == 0 && len(f.todo) == 0 {
+			f.end(true)
+		}
+	}
+}

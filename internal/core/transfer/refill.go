@@ -1,0 +1,246 @@
+package transfer
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Documents is what a Refiller needs of a document.Set.
+type Documents interface {
+	TakeGaps() (found, wanted []string)
+	GapOf(name string) (*document.Gap, document.Manifest)
+	TextArrived(name string, m document.Manifest) bool
+	HistoryArrived(name string, segments []document.Segment, last bool)
+}
+
+// Refiller fills the gaps that a snapshot has left in the documents: the texts that clients are waiting for first,
+// then the other texts, and then the history. Each document is copied by itself, from whichever site can give it.
+type Refiller struct {
+	config Config
+	puller *Puller
+	docs   Documents
+	donor  mesh.Roster // of the snapshot, if this process knows
+
+	texts, histories []string // the documents that wait their turn
+	running          []*refill
+}
+
+// refill is the copying of one document's text, or of its history.
+type refill struct {
+	name    string
+	history bool
+	urgent  bool
+	fetch   *Fetch
+	// tried is the sites that cannot give the manifest's chunks, or those whose history has been copied to its end.
+	tried      mesh.Roster
+	lookedHere bool // for the manifest's chunks, which needs no other site
+
+	asked   mesh.Roster // for a manifest or a page of history
+	askedAt mesh.Instant
+	number  uint64 // of that request, until it is answered
+	cursor  []byte
+
+	arrived *document.Manifest // has all its chunks here, and waits to be accepted
+	ended   bool
+}
+
+// maxRunning documents are copied at once, besides those that clients are waiting for.
+const maxRunning = 32
+
+// NewRefiller starts on the gaps of documents that have just been opened. If that was after a snapshot,
+// donor is the site that sent it, and inUse the documents to copy first, the most likely to be wanted at their head.
+func NewRefiller(config Config, puller *Puller, docs Documents, donor mesh.Roster, inUse []string) *Refiller {
+	r := &Refiller{config: config, puller: puller, docs: docs, donor: donor}
+	if len(inUse) > 0 {
+		r.hurry(inUse[0])
+		r.texts = inUse[1:]
+	}
+	return r
+}
+
+// Close cancels all that is under way.
+func (r *Refiller) Close() {
+	for _, f := range r.running {
+		f.fetch.Cancel()
+	}
+}
+
+// Busy reports whether any gap is still being filled.
+func (r *Refiller) Busy() bool { return len(r.running)+len(r.texts)+len(r.histories) > 0 }
+
+// Advance takes each document's next step. Call it in every turn, before the Puller's.
+func (r *Refiller) Advance() {
+	found, wanted := r.docs.TakeGaps()
+	r.texts = append(r.texts, found...)
+	for _, name := range wanted {
+		r.hurry(name)
+	}
+	for i := 0; i < len(r.running) || r.startNext(); {
+		r.step(r.running[i])
+		if r.running[i].ended {
+			r.running = slices.Delete(r.running, i, i+1)
+		} else {
+			i++
+		}
+	}
+}
+
+func (r *Refiller) find(name string, history bool) *refill {
+	for _, f := range r.running {
+		if f.name == name && f.history == history {
+			return f
+		}
+	}
+	return nil
+}
+
+func (r *Refiller) hurry(name string) {
+	f := r.find(name, false)
+	if f == nil {
+		f = &refill{name: name}
+		r.running = append(r.running, f)
+	}
+	f.urgent = true
+	if f.fetch != nil {
+		f.fetch.Urgent = true
+	}
+}
+
+// startNext reports whether it has added a document to those that are running.
+func (r *Refiller) startNext() bool {
+	for len(r.running) < maxRunning && len(r.texts)+len(r.histories) > 0 {
+		f := new(refill)
+		if len(r.texts) > 0 {
+			f.name, r.texts = r.texts[0], r.texts[1:]
+		} else {
+			f.name, f.history, r.histories = r.histories[0], true, r.histories[1:]
+		}
+		if r.find(f.name, f.history) == nil {
+			r.running = append(r.running, f)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Refiller) step(f *refill) {
+	if f.fetch != nil || f.number != 0 && r.awaitsAnswer(f) {
+		return
+	}
+	gap, manifest := r.docs.GapOf(f.name)
+	switch {
+	case gap == nil || f.history && gap.Text:
+		f.ended = true
+	case f.history:
+		r.ask(f, gap, r.config.Peers.Reachable()&^f.tried)
+	case !gap.Text:
+		f.ended, r.histories = true, append(r.histories, f.name)
+	case f.arrived != nil:
+		if r.docs.TextArrived(f.name, *f.arrived) {
+			f.ended, r.histories = true, append(r.histories, f.name)
+		}
+	default:
+		r.copyText(f, gap, manifest)
+	}
+}
+
+func (r *Refiller) awaitsAnswer(f *refill) bool {
+	return f.asked&r.config.Peers.Reachable() != 0 && r.config.Now().Sub(f.askedAt) < r.config.Retry
+}
+
+// copyText first looks for the chunks that the snapshot named. If its donor is lost,
+// or has replaced them since, it asks some site for the manifest that it has now.
+func (r *Refiller) copyText(f *refill, gap *document.Gap, manifest document.Manifest) {
+	reachable := r.config.Peers.Reachable()
+	untried := reachable &^ f.tried
+	if r.donor != 0 {
+		untried &= r.donor
+	}
+	if untried == 0 && f.lookedHere {
+		r.ask(f, gap, reachable)
+		return
+	}
+	var from mesh.Roster
+	if untried != 0 {
+		from = mesh.RosterOf(r.config.Peers.Nearest(untried, 0))
+	}
+	f.tried, f.lookedHere = f.tried|from, true
+	r.fetchText(f, manifest, from)
+}
+
+func (r *Refiller) fetchText(f *refill, manifest document.Manifest, from mesh.Roster) {
+	f.fetch = r.puller.Fetch(idsOf(f.name, manifest.Chunks()), from, f.urgent, func(ok bool) {
+		f.fetch = nil
+		if ok {
+			f.arrived = &manifest
+		} else if from&r.config.Peers.Reachable() == 0 {
+			f.tried &^= from // It may well have them when it is back.
+		}
+	})
+}
+
+func idsOf(doc string, refs []chunk.Ref) (ids []chunk.ID) {
+	for _, ref := range refs {
+		ids = append(ids, chunk.ID{Doc: doc, Ref: ref})
+	}
+	return ids
+}
+
+// ask sends a request to one of the sites. It keeps to the same site for as long as that answers.
+func (r *Refiller) ask(f *refill, gap *document.Gap, sites mesh.Roster) {
+	if sites == 0 {
+		return
+	}
+	if unanswered := f.number != 0; unanswered || f.asked&sites == 0 {
+		site := mesh.RosterOf(r.config.Peers.Nearest(sites, f.asked))
+		if site != f.asked {
+			f.asked, f.cursor = site, nil
+		}
+	}
+	f.number, f.askedAt = r.puller.nextNumber(), r.config.Now()
+	r.config.Peers.Send(f.asked.First(), &pb.ManifestRequest{
+		Number: f.number, Document: f.name, After: pb.Numbers(gap.After), Through: pb.Numbers(gap.Through), History: f.history, Cursor: f.cursor,
+	})
+}
+
+// Receive takes in a donor's reply.
+func (r *Refiller) Receive(m *pb.ManifestReply) {
+	i := slices.IndexFunc(r.running, func(f *refill) bool { return f.number == m.Number && f.fetch == nil })
+	if i < 0 || m.Number == 0 {
+		return
+	}
+	if f := r.running[i]; f.history {
+		f.number = 0
+		r.fetchHistory(f, m)
+	} else if m.Manifest != nil { // Otherwise the request runs out, and goes to the other site.
+		f.number = 0
+		r.fetchText(f, document.ManifestFrom(m.Manifest), f.asked)
+	}
+}
+
+func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
+	var segments []document.Segment
+	var refs []chunk.Ref
+	for _, listed := range m.History {
+		segment := document.SegmentFrom(listed)
+		segments, refs = append(segments, segment), append(refs, segment.Chunks()...)
+	}
+	f.fetch = r.puller.Fetch(idsOf(f.name, refs), f.asked, false, func(ok bool) {
+		f.fetch = nil
+		if !ok {
+			f.number = r.puller.nextNumber() // as if the site had not answered
+			return
+		}
+		f.cursor = m.Cursor
+		if len(m.Cursor) == 0 {
+			f.tried |= f.asked
+		}
+		// If neither site has the whole history, then what they have together is all that is left of it.
+		last := len(m.Cursor) == 0 && m.Whole || f.tried.Len() == mesh.Sites-1
+		r.docs.HistoryArrived(f.name, segments, last)
+	})
+}

@@ -1,0 +1,75 @@
+// Package transfer copies chunks between a shard's replicas.
+//
+// The receiver pulls. It asks only for the chunks that its disk lacks, a few at a time, checks each against its hash and
+// writes it at once. So a transfer of any size takes little memory, and goes on where it stopped after a break or a restart.
+// The same pulling fills the gaps that a snapshot leaves (refill.go), and fetches a large edit that did not arrive ahead of its entry (payload.go).
+package transfer
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Peers is the other sites' replicas of the shard.
+type Peers interface {
+	// Reachable is the sites that answer.
+	Reachable() mesh.Roster
+	// Nearest picks one of the sites. It avoids those in failed, if it can.
+	Nearest(sites, failed mesh.Roster) mesh.Site
+	// Send may lose the message.
+	Send(to mesh.Site, m proto.Message)
+}
+
+// Reply sends a message back to the replica that a request came from.
+type Reply func(proto.Message)
+
+// Config is what the parts of this package are made with.
+type Config struct {
+	Tables document.Tables
+	Peers  Peers
+	Start  job.Starter
+	Now    func() mesh.Instant
+	Window *Window
+	// Retry is how long a small request may go unanswered before it is sent again.
+	Retry time.Duration
+	// RequestBytes is about how much one request asks for.
+	RequestBytes int
+}
+
+// Window counts the bytes that all of one node's replicas have asked for and not yet written. It bounds the memory
+// that transfers take at both ends, and how much can be in front of a document that a client is waiting for.
+// It belongs to the goroutine that runs the node's replicas.
+type Window struct{ urgent, background int }
+
+const (
+	// windowRequests fill a link of 100 MB/s with a round trip of 160 ms.
+	windowRequests = 16
+	// Each urgent fetch has a window of its own, so that a huge document does not hold up the others. This many may be open at once.
+	urgentWindows = 4
+)
+
+func (w *Window) add(urgent bool, bytes int) {
+	if urgent {
+		w.urgent += bytes
+	} else {
+		w.background += bytes
+	}
+}
+
+func (w *Window) hasRoom(urgent bool, size int) bool {
+	if urgent {
+		return w.urgent < urgentWindows*size
+	}
+	return w.urgent == 0 && w.background < size
+}
+
+// travelTime is a pessimistic guess at how long everything in the window takes to arrive.
+func (w *Window) travelTime() time.Duration {
+	const bytesPerSecond = 4 << 20
+	return time.Duration(w.urgent+w.background) * time.Second / bytesPerSecond
+}
