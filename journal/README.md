@@ -23,6 +23,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [The index](text-index.md): finding an offset at an old version, with no rebuild.
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
+- [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
 
 ## The pool
 

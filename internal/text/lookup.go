@@ -12,6 +12,7 @@ type lookup struct {
 	edit        *Edit
 	base        versionSet
 	whole, part layout
+	patchFits   bool
 	first, last int // the blocks beyond which the merge neither reads nor writes
 	block       *block
 	at          int     // in the text at base: the document's, and then the first block's
@@ -56,6 +57,7 @@ func (d *Doc) findBlocks(group []*lookup) {
 func (s *lookup) findBlocks() {
 	whole, p, end := &s.whole, &s.edit.Patches[0], len(s.whole.of.order)-1
 	whole.finish(&s.base)
+	s.patchFits = patchesFit(s.edit.Patches, whole.length)
 	if s.first, s.last = 0, end; whole.aim >= whole.length {
 		return
 	}

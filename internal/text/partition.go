@@ -78,7 +78,7 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 // assignDot gives an edit its dot, and a record with the key by which it is ordered among its siblings.
 func (d *Doc) assignDot(s *lookup) {
 	e := s.edit
-	s.partial.rejected = !d.hasVersionsOf(e) || !patchesFit(e.Patches, s.whole.length)
+	s.partial.rejected = !d.hasVersionsOf(e) || !s.patchFits
 	d.weight.estimated += estimateWeight(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
