@@ -48,7 +48,7 @@ Slow, full and failing disks are drawn only if the program was built with "-tags
 	flags.StringVar(&check.Binary, "binary", "", "the quillmesh program to check (default: this one)")
 	flags.IntVar(&check.Nodes, "nodes", 1, "nodes a site")
 	flags.IntVar(&check.Rounds, "rounds", 1, "rounds, each of --duration, on the same cluster and documents")
-	flags.StringSliceVar(&check.Faults, "faults", nil, `draw only these kinds; "usual" is all but drain and handover: `+strings.Join(storm.Kinds(), ", "))
+	flags.StringSliceVar(&check.Faults, "faults", nil, `kinds to draw (default: "extended" for a new seed, "usual" for a given one): `+strings.Join(storm.Kinds(), ", "))
 	flags.DurationVar(&check.Longest, "longest-fault", 7*time.Second, "how long a fault may last; 0 for no faults")
 	flags.Int64Var(&check.Load.Limit, "pool-limit", 0, "tokens a day (default: four fifths of what the load asks for)")
 	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")
@@ -81,6 +81,9 @@ func verifyLoadFlags(cmd *cobra.Command, load *drive.Config) {
 func runVerify(cmd *cobra.Command, check verify.Check, lateOK bool) (err error) {
 	if check.Load.Seed == 0 {
 		check.Load.Seed = 1 + rand.Uint64N(1e9)
+		if len(check.Faults) == 0 {
+			check.Faults = []string{"extended"}
+		}
 	}
 	if check.Load.Limit == 0 {
 		check.Load.Limit = verify.NearLimit(check.Load.Rate, check.Load.Period)
@@ -99,7 +102,8 @@ func runVerify(cmd *cobra.Command, check verify.Check, lateOK bool) (err error) 
 		}
 	}
 	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "seed %d, %d × %v, evidence in %s\n", check.Load.Seed, check.Rounds, check.Load.Duration, check.Dir)
+	faults := cmp.Or(strings.Join(check.Faults, ","), "usual")
+	fmt.Fprintf(out, "--seed %d --faults %s, %d × %v, evidence in %s\n", check.Load.Seed, faults, check.Rounds, check.Load.Duration, check.Dir)
 	check.Judged = func(v *judge.Verdict) { report.Round(out, v) }
 	verdicts, err := check.Run(cmd.Context())
 	return errors.Join(err, concludeVerify(out, verdicts, filepath.Join(check.Dir, "report.html"), lateOK))

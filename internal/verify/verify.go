@@ -45,7 +45,7 @@ type Check struct {
 	Rounds  int
 	Secure  bool
 
-	Faults     []string      // The kinds to draw; all if empty.
+	Faults     []string      // The kinds to draw; the usual ones if empty.
 	Longest    time.Duration // Of an ordinary fault; 0 for no faults.
 	DiskFaults bool          // The binary was built with the tag "faults", and so its disk can be made slow, full or failing.
 	Keep       bool          // Keep the records of rounds that broke no rule.
@@ -134,7 +134,24 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 		return err
 	}
 	storms.Now = round.Now
-	storms.Record = func(f *record.Fault) { round.Write(record.Event{Fault: f}) }
+	var pastEarlyDays record.Time
+	storms.Record = func(f *record.Fault) {
+		round.Write(record.Event{Fault: f})
+		if f.Ahead > 0 {
+			round.AlsoRead(f)
+		}
+		if f.Ahead > 0 && f.Ahead <= c.Load.Patience {
+			pastEarlyDays = f.Over + f.Ahead + c.Load.Period
+		}
+	}
+	caller := func(name string, seed uint64, role auth.Role) drive.Caller {
+		name = fmt.Sprintf("%s-%x", name, seed)
+		return drive.Caller{Name: name, Credential: storms.Cluster.Credential(name, role)}
+	}
+	storms.Attack = func(ctx context.Context, seed uint64) { round.Attack(ctx, seed, caller("attacker", seed, auth.Editor)) }
+	storms.Holds = func(ctx context.Context, seed uint64) {
+		round.TryHolds(ctx, seed, caller("agent", seed, auth.Agent), caller("doomed", seed, auth.Agent))
+	}
 	stormy, calm := context.WithTimeout(ctx, c.Load.Duration)
 	defer calm()
 	healed := make(chan record.Time, 1)
@@ -152,7 +169,15 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	for _, n := range storms.Cluster.Nodes.Crashed() {
 		storms.Record(&record.Fault{Kind: "crash", What: n.Name + " crashed", From: quiet, To: quiet, Over: quiet, Failure: n.LogTail(60)})
 	}
-	return errors.Join(err, pulses.Wait(), round.Finish(ctx, quiet))
+	err = errors.Join(err, pulses.Wait(), round.Finish(ctx, quiet))
+	if round.Number < c.Rounds {
+		// A day that was opened early keeps its own limit. The next round is judged alone, and could not know that.
+		select {
+		case <-time.After(pastEarlyDays - round.Now()):
+		case <-ctx.Done():
+		}
+	}
+	return err
 }
 
 func (c *Check) backfilled(ctx context.Context, n *lab.Node) bool {

@@ -312,13 +312,10 @@ func (c *client) finish(e *record.Edit) {
 // reserve holds tokens, and returns the handle to settle with. Some holds are released or abandoned instead.
 func (c *client) reserve(ctx context.Context, tokens int64) string {
 	path := "/v1/docs/" + c.doc.name + "/reservations"
-	hold := &record.Hold{Tokens: max(tokens, 1), TTL: holdTTL}
-	var answer struct{ Reservation, Day string }
 	node, release := c.take(c.node, editing)
 	defer release()
-	hold.Call = c.call(ctx, node, http.MethodPost, path, map[string]any{"id": c.newID(), "tokens": hold.Tokens, "ttl_ms": holdTTL.Milliseconds()}, &answer)
-	hold.Reservation, hold.Day, c.node = answer.Reservation, answer.Day, node
-	c.Write(record.Event{Hold: hold})
+	hold := c.hold(ctx, c.Credential, node, c.doc.name, c.newID(), max(tokens, 1), holdTTL)
+	c.node = node
 	switch roll := c.random.Float64(); {
 	case !hold.OK() || roll < 0.05:
 		return ""

@@ -43,6 +43,7 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 		step("reading the named versions", r.findNamed(ctx))
 	}
 	step("reading the final texts", r.eachDoc(func(doc *document) error { return r.readFinal(ctx, doc) }))
+	r.recordRevocations(ctx)
 	days, err := r.daysToRead(ctx)
 	step("reading the pool", err)
 	for _, day := range days {
@@ -189,6 +190,16 @@ func (r *Round) daysToRead(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(days)), err
 }
 
+// AlsoRead has the round's closing read the ledgers of the days that clocks showed while they were ahead.
+func (r *Round) AlsoRead(f *record.Fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	from, to := r.began.Add(f.From+f.Ahead).UnixNano(), r.began.Add(f.Over+f.Ahead).UnixNano()
+	for day := from - from%int64(r.Period); day <= to; day += int64(r.Period) {
+		r.days[time.Unix(0, day).UTC().Format(time.RFC3339Nano)] = true
+	}
+}
+
 // settling is how long after convergence the accounts may differ or tokens be held: enough for any hold to expire.
 const settling = holdTTL + 12*time.Second
 
@@ -228,7 +239,7 @@ func (r *Round) readLedger(ctx context.Context, node int, day string) (*record.L
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	response, err := r.send(ctx, node, http.MethodGet, "/v1/pool/charges?day="+day, nil)
+	response, err := r.send(ctx, r.Credential, node, http.MethodGet, "/v1/pool/charges?day="+day, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,7 @@ type Round struct {
 	days     map[string]bool // That acknowledgements named.
 	sample   []*record.Edit  // Of the acknowledged edits.
 	acks     int
+	revoked  []revoked
 }
 
 // Begin starts the next round's record in dir, founding the documents if it is the first.

@@ -83,7 +83,7 @@ func (r *Round) elsewhere(node int, random *rand.Rand) int {
 	return start
 }
 
-func (d *Driver) send(ctx context.Context, node int, method, path string, body any) (*http.Response, error) {
+func (d *Driver) send(ctx context.Context, credential string, node int, method, path string, body any) (*http.Response, error) {
 	var content io.Reader
 	if body != nil {
 		encoded, err := json.Marshal(body)
@@ -99,18 +99,23 @@ func (d *Driver) send(ctx context.Context, node int, method, path string, body a
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if d.Credential != "" {
-		request.Header.Set("Authorization", "Bearer "+d.Credential)
+	if credential != "" {
+		request.Header.Set("Authorization", "Bearer "+credential)
 	}
 	return d.carrier(path).Do(request)
 }
 
 // call makes one request, and decodes a successful answer into answer, unless that is nil.
 func (r *Round) call(ctx context.Context, node int, method, path string, body, answer any) record.Call {
+	return r.callAs(ctx, r.Credential, node, method, path, body, answer)
+}
+
+// callAs is call with another credential than the administrator's.
+func (r *Round) callAs(ctx context.Context, credential string, node int, method, path string, body, answer any) record.Call {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	c := record.Call{Node: node, Sent: r.Now()}
-	response, err := r.send(ctx, node, method, path, body)
+	response, err := r.send(ctx, credential, node, method, path, body)
 	var content []byte
 	if err == nil {
 		content, err = io.ReadAll(response.Body)

@@ -103,7 +103,7 @@ func (w *watcher) follow(ctx context.Context) {
 	if w.version != "" {
 		path += "?since=" + url.QueryEscape(w.version)
 	}
-	response, err := w.send(ctx, w.node, http.MethodGet, path, nil)
+	response, err := w.send(ctx, w.Credential, w.node, http.MethodGet, path, nil)
 	if err != nil {
 		return
 	}

@@ -26,7 +26,8 @@ var codes = map[int][]string{
 }
 
 // refusals are the 4xx that each kind of sound request may get. A watcher's versions may be of any age, so at=V may get 410.
-var refusals = map[string][]int{"edit": {400, 409, 410, 422, 429}, "read at": {410}, "reserve": {429}, "limit": {409}, "name": {409}}
+// checkReservations allows a reservation its 409 only under the ID of a hold that was released.
+var refusals = map[string][]int{"edit": {400, 409, 410, 422, 429}, "read at": {410}, "reserve": {409, 429}, "limit": {409}, "name": {409}}
 
 // checkAnswers checks the status and the fields of every answer.
 func (t *trial) checkAnswers() {

@@ -85,6 +85,12 @@ func (t *trial) checkAvailability() {
 	t.checkAnswerTimes()
 	t.retirements = retirements(t.faults)
 	t.checkProgress()
+	for _, r := range t.revocations {
+		t.checkRevocation(r)
+	}
+	for _, h := range t.followed {
+		t.checkFollowedHold(h)
+	}
 }
 
 func (t *trial) checkFault(f *record.Fault) {
@@ -93,6 +99,9 @@ func (t *trial) checkFault(f *record.Fault) {
 	}
 	if f.Ready > grace && len(t.during(f.To, f.To+grace)) == 1 {
 		t.report(slowStart, f.To, "%s: ready %v after the start", f.What, f.Ready)
+	}
+	if f.ReadyWithin > 0 && f.Ready > f.ReadyWithin {
+		t.report(stuckStart, f.To, "%s: ready %v after the start, with %v allowed", f.What, f.Ready, f.ReadyWithin)
 	}
 	if len(f.Isolated) == 0 {
 		return

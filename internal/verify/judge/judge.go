@@ -38,6 +38,11 @@ type trial struct {
 	tally   tally
 
 	retirements []*record.Fault
+
+	reservations []*record.Hold // Every attempt; holds has those that were granted, by handle.
+	followed     []*record.FollowedHold
+	revocations  []*record.Revocation
+	scripts      []*record.Fault // What clients did. These are kept out of faults, so that they excuse nothing.
 }
 
 // Judge judges the one round that is recorded in and under dirs. An error means that the record cannot be judged.
@@ -61,6 +66,7 @@ func Judge(dirs ...string) (*Verdict, error) {
 		t.checkOrder(d)
 	}
 	t.checkPool(days)
+	t.checkReservations()
 	t.checkAvailability()
 	return t.verdict(days), nil
 }

@@ -122,7 +122,23 @@ func (t *trial) take(event record.Event, recorder int) {
 		t.calls = append(t.calls, call{event.Limit.Call, recorder, "limit"})
 	case event.Hold != nil:
 		t.holds[event.Hold.Reservation] = event.Hold
+		t.reservations = append(t.reservations, event.Hold)
 		t.calls = append(t.calls, call{event.Hold.Call, recorder, "reserve"})
+	case event.Followed != nil:
+		t.followed = append(t.followed, event.Followed)
+		for _, look := range event.Followed.Looks {
+			t.calls = append(t.calls, call{look.Call, recorder, "list holds"})
+		}
+		if event.Followed.FreedBy != record.ByRevocation {
+			t.calls = append(t.calls, call{event.Followed.Freeing[0], recorder, "release"})
+		}
+	case event.Revocation != nil:
+		t.revocations = append(t.revocations, event.Revocation)
+		for _, attempt := range event.Revocation.Attempts {
+			t.calls = append(t.calls, call{attempt, recorder, "revoke"})
+		}
+	case event.Fault != nil && event.Fault.ByClients:
+		t.scripts = append(t.scripts, event.Fault)
 	case event.Fault != nil:
 		t.faults = append(t.faults, event.Fault)
 	case event.Hiccup != nil:

@@ -114,6 +114,9 @@ func (t *trial) checkPool(all days) {
 		if p.OK() && (p.Spent+p.Held > p.Totals.Limit || p.Totals.Limit > header.Limit) {
 			t.report(overLimit, p.Done, "the pool read %+v, and the limit was never over %d", p.Totals, header.Limit)
 		}
+		if p.OK() && !p.Stale && header.Local && t.early(p.Day, p.Sent, p.Done) {
+			t.report(earlyDay, p.Done, "at %s the pool's day was %s, which had not begun", header.Nodes[p.Node].Name, p.Day)
+		}
 	}
 	for i := range t.limits {
 		t.checkLowering(i, all)
@@ -121,13 +124,38 @@ func (t *trial) checkPool(all days) {
 	for _, e := range t.edits {
 		for _, a := range e.Attempts {
 			switch {
-			case a.OK() && a.Day != "" && header.Local && dayKey(a.Day) > header.Began.Add(a.Done+time.Second).UnixNano():
+			case a.OK() && a.Day != "" && header.Local && t.early(a.Day, e.sent.at, a.Done):
 				t.report(earlyDay, a.Done, "%v was charged to %s, which had not begun", e, a.Day)
 			case a.Status == http.StatusTooManyRequests && header.Local:
 				t.checkNoHeadroom(e, a, all)
 			}
 		}
 	}
+}
+
+// early says that no two clocks can have shown the day at any time in the span.
+func (t *trial) early(day string, from, to record.Time) bool {
+	var ahead record.Time
+	for _, f := range t.during(from, to) {
+		ahead = max(ahead, f.Ahead)
+	}
+	return dayKey(day) > t.headers[0].Began.Add(to+ahead+time.Second).UnixNano()
+}
+
+// keepsOwnLimit says that two fast clocks had opened or ended the day before a change of the limit, so that the
+// change need not reach it. The day that the change was made on, once the clocks were right again, is not such a day.
+func (t *trial) keepsOwnLimit(d *day, change *record.Limit) bool {
+	header := t.headers[0]
+	start := d.start.Sub(header.Began)
+	touches := func(from, to record.Time) bool { return start <= to && from < start+header.Period }
+	if t.clocksRight(change.Sent, change.Done) && start+time.Second < change.Sent && change.Done < start+header.Period {
+		return false
+	}
+	return slices.ContainsFunc(t.faults, func(f *record.Fault) bool {
+		openedEarly := touches(f.From+f.Ahead, f.Over+f.Ahead)
+		endedEarly := touches(f.From, f.Over) && change.Sent <= f.Over+grace
+		return f.Ahead > 0 && f.From < change.Done && (openedEarly || endedEarly)
+	})
 }
 
 // checkLowering holds the charges to a lower limit, from its acknowledgement until the next change was sent.
@@ -145,6 +173,9 @@ func (t *trial) checkLowering(i int, all days) {
 	// Earlier days may have closed under a higher limit. Start from the latest that can have been open at the change.
 	for j := len(keys) - 1; j >= 0; j-- {
 		d := all[keys[j]]
+		if t.keepsOwnLimit(d, change) {
+			continue
+		}
 		spent, inForce, openBefore := d.ledger.Others.Tokens, false, false
 		for _, c := range d.charges {
 			openBefore = openBefore || !t.clocks.before(from, c.edit.sent) && len(c.edit.Attempts) == 1 && c.edit.ack != nil
@@ -194,5 +225,5 @@ func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
 }
 
 func (t *trial) clocksRight(from, to record.Time) bool {
-	return !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return f.Kind == "clock" })
+	return !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return f.Kind == "clock" || f.Ahead > 0 })
 }

@@ -41,6 +41,7 @@ const (
 	overspent  = "4 Never overspent"
 	honest     = "5 Honest"
 	available  = "6 Available"
+	contained  = "11 Contained"
 	api        = "The API"
 )
 
@@ -66,8 +67,10 @@ var (
 	wrongCharge  = rule(overspent, "wrong-charge", "An edit is applied exactly when it is charged, at its cost, on the day it was told.")
 	ledgersAgree = rule(overspent, "ledgers-differ", "All sites keep the same ledger, for good, and spent is its sum.")
 	refusedTrace = rule(overspent, "refusal-applied", "A request that got a 4xx leaves no trace.")
-	earlyDay     = rule(overspent, "early-day", "One fast clock does not open a day.")
+	earlyDay     = rule(overspent, "early-day", "One fast clock does not open a day, and the day comes back when two are put right.")
 	brokenHold   = rule(overspent, "hold", "A hold covers its edit, and returns to the pool when abandoned.")
+	emptyHold    = rule(overspent, "empty-hold", "A reservation that gets 200 holds all that it asked for.")
+	holdList     = timed(overspent, "hold-list", "A healthy site lists a hold within 1 s of its grant, and drops it within 2 s of its release or its holder's revocation.")
 
 	twoTexts  = rule(honest, "two-texts", "One version means one text, and at=V gives V.")
 	partEdit  = rule(honest, "part-edit", "An edit is seen whole or not at all, each insert in one piece.")
@@ -81,7 +84,11 @@ var (
 	stalePool  = timed(available, "stale-pool", "A healthy site's answers about the pool are not stale.")
 	unread     = timed(available, "unread", "A site that is cut off still serves reads.")
 	slowStart  = timed(available, "slow-start", "A node is ready within 3 s when the other sites are up.")
+	stuckStart = timed(available, "stuck-start", "A node that crashes beside a retired site or a dead node is ready again without them.")
 	stranded   = timed(available, "stranded", "With all links up, no 429 while the pool has a tenth left.")
+
+	slowRevocation = timed(contained, "slow-revocation", "A credential is revoked at every healthy site within 2 s, whatever it is doing.")
+	unrevoked      = rule(contained, "unrevoked", "A node that has known of a revocation never serves that credential again, and in the end no node does.")
 
 	wrongError = rule(api, "wrong-answer", "Each answer has the status and code that the request earned.")
 	slowAnswer = timed(api, "slow-answer", "Every request is answered within 5 s.")

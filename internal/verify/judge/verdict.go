@@ -78,7 +78,7 @@ func (v *Verdict) Count(what string) int64 {
 }
 
 func (t *trial) verdict(all days) *Verdict {
-	v := &Verdict{Header: t.headers[0], Faults: t.faults, Hiccups: t.hiccups, Sites: t.seconds(), Converged: t.closing.Agreed - t.closing.Quiet}
+	v := &Verdict{Header: t.headers[0], Faults: slices.Concat(t.faults, t.scripts), Hiccups: t.hiccups, Sites: t.seconds(), Converged: t.closing.Agreed - t.closing.Quiet}
 	v.Header.Ledgers = nil
 	for _, r := range Rules {
 		if f := t.byRule[r]; f != nil {
@@ -114,6 +114,15 @@ func (t *trial) counts() []Count {
 		}
 		return n
 	}
+	var attacks, looks int64
+	for _, r := range t.revocations {
+		if r.UnderAttack {
+			attacks++
+		}
+	}
+	for _, h := range t.followed {
+		looks += int64(len(h.Looks))
+	}
 	return []Count{
 		{"hiccups of the machine or its links", int64(len(t.hiccups))},
 		{"edits sent", int64(len(t.edits))},
@@ -130,6 +139,10 @@ func (t *trial) counts() []Count {
 		{"rivals both kept", t.tally.bothKept.Load()},
 		{"edits by quotation acknowledged", edits(func(e *edit) bool { return e.ack != nil && e.Quote != nil })},
 		{"edits that settled a hold", edits(func(e *edit) bool { return e.ack != nil && e.Reservation != "" })},
+		{"holds followed", int64(len(t.followed))},
+		{"looks at the list of holds", looks},
+		{"revocations", int64(len(t.revocations))},
+		{"revocations under attack", attacks},
 		{"edits skipped for want of a read", t.skipped},
 		{"retries after convergence", int64(len(t.echoes))},
 		{"documents created under load", int64(len(t.names.created))},

@@ -38,6 +38,9 @@ type Event struct {
 	Ledger  *Ledger   `json:"ledger,omitempty"`
 	Closing *Closing  `json:"closing,omitempty"`
 	End     *End      `json:"end,omitempty"`
+
+	Revocation *Revocation   `json:"revocation,omitempty"`
+	Followed   *FollowedHold `json:"followed,omitempty"`
 }
 
 // Header begins a recorder's main file.
@@ -244,6 +247,9 @@ type Hold struct {
 	Tokens      int64
 	Day         string
 	TTL         Time
+	ID          string `json:",omitempty"`
+	// Short is how many fewer than Tokens a successful answer said that it held.
+	Short int64 `json:",omitempty"`
 }
 
 // Fault is one fault: it began at From, was undone at To, and the nodes had recovered by Over.
@@ -263,6 +269,12 @@ type Fault struct {
 	Exited Time `json:",omitempty"`
 	// Ready is how long restarted nodes took to say that they were ready.
 	Ready Time `json:",omitempty"`
+	// ReadyWithin, if set, is how long they may take although an earlier fault goes on.
+	ReadyWithin Time `json:",omitempty"`
+	// Ahead, if set, is how far two sites' clocks were ahead.
+	Ahead Time `json:",omitempty"`
+	// ByClients marks what clients did through the API. It is shown among the faults, but excuses nothing.
+	ByClients bool `json:",omitempty"`
 	// Failure says how the nodes failed to recover.
 	Failure string `json:",omitempty"`
 }

@@ -14,6 +14,9 @@ type kind struct {
 	groups bool // It needs several nodes a site.
 	disks  bool // It needs Maker.DiskFaults.
 	named  bool // It is drawn only if asked for, so that older seeds keep their faults.
+	extra  bool // It is drawn only if asked for, by name or as "extended".
+	alone  bool // It is a whole storm, since the judge demands more of it than of a mix.
+	secure bool // It needs credentials.
 	plan   func(*Maker) []*fault
 }
 
@@ -47,6 +50,13 @@ var kinds = map[string]kind{
 	"usual":        {}, // Stands for all that are drawn when none is named.
 	"absence":      {}, // Never drawn: see opensWithAbsence.
 	"clock":        {weight: 3, plan: one((*Maker).clock)},
+
+	"extended":         {}, // Stands for the usual kinds and those below.
+	"dead-and-crash":   {weight: 8, extra: true, alone: true, groups: true, plan: (*Maker).deadAndCrash},
+	"outage-and-crash": {weight: 5, extra: true, alone: true, plan: (*Maker).outageAndCrash},
+	"two-clocks":       {weight: 5, extra: true, alone: true, plan: one((*Maker).twoClocks)},
+	"attack":           {weight: 4, extra: true, secure: true, plan: one((*Maker).attack)},
+	"holds":            {weight: 6, extra: true, plan: one((*Maker).holds)},
 }
 
 // Kinds lists the kinds of fault.
@@ -56,8 +66,8 @@ func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 func (m *Maker) draw() (faults []*fault) {
 	var bag []string
 	for _, name := range Kinds() {
-		if k := kinds[name]; (!k.groups || m.grouped()) && (!k.disks || m.DiskFaults) && (m.usual() && !k.named || slices.Contains(m.Kinds, name)) {
-			bag = append(bag, slices.Repeat([]string{name}, k.weight)...)
+		if m.possible(kinds[name]) && m.wanted(name) {
+			bag = append(bag, slices.Repeat([]string{name}, kinds[name].weight)...)
 		}
 	}
 	var claimed []string
@@ -68,7 +78,7 @@ func (m *Maker) draw() (faults []*fault) {
 		for _, f := range planned {
 			claims = append(claims, f.claims...)
 		}
-		if conflict(claimed, claims) {
+		if conflict(claimed, claims) || kinds[name].alone && len(faults) > 0 {
 			continue
 		}
 		if len(faults) > 0 {
@@ -80,8 +90,26 @@ func (m *Maker) draw() (faults []*fault) {
 			f.Kind, f.after = cmp.Or(f.Kind, name), f.after+after
 		}
 		faults, claimed = append(faults, planned...), append(claimed, claims...)
+		if kinds[name].alone {
+			break
+		}
 	}
 	return faults
+}
+
+func (m *Maker) possible(k kind) bool {
+	return (!k.groups || m.grouped()) && (!k.disks || m.DiskFaults) && (!k.secure || m.Cluster.Authority != nil)
+}
+
+func (m *Maker) wanted(name string) bool {
+	switch k := kinds[name]; {
+	case slices.Contains(m.Kinds, name):
+		return true
+	case k.extra:
+		return slices.Contains(m.Kinds, "extended")
+	default:
+		return m.usual() && !k.named
+	}
 }
 
 const (
@@ -133,7 +161,9 @@ func (m *Maker) absence() []*fault {
 	return []*fault{f}
 }
 
-func (m *Maker) usual() bool { return len(m.Kinds) == 0 || slices.Contains(m.Kinds, "usual") }
+func (m *Maker) usual() bool {
+	return len(m.Kinds) == 0 || slices.Contains(m.Kinds, "usual") || slices.Contains(m.Kinds, "extended")
+}
 
 func (m *Maker) grouped() bool { return len(m.Cluster.Nodes) > len(lab.Sites) }
 

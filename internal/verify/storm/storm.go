@@ -1,6 +1,6 @@
 // Package storm draws faults from a seed and does them to a lab cluster.
 //
-// A storm is a few faults that overlap. It has at most one bad disk and one wrong clock, and the next storm
+// A storm is a few faults that overlap. It has at most one bad disk and one fault of the clocks, and the next storm
 // waits until every node is ready and backfilled: those are the limits under which safety is promised.
 // The seed fixes every storm and its inner timing; when each begins depends on how fast the nodes recover.
 package storm
@@ -21,7 +21,7 @@ type Maker struct {
 	Cluster *lab.Cluster
 	Period  time.Duration // Of the pool, to size the clocks' jumps.
 	Longest time.Duration // Of an ordinary fault.
-	Kinds   []string      // The kinds to draw from; all if empty.
+	Kinds   []string      // The kinds to draw from; the usual ones if empty.
 	// DiskFaults says that the nodes' program lets the lab make a disk slow, full or failing.
 	DiskFaults bool
 	Duration   time.Duration // Of a round.
@@ -32,8 +32,10 @@ type Maker struct {
 	Drain func(context.Context, *lab.Node) bool
 	// Owners asks a node where some of its site's shards are. The answer is only compared.
 	Owners func(context.Context, *lab.Node) string
-	Now    func() record.Time
-	Record func(*record.Fault)
+	// Attack and Holds are the scripts of the kinds of those names.
+	Attack, Holds Script
+	Now           func() record.Time
+	Record        func(*record.Fault)
 
 	random *rand.Rand
 	saved  map[*lab.Node]bool // Has an old copy of its disk.
