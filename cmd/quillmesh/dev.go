@@ -41,6 +41,7 @@ with a generated document named "contract". Ctrl-C stops them all.`,
 	flags.IntVar(&o.size, "size", 3_000_000, "the contract's length in characters")
 	flags.Int64Var(&o.PoolLimit, "pool-limit", 15_000_000, "tokens a day")
 	flags.DurationVar(&o.PoolPeriod, "pool-period", 24*time.Hour, "the length of a pool day")
+	flags.Var(&o.Memory, "memory", "the most memory that each node may use, such as 512MB or 2GiB")
 	for _, action := range dev.Actions {
 		cmd.AddCommand(o.command(action))
 	}

@@ -47,6 +47,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
 			go reserveDescriptors()
 			go heap.Pace(command.Context())
+			heap.Limit(config.Memory.Heap())
 			reportLiveHeap()
 			reportExpiry(keys)
 			for {
@@ -84,7 +85,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 	}
 	prometheus.MustRegister(n.Metrics())
 	defer prometheus.Unregister(n.Metrics())
-	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "build", config.Build)
+	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "memory", config.Memory.String(), "build", config.Build)
 
 	streams, endStreams := context.WithCancel(context.Background())
 	server := api.Server(api.New(streams, n, options))

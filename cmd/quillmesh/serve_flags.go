@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/cluster"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 type serveFlags struct {
@@ -21,6 +22,7 @@ type serveFlags struct {
 	pool              cluster.Cluster
 	peers             []string
 	file, data, keys  string
+	memory            memory.Size
 	clockOffset       time.Duration
 	insecure, logJSON bool
 }
@@ -37,6 +39,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.peers, "peer", nil, "SITE/NODE=HOST:PORT, once for every other node")
 	flags.Int64Var(&f.pool.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the cluster's founding")
 	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
+	flags.Var(&f.memory, "memory", "the most memory that this node may use, such as 512MB or 2GiB (default: the cluster file's, or else half of the machine's, up to 8GiB)")
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this node's wall clock, to test skew")
@@ -54,6 +57,7 @@ func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *au
 	} else {
 		config.Cluster, config.Self, err = f.fromFlags()
 	}
+	config.Memory = cmp.Or(f.memory, config.Cluster.Memory, memory.Default())
 	if err != nil || f.insecure {
 		return config, nil, err
 	}

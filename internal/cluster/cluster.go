@@ -13,12 +13,14 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Cluster is the content of a cluster file.
 type Cluster struct {
 	PoolLimit  int64         `toml:"pool_limit"` // at the founding
 	PoolPeriod time.Duration `toml:"pool_period"`
+	Memory     memory.Size   `toml:"memory,omitzero"` // of each node; zero leaves it to the node
 	Nodes      []Node        `toml:"node"`
 }
 

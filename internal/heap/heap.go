@@ -29,6 +29,13 @@ var busy atomic.Bool
 // Busy says whether the process has so much to do that rare collections are worth more memory.
 func Busy(is bool) { busy.Store(is) }
 
+// Limit has the collector work as hard as it must to keep the runtime within so many bytes. It leaves an operator's GOMEMLIMIT alone.
+func Limit(bytes int) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(bytes))
+	}
+}
+
 // Pace adjusts the collector until ctx ends. It leaves an operator's GOGC alone.
 func Pace(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // The standard sites.
@@ -57,6 +58,8 @@ type Config struct {
 
 	PoolLimit  int64         // 15,000,000 if zero
 	PoolPeriod time.Duration // 24 hours if zero
+
+	Memory memory.Size // each node's budget; its own default if zero
 
 	Delays       *Delays // Standard if nil; &Delays{} for none
 	DirectInSite bool    // no proxies between the nodes of one site: cheaper, but those links cannot be cut
@@ -161,6 +164,7 @@ func (c *Cluster) addNode(site, rank int) error {
 		Binary: c.config.Binary, Insecure: true,
 		PoolLimit:  cmp.Or(c.config.PoolLimit, 15_000_000),
 		PoolPeriod: cmp.Or(c.config.PoolPeriod, 24*time.Hour),
+		Memory:     c.config.Memory,
 		Flags:      slices.Clone(c.config.Flags), Env: slices.Clone(c.config.Env),
 		site: site, http: c.config.HTTP,
 	})

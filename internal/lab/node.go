@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Node is one place in the cluster, and the process that holds it now, if any.
@@ -27,6 +29,7 @@ type Node struct {
 	PoolLimit   int64
 	PoolPeriod  time.Duration
 	ClockOffset time.Duration
+	Memory      memory.Size
 	Insecure    bool
 	Flags, Env  []string
 
@@ -71,6 +74,9 @@ func (n *Node) Args() []string {
 	}
 	if n.ClockOffset != 0 {
 		args = append(args, "--clock-offset="+n.ClockOffset.String())
+	}
+	if n.Memory != 0 {
+		args = append(args, "--memory", strconv.FormatInt(int64(n.Memory), 10))
 	}
 	if n.Insecure {
 		args = append(args, "--insecure")

@@ -22,6 +22,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/group"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/probe"
@@ -36,6 +37,7 @@ type Config struct {
 	Cluster     cluster.Cluster
 	Self        cluster.Node // one of Cluster.Nodes
 	Dir         string
+	Memory      memory.Size
 	TLS         *tls.Config // between nodes; nil for none
 	ClockOffset time.Duration
 	Build       string // shown in Status
@@ -103,7 +105,7 @@ func Start(config Config) (*Node, error) {
 		gate: pool.NewGate(site, config.Cluster.PoolPeriod), board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
 	n.statuses, n.ledgers.open = probe.NewBoard(n.run), map[uint64]*ledger{}
-	n.shared = replica.NewShared(4<<30, func() time.Duration { return time.Since(n.started) })
+	n.shared = replica.NewShared(config.Memory.Documents(), func() time.Duration { return time.Since(n.started) })
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 	n.feeds = feed.NewHub(n.life, func(doc string) feed.Source { return &source{node: n, doc: doc} })

@@ -1,0 +1,75 @@
+// Package memory is a node's one budget for resident memory, and how it is shared out.
+package memory
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+	machine "github.com/pbnjay/memory"
+)
+
+// Size is a number of bytes. As a flag, or in the cluster file, it may be written as 512MB, 1GiB, 2G or 1000000000.
+type Size int64
+
+const (
+	// Least is the smallest budget in which the largest request can still be served.
+	Least Size = 256_000_000
+	// mostByDefault leaves a large machine to other programs, and keeps nodes on unlike machines alike.
+	mostByDefault Size = 8 << 30
+)
+
+// Default is half of the machine's memory or nine tenths of the control group's, and at most 8 GiB.
+func Default() Size {
+	groupLimit, _ := memlimit.FromCgroup() // Zero if there is none.
+	return defaultFor(machine.TotalMemory(), groupLimit)
+}
+
+// defaultFor takes zero for a limit that is not known.
+func defaultFor(machineBytes, groupLimit uint64) Size {
+	budget := uint64(mostByDefault)
+	if machineBytes > 0 {
+		budget = min(budget, machineBytes/2)
+	}
+	if groupLimit > 0 {
+		budget = min(budget, groupLimit/10*9)
+	}
+	return max(Size(budget), Least)
+}
+
+// Set reads a budget.
+func (s *Size) Set(spelt string) error {
+	bytes, err := humanize.ParseBytes(spelt)
+	if err != nil || bytes > 1<<50 {
+		return fmt.Errorf("%q is not a size: write it as 512MB, 1GiB, 2G or a number of bytes", spelt)
+	}
+	if Size(bytes) < Least {
+		return fmt.Errorf("%s is too little memory for a node: give it at least %v", spelt, Least)
+	}
+	*s = Size(bytes)
+	return nil
+}
+
+func (s Size) String() string {
+	if s == 0 {
+		return "0" // so that a flag's help shows no default
+	}
+	return humanize.Bytes(uint64(s))
+}
+
+// Type names the value in a flag's help.
+func (Size) Type() string { return "size" }
+
+func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+func (s Size) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }
+
+// outsideHeap is what the Go runtime does not count: the program's code, and the store's cache and tables.
+const outsideHeap = 64 << 20
+
+// Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
+func (s Size) Heap() int { return int(s) - outsideHeap - int(s)/16 }
+
+// Documents is for the texts that are loaded, with their deleted text.
+func (s Size) Documents() int { return s.Heap() * 2 / 5 }

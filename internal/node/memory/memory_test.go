@@ -1,0 +1,28 @@
+package memory
+
+import "testing"
+
+func TestSizesAreReadInTheUsualUnits(t *testing.T) {
+	for spelt, want := range map[string]Size{"512MB": 512e6, "1GiB": 1 << 30, "2G": 2e9, "1.5 gb": 15e8, "300000000": 3e8} {
+		var got Size
+		if err := got.Set(spelt); err != nil || got != want {
+			t.Errorf("%s: got %d, %v; want %d", spelt, got, err, want)
+		}
+	}
+	for _, spelt := range []string{"", "lots", "-1GB", "512", "100MB", "9EB"} {
+		if err := new(Size).Set(spelt); err == nil {
+			t.Errorf("%q was accepted", spelt)
+		}
+	}
+}
+
+func TestTheDefaultFitsTheMachineAndTheControlGroup(t *testing.T) {
+	for _, c := range []struct {
+		machine, group uint64
+		want           Size
+	}{{4e9, 0, 2e9}, {4e9, 1e9, 9e8}, {128e9, 0, 8 << 30}, {0, 0, 8 << 30}, {3e8, 0, Least}} {
+		if got := defaultFor(c.machine, c.group); got != c.want {
+			t.Errorf("machine %d, group %d: got %d, want %d", c.machine, c.group, got, c.want)
+		}
+	}
+}
