@@ -1,6 +1,19 @@
 package dedup
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
 
 func TestCountedIDs(t *testing.T) {
 	for id, want := range map[string]bool{
@@ -10,5 +23,147 @@ func TestCountedIDs(t *testing.T) {
 		if row, _ := rowOf(Key{ID: id}); row.counted != want {
 			t.Errorf("%q: counted is %v", id, row.counted)
 		}
+	}
+}
+
+// site is one Archive, whose messages go straight to its peer.
+type site struct {
+	*Archive
+	t       *testing.T
+	recent  Recent
+	jobs    *jobtest.Queue
+	peer    *site
+	applied mesh.Vector
+	asked   int // rows of IDs, of its peer
+}
+
+func (s *site) Reachable() mesh.Roster             { return mesh.RosterOf(1) }
+func (s *site) Nearest(_, _ mesh.Roster) mesh.Site { return 1 }
+func (s *site) stable() mesh.Vector                { return s.applied }
+
+type peersOf struct{ *site }
+
+func (p peersOf) Archived(mesh.Site) mesh.Vector { return p.peer.archived }
+
+func (s *site) Send(_ mesh.Site, message proto.Message) {
+	switch m := message.(type) {
+	case *pb.IDRequest:
+		s.asked += len(m.Rows)
+		s.peer.ServeIDs(m, s.peer.stable, func(answer proto.Message) { s.ReceiveIDs(answer.(*pb.IDReply)) })
+	case *pb.ArchiveRequest:
+		s.peer.ServeBackfill(m, func(answer proto.Message) { s.ReceiveBackfill(answer.(*pb.ArchiveReply)) })
+	}
+}
+
+func newSite(t *testing.T, jobs *jobtest.Queue) *site {
+	s := &site{t: t, jobs: jobs}
+	s.Archive, _ = OpenArchive(Config{
+		Tables: Tables{kvtest.NewDisk(), kv.Table("a"), kv.Table("r"), kv.Table("g"), kv.Table("i")},
+		Peers:  peersOf{s}, Start: jobs.Start, Now: func() mesh.Instant { return 0 }, Changed: func() {},
+		BlockRecords: 1, ReplyBytes: 3, Retry: time.Second, BulkRetry: time.Second,
+	}, &s.recent)
+	return s
+}
+
+// apply charges each ID a token, with content 7, and moves its record to the archive.
+func (s *site) apply(ids ...string) {
+	for _, id := range ids {
+		s.applied[0]++
+		r := &Record{Key: Key{"lease", id}, Seq: s.applied[0], Content: 7, Op: chargeOf(1)}
+		s.recent.Add(r)
+		s.recent.Apply(r)
+		for range 2 {
+			s.File(s.applied, s.applied)
+			s.jobs.Run(s.t)
+		}
+	}
+}
+
+func (s *site) lookup(id string, content uint32) string {
+	s.Lookup(Key{"lease", id}, content, s.applied)
+	s.StartLookups()
+	s.jobs.Run(s.t)
+	switch known, same, sure := s.Lookup(Key{"lease", id}, content, s.applied); {
+	case !sure:
+		return "unsure"
+	case same:
+		return "retry"
+	case known:
+		return "reused"
+	}
+	return "new"
+}
+
+// afterSnapshot is a blank site that has been given this one's checkpoint.
+func (s *site) afterSnapshot() *site {
+	blank := newSite(s.t, s.jobs)
+	var w wire.Writer
+	s.recent.Write(&w)
+	blank.recent.Read(wire.NewReader(w))
+	blank.peer, blank.applied = s, s.applied
+	return blank
+}
+
+func TestTheDearestCopyPaysInEitherOrder(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
+		var recent Recent
+		copies := []*Record{{Site: 0, Op: chargeOf(1)}, {Site: 1, Op: chargeOf(5)}, {Site: 2, Op: chargeOf(5)}}
+		refunds := 0
+		for _, i := range order {
+			recent.Add(copies[i])
+			if _, loser := recent.Apply(copies[i]); loser != nil {
+				refunds++
+			}
+		}
+		if payer := recent.Payer(Key{}); payer != copies[1] || refunds != 2 {
+			t.Errorf("in order %v site %d pays, after %d refunds", order, payer.Site, refunds)
+		}
+	}
+}
+
+func TestARowThatWasReadLearnsOfLaterIDs(t *testing.T) {
+	s := newSite(t, new(jobtest.Queue))
+	s.apply("w:1", "a-uuid")
+	before := s.lookup("w:2", 7)
+	s.apply("w:2")
+	got := fmt.Sprint(before, " ", s.lookup("w:2", 7), " ", s.lookup("w:1", 8), " ", s.lookup("w:257", 7), " ", s.lookup("a-uuid", 7))
+	if want := "new retry reused new retry"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestASiteWithoutTheArchiveAsksOnlyForTheRowsThatItNeeds(t *testing.T) {
+	full := newSite(t, new(jobtest.Queue))
+	for i := range 100 {
+		full.apply(fmt.Sprint("uuid-", i), fmt.Sprint("w:", i))
+	}
+	blank := full.afterSnapshot()
+	got := fmt.Sprint(blank.lookup("w:7", 7), " ", blank.lookup("w:100", 7), " ", blank.lookup("uuid-3", 8))
+	if want := "retry new reused"; got != want || blank.asked != 2 || blank.Ledger(0) != nil {
+		t.Errorf("got %s from %d rows, want %s from 2, and no ledger", got, blank.asked, want)
+	}
+
+	for range 1000 {
+		blank.Backfill()
+		blank.jobs.Run(t)
+	}
+	charges := 0
+	blank.Ledger(0).Each(func(Charge) error {
+		charges++
+		return nil
+	})
+	if charges != 200 || blank.lookup("uuid-4", 7) != "retry" || blank.asked != 2 {
+		t.Errorf("after the backfill the ledger has %d charges, and %d rows were asked for", charges, blank.asked)
+	}
+}
+
+// Its answer would name a version that lacks the edit.
+func TestAPeersWordOnAnEditThatIsNotAppliedHereMustWait(t *testing.T) {
+	full := newSite(t, new(jobtest.Queue))
+	full.apply("w:1")
+	blank := full.afterSnapshot()
+	full.apply("w:2")
+	if got := blank.lookup("w:2", 7); got != "unsure" {
+		t.Errorf("got %s", got)
 	}
 }

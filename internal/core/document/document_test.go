@@ -1,0 +1,362 @@
+package document
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// rig is a Set with everything around it in the test's hands. All of its entries are stable at once.
+type rig struct {
+	*Set
+	t       *testing.T
+	jobs    jobtest.Queue
+	clock   Time
+	applied mesh.Vector
+	elapsed time.Duration // what the stopwatch reads
+	perLook time.Duration // and how much each reading adds to that
+	merged  []string      // the IDs that the Listener has been given
+	skipped []string
+}
+
+func (r *rig) Applied() mesh.Vector { return r.applied }
+func (r *rig) Stable() mesh.Vector  { return r.applied }
+func (r *rig) Timeline() Timeline   { return 1 }
+func (r *rig) Wants(string) bool    { return false }
+func (r *rig) Available()           {}
+
+func (r *rig) Merged(_ *Document, _ mesh.Vector, edits []Queued, _ []text.Change) {
+	r.merged = append(r.merged, mapped(edits, func(q Queued) string { return q.ID })...)
+}
+
+func (r *rig) Skipped(_ *Document, edits []Queued) {
+	r.skipped = append(r.skipped, mapped(edits, func(q Queued) string { return q.ID })...)
+}
+
+var testTuning = Tuning{
+	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
+	IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: time.Millisecond, ChunkBytes: 256, MaxBacklog: 100,
+}
+
+func newRig(t *testing.T, memory int) *rig {
+	wall := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+	r := &rig{t: t, clock: Time{Instant: mesh.Instant(time.Hour), Slowest: wall, Fastest: wall}}
+	r.open(kvtest.NewDisk(), memory)
+	return r
+}
+
+func (r *rig) open(disk kv.Disk, memory int) {
+	stopwatch := func() time.Duration {
+		r.elapsed += r.perLook
+		return r.elapsed
+	}
+	set, err := Open(Config{
+		Tables: Tables{disk, kv.Table("d"), kv.Table("g"), kv.Table("h"), kv.Table("k")}, Tuning: testTuning,
+		Node: NewResources(memory, stopwatch), Start: r.jobs.Start, Fail: func(err error) { r.t.Fatal(err) }, Listener: r,
+	})
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.Set, r.jobs.Jobs = set, nil
+	r.SetTime(r.clock)
+}
+
+func (r *rig) restart() { r.open(r.tables.Disk, r.node.limit) }
+
+// settle takes turns until there is nothing more to do.
+func (r *rig) settle() {
+	for more := true; more; {
+		r.MergeInline()
+		more = r.StartJobs()
+		more = r.jobs.Run(r.t) || more
+	}
+}
+
+func (r *rig) save() {
+	var batch kv.Batch
+	saving := r.BeginSave(true)
+	if err := saving.AddTo(&batch); err != nil {
+		r.t.Fatal(err)
+	}
+	r.tables.Disk.Commit(batch)
+	saving.Finish()
+}
+
+// pass lets time go by, on this process's clock and on the wall, and applies the promises of all sites that fall due.
+func (r *rig) pass(monotonic, wall time.Duration) {
+	r.clock.Instant, r.clock.Fastest = r.clock.Instant.Add(monotonic), r.clock.Fastest.Add(wall)
+	if !r.clock.Slowest.IsZero() {
+		r.clock.Slowest = r.clock.Slowest.Add(wall)
+	}
+	r.SetTime(r.clock)
+	for _, promise := range r.DuePromises(r) {
+		for site := range mesh.Everyone.All() {
+			r.ApplyPromise(promise.Doc, site, promise.Version, mesh.Everyone, r)
+		}
+	}
+	r.settle()
+	r.save()
+	r.Evict()
+}
+
+func (r *rig) edit(doc, id string, patch text.Patch) *Edit {
+	d := r.Get(doc)
+	if d == nil {
+		d = r.Create(doc, r)
+	}
+	r.applied[0]++
+	return &Edit{ID: id, Edit: text.Edit{Base: d.version, Seen: d.version, Key: r.applied[0], Patches: []text.Patch{patch}}}
+}
+
+func (r *rig) apply(doc, id string, patch text.Patch) {
+	e := r.edit(doc, id, patch)
+	r.Apply(r.Get(doc), e, nil, r)
+}
+
+func (r *rig) read(doc string) string {
+	d := r.Get(doc)
+	r.Text(d, d.version)
+	r.settle()
+	t, err := r.Text(d, d.version)
+	if t == nil {
+		return fmt.Sprint("no text: ", err)
+	}
+	return t.Slice(t.Version(), 0, t.Len(t.Version()))
+}
+
+func (r *rig) chunks(kind chunk.Kind, doc string) (count int) {
+	rows := kv.Table(append(r.tables.Data.Within(doc), byte(kind)))
+	r.tables.Disk.Keys(rows, rows.End(), func([]byte) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+func TestATextIsTheSameThroughSavesEvictionsAndRestarts(t *testing.T) {
+	for seed := range uint64(20) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, 1<<30)
+		var want, saved string
+		for i := range 600 {
+			switch n := random.IntN(100); {
+			case n < 80:
+				at := random.IntN(len(want) + 1)
+				p := text.Patch{At: at, Delete: random.IntN(min(3, len(want)-at) + 1), Insert: fmt.Sprint(i)}
+				r.apply("lease", fmt.Sprint("w:", i), p)
+				want = want[:at] + p.Insert + want[at+p.Delete:]
+			case n < 86:
+				r.StartJobs() // and leave them running
+			case n < 90:
+				r.save()
+				saved = want
+			case n < 92 && saved != "":
+				r.restart()
+				want = saved
+			case n < 94:
+				r.pass(2*time.Minute, 2*time.Minute)
+				saved = want
+			case want != "" && r.read("lease") != want:
+				t.Fatalf("seed %d, step %d: the text is %q, not %q", seed, i, r.read("lease"), want)
+			}
+		}
+		r.settle()
+		r.save()
+		if images, named := r.chunks(chunk.Image, "lease"), len(r.Get("lease").manifest.Image); named == 0 || images > 2*named+2 {
+			t.Errorf("seed %d: the disk has %d chunks of images, and the manifest names %d", seed, images, named)
+		}
+	}
+}
+
+func TestApplyingAndSavingLoadNoText(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	r.settle()
+	r.save()
+	r.restart()
+	r.apply("lease", "w:2", text.Patch{Delete: 2, Insert: "90"})
+	r.settle()
+	r.save()
+	if r.InMemory() != 0 || len(r.merged) != 0 || r.read("lease") != "90 days" {
+		t.Errorf("%d texts were loaded, %v were merged, and it reads %q", r.InMemory(), r.merged, r.read("lease"))
+	}
+}
+
+func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
+	r := newRig(t, 1<<30)
+	for _, doc := range []string{"attacked", "bystander"} {
+		r.apply(doc, "w:1", text.Patch{Insert: "words"})
+		r.read(doc)
+	}
+	r.merged, r.perLook = nil, 100*time.Millisecond
+	for i := range 30 {
+		r.apply("attacked", fmt.Sprint("mallory:", i), text.Patch{Delete: 0, Insert: "x"})
+	}
+	r.MergeInline()
+	if len(r.merged) != 1 {
+		t.Fatalf("%d slow edits were merged on the loop, and one is enough to know", len(r.merged))
+	}
+	r.StartJobs()
+	if len(r.jobs.Jobs) != 1 || r.jobs.Jobs[0].Class != job.Heavy || !r.Backlogged(r.Get("attacked")) {
+		t.Fatalf("the rest went to %+v, and the document still takes edits", r.jobs.Jobs)
+	}
+
+	r.perLook = 0
+	r.apply("bystander", "alice:1", text.Patch{Insert: "more "})
+	r.MergeInline()
+	if got := strings.Join(r.merged, " "); got != "mallory:0 alice:1" {
+		t.Errorf("while that job runs, the merged edits are %s", got)
+	}
+	r.perLook = 100 * time.Millisecond
+	r.settle()
+	if now := r.clock.Instant; !r.node.Overdrawn("mallory", now) || r.node.Overdrawn("alice", now) || r.node.Overdrawn("mallory", now.Add(time.Minute)) {
+		t.Error("it is not just mallory who must wait, and just for a while")
+	}
+}
+
+func TestADocumentIsOnlyAsFreshAsItsMergedEdits(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "a"})
+	r.read("lease")
+	r.clock.FreshAt = 5
+	r.SetTime(r.clock)
+	r.apply("lease", "w:2", text.Patch{Insert: "b"})
+	before := r.Get("lease").FreshAt(9)
+	r.settle()
+	if after := r.Get("lease").FreshAt(9); before != 5 || after != 9 {
+		t.Errorf("it is fresh as of %d, and then %d", before, after)
+	}
+}
+
+func TestTextsStayWithinTheBudgetAndSmallOnesComeFirst(t *testing.T) {
+	const budget, large = 1 << 20, 300 << 10
+	r := newRig(t, budget)
+	for i := range 8 {
+		doc := fmt.Sprint("large-", i)
+		r.apply(doc, "w:1", text.Patch{Insert: strings.Repeat("x", large)})
+		r.pass(2*time.Second, 2*time.Second)
+		if got := r.read(doc); len(got) != large || r.node.Used() > budget {
+			t.Fatalf("%s has %d characters, and %d bytes are used", doc, len(got), r.node.Used())
+		}
+	}
+	for _, d := range r.Set.open {
+		r.Get(d.name) // All are in use now.
+	}
+	r.apply("medium", "w:1", text.Patch{Insert: strings.Repeat("y", 2*large/3)})
+	if got := r.read("medium"); len(got) != 2*large/3 || r.node.Used() > budget {
+		t.Errorf("the smaller one has %d characters, and %d bytes are used", len(got), r.node.Used())
+	}
+	r.Close()
+	if r.node.Used() != 0 {
+		t.Errorf("%d bytes are still used", r.node.Used())
+	}
+}
+
+func TestDeletedTextCountsTowardsTheWeight(t *testing.T) {
+	r := newRig(t, 1<<30)
+	for i := range 10 {
+		r.apply("lease", fmt.Sprint("paste:", i), text.Patch{Insert: strings.Repeat("x", 100_000)})
+		r.apply("lease", fmt.Sprint("cut:", i), text.Patch{Delete: 100_000})
+	}
+	if got := r.read("lease"); got != "" || r.Get("lease").Weight() < 900_000 {
+		t.Errorf("it has %d characters, and weighs %d", len(got), r.Get("lease").Weight())
+	}
+}
+
+// Nobody touches the document after its two edits, so it is on the disk for nearly all of the time.
+func TestAnIdleDocumentIsPurgedAfterAWeekByEveryClock(t *testing.T) {
+	week := func(r *rig) (weight int, admitted bool) {
+		r.apply("lease", "w:1", text.Patch{Insert: strings.Repeat("privileged ", 10_000)})
+		pasted := r.Get("lease").version
+		r.apply("lease", "w:2", text.Patch{Delete: 110_000, Insert: "redacted"})
+		for hour := range 8 * 24 {
+			r.pass(time.Hour, time.Hour)
+			if hour == 6*24 && !r.Get("lease").Admits(pasted) {
+				t.Error("a version is given up after six days")
+			}
+		}
+		r.restart()
+		if got := r.read("lease"); got != "redacted" {
+			t.Errorf("it reads %q", got)
+		}
+		return r.Get("lease").Weight(), r.Get("lease").Admits(pasted)
+	}
+	if weight, admitted := week(newRig(t, 1<<30)); weight > 50_000 || admitted {
+		t.Errorf("after eight days it weighs %d, and the old version is admitted: %v", weight, admitted)
+	}
+	alone := newRig(t, 1<<30)
+	alone.clock.Slowest = time.Time{}
+	if _, admitted := week(alone); !admitted {
+		t.Error("it was purged on one clock's word")
+	}
+}
+
+func TestAJumpOfEveryClockStillLeavesTwoMinutes(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "a"})
+	first := r.Get("lease").version
+	for i := range 10 {
+		r.pass(10*time.Second, 365*24*time.Hour)
+		r.apply("lease", fmt.Sprint("w:", 2+i), text.Patch{Insert: "b"})
+	}
+	if !r.Get("lease").Admits(first) {
+		t.Error("a version was given up 100 s after it was superseded")
+	}
+}
+
+func TestALargeEditIsMergedFromItsChunk(t *testing.T) {
+	r := newRig(t, 1<<30)
+	e := r.edit("lease", "w:1", text.Patch{Insert: "a long paste"})
+	var encoded wire.Writer
+	WritePatches(&encoded, e.Patches)
+	payload, data := PackPayload(encoded, SizeOf(e.Patches), 7)
+	e.Patches, e.Payload = nil, payload
+	id := chunk.ID{Doc: "lease", Ref: payload.Ref}
+	var batch kv.Batch
+	r.tables.Chunks().Put(&batch, id, data)
+	r.tables.Disk.Commit(batch)
+	r.Apply(r.Get("lease"), e, "a tag", r)
+	got := r.read("lease")
+	r.save()
+	if kept, _ := r.tables.HistoryHasPayload(id); got != "a long paste" || len(r.merged) != 1 || !kept {
+		t.Errorf("it reads %q, %v were reported, and the history has the payload: %v", got, r.merged, kept)
+	}
+}
+
+func TestAMissingChunkOpensAGapInThatDocumentAlone(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	r.apply("deed", "w:1", text.Patch{Insert: "freehold"})
+	r.save()
+	r.restart()
+	var batch kv.Batch
+	batch.DeleteRange(r.tables.Data.Within("lease"), r.tables.Data.Within("lease").End())
+	r.tables.Disk.Commit(batch)
+
+	r.read("lease")
+	found, wanted := r.TakeGaps()
+	if fmt.Sprint(found, wanted) != "[lease] [lease]" || r.HasAllTexts() || r.read("deed") != "freehold" {
+		t.Errorf("gaps %v, wanted %v; the other reads %q", found, wanted, r.read("deed"))
+	}
+}
+
+func FuzzHistory(f *testing.F) {
+	var s openSegment
+	s.add(&Edit{ID: "w:1", Edit: text.Edit{Patches: []text.Patch{{Insert: "§ 1"}}}})
+	s.add(&Edit{ID: "w:2", Edit: text.Edit{Base: mesh.Vector{1}, Seen: mesh.Vector{1}, Patches: []text.Patch{{At: 9, Delete: 2}}}})
+	f.Add([]byte(s.edits))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		l := load{chunks: chunk.Store{Disk: kvtest.NewDisk(), Table: kv.Table("k")}, target: mesh.Vector{9, 9, 9}}
+		l.replay(text.New(), mesh.Vector{}, data)
+	})
+}
