@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -166,4 +167,13 @@ func TestAPeersWordOnAnEditThatIsNotAppliedHereMustWait(t *testing.T) {
 	if got := blank.lookup("w:2", 7); got != "unsure" {
 		t.Errorf("got %s", got)
 	}
+}
+
+// chargeOf decodes a charge, since only an account can make one.
+func chargeOf(tokens int64) pool.Op {
+	const charge, day, noHold = 1, 0, ""
+	w := wire.Writer{charge, day}
+	w.Int(tokens)
+	w.Text(noHold)
+	return pool.DecodeOp(wire.NewReader(w))
 }

@@ -3,6 +3,7 @@ package document
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -207,7 +208,7 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 		t.Fatalf("%d slow edits were merged on the loop, and one is enough to know", len(r.merged))
 	}
 	r.StartJobs()
-	if len(r.jobs.Jobs) != 1 || r.jobs.Jobs[0].Class != job.Heavy || !r.Backlogged(r.Get("attacked")) {
+	if !slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) || !r.Backlogged(r.Get("attacked")) {
 		t.Fatalf("the rest went to %+v, and the document still takes edits", r.jobs.Jobs)
 	}
 
@@ -344,6 +345,7 @@ func TestAMissingChunkOpensAGapInThatDocumentAlone(t *testing.T) {
 	r.tables.Disk.Commit(batch)
 
 	r.read("lease")
+	r.settle()
 	found, wanted := r.TakeGaps()
 	if fmt.Sprint(found, wanted) != "[lease] [lease]" || r.HasAllTexts() || r.read("deed") != "freehold" {
 		t.Errorf("gaps %v, wanted %v; the other reads %q", found, wanted, r.read("deed"))

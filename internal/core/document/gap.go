@@ -118,7 +118,7 @@ func (s *Set) reopenGap(d *Document) {
 	if d.gap != nil {
 		gap.After = d.gap.After
 	}
-	d.gap, d.wanted = &gap, true
+	d.gap = &gap
 	s.gaps.noteSaved(d.name, &pb.Document_Gap{Text: true})
 	s.gaps.found = append(s.gaps.found, d.name)
 	s.markDirty(d)

@@ -14,12 +14,13 @@ import (
 
 // residence is a document's text in memory, and the edits that wait to be merged into it.
 type residence struct {
-	text    *text.Doc // nil if it is not loaded, or if a job has it
-	inJob   bool      // a job is loading the text, or merging into it
-	imaging bool      // a job is writing an image of it
-	wanted  bool      // a request waits for it
-	untidy  bool      // it may have something to purge
-	failure error     // why it cannot be loaded or merged
+	text    *text.Doc    // nil if it is not loaded, or if a job has it
+	inJob   bool         // a job is loading the text, or merging into it
+	imaging bool         // a job is writing an image of it
+	wanted  bool         // a request waits for it
+	untidy  bool         // it may have something to purge
+	oldBase *mesh.Vector // one does, for a version that the text keeps encoded
+	failure error        // why it cannot be loaded or merged
 
 	queue  []Queued
 	merged mesh.Vector   // the version before the queue, if there is one
@@ -63,6 +64,34 @@ func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
 	d.wanted = true
 	s.activate(d)
 	return nil, nil
+}
+
+// TextForBase is Text for an edit that is to be admitted. The text can also be measured at the base without delay.
+func (s *Set) TextForBase(d *Document, base mesh.Vector) (*text.Doc, error) {
+	t, err := s.Text(d, base)
+	if t == nil || !t.IsArchived(base) {
+		return t, err
+	}
+	d.wanted, d.oldBase = true, &base
+	s.activate(d)
+	return nil, nil
+}
+
+// startDecoding has the text decode its old versions, which it does when one is first used.
+func (s *Set) startDecoding(d *Document) {
+	t, base := d.text, *d.oldBase
+	d.text, d.inJob, d.oldBase = nil, true, nil
+	s.startJob(job.Compute, func() job.Result {
+		err := safely(func() { t.Len(base.Join(t.Horizon())) })
+		return job.Result{Then: func() {
+			d.inJob = false
+			if err != nil {
+				s.giveUp(d, err)
+			} else {
+				s.settleIn(d, t)
+			}
+		}}
+	})
 }
 
 // Show notes that the applied version is about to be named to a client, and returns it.
@@ -121,7 +150,7 @@ func (s *Set) MergeInline() {
 		if d.text == nil || len(d.queue) == 0 || d.weight > inlineWeight {
 			continue
 		}
-		if n, expected := d.nextBatch(s.tuning.InlineTime); n == len(d.queue) && expected <= s.tuning.InlineTime && !d.hasPayload(n) {
+		if n, expected := d.nextBatch(s.tuning.InlineTime); n == len(d.queue) && expected <= s.tuning.InlineTime && !d.needsDecoding(n) {
 			b := &s.scratch
 			b.queued, b.group = d.queue, 1
 			b.run(d.text, s.tables.Chunks(), d.name, s.node.Stopwatch, 2*s.tuning.InlineTime)
@@ -141,8 +170,9 @@ func (d *Document) nextBatch(limit time.Duration) (n int, expected time.Duration
 	return n, expected
 }
 
-func (d *Document) hasPayload(n int) bool {
-	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil })
+// needsDecoding reports whether any of the first n queued edits needs its payload read, or the text's old versions decoded.
+func (d *Document) needsDecoding(n int) bool {
+	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsArchived(q.Base) })
 }
 
 // StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,
@@ -185,6 +215,10 @@ func (s *Set) advance(d *Document) bool {
 		return s.loadIfNeeded(d)
 	}
 	s.imageIfDue(d)
+	if d.oldBase != nil {
+		s.startDecoding(d)
+		return true
+	}
 	if len(d.queue) > 0 {
 		s.startMerge(d)
 		return true
@@ -212,7 +246,7 @@ func (s *Set) startMerge(d *Document) {
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones
 	}
-	if expected > 10*jobTime {
+	if expected > 10*jobTime || d.needsDecoding(n) {
 		class = job.Compute
 	}
 	if d.pace > jobTime {

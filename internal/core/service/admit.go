@@ -127,9 +127,9 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
 	}
-	t, why := s.textOf(c, d, base.Vector)
+	t, err := s.state.Docs.TextForBase(d, base.Vector)
 	if t == nil {
-		return false, why
+		return false, s.awaitText(c, err)
 	}
 	if why := checkRange(t.Len(base.Vector), edit.Patches); why != nil {
 		return false, s.refuse(c, why)
@@ -143,16 +143,12 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	return true, nil
 }
 
-// textOf returns a document's text, if it is in memory and includes the version. Otherwise the call has been refused or must wait.
-func (s *Service) textOf(c *call, d *document.Document, atLeast mesh.Vector) (*text.Doc, *problem.Error) {
-	t, err := s.state.Docs.Text(d, atLeast)
+// awaitText is the try of a call whose document's text cannot be used: not yet, or because of the error.
+func (s *Service) awaitText(c *call, err error) *problem.Error {
 	if err != nil {
-		return nil, s.refuse(c, problem.New(problem.Recovering, "this site cannot load this document: try another site, and tell the operator. %v", err))
+		return s.refuse(c, problem.New(problem.Recovering, "this site cannot load this document: try another site, and tell the operator. %v", err))
 	}
-	if t == nil {
-		return nil, errLoading
-	}
-	return t, nil
+	return errLoading
 }
 
 func checkRange(length int, patches []text.Patch) *problem.Error {

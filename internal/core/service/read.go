@@ -38,12 +38,12 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 		c.atLeast = new(d.Shown())
 	}
 	wanted := c.atLeast.Join(named)
-	t, why := s.textOf(c, d, wanted)
+	t, err := s.state.Docs.Text(d, wanted)
 	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c)) {
 		t = d.Earlier() // A stale text is better than none.
 	}
 	if t == nil || !t.Version().Includes(wanted) {
-		return why
+		return s.awaitText(c, err)
 	}
 	if read.At == "" {
 		at = t.Version()
