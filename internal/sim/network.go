@@ -81,6 +81,9 @@ func (p *process) address() replica.Address {
 
 func (p *process) send(sender *hosted, e replica.Envelope) {
 	from, kind := p.address(), kinds[e.Data[0]]
+	if p.w.tamper != nil {
+		e.Data = p.w.tamper(e.Data)
+	}
 	if kind == "promise" {
 		p.checkPromise(sender, e.Data)
 	}

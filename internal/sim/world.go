@@ -29,6 +29,7 @@ type World struct {
 	shards    []mesh.Shard
 	onStop    func(*process, error) // what the operator does about a replica that stops itself
 	intercept func(message) bool    // lets a scenario take messages off the network
+	tamper    func([]byte) []byte   // lets a test change what replicas send each other
 	network
 	oracle
 
