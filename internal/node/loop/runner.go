@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quillmesh.dev/quillmesh/internal/alarm"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -31,9 +29,6 @@ var (
 
 // timerSlack is how late a timer may be, to save moving it.
 const timerSlack = 200 * time.Microsecond
-
-// turnGap is an experiment: the least time between the starts of two turns, unless the first left work undone.
-var turnGap, _ = time.ParseDuration(os.Getenv("QM_GAP"))
 
 // Clock is a node's time.
 type Clock interface {
@@ -109,9 +104,6 @@ func (r *Runner) run() {
 		} else if timerAt.IsZero() || due.Before(timerAt.Add(-timerSlack)) {
 			timerAt = due
 			timer.Reset(sleep)
-		}
-		if sleep > 0 && turnGap > 0 {
-			alarm.SleepUntil(began.Add(turnGap))
 		}
 	}
 }
