@@ -102,7 +102,7 @@ func (m *Mesh) identify(tcp net.Conn) (s socket, h hello, in *unframer, err erro
 func (m *Mesh) noteMismatch(name string, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, mismatch := errors.AsType[*MismatchError](err); mismatch && m.links[name] != nil && !m.links[name].direct {
+	if _, mismatch := errors.AsType[*MismatchError](err); mismatch && m.links[name] != nil && !m.links[name].policy.Direct() {
 		m.links[name].refuse(err)
 	}
 }
@@ -111,7 +111,7 @@ func (m *Mesh) noteMismatch(name string, err error) {
 func (m *Mesh) acceptConn(s socket, h hello, in *unframer) error {
 	m.mu.Lock()
 	l := m.admit(h.from)
-	if l == nil || len(l.trunks)+len(l.lanes)+len(l.strands.theirs) >= maxConns {
+	if l == nil || len(l.trunks())+len(l.lanes)+len(l.strands.theirs) >= maxConns {
 		m.mu.Unlock()
 		return fmt.Errorf("%s is not a peer of this node, or has too many connections", h.from)
 	}

@@ -101,7 +101,7 @@ func (l *link) sendBatch(now time.Duration) {
 // rehearse copies pieces to the trunk once the losses have stopped, as many as it keeps up with. They have left it
 // a window of a few packets, which widens by one each round trip, and only in use. It would choke when the braid ends.
 func (l *link) rehearse(p piece, now time.Duration) {
-	if c := l.trunk; c != nil && now-l.losses.lostAt > rehearseAfter && c.waited(now) < 2*l.strands.roundTrip {
+	if c := l.trunk(); c != nil && now-l.losses.lostAt > rehearseAfter && c.waited(now) < 2*l.strands.roundTrip {
 		record := wire.Writer{kindPieces}
 		p.write(&record)
 		c.sendPieces(record, now)

@@ -37,7 +37,7 @@ func braidedPair(t *testing.T) (w *network, a, b *node, losing *atomic.Bool) {
 func (n *node) strands(to *node) []*conn {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(n.links[to.name].strands.ours), func(c *conn) bool { return !c.greeted })
+	return slices.DeleteFunc(slices.Clone(n.links[to.name].strands.ours), func(c *conn) bool { return !c.Greeted() })
 }
 
 func (n *node) awaitBraid(t *testing.T, to *node) {
@@ -73,7 +73,7 @@ func TestStalledConnectionsHoldUpNoMessageOfALossyLink(t *testing.T) {
 	resend := sync.OnceFunc(func() { close(resent) })
 	defer resend()
 	a.mu.Lock()
-	trunk := a.links[b.name].trunk
+	trunk := a.links[b.name].trunk()
 	a.mu.Unlock()
 	for _, c := range append(a.strands(b)[:2], trunk) {
 		w.between(a, b, func(p *proxy) { p.stalled.Store(c.socket.LocalAddr().String(), resent) })
@@ -104,7 +104,7 @@ func TestTheTrunkRehearsesOnceLossesStop(t *testing.T) {
 		b.expect(t, a, 1, []byte("once"))
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		trunk := a.links[b.name].trunk
+		trunk := a.links[b.name].trunk()
 		return trunk != nil && trunk.answeredIn > 0
 	})
 	expectEachOnce(t, a, b, 2)

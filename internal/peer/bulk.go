@@ -67,9 +67,9 @@ func (m *Mesh) Warm(to string, share float64) {
 	if l == nil {
 		return
 	}
-	if l.via != nil {
-		l.via.askForLanes(to, count)
-		l = l.via
+	if via := l.via(); via != nil {
+		via.askForLanes(to, count)
+		l = via
 	}
 	for _, c := range l.lanes {
 		if c.inFlight == 0 {
@@ -82,12 +82,12 @@ func (m *Mesh) Warm(to string, share float64) {
 // carrier is the link that takes this node's chunks for l. Lanes may come up before the trunk.
 func (l *link) carrier(now time.Duration) *link {
 	for _, c := range l.lanes {
-		if c.hearing(now) && !c.stalled {
+		if c.Hearing(now) && !c.stalled {
 			return l
 		}
 	}
-	if l.via != nil {
-		return l.via
+	if via := l.via(); via != nil {
+		return via
 	}
 	return l
 }
@@ -126,11 +126,11 @@ func (l *link) tendBulk(now time.Duration) {
 		}
 		return
 	}
-	if !l.direct {
+	if !l.policy.Direct() {
 		l.reroute(now)
 	}
 	l.progressAt = cmp.Or(l.progressAt, now)
-	down := now-max(l.progressAt, l.directAt, l.mesh.thawedAt) > abandonAfter
+	down := now-max(l.progressAt, l.policy.DirectAt(), l.mesh.router.ThawedAt()) > abandonAfter
 	if l.queue.bytes > 0 && (down || now-l.progressAt > stuckAfter) {
 		l.mesh.config.Log.Warn("dropped large messages: the link takes none", "peer", l.name, "bytes", l.queue.bytes)
 		l.queue = chunkQueue{}

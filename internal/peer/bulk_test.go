@@ -28,8 +28,8 @@ func TestLargeMessageIsSpreadOverLanes(t *testing.T) {
 			t.Errorf("a lane was given only %d bytes", given)
 		}
 	}
-	if l.trunk.inFlight > 0 || l.dialling > 0 {
-		t.Errorf("the trunk carries %d bytes, and %d more lanes are being dialled", l.trunk.inFlight, l.dialling)
+	if l.trunk().inFlight > 0 || l.dialling > 0 {
+		t.Errorf("the trunk carries %d bytes, and %d more lanes are being dialled", l.trunk().inFlight, l.dialling)
 	}
 	a.mu.Unlock()
 	b.expect(t, a, 1, payload)
@@ -81,8 +81,8 @@ func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
 	eventually(t, "the link has all the lanes that it may, and all are suspect", func() bool {
 		return holds(func(l *link) bool {
 			for _, c := range l.lanes {
-				if c.greeted {
-					c.heard.Store(int64(-suspectAfter))
+				if c.Greeted() {
+					c.Heard(-suspectAfter)
 					c.recall()
 				}
 			}

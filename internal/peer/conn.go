@@ -3,10 +3,10 @@ package peer
 import (
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/alarm"
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 const (
@@ -22,19 +22,11 @@ const (
 
 // conn is a trunk, a lane or a strand: a socket with a queue, one goroutine that writes, and one that reads.
 type conn struct {
-	link    *link
-	socket  socket
-	purpose purpose
-	dialled bool   // by this node
-	number  uint64 // from the dialler's hello
-	opened  time.Duration
-	heard   atomic.Int64 // when the last frame came, or 0
+	*routes.Conn // its health
+	link         *link
+	socket       socket
+	purpose      purpose
 
-	roundTrip atomic.Int64 // of a trunk
-
-	peerBorn int64
-	greeted  bool // the other end's hello has been accepted
-	pulse
 	flight
 	strand
 	packets packets // at the last reading
@@ -48,11 +40,9 @@ type conn struct {
 
 func (l *link) newConn(s socket, p purpose, dialled bool, number uint64) *conn {
 	now := l.mesh.now()
-	return &conn{
-		link: l, socket: s, purpose: p, dialled: dialled, number: number, opened: now,
-		pulse: pulse{chosenAt: now}, flight: flight{movedAt: now, window: firstWindow},
-		wake: make(chan struct{}, 1),
-	}
+	c := &conn{link: l, socket: s, purpose: p, flight: flight{movedAt: now, window: firstWindow}, wake: make(chan struct{}, 1)}
+	c.Conn = routes.NewConn(c, dialled, number, now)
+	return c
 }
 
 // enqueue adds a record made of two parts, and reports whether there was room.
@@ -109,9 +99,12 @@ func (c *conn) writeAll(h hello) {
 	}
 }
 
-// pause is the least time between two writes. It is never more than a small share of the round trip.
+// pause is the least time between two writes on a trunk. It is never more than a small share of the round trip.
 func (c *conn) pause() time.Duration {
-	return time.Duration(min(c.link.mesh.gather.Load(), c.roundTrip.Load()/16))
+	if c.purpose != forTrunk {
+		return 0
+	}
+	return time.Duration(min(c.link.mesh.gather.Load(), int64(c.RoundTrip()/16)))
 }
 
 // readAll returns when the connection has failed or been closed.
@@ -128,12 +121,4 @@ func (c *conn) readAll(in *unframer) error {
 	}
 }
 
-func (c *conn) noteFrame() { c.heard.Store(int64(c.link.mesh.now())) }
-
-// hearing reports whether a frame came lately.
-func (c *conn) hearing(now time.Duration) bool {
-	return now-time.Duration(c.heard.Load()) < suspectAfter
-}
-
-// lastSign is when the connection last looked alive.
-func (c *conn) lastSign() time.Duration { return max(c.opened, time.Duration(c.heard.Load())) }
+func (c *conn) noteFrame() { c.Heard(c.link.mesh.now()) }

@@ -11,46 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Attempts overlap, because a SYN or a hello sent into a cut is not repeated soon enough.
-// Most are given up quickly, and one at a time waits long enough for a very slow link.
-const (
-	dialEvery    = 250 * time.Millisecond
-	quickDial    = 2 * time.Second
-	patientDial  = 8 * time.Second
-	refusedPause = time.Second
-	// dialsPerSecond is shared by all of a node's links, or handshakes could starve a busy machine.
-	// It is enough to dial a whole site of 16 nodes at the full rate.
-	dialsPerSecond = 64
-	// Links that have never worked get less. When many nodes start together, haste only makes
-	// handshakes time out; and a node that starts later, or knew this one before, dials promptly.
-	firstDialsPerSecond = 16
-)
-
-// redial is a link's timer for new trunks.
-type redial struct {
-	attempts    uint64
-	nextAt      time.Duration
-	nextPatient time.Duration
-}
-
-func (l *link) dialIfDue(now time.Duration) {
-	if l.sound || l.addr == "" || now < l.nextAt {
-		return
-	}
-	budget := time.Duration(dialsPerSecond)
-	if l.directAt == 0 {
-		budget = firstDialsPerSecond
-	}
-	pause := max(dialEvery, time.Duration(l.mesh.cut)*time.Second/budget)
-	limit := max(quickDial, 3*pause)
-	if now >= l.nextPatient {
-		limit, l.nextPatient = patientDial, now+patientDial
-	}
-	l.attempts++
-	l.nextAt = now + pause - tick/2
-	addr, number := l.addr, l.attempts
-	l.mesh.running.Go(func() { l.dial(addr, forTrunk, number, limit) })
-}
+// refusedPause follows a failure that dialling again soon will not mend.
+const refusedPause = time.Second
 
 // dial makes one connection, and serves it until it ends. limit is for the handshake.
 func (l *link) dial(addr string, p purpose, number uint64, limit time.Duration) {
@@ -118,16 +80,11 @@ func (l *link) connected(s socket, p purpose, number uint64, began time.Duration
 		return nil
 	}
 	if p == forTrunk && l.mesh.config.TLS != nil {
-		l.expectTrunk(began, l.mesh.now())
+		l.policy.Expect(began, l.mesh.now())
 	}
 	c := l.newConn(s, p, true, number)
 	l.attach(c)
 	return c
-}
-
-// expectTrunk puts off the next dial: bytes have gone both ways, so this one will do, unless they were slow.
-func (l *link) expectTrunk(began, now time.Duration) {
-	l.nextAt = max(l.nextAt, min(now+suspectAfter, began+quickDial))
 }
 
 // answered reports whether the other end's hello is acceptable.
@@ -139,10 +96,8 @@ func (l *link) answered(c *conn, h hello) bool {
 		return false
 	}
 	c.greet(h)
-	c.heardBack = true
 	switch c.purpose {
 	case forTrunk:
-		c.roundTrip.Store(int64(l.mesh.now() - c.opened))
 		l.review()
 	case forLane:
 		l.dialsFail, c.stalled = false, c.stalled && c.inFlight > 0
@@ -152,8 +107,7 @@ func (l *link) answered(c *conn, h hello) bool {
 }
 
 func (c *conn) greet(h hello) {
-	c.greeted, c.peerBorn = true, h.born
-	c.noteFrame()
+	c.Greet(h.born, c.link.mesh.now())
 	if c.link.refusal != nil {
 		c.link.refusal = nil
 		nudge(c.link.mesh.changed)
@@ -162,7 +116,8 @@ func (c *conn) greet(h hello) {
 
 // refuse records a failure that dialling again will not mend.
 func (l *link) refuse(err error) {
-	l.refusal, l.nextAt = err, l.mesh.now()+refusedPause
+	l.refusal = err
+	l.policy.DialAt(l.mesh.now() + refusedPause)
 	nudge(l.mesh.changed)
 }
 
@@ -177,7 +132,7 @@ func (l *link) ended(c *conn, err error) {
 	l.drop(c)
 	if c.purpose == forTrunk {
 		l.review()
-	} else if !c.greeted && !suspected {
+	} else if !c.Greeted() && !suspected {
 		l.dialFailed(c.purpose)
 	}
 }

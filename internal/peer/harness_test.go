@@ -180,7 +180,7 @@ func (n *node) direct(to *node) bool { s := n.status(to); return s.Reachable && 
 func (n *node) count(to *node) (trunks, lanes int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(n.links[to.name].trunks), len(n.links[to.name].lanes)
+	return len(n.links[to.name].trunks()), len(n.links[to.name].lanes)
 }
 
 // network joins nodes through one proxy for each dialler and target.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/node/routes"
+
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -71,7 +73,9 @@ func (l *link) inFlight() (bytes int) {
 }
 
 // patience is how long a lane may take to answer. It is capped, since one stall can leave a huge round trip behind.
-func (l *link) patience() time.Duration { return min(max(time.Second, 4*l.roundTrip), closeAfter) }
+func (l *link) patience() time.Duration {
+	return min(max(time.Second, 4*l.policy.RoundTrip()), closeAfter)
+}
 
 // dispatch hands out the waiting chunks evenly, and sees to it that there are enough lanes.
 func (l *link) dispatch(now time.Duration) {
@@ -79,7 +83,7 @@ func (l *link) dispatch(now time.Duration) {
 		return
 	}
 	load := l.queue.bytes + l.inFlight()
-	if l.trunk != nil && l.trunk.hearing(now) {
+	if l.trunk() != nil && l.trunk().Hearing(now) {
 		l.provide((load+chunkSize-1)/chunkSize, now)
 	}
 	// A socket's buffer would swallow far more than its share before the other lanes connect.
@@ -94,15 +98,15 @@ func (l *link) dispatch(now time.Duration) {
 		}
 		c.carry(l.queue.pop(), now)
 	}
-	if l.direct && l.dialsFail && !slices.ContainsFunc(l.lanes, l.trusts) {
-		for l.queue.bytes > 0 && !l.trunk.stalled && l.trunk.inFlight < trunkWindow {
-			l.trunk.carry(l.queue.pop(), now)
+	if l.policy.Direct() && l.dialsFail && !slices.ContainsFunc(l.lanes, l.trusts) {
+		for l.queue.bytes > 0 && !l.trunk().stalled && l.trunk().inFlight < trunkWindow {
+			l.trunk().carry(l.queue.pop(), now)
 		}
 	}
 }
 
 // trusts lets chunks leave with a lane's hello, unless our dials are known to fail.
-func (l *link) trusts(c *conn) bool { return !c.stalled && (c.greeted || !l.dialsFail) }
+func (l *link) trusts(c *conn) bool { return !c.stalled && (c.Greeted() || !l.dialsFail) }
 
 func (l *link) emptiestLane() (best *conn) {
 	for _, c := range l.lanes {
@@ -134,11 +138,11 @@ func (l *link) provide(count int, now time.Duration) {
 
 // askForLanes has this link's node dial lanes to the named one.
 func (l *link) askForLanes(to string, count int) {
-	if l.trunk != nil {
+	if l.trunk() != nil {
 		w := wire.Writer{kindOpenLanes}
 		w.Text(to)
 		w.Count(count)
-		l.trunk.enqueue(w, nil)
+		l.trunk().enqueue(w, nil)
 	}
 }
 
@@ -146,7 +150,7 @@ func (l *link) openLanes(count int, now time.Duration) {
 	if l.addr == "" || now < l.nextLaneAt {
 		return
 	}
-	if siteOf(l.name) == siteOf(l.mesh.config.Self) {
+	if routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
 		count = min(count, localLanes)
 	}
 	if l.dialsFail {
@@ -164,10 +168,10 @@ func (l *link) openLanes(count int, now time.Duration) {
 func (l *link) renewLanes(now time.Duration) {
 	wanted := l.dialling
 	for _, c := range l.lanes {
-		if c.dialled {
+		if c.Dialled() {
 			wanted++
 		}
-		if !c.greeted {
+		if !c.Greeted() {
 			c.recall()
 		}
 	}
@@ -198,24 +202,24 @@ func (l *link) tendLanes(now time.Duration) {
 	if l.dialling > 0 && now-l.dialledAt > l.patience() && l.openCount() == 0 {
 		l.dialsFail = true // not even TCP answers
 	}
-	for _, c := range l.trunks {
-		if c.inFlight > 0 && !c.works(now) {
+	for _, c := range l.trunks() {
+		if c.inFlight > 0 && !c.Works(now) {
 			c.recall()
 		}
 	}
-	if !l.direct {
+	if !l.policy.Direct() {
 		l.dialsFail = false // what failed during a cut says nothing about afterwards
 	}
 	for i := len(l.lanes) - 1; i >= 0; i-- {
 		c := l.lanes[i]
-		quiet := now - max(c.movedAt, c.lastSign())
-		lostWithTrunk := !l.direct && c.opened <= l.directAt && !c.hearing(now)
+		quiet := now - max(c.movedAt, c.LastSign())
+		lostWithTrunk := !l.policy.Direct() && c.Opened() <= l.policy.DirectAt() && !c.Hearing(now)
 		switch {
 		case quiet > idleLane || c.stalled && quiet > patientDial:
 			l.drop(c)
 		case c.stalled:
-			c.stalled = c.inFlight > 0 || !c.hearing(now)
-		case !c.greeted && now-c.opened > l.patience():
+			c.stalled = c.inFlight > 0 || !c.Hearing(now)
+		case !c.Greeted() && now-c.Opened() > l.patience():
 			l.laneFailed(now)
 			c.recall()
 		case lostWithTrunk || c.inFlight > 0 && now-c.movedAt > l.patience():

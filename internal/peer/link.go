@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 const (
@@ -26,18 +28,8 @@ type link struct {
 	removed bool
 	refusal error
 
-	trunks    []*conn
-	trunk     *conn // the best of them, which may not work
-	direct    bool  // it does, or the braid does
-	sound     bool  // and is not slow
-	directAt  time.Duration
-	peerBorn  int64 // of the last process that was reached directly
-	via       *link
-	lastVia   *link // outlasts via while there is no route
-	reachedAt time.Duration
-	reachable atomic.Bool
-	roundTrip time.Duration
-	redial
+	policy    *routes.Link
+	reachable atomic.Bool // as policy last said
 	bulk
 	losses  losses
 	strands strands
@@ -58,8 +50,9 @@ type waitingMessage struct {
 }
 
 func (m *Mesh) newLink(name string) *link {
-	l := &link{mesh: m, name: name, reachedAt: m.now(), braid: braid{lastID: rand.Uint64()}}
-	m.links[name], m.cut = l, m.cut+1
+	l := &link{mesh: m, name: name, braid: braid{lastID: rand.Uint64()}}
+	l.policy = m.router.Add(name, l, m.now())
+	m.links[name] = l
 	m.byName.Store(name, l)
 	return l
 }
@@ -89,11 +82,12 @@ func (m *Mesh) knows(name string) bool {
 }
 
 func (l *link) remove() {
-	l.removed, l.mesh.advert.stale = true, true
+	l.removed = true
+	l.mesh.router.Remove(l.policy)
 	delete(l.mesh.links, l.name)
 	l.mesh.byName.Delete(l.name)
 	l.sendBatch(l.mesh.now())
-	for _, c := range slices.Concat(l.trunks, l.lanes, l.strands.ours, l.strands.theirs) {
+	for _, c := range slices.Concat(l.trunks(), l.lanes, l.strands.ours, l.strands.theirs) {
 		l.drop(c)
 	}
 }
@@ -103,22 +97,22 @@ func (l *link) attach(c *conn) {
 	m := l.mesh
 	switch {
 	case c.purpose == forTrunk:
-		l.trunks = append(l.trunks, c)
-		l.review()
+		l.policy.Attach(c.Conn, m.now())
 	case c.purpose == forLane:
 		l.lanes = append(l.lanes, c)
 		l.dispatch(m.now())
-	case c.dialled:
+	case c.Dialled():
 		l.strands.ours = append(l.strands.ours, c)
 	default:
 		l.strands.theirs = append(l.strands.theirs, c)
 	}
-	m.running.Go(func() { c.writeAll(m.hello(l.name, c.purpose, c.number)) })
+	m.running.Go(func() { c.writeAll(m.hello(l.name, c.purpose, c.Number())) })
 }
 
 // drop stops using a connection, and closes it. The caller reviews the routes.
 func (l *link) drop(c *conn) {
-	for _, conns := range []*[]*conn{&l.trunks, &l.lanes, &l.strands.ours, &l.strands.theirs} {
+	l.policy.Detach(c.Conn)
+	for _, conns := range []*[]*conn{&l.lanes, &l.strands.ours, &l.strands.theirs} {
 		*conns = slices.DeleteFunc(*conns, func(other *conn) bool { return other == c })
 	}
 	c.recall()
@@ -158,7 +152,7 @@ func (l *link) forward(from string, topic Topic, payload []byte) {
 func (l *link) setRoute(route *conn, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.route, l.ownTrunk = route, l.trunk
+	l.route, l.ownTrunk = route, l.trunk()
 	for len(l.waiting) > 0 && (route != nil || now-l.waiting[0].since > maxWait) {
 		first := l.waiting[0]
 		if route != nil {

@@ -3,6 +3,8 @@ package peer
 import (
 	"math/rand/v2"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 // Each round trip with a loss halves a connection's window, and three in quick succession leave too little.
@@ -50,17 +52,17 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 
 // noteLosses reads the trunk and one strand. Within a site, a loss costs too little to matter.
 func (l *link) noteLosses(now time.Duration) {
-	if l.trunk == nil || siteOf(l.name) == siteOf(l.mesh.config.Self) {
+	if l.trunk() == nil || routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
 		return
 	}
-	was, conns := l.losses.lossy(now), []*conn{l.trunk}
+	was, conns := l.losses.lossy(now), []*conn{l.trunk()}
 	if ours := l.strands.ours; len(ours) > 0 {
 		conns = append(conns, ours[rand.IntN(len(ours))])
 	}
 	for _, c := range conns {
 		if after, ok := l.mesh.config.countPackets(c.socket.tcp); ok {
-			if l.direct { // or it is a cut
-				l.losses.note(c.packets, after, l.roundTrip, now)
+			if l.policy.Direct() { // or it is a cut
+				l.losses.note(c.packets, after, l.policy.RoundTrip(), now)
 			}
 			c.packets = after
 		}

@@ -4,20 +4,21 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 // When a slow spell ends, the old trunk speaks steadily, but what is sent on it waits behind its backlog.
 func TestSlowTrunkMakesWayForAQuickOne(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, slowAfter*6/10, "a/1", "b/1")
+	w := newNetwork(t, routes.LaggingFrom*6/10, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
 	w.eachPair(func(x, y *node) {
-		eventually(t, "the link is slow", func() bool { return x.status(y).RoundTrip >= slowAfter })
+		eventually(t, "the link is slow", func() bool { return x.status(y).RoundTrip >= routes.LaggingFrom })
 	})
 	a.Add(b.name, b.addr())
 	w.eachPair(func(x, y *node) {
-		eventually(t, "the link is quick", func() bool { s := x.status(y); return 0 < s.RoundTrip && s.RoundTrip < slowAfter })
+		eventually(t, "the link is quick", func() bool { s := x.status(y); return 0 < s.RoundTrip && s.RoundTrip < routes.LaggingFrom })
 	})
 	w.between(a, b, func(p *proxy) { p.delay.Store(0) })
 	w.settle(t)
@@ -38,7 +39,7 @@ func TestLanesDialledIntoACutAreDialledAgain(t *testing.T) {
 	eventually(t, "a has lanes of its own", func() bool {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return slices.ContainsFunc(l.lanes, func(c *conn) bool { return c.dialled && c.greeted })
+		return slices.ContainsFunc(l.lanes, func(c *conn) bool { return c.Dialled() && c.Greeted() })
 	})
 }
 
@@ -56,18 +57,5 @@ func TestAnyNumberOfSuspectLanesMakeWay(t *testing.T) {
 	}
 	if !l.makeRoom() || len(l.lanes) != mostLanes-1 {
 		t.Errorf("%d lanes are left", len(l.lanes))
-	}
-}
-
-func TestASlowHandshakeDoesNotPutOffTheNextDial(t *testing.T) {
-	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	l, now := a.links["b/1"], a.now()
-	if l.expectTrunk(now-3*time.Second, now); l.nextAt > now {
-		t.Errorf("it waits %v for a connection that was slow to open", l.nextAt-now)
-	}
-	if l.expectTrunk(now-tick, now); l.nextAt <= now {
-		t.Error("it does not wait for one that was quick")
 	}
 }

@@ -16,11 +16,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 // Topic tells the receiver what a message or a stream is about. It means nothing here.
@@ -67,14 +70,12 @@ type Mesh struct {
 	byName sync.Map // links again, so that Send need not take mu
 
 	// mu guards the fields below, and those of links and conns that name no other guard.
-	mu                   sync.Mutex
-	links                map[string]*link
-	advert               advert
-	listeners            map[Topic]*listener
-	cut                  int // links that are not sound
-	strandDials          int
-	closed               bool
-	reviewedAt, thawedAt time.Duration
+	mu          sync.Mutex
+	links       map[string]*link
+	router      *routes.Router
+	listeners   map[Topic]*listener
+	strandDials int
+	closed      bool
 }
 
 // New starts to accept and to dial.
@@ -102,7 +103,8 @@ func New(config Config) (*Mesh, error) {
 
 	m := &Mesh{
 		config: config, born: time.Now(), changed: make(chan struct{}, 1),
-		links: map[string]*link{}, listeners: map[Topic]*listener{},
+		router: routes.New(config.Self, rand.NewPCG(rand.Uint64(), 0)),
+		links:  map[string]*link{}, listeners: map[Topic]*listener{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	for name, addr := range config.Peers {
@@ -117,11 +119,6 @@ func New(config Config) (*Mesh, error) {
 func validName(name string) bool {
 	site, node, _ := strings.Cut(name, "/")
 	return site != "" && node != "" && len(name) <= 256
-}
-
-func siteOf(name string) string {
-	site, _, _ := strings.Cut(name, "/")
-	return site
 }
 
 // now is never zero, so that zero can mean "never".
@@ -179,9 +176,6 @@ func (m *Mesh) Close() error {
 	}
 	return err
 }
-
-// tick is the grain of every timer here. One timer for all lets heartbeats share a wake-up.
-const tick = 50 * time.Millisecond
 
 func (m *Mesh) keepTime() {
 	ticker := time.NewTicker(tick)

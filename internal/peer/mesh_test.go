@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -109,7 +108,7 @@ func TestOneSideThatCanDialIsEnough(t *testing.T) {
 			eventually(t, "they share a trunk that b dialled", func() bool {
 				a.mu.Lock()
 				l := a.links[b.name]
-				theirs := l.direct && !l.trunk.dialled
+				theirs := l.policy.Direct() && !l.trunk().Dialled()
 				a.mu.Unlock()
 				return theirs && b.direct(a)
 			})
@@ -134,23 +133,6 @@ func TestRelayIsAtTheThirdSite(t *testing.T) {
 		return there != "" && there != c.name && back != "" && back != c.name
 	})
 	exchange(t, a, b)
-}
-
-func TestRelayWithinASiteIsTheNearest(t *testing.T) {
-	t.Parallel()
-	m, ms := &Mesh{config: Config{Self: "a/1"}, links: map[string]*link{}}, time.Millisecond
-	for name, roundTrip := range map[string]time.Duration{"b/1": 160 * ms, "b/2": 165 * ms, "c/1": 240 * ms, "c/2": 0} {
-		l := m.newLink(name)
-		l.direct, l.roundTrip, l.trunk = true, roundTrip, &conn{pulse: pulse{reaches: map[string]bool{"a/2": true}}}
-	}
-	l := m.newLink("a/2")
-	for _, c := range [][2]string{{"", "b/"}, {"c/1", "b/"}, {"c/2", "b/"}, {"b/2", "b/2"}} {
-		for range 100 { // Map order is random.
-			if l.via = m.links[c[0]]; !strings.HasPrefix(l.chooseRelay().name, c[1]) {
-				t.Fatalf("after %q, the relay is not %q", c[0], c[1])
-			}
-		}
-	}
 }
 
 func TestSlowLinkKeepsItsTrunk(t *testing.T) {
@@ -187,7 +169,7 @@ func TestQueuesAreBounded(t *testing.T) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, c := range a.links["b/1"].trunks {
+	for _, c := range a.links["b/1"].trunks() {
 		c.mu.Lock()
 		if len(c.queue) > maxQueued+100 {
 			t.Errorf("%d bytes wait for a node that does not read", len(c.queue))
@@ -244,11 +226,11 @@ func TestFreezeClosesNothing(t *testing.T) {
 	w.settle(t)
 	a.mu.Lock()
 	b.mu.Lock()
-	trunk := a.links[b.name].trunk
+	trunk := a.links[b.name].trunk()
 	time.Sleep(closeAfter + tick) // the freeze itself
 	a.review()
 	b.review()
-	if !slices.Contains(a.links[b.name].trunks, trunk) || len(b.links[a.name].trunks) == 0 {
+	if !slices.Contains(a.links[b.name].trunks(), trunk) || len(b.links[a.name].trunks()) == 0 {
 		t.Error("the trunk was closed")
 	}
 	a.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -14,7 +13,7 @@ const (
 	kindMessage     byte = iota // topic, payload
 	kindForward                 // to, topic, payload: asks a relay
 	kindForwarded               // from, topic, payload: comes from a relay
-	kindBeat                    // see pulse
+	kindBeat                    // see routes.Heartbeat
 	kindAdvert                  // the names that the sender reaches directly
 	kindGoodbye                 // the sender has given up on this connection
 	kindChunk                   // see chunk
@@ -81,13 +80,9 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 	defer m.mu.Unlock()
 	switch kind {
 	case kindBeat:
-		c.takeBeat(beat{r.Bool(), time.Duration(r.Int()), time.Duration(r.Int())})
+		c.link.policy.Heartbeat(c.Conn, readHeartbeat(r), m.now())
 	case kindAdvert:
-		c.reaches = map[string]bool{}
-		for range r.Count() {
-			c.reaches[r.Text()] = true
-		}
-		c.link.review()
+		c.link.policy.Advertisement(c.Conn, readAdvertisement(r), m.now())
 	case kindChunkTaken:
 		c.chunkTaken(m.now())
 	case kindPiecesTaken:

@@ -33,10 +33,10 @@ func (m *Mesh) Peers() []Status {
 	all := make([]Status, 0, len(m.links))
 	for _, l := range m.links {
 		s := Status{Name: l.name, Reachable: l.reachable.Load(), Err: l.refusal}
-		if l.via != nil {
-			s.Via = l.via.name
-		} else if l.direct {
-			s.RoundTrip = l.roundTrip
+		if l.via() != nil {
+			s.Via = l.via().name
+		} else if l.policy.Direct() {
+			s.RoundTrip = l.policy.RoundTrip()
 		}
 		all = append(all, s)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 const (
@@ -51,9 +53,9 @@ func (l *link) bestStrand(now time.Duration) *conn {
 	onTime := func(c *conn) bool { return c.waited(now) <= s.roundTrip*5/4 }
 	return slices.MaxFunc(s.ours, func(a, b *conn) int {
 		return cmp.Or(
-			prefer(a.greeted, b.greeted),
-			prefer(hasNoCopy(a), hasNoCopy(b)),
-			prefer(onTime(a), onTime(b)),
+			routes.Prefer(a.Greeted(), b.Greeted()),
+			routes.Prefer(hasNoCopy(a), hasNoCopy(b)),
+			routes.Prefer(onTime(a), onTime(b)),
 			cmp.Compare(len(b.unanswered), len(a.unanswered)),
 			cmp.Compare(b.lastWrite, a.lastWrite),
 		)
@@ -82,8 +84,8 @@ func (l *link) braidWorks(now time.Duration) bool {
 func (l *link) tendStrands(now time.Duration) {
 	s := &l.strands
 	for _, c := range slices.Concat(s.ours, s.theirs) {
-		restarted := c.greeted && l.direct && c.peerBorn != l.peerBorn
-		if restarted || c.waited(now) > closeAfter || now-c.lastSign() > idleLane {
+		restarted := c.Greeted() && l.policy.Direct() && c.PeerBorn() != l.policy.PeerBorn()
+		if restarted || c.waited(now) > closeAfter || now-c.LastSign() > idleLane {
 			l.drop(c)
 		}
 	}
@@ -91,8 +93,8 @@ func (l *link) tendStrands(now time.Duration) {
 	busy, working, quickest := 0, false, closeAfter
 	for _, c := range s.ours {
 		busy += len(c.unanswered)
-		working = working || c.greeted && c.waited(now) < suspectAfter
-		quickest = min(quickest, cmp.Or(c.answeredIn, l.roundTrip))
+		working = working || c.Greeted() && c.waited(now) < suspectAfter
+		quickest = min(quickest, cmp.Or(c.answeredIn, l.policy.RoundTrip()))
 	}
 	if len(s.ours) > 0 {
 		s.roundTrip = quickest
@@ -100,7 +102,7 @@ func (l *link) tendStrands(now time.Duration) {
 	lossy := l.losses.lossy(now)
 	l.braid.on.Store(lossy && working)
 	l.repeatLast(now)
-	if l.direct && (lossy || l.losses.oneShort()) {
+	if l.policy.Direct() && (lossy || l.losses.oneShort()) {
 		l.openStrands(min(busy+spareStrands, maxStrands), now)
 	}
 }

@@ -1,0 +1,50 @@
+package routes
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+)
+
+// dialCounter is a transport that connects to nothing.
+type dialCounter struct{ dials int }
+
+func (d *dialCounter) CanDial() bool                { return true }
+func (d *dialCounter) Dial(uint64, time.Duration)   { d.dials++ }
+func (d *dialCounter) Redundant(time.Duration) bool { return false }
+func (d *dialCounter) Mended(time.Duration)         {}
+func (d *dialCounter) Route(*Conn, time.Duration)   {}
+func (d *dialCounter) Changed()                     {}
+
+func TestRelayWithinASiteIsTheNearest(t *testing.T) {
+	const ms = time.Millisecond
+	r, links := New("a/1", rand.NewPCG(1, 1)), map[string]*Link{}
+	for name, roundTrip := range map[string]time.Duration{"b/1": 160 * ms, "b/2": 165 * ms, "c/1": 240 * ms, "c/2": 0} {
+		l := r.Add(name, nil, time.Hour)
+		l.direct, l.roundTrip, l.best = true, roundTrip, &Conn{reaches: map[string]bool{"a/2": true}}
+		links[name] = l
+	}
+	l := r.Add("a/2", nil, time.Hour)
+	for _, c := range [][2]string{{"", "b/"}, {"c/1", "b/"}, {"c/2", "b/"}, {"b/2", "b/2"}} {
+		for range 100 { // The search starts at random.
+			l.via = links[c[0]]
+			if !strings.HasPrefix(l.chooseRelay().name, c[1]) {
+				t.Fatalf("after %q, the relay is not %q", c[0], c[1])
+			}
+		}
+	}
+}
+
+func TestASlowHandshakeDoesNotPutOffTheNextDial(t *testing.T) {
+	const now = time.Hour
+	for handshake, wantDials := range map[time.Duration]int{3 * time.Second: 1, Tick: 0} {
+		var transport dialCounter
+		l := New("a/1", rand.NewPCG(1, 1)).Add("b/1", &transport, now)
+		l.Expect(now-handshake, now)
+		l.Review(now)
+		if transport.dials != wantDials {
+			t.Errorf("after a handshake of %v it dials %d times", handshake, transport.dials)
+		}
+	}
+}
