@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 )
 
 // AwaitedNode is a node that does not answer, and that hosts shards which take no edits at this site.
@@ -22,30 +23,30 @@ func (a AwaitedNode) String() string {
 }
 
 // awaited finds the silent hosts, at any site, of the shards that wait here.
-func (n *Node) awaited(shards []ShardStatus, layout *layout) (awaited []AwaitedNode) {
-	now, counts := n.now(), map[*contact]int{}
+func (n *Node) awaited(shards []ShardStatus, layout *directory.Layout) (awaited []AwaitedNode) {
+	now, counts := n.clock.Now(), map[*directory.Peer]int{}
 	for _, shard := range shards {
 		if shard.Waiting == "" {
 			continue
 		}
 		for site := range mesh.Everyone.All() {
-			host := layout.hosts[site][shard.Shard]
-			if host != nil && !host.answering(now) && n.sites[site] != shard.Retired {
+			host := layout.Hosts[site][shard.Shard]
+			if host != nil && !host.Up(now) && n.sites[site] != shard.Retired {
 				counts[host]++
 			}
 		}
 	}
 	for host, count := range counts {
-		awaited = append(awaited, AwaitedNode{Site: n.sites[host.site], Node: host.name, Shards: count, Remedy: n.remedy(host, now)})
+		awaited = append(awaited, AwaitedNode{Site: n.sites[host.Site], Node: host.Name, Shards: count, Remedy: n.remedy(host, now)})
 	}
 	slices.SortFunc(awaited, func(a, b AwaitedNode) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Node, b.Node)) })
 	return awaited
 }
 
 // remedy says how to end the wait for a silent node, with the safe way first.
-func (n *Node) remedy(silent *contact, now mesh.Instant) string {
-	site := n.sites[silent.site]
-	if url, ok := n.runningNodeAt(silent.site, now); ok {
+func (n *Node) remedy(silent *directory.Peer, now mesh.Instant) string {
+	site := n.sites[silent.Site]
+	if url, ok := n.runningNodeAt(silent.Site, now); ok {
 		return fmt.Sprintf("Start it again, or mend its links. If it is gone for good and its shards do not move within seconds, "+
 			"run `quillmesh override %s --url %s --yes`: that loses edits only if another site's disk is lost or old too.", site, url)
 	}
@@ -59,9 +60,9 @@ func (n *Node) runningNodeAt(site mesh.Site, now mesh.Instant) (url string, ok b
 		return n.config.Self.URL, true
 	}
 	var urls []string
-	for _, c := range n.contacts.all() {
-		if c.site == site && c.answering(now) {
-			urls = append(urls, c.latest().URL)
+	for _, c := range n.directory.Peers() {
+		if c.Site == site && c.Up(now) {
+			urls = append(urls, c.News().URL)
 		}
 	}
 	if len(urls) == 0 {

@@ -1,13 +1,14 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/pool"
 )
 
@@ -18,27 +19,21 @@ const (
 	compareClocksEvery = time.Second
 )
 
-// A clockReading is another node's wall clock, as its last pong gave it.
-type clockReading struct {
-	wall time.Time
-	at   mesh.Instant
-	trip time.Duration // It was taken at most this long before it came.
-}
-
 // clockOffsets returns, by SITE/NODE, the clocks that disagree with the cluster's time, and how far ahead of it
 // they are. The cluster's time is the middle one of the sites' clocks, or the earlier if only two are heard.
 func (n *Node) clockOffsets() map[string]time.Duration {
-	clock := n.clock()
-	readings := map[string]clockReading{n.config.Self.String(): {wall: n.wall(), at: n.now()}}
-	for id, c := range n.contacts.all() {
-		if c.met() && c.answering(clock.Now) {
-			readings[id] = c.lastClock()
+	clock := n.clock.Clock()
+	self := directory.ClockReading{Wall: n.clock.Wall(), Asked: clock.Now, Heard: clock.Now}
+	readings := map[string]directory.ClockReading{n.config.Self.String(): self}
+	for _, c := range n.directory.Peers() {
+		if c.Up(clock.Now) {
+			readings[c.ID] = c.Clock()
 		}
 	}
 	offsets := map[string]time.Duration{}
 	for id, r := range readings {
-		offset := r.wall.Add(clock.Now.Sub(r.at)).Sub(clock.Wall)
-		if offset.Abs() > clockTolerance+r.trip+clock.WallLag {
+		offset := r.Wall.Add(clock.Now.Sub(r.Heard)).Sub(clock.Wall)
+		if offset.Abs() > clockTolerance+r.Heard.Sub(r.Asked)+clock.WallLag {
 			offsets[id] = offset.Round(time.Second)
 		}
 	}
@@ -62,10 +57,10 @@ func describeClocks(offsets map[string]time.Duration) (warnings []string) {
 }
 
 // keepComparingClocks logs each clock that starts or ceases to disagree, and each time that the pool's day goes back.
-func (n *Node) keepComparingClocks() {
+func (n *Node) keepComparingClocks(ctx context.Context) {
 	var named map[string]time.Duration
 	var previous pool.Day
-	n.every(compareClocksEvery, func() {
+	every(ctx, compareClocksEvery, func() {
 		offsets := n.clockOffsets()
 		for id, offset := range offsets {
 			if _, known := named[id]; !known {
@@ -77,7 +72,7 @@ func (n *Node) keepComparingClocks() {
 				slog.Info("a clock is no longer heard to disagree", "clock", id)
 			}
 		}
-		today := n.clock().Today
+		today := n.clock.Today()
 		if today.Date() < previous.Date() {
 			slog.Warn("two sites' clocks are before the pool's day, so it has gone back", "from", previous.Start(n.Period()), "to", today.Start(n.Period()))
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/store"
@@ -24,63 +27,82 @@ var (
 )
 
 // settings must be the same at every node of a cluster. They are named for the flags that set them.
-func (n *Node) settings() map[string]string {
+func (c Config) settings() map[string]string {
 	return map[string]string{
-		"--peer sites":  strings.Join(n.sites, ", "),
-		"--pool-limit":  strconv.FormatInt(n.config.Cluster.PoolLimit, 10),
-		"--pool-period": n.config.Cluster.PoolPeriod.String(),
+		"--peer sites":  strings.Join(c.Cluster.Sites(), ", "),
+		"--pool-limit":  strconv.FormatInt(c.Cluster.PoolLimit, 10),
+		"--pool-period": c.Cluster.PoolPeriod.String(),
 	}
+}
+
+// disk is a node's store, with the node's own records in it.
+type disk struct {
+	*store.Store
+	unsaved chan struct{} // the table has changed
+}
+
+// contents is what a node finds on its disk as it starts.
+type contents struct {
+	table   *placement.Table
+	copies  placement.Set // the shards that have data
+	hadDisk bool          // one that was set aside as damaged, so this is no founding
 }
 
 // openDisk starts on an empty store if the one it finds is damaged: the other sites have the data.
-func (n *Node) openDisk() error {
-	err := n.loadDisk()
+// Damage that readMore finds counts too.
+func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
+	d, found, err := loadDisk(config, readMore)
 	if !errors.Is(err, store.ErrDamaged) {
-		return err
+		return d, found, err
 	}
-	aside, moveErr := store.SetAside(n.config.Dir)
+	aside, moveErr := store.SetAside(config.Dir)
 	if moveErr != nil {
-		return errors.Join(err, moveErr)
+		return nil, contents{}, errors.Join(err, moveErr)
 	}
 	slog.Error("the data on disk is damaged: starting empty, and fetching it again from the other sites", "error", err, "kept_in", aside)
-	return n.loadDisk()
+	return loadDisk(config, readMore)
 }
 
-func (n *Node) loadDisk() (err error) {
-	n.hadDisk = store.WasSetAside(n.config.Dir)
-	if n.disk, err = store.Open(n.config.Dir); err != nil {
-		return fmt.Errorf("--data %s: %w", n.config.Dir, err)
-	}
-	defer func() {
-		if err != nil {
-			n.disk.Close()
-		}
-	}()
-	table, err := n.loadTable()
+func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
+	opened, err := store.Open(config.Dir)
 	if err != nil {
-		return err
+		return nil, contents{}, fmt.Errorf("--data %s: %w", config.Dir, err)
 	}
-	n.layout.Store(n.newLayout(table))
-	if err := n.openRevocations(); err != nil {
-		return err
+	d := &disk{opened, make(chan struct{}, 1)}
+	found, err := d.read(config)
+	if err == nil {
+		err = readMore(opened)
 	}
-	n.steward.copies = 0
+	if err != nil {
+		d.Close()
+		return nil, contents{}, err
+	}
+	return d, found, nil
+}
+
+func (d *disk) read(config Config) (found contents, err error) {
+	found.hadDisk = store.WasSetAside(config.Dir)
+	found.table, err = d.loadTable()
+	if err != nil {
+		return found, err
+	}
 	for shard := range placement.All.Each() {
-		if holds, err := replica.HoldsData(n.disk, shard); err != nil {
-			return err
-		} else if holds {
-			n.steward.copies = n.steward.copies.With(shard)
+		holds, err := replica.HoldsData(d.Store, shard)
+		if err != nil {
+			return found, err
+		}
+		if holds {
+			found.copies = found.copies.With(shard)
 		}
 	}
-	n.steward.startedEmpty = table.Founded|n.steward.copies == 0
-	return n.checkIdentity(!n.steward.startedEmpty)
+	return found, d.checkIdentity(config, found.table.Founded|found.copies != 0)
 }
 
 // CopyDisk writes the store as of one instant, for store.Restore.
 func (n *Node) CopyDisk(w io.Writer) error { return n.disk.Backup(w) }
 
-func (n *Node) loadTable() (*placement.Table, error) {
-	record, err := n.disk.Get(keyTable)
+func (d *disk) loadTable() (*placement.Table, error) {
+	record, err := d.Get(keyTable)
 	if record == nil {
 		return &placement.Table{}, err
 	}
@@ -93,16 +115,16 @@ func (n *Node) loadTable() (*placement.Table, error) {
 
 // checkIdentity refuses a disk that belongs to another node, or to a cluster founded otherwise.
 // Until the node has been part of a cluster, a mistaken command line can simply be corrected.
-func (n *Node) checkIdentity(joined bool) error {
-	identity := n.settings()
-	identity["--site"], identity["--node"] = n.Site(), n.Name()
-	record, err := n.disk.Get(keyIdentity)
+func (d *disk) checkIdentity(config Config, joined bool) error {
+	identity := config.settings()
+	identity["--site"], identity["--node"] = config.Self.Site, config.Self.Name
+	record, err := d.Get(keyIdentity)
 	if err != nil {
 		return err
 	}
 	if record == nil || !joined {
 		record, _ = json.Marshal(identity)
-		return n.save(keyIdentity, record)
+		return d.save(keyIdentity, record)
 	}
 	var recorded map[string]string
 	if err := json.Unmarshal(record, &recorded); err != nil {
@@ -111,33 +133,46 @@ func (n *Node) checkIdentity(joined bool) error {
 	for _, flag := range slices.Sorted(maps.Keys(identity)) {
 		if recorded[flag] != identity[flag] {
 			return fmt.Errorf("the disk in %s was made with %s %s, not %s: restore the command line, or start on an empty directory (the pool's limit is changed with PUT /v1/pool/limit)",
-				n.config.Dir, flag, recorded[flag], identity[flag])
+				config.Dir, flag, recorded[flag], identity[flag])
 		}
 	}
 	return nil
 }
 
 // keepSaving writes the table whenever it changes, and ends the node if its disk turns out to be damaged.
-func (n *Node) keepSaving() {
+func (n *Node) keepSaving(ctx context.Context) {
 	for {
 		select {
-		case <-n.unsaved:
-			if err := n.saveTable(); err != nil {
+		case <-n.disk.unsaved:
+			if err := n.disk.saveTable(n.directory.Layout()); err != nil {
 				slog.Error("cannot save the table of shards", "error", err)
 			}
 		case <-n.disk.Damaged():
 			n.end(store.ErrDamaged)
 			return
-		case <-n.life.Done():
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (n *Node) saveTable() error { return n.save(keyTable, n.layout.Load().encoded) }
+func (d *disk) tableChanged() { signal(d.unsaved) }
 
-func (n *Node) save(key, value []byte) error {
+func (d *disk) saveTable(layout *directory.Layout) error { return d.save(keyTable, layout.Encoded) }
+
+func (d *disk) save(key, value []byte) error {
 	var batch kv.Batch
 	batch.Set(key, value)
-	return n.disk.Commit(batch)
+	return d.Commit(batch)
+}
+
+// erase starts to remove a shard's data.
+func (d *disk) erase(shard mesh.Shard) <-chan error {
+	erased := make(chan error, 1)
+	go func() {
+		var batch kv.Batch
+		batch.DeleteRange(replica.Prefix(shard), kv.After(replica.Prefix(shard)))
+		erased <- d.Commit(batch)
+	}()
+	return erased
 }

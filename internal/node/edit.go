@@ -67,7 +67,7 @@ func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {
 	if a.DayKnown {
 		ack.Day = a.Day.Start(n.Period())
 	} else if !a.Duplicate { // An edit that costs nothing belongs to the day that is open, whatever this clock says.
-		ack.Day = n.clock().Today.Start(n.Period())
+		ack.Day = n.clock.Today().Start(n.Period())
 	}
 	return ack, err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -8,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // When a node's process ends, its neighbours tell the other sites, which then retire its replicas at once.
@@ -25,34 +26,31 @@ const exitChecks = 5
 
 // noteDirectLink starts to check on a neighbour whose link has just failed.
 func (n *Node) noteDirectLink(link peer.Status) {
-	c := n.contact(link.Name)
+	c := n.directory.Admit(link.Name)
 	if c == nil {
 		return
 	}
-	direct := link.Reachable && link.Via == ""
-	wasDirect := c.direct.Swap(direct)
-	if wasDirect && !direct && c.site == n.site {
+	suspect := n.directory.SetDirect(c, link.Reachable && link.Via == "")
+	if suspect {
 		go n.reportIfEnded(c)
 	}
 }
 
-func (n *Node) reportIfEnded(neighbour *contact) {
-	var report wire.Writer
-	report.Text(neighbour.name)
-	report.Fixed64(neighbour.lastRun())
+func (n *Node) reportIfEnded(neighbour *directory.Peer) {
+	report := neighbour.ExitReport()
 	for range exitChecks {
-		if neighbour.direct.Load() || n.life.Err() != nil {
+		if neighbour.Direct() || n.life.Err() != nil {
 			return
 		}
-		if n.refusesConnections(neighbour.latest().URL) {
-			n.tellAll(topicProcessEnded, report)
+		if refusesConnections(n.life, neighbour.News().URL) {
+			tellAll(n.links, n.directory, n.clock.Now(), topicProcessEnded, report)
 		}
-		time.Sleep(probeEvery)
+		time.Sleep(directory.ProbeEvery)
 	}
 }
 
 // refusesConnections tries a node's client port, because its peer address may be a proxy that outlives it.
-func (n *Node) refusesConnections(nodeURL string) bool {
+func refusesConnections(ctx context.Context, nodeURL string) bool {
 	parsed, err := url.Parse(nodeURL)
 	if err != nil {
 		return false
@@ -61,8 +59,8 @@ func (n *Node) refusesConnections(nodeURL string) bool {
 	if port == "" {
 		port = parsed.Scheme
 	}
-	dialer := net.Dialer{Timeout: probeEvery}
-	conn, err := dialer.DialContext(n.life, "tcp", net.JoinHostPort(parsed.Hostname(), port))
+	dialer := net.Dialer{Timeout: directory.ProbeEvery}
+	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(parsed.Hostname(), port))
 	if err == nil {
 		conn.Close()
 	}
@@ -70,28 +68,14 @@ func (n *Node) refusesConnections(nodeURL string) bool {
 }
 
 // hearProcessEnded passes a neighbour's report on to the replicas that shared shards with the ended process.
-// It ignores a report about an earlier process, or about one that this node still has a link to.
-func (n *Node) hearProcessEnded(reporter *contact, message []byte) {
-	r := wire.NewReader(message)
-	name, run := r.Text(), r.Fixed64()
-	ended := n.contacts.all()[n.sites[reporter.site]+"/"+name]
-	if r.Err() != nil || ended == nil || ended.direct.Load() || ended.lastRun() != run {
-		return
+func (n *Node) hearProcessEnded(reporter *directory.Peer, message []byte) {
+	exit := n.directory.HearExitReport(reporter, message)
+	if exit.New {
+		slog.Warn("a node's process has ended, so its replicas are retired", "peer", exit.Peer.ID, "reported_by", reporter.ID)
 	}
-	if ended.reportedRun.Swap(run) != run {
-		slog.Warn("a node's process has ended, so its replicas are retired", "peer", ended.id, "reported_by", reporter.id)
-	}
-	layout := n.layout.Load()
-	for shard := range (layout.hostedBy(ended) & layout.mine).Each() {
-		if h := n.hosts[shard].Load(); h != nil {
-			h.Do(func(r *replica.Replica) { r.ProcessEnded(ended.site) })
+	for shard := range exit.Shards.Each() {
+		if h := n.replicas.Seated(shard); h != nil {
+			h.Do(func(r *replica.Replica) { r.ProcessEnded(exit.Peer.Site) })
 		}
 	}
-}
-
-// lastRun names the process that answered the last probe.
-func (c *contact) lastRun() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.run
 }

@@ -89,7 +89,7 @@ func (n *Node) holdsHere(ctx context.Context, l holdListing) (all holdsFound, er
 		if err != nil {
 			return found, err
 		}
-		found.Stale = n.now().Sub(answer.FreshAt) > StaleAfter
+		found.Stale = n.clock.Now().Sub(answer.FreshAt) > StaleAfter
 		for hold := range answer.Holds.After(l.AfterKey) {
 			if len(found.Holds) == l.Limit {
 				break
@@ -114,9 +114,9 @@ const releasesAtOnce = 256
 // ordinary releases, so they also fetch a hold from the site that keeps it, or take it from one that is lost.
 // It stops at a shard's first failure: call it again later.
 func (n *Node) ReleaseHoldsOf(ctx context.Context, chosen func(Holder) bool) {
-	day := n.clock().Today
+	day := n.clock.Today()
 	var shards sync.WaitGroup
-	for shard := range n.layout.Load().mine.Each() {
+	for shard := range n.directory.Layout().Mine.Each() {
 		if slices.ContainsFunc(n.board.Tally.Holders(day, shard), chosen) {
 			shards.Go(func() { n.releaseInShard(ctx, shard, chosen) })
 		}

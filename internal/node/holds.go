@@ -88,12 +88,12 @@ const usageWithin = 500 * time.Millisecond
 // claim counts a coming hold against its holder's bound, or says why it does not fit.
 // It claims here before it asks the site's other nodes, so of two reservations that race at two nodes, at least one sees the other.
 func (n *Node) claim(ctx context.Context, r Reservation) error {
-	day := n.clock().Today
+	day := n.clock.Today()
 	bound := pool.Usage{Holds: r.Bound.Holds, Tokens: math.MaxInt64}
 	if r.Bound.Percent < 100 { // Otherwise the pool is the only bound, and says 429.
 		bound.Tokens = int64(float64(n.board.Limit()) * r.Bound.Percent / 100)
 	}
-	mine := n.layout.Load().mine
+	mine := n.directory.Layout().Mine
 	total, claimed := n.board.Tally.Claim(r.Holder, r.Tokens, bound, day, mine.Each())
 	if claimed && mine != placement.All {
 		ctx, cancel := context.WithTimeout(ctx, usageWithin)

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/group"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -36,16 +35,15 @@ const (
 func (n *Node) connect(listener net.Listener) (err error) {
 	addresses := map[string]string{}
 	for _, other := range n.config.Cluster.Nodes {
-		if c := n.contact(other.String()); c != nil {
-			addresses[c.id], c.news.URL = other.Peer, other.URL
-			c.linked.Store(true)
+		if other.String() != n.config.Self.String() {
+			addresses[other.String()] = other.Peer
 		}
 	}
-	settings := n.settings()
+	settings := n.config.settings()
 	settings["format"] = wire.Format
 	n.links, err = peer.New(peer.Config{
 		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
-		Admit:   func(id string) bool { return n.contact(id) != nil },
+		Admit:   func(id string) bool { return n.directory.Admit(id) != nil },
 		Receive: n.receive,
 		Changed: n.linkChanged,
 	})
@@ -64,7 +62,6 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		n.links.Close()
 		return err
 	}
-	close(n.wired)
 	return nil
 }
 
@@ -84,69 +81,47 @@ func (n *Node) isWired() bool {
 }
 
 func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
-	c := n.contact(from)
+	c := n.directory.Admit(from)
 	if c == nil || !n.isWired() {
 		return
 	}
 	switch {
 	case topic == topicPing:
-		n.hearPing(c, payload)
+		n.directory.HearPing(c, payload)
 	case topic == topicPong:
-		n.hearPong(c, payload)
-	case c.foreign.Load():
+		n.directory.HearPong(c, payload)
+	case c.Foreign():
 	case topic >= topicFromHost:
 		n.hearReplica(c, topic, payload)
 	case topic == topicReports:
-		n.hearReports(payload)
+		n.quota.hearReports(payload)
 	case topic == topicAsk:
-		n.hearAsk(payload)
+		n.quota.hearAsk(payload)
 	case topic == topicBroadcast:
-		n.hearBroadcast(payload)
-	case topic == topicRevocations && c.met(): // A node that has not been met may belong to another cluster.
+		n.listeners.hear(payload)
+	case topic == topicRevocations && c.Met(): // A node that has not been met may belong to another cluster.
 		n.revocations.Hear(from, payload)
-	case topic == topicProcessEnded && c.site != n.site:
+	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)
-	case topic == topicCall && c.site == n.site:
+	case topic == topicCall && c.Site == n.site:
 		n.calls.Receive(from, payload)
-	case topic == topicGroup && c.site == n.site:
+	case topic == topicGroup && c.Site == n.site:
 		n.group.Hear(payload)
 	}
 }
 
 // hearReplica passes on what a site's host or learner says. A node that has been replaced is not heard.
-func (n *Node) hearReplica(c *contact, topic peer.Topic, message []byte) {
+func (n *Node) hearReplica(c *directory.Peer, topic peer.Topic, message []byte) {
 	shard, role := mesh.Shard(topic&0xff), topic&^0xff
-	if shard >= mesh.Shards || c.site == n.site {
+	if role != topicFromHost && role != topicFromLearner {
 		return
 	}
-	from := replica.Address{Site: c.site}
-	switch {
-	case role == topicFromLearner:
-		from.Node = c.id
-	case role != topicFromHost || n.layout.Load().hosts[c.site][shard] != c:
+	from, heard := n.directory.Layout().Sender(shard, c, role == topicFromLearner)
+	if !heard {
 		return
 	}
-	if h := n.running(shard); h != nil {
+	if h := n.replicas.Running(shard); h != nil {
 		h.Step(from, message)
-	}
-}
-
-func (n *Node) nodeAt(shard mesh.Shard, address replica.Address) string {
-	if c := n.layout.Load().hosts[address.Site][shard]; address.Node == "" && c != nil {
-		return c.id
-	}
-	return address.Node
-}
-
-func (n *Node) sendReplica(shard mesh.Shard, learner bool, e replica.Envelope) {
-	to, topic := n.nodeAt(shard, e.To), topicFromHost+peer.Topic(shard)
-	if learner {
-		topic = topicFromLearner + peer.Topic(shard)
-	}
-	if e.Bulk {
-		n.links.SendBulk(to, topic, e.Data)
-	} else {
-		n.links.Send(to, topic, e.Data)
 	}
 }
 
@@ -158,28 +133,19 @@ func (n *Node) linkChanged(link peer.Status) {
 	if !link.Reachable || link.Via != "" {
 		n.calls.Abandon(link.Name) // They went by a way that has fallen silent.
 	}
-	if c := n.contact(link.Name); link.Reachable && c != nil && c.site != n.site && c.met() && !c.answering(n.now()) {
-		n.welcomeBack(c)
+	if c := n.directory.Find(link.Name); link.Reachable && c != nil {
+		warm(n.links, c, n.directory.Reconnected(c))
 	}
 	if _, mismatch := errors.AsType[*peer.MismatchError](link.Err); mismatch {
 		n.checkSettings()
 	}
 }
 
-// welcomeBack saves round trips after a cut: one of the two nodes is likely to need a snapshot.
-func (n *Node) welcomeBack(c *contact) {
-	layout := n.layout.Load()
-	if want := layout.wanted(c, n.watching()); want != 0 {
-		n.ping(c, layout, want, want)
-		n.warmFor(c, want&layout.mine)
-	}
-}
-
-// warmFor opens lanes in proportion to the shards that may need them. Two sites then share one link's
+// warm opens lanes in proportion to the shards that may need them. Two sites then share one link's
 // worth however many nodes they have; a handshake for every lane of every link starved a start.
-func (n *Node) warmFor(c *contact, shards placement.Set) {
+func warm(links *peer.Mesh, c *directory.Peer, shards placement.Set) {
 	if shards != 0 {
-		n.links.Warm(c.id, float64(shards.Len())/mesh.Shards)
+		links.Warm(c.ID, float64(shards.Len())/mesh.Shards)
 	}
 }
 
@@ -190,63 +156,34 @@ func (n *Node) checkSettings() {
 	var why error
 	for _, link := range n.links.Peers() {
 		if _, mismatch := errors.AsType[*peer.MismatchError](link.Err); mismatch {
-			if c := n.contact(link.Name); c != nil {
-				refusing, why = refusing.With(c.site), link.Err
+			if c := n.directory.Admit(link.Name); c != nil {
+				refusing, why = refusing.With(c.Site), link.Err
 			}
 		}
 	}
-	if refusing.With(n.site) == mesh.Everyone && n.layout.Load().table.Founded == 0 {
+	if refusing.With(n.site) == mesh.Everyone && n.directory.Layout().Table.Founded == 0 {
 		n.end(fmt.Errorf("both other sites refuse this node: %w", why))
 	}
 }
 
 // keepJoining introduces the group to a node of this site that answers and is not in it.
-func (n *Node) keepJoining() {
-	n.every(probeEvery, func() {
-		alive, now := n.group.Alive(), n.now()
-		for _, c := range n.contacts.all() {
-			if c.site == n.site && c.answering(now) && !slices.Contains(alive, c.name) {
-				n.group.Join(c.name) // One brings news of the rest. If only it has an address, it joins us.
+func (n *Node) keepJoining(ctx context.Context) {
+	every(ctx, directory.ProbeEvery, func() {
+		alive, now := n.group.Alive(), n.clock.Now()
+		for _, c := range n.directory.Peers() {
+			if c.Site == n.site && c.Up(now) && !slices.Contains(alive, c.Name) {
+				n.group.Join(c.Name) // One brings news of the rest. If only it has an address, it joins us.
 				return
 			}
 		}
 	})
 }
 
-// tellAll sends to every node that answers.
-func (n *Node) tellAll(topic peer.Topic, message []byte) {
-	now := n.now()
-	for _, c := range n.contacts.all() {
-		if now.Sub(mesh.Instant(c.heardAt.Load())) < 3*time.Second {
-			n.links.Send(c.id, topic, message)
-		}
-	}
-}
-
-// Broadcast offers a small message to the listeners of every node, this one included. It may be lost.
-func (n *Node) Broadcast(message []byte) {
-	n.tellAll(topicBroadcast, message)
-	n.hearBroadcast(message)
-}
-
-// Listen has hear called with every broadcast. It must not block, nor change the message.
-func (n *Node) Listen(hear func(message []byte)) {
-	for {
-		old := n.listeners.Load()
-		listeners := []func([]byte){hear}
-		if old != nil {
-			listeners = append(listeners, *old...)
-		}
-		if n.listeners.CompareAndSwap(old, &listeners) {
-			return
-		}
-	}
-}
-
-func (n *Node) hearBroadcast(message []byte) {
-	if listeners := n.listeners.Load(); listeners != nil {
-		for _, hear := range *listeners {
-			hear(message)
+// tellAll sends to every node that is not down.
+func tellAll(links *peer.Mesh, d *directory.Directory, now mesh.Instant, topic peer.Topic, message []byte) {
+	for _, c := range d.Peers() {
+		if !c.Down(now) {
+			links.Send(c.ID, topic, message)
 		}
 	}
 }

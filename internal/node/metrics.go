@@ -26,13 +26,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	feeds, readers := c.feeds.Audience()
 	m.gauge("feeds", "Documents being watched at this node.", float64(feeds))
 	m.gauge("watchers", "Clients and nodes watching here.", float64(readers))
-	for _, node := range c.describeNodes(c.layout.Load())[1:] {
+	for _, node := range c.describeNodes(c.directory.Layout())[1:] {
 		id := node.Site + "/" + node.Node
 		m.gauge("peer_up", "Whether another node answers.", one(node.Up), "peer", id)
 		m.gauge("peer_relayed", "Whether it is reached only through a third.", one(node.Relayed), "peer", id)
 		m.gauge("peer_round_trip_seconds", "The direct link's round trip.", node.RoundTripMS/1000, "peer", id)
 	}
-	if today, complete := c.board.Totals(c.clock().Today); complete {
+	if today, complete := c.board.Totals(c.clock.Today()); complete {
 		m.gauge("pool_limit_tokens", "Today's limit.", float64(today.Limit))
 		m.gauge("pool_spent_tokens", "Today's charges, as this site knows them.", float64(today.Spent))
 		m.gauge("pool_held_tokens", "Today's open reservations.", float64(today.Held))
@@ -70,7 +70,7 @@ func (c collector) collectWork(m meter) {
 	var applied, meetings, checkpoints, sent, installed uint64
 	var snapshotBytes, checkpointBytes int
 	for shard := range placement.All.Each() {
-		if h := c.running(shard); h != nil {
+		if h := c.replicas.Running(shard); h != nil {
 			s := h.Condition()
 			applied, meetings, checkpoints = applied+s.Applied.Sum(), meetings+s.Meetings, checkpoints+s.Checkpoints
 			sent, installed = sent+s.SnapshotsSent, installed+s.SnapshotsInstalled

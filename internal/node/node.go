@@ -1,5 +1,8 @@
-// Package node runs one process of a cluster: it hosts replicas, gives them
-// their disk, links and clocks, and takes any request to the replica that can answer it.
+// Package node runs one process of a cluster. It gives its parts their disk, links
+// and clock, and takes any request to the replica that can answer it.
+//
+// The parts that decide are packages with no I/O: directory knows the other nodes, liveness grades them,
+// routes chooses the way to each, reconciler opens and stops replicas, and loop runs them.
 //
 // Every method is safe for concurrent use and returns within about three and a half seconds.
 // Every error is a *problem.Error, or the context's own.
@@ -21,15 +24,15 @@ import (
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/group"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/probe"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/revocation"
 	"quillmesh.dev/quillmesh/internal/rpc"
-	"quillmesh.dev/quillmesh/internal/store"
 )
 
 // Config is all that a node is told.
@@ -45,54 +48,39 @@ type Config struct {
 
 // Node is one running node.
 type Node struct {
-	config  Config
-	sites   []string
-	site    mesh.Site
-	run     uint64
-	started time.Time
+	config Config
+	sites  []string
+	site   mesh.Site
 
-	life    context.Context
-	end     context.CancelCauseFunc
-	workers sync.WaitGroup
-	wired   chan struct{} // closed once messages can be handled
+	life     context.Context
+	end      context.CancelCauseFunc
+	workers  sync.WaitGroup
+	wired    chan struct{} // closed once messages can be handled
+	stopping atomic.Bool
 
-	hadDisk bool // one that it set aside as damaged, so this is no founding
-	disk    *store.Store
-	runner  *loop.Runner
-	links   *peer.Mesh
-	group   *group.Group
-	calls   *rpc.Exchange
-	feeds   *feed.Hub
-	gate    *pool.Gate
-	board   *pool.Board
-	shared  *replica.Shared
+	// Its I/O.
+	clock    *clock
+	disk     *disk
+	links    *peer.Mesh
+	group    *group.Group
+	calls    *rpc.Exchange
+	prober   *prober
+	batching *batching
 
+	// What it knows of the cluster, and the replicas that it runs.
+	directory *directory.Directory
+	replicas  *reconciler.Reconciler[*loop.Host]
+	runner    *loop.Runner
+	board     *pool.Board
+	quota     *quota
+	shared    *replica.Shared
+
+	// What it keeps for its clients.
+	feeds       *feed.Hub
 	revocations *revocation.List
-
-	contacts contacts
-	layout   atomic.Pointer[layout]
-	relaying sync.Mutex // held to change the layout
-	unsaved  chan struct{}
-
-	// hosts are the replicas that answer for this site, and learners those that are being copied here.
-	hosts, learners [mesh.Shards]atomic.Pointer[loop.Host]
-	lastSeated      [mesh.Shards]atomic.Pointer[loop.Host] // though it may have stopped, for its heir
-	steward         steward
-	ready           atomic.Bool
-	stopping        atomic.Bool
-	draining        atomic.Bool
-	busy            atomic.Bool
-	forcedUntil     atomic.Int64
-
-	posting  sync.Mutex // held for statuses, and for the sets that pongs report with them
-	statuses *probe.Board
-	moves    moves
-	urgent   atomic.Uint64 // the shards that want a probe now
-	probeNow chan struct{}
-
-	texts     texts
-	ledgers   ledgers
-	listeners atomic.Pointer[[]func([]byte)]
+	texts       texts
+	ledgers     ledgers
+	listeners   listeners
 }
 
 // Start opens the node's disk and peer port. The node then finds the others by itself.
@@ -100,12 +88,12 @@ func Start(config Config) (*Node, error) {
 	sites := config.Cluster.Sites()
 	site := mesh.Site(slices.Index(sites, config.Self.Site))
 	n := &Node{
-		config: config, sites: sites, site: site, run: rand.Uint64() | 1, started: time.Now(),
-		wired: make(chan struct{}), unsaved: make(chan struct{}, 1), probeNow: make(chan struct{}, 1),
-		gate: pool.NewGate(site, config.Cluster.PoolPeriod), board: pool.NewBoard(site, config.Cluster.PoolLimit),
+		config: config, sites: sites, site: site, wired: make(chan struct{}),
+		clock: &clock{time.Now(), config.ClockOffset, pool.NewGate(site, config.Cluster.PoolPeriod)},
+		board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
-	n.statuses, n.ledgers.open = probe.NewBoard(n.run), map[uint64]*ledger{}
-	n.shared = replica.NewShared(config.Memory.Documents(), func() time.Duration { return time.Since(n.started) })
+	n.ledgers.open = map[uint64]*ledger{}
+	n.shared = replica.NewShared(config.Memory.Documents(), func() time.Duration { return time.Since(n.clock.started) })
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 	n.feeds = feed.NewHub(n.life, func(doc string) feed.Source { return &source{node: n, doc: doc} })
@@ -114,17 +102,29 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.openDisk(); err != nil {
+	var found contents
+	n.disk, found, err = openDisk(config, n.openRevocations)
+	if err != nil {
 		listener.Close()
 		return nil, err
 	}
+	n.directory = directory.New(directory.Config{
+		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
+	}, directoryIO{n.clock, n})
+	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, Log: slog.Default()}, reconcilerIO{n.clock, n})
+	n.prober = newProber(n.directory)
 	if err := n.connect(listener); err != nil {
 		n.disk.Close()
 		return nil, err
 	}
-	n.runner = loop.NewRunner(n.disk, loopClock{n})
-	for _, work := range []func(){n.steer, n.keepProbing, n.keepReporting, n.keepSaving, n.keepJoining, n.keepRevocations, n.keepComparingClocks} {
-		n.workers.Go(work)
+	n.runner = loop.NewRunner(n.disk.Store, n.clock)
+	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
+	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, seated: n.replicas.Seated, links: n.links}
+	close(n.wired)
+	for _, work := range []func(context.Context){
+		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.keepComparingClocks,
+	} {
+		n.workers.Go(func() { work(n.life) })
 	}
 	return n, nil
 }
@@ -137,7 +137,7 @@ func (n *Node) Name() string { return n.config.Self.Name }
 
 // Ready reports whether the replicas that this node hosts have caught up and may answer.
 // Once ready, a node stays so until it is closed: cut off, it still serves reads, marked stale.
-func (n *Node) Ready() bool { return n.ready.Load() && !n.stopping.Load() }
+func (n *Node) Ready() bool { return n.replicas.Ready() && !n.stopping.Load() }
 
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }
@@ -149,55 +149,14 @@ func (n *Node) Close() error {
 	n.end(nil)
 	n.workers.Wait()
 	n.runner.Close()
-	n.steward.hush.Keep(false)
 	n.group.Close()
 	n.links.Close()
 	err := context.Cause(n.life)
 	if errors.Is(err, context.Canceled) {
-		err = n.saveTable()
+		err = n.disk.saveTable(n.directory.Layout())
 	}
 	slog.Info("stopped")
 	return errors.Join(err, n.disk.Close())
-}
-
-// instantsStart keeps the zero Instant, which means never, far in the past.
-const instantsStart = mesh.Instant(24 * time.Hour)
-
-func (n *Node) now() mesh.Instant { return instantsStart.Add(time.Since(n.started)) }
-
-// timeOf turns an instant into a reading of the monotonic clock.
-func (n *Node) timeOf(t mesh.Instant) time.Time {
-	if t == 0 {
-		return time.Unix(0, 0)
-	}
-	return n.started.Add(t.Sub(instantsStart))
-}
-
-func (n *Node) wall() time.Time { return time.Now().Add(n.config.ClockOffset) }
-
-func (n *Node) clock() replica.Clock {
-	t := time.Now()
-	now, wall := instantsStart.Add(t.Sub(n.started)), t.Add(n.config.ClockOffset)
-	return replica.ReadClock(n.gate, now, wall)
-}
-
-// loopClock is the node's time, for its loop.
-type loopClock struct{ node *Node }
-
-func (c loopClock) Now() mesh.Instant    { return c.node.now() }
-func (c loopClock) Clock() replica.Clock { return c.node.clock() }
-
-// every calls f at once, and then at intervals until the node ends.
-func (n *Node) every(interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for n.life.Err() == nil {
-		f()
-		select {
-		case <-ticker.C:
-		case <-n.life.Done():
-		}
-	}
 }
 
 // signal wakes whoever waits on a channel of capacity one.

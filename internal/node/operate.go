@@ -7,17 +7,15 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 )
 
-const (
-	retireWithin = 3 * time.Second
-	// forceFor lapses, so that a forgotten override cannot act on a later fault.
-	forceFor = 10 * time.Second
-)
+const retireWithin = 3 * time.Second
 
 // command is an operator's, to the nodes of one site.
 type command struct {
@@ -38,14 +36,14 @@ func (n *Node) command(ctx context.Context, name string, override bool) error {
 		return problem.New(problem.BadRequest, "there is no site %q: the sites are %q", name, n.sites)
 	}
 	c := command{override, mesh.Site(site)}
-	if c.Site == n.site && (!override || n.layout.Load().mine == placement.All) {
+	if c.Site == n.site && (!override || n.directory.Layout().Mine == placement.All) {
 		return problem.New(problem.BadRequest, "%s is this node's own site: name the one that is away", name)
 	}
 	slog.Warn("an operator's command", "override", override, "about", name)
-	now, results := n.now(), make(chan error)
-	nodes := []*contact{nil}
-	for _, mate := range n.contacts.all() {
-		if mate.site == n.site && mate.answering(now) {
+	now, results := n.clock.Now(), make(chan error)
+	nodes := []*directory.Peer{nil}
+	for _, mate := range n.directory.Peers() {
+		if mate.Site == n.site && mate.Up(now) {
 			nodes = append(nodes, mate)
 		}
 	}
@@ -69,25 +67,25 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 	case c.Site >= mesh.Sites:
 		return none, errGarbled
 	case c.Site == n.site:
-		n.forcedUntil.Store(int64(n.now().Add(forceFor)))
+		n.replicas.Force()
 		return none, nil
 	case c.Override:
 		for shard := range placement.All.Each() {
-			if h := n.hosts[shard].Load(); h != nil {
+			if h := n.replicas.Seated(shard); h != nil {
 				h.Do((*replica.Replica).Override)
 			}
 		}
 		return none, nil
 	}
-	mine := n.layout.Load().mine
+	mine := n.directory.Layout().Mine
 	for shard := range mine.Each() {
-		if n.ownStatus(shard).Hears.Has(c.Site) {
+		if n.directory.OwnStatus(shard).Hears.Has(c.Site) {
 			return none, problem.New(problem.BadRequest, "%s is running: only a site that is away can be retired", n.sites[c.Site])
 		}
 	}
 	n.retire(ctx, mine)
 	for shard := range mine.Each() {
-		if status := n.ownStatus(shard); !status.Retired || status.Members.Has(c.Site) {
+		if status := n.directory.OwnStatus(shard); !status.Retired || status.Members.Has(c.Site) {
 			return none, problem.New(problem.CutOff, "%s is not retired: that takes the other two sites, both running. See `quillmesh status`, and try again", n.sites[c.Site])
 		}
 	}
@@ -98,28 +96,27 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 func (n *Node) retireAbsent() {
 	n.callRoll()
 	var short placement.Set
-	for shard := range n.layout.Load().mine.Each() {
-		if status := n.ownStatus(shard); status.Sound && status.Hears.Without(n.site).Len() == 1 && !status.Retired {
+	for shard := range n.directory.Layout().Mine.Each() {
+		if status := n.directory.OwnStatus(shard); status.Sound && status.Hears.Without(n.site).Len() == 1 && !status.Retired {
 			short = short.With(shard)
 		}
 	}
 	if short != 0 && n.life.Err() == nil {
-		slog.Info("retiring the site that is away, before stopping", "shards", describe(short))
+		slog.Info("retiring the site that is away, before stopping", "shards", reconciler.Describe(short))
 		n.retire(n.life, short)
 	}
 }
 
 // callRoll waits until each node that shares a shard has answered a new probe, or its replicas count as silent.
 func (n *Node) callRoll() {
-	start, layout := n.now(), n.layout.Load()
-	n.wantProbe(layout.mine)
-	for _, c := range n.contacts.all() {
-		for c.site != n.site && layout.hostedBy(c)&layout.mine != 0 && n.life.Err() == nil {
-			heardAt := mesh.Instant(c.heardAt.Load())
-			if c.askedAt() >= start || n.now().Sub(heardAt) > replica.Standard.Silence+replica.Standard.IdleTick {
+	start, layout := n.clock.Now(), n.directory.Layout()
+	n.prober.want(layout.Mine)
+	for _, c := range n.directory.Peers() {
+		for c.Site != n.site && layout.HostedBy(c)&layout.Mine != 0 && n.life.Err() == nil {
+			if c.AskedAt() >= start || n.clock.Now().Sub(c.HeardAt()) > replica.Standard.Silence+replica.Standard.IdleTick {
 				break
 			}
-			time.Sleep(steerEvery / 5)
+			time.Sleep(reconciler.StepEvery / 5)
 		}
 	}
 }
@@ -131,7 +128,7 @@ func (n *Node) retire(ctx context.Context, shards placement.Set) {
 	eachHere(n, shards, func(h *loop.Host) (retiring bool, err error) {
 		h.Do((*replica.Replica).Retire)
 		for retiring = true; retiring && err == nil; {
-			time.Sleep(steerEvery)
+			time.Sleep(reconciler.StepEvery)
 			retiring, err = loop.Inspect(ctx, h, func(r *replica.Replica) bool { return r.Condition().Retiring })
 			if err == nil {
 				err = ctx.Err()
@@ -144,10 +141,11 @@ func (n *Node) retire(ctx context.Context, shards placement.Set) {
 // Drain starts moving this node's shards to its neighbours, or with false lets it host again.
 // It is done when Status shows the node with no shards, and the site backfilled. A restart undoes it.
 func (n *Node) Drain(_ context.Context, drain bool) error {
-	if drain && len(slices.DeleteFunc(n.willingOf(n.group.Alive()), func(name string) bool { return name == n.Name() })) == 0 {
+	if drain && !n.replicas.HasWillingNeighbour() {
 		return problem.New(problem.BadRequest, "no other node of %s could take this one's shards: add one first", n.Site())
 	}
-	if n.draining.Swap(drain) != drain {
+	changed := n.replicas.Drain(drain)
+	if changed {
 		slog.Warn("an operator's command", "drain", drain)
 	}
 	return nil

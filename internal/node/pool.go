@@ -40,7 +40,7 @@ func (n *Node) Period() time.Duration { return n.config.Cluster.PoolPeriod }
 
 // dayAt is the day that holds a time, or today for the zero time.
 func (n *Node) dayAt(t time.Time) (pool.Day, error) {
-	today := n.clock().Today
+	today := n.clock.Today()
 	if !t.IsZero() {
 		return today.On(pool.DateAt(t, n.Period())), nil
 	}

@@ -83,7 +83,7 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 // render turns a view into text, on the caller's goroutine.
 func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, passages bool) (Text, error) {
 	view := a.View
-	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.timeOf(a.FreshAt)}
+	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 	if from == to {
 		return t, nil
 	}

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/peer"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -17,69 +21,81 @@ const (
 	routineAudience = 4
 )
 
+// quota carries the pool's reports and its requests for quota between this node's replicas and all others.
+type quota struct {
+	board     *pool.Board
+	clock     *clock
+	directory *directory.Directory
+	seated    func(mesh.Shard) *loop.Host
+	links     *peer.Mesh
+}
+
 // keepReporting tells every node's board what this node's accounts have posted on its own.
-func (n *Node) keepReporting() {
+func (q *quota) keepReporting(ctx context.Context) {
 	var told [mesh.Shards]pool.Report
 	round, audience := 0, 0
-	n.every(reportEvery, func() {
-		n.gate.Opened(n.board.Day())
-		listening := n.answering()
+	every(ctx, reportEvery, func() {
+		q.clock.gate.Opened(q.board.Day())
+		listening := q.nodesUp()
 		repeat := round%repeatEvery == 0 || listening > audience
-		routineToo := round%(1+listening/routineAudience) == 0 || !n.board.Ample()
+		routineToo := round%(1+listening/routineAudience) == 0 || !q.board.Ample()
 		round, audience = round+1, listening
 		var w wire.Writer
-		for shard := range n.layout.Load().mine.Each() {
-			report, ok := n.board.Report(pool.Address{Shard: shard, Site: n.site})
+		for shard := range q.directory.Layout().Mine.Each() {
+			report, ok := q.board.Report(pool.Address{Shard: shard, Site: q.directory.Site()})
 			news := !report.Equal(told[shard]) && (routineToo || !report.Routine(told[shard]))
-			if ok && n.hosts[shard].Load() != nil && (repeat || news) {
+			if ok && q.seated(shard) != nil && (repeat || news) {
 				told[shard] = report
 				report.Encode(&w)
 			}
 		}
 		if len(w) > 0 {
-			n.tellAll(topicReports, w)
+			tellAll(q.links, q.directory, q.clock.Now(), topicReports, w)
 		}
 	})
 }
 
-func (n *Node) answering() (count int) {
-	now := n.now()
-	for _, c := range n.contacts.all() {
-		if c.answering(now) {
+func (q *quota) nodesUp() (count int) {
+	now := q.clock.Now()
+	for _, c := range q.directory.Peers() {
+		if c.Up(now) {
 			count++
 		}
 	}
 	return count
 }
 
-func (n *Node) hearReports(message []byte) {
+func (q *quota) hearReports(message []byte) {
 	for r := wire.NewReader(message); len(r.Rest()) > 0; {
 		if report := pool.DecodeReport(r); r.Err() == nil {
-			n.board.Merge(report)
+			q.board.Merge(report)
 		}
 	}
 }
 
-func (n *Node) sendAsk(ask pool.Ask) {
-	c := n.layout.Load().hosts[ask.To.Site][ask.To.Shard]
+func (q *quota) sendAsk(ask pool.Ask) {
+	c := q.directory.Layout().Hosts[ask.To.Site][ask.To.Shard]
 	if c == nil {
-		n.deliverAsk(ask)
+		q.deliverAsk(ask)
 		return
 	}
 	var w wire.Writer
 	ask.Encode(&w)
-	n.links.Send(c.id, topicAsk, w)
+	q.links.Send(c.ID, topicAsk, w)
 }
 
-func (n *Node) hearAsk(message []byte) {
+func (q *quota) hearAsk(message []byte) {
 	r := wire.NewReader(message)
 	if ask := pool.DecodeAsk(r); r.Err() == nil {
-		n.deliverAsk(ask)
+		q.deliverAsk(ask)
 	}
 }
 
-func (n *Node) deliverAsk(ask pool.Ask) {
-	if h, err := n.host(ask.To.Shard); err == nil && ask.To.Site == n.site {
+func (q *quota) deliverAsk(ask pool.Ask) {
+	if ask.To.Shard >= mesh.Shards || ask.To.Site != q.directory.Site() {
+		return
+	}
+	if h := q.seated(ask.To.Shard); h != nil {
 		h.Do(func(r *replica.Replica) { r.Asked(ask) })
 	}
 }

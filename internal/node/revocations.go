@@ -1,6 +1,7 @@
 package node
 
 import (
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/revocation"
 )
@@ -8,33 +9,31 @@ import (
 // Revocations is this node's copy of the list of revoked credentials.
 func (n *Node) Revocations() *revocation.List { return n.revocations }
 
-func (n *Node) openRevocations() (err error) {
+func (n *Node) openRevocations(disk kv.Disk) (err error) {
 	n.revocations, err = revocation.Open(revocation.Config{
 		Site:    n.site,
-		Disk:    n.disk,
+		Disk:    disk,
 		Send:    func(to string, message []byte) { n.links.Send(to, topicRevocations, message) },
 		Cluster: n.clusterForRevocations,
 	})
 	return err
 }
 
-func (n *Node) keepRevocations() { n.revocations.Run(n.life) }
-
 // clusterForRevocations waits for no replica, since any of them may be stalled.
 func (n *Node) clusterForRevocations() (cluster revocation.Cluster) {
-	layout, now := n.layout.Load(), n.now()
-	for _, c := range n.contacts.all() {
+	layout, now := n.directory.Layout(), n.clock.Now()
+	for _, c := range n.directory.Peers() {
 		cluster.Peers = append(cluster.Peers, revocation.Peer{
-			Name: c.id, Site: c.site, Answering: c.answering(now), Hosts: layout.hostedBy(c) != 0,
+			Name: c.ID, Site: c.Site, Answering: c.Up(now), Hosts: layout.HostedBy(c) != 0,
 		})
 	}
 	for site := range mesh.Everyone.All() {
-		if layout.unclaimed[site] == 0 {
+		if layout.Unclaimed[site] == 0 {
 			cluster.Placed = cluster.Placed.With(site)
 		}
 	}
-	for shard := range layout.mine.Each() {
-		h, roster := n.hosts[shard].Load(), n.ownStatus(shard).Members
+	for shard := range layout.Mine.Each() {
+		h, roster := n.replicas.Seated(shard), n.directory.OwnStatus(shard).Members
 		if h != nil && h.Condition().Serving && roster.Len() == 2 && roster.Has(n.site) {
 			cluster.Partners |= roster.Without(n.site)
 		}

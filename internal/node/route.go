@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
@@ -38,7 +39,7 @@ var (
 	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
 	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
 	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
-	methodBequeath = method[heir, bequest]{15, (*Node).bequeathHere}
+	methodHandOff  = method[successor, handoffState]{15, (*Node).handOffHere}
 	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
 	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
@@ -52,7 +53,7 @@ type servable interface {
 
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
-	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodBequeath,
+	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodCatchUp,
 	methodReserve, methodUsage, methodHolds,
 }
@@ -64,23 +65,23 @@ var (
 
 // on runs the method at the node that hosts a shard.
 func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, question Q) (A, error) {
-	return m.at(ctx, n, n.layout.Load().hosts[n.site][shard], question)
+	return m.at(ctx, n, n.directory.Layout().Neighbour(shard), question)
 }
 
 // at runs the method at another node, or here if that is nil.
-func (m method[Q, A]) at(ctx context.Context, n *Node, c *contact, question Q) (A, error) {
+func (m method[Q, A]) at(ctx context.Context, n *Node, c *directory.Peer, question Q) (A, error) {
 	if c == nil {
 		return m.run(n, ctx, question)
 	}
 	return m.forward(ctx, n, c, question)
 }
 
-func (m method[Q, A]) forward(ctx context.Context, n *Node, c *contact, question Q) (answer A, err error) {
-	if !c.answering(n.now()) || !n.links.Reachable(c.id) {
+func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, question Q) (answer A, err error) {
+	if !c.Up(n.clock.Now()) || !n.links.Reachable(c.ID) {
 		return answer, rpc.ErrUnreachable
 	}
 	sent := time.Now()
-	r, err := n.calls.Call(ctx, c.id, func(w *wire.Writer) {
+	r, err := n.calls.Call(ctx, c.ID, func(w *wire.Writer) {
 		w.Byte(m.number)
 		pack(w, &question, sent)
 	})
@@ -156,7 +157,7 @@ func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Reques
 
 func (n *Node) host(shard mesh.Shard) (*loop.Host, error) {
 	if shard < mesh.Shards {
-		if h := n.hosts[shard].Load(); h != nil {
+		if h := n.replicas.Seated(shard); h != nil {
 			return h, nil
 		}
 	}
@@ -165,7 +166,7 @@ func (n *Node) host(shard mesh.Shard) (*loop.Host, error) {
 
 // part is one node's answer for the shards that it hosts.
 type part[A any] struct {
-	node   *contact
+	node   *directory.Peer
 	shards placement.Set
 	answer A
 	err    error
@@ -173,8 +174,8 @@ type part[A any] struct {
 
 // everywhere runs a method at every node of this site that hosts a shard.
 func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question func(placement.Set) Q) []part[A] {
-	hosted := map[*contact]placement.Set{}
-	for shard, c := range &n.layout.Load().hosts[n.site] {
+	hosted := map[*directory.Peer]placement.Set{}
+	for shard, c := range &n.directory.Layout().Hosts[n.site] {
 		hosted[c] = hosted[c].With(mesh.Shard(shard))
 	}
 	var parts []part[A]

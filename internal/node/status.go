@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -69,8 +70,8 @@ type Owner struct {
 // Owner names the node of this site that hosts doc, so that a client can skip the hop.
 func (n *Node) Owner(doc string) Owner {
 	shard := mesh.ShardOf(doc)
-	if c := n.layout.Load().hosts[n.site][shard]; c != nil {
-		return Owner{int(shard), c.name, c.latest().URL}
+	if c := n.directory.Layout().Neighbour(shard); c != nil {
+		return Owner{int(shard), c.Name, c.News().URL}
 	}
 	return Owner{int(shard), n.Name(), n.config.Self.URL}
 }
@@ -79,7 +80,7 @@ func (n *Node) Owner(doc string) Owner {
 func (n *Node) Status(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	layout := n.layout.Load()
+	layout := n.directory.Layout()
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: true}
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
@@ -92,7 +93,7 @@ func (n *Node) Status(ctx context.Context) Status {
 			}
 		}
 	}
-	if unmet := n.unmet(); len(unmet) > 0 && layout.table.Founded != placement.All {
+	if unmet := n.directory.Unmet(); len(unmet) > 0 && layout.Table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have met: start %v, or check the addresses", unmet))
 	}
 	s.Awaited = n.awaited(s.Shards, layout)
@@ -108,26 +109,26 @@ func (n *Node) Status(ctx context.Context) Status {
 	return s
 }
 
-func (n *Node) describeNodes(layout *layout) []NodeStatus {
+func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
 		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build,
-		Up: true, Draining: n.unwilling(), Shards: layout.mine.Len(),
+		Up: true, Draining: n.replicas.Unwilling(), Shards: layout.Mine.Len(),
 	}}
-	now := n.now()
+	now := n.clock.Now()
 	for _, link := range n.links.Peers() {
-		c := n.contact(link.Name)
+		c := n.directory.Admit(link.Name)
 		if c == nil {
 			continue
 		}
-		news := c.latest()
+		news := c.News()
 		node := NodeStatus{
-			Site: n.sites[c.site], Node: c.name, URL: news.URL, Build: news.Build,
-			Up: link.Reachable && c.answering(now), Relayed: link.Via != "", Draining: news.unwilling(),
-			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.hostedBy(c).Len(),
+			Site: n.sites[c.Site], Node: c.Name, URL: news.URL, Build: news.Build,
+			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(),
+			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(),
 		}
 		if link.Err != nil {
 			node.Refused = link.Err.Error()
-		} else if c.foreign.Load() {
+		} else if c.Foreign() {
 			node.Refused = "its disk belongs to another cluster"
 		}
 		nodes = append(nodes, node)
@@ -136,8 +137,8 @@ func (n *Node) describeNodes(layout *layout) []NodeStatus {
 }
 
 // describeAbsent is all that can be said of a shard whose host does not describe it.
-func (n *Node) describeAbsent(shard mesh.Shard, layout *layout) ShardStatus {
-	s := ShardStatus{Shard: int(shard), Node: layout.table.Host(n.site, shard), State: "absent", StalenessMS: time.Since(n.timeOf(0)).Milliseconds()}
+func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardStatus {
+	s := ShardStatus{Shard: int(shard), Node: layout.Table.Host(n.site, shard), State: "absent", StalenessMS: time.Since(n.clock.timeOf(0)).Milliseconds()}
 	switch s.Node {
 	case "":
 		s.Waiting = "shards are placed once this site's nodes have heard from each other and from the other sites"
@@ -151,25 +152,25 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *layout) ShardStatus {
 }
 
 func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
-	layout, plan := n.layout.Load(), n.steward.plan.Load()
+	layout := n.directory.Layout()
 	for shard := range placement.All.Each() {
-		h := n.hosts[shard].Load()
+		h := n.replicas.Seated(shard)
 		if h == nil {
 			continue
 		}
-		condition, status := h.Condition(), n.ownStatus(shard)
+		condition, status := h.Condition(), n.directory.OwnStatus(shard)
 		report, _ := n.board.Report(pool.Address{Shard: shard, Site: n.site})
 		s := ShardStatus{
 			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
-			Epoch: condition.Epoch, Roster: n.namesOf(status.Members), Applied: condition.Applied,
-			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.timeOf(h.FreshAt())).Milliseconds(),
+			Epoch: condition.Epoch, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
+			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs,
 		}
 		if status.Retired {
-			s.Retired = n.namesOf(mesh.Everyone &^ status.Members)[0]
+			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]
 		}
-		if plan != nil && plan[shard] != n.Name() {
-			s.MovingTo = plan[shard]
+		if planned := n.replicas.Planned(shard); planned != n.Name() {
+			s.MovingTo = planned
 		}
 		shards = append(shards, s)
 	}
@@ -189,24 +190,11 @@ func stateOf(c *replica.Condition) string {
 }
 
 // lagOf counts the committed entries that each other site lacked when it was last heard.
-func (n *Node) lagOf(shard mesh.Shard, layout *layout, own replica.Status) map[string]int64 {
+func (n *Node) lagOf(shard mesh.Shard, layout *directory.Layout, own replica.Status) map[string]int64 {
 	lag := map[string]int64{}
 	for site := range mesh.Everyone.Without(n.site).All() {
-		theirs, _, _ := n.statusAt(layout.hosts[site][shard], shard)
+		theirs, _ := layout.Hosts[site][shard].Report(shard, n.clock.Now())
 		lag[n.sites[site]] = int64(own.Committed.Sum() - own.Committed.Meet(theirs.Held).Sum())
 	}
 	return lag
-}
-
-func (n *Node) ownStatus(shard mesh.Shard) replica.Status {
-	n.posting.Lock()
-	defer n.posting.Unlock()
-	return n.statuses.Status(shard)
-}
-
-func (n *Node) namesOf(roster mesh.Roster) (names []string) {
-	for site := range roster.All() {
-		names = append(names, n.sites[site])
-	}
-	return names
 }

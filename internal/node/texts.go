@@ -88,7 +88,7 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 		}
 		r.vector, r.text = a.View.At, t
 	}
-	if asOf := n.timeOf(a.FreshAt); asOf.After(r.text.asOf) {
+	if asOf := n.clock.timeOf(a.FreshAt); asOf.After(r.text.asOf) {
 		r.text.asOf = asOf
 	}
 	return r.text, nil

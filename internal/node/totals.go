@@ -98,23 +98,23 @@ func untorn(ctx context.Context, sumOnce func() (sum totals, moving bool, err er
 // sumDay asks this site's shards again, and adds up what each has said last.
 func (n *Node) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum totals, moving bool, err error) {
 	var answers []share
-	asked, why, lost := n.now(), error(errNotHosted), placement.Set(0)
+	asked, why, lost := n.clock.Now(), error(errNotHosted), placement.Set(0)
 	for _, p := range everywhere(ctx, n, methodTotals, func(shards placement.Set) dayOf { return dayOf{shards, day} }) {
 		if answers = append(answers, p.answer...); p.err == nil {
 			continue
 		}
-		if why = p.err; why == rpc.ErrUnreachable && !p.node.mayBeRerouted(n.now()) {
+		if why = p.err; why == rpc.ErrUnreachable && p.node.Down(n.clock.Now()) {
 			lost |= p.shards
 		}
 	}
-	if missing := shares.note(answers, asked, n.now()); missing == 0 {
+	if missing := shares.note(answers, asked, n.clock.Now()); missing == 0 {
 		sum = shares.sum()
 	} else if reported, complete := n.board.Totals(day); complete && n.Ready() {
 		sum, moving = totals{reported, true}, missing&lost == 0 // What the shards last reported is still true, if old.
 	} else {
 		return totals{}, false, why
 	}
-	if day.Date() < n.clock().Today.Date() {
+	if day.Date() < n.clock.Today().Date() {
 		sum.Held = 0 // Holds lapse when their day ends.
 	}
 	return sum, moving, nil
@@ -124,14 +124,14 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum to
 func (n *Node) totalsHere(ctx context.Context, q dayOf) (answers []share, _ error) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	asked := n.now()
+	asked := n.clock.Now()
 	for shard := range q.Shards.Each() {
 		if h, err := n.host(shard); err == nil && h.Condition().Serving {
 			asking.Go(func() {
 				if a, err := h.Call(ctx, &replica.Totals{Day: q.Day}); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					answers = append(answers, share{totals{a.Totals, n.now().Sub(a.FreshAt) > StaleAfter}, shard, a.FreshAt.Sub(asked)})
+					answers = append(answers, share{totals{a.Totals, n.clock.Now().Sub(a.FreshAt) > StaleAfter}, shard, a.FreshAt.Sub(asked)})
 				}
 			})
 		}

@@ -54,7 +54,7 @@ func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) 
 		return s.draw(ctx)
 	}
 	s.Close()
-	if c := s.node.layout.Load().hosts[s.node.site][shard]; c != nil {
+	if c := s.node.directory.Layout().Neighbour(shard); c != nil {
 		u, err := methodPull.at(ctx, s.node, c, pull{s.doc, from})
 		return feed.Update(u), err
 	}
@@ -67,7 +67,7 @@ func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) 
 		return feed.Update{}, err
 	}
 	s.tap, s.at, s.beatAt = tap, start.Head, time.Now().Add(feed.BeatEvery)
-	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.timeOf(start.FreshAt), Beat: true}, nil
+	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.clock.timeOf(start.FreshAt), Beat: true}, nil
 }
 
 var errTapBroke = errors.New("the replica has stopped, or jumped to a snapshot")
@@ -79,13 +79,13 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	case <-ctx.Done():
 		return feed.Update{}, ctx.Err()
 	}
-	s.node.awaitShowing()
+	s.node.batching.awaitShowing()
 	drawn, ok := s.tap.Draw(s.spare)
 	if !ok {
 		s.Close()
 		return feed.Update{}, errTapBroke
 	}
-	u := feed.Update{Head: drawn.Head, AsOf: s.node.timeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
+	u := feed.Update{Head: drawn.Head, AsOf: s.node.clock.timeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
 	if drawn.Head != s.at {
 		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
 	}

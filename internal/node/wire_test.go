@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -21,7 +20,7 @@ func samples() []packed {
 		&update{Events: []byte("e"), Gap: true, Head: mark{Vector: [3]uint64{1, 2, 3}, Version: "v"}, AsOf: origin.Add(time.Second), Beat: true},
 		&changes{[]Patch{{At: 1, Delete: 2, Insert: "é"}}, Text{Length: 9, Version: "v", asOf: origin}},
 		&event{1},
-		&bequest{1},
+		&handoffState{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
 		&CatchUp{Doc: "d", Since: "s", After: "a", Own: []Edit{{Doc: "d", ID: "w:1", Base: "b", Author: author, Patches: []Patch{{At: 1}}}}},
 		&CaughtUp{"v", text.SplitDiff{Others: []Patch{{At: 1}}, Own: []Patch{{Insert: "é"}}, OwnDeleted: []Patch{{Delete: 1}}}},
@@ -67,21 +66,6 @@ func FuzzUnpack(f *testing.F) {
 		p := reflect.New(reflect.TypeOf(all[int(kind)%len(all)]).Elem()).Interface().(packed)
 		if unpack(wire.NewReader(b), p, origin) == nil {
 			roundTrip(t, p)
-		}
-	})
-}
-
-func FuzzReadNewsAndGossip(f *testing.F) {
-	var w wire.Writer
-	(&news{Wall: origin, URL: "u"}).write(&w)
-	(&layout{digest: 1, encoded: (&placement.Table{}).Encode()}).writeGossip(&w, 0)
-	f.Add([]byte(w))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		r := wire.NewReader(b)
-		heard, _ := readNews(r), readGossip(r)
-		var w wire.Writer
-		if heard.write(&w); r.Err() == nil && !reflect.DeepEqual(readNews(wire.NewReader(w)), heard) {
-			t.Fatalf("%+v changed on the way", heard)
 		}
 	})
 }

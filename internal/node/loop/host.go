@@ -14,7 +14,7 @@ import (
 
 // Surroundings is a replica's way to the other replicas. The loop calls its functions, so they must not block.
 type Surroundings struct {
-	Post  func(replica.Status)
+	Post  func(*replica.Status)
 	Send  func(replica.Envelope)
 	Warm  func(replica.Address)
 	Ask   func(pool.Ask)
@@ -96,8 +96,8 @@ func (h *Host) Stop() {
 // Done is closed once the replica has let go of its disk.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
-// Bequeath waits for the replica to stop, though not for its disk, and returns what it leaves to a learner.
-func (h *Host) Bequeath(ctx context.Context, committed mesh.Vector) ([]byte, error) {
+// HandOff waits for the replica to stop, though not for its disk, and returns the handoff state for its successor.
+func (h *Host) HandOff(ctx context.Context, committed mesh.Vector) ([]byte, error) {
 	select {
 	case <-h.left:
 	case <-ctx.Done():
@@ -221,7 +221,7 @@ func (o *owner) Feed(limit int) (more bool) {
 func (o *owner) Post(status *replica.Status) {
 	if *status != o.status {
 		o.status = *status
-		o.around.Post(*status)
+		o.around.Post(status)
 	}
 }
 

@@ -1,4 +1,4 @@
-package node
+package directory
 
 import (
 	"testing"
@@ -17,13 +17,13 @@ func busyPong(waiting placement.Set) probe.Pong {
 }
 
 func TestOnlyALinkThatHasJustComeUpSkipsPongs(t *testing.T) {
-	var c contact
+	var c Peer
 	now := mesh.Instant(0)
 	for range 2 {
 		if c.repeats(busyPong(everyShard), now) || !c.repeats(busyPong(everyShard), now) {
 			t.Error("a burst of pings should get one answer")
 		}
-		for up := now; now.Sub(up) < time.Minute; now = now.Add(probeEvery) {
+		for up := now; now.Sub(up) < time.Minute; now = now.Add(ProbeEvery) {
 			if c.repeats(busyPong(everyShard), now) && now.Sub(up) > 10*time.Second {
 				t.Fatalf("a ping went unanswered after %v", now.Sub(up))
 			}
@@ -33,7 +33,7 @@ func TestOnlyALinkThatHasJustComeUpSkipsPongs(t *testing.T) {
 }
 
 func TestOneShardsProbeDoesNotStandForAll(t *testing.T) {
-	var c contact
+	var c Peer
 	if c.repeats(busyPong(1), 0) || c.repeats(busyPong(everyShard), 0) {
 		t.Error("replicas that wait for an answer got none")
 	}

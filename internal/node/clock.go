@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// instantsStart keeps the zero Instant, which means never, far in the past.
+const instantsStart = mesh.Instant(24 * time.Hour)
+
+// clock is a node's time: its monotonic clock, its wall clock, and the day that the sites agree on.
+type clock struct {
+	started time.Time
+	offset  time.Duration // of the wall clock, for tests of skew
+	gate    *pool.Gate
+}
+
+func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.started)) }
+func (c *clock) Wall() time.Time   { return time.Now().Add(c.offset) }
+func (c *clock) Today() pool.Day   { return c.Clock().Today }
+
+// Clock is all that a replica needs to know of the time.
+func (c *clock) Clock() replica.Clock {
+	t := time.Now()
+	now, wall := instantsStart.Add(t.Sub(c.started)), t.Add(c.offset)
+	return replica.ReadClock(c.gate, now, wall)
+}
+
+// HeardClock takes another node's wall clock, as it was at some time between asked and now.
+func (c *clock) HeardClock(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
+	c.gate.Heard(asked, now, site, wall)
+}
+
+// timeOf turns an instant into a reading of the monotonic clock.
+func (c *clock) timeOf(t mesh.Instant) time.Time {
+	if t == 0 {
+		return time.Unix(0, 0)
+	}
+	return c.started.Add(t.Sub(instantsStart))
+}
+
+// every calls f at once, and then at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		f()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}

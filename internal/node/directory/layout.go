@@ -1,0 +1,87 @@
+package directory
+
+import (
+	"hash/crc64"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// Layout is one state of the placement table, in the forms that requests and probes need. It never changes.
+type Layout struct {
+	Table   placement.Table
+	Encoded []byte
+	// Hosts is nil where the host is this node, or nobody.
+	Hosts     [mesh.Sites][mesh.Shards]*Peer
+	Mine      placement.Set
+	Unclaimed [mesh.Sites]placement.Set
+
+	site   mesh.Site
+	digest uint64
+}
+
+var digests = crc64.MakeTable(crc64.ECMA)
+
+func (d *Directory) newLayout(table *placement.Table) *Layout {
+	l := &Layout{Table: *table, Encoded: table.Encode(), Mine: table.Hosted(d.site, d.Name()), site: d.site}
+	l.digest = crc64.Checksum(l.Encoded, digests)
+	for site := range mesh.Everyone.All() {
+		l.Unclaimed[site] = table.Hosted(site, "")
+		for shard := range (placement.All &^ l.Unclaimed[site]).Each() {
+			l.Hosts[site][shard] = d.Admit(d.sites[site] + "/" + table.Host(site, shard))
+		}
+	}
+	return l
+}
+
+// Layout is the newest.
+func (d *Directory) Layout() *Layout { return d.layout.Load() }
+
+// Amend changes the table, and reports whether that made a difference.
+func (d *Directory) Amend(change func(*placement.Table)) bool {
+	d.amending.Lock()
+	defer d.amending.Unlock()
+	before := d.Layout()
+	table := before.Table
+	change(&table)
+	if table == before.Table {
+		return false
+	}
+	d.layout.Store(d.newLayout(&table))
+	d.env.TableChanged()
+	return true
+}
+
+// Neighbour is the other node of this site that hosts a shard, or nil.
+func (l *Layout) Neighbour(shard mesh.Shard) *Peer { return l.Hosts[l.site][shard] }
+
+// HostedBy is the shards that another node hosts.
+func (l *Layout) HostedBy(p *Peer) (hosted placement.Set) {
+	for shard, host := range &l.Hosts[p.Site] {
+		if host == p {
+			hosted = hosted.With(mesh.Shard(shard))
+		}
+	}
+	return hosted
+}
+
+// Receiver is the SITE/NODE to which a replica's message must go, or empty if the shard has no host there.
+func (l *Layout) Receiver(shard mesh.Shard, to replica.Address) string {
+	if host := l.Hosts[to.Site][shard]; to.Node == "" && host != nil {
+		return host.ID
+	}
+	return to.Node
+}
+
+// Sender is the address of a replica whose message has come. It is false for one
+// that must not be heard: at this site, or on a node that is no longer the shard's host.
+func (l *Layout) Sender(shard mesh.Shard, from *Peer, learner bool) (replica.Address, bool) {
+	switch {
+	case shard >= mesh.Shards || from.Site == l.site:
+		return replica.Address{}, false
+	case learner:
+		return replica.Address{Site: from.Site, Node: from.ID}, true
+	}
+	return replica.Address{Site: from.Site}, l.Hosts[from.Site][shard] == from
+}

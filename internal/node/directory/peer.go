@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
+	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// Peer is what this node knows of another.
+type Peer struct {
+	ID   string // SITE/NODE
+	Site mesh.Site
+	Name string
+
+	configured bool
+	detector   liveness.Detector // of its pongs
+	foreign    atomic.Bool
+	introduced atomic.Bool // the links know its name
+	direct     atomic.Bool
+
+	reportedRun atomic.Uint64 // the last of its processes that a neighbour reported to have ended
+
+	mu      sync.Mutex
+	tracker *probe.Tracker
+	pongs   pongs
+	news    News
+	digest  uint64 // of its table
+	run     uint64
+}
+
+// Grade is the failure detector's verdict, from its answers to probes by any route.
+func (p *Peer) Grade(now mesh.Instant) liveness.Grade { return p.detector.Grade(now) }
+
+// Up reports whether that is liveness.Up.
+func (p *Peer) Up(now mesh.Instant) bool { return p.Grade(now) == liveness.Up }
+
+// Down reports whether that is liveness.Down.
+func (p *Peer) Down(now mesh.Instant) bool { return p.Grade(now) == liveness.Down }
+
+// HeardAt is when its last pong came, or zero.
+func (p *Peer) HeardAt() mesh.Instant { return p.detector.HeardAt() }
+
+// Met reports whether it has ever answered this process.
+func (p *Peer) Met() bool { return p.HeardAt() != 0 }
+
+// Configured reports whether this node was told of it at its start.
+func (p *Peer) Configured() bool { return p.configured }
+
+// Foreign reports whether it belongs to another cluster.
+func (p *Peer) Foreign() bool { return p.foreign.Load() }
+
+// AskedAt is when the last probe that it answered was sent.
+func (p *Peer) AskedAt() mesh.Instant {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.tracker.Sent()
+}
+
+// lastRun names the process that answered that probe.
+func (p *Peer) lastRun() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.run
+}
+
+// News is what it said of itself then.
+func (p *Peer) News() News {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.news
+}
+
+// ClockReading is another node's wall clock, as it was at some time between two instants.
+type ClockReading struct {
+	Wall         time.Time
+	Asked, Heard mesh.Instant
+}
+
+// Clock is the reading in its last pong.
+func (p *Peer) Clock() ClockReading {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return ClockReading{p.news.Wall, p.tracker.Sent(), p.HeardAt()}
+}
+
+// Report is another node's replica, as one pong described it.
+type Report struct {
+	replica.Status
+	Asked   mesh.Instant // it was in that state after this
+	Leaving bool         // it is about to hand its shard off
+	Failing bool         // its node's disk is, so it may soon stop
+}
+
+// Report is the last word on the peer's replica of a shard. That is current
+// if the peer runs one, and said so lately enough not to be graded Down for it. The peer may be nil.
+func (p *Peer) Report(shard mesh.Shard, now mesh.Instant) (report Report, current bool) {
+	if p == nil {
+		return Report{}, false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	status, runs := p.tracker.Status(shard)
+	report = Report{status, p.tracker.Sent(), p.news.Leaving.Has(shard), p.news.Failing}
+	return report, runs && liveness.GradeOf(report.Asked, now) != liveness.Down
+}

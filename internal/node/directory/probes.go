@@ -1,0 +1,199 @@
+package directory
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+const (
+	// ProbeEvery is how often ProbeRound must be called.
+	ProbeEvery = 100 * time.Millisecond
+	// distantEvery is how many rounds pass between probes of another site's node that shares no shard.
+	distantEvery = 4
+)
+
+// ProbeRound sends one round's probes. The caller counts the rounds from zero.
+func (d *Directory) ProbeRound(round int) { d.probeAll(round%distantEvery == 0) }
+
+// ProbeAll probes every node now, which also spreads a change to the table.
+func (d *Directory) ProbeAll() { d.probeAll(true) }
+
+func (d *Directory) probeAll(distantToo bool) {
+	layout, watching, now := d.Layout(), d.watching(), d.env.Now()
+	for _, p := range d.Peers() {
+		if !p.Met() && p.introduced.CompareAndSwap(false, true) {
+			d.env.Introduce(p)
+		}
+		neighbour, want := p.Site == d.site, layout.wanted(p, watching)
+		if want != 0 || distantToo || neighbour {
+			d.ping(p, layout, want, want)
+		}
+		if neighbour && p.Met() && !p.Up(now) {
+			d.env.Lost(p)
+		}
+	}
+}
+
+// ProbeFor probes the other sites' hosts of some shards, ahead of the next round.
+func (d *Directory) ProbeFor(shards placement.Set) {
+	layout, watching := d.Layout(), d.watching()
+	for _, p := range d.Peers() {
+		if want := layout.wanted(p, watching); want&shards != 0 && p.Site != d.site {
+			d.ping(p, layout, want, want&shards)
+		}
+	}
+}
+
+// Reconnected probes another site's node as soon as a link to it is back after a silence, which saves a round trip.
+// It returns the shards here that one of the two may now have to catch up on.
+func (d *Directory) Reconnected(p *Peer) placement.Set {
+	layout := d.Layout()
+	want := layout.wanted(p, d.watching())
+	if want == 0 || p.Site == d.site || !p.Met() || p.Up(d.env.Now()) {
+		return 0
+	}
+	d.ping(p, layout, want, want)
+	return want & layout.Mine
+}
+
+// wanted is the shards to ask a node about: those that it hosts, or for all we know may host.
+func (l *Layout) wanted(p *Peer, watching placement.Set) placement.Set {
+	return watching & (l.HostedBy(p) | l.Unclaimed[p.Site])
+}
+
+func (d *Directory) watching() placement.Set {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.announcement.Watching | d.Layout().Mine
+}
+
+func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
+	var w wire.Writer
+	p.mu.Lock()
+	p.tracker.Ping(d.env.Now(), want, waiting).Write(&w)
+	layout.writeGossip(&w, p.digest)
+	p.mu.Unlock()
+	d.env.SendPing(p, w)
+}
+
+func (d *Directory) hearGossip(g gossip) {
+	if g.table != nil {
+		d.Amend(func(t *placement.Table) { t.Merge(g.table) })
+	}
+}
+
+// HearPing answers another node's probe.
+func (d *Directory) HearPing(p *Peer, message []byte) {
+	r := wire.NewReader(message)
+	ping, gossip := probe.ReadPing(r), readGossip(r)
+	if r.Err() != nil {
+		return
+	}
+	d.hearGossip(gossip)
+	layout := d.Layout()
+	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.Lineage, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build}
+	d.mu.Lock()
+	pong := d.statuses.Answer(ping)
+	news.Announcement = d.announcement
+	d.mu.Unlock()
+	if p.repeats(pong, d.env.Now()) {
+		return
+	}
+
+	var w wire.Writer
+	pong.Write(&w)
+	news.write(&w)
+	layout.writeGossip(&w, gossip.digest)
+	d.env.SendPong(p, w)
+}
+
+// A link counts as new for warmsIn, from a ping that ends a silence of coolsIn.
+const coolsIn, warmsIn = time.Second, 5 * time.Second
+
+// pongs is what a node remembers of its answers to another.
+type pongs struct {
+	run            uint64
+	pingedAt, upAt mesh.Instant
+	long           probe.Ping // the last that was answered with many statuses
+	longAt         mesh.Instant
+}
+
+// repeats reports whether a pong is long, and has just been sent already on a new link. That
+// delivers a second's pings at once, and answering each in full would choke it while TCP is slow to start.
+// On a working link every ping is answered: staleness and fresh reads wait for it.
+func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sent, ping := &p.pongs, pong.Ping
+	if ping.Run != sent.run || now.Sub(sent.pingedAt) > coolsIn {
+		*sent = pongs{run: ping.Run, upAt: now}
+	}
+	sent.pingedAt = now
+	if now.Sub(sent.upAt) > warmsIn || len(pong.Statuses) < mesh.Shards/4 {
+		return false
+	}
+	sameQuestion := sent.long.Run == ping.Run && sent.long.Since == ping.Since && ping.For&^sent.long.For == 0
+	if sameQuestion && now.Sub(sent.longAt) < 3*ProbeEvery/2 {
+		return true
+	}
+	sent.long, sent.longAt = ping, now
+	return false
+}
+
+// HearPong takes another node's answer to a probe.
+func (d *Directory) HearPong(p *Peer, message []byte) {
+	r := wire.NewReader(message)
+	pong, news, gossip := probe.ReadPong(r), readNews(r), readGossip(r)
+	if r.Err() != nil {
+		return
+	}
+	d.hearGossip(gossip)
+	layout, now := d.Layout(), d.env.Now()
+	if layout.Table.Foreign(news.ClusterID) {
+		d.hearForeigner(p, news.ClusterID)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock() // Held to the end, so that replicas get a node's pongs in order.
+	if !p.tracker.Take(pong) {
+		return
+	}
+	// A neighbour may restart, or the route to it change, between two rounds of probes.
+	interrupted := p.Met() && (p.run != pong.At.Run || !p.Up(now))
+	if interrupted && p.Site == d.site {
+		d.env.Lost(p)
+	}
+	p.news, p.digest, p.run = news, gossip.digest, pong.At.Run
+	p.foreign.Store(false)
+	p.detector.Heard(now)
+	d.env.HeardClock(pong.Ping.Sent, now, p.Site, news.Wall)
+	if p.Site == d.site {
+		return
+	}
+	for shard := range (pong.Ping.For & layout.HostedBy(p)).Each() {
+		if status, runs := p.tracker.Status(shard); runs {
+			d.env.Probed(shard, p.Site, status, pong.Ping.Sent)
+		}
+	}
+}
+
+// hearForeigner shuts out a node that runs on another cluster's disk.
+func (d *Directory) hearForeigner(p *Peer, clusterID uint64) {
+	p.mu.Lock()
+	p.news.ClusterID = clusterID
+	p.mu.Unlock()
+	known := p.foreign.Swap(true)
+	agreeing := mesh.RosterOf(d.site)
+	for _, other := range d.Peers() {
+		if other.Foreign() && other.News().ClusterID == clusterID {
+			agreeing = agreeing.With(other.Site)
+		}
+	}
+	if outvoted := agreeing == mesh.Everyone; outvoted || !known {
+		d.env.Foreign(p, outvoted)
+	}
+}

@@ -1,0 +1,143 @@
+package reconciler
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/placement"
+)
+
+const (
+	// gatherFor is how long a node waits for all its site's nodes before it places new shards without some.
+	gatherFor = 3 * time.Second
+	// claimsSettle is how long a site's first claims must stand before its shards are founded on them.
+	claimsSettle = 300 * time.Millisecond
+)
+
+// planner turns what the directory knows into the input of a placement.Mover.
+type planner struct {
+	directory     *directory.Directory
+	site          mesh.Site
+	startedAt     mesh.Instant
+	startedEmpty  bool
+	learnersState func(mesh.Shard) view.HardState
+
+	mover    placement.Mover
+	scene    placement.Scene
+	willing  []string
+	claims   [mesh.Shards]placement.Claim // this site's, at the survey
+	claimsAt mesh.Instant                 // when they last changed
+}
+
+func newPlanner(d *directory.Directory, now mesh.Instant, startedEmpty bool, learnersState func(mesh.Shard) view.HardState) planner {
+	return planner{
+		directory: d, site: d.Site(), startedAt: now, startedEmpty: startedEmpty, learnersState: learnersState,
+		mover: placement.Mover{Site: d.Site(), Self: d.Name()},
+	}
+}
+
+// learning is the shards to copy, ahead of taking them over.
+func (p *planner) learning() placement.Set { return p.mover.Learning }
+
+// survey gathers what the mover needs to know.
+func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool) {
+	layout, scene := p.directory.Layout(), &p.scene
+	slices.Sort(willing)
+	if !slices.Equal(willing, p.willing) {
+		p.willing, scene.Settled = willing, now
+	}
+	if p.claims != layout.Table.Claims[p.site] {
+		p.claims, p.claimsAt = layout.Table.Claims[p.site], now
+	}
+	scene.Now, scene.Plan = now, layout.Table.Plan(p.site, willing)
+	scene.Informed = p.informed(alive, now)
+	scene.Forced = forced || p.replacesSite()
+	scene.Learned = 0
+	for shard := range placement.All.Each() {
+		scene.Witnesses[shard] = p.witnesses(shard, layout, now)
+		if !layout.Mine.Has(shard) || scene.Plan[shard] == p.directory.Name() {
+			continue
+		}
+		successor := p.directory.Neighbour(scene.Plan[shard])
+		if successor != nil && successor.Up(now) && successor.News().Learned.Has(shard) {
+			scene.Learned = scene.Learned.With(shard)
+		}
+	}
+}
+
+// claim writes in the table the claims that are due, unless news of others has come since the survey.
+func (p *planner) claim(t *placement.Table) {
+	if t.Claims[p.site] == p.claims {
+		p.mover.Step(t, &p.scene)
+	}
+}
+
+// willingNeighbours also counts one that is up and not yet back in the gossip, so that it keeps its shards.
+func willingNeighbours(d *directory.Directory, alive []string, now mesh.Instant) (names []string) {
+	for _, peer := range d.Peers() {
+		if peer.Site != d.Site() || !peer.Met() || peer.News().Unwilling() {
+			continue
+		}
+		if peer.Up(now) || slices.Contains(alive, peer.Name) {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
+}
+
+// informed reports whether a shard that nobody has claimed in this node's table is really free.
+func (p *planner) informed(alive []string, now mesh.Instant) bool {
+	alone, gathered, heard := true, true, mesh.RosterOf(p.site)
+	for _, peer := range p.directory.Peers() {
+		if peer.Met() {
+			heard = heard.With(peer.Site)
+		}
+		if peer.Site == p.site {
+			alone = false
+			gathered = gathered && peer.Met() && slices.Contains(alive, peer.Name)
+		}
+	}
+	waitedEnough := heard == mesh.Everyone && now.Sub(p.startedAt) > gatherFor
+	return alone || gathered && heard.Len() > 1 || waitedEnough
+}
+
+// replacesSite reports whether this is a new node for a site that has lost all of its own: it started
+// empty, was told of no neighbour and has met none. It then does what a lone node on an empty disk does.
+func (p *planner) replacesSite() bool {
+	neighbour := func(peer *directory.Peer) bool { return peer.Site == p.site && (peer.Met() || peer.Configured()) }
+	return p.startedEmpty && !slices.ContainsFunc(p.directory.Peers(), neighbour)
+}
+
+// mayFound reports whether a shard has never existed, as far as most nodes of every site know.
+// Two foundings would need two such majorities, and they would have a node in common.
+func (p *planner) mayFound(shard mesh.Shard, layout *directory.Layout) bool {
+	if layout.Table.Founded.Has(shard) || len(p.directory.Unmet()) > 0 || p.directory.AnyHadDisk() {
+		return false
+	}
+	return layout.Mine == placement.All || p.scene.Now.Sub(p.claimsAt) >= claimsSettle
+}
+
+// heardElsewhere reports whether another site hears some replica of this site.
+func (p *planner) heardElsewhere(shard mesh.Shard) bool {
+	return slices.ContainsFunc(p.scene.Witnesses[shard][:], func(w placement.Witness) bool { return w.Asked != 0 && !w.Misses })
+}
+
+func (p *planner) witnesses(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (witnesses [mesh.Sites - 1]placement.Witness) {
+	others, i := mesh.Everyone.Without(p.site), 0
+	for site := range others.All() {
+		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok {
+			third := others.Without(site).First()
+			independent := report.Active && report.CaughtUp && report.Members.Has(third) && report.Up.Has(third)
+			witnesses[i] = placement.Witness{
+				Asked: report.Asked, Sound: report.Sound && !report.Failing,
+				Covers: report.CoversFor(p.site), Learned: p.learnersState(shard).Knows(&report.State.HardState),
+				Leaving: report.Leaving, Misses: !report.Hears.Has(p.site), Needs: !independent,
+			}
+		}
+		i++
+	}
+	return witnesses
+}

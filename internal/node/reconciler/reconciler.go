@@ -1,0 +1,327 @@
+// Package reconciler keeps a node's replicas in line with the placement table. It claims and
+// hands off shards as package placement decides, and opens, stops and erases replicas to match.
+//
+// It has no goroutine, clock or disk, so the simulator runs it too.
+// Step and StopAll are for one goroutine. The other methods are safe for concurrent use.
+package reconciler
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const (
+	// StepEvery is how often Step must be called.
+	StepEvery = 50 * time.Millisecond
+	// forceFor lapses, so that a forgotten override cannot act on a later fault.
+	forceFor = 10 * time.Second
+)
+
+// Replica is a running replica, such as a *loop.Host.
+type Replica interface {
+	Do(func(*replica.Replica))
+	Condition() *replica.Condition
+	Stop()
+	// Err is nil until it has stopped, or been told to.
+	Err() error
+	// Done is closed once it has let go of the disk.
+	Done() <-chan struct{}
+}
+
+// Environment does a reconciler's I/O. It must not block.
+type Environment[R Replica] interface {
+	Now() mesh.Instant
+	// Alive lists this site's living nodes, as their gossip has it.
+	Alive() []string
+	// Open starts a replica, which must post every status to its role.
+	Open(shard mesh.Shard, role *Role) R
+	// Erase starts to remove a shard's data from the disk.
+	Erase(shard mesh.Shard) <-chan error
+	// Promote fetches the handoff state from the predecessor, if there is one, and gives it to the learner.
+	Promote(shard mesh.Shard, learner R, committed mesh.Vector, predecessor *directory.Peer)
+	// Warm prepares the link to a node for catching up on some shards.
+	Warm(to *directory.Peer, shards placement.Set)
+	// Fail ends the node.
+	Fail(error)
+}
+
+// Config is what a reconciler starts from.
+type Config struct {
+	Directory *directory.Directory
+	Copies    placement.Set // the shards that have data on the disk
+	Log       *slog.Logger
+}
+
+// Reconciler is one node's.
+type Reconciler[R Replica] struct {
+	env       Environment[R]
+	directory *directory.Directory
+	site      mesh.Site
+	startedAt mesh.Instant
+
+	// These belong to the goroutine that calls Step.
+	planner planner
+	slots   [mesh.Shards]slot[R]
+	// copies is the shards that may have data on this disk, and outdated those of them to erase before use.
+	copies, outdated placement.Set
+	events           eventLog
+
+	// seated are the replicas that answer for this site, and learners those that are being copied here.
+	seated, learners [mesh.Shards]atomic.Pointer[run[R]]
+	lastSeated       [mesh.Shards]atomic.Pointer[run[R]] // though it may have stopped, for its successor
+	plan             atomic.Pointer[[mesh.Shards]string]
+	ready            atomic.Bool
+	draining         atomic.Bool
+	forcedUntil      atomic.Int64
+	failingUntil     atomic.Int64
+}
+
+// New returns a reconciler that runs no replica yet.
+func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
+	d, now := config.Directory, env.Now()
+	r := &Reconciler[R]{env: env, directory: d, site: d.Site(), startedAt: now, copies: config.Copies}
+	r.planner = newPlanner(d, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
+	r.events = eventLog{log: config.Log, directory: d}
+	r.plan.Store(new([mesh.Shards]string))
+	return r
+}
+
+// Step surveys the cluster, makes the claims that are due, and takes each shard one step towards what the table wants.
+// It returns the entries a second that the shards hosted here have kept up lately.
+func (r *Reconciler[R]) Step() (load float64) {
+	now, alive := r.env.Now(), r.env.Alive()
+	r.planner.survey(now, alive, r.willing(alive, now), now < mesh.Instant(r.forcedUntil.Load()))
+	used := r.planner.learning() | r.directory.Layout().Mine
+	amended := r.directory.Amend(func(t *placement.Table) {
+		r.recordFoundings(t)
+		r.planner.claim(t)
+		load = r.measureLoads(t, now)
+	})
+	r.plan.Store(new(r.planner.scene.Plan))
+
+	layout := r.directory.Layout()
+	r.markOutdated((layout.Mine | r.planner.learning()) &^ used)
+	var opened placement.Set
+	for shard := range placement.All.Each() {
+		if r.reconcile(shard, layout, now) {
+			opened = opened.With(shard)
+		}
+	}
+	r.announce()
+	if amended || opened != 0 {
+		r.directory.ProbeAll()
+		r.warmForOpened(layout, opened)
+	}
+	r.warmForHandoffs(layout)
+	r.noteReadiness(layout, now)
+	r.events.flush(now, r.seatedCondition)
+	return load
+}
+
+// StopAll stops every replica, and waits until nothing uses the disk.
+func (r *Reconciler[R]) StopAll() {
+	for shard := range placement.All.Each() {
+		r.stop(shard)
+	}
+	for _, slot := range &r.slots {
+		if slot.run != nil {
+			<-slot.run.replica.Done()
+		} else if slot.erased != nil {
+			<-slot.erased
+		}
+	}
+}
+
+// Seated is the replica that answers for this site, if it is here. Otherwise it is the zero R.
+func (r *Reconciler[R]) Seated(shard mesh.Shard) R { return r.seated[shard].Load().get() }
+
+// Running is the shard's replica at this node, whether seated or learning.
+func (r *Reconciler[R]) Running(shard mesh.Shard) R {
+	if seated := r.seated[shard].Load(); seated != nil {
+		return seated.replica
+	}
+	return r.learners[shard].Load().get()
+}
+
+// LastSeated is the replica that has, or will have, the shard's handoff state.
+func (r *Reconciler[R]) LastSeated(shard mesh.Shard) R { return r.lastSeated[shard].Load().get() }
+
+// Planned names the node of this site that ought to host a shard.
+func (r *Reconciler[R]) Planned(shard mesh.Shard) string { return r.plan.Load()[shard] }
+
+// Ready reports whether there has been a moment at which every shard had a host at this site, and those here could answer.
+func (r *Reconciler[R]) Ready() bool { return r.ready.Load() }
+
+// Drain makes this node unwilling to host, or willing again, and reports whether that is a change.
+func (r *Reconciler[R]) Drain(drain bool) bool { return r.draining.Swap(drain) != drain }
+
+// Force is an operator's word that this site's missing nodes are gone for good, so their shards move without waiting.
+func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forceFor))) }
+
+// Unwilling reports whether this node is draining, or its disk is failing.
+func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.failing() }
+
+func (r *Reconciler[R]) failing() bool { return r.env.Now() < mesh.Instant(r.failingUntil.Load()) }
+
+// HasWillingNeighbour reports whether another node could take this one's shards.
+func (r *Reconciler[R]) HasWillingNeighbour() bool {
+	return len(willingNeighbours(r.directory, r.env.Alive(), r.env.Now())) > 0
+}
+
+func (r *Reconciler[R]) willing(alive []string, now mesh.Instant) []string {
+	names := willingNeighbours(r.directory, alive, now)
+	if !r.Unwilling() {
+		names = append(names, r.directory.Name())
+	}
+	return names
+}
+
+// recordFoundings notes in the table the shards that this node has seen open.
+func (r *Reconciler[R]) recordFoundings(t *placement.Table) {
+	for shard := range placement.All.Each() {
+		status, ok := r.slots[shard].status()
+		if !ok || !status.Open {
+			continue
+		}
+		t.Founded = t.Founded.With(shard)
+		if shard == 0 && t.Lineage == 0 {
+			t.Lineage = status.ClusterID
+		}
+	}
+}
+
+// measureLoads corrects the table's loads of the shards that this node hosts, and returns their sum.
+func (r *Reconciler[R]) measureLoads(t *placement.Table, now mesh.Instant) (sum float64) {
+	for shard := range placement.All.Each() {
+		meter, condition := &r.slots[shard].meter, r.seatedCondition(shard)
+		if condition == nil || condition.Waiting != "" {
+			*meter = placement.Meter{}
+			continue
+		}
+		meter.Read(t, shard, now, condition.Applied.Sum())
+		sum += meter.Rate()
+	}
+	return sum
+}
+
+func (r *Reconciler[R]) seatedCondition(shard mesh.Shard) *replica.Condition {
+	if seated := r.seated[shard].Load(); seated != nil {
+		return seated.replica.Condition()
+	}
+	return nil
+}
+
+// markOutdated marks the old copies among shards that this node has just found a use for. It starts
+// those blank, because a view change guards against a blank disk, and cannot tell an old one from a good one.
+func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set) {
+	for shard := range (r.copies & newlyUsed).Each() {
+		if r.planner.scene.HeldElsewhere(shard) {
+			r.outdated = r.outdated.With(shard)
+		}
+	}
+}
+
+// announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
+func (r *Reconciler[R]) announce() {
+	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.failing()}
+	if !r.Ready() {
+		a.Watching = placement.All
+	}
+	for shard := range placement.All.Each() {
+		if r.planner.scene.Plan[shard] == r.directory.Name() {
+			a.Watching = a.Watching.With(shard)
+		}
+		learner := r.learners[shard].Load()
+		if learner == nil {
+			continue
+		}
+		if status, ok := learner.role.lastStatus(); ok && status.CaughtUp && learner.replica.Condition().Backfilled {
+			a.Learned = a.Learned.With(shard)
+		}
+	}
+	r.directory.Announce(a)
+	r.planner.mover.Announced(r.env.Now())
+}
+
+// warmForOpened prepares the links to the nodes that the replicas just opened may have to catch up from.
+// In a cluster of three nodes it does so before it knows whether there is anything to fetch.
+func (r *Reconciler[R]) warmForOpened(layout *directory.Layout, opened placement.Set) {
+	peers := r.directory.Peers()
+	for _, p := range peers {
+		shards := opened
+		if len(peers) >= mesh.Sites {
+			shards &= layout.Table.Founded & layout.HostedBy(p)
+		}
+		if shards != 0 && p.Site != r.site {
+			r.env.Warm(p, shards)
+		}
+	}
+}
+
+// warmForHandoffs prepares the links for the shards that another site is about to hand off. If the old replica's
+// last entries miss this site, it must fetch them before it can go on, and would be stale before a connection had opened.
+func (r *Reconciler[R]) warmForHandoffs(layout *directory.Layout) {
+	var leaving placement.Set
+	for shard := range layout.Mine.Each() {
+		if others := r.planner.scene.Witnesses[shard]; others[0].Leaving || others[1].Leaving {
+			leaving = leaving.With(shard)
+		}
+	}
+	if leaving == 0 {
+		return
+	}
+	for _, p := range r.directory.Peers() {
+		if shards := layout.HostedBy(p) & leaving; shards != 0 && p.Site != r.site {
+			r.env.Warm(p, shards)
+		}
+	}
+}
+
+// Role says whether a replica speaks for its site. Only then are its statuses given to probes.
+type Role struct {
+	directory *directory.Directory
+	shard     mesh.Shard
+	learner   atomic.Bool
+
+	mu     sync.Mutex
+	seated bool
+	posted bool
+	status replica.Status
+}
+
+// Learner reports whether the replica began as a learner, and has not been promoted.
+func (r *Role) Learner() bool { return r.learner.Load() }
+
+// Post takes the replica's newest status.
+func (r *Role) Post(status *replica.Status) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.status, r.posted = *status, true
+	if r.seated {
+		r.directory.Post(r.shard, status)
+	}
+}
+
+func (r *Role) lastStatus() (replica.Status, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status, r.posted
+}
+
+func (r *Role) setSeated(seated bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seated = seated
+	if !seated {
+		r.directory.Withdraw(r.shard)
+	} else if r.posted {
+		r.directory.Post(r.shard, &r.status)
+	}
+}

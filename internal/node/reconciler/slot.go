@@ -1,0 +1,241 @@
+package reconciler
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+const (
+	// reopenAfter is the first pause after a replica fails. It doubles while failures follow each other.
+	reopenAfter    = 500 * time.Millisecond
+	maxReopenAfter = 8 * time.Second
+	// failingFor is how long a node whose disk has failed offers its shards to its neighbours.
+	failingFor = 2 * maxReopenAfter
+)
+
+// slot is one shard's place on this node. Only one replica or erasure uses it at a time.
+type slot[R Replica] struct {
+	run    *run[R]
+	erased <-chan error
+	meter  placement.Meter
+
+	seated      bool
+	mayFound    bool
+	predecessor *directory.Peer // the node whose shard this learner is copying
+
+	fenced   bool
+	damaged  bool
+	failures int
+	failedAt mesh.Instant
+}
+
+// run is a replica, from its opening to its end.
+type run[R Replica] struct {
+	replica R
+	role    *Role
+}
+
+func (r *run[R]) get() (replica R) {
+	if r != nil {
+		replica = r.replica
+	}
+	return replica
+}
+
+// status is the last that the slot's replica posted.
+func (s *slot[R]) status() (replica.Status, bool) {
+	if s.run == nil {
+		return replica.Status{}, false
+	}
+	return s.run.role.lastStatus()
+}
+
+// learnersState is the hard state on the disk of this node's learner, if it runs one.
+func (r *Reconciler[R]) learnersState(shard mesh.Shard) view.HardState {
+	slot := &r.slots[shard]
+	if slot.seated {
+		return view.HardState{}
+	}
+	status, _ := slot.status()
+	return status.State.HardState
+}
+
+// reconcile takes one step towards what the table wants of a shard, and reports whether it opened a replica.
+func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (opened bool) {
+	slot, mine := &r.slots[shard], layout.Mine.Has(shard)
+	wanted := mine || r.planner.learning().Has(shard)
+	slot.fenced = slot.fenced && mine // A learner unseats nobody.
+	if slot.erased != nil {
+		r.checkErasure(shard)
+		return false
+	}
+	if slot.run != nil {
+		unseated := slot.seated && !mine
+		if !wanted || unseated || slot.run.replica.Err() != nil {
+			r.stop(shard)
+			r.reap(shard, now)
+		} else {
+			r.instruct(shard, layout)
+		}
+		return false
+	}
+	switch {
+	case r.outdated.Has(shard):
+		r.erase(shard)
+	case !wanted:
+		if r.copies.Has(shard) && replaced(shard, layout, now) {
+			r.erase(shard)
+		}
+	case !r.mayOpen(shard, now):
+	case slot.damaged && r.othersHoldIt(shard, layout, now):
+		slot.damaged = false
+		r.erase(shard)
+	default:
+		r.open(shard, mine)
+		r.instruct(shard, layout)
+		return true
+	}
+	return false
+}
+
+// mayOpen spaces out a failing replica's runs. One that was fenced stays down for as long as its successor is heard.
+func (r *Reconciler[R]) mayOpen(shard mesh.Shard, now mesh.Instant) bool {
+	slot := &r.slots[shard]
+	if slot.failures > 0 {
+		backoff := min(reopenAfter<<min(slot.failures-1, 8), maxReopenAfter)
+		if now.Sub(slot.failedAt) < backoff {
+			return false
+		}
+	}
+	return !slot.fenced || !r.planner.heardElsewhere(shard)
+}
+
+// othersHoldIt reports whether every other member of a shard runs on a disk that has it.
+// Without that, one bad record at all three sites would have each erase its copy.
+func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
+	holders, members := mesh.RosterOf(r.site), mesh.Roster(0)
+	for site := range mesh.Everyone.Without(r.site).All() {
+		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok && report.State.Whole {
+			holders, members = holders.With(site), members|report.Members
+		}
+	}
+	return members != 0 && members&^holders == 0
+}
+
+// replaced reports whether another node of this site holds a full copy of the shard, and is registered for it.
+func replaced(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
+	report, ok := layout.Neighbour(shard).Report(shard, now)
+	return ok && report.Sound
+}
+
+func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
+	role := &Role{directory: r.directory, shard: shard}
+	role.learner.Store(!mine)
+	slot := &r.slots[shard]
+	slot.run = &run[R]{r.env.Open(shard, role), role}
+	slot.mayFound, slot.fenced, slot.damaged, slot.predecessor = false, false, false, nil
+	r.copies = r.copies.With(shard)
+	r.lastSeated[shard].Store(nil)
+	r.learners[shard].Store(slot.run)
+}
+
+// instruct tells a running replica what has changed around it.
+func (r *Reconciler[R]) instruct(shard mesh.Shard, layout *directory.Layout) {
+	slot := &r.slots[shard]
+	if !layout.Mine.Has(shard) {
+		slot.predecessor = layout.Neighbour(shard)
+	} else if !slot.seated {
+		r.seat(shard)
+	}
+	if mayFound := slot.seated && r.planner.mayFound(shard, layout); mayFound != slot.mayFound {
+		slot.mayFound = mayFound
+		slot.run.replica.Do(func(r *replica.Replica) { r.MayFound(mayFound) })
+	}
+}
+
+// seat makes a replica the one that speaks for this site.
+func (r *Reconciler[R]) seat(shard mesh.Shard) {
+	slot := &r.slots[shard]
+	run := slot.run
+	slot.seated = true
+	run.role.setSeated(true)
+	if run.role.Learner() {
+		run.role.learner.Store(false)
+		status, _ := run.role.lastStatus()
+		r.env.Promote(shard, run.replica, status.Committed, slot.predecessor)
+	}
+	r.lastSeated[shard].Store(run)
+	r.seated[shard].Store(run)
+	r.learners[shard].Store(nil)
+}
+
+// stop tells a shard's replica, if there is one, to stop.
+func (r *Reconciler[R]) stop(shard mesh.Shard) {
+	slot := &r.slots[shard]
+	if slot.run == nil {
+		return
+	}
+	r.seated[shard].Store(nil)
+	r.learners[shard].Store(nil)
+	slot.seated = false
+	slot.run.role.setSeated(false)
+	slot.run.replica.Stop()
+}
+
+// reap frees the slot of a stopped replica, once that has let go of the disk.
+func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
+	slot := &r.slots[shard]
+	select {
+	case <-slot.run.replica.Done():
+	default:
+		return
+	}
+	err := slot.run.replica.Err()
+	slot.run = nil
+	if errors.Is(err, loop.ErrStopped) {
+		return
+	}
+	if now.Sub(slot.failedAt) > 4*maxReopenAfter {
+		slot.failures = 0
+	}
+	slot.failures, slot.failedAt = slot.failures+1, now
+	switch {
+	case errors.Is(err, replica.ErrFenced):
+		slot.fenced = true
+		r.events.note(slog.LevelWarn, "another process has taken this node's place", shard, nil)
+	case errors.Is(err, replica.ErrAbandoned):
+		r.env.Fail(err)
+	case errors.Is(err, replica.ErrDamaged):
+		slot.damaged = true
+		r.events.note(slog.LevelError, "data on disk is damaged: it will be fetched again, once the other sites are seen to hold it", shard, err)
+	case errors.Is(err, loop.ErrPanic):
+		r.events.note(slog.LevelError, "a replica met a bug, and will start again; the other shards carry on", shard, err)
+	default:
+		r.failingUntil.Store(int64(now.Add(failingFor)))
+		r.events.note(slog.LevelError, "replicas failed, and will start again", shard, err)
+	}
+}
+
+func (r *Reconciler[R]) erase(shard mesh.Shard) {
+	r.lastSeated[shard].Store(nil)
+	r.slots[shard].erased = r.env.Erase(shard)
+}
+
+func (r *Reconciler[R]) checkErasure(shard mesh.Shard) {
+	select {
+	case err := <-r.slots[shard].erased:
+		r.slots[shard].erased = nil
+		if err == nil {
+			r.copies, r.outdated = r.copies.Without(shard), r.outdated.Without(shard)
+		}
+	default:
+	}
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/reconciler"
+	"quillmesh.dev/quillmesh/internal/peer"
+	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// reconcile runs the node's replicas until the node ends, and then stops them.
+func (n *Node) reconcile(ctx context.Context) {
+	every(ctx, reconciler.StepEvery, func() { n.batching.adjust(n.replicas.Step()) })
+	n.replicas.StopAll()
+	n.batching.stop()
+}
+
+// reconcilerIO is a node as its reconciler sees it.
+type reconcilerIO struct {
+	*clock
+	node *Node
+}
+
+func (r reconcilerIO) Alive() []string                     { return r.node.group.Alive() }
+func (r reconcilerIO) Erase(shard mesh.Shard) <-chan error { return r.node.disk.erase(shard) }
+func (r reconcilerIO) Fail(err error)                      { r.node.end(err) }
+
+func (r reconcilerIO) Warm(to *directory.Peer, shards placement.Set) { warm(r.node.links, to, shards) }
+
+func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
+	n := r.node
+	config := replica.Config{
+		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(),
+		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: replica.Standard,
+	}
+	send := func(e replica.Envelope) {
+		to, topic := n.directory.Layout().Receiver(shard, e.To), topicFromHost+peer.Topic(shard)
+		if role.Learner() {
+			topic = topicFromLearner + peer.Topic(shard)
+		}
+		if e.Bulk {
+			n.links.SendBulk(to, topic, e.Data)
+		} else {
+			n.links.Send(to, topic, e.Data)
+		}
+	}
+	return n.runner.Start(func() (*replica.Replica, error) { return replica.Open(config) }, loop.Surroundings{
+		Post:  role.Post,
+		Send:  send,
+		Warm:  func(to replica.Address) { n.links.Warm(n.directory.Layout().Receiver(shard, to), 1) },
+		Ask:   n.quota.sendAsk,
+		Probe: func() { n.prober.want(placement.Set(0).With(shard)) },
+	})
+}
+
+// Promote gives a learner nothing if its predecessor is silent.
+func (r reconcilerIO) Promote(shard mesh.Shard, learner *loop.Host, committed mesh.Vector, predecessor *directory.Peer) {
+	n := r.node
+	n.workers.Go(func() {
+		var state handoffState
+		if predecessor != nil {
+			state, _ = methodHandOff.forward(n.life, n, predecessor, successor{shard, committed})
+		}
+		learner.Do(func(r *replica.Replica) { r.Promote(state) })
+	})
+}
+
+// unguessable is a source of incarnations' IDs and shards' secrets.
+type unguessable struct{}
+
+func (unguessable) Uint64() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
