@@ -73,9 +73,9 @@ func (w *World) auditHistory(doc string) {
 		site   mesh.Site
 		number uint64
 	}
-	agreed := map[place]string{}
+	agreed, shard := map[place]string{}, mesh.ShardOf(doc)
 	for _, s := range w.sites {
-		tables := replica.Documents(s.process.disk, mesh.ShardOf(doc))
+		tables := replica.Documents(s.process.hostOf(shard).disk, shard)
 		record, err := tables.Record(doc)
 		version, found := pb.Vector(record.GetVersion()), map[place]bool{}
 		segments, _, listErr := tables.History(doc, mesh.Vector{}, version, nil, math.MaxInt)
@@ -107,7 +107,8 @@ func (w *World) auditText(doc string) (applied []*edit) {
 			return nil
 		}
 		version = answer.Version
-		if watcher := s.process.host(mesh.ShardOf(doc)).watchers[doc]; watcher.version != version {
+		shard := mesh.ShardOf(doc)
+		if watcher := s.process.hostOf(shard).host(shard).watchers[doc]; watcher.version != version {
 			w.failf("stale: the watcher of %s at %s was left at %v", doc, siteName(s.id), watcher.at)
 		}
 	}

@@ -53,13 +53,18 @@ func (w *World) anyProcess() *process {
 
 func (w *World) submit(p *process, doc string, e *errand) {
 	w.noteHold(e)
-	if e.sent = w.now; p != nil {
-		p.handle(func() {
-			h := p.host(mesh.ShardOf(doc))
+	e.sent = w.now
+	shard := mesh.ShardOf(doc)
+	p = p.hostOf(shard)
+	if p == nil {
+		return
+	}
+	p.handle(func() {
+		if h := p.host(shard); h != nil {
 			h.Submit(e.request, e)
 			p.step(h)
-		})
-	}
+		}
+	})
 }
 
 // call sends a request and waits for its answer.

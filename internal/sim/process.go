@@ -39,6 +39,9 @@ type process struct {
 	gate    *pool.Gate
 	shared  *replica.Shared
 
+	// forward, in a node group, finds the process that hosts a shard.
+	forward func(mesh.Shard) *process
+
 	loop    *loop.Loop
 	turning bool
 	turnAt  time.Duration // when its timer fires
@@ -107,11 +110,24 @@ func (p *process) open(shard mesh.Shard) {
 		return
 	}
 	r.MayFound(!p.w.founded)
-	h := &hosted{Replica: r, process: p, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
-	r.Watch(func(doc string) bool { return h.watchers[doc] != nil })
+	h := p.newHosted(r, shard)
 	h.slot = p.loop.Add(r, h)
 	p.hosted = append(p.hosted, h)
 	p.step(h)
+}
+
+func (p *process) newHosted(r *replica.Replica, shard mesh.Shard) *hosted {
+	h := &hosted{Replica: r, process: p, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
+	r.Watch(func(doc string) bool { return h.watchers[doc] != nil })
+	return h
+}
+
+// hostOf is the process that answers this one's requests for a shard. It is nil if they would be refused.
+func (p *process) hostOf(shard mesh.Shard) *process {
+	if p == nil || p.forward == nil {
+		return p
+	}
+	return p.forward(shard)
 }
 
 func (p *process) host(shard mesh.Shard) *hosted {
@@ -260,16 +276,22 @@ func (h *hosted) Publish(ready *replica.Ready) {
 	if p.dead {
 		return
 	}
-	h.freshAt = p.started + time.Duration(ready.FreshAt)
-	p.watch(h, ready)
-	for _, answer := range ready.Answers {
-		p.w.answered(p, h, answer, p.started+time.Duration(answer.FreshAt))
-	}
+	h.show(ready)
 	for _, ask := range ready.Asks {
 		p.ask(ask)
 	}
 	if ready.Probe {
 		p.probe()
+	}
+}
+
+// show gives a step's changes and answers to the oracle.
+func (h *hosted) show(ready *replica.Ready) {
+	p := h.process
+	h.freshAt = p.started + time.Duration(ready.FreshAt)
+	p.watch(h, ready)
+	for _, answer := range ready.Answers {
+		p.w.answered(p, h, answer, p.started+time.Duration(answer.FreshAt))
 	}
 }
 
