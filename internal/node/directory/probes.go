@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/probe"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -49,14 +50,17 @@ func (d *Directory) ProbeFor(shards placement.Set) {
 }
 
 // Reconnected probes another site's node as soon as a link to it is back after a silence, which saves a round trip.
-// It returns the shards here that one of the two may now have to catch up on.
+// If the node was down, it returns the shards here for which one of the two may now need a snapshot.
 func (d *Directory) Reconnected(p *Peer) placement.Set {
-	layout := d.Layout()
+	layout, grade := d.Layout(), p.Grade(d.env.Now())
 	want := layout.wanted(p, d.watching())
-	if want == 0 || p.Site == d.site || !p.Met() || p.Up(d.env.Now()) {
+	if want == 0 || p.Site == d.site || !p.Met() || grade == liveness.Up {
 		return 0
 	}
 	d.ping(p, layout, want, want)
+	if grade == liveness.Slow {
+		return 0
+	}
 	return want & layout.Mine
 }
 
