@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/rpc"
 )
 
@@ -18,7 +19,11 @@ const wayCheck = 10 * time.Millisecond
 
 // byAnyWay is on, for a question that may be put twice. If it was, the first copy may have arrived, or may yet.
 func (m method[Q, A]) byAnyWay(ctx context.Context, n *Node, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
-	c, began := n.directory.Layout().Neighbour(shard), n.clock.Now()
+	return m.atByAnyWay(ctx, n, n.directory.Layout().Neighbour(shard), question)
+}
+
+func (m method[Q, A]) atByAnyWay(ctx context.Context, n *Node, c *directory.Peer, question Q) (answer A, twice bool, err error) {
+	began := n.clock.Now()
 	if c == nil || c.Up(began) {
 		if answer, err = m.at(ctx, n, c, question); c == nil || err != rpc.ErrUnreachable {
 			return answer, false, err

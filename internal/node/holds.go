@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -82,11 +84,9 @@ func (n *Node) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	return n.holdOf(*answer.Hold), nil
 }
 
-// usageWithin is how long a reservation waits for this site's other nodes. It goes on without those that are silent.
-const usageWithin = 500 * time.Millisecond
-
 // claim counts a coming hold against its holder's bound, or says why it does not fit.
 // It claims here before it asks the site's other nodes, so of two reservations that race at two nodes, at least one sees the other.
+// It waits for a node that is slow, but goes on without one that is down.
 func (n *Node) claim(ctx context.Context, r Reservation) error {
 	day := n.clock.Today()
 	bound := pool.Usage{Holds: r.Bound.Holds, Tokens: math.MaxInt64}
@@ -96,9 +96,13 @@ func (n *Node) claim(ctx context.Context, r Reservation) error {
 	mine := n.directory.Layout().Mine
 	total, claimed := n.board.Tally.Claim(r.Holder, r.Tokens, bound, day, mine.Each())
 	if claimed && mine != placement.All {
-		ctx, cancel := context.WithTimeout(ctx, usageWithin)
+		ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
 		defer cancel()
-		for _, p := range everywhere(ctx, n, methodUsage, func(shards placement.Set) usageOf { return usageOf{dayOf{shards, day}, r.Holder} }) {
+		ask := func(c *directory.Peer, shards placement.Set) (pool.Usage, error) {
+			usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, r.Holder})
+			return usage, err
+		}
+		for _, p := range atEachHost(n, ask) {
 			if p.node != nil && p.err == nil {
 				total = total.Plus(p.answer)
 			}

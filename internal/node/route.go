@@ -174,6 +174,11 @@ type part[A any] struct {
 
 // everywhere runs a method at every node of this site that hosts a shard.
 func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question func(placement.Set) Q) []part[A] {
+	return atEachHost(n, func(c *directory.Peer, shards placement.Set) (A, error) { return m.at(ctx, n, c, question(shards)) })
+}
+
+// atEachHost calls ask for all those nodes at once. This node is given as nil.
+func atEachHost[A any](n *Node, ask func(*directory.Peer, placement.Set) (A, error)) []part[A] {
 	hosted := map[*directory.Peer]placement.Set{}
 	for shard, c := range &n.directory.Layout().Hosts[n.site] {
 		hosted[c] = hosted[c].With(mesh.Shard(shard))
@@ -185,7 +190,7 @@ func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question
 	var asking sync.WaitGroup
 	for i := range parts {
 		p := &parts[i]
-		asking.Go(func() { p.answer, p.err = m.at(ctx, n, p.node, question(p.shards)) })
+		asking.Go(func() { p.answer, p.err = ask(p.node, p.shards) })
 	}
 	asking.Wait()
 	return parts
