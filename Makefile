@@ -8,7 +8,7 @@ CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal
 
 test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
-	go test -race -p 1 $(CLUSTERED)
+	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
 	go test ./internal/pool ./internal/sim ./internal/check/model # their loads and random faults are too slow under the race detector
 	go test -tags faults -run Faults ./internal/store
 	go test ./internal/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
