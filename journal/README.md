@@ -16,6 +16,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
 - [Branches](branches.md): a version from a history that was given up is refused, and every other survives.
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
+- [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
+- [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
 
 ## The text
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 )
 
@@ -56,22 +55,15 @@ const (
 type Op struct {
 	Verb       Verb
 	Key, Value []byte
-	// Write stands for the Value of a Set, if that is too large to hold. Commit calls it once at most.
-	Write func(io.Writer) error
 }
 
 // Batch is applied in order, and atomically.
 type Batch []Op
 
-func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, value, nil}) }
-func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value, nil}) }
-func (b *Batch) Delete(key []byte)           { *b = append(*b, Op{Delete, key, nil, nil}) }
-func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to, nil}) }
-
-// Stream is Set for a value that is made as it is written.
-func (b *Batch) Stream(key []byte, write func(io.Writer) error) {
-	*b = append(*b, Op{Set, key, nil, write})
-}
+func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, value}) }
+func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value}) }
+func (b *Batch) Delete(key []byte)           { *b = append(*b, Op{Delete, key, nil}) }
+func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to}) }
 
 // After returns the first key beyond all those that begin with prefix,
 // which must hold a byte below 0xff.

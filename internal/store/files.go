@@ -99,7 +99,7 @@ func (f *files) load(db *pebble.DB) error {
 // writeLarge makes a batch's large values durable, and returns their files by the op's index.
 func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 	for i, op := range batch {
-		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue && op.Write == nil {
+		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue {
 			continue
 		}
 		if refs == nil {
@@ -121,15 +121,8 @@ func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 }
 
 func (f *files) write(op kv.Op) (fileRef, error) {
-	var content io.Reader = bytes.NewReader(op.Value)
-	if op.Write != nil {
-		r, w := io.Pipe()
-		defer r.Close()
-		go func() { w.CloseWithError(op.Write(w)) }()
-		content = r
-	}
 	ref := fileRef{id: fileID(rand.Uint64() | 1)}
-	err := writeFile(f.fs, f.path(ref.id), io.TeeReader(content, &ref))
+	err := writeFile(f.fs, f.path(ref.id), io.TeeReader(bytes.NewReader(op.Value), &ref))
 	return ref, err
 }
 

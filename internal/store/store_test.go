@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -176,30 +174,4 @@ func FuzzValue(f *testing.F) {
 			t.Fatalf("%d bytes, %v", len(value), err)
 		}
 	})
-}
-
-func TestStreamedValue(t *testing.T) {
-	s, err := Open(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
-	stream := func(value string, failure error) error {
-		var batch kv.Batch
-		batch.Stream([]byte("k"), func(w io.Writer) error {
-			_, err := io.WriteString(w, value)
-			return errors.Join(err, failure)
-		})
-		return s.Commit(batch)
-	}
-	want := strings.Repeat("streamed", 1<<19)
-	if err := stream(want, nil); err != nil {
-		t.Fatal(err)
-	}
-	if err := stream("half", io.ErrUnexpectedEOF); err == nil {
-		t.Error("a value that broke off was committed")
-	}
-	if got, err := s.Get([]byte("k")); err != nil || string(got) != want {
-		t.Errorf("read %d bytes of %d: %v", len(got), len(want), err)
-	}
 }

@@ -50,11 +50,7 @@ func (d *Disk) Commit(batch kv.Batch) error {
 	for _, op := range batch {
 		switch op.Verb {
 		case kv.Set:
-			value := bytes.NewBuffer(append([]byte{}, op.Value...))
-			if op.Write != nil {
-				op.Write(value)
-			}
-			d.rows[string(op.Key)] = value.Bytes()
+			d.rows[string(op.Key)] = append([]byte{}, op.Value...)
 		case kv.Append:
 			d.rows[string(op.Key)] = slices.Concat(d.rows[string(op.Key)], op.Value)
 		case kv.Delete:
