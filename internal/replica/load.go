@@ -101,10 +101,18 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 		return nil, nil
 	}
 	e, err := entry.Decode(dot.Site, data)
-	if err == nil && e.Kind == entry.Edit {
-		r.claim(e, dot.Site, dot.Seq)
+	if err != nil || e.Kind != entry.Edit {
+		return e, err
 	}
-	return e, err
+	r.claim(e, dot.Site, dot.Seq)
+	if id, isLarge := e.Payload(); isLarge {
+		has, err := r.tables.Docs.Chunks().Has(id)
+		r.fail(err)
+		if !has && err == nil {
+			return nil, errors.New("a large edit's patches are missing")
+		}
+	}
+	return e, nil
 }
 
 // loadRow reads a table of one row.
