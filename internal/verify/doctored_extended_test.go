@@ -51,6 +51,9 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 			Again: again, Looks: []record.Look{{Call: call(1, seconds, 200), Tokens: listed}},
 		}}
 	}
+	heldOn := func(ahead time.Duration, tokens int64) record.Event {
+		return record.Event{Ledger: &record.Ledger{Day: dayAfter(ahead), Totals: record.Totals{Held: tokens}}}
+	}
 	empty := hold(0, 200)
 	empty.Short = empty.Tokens
 	refusedRelease := followed(nil, 1.5, 5)
@@ -76,6 +79,11 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 		{"a revocation is refused", "slow-revocation", true, events{attack, {Revocation: &record.Revocation{Attempts: []record.Call{call(1, 0, 503)}}}}},
 		{"a revocation is forgotten", "unrevoked", true, events{cutOff, revoked(call(1, 1, 401), call(1, 3, 200))}},
 		{"a revocation never arrives", "unrevoked", true, events{cutOff, {Revocation: &record.Revocation{Attempts: []record.Call{call(0, 0, 200)}, Finally: []record.Call{call(1, 30, 200)}}}}},
+
+		{"a hold stays on a date that two fast clocks showed", "hold", false, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 5)}},
+		{"more stays there than was reserved", "hold", true, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 6)}},
+		{"a hold stays on another date", "hold", true, events{fastClocks, {Hold: hold(5, 200)}, heldOn(3*day, 5)}},
+		{"a hold stays after one fast clock", "hold", true, events{fault(record.Fault{Kind: "clock"}), {Hold: hold(5, 200)}, heldOn(0, 5)}},
 
 		{"a hold has its tokens", "empty-hold", false, events{{Hold: hold(0, 200)}}},
 		{"a hold has nothing", "empty-hold", true, events{cutOff, {Hold: empty}}},

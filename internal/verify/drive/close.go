@@ -35,7 +35,7 @@ func (r *Round) close(ctx context.Context, quiet record.Time) {
 		step("restoring the limit", r.persist(ctx, func() error { return failure(r.setLimit(ctx, 0, r.Limit)) }))
 	}
 	step("converging again", r.converge(ctx))
-	settledBy := r.Now() + settling
+	settledBy := r.Now() + record.Settling
 	step("sending old edits again", r.echo(ctx))
 	step("finding the new documents", r.findCreated(ctx))
 	if r.Tools {
@@ -194,14 +194,12 @@ func (r *Round) daysToRead(ctx context.Context) ([]string, error) {
 func (r *Round) AlsoRead(f *record.Fault) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.clocksJumped = true
 	from, to := r.began.Add(f.From+f.Ahead).UnixNano(), r.began.Add(f.Over+f.Ahead).UnixNano()
 	for day := from - from%int64(r.Period); day <= to; day += int64(r.Period) {
 		r.days[time.Unix(0, day).UTC().Format(time.RFC3339Nano)] = true
 	}
 }
-
-// settling is how long after convergence the accounts may differ or tokens be held: enough for any hold to expire.
-const settling = holdTTL + 12*time.Second
 
 // readLedgers records each site's account of a day, once they have settled or have had their time.
 func (r *Round) readLedgers(ctx context.Context, day string, settledBy record.Time) error {
@@ -224,6 +222,9 @@ func (r *Round) readLedgers(ctx context.Context, day string, settledBy record.Ti
 	for i, l := range ledgers {
 		if i == 0 {
 			r.ledgers[day] = l.All
+			if r.clocksJumped && l.Totals.Held > 0 {
+				r.heldEarly[day] = l.Totals.Held
+			}
 		} else {
 			l.Rows = nil
 		}

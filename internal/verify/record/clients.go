@@ -26,6 +26,9 @@ const (
 	FreedWithin  = 2 * time.Second
 )
 
+// Settling is how long after convergence the accounts may differ or tokens be held: enough for any hold to expire.
+const Settling = 15 * time.Second
+
 // FollowedHold is one hold, from its grant until after it was freed.
 type FollowedHold struct {
 	Holder, ID string
