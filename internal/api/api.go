@@ -27,6 +27,7 @@ type Node interface {
 	Create(ctx context.Context, doc string) (node.Created, error)
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
 	Read(ctx context.Context, read node.Read) (node.Text, error)
+	Inspect(ctx context.Context, q node.Inspection) (node.Inspected, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
 	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
@@ -94,7 +95,6 @@ type server struct {
 	members  *recent[[]member]
 	agents   *agentTotals
 	redlines *turns
-	copies   *copies
 	cursors  *rooms
 	huge     *spacing
 	shed     *spacing
@@ -112,7 +112,6 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		life:    ctx,
 		bodies:  newBudget(bodyBudget),
 		agents:  &agentTotals{},
-		copies:  newCopies(),
 		huge:    newHugeSpacing(),
 		shed:    newShedSpacing(),
 		cursors: &rooms{byDoc: map[string]*room{}},

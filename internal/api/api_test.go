@@ -172,7 +172,7 @@ func (r *rig) rooms() int {
 	return len(r.server.cursors.byDoc)
 }
 
-func TestSearchesShareCopiesAndSeeEveryAcknowledgedEdit(t *testing.T) {
+func TestSearchesCopyNothingAndSeeEveryAcknowledgedEdit(t *testing.T) {
 	r := newRig(t, Options{})
 	var agents sync.WaitGroup
 	for agent := range 8 {
@@ -196,8 +196,8 @@ func TestSearchesShareCopiesAndSeeEveryAcknowledgedEdit(t *testing.T) {
 		r.want("GET /v1/docs/contract/outline", "", 200)
 	}
 	r.node.with(func() {
-		if r.node.fullReads != 1 {
-			t.Errorf("%d copies of a text that did not change", r.node.fullReads)
+		if r.node.fullReads != 0 {
+			t.Errorf("%d copies of the text", r.node.fullReads)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,9 +16,11 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/revocation"
+	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // fakeNode is one site with no peers, for testing what the API itself does. It keeps every
@@ -153,6 +156,25 @@ func (n *fakeNode) Read(_ context.Context, r node.Read) (node.Text, error) {
 		t.Passages = []node.Passage{{To: t.Length, Author: n.edits[len(n.edits)-1].Author}}
 	}
 	return t, nil
+}
+
+func (n *fakeNode) Inspect(_ context.Context, q node.Inspection) (node.Inspected, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d, err := n.find(q.Doc)
+	if err != nil {
+		return node.Inspected{}, err
+	}
+	version := cmp.Or(q.At, d.newest())
+	whole, err := d.at(version)
+	if err != nil {
+		return node.Inspected{}, err
+	}
+	doc := text.New()
+	doc.Apply(&text.Edit{Patches: []text.Patch{{Insert: whole}}})
+	reader := doc.Freeze().Reader(doc.Version())
+	answer, err := clause.Ask(reader, q.Question, func() error { return nil })
+	return node.Inspected{Of: node.Text{Version: version, Length: reader.Len(), Staleness: n.staleness}, Answer: answer}, err
 }
 
 func (n *fakeNode) Watch(ctx context.Context, doc, _ string) (Watcher, error) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/redline"
@@ -22,8 +23,7 @@ const (
 	changeBytes = 80
 )
 
-// newRedlineTurns are apart from those of searches, since a redline may work for over a second. They
-// are few even on a large machine, since each holds two whole texts.
+// newRedlineTurns are few even on a large machine, since each holds two whole texts, and may work for over a second.
 func newRedlineTurns() *turns { return newTurns(min(max(1, runtime.GOMAXPROCS(0)/4), 2)) }
 
 type redlineAnswer struct {
@@ -77,13 +77,13 @@ func (s *server) findSide(ctx context.Context, doc, which string) (side, error) 
 		if err != nil {
 			return side{}, err
 		}
-		return side{version.Version, name}, checkInspectable(version.length)
+		return side{version.Version, name}, clause.CheckLength(version.length)
 	}
 	text, err := s.node.Read(ctx, node.Read{Doc: doc, At: which, Range: &node.Range{}})
 	if err != nil {
 		return side{}, err
 	}
-	return side{version: text.Version}, checkInspectable(text.Length)
+	return side{version: text.Version}, clause.CheckLength(text.Length)
 }
 
 func (s *server) readSide(ctx context.Context, doc string, which side) (string, error) {

@@ -17,39 +17,38 @@ const (
 	headingBytes = 128
 )
 
-func bounds(r *node.Range) (from, to int) {
-	if r == nil {
-		return 0, maxOffset
+// inspect puts a question about the range and the version that a read asks for.
+func (s *server) inspect(c *call, read node.Read, question clause.Question) (state, clause.Answer, error) {
+	question.From, question.To = 0, maxOffset
+	if read.Range != nil {
+		question.From, question.To = read.Range.From, read.Range.To
 	}
-	return r.From, r.To
+	ctx, cancel := c.deadline()
+	defer cancel()
+	result, err := s.node.Inspect(ctx, node.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
+	return stateOf(result.Of, 0), result.Answer, err
 }
 
 type outlineAnswer struct {
 	state
-	Headings []clause.Heading `json:"headings"`
-	Next     int              `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
+	clause.Outline
 }
 
-func (s *server) outline(c *call) (err error) {
+func (s *server) outline(c *call) error {
 	q := c.query()
-	read, depth, limit := q.read(c.doc), q.number("depth", math.MaxInt, 1, 100), q.number("limit", 100, 1, 10_000)
+	read := q.read(c.doc)
+	query := clause.OutlineQuery{Depth: q.number("depth", math.MaxInt, 1, 100), Limit: q.number("limit", 100, 1, 10_000)}
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	var answer outlineAnswer
-	from, to := bounds(read.Range)
-	answer.state, err = s.inspect(ctx, c.who, read, func(text *clause.Text) {
-		answer.Headings, answer.Next = text.Outline(from, to, depth, limit)
-	})
+	seen, answer, err := s.inspect(c, read, clause.Question{Outline: &query})
 	if err == nil {
-		err = c.carry(len(answer.Headings) * headingBytes)
+		err = c.carry(len(answer.Outline.Headings) * headingBytes)
 	}
 	if err != nil {
 		return err
 	}
-	return c.reply(answer)
+	return c.reply(outlineAnswer{seen, answer.Outline})
 }
 
 type searchAnswer struct {
@@ -57,31 +56,27 @@ type searchAnswer struct {
 	clause.Found
 }
 
-func (s *server) search(c *call) (err error) {
+func (s *server) search(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
-	query := clause.Query{
+	query := clause.SearchQuery{
 		Words: q.Get("q"), MatchCase: q.flag("case"),
 		Limit: q.number("limit", 10, 1, 1000), Context: q.number("context", usualContext, 0, maxContext),
 	}
-	query.From, query.To = bounds(read.Range)
 	if query.Words == "" || len(query.Words) > maxWords || !utf8.ValidString(query.Words) {
 		q.refuse("q must be the words to find, in 1 to %d bytes of UTF-8", maxWords)
 	}
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	var answer searchAnswer
-	answer.state, err = s.inspect(ctx, c.who, read, func(text *clause.Text) { answer.Found = text.Search(query) })
+	seen, answer, err := s.inspect(c, read, clause.Question{Search: &query})
 	if err == nil {
-		err = c.carry(len(answer.Matches) * (2*query.Context + len(query.Words)))
+		err = c.carry(len(answer.Found.Matches) * (2*query.Context + len(query.Words)))
 	}
 	if err != nil {
 		return err
 	}
-	return c.reply(answer)
+	return c.reply(searchAnswer{seen, answer.Found})
 }
 
 type replaceRequest struct {
@@ -130,28 +125,12 @@ func (s *server) replace(c *call) error {
 }
 
 func (s *server) locate(ctx context.Context, who caller, doc string, r replaceRequest) (int, error) {
-	read := node.Read{Doc: doc, At: r.Base, Range: &node.Range{From: min(r.From, maxOffset), To: min(r.To, maxOffset)}}
-	if r.To-r.From <= textPiece {
-		text, err := s.node.Read(ctx, read)
-		if err != nil {
-			return 0, err
-		}
-		return clause.Locate(r.Old, text.Text, r.From)
-	}
-	// Wait for the version first, so as not to wait while others need the turn.
-	if _, err := s.node.Read(ctx, node.Read{Doc: doc, At: r.Base, Range: &node.Range{}}); err != nil {
-		return 0, err
-	}
-	text, err := s.excerpt(ctx, who, read)
+	question := clause.Question{From: r.From, To: r.To, Quotation: r.Old}
+	result, err := s.node.Inspect(ctx, node.Inspection{Doc: doc, At: r.Base, Caller: who.name(), Question: question})
 	if err != nil {
 		return 0, err
 	}
-	var at int
-	err = s.copies.working.take(ctx, who, func() (err error) {
-		at, err = clause.Locate(r.Old, text.Text, r.From)
-		return err
-	})
-	return at, err
+	return result.Answer.Places.Only()
 }
 
 // recall answers a replace whose base is too old to read: with its acknowledgement if it was

@@ -1,6 +1,22 @@
 package clause
 
-import "strings"
+import (
+	"bytes"
+	"iter"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// OutlineQuery asks for up to Limit headings that are no deeper than Depth.
+type OutlineQuery struct{ Depth, Limit int }
+
+// Outline is a page of headings.
+type Outline struct {
+	Headings []Heading `json:"headings"`
+	Next     int       `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
+}
 
 // Heading opens a section. Its level counts the sections that hold it, itself included.
 type Heading struct {
@@ -10,118 +26,159 @@ type Heading struct {
 	To    int    `json:"to"`
 }
 
-const maxTitle = 80
+const (
+	maxTitle = 80
+	// lineStart is how many bytes of a line decide whether it is a heading, and what its title is.
+	lineStart = 1024
+)
 
-// Outline returns up to limit headings that start in [from, to) and are no deeper than
-// depth. If there are more, next is where the first of them starts; else it is 0.
-//
+// outline lists the headings that start in [from, to).
 // It keeps only the page that was asked for, since a text can have a heading in every three bytes.
-func (t *Text) Outline(from, to, depth, limit int) (headings []Heading, next int) {
+func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 	const notOnPage = -1
 	type section struct{ rank, heading int }
 	var open []section // not yet ended, outermost first
 	unended := 0       // of the headings on the page
-	end := func(rank, index int) {
+	end := func(rank, offset int) {
 		for len(open) > 0 && open[len(open)-1].rank >= rank {
 			if i := open[len(open)-1].heading; i != notOnPage {
-				headings[i].To = t.offsetOf(index)
+				page.Headings[i].To = offset
 				unended--
 			}
 			open = open[:len(open)-1]
 		}
 	}
-	start, stop := t.indexOf(from), t.indexOf(to)
-	for line := range t.headingLines {
-		end(line.rank, line.index)
-		pageEnded := next != 0 || line.index >= stop
-		if pageEnded && unended == 0 {
-			return headings, next
-		}
-		opened, level := section{line.rank, notOnPage}, len(open)+1
-		switch {
-		case pageEnded || line.index < start || level > depth:
-		case len(headings) == limit:
-			next = t.offsetOf(line.index)
-		default:
-			opened.heading = len(headings)
-			headings = append(headings, Heading{Level: level, Title: line.shortTitle(), From: t.offsetOf(line.index)})
-			unended++
-		}
-		open = append(open, opened)
-	}
-	end(0, len(t.text))
-	return headings, next
-}
-
-// nameSections gives each match the title of the innermost section that holds it. The matches are in order.
-func (t *Text) nameSections(matches []Match) {
-	if len(matches) == 0 {
-		return
-	}
-	var current headingLine
-	index := t.indexOf(matches[0].From)
-	for line := range t.headingLines {
-		for index < line.index {
-			matches[0].Heading = current.shortTitle()
-			matches = matches[1:]
-			if len(matches) == 0 {
-				return
-			}
-			index = t.indexOf(matches[0].From)
-		}
-		current = line
-	}
-	for i := range matches {
-		matches[i].Heading = current.shortTitle()
-	}
-}
-
-// headingLine is a line that opens a section. It ends every open section of its own rank or a higher one.
-type headingLine struct {
-	index, rank int
-	title       string
-}
-
-// shortTitle is a copy, or an answer that nobody reads would keep the whole text.
-func (l headingLine) shortTitle() string {
-	return strings.Clone(strings.TrimSpace(Head(l.title, maxTitle)))
-}
-
-func (t *Text) headingLines(yield func(headingLine) bool) {
-	index, marked := 0, 0
-	for line := range strings.Lines(t.text) {
+	marked := 0 // the rank of the last heading with marks, under which numbered ones nest
+	for offset, line := range t.lines(0, t.Len()) {
 		rank, title := markedHeading(line)
 		if rank > 0 {
 			marked = rank
 		} else if rank, title = numberedHeading(line); rank > 0 {
 			rank += marked
+		} else {
+			continue
 		}
-		if rank > 0 && !yield(headingLine{index, rank, title}) {
-			return
+		end(rank, offset)
+		pageEnded := page.Next != 0 || offset >= to
+		if pageEnded && unended == 0 {
+			return page
 		}
-		index += len(line)
+		opened, level := section{rank, notOnPage}, len(open)+1
+		switch {
+		case pageEnded || offset < from || level > q.Depth:
+		case len(page.Headings) == q.Limit:
+			page.Next = offset
+		default:
+			opened.heading = len(page.Headings)
+			page.Headings = append(page.Headings, Heading{Level: level, Title: shortTitle(title), From: offset})
+			unended++
+		}
+		open = append(open, opened)
+	}
+	end(0, t.Len())
+	return page
+}
+
+// nameSections gives each match the title of the innermost section that holds it. The matches are in order.
+// It looks back from each, in ever longer stretches, to a heading or to the match before.
+func (t *scan) nameSections(matches []Match) {
+	title, seen := "", 0 // title is that of the last heading that starts before seen
+	for i := range matches {
+		end := matches[i].From + 1
+		for to, stretch := end, 2048; to > seen && t.spend(matchWork); stretch *= 4 {
+			from := max(seen, to-stretch)
+			last, found := t.lastTitle(from, to)
+			if found {
+				title = last
+				break
+			}
+			to = from
+		}
+		matches[i].Heading, seen = title, end
 	}
 }
 
+// lastTitle is that of the last heading that starts in [from, to).
+func (t *scan) lastTitle(from, to int) (title string, found bool) {
+	var last []byte
+	for _, line := range t.lines(from, to) {
+		rank, title := markedHeading(line)
+		if rank == 0 {
+			rank, title = numberedHeading(line)
+		}
+		if rank > 0 {
+			last, found = append(last[:0], title...), true
+		}
+	}
+	return shortTitle(last), found
+}
+
+// lines yields the offset and the first bytes of each line that starts in [from, to). The bytes are valid until the next.
+func (t *scan) lines(from, to int) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		offset := max(0, from-1) // of what is left of the piece; the character before from may end a line
+		start := from - 1        // of the current line; before from if it is not wanted, or has been yielded
+		if from == 0 {
+			start = 0
+		}
+		var begun []byte // the bytes of the current line that were in earlier pieces
+		for piece := range t.Pieces(offset, t.Len()) {
+			for part := range bytes.Lines(piece.Text) {
+				ended := part[len(part)-1] == '\n'
+				if start >= from {
+					line := part[:min(len(part), lineStart-len(begun))]
+					complete := ended || len(begun)+len(line) == lineStart
+					if len(begun) > 0 || !complete {
+						begun = append(begun, line...)
+						line = begun
+					}
+					if complete {
+						if !yield(start, line) {
+							return
+						}
+						start, begun = -1, begun[:0]
+					}
+				}
+				offset += text.CountRunes(part)
+				if ended {
+					start = offset
+				}
+				if start >= to || start < from && offset >= to {
+					return
+				}
+			}
+		}
+		if len(begun) > 0 {
+			yield(start, begun)
+		}
+	}
+}
+
+// shortTitle drops what is left of a character that the end of a line's first bytes has cut.
+func shortTitle(title []byte) string {
+	whole := strings.ToValidUTF8(string(title[:min(len(title), maxTitle*utf8.UTFMax)]), "")
+	return strings.TrimSpace(Head(whole, maxTitle))
+}
+
 // markedHeading recognises "## Title".
-func markedHeading(line string) (rank int, title string) {
-	rest := strings.TrimLeft(line, "#")
-	if rank = len(line) - len(rest); rank > 6 || !strings.HasPrefix(rest, " ") {
-		return 0, ""
+func markedHeading(line []byte) (rank int, title []byte) {
+	rest := bytes.TrimLeft(line, "#")
+	if rank = len(line) - len(rest); rank > 6 || !bytes.HasPrefix(rest, []byte(" ")) {
+		return 0, nil
 	}
 	return rank, rest[1:]
 }
 
 // numberedHeading recognises "7. Title", "11.5 Title" and "11.5. Title", but not "2004 was a year".
-func numberedHeading(line string) (rank int, title string) {
-	title = strings.TrimLeft(line, " \t")
-	if title == "" || title[0] < '0' || title[0] > '9' {
-		return 0, ""
+func numberedHeading(line []byte) (rank int, title []byte) {
+	title = bytes.TrimLeft(line, " \t")
+	if len(title) == 0 || title[0] < '0' || title[0] > '9' {
+		return 0, nil
 	}
-	rest := strings.TrimLeft(title, "0123456789.")
-	number := title[:len(title)-len(rest)]
-	if !strings.HasPrefix(rest, " ") || !strings.Contains(number, ".") || strings.Contains(number, "..") {
-		return 0, ""
+	rest := bytes.TrimLeft(title, "0123456789.")
+	number, dot := title[:len(title)-len(rest)], []byte(".")
+	if !bytes.HasPrefix(rest, []byte(" ")) || !bytes.Contains(number, dot) || bytes.Contains(number, []byte("..")) {
+		return 0, nil
 	}
-	return strings.Count(strings.TrimSuffix(number, "."), ".") + 1, title
+	return bytes.Count(bytes.TrimSuffix(number, dot), dot) + 1, title
 }

@@ -1,7 +1,6 @@
 package clause
 
 import (
-	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -21,30 +20,37 @@ const (
 	shownContext = 30
 )
 
-// Locate returns the offset of the one place where a quotation, which is not empty, occurs
-// in an excerpt that begins at offset from. Places that overlap each other count as several.
-func Locate(quotation, excerpt string, from int) (int, error) {
-	var places []int
-	for start := 0; len(places) < shownMatches; start++ {
-		i := strings.Index(excerpt[start:], quotation)
-		if i < 0 {
+// Places are the first few where a quotation occurs. Places that overlap each other count as several.
+// They have their words and context only if there is more than one.
+type Places []Match
+
+func (t *scan) places(quotation string, from, to int) (places Places) {
+	length := utf8.RuneCountInString(quotation)
+	for w := range t.occurrences(quotation, true, 1, from, to) {
+		at := w.offset()
+		places = append(places, Match{From: at, To: at + length})
+		if len(places) == shownMatches {
 			break
 		}
-		start += i
-		places = append(places, start)
 	}
+	if len(places) > 1 {
+		for i := range places {
+			m := &places[i]
+			m.Before, m.Text = t.Text(max(from, m.From-shownContext), m.From), Head(quotation, maxTitle)
+			m.After = t.Text(m.To, min(to, m.To+shownContext))
+		}
+	}
+	return places
+}
+
+// Only returns the offset of the one place, or the refusal if there is none or there are several.
+func (places Places) Only() (int, error) {
 	switch len(places) {
 	case 0:
 		return 0, problem.New(problem.NoMatch,
 			"the old words are not in that text at base: quote them exactly, with their case, spaces and line breaks")
 	case 1:
-		return from + utf8.RuneCountInString(excerpt[:places[0]]), nil
+		return places[0].From, nil
 	}
-	text, ambiguous := New(excerpt), new(AmbiguousError)
-	for _, start := range places {
-		m := text.match(start, start+len(quotation), shownContext)
-		m.From, m.To, m.Text = from+m.From, from+m.To, Head(m.Text, maxTitle)
-		ambiguous.Matches = append(ambiguous.Matches, m)
-	}
-	return 0, ambiguous
+	return 0, &AmbiguousError{places}
 }

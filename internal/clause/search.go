@@ -1,16 +1,17 @@
 package clause
 
 import (
-	"strings"
-	"unicode"
+	"bytes"
+	"iter"
 	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/text"
 )
 
-// Query asks for the places where some words occur within [From, To).
-type Query struct {
+// SearchQuery asks for the places where some words occur.
+type SearchQuery struct {
 	Words     string // not empty
 	MatchCase bool
-	From, To  int
 	Limit     int
 	Context   int // code points to give on each side
 }
@@ -32,72 +33,109 @@ type Found struct {
 	Next    int     `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
 }
 
-// Search finds matches that do not overlap each other.
-func (t *Text) Search(q Query) Found {
-	found := t.find(q)
+// search finds matches that do not overlap each other.
+func (t *scan) search(q SearchQuery, from, to int) (found Found) {
+	length := utf8.RuneCountInString(q.Words)
+	for w := range t.occurrences(q.Words, q.MatchCase, len(q.Words), from, to) {
+		switch {
+		case found.Total < q.Limit:
+			at := w.offset()
+			found.Matches = append(found.Matches, Match{From: at, To: at + length})
+		case found.Total == q.Limit:
+			found.Next = w.offset()
+		}
+		found.Total++
+	}
+	for i := range found.Matches {
+		t.quote(&found.Matches[i], q.Context)
+	}
 	t.nameSections(found.Matches)
 	return found
 }
 
-func (t *Text) find(q Query) (found Found) {
-	text, words := t.text, q.Words
-	if !q.MatchCase {
-		text, words = t.folded(), fold(words)
+// matchWork is about what it costs to find a match's place in the text again, in bytes gone through.
+const matchWork = 4 << 10
+
+// quote fills in a match's words, and its context.
+func (t *scan) quote(m *Match, context int) {
+	from, to := max(0, m.From-context), m.To+context
+	if !t.spend(matchWork + to - from) {
+		return
 	}
-	start, end := t.indexOf(q.From), t.indexOf(q.To)
-	for {
-		i := strings.Index(text[start:end], words)
-		if i < 0 {
-			return found
-		}
-		start += i
-		if found.Total == q.Limit {
-			found.Next = t.offsetOf(start)
-			found.Total += strings.Count(text[start:end], words)
-			return found
-		}
-		found.Matches = append(found.Matches, t.match(start, start+len(words), q.Context))
-		found.Total++
-		start += len(words)
-	}
+	around := t.Text(from, to)
+	m.Before = Head(around, m.From-from)
+	m.Text = Head(around[len(m.Before):], m.To-m.From)
+	m.After = around[len(m.Before)+len(m.Text):]
 }
 
-// match copies its words, or an answer that nobody reads would keep the whole text.
-func (t *Text) match(start, end, context int) Match {
-	return Match{
-		From: t.offsetOf(start), To: t.offsetOf(end),
-		Before: strings.Clone(Tail(t.text[:start], context)), Text: strings.Clone(t.text[start:end]), After: strings.Clone(Head(t.text[end:], context)),
-	}
+// A window holds the end of some pieces that follow each other, and a place in it.
+type window struct {
+	bytes []byte
+	at    int // the index at which the last occurrence begins, or the next may
+
+	first   text.Piece
+	runes   int // from the start of first, up to counted
+	counted int // an index
 }
 
-// fold removes case without moving any byte, so that an index into the result is one into s.
-// The few letters whose other case is longer or shorter in UTF-8 keep theirs.
-func fold(s string) string {
-	var folded strings.Builder
-	folded.Grow(len(s))
-	var piece [4096]byte
-	for s != "" {
-		n := 0
-		for ; n < min(len(s), len(piece)) && s[n] < utf8.RuneSelf; n++ {
-			piece[n] = lowerASCII[s[n]]
-		}
-		folded.Write(piece[:n])
-		if s = s[n:]; s != "" && s[0] >= utf8.RuneSelf {
-			r, size := utf8.DecodeRuneInString(s)
-			if lower := unicode.ToLower(unicode.ToUpper(r)); utf8.RuneLen(lower) == size {
-				folded.WriteRune(lower)
-			} else {
-				folded.WriteString(s[:size])
+// offset is where the place is in the text.
+func (w *window) offset() int {
+	w.count()
+	return w.first.Offset() + w.runes
+}
+
+func (w *window) count() {
+	w.runes += text.CountRunes(w.bytes[w.counted:w.at])
+	w.counted = w.at
+}
+
+// slide forgets the bytes before the place.
+func (w *window) slide() {
+	w.count()
+	w.bytes = w.bytes[:copy(w.bytes, w.bytes[w.at:])]
+	w.at, w.counted = 0, 0
+}
+
+// occurrences yields a window at each place where some words occur. After each, it goes on step bytes further.
+func (t *scan) occurrences(words string, matchCase bool, step, from, to int) iter.Seq[*window] {
+	wanted := []byte(words)
+	if !matchCase {
+		text.Fold(wanted)
+	}
+	return func(yield func(*window) bool) {
+		var w window
+		drain := func() bool {
+			for {
+				i := bytes.Index(w.bytes[w.at:], wanted)
+				if i < 0 {
+					w.at = max(w.at, len(w.bytes)-len(wanted)+1)
+					w.slide()
+					return true
+				}
+				w.at += i
+				if !yield(&w) {
+					return false
+				}
+				w.at += step
 			}
-			s = s[size:]
 		}
+		for piece := range t.PiecesWith(words, from, to) {
+			if !piece.Follows {
+				if !drain() {
+					return
+				}
+				w = window{bytes: w.bytes[:0], first: piece}
+			}
+			end := len(w.bytes)
+			w.bytes = append(w.bytes, piece.Text...)
+			if !matchCase {
+				text.Fold(w.bytes[end:])
+			}
+			// Waiting for twice the words' length keeps the work linear, however long they are.
+			if len(w.bytes) >= 2*len(wanted) && !drain() {
+				return
+			}
+		}
+		drain()
 	}
-	return folded.String()
 }
-
-var lowerASCII = func() (lower [256]byte) {
-	for c := range rune(utf8.RuneSelf) {
-		lower[c] = byte(unicode.ToLower(c))
-	}
-	return lower
-}()

@@ -1,57 +1,83 @@
 // Package clause finds places in a text, by heading, by search or by quotation,
-// so that an agent need not read the rest. Offsets count code points.
+// so that an agent need not read the rest. It never copies the whole text. Offsets count code points.
 package clause
 
 import (
-	"sort"
-	"sync"
 	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
 )
 
-// Text is an unchanging text, with indexes that are built when first needed. It is safe for concurrent use.
-type Text struct {
-	text   string
-	marks  func() []mark
-	folded func() string
+// Question asks for one of three things, within [From, To).
+type Question struct {
+	From, To int
+
+	Outline   *OutlineQuery `json:",omitempty"`
+	Search    *SearchQuery  `json:",omitempty"`
+	Quotation string        `json:",omitempty"`
 }
 
-// New takes valid UTF-8.
-func New(text string) *Text {
-	t := &Text{text: text}
-	t.marks = sync.OnceValue(func() []mark { return marksOf(text) })
-	t.folded = sync.OnceValue(func() string { return fold(text) })
-	return t
+// Answer has the part that its Question asked for.
+type Answer struct {
+	Outline Outline `json:",omitzero"`
+	Found   Found   `json:",omitzero"`
+	Places  Places  `json:",omitempty"`
 }
 
-// mark ties a byte index to an offset, about every markEvery bytes.
-type mark struct{ index, offset int }
+// maxLength is in code points: ten times the 3 MB contract.
+const maxLength = 32 << 20
 
-const markEvery = 1024
-
-func marksOf(text string) []mark {
-	marks := make([]mark, 1, len(text)/markEvery+2)
-	for last := (mark{}); last.index < len(text); {
-		next := min(last.index+markEvery, len(text))
-		for next < len(text) && !utf8.RuneStart(text[next]) {
-			next++
-		}
-		last = mark{next, last.offset + utf8.RuneCountInString(text[last.index:next])}
-		marks = append(marks, last)
+// CheckLength refuses a text that would take too long, or too much memory, to go through.
+func CheckLength(length int) error {
+	if length > maxLength {
+		return problem.New(problem.TooLarge, "an outline, a search or a redline takes a text of up to %d characters, and this has %d: read it in ranges", maxLength, length)
 	}
-	return marks
+	return nil
 }
 
-func (t *Text) offsetOf(index int) int {
-	marks := t.marks()
-	m := marks[sort.Search(len(marks), func(i int) bool { return marks[i].index > index })-1]
-	return m.offset + utf8.RuneCountInString(t.text[m.index:index])
+// lightWork is the bytes that a question may go through before it counts as heavy: some tenths of a millisecond.
+const lightWork = 256 << 10
+
+// Ask answers a question about a text. Most questions look at very little of it. One that turns
+// out to be heavy calls beginHeavy, once, which may make it wait, or end it with an error.
+func Ask(r *text.Reader, q Question, beginHeavy func() error) (Answer, error) {
+	if err := CheckLength(r.Len()); err != nil && q.Quotation == "" {
+		return Answer{}, err
+	}
+	t := &scan{Reader: r, beginHeavy: beginHeavy}
+	r.Meter(t.spend)
+	from, to := min(q.From, r.Len()), min(q.To, r.Len())
+	var a Answer
+	switch {
+	case q.Outline != nil:
+		a.Outline = t.outline(*q.Outline, from, to)
+	case q.Search != nil:
+		a.Found = t.search(*q.Search, from, to)
+	case q.Quotation != "":
+		a.Places = t.places(q.Quotation, from, to)
+	}
+	if t.err != nil {
+		return Answer{}, t.err
+	}
+	return a, nil
 }
 
-// indexOf clamps offset to the text.
-func (t *Text) indexOf(offset int) int {
-	marks := t.marks()
-	m := marks[sort.Search(len(marks), func(i int) bool { return marks[i].offset > offset })-1]
-	return m.index + len(Head(t.text[m.index:], offset-m.offset))
+// A scan is the work on one question.
+type scan struct {
+	*text.Reader
+	beginHeavy func() error
+	work       int
+	err        error
+}
+
+// spend counts bytes that are about to be gone through, and reports whether to go on.
+func (t *scan) spend(bytes int) bool {
+	if t.work <= lightWork && t.work+bytes > lightWork {
+		t.err = t.beginHeavy()
+	}
+	t.work += bytes
+	return t.err == nil
 }
 
 // Head is the first n code points of s, or all of it.

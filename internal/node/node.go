@@ -79,6 +79,7 @@ type Node struct {
 	feeds       *feed.Hub
 	revocations *revocation.List
 	texts       texts
+	heavyWork   ownTurns
 	ledgers     ledgers
 	listeners   listeners
 }

@@ -41,6 +41,7 @@ var (
 	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
 	methodHandOff  = method[successor, handoffState]{15, (*Node).handOffHere}
 	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
+	methodInspect  = method[Inspection, Inspected]{40, (*Node).inspectHere}
 	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
@@ -54,7 +55,7 @@ type servable interface {
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
-	methodCatchUp,
+	methodCatchUp, methodInspect,
 	methodReserve, methodUsage, methodHolds,
 }
 
@@ -131,8 +132,7 @@ func pack(w *wire.Writer, v any, origin time.Time) {
 		p.write(w, origin)
 		return
 	}
-	b, _ := json.Marshal(v) // Our own plain types.
-	*w = append(*w, b...)
+	writeJSON(w, v)
 }
 
 func unpack(r *wire.Reader, v any, origin time.Time) error {

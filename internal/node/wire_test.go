@@ -19,6 +19,8 @@ func samples() []packed {
 		&Text{Text: "é", Length: 9, Version: "v", Passages: []Passage{{From: 1, To: 2, Author: author, Overlap: true}}, asOf: origin.Add(-time.Second)},
 		&update{Events: []byte("e"), Gap: true, Head: mark{Vector: [3]uint64{1, 2, 3}, Version: "v"}, AsOf: origin.Add(time.Second), Beat: true},
 		&changes{[]Patch{{At: 1, Delete: 2, Insert: "é"}}, Text{Length: 9, Version: "v", asOf: origin}},
+		&Inspection{Doc: "d", At: "v", Caller: "ada", Question: clause.Question{To: 9, Search: &clause.SearchQuery{Words: "é"}, Quotation: "<é>"}},
+		&Inspected{Text{Length: 9, Version: "v", asOf: origin}, clause.Answer{Places: clause.Places{{From: 1, To: 2, Text: "é"}}}},
 		&event{1},
 		&handoffState{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},

@@ -145,12 +145,12 @@ func (d *Doc) isMostlyHistory() bool {
 
 func (d *Doc) startArchive() {
 	limits := &d.limits.archive
-	if !d.isMostlyHistory() || d.Weight()+limits.maxLogWeight > limits.maxWeight {
+	if !d.isMostlyHistory() || d.weight.total()+limits.maxLogWeight > limits.maxWeight {
 		return
 	}
 	d.archive = &archive{
 		horizon:     d.horizon,
-		snapshot:    snapshot{weight: d.Weight()},
+		snapshot:    snapshot{weight: d.weight.total()},
 		periodStart: d.version, previousStart: d.version, used: d.version, needed: d.horizon,
 		next: new(atomic.Pointer[nextSnapshot]),
 	}
@@ -251,6 +251,7 @@ func (f *Frozen) takeSnapshot() snapshot {
 // purgedTo returns a copy of f, without its archive, that has a later horizon and has been swept.
 func (f *Frozen) purgedTo(horizon mesh.Vector) *Frozen {
 	d := &Doc{version: f.version, horizon: horizon, metadata: f.metadata.frozen(), sweep: f.sweep, limits: f.limits}
+	d.weight.summarized = new(atomic.Int64)
 	// The copy owns none of f's leaves and pages, so it clones those that it changes.
 	d.generations = generations{now: f.lease.generation + 1, shared: f.lease.generation}
 	var leaves []*leaf

@@ -9,6 +9,9 @@
 // and keeps only the text and the author of what it inserted. A document that is
 // mostly history keeps its older versions in encoded form until they are needed (archive.go).
 //
+// A Reader (reader.go) searches the text where it lies. It passes over most leaves by their
+// summaries (summary.go), which say what bytes can be adjacent in them (filter.go).
+//
 // These terms are used throughout:
 //
 //	dot       the name of an edit: its site and its number there
@@ -24,7 +27,11 @@
 // and must lie between the horizon and the newest version.
 package text
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"sync/atomic"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // Doc is one document. It is for one goroutine, even to read; see Freeze.
 type Doc struct {
@@ -53,7 +60,7 @@ func New() *Doc { return newDoc(mesh.Vector{}, &defaultLimits) }
 func newDoc(start mesh.Vector, limits *limits) *Doc {
 	d := &Doc{version: start, horizon: start, generations: generations{now: borrowed + 1}, limits: limits}
 	d.sweep = sweep{previous: start, done: start, target: start}
-	d.names.first = 1
+	d.names.first, d.weight.summarized = 1, new(atomic.Int64)
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
 	}

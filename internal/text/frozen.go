@@ -4,6 +4,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -22,6 +23,8 @@ type Frozen struct {
 	lease    *lease
 	limits   *limits
 	weight   int // without the archive
+
+	summarized *atomic.Int64 // as in the Doc's weight
 
 	archive  *archive // a copy of the Doc's, or nil
 	restored func() *Frozen
@@ -44,6 +47,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, horizon: d.horizon, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
+	f.summarized = d.weight.summarized
 	if d.archive != nil {
 		a := *d.archive
 		f.archive, f.restored = &a, sync.OnceValue(f.restore)

@@ -4,6 +4,12 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 
 // leaf is a stretch of the document: segments in order, and their bodies end to end.
 type leaf struct {
+	content
+	summaries summaries
+}
+
+// content is the part of a leaf that only its Doc writes.
+type content struct {
 	segments   []segment
 	data       []byte
 	dots       table
@@ -49,7 +55,7 @@ func (f *minDots) absorb(g *minDots) {
 }
 
 func newLeaf(segments []segment, data []byte, t table, owner generation) *leaf {
-	l := &leaf{segments: segments, data: data, dots: t, owner: owner}
+	l := &leaf{content: content{segments: segments, data: data, dots: t, owner: owner}}
 	l.summarize()
 	return l
 }
@@ -68,7 +74,7 @@ func (l *leaf) summarize() {
 }
 
 func (l *leaf) clone(owner generation) *leaf {
-	c := *l
+	c := leaf{content: l.content}
 	c.segments, c.data, c.dots, c.owner = cloneWithRoom(l.segments, 2), cloneWithRoom(l.data, 32), cloneWithRoom(l.dots, 1), owner
 	return &c
 }

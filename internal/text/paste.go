@@ -55,7 +55,7 @@ func (m *merge) deletePasted(c cursor, count int) bool {
 	if l.owner != borrowed || l.newest != count {
 		return false
 	}
-	gone := *l // It stays borrowed, so any other change will copy it.
+	gone := leaf{content: l.content} // It stays borrowed, so any other change will copy it.
 	gone.segments, gone.dots, gone.newest = slices.Clone(l.segments), cloneWithRoom(l.dots, 1), 0
 	del := gone.dots.refer(m.dot)
 	for i := range gone.segments {

@@ -89,6 +89,7 @@ func (d *Doc) ownLeaf(a address) *leaf {
 		l = l.clone(d.generations.now)
 		d.ownBlock(a.block).leaves[a.leaf] = l
 	}
+	l.summaries.drop()
 	return l
 }
 
@@ -124,7 +125,7 @@ func (d *Doc) divide(l *leaf, from, to place) []*leaf {
 	if from == to {
 		return nil
 	}
-	piece := &leaf{segments: l.segments[from.segment:to.segment], data: l.data[from.offset:to.offset], dots: l.dots}
+	piece := &leaf{content: content{segments: l.segments[from.segment:to.segment], data: l.data[from.offset:to.offset], dots: l.dots}}
 	if len(piece.segments) == 1 || d.limits.fill(len(piece.segments), len(piece.data), 0) <= 75 {
 		piece = piece.clone(d.generations.now)
 		if piece.compact(); len(piece.segments) == 1 || d.limits.fill(0, 0, len(piece.dots)) <= 75 {

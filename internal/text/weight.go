@@ -2,6 +2,7 @@ package text
 
 import (
 	"maps"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -12,6 +13,9 @@ type weight struct {
 	measured  int
 	estimated int         // growth since then
 	pastes    map[dot]int // sizes of the long inserts whose strings leaves may still borrow
+
+	summaries  int           // the leaves' summaries, when last measured
+	summarized *atomic.Int64 // those that readers have built since then
 }
 
 // Rough growth in bytes, apart from the text itself.
@@ -23,8 +27,10 @@ const (
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
-// histories, authors' names and archive. It does not count old leaves that only a Frozen still holds.
-func (d *Doc) Weight() int { return d.weight.total() + d.archive.weight() }
+// histories, authors' names, archive, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
+func (d *Doc) Weight() int {
+	return d.weight.total() + d.archive.weight() + d.weight.summaries + int(d.weight.summarized.Load())
+}
 
 func (w *weight) total() int { return w.measured + w.estimated }
 
@@ -45,7 +51,8 @@ func (w *weight) addPaste(ins dot, size int) {
 }
 
 func (d *Doc) weighIfGrown() {
-	if 8*d.weight.estimated > d.weight.measured {
+	w := &d.weight
+	if 8*(w.estimated+int(w.summarized.Load())) > w.measured+w.summaries {
 		d.weigh()
 	}
 }
@@ -58,10 +65,13 @@ func (d *Doc) weigh() {
 	}
 	// One leaf that borrows from a paste keeps the whole string alive.
 	alive := map[dot]bool{}
+	d.weight.summaries = 0
+	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight()
 		for _, l := range b.leaves {
 			n += int(unsafe.Sizeof(*l))
+			d.weight.summaries += l.summaries.weight()
 			if l.owner == borrowed {
 				alive[l.dots[fixedRefs]] = true
 				n += len(l.segments) * int(unsafe.Sizeof(segment{}))

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"runtime"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/clause"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Inspection asks for an outline, a search or the places of a quotation. It chooses a version as a Read does.
+type Inspection struct {
+	Doc       string
+	After, At string
+	Fresh     bool
+	Caller    string // whose other heavy inspections this one may have to wait for
+	Question  clause.Question
+}
+
+// Inspected answers an Inspection.
+type Inspected struct {
+	Of     Text // without the text itself
+	Answer clause.Answer
+}
+
+// Inspect answers at the node that hosts the document, from the text where it lies.
+func (n *Node) Inspect(ctx context.Context, q Inspection) (Inspected, error) {
+	asked, shard := time.Now(), mesh.ShardOf(q.Doc)
+	result, _, err := methodInspect.byAnyWay(ctx, n, shard, q)
+	took := time.Since(asked)
+	if err == nil && q.At == "" && agedOnTheWay(time.Since(result.Of.asOf), took) {
+		ctx, cancel := context.WithTimeout(ctx, min(StaleAfter, readWithin-took))
+		defer cancel()
+		q.After, q.Fresh = result.Of.Version, false
+		again, err := methodInspect.on(ctx, n, shard, q)
+		if err == nil && again.Of.asOf.After(result.Of.asOf) {
+			result = again
+		}
+	}
+	result.Of.Staleness = time.Since(result.Of.asOf)
+	return result, err
+}
+
+var errInspectionsQueued = problem.New(problem.Overloaded, "you have too many large searches or outlines under way: search for rarer words, give a range, or try again shortly")
+
+func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
+	if err != nil {
+		return Inspected{}, inTime(err)
+	}
+	defer a.View.Text.Release()
+	reader := a.View.Text.Reader(a.View.At)
+	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, asOf: n.timeOf(a.FreshAt)}}
+	endTurn := func() {}
+	defer func() { endTurn() }()
+	result.Answer, err = clause.Ask(reader, q.Question, func() (err error) {
+		endTurn, err = n.heavyWork.take(ctx, q.Caller)
+		return err
+	})
+	return result, err
+}
+
+// ownTurns keeps each caller's heavy work to a quarter of the cores. Nobody waits for anyone else's.
+type ownTurns struct {
+	mu       sync.Mutex
+	byCaller map[string]*callerTurns
+}
+
+type callerTurns struct {
+	taken    chan struct{}
+	requests int
+}
+
+// take waits for a turn. The caller must call end, even after an error.
+func (ts *ownTurns) take(ctx context.Context, caller string) (end func(), err error) {
+	own := ts.join(caller)
+	select {
+	case own.taken <- struct{}{}:
+		return func() { <-own.taken; ts.leave(caller) }, nil
+	case <-ctx.Done():
+		return func() { ts.leave(caller) }, errInspectionsQueued
+	}
+}
+
+func (ts *ownTurns) join(caller string) *callerTurns {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.byCaller == nil {
+		ts.byCaller = map[string]*callerTurns{}
+	}
+	if ts.byCaller[caller] == nil {
+		ts.byCaller[caller] = &callerTurns{taken: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	}
+	ts.byCaller[caller].requests++
+	return ts.byCaller[caller]
+}
+
+func (ts *ownTurns) leave(caller string) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.byCaller[caller].requests--
+	if ts.byCaller[caller].requests == 0 {
+		delete(ts.byCaller, caller)
+	}
+}
+
+// A quotation may be megabytes long, so it travels outside the JSON.
+func (q *Inspection) write(w *wire.Writer, _ time.Time) {
+	rest := *q
+	rest.Question.Quotation = ""
+	w.Text(q.Question.Quotation)
+	writeJSON(w, rest)
+}
+
+func (q *Inspection) read(r *wire.Reader, _ time.Time) {
+	quotation := r.Text()
+	readJSON(r, q)
+	q.Question.Quotation = quotation
+}
+
+func (i *Inspected) write(w *wire.Writer, origin time.Time) {
+	i.Of.write(w, origin)
+	writeJSON(w, i.Answer)
+}
+
+func (i *Inspected) read(r *wire.Reader, origin time.Time) {
+	i.Of.read(r, origin)
+	readJSON(r, &i.Answer)
+}
+
+func writeJSON(w *wire.Writer, v any) {
+	b, _ := json.Marshal(v) // Our own plain types.
+	*w = append(*w, b...)
+}
+
+func readJSON(r *wire.Reader, into any) {
+	if json.Unmarshal(r.Rest(), into) != nil {
+		r.Fail()
+	}
+}

@@ -1,0 +1,90 @@
+package text
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A summary lets a search pass over a leaf without reading it. It never changes.
+type summary struct {
+	since                 latest // it holds at every version that has all of these
+	leastBytes, mostBytes int    // of the leaf's text at those versions
+	grams                 filter // nil if any gram may occur
+	text                  []byte // the newest text, if the leaf is in too many segments to read quickly
+}
+
+// summaries are built by the readers of a Frozen when they first need them, and dropped when the leaf is changed.
+// So an edit pays nothing for them, and neither does a document that nobody searches.
+type summaries struct {
+	newest atomic.Pointer[summary]
+	older  atomic.Pointer[summary] // for versions that lack some of the leaf's edits
+}
+
+// cachedSegmentBytes is the mean size of a leaf's segments below which its newest text is kept.
+const cachedSegmentBytes = 256
+
+func (s *summaries) drop() {
+	if s.newest.Load() != nil || s.older.Load() != nil { // A store costs more than the loads.
+		s.newest.Store(nil)
+		s.older.Store(nil)
+	}
+}
+
+func (s *summaries) weight() int { return s.newest.Load().weight() + s.older.Load().weight() }
+
+func (s *summary) weight() int {
+	if s == nil {
+		return 0
+	}
+	return int(unsafe.Sizeof(*s)) + capacity(s.grams) + capacity(s.text)
+}
+
+// summaryOf returns a summary that holds at the reader's version.
+// Readers that race may each build one, which is harmless.
+func (r *Reader) summaryOf(l *leaf) *summary {
+	slot, isNewest := &l.summaries.older, l.touched.allIn(&r.version)
+	if isNewest {
+		slot = &l.summaries.newest
+	}
+	old := slot.Load()
+	if old != nil && old.since.allIn(&r.version) {
+		return old
+	}
+	var built *summary
+	if isNewest {
+		built = r.summarizeNewest(l)
+	} else {
+		r.spend(len(l.data) + segmentWork*len(l.segments))
+		built = l.summarizeSince(&r.version)
+	}
+	if slot.CompareAndSwap(old, built) {
+		r.frozen.summarized.Add(int64(built.weight() - old.weight()))
+	}
+	return built
+}
+
+func (r *Reader) summarizeNewest(l *leaf) *summary {
+	text := r.render(l, 0, math.MaxInt)
+	s := &summary{since: noLatest, leastBytes: len(text), mostBytes: len(text), grams: newFilter(len(text))}
+	if len(text) < cachedSegmentBytes*len(l.segments) {
+		s.text = bytes.Clone(text)
+	}
+	Fold(text)
+	s.grams.addText(text)
+	return s
+}
+
+// reach returns the most bytes of some folded words that can have been matched
+// at the leaf's end, if no more than matched of them had been at its start.
+func (s *summary) reach(words []byte, matched int) int {
+	limit := min(len(words), matched+s.mostBytes)
+	if s.grams == nil {
+		return limit
+	}
+	for matched+gramSize <= limit && s.grams.has(gramAt(words[matched:])) {
+		matched++
+	}
+	return min(limit, matched+gramSize-1)
+}
