@@ -29,7 +29,10 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 			if err := s.Flags.Parse(args); err != nil {
 				t.Fatal(err)
 			}
-			report, err := Run(t.Context(), s, Options{Delays: lab.Standard, Size: 50_000, Rate: 200, Watchers: 6,
+			if s.Name == "day" { // Half of its requests then go to a node that does not host their document.
+				s.nodes = 2
+			}
+			report, err := Run(t.Context(), s, Options{Delays: lab.Standard, Size: 50_000, Rate: 200, Watchers: 6, AnyNode: s.Name == "day",
 				Duration: 2 * time.Second, WarmUp: time.Second,
 				Lab: lab.Config{Binary: labtest.Binary(t), Dir: t.TempDir(), Nodes: min(s.nodes, 2), Secure: s.Name == "peak"}})
 			if err != nil {

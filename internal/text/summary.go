@@ -41,19 +41,49 @@ func (s *summary) weight() int {
 	return int(unsafe.Sizeof(*s)) + capacity(s.grams) + capacity(s.text)
 }
 
+// slotOf returns where the summary for the reader's version is kept.
+func (r *Reader) slotOf(l *leaf) *atomic.Pointer[summary] {
+	if l.touched.allIn(&r.version) {
+		return &l.summaries.newest
+	}
+	return &l.summaries.older
+}
+
+// prefetchSummaries asks for what a search will look at in a block, one level at a time.
+// Otherwise it would spend most of its time waiting for each leaf, summary and filter in turn.
+func (r *Reader) prefetchSummaries(leaves []*leaf, words []byte) {
+	for _, l := range leaves {
+		prefetchAt(&l.touched)
+		prefetchAt(&l.summaries)
+	}
+	for _, l := range leaves {
+		if s := r.slotOf(l).Load(); s != nil {
+			prefetchAt(s)
+		}
+	}
+	for _, l := range leaves {
+		s := r.slotOf(l).Load()
+		if s == nil || s.grams == nil {
+			continue
+		}
+		// Nearly always, reach looks at the words' first gram and the one after a seam, and finds neither.
+		for i := 0; i < gramSize && i+gramSize <= len(words); i += gramSize - 1 {
+			word, _ := s.grams.place(gramAt(words[i:]))
+			prefetchAt(&s.grams[word])
+		}
+	}
+}
+
 // summaryOf returns a summary that holds at the reader's version.
 // Readers that race may each build one, which is harmless.
 func (r *Reader) summaryOf(l *leaf) *summary {
-	slot, isNewest := &l.summaries.older, l.touched.allIn(&r.version)
-	if isNewest {
-		slot = &l.summaries.newest
-	}
+	slot := r.slotOf(l)
 	old := slot.Load()
 	if old != nil && old.since.allIn(&r.version) {
 		return old
 	}
 	var built *summary
-	if isNewest {
+	if slot == &l.summaries.newest {
 		built = r.summarizeNewest(l)
 	} else {
 		r.spend(len(l.data) + segmentWork*len(l.segments))
