@@ -58,7 +58,7 @@ func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error)
 	}
 	defer a.View.Text.Release()
 	reader := a.View.Text.Reader(a.View.At)
-	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, asOf: n.timeOf(a.FreshAt)}}
+	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}}
 	endTurn := func() {}
 	defer func() { endTurn() }()
 	result.Answer, err = clause.Ask(reader, q.Question, func() (err error) {

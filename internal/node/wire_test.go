@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/clause"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
