@@ -49,6 +49,7 @@ type Client struct {
 	http       *http.Client
 	credential string
 	patience   time.Duration
+	batchers   map[string]*batcher    // by node
 	name       atomic.Pointer[string] // the credential's, once known
 
 	mu     sync.Mutex
@@ -61,7 +62,7 @@ type Client struct {
 // New checks the configuration. It does not connect yet.
 func New(config Config) (*Client, error) {
 	c := &Client{http: config.HTTP, credential: config.Credential, patience: config.Patience,
-		writer: config.Writer, marks: map[string]mark{}}
+		writer: config.Writer, marks: map[string]mark{}, batchers: map[string]*batcher{}}
 	if c.patience == 0 {
 		c.patience = 6 * time.Second
 	}
@@ -72,7 +73,9 @@ func New(config Config) (*Client, error) {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a node's URL: it should look like https://host:7401", raw)
 		}
-		c.nodes = append(c.nodes, node{url: strings.TrimRight(raw, "/")})
+		address := strings.TrimRight(raw, "/")
+		c.nodes = append(c.nodes, node{url: address})
+		c.batchers[address] = &batcher{client: c, node: address}
 	}
 	if c.http == nil {
 		transport, err := newTransport(config.CA)

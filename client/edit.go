@@ -49,21 +49,23 @@ func (c *Client) Create(ctx context.Context, doc string) (version string, err er
 
 // Edit applies an edit exactly once, however often it must be sent. Even with an error the Ack
 // holds the edit's ID, so that an edit whose outcome is unknown can be sent again later.
+//
+// When many goroutines edit at once, their edits share requests. An edit then waits at most 2 ms for others to join it.
 func (c *Client) Edit(ctx context.Context, doc string, edit Edit) (ack Ack, err error) {
 	if edit.ID == "" {
 		if edit.ID, err = c.NextID(ctx); err != nil {
 			return Ack{}, err
 		}
 	}
-	ack, err = c.write(ctx, doc, edit.Base, request{method: http.MethodPost, path: docPath(doc) + "/edits", body: edit})
+	ack, err = c.write(ctx, doc, edit.Base, func(node string) (Ack, error) { return c.batchers[node].send(ctx, doc, edit) })
 	ack.ID = edit.ID
 	return ack, err
 }
 
 // write gets a change to a document acknowledged, and remembers it for later reads.
-func (c *Client) write(ctx context.Context, doc, base string, r request) (ack Ack, err error) {
-	err = c.retry(ctx, func(node string) error {
-		err := c.callAt(ctx, node, r, &ack)
+func (c *Client) write(ctx context.Context, doc, base string, attempt func(node string) (Ack, error)) (ack Ack, err error) {
+	err = c.retry(ctx, func(node string) (err error) {
+		ack, err = attempt(node)
 		if err == nil {
 			c.wrote(doc, node, base, ack.Version)
 		}

@@ -142,9 +142,7 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 func (c *Client) build(ctx context.Context, node string, r request) (*http.Request, error) {
 	var content bytes.Buffer
 	if r.body != nil {
-		encoder := json.NewEncoder(&content)
-		encoder.SetEscapeHTML(false)
-		if err := encoder.Encode(r.body); err != nil {
+		if err := encode(&content, r.body); err != nil {
 			return nil, err
 		}
 	}
@@ -160,6 +158,12 @@ func (c *Client) build(ctx context.Context, node string, r request) (*http.Reque
 		request.Header.Set("Authorization", "Bearer "+c.credential)
 	}
 	return request, nil
+}
+
+func encode(into *bytes.Buffer, v any) error {
+	encoder := json.NewEncoder(into)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
 }
 
 func docPath(doc string) string {

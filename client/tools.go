@@ -106,7 +106,10 @@ func (c *Client) Replace(ctx context.Context, doc string, r Replacement) (ack Ac
 			return Ack{}, err
 		}
 	}
-	ack, err = c.write(ctx, doc, r.Base, request{method: http.MethodPost, path: docPath(doc) + "/replace", body: r})
+	ack, err = c.write(ctx, doc, r.Base, func(node string) (ack Ack, err error) {
+		err = c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + "/replace", body: r}, &ack)
+		return ack, err
+	})
 	ack.ID = r.ID
 	return ack, err
 }

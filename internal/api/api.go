@@ -26,6 +26,7 @@ type Node interface {
 
 	Create(ctx context.Context, doc string) (node.Created, error)
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
+	Edits(edits []node.Edit) []node.Outcome
 	Read(ctx context.Context, read node.Read) (node.Text, error)
 	Inspect(ctx context.Context, q node.Inspection) (node.Inspected, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)

@@ -46,7 +46,7 @@ func (s *server) catchUp(c *call) error {
 	}
 	question := node.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
 	for _, own := range request.Own {
-		edit, err := c.newEdit(own.editTerms)
+		edit, err := c.who.newEdit(c.doc, own.editTerms)
 		if err != nil {
 			return err
 		}

@@ -48,14 +48,10 @@ func (s *server) edit(c *call) error {
 	if err != nil {
 		return err
 	}
-	edit, err := c.newEdit(request.editTerms)
+	edit, err := c.who.checkedEdit(c.doc, request)
 	if err != nil {
 		return err
 	}
-	if err := checkPatches(request.Patches); err != nil {
-		return err
-	}
-	edit.Patches = request.Patches
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {
 		if hasCode(err, problem.Overloaded) {
@@ -86,8 +82,18 @@ func (s *server) editInTime(ctx context.Context, edit node.Edit) (node.Ack, erro
 	}
 }
 
+// checkedEdit checks an edit's form, and the caller's right to its terms.
+func (who caller) checkedEdit(doc string, request editRequest) (node.Edit, error) {
+	edit, err := who.newEdit(doc, request.editTerms)
+	if err != nil {
+		return node.Edit{}, err
+	}
+	edit.Patches = request.Patches
+	return edit, checkPatches(edit.Patches)
+}
+
 // newEdit checks the terms' form and the caller's right to them.
-func (c *call) newEdit(t editTerms) (node.Edit, error) {
+func (who caller) newEdit(doc string, t editTerms) (node.Edit, error) {
 	if err := checkID(t.ID); err != nil {
 		return node.Edit{}, err
 	}
@@ -97,11 +103,11 @@ func (c *call) newEdit(t editTerms) (node.Edit, error) {
 	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
 		return node.Edit{}, err
 	}
-	author, err := c.who.author(t)
+	author, err := who.author(t)
 	if err != nil {
 		return node.Edit{}, err
 	}
-	return node.Edit{Doc: c.doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author}, nil
+	return node.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author}, nil
 }
 
 var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
@@ -110,7 +116,15 @@ var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
 func (c *call) acknowledge(id string, ack node.Ack) error {
 	buffer := ackBuffers.Get().(*[512]byte)
 	defer ackBuffers.Put(buffer)
-	b := appendQuoted(append(buffer[:0], `{"id":`...), id)
+	b := appendAck(append(buffer[:0], '{'), id, ack)
+	c.w.Header()["Content-Type"] = jsonType
+	c.w.Write(append(b, "}\n"...))
+	return nil
+}
+
+// appendAck writes the fields of an ackAnswer, without the braces.
+func appendAck(b []byte, id string, ack node.Ack) []byte {
+	b = appendQuoted(append(b, `"id":`...), id)
 	b = appendQuoted(append(b, `,"version":`...), ack.Version)
 	if !ack.Duplicate || !ack.Day.IsZero() {
 		b = strconv.AppendInt(append(b, `,"tokens":`...), ack.Tokens, 10)
@@ -121,9 +135,7 @@ func (c *call) acknowledge(id string, ack node.Ack) error {
 	if ack.Overlap {
 		b = append(b, `,"overlap":true`...)
 	}
-	c.w.Header()["Content-Type"] = jsonType
-	c.w.Write(append(b, "}\n"...))
-	return nil
+	return b
 }
 
 // appendQuoted is for strings known to be valid UTF-8.

@@ -53,7 +53,7 @@ type problemAnswer struct {
 	Matches []clause.Match `json:"matches,omitempty" jsonschema:"the first places that an ambiguous quotation matches"`
 }
 
-func refuse(w http.ResponseWriter, err error) {
+func answerFor(err error) problemAnswer {
 	p := asProblem(err)
 	status, known := statusOf[p.Code]
 	if !known {
@@ -63,17 +63,21 @@ func refuse(w http.ResponseWriter, err error) {
 	if ambiguous, ok := errors.AsType[*clause.AmbiguousError](err); ok {
 		answer.Matches = ambiguous.Matches
 	}
+	return answer
+}
 
+func refuse(w http.ResponseWriter, err error) {
+	answer := answerFor(err)
 	h := w.Header()
 	h["Content-Type"], h["Cache-Control"] = problemType, noStore
-	switch status {
+	switch answer.Status {
 	case http.StatusUnauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		h.Set("Retry-After", "1")
 	}
-	refusals.WithLabelValues(string(p.Code)).Inc()
-	w.WriteHeader(status)
+	refusals.WithLabelValues(string(answer.Code)).Inc()
+	w.WriteHeader(answer.Status)
 	writeJSON(w, answer)
 }
 

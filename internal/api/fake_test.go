@@ -130,6 +130,14 @@ func (n *fakeNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
 	return node.Ack{Version: d.newest(), Tokens: e.Tokens, Day: fakeDay, Overlap: e.Base != "v"+strconv.Itoa(len(d.texts)-2)}, nil
 }
 
+func (n *fakeNode) Edits(edits []node.Edit) []node.Outcome {
+	outcomes := make([]node.Outcome, len(edits))
+	for i, e := range edits {
+		outcomes[i].Ack, outcomes[i].Err = n.Edit(context.Background(), e)
+	}
+	return outcomes
+}
+
 func (n *fakeNode) Read(_ context.Context, r node.Read) (node.Text, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

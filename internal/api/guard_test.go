@@ -64,6 +64,7 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"PUT /v1/docs/{doc}", "", "", "em"},
 	{"GET /v1/docs/{doc}", "", "", "ream"},
 	{"POST /v1/docs/{doc}/edits", "", `{"id":"$ID:1","base":"v1","tokens":$COST,"patches":[{"at":0}]}`, "eam"},
+	{"POST /v1/edits", "", `{"edits":[{"doc":"contract","id":"$ID:4","base":"v1","tokens":$COST,"patches":[{"at":0}]},{"doc":"contract","id":"","base":"","patches":[]}]}`, "eam"},
 	{"GET /v1/docs/{doc}/watch", "", "", "ream"},
 	{"POST /v1/docs/{doc}/catch-up", "", `{"since":"v1"}`, "ream"},
 	{"POST /v1/docs/{doc}/cursors", "", `{"id":"$ID","anchor":0,"head":0}`, "ream"},

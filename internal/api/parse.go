@@ -26,13 +26,27 @@ type parser struct {
 var parsers = sync.Pool{New: func() any { return new(parser) }}
 
 // parseEdit checks only the JSON and its types. The edit shares no memory with body.
-func parseEdit(body []byte) (edit editRequest, err error) {
+func parseEdit(body []byte) (editRequest, error) {
+	edit, err := parseFields(body, false)
+	return edit.editRequest, err
+}
+
+// parseBatchedEdit is parseEdit for an edit that names its document.
+func parseBatchedEdit(item []byte) (batchedEdit, error) { return parseFields(item, true) }
+
+func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 	p := parsers.Get().(*parser)
 	p.input, p.err = *bytes.NewBuffer(body), nil
 	p.tokens.Reset(&p.input)
 
-	for p.open('{', "the body must be an object"); p.more('}'); {
+	for p.open('{', "an edit must be an object"); p.more('}'); {
 		switch string(p.name()) {
+		case "doc":
+			if withDoc {
+				edit.Doc = p.text("doc")
+			} else {
+				p.value()
+			}
 		case "id":
 			edit.ID = p.text("id")
 		case "base":
@@ -56,7 +70,7 @@ func parseEdit(body []byte) (edit editRequest, err error) {
 	}
 
 	if p.err != nil {
-		return editRequest{}, malformed(p.err)
+		return batchedEdit{}, malformed(p.err)
 	}
 	if len(body) <= smallBody { // or the pool would keep a large one alive
 		parsers.Put(p)

@@ -46,8 +46,16 @@ func (s *spacing) take(now time.Time) time.Duration {
 	return wait
 }
 
-func (s *spacing) wait() {
-	if wait := s.take(time.Now()); wait > time.Millisecond { // A shorter sleep would be that long anyway.
+func (s *spacing) wait() { s.waitFor(1) }
+
+// waitFor takes several moments, and waits for the last of them.
+func (s *spacing) waitFor(moments int) {
+	var wait time.Duration
+	now := time.Now()
+	for range moments {
+		wait = s.take(now)
+	}
+	if wait > time.Millisecond { // A shorter sleep would be that long anyway.
 		time.Sleep(wait)
 	}
 }

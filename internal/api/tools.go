@@ -102,7 +102,7 @@ func (s *server) replace(c *call) error {
 	if request.Old == "" || request.New == nil || request.From < 0 || request.To < request.From {
 		return problem.New(problem.BadRequest, "a replace needs old, which is not empty, and new; from must be from 0 to to")
 	}
-	edit, err := c.newEdit(request.editTerms)
+	edit, err := c.who.newEdit(c.doc, request.editTerms)
 	if err != nil {
 		return err
 	}

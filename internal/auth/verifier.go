@@ -124,8 +124,16 @@ func (c *Credential) Enter() error {
 		c.Leave()
 		return problem.New(problem.Overloaded, "this credential may have %d requests open at a node: wait for one to end", c.Connections)
 	}
-	if !c.requests.Allow() {
+	err := c.Count()
+	if err != nil {
 		c.Leave()
+	}
+	return err
+}
+
+// Count counts one request against the credential's rate. Each further edit of a batch is counted so.
+func (c *Credential) Count() error {
+	if !c.requests.Allow() {
 		return problem.New(problem.Overloaded, "this credential may send a node %d requests a second: slow down", c.Rate)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -49,10 +50,8 @@ func (n *Node) createHere(ctx context.Context, doc string) (Created, error) {
 // Edit returns once the edit is charged, applied and on two sites' disks.
 // A client that hangs up does not cut that short, which spares every edit a channel.
 func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
-	if edit.Hold != "" {
-		if edit.Hold, err = holdKey(edit.Doc, edit.Hold, edit.Author.Name); err != nil {
-			return Ack{}, err
-		}
+	if err := edit.resolveHold(); err != nil {
+		return Ack{}, err
 	}
 	ack, twice, err := methodEdit.byAnyWay(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
 	if twice {
@@ -61,15 +60,27 @@ func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
 	return ack, err
 }
 
+// resolveHold turns the handle of the edit's reservation into the key by which the pool knows it.
+func (e *Edit) resolveHold() (err error) {
+	if e.Hold != "" {
+		e.Hold, err = holdKey(e.Doc, e.Hold, e.Author.Name)
+	}
+	return err
+}
+
 func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {
 	a, err := n.ask(context.Background(), mesh.ShardOf(edit.Doc), (*replica.Edit)(&edit))
+	return n.ackOf(&a), err
+}
+
+func (n *Node) ackOf(a *loop.Answer) Ack {
 	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap}
 	if a.DayKnown {
 		ack.Day = a.Day.Start(n.Period())
 	} else if !a.Duplicate { // An edit that costs nothing belongs to the day that is open, whatever this clock says.
 		ack.Day = n.clock.Today().Start(n.Period())
 	}
-	return ack, err
+	return ack
 }
 
 func (e *Edit) write(w *wire.Writer, _ time.Time) {

@@ -42,6 +42,7 @@ var (
 	methodHandOff  = method[successor, handoffState]{15, (*Node).handOffHere}
 	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
 	methodInspect  = method[Inspection, Inspected]{40, (*Node).inspectHere}
+	methodEdits    = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
 	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
@@ -55,7 +56,7 @@ type servable interface {
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
-	methodCatchUp, methodInspect,
+	methodEdits, methodCatchUp, methodInspect,
 	methodReserve, methodUsage, methodHolds,
 }
 

@@ -3,6 +3,7 @@ package loop
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -29,6 +30,10 @@ type call struct {
 	answer       Answer
 	done         chan struct{}
 	timer        *time.Timer
+
+	// A call of a batch has these in place of done and timer.
+	batch    *batch
+	answered atomic.Bool
 }
 
 var calls = sync.Pool{New: func() any {
@@ -37,10 +42,18 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
-	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
-		return Answer{}, errBusy // Clients that retry at once must not take the time that would end the backlog.
+	if why := h.admit(request); why != nil {
+		return Answer{}, why
 	}
 	return h.call(ctx, request, nil)
+}
+
+// admit refuses a request that should not reach the loop.
+func (h *Host) admit(request replica.Request) *problem.Error {
+	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
+		return errBusy // Clients that retry at once must not take the time that would end the backlog.
+	}
+	return nil
 }
 
 func (h *Host) call(ctx context.Context, request replica.Request, subscription *Subscription) (Answer, error) {
@@ -74,7 +87,7 @@ func (c *call) recycle() {
 
 func (c *call) refuse(why *problem.Error) {
 	c.answer.Err = why
-	c.done <- struct{}{}
+	c.finish()
 }
 
 // manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
@@ -82,9 +95,6 @@ const manyAnswers = 8
 
 func (o *owner) answer(answers []replica.Answer) {
 	var later []*call
-	if len(answers) >= manyAnswers {
-		later = make([]*call, 0, len(answers))
-	}
 	for i := range answers {
 		a := &answers[i]
 		c := a.Tag.(*call)
@@ -93,10 +103,10 @@ func (o *owner) answer(answers []replica.Answer) {
 			o.attach(c.subscription, a)
 		}
 		c.answer = *a
-		if later != nil {
+		if len(answers) >= manyAnswers && c.batch == nil {
 			later = append(later, c)
 		} else {
-			c.done <- struct{}{}
+			c.finish()
 		}
 	}
 	if later != nil {
@@ -106,7 +116,7 @@ func (o *owner) answer(answers []replica.Answer) {
 
 func wake(calls []*call) {
 	for _, c := range calls {
-		c.done <- struct{}{}
+		c.finish()
 	}
 }
 

@@ -1,0 +1,208 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxBatch = 1000
+	// shedPerTurn refused edits of a batch cost a node about as much as one refused request.
+	shedPerTurn = 8
+)
+
+type batchRequest struct {
+	Edits []batchedEdit `json:"edits" jsonschema:"up to 1,000, in any documents"`
+}
+
+type batchedEdit struct {
+	Doc string `json:"doc"`
+	editRequest
+}
+
+// batchAnswer describes what editBatch writes by hand.
+type batchAnswer struct {
+	Results []struct {
+		Status     int          `json:"status" jsonschema:"what the edit would have got alone: with 200 come the fields of an acknowledgement, and otherwise those of an error"`
+		ID         string       `json:"id,omitzero"`
+		Version    string       `json:"version,omitzero"`
+		Tokens     int64        `json:"tokens,omitzero"`
+		Day        string       `json:"day,omitzero"`
+		Duplicate  bool         `json:"duplicate,omitzero"`
+		Overlap    bool         `json:"overlap,omitzero"`
+		Type       string       `json:"type,omitzero"`
+		Title      string       `json:"title,omitzero"`
+		Code       problem.Code `json:"code,omitzero"`
+		Detail     string       `json:"detail,omitzero"`
+		RetryAfter int          `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
+	} `json:"results" jsonschema:"one for each edit, in the same order"`
+}
+
+// editBatch makes many edits. Each is checked, counted against its credential and answered as if it had come alone.
+func (s *server) editBatch(c *call) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	items, err := splitBatch(b.bytes)
+	if err != nil {
+		return err
+	}
+	invalid := make([]error, len(items))
+	edits := make([]node.Edit, 0, len(items))
+	paid, overRate := c.who.countBatch(len(items))
+	for i, item := range items {
+		if i >= paid {
+			invalid[i] = overRate
+			continue
+		}
+		edit, err := c.who.batchedEdit(item)
+		if err != nil {
+			invalid[i] = err
+		} else {
+			edits = append(edits, edit)
+		}
+	}
+	b.recycle()
+
+	outcomes := s.node.Edits(edits)
+	results := newResults(len(invalid))
+	next := 0
+	for _, err := range invalid {
+		if err != nil {
+			results.refuse(err)
+			continue
+		}
+		if outcome := &outcomes[next]; outcome.Err != nil {
+			results.refuse(outcome.Err)
+		} else {
+			results.acknowledge(edits[next].ID, outcome.Ack)
+		}
+		next++
+	}
+	if results.overloaded == len(invalid) { // An acknowledgement is never held back.
+		s.shed.waitFor((results.overloaded + shedPerTurn - 1) / shedPerTurn)
+	}
+	c.w.Header()["Content-Type"] = jsonType
+	c.w.Write(results.finish())
+	return nil
+}
+
+// countBatch counts edits against the credential's rate, and returns how many fit, with the refusal for the rest.
+func (who caller) countBatch(edits int) (paid int, err error) {
+	if who.credential == nil {
+		return edits, nil
+	}
+	for paid = 1; paid < edits; paid++ { // The request itself has paid for the first.
+		if err := who.credential.Count(); err != nil {
+			return paid, err
+		}
+	}
+	return edits, nil
+}
+
+// batchedEdit makes the checks that the route and the handler of a single edit make.
+func (who caller) batchedEdit(item []byte) (node.Edit, error) {
+	request, err := parseBatchedEdit(item)
+	if err != nil {
+		return node.Edit{}, err
+	}
+	if err := checkName("document", request.Doc); err != nil {
+		return node.Edit{}, err
+	}
+	if err := who.permit(toEdit, request.Doc); err != nil {
+		return node.Edit{}, err
+	}
+	return who.checkedEdit(request.Doc, request.editRequest)
+}
+
+// splitBatch returns the JSON of each edit, as parts of the body. It lets through
+// bad UTF-8 and repeated names, so that they fail only the edit that has them.
+func splitBatch(body []byte) ([][]byte, error) {
+	var p parser
+	p.tokens.Reset(bytes.NewBuffer(body), jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+	var items [][]byte
+	lists := 0
+	for p.open('{', "the body must be an object"); p.more('}'); {
+		if string(p.name()) != "edits" {
+			p.value()
+			continue
+		}
+		lists++
+		for p.open('[', "edits must be an array"); p.more(']'); {
+			if len(items) == maxBatch {
+				return nil, problem.New(problem.TooLarge, "a request may have up to %d edits: split it into several", maxBatch)
+			}
+			size := len(p.value())
+			end := int(p.tokens.InputOffset())
+			items = append(items, body[end-size:end])
+		}
+	}
+	if _, err := p.tokens.ReadToken(); err != io.EOF {
+		p.fail(errors.New("something follows the object"))
+	}
+	if lists != 1 {
+		p.fail(errors.New("the body needs one list named edits"))
+	}
+	if p.err != nil {
+		return nil, malformed(p.err)
+	}
+	return items, nil
+}
+
+// results writes a batchAnswer.
+type results struct {
+	bytes      []byte
+	overloaded int
+
+	// An overloaded node refuses many edits for one reason, and encodes that once.
+	lastError   error
+	lastCode    problem.Code
+	lastRefusal []byte
+}
+
+func newResults(count int) *results {
+	return &results{bytes: append(make([]byte, 0, 16+count*192), `{"results":[`...)}
+}
+
+func (r *results) separate() {
+	if r.bytes[len(r.bytes)-1] != '[' {
+		r.bytes = append(r.bytes, ',')
+	}
+}
+
+func (r *results) acknowledge(id string, ack node.Ack) {
+	r.separate()
+	r.bytes = append(appendAck(append(r.bytes, `{"status":200,`...), id, ack), '}')
+}
+
+func (r *results) refuse(err error) {
+	if err != r.lastError {
+		result := struct {
+			problemAnswer
+			RetryAfter int `json:"retry_after,omitzero"`
+		}{problemAnswer: answerFor(err)}
+		if result.Status == http.StatusTooManyRequests || result.Status == http.StatusServiceUnavailable {
+			result.RetryAfter = 1
+		}
+		r.lastError, r.lastCode = err, result.Code
+		r.lastRefusal, _ = json.Marshal(result, jsontext.AllowInvalidUTF8(true)) // Our own plain type.
+	}
+	if r.lastCode == problem.Overloaded {
+		r.overloaded++
+	}
+	refusals.WithLabelValues(string(r.lastCode)).Inc()
+	r.separate()
+	r.bytes = append(r.bytes, r.lastRefusal...)
+}
+
+func (r *results) finish() []byte { return append(r.bytes, "]}\n"...) }
