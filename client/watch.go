@@ -9,6 +9,9 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strconv"
+	"time"
+	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json" // A busy document sends more than the standard decoder can read.
 )
@@ -24,6 +27,7 @@ const (
 type Event struct {
 	Kind        string    `json:"-"`
 	Version     string    `json:"version"`
+	From        int       `json:"from"` // in a watch of a range: where that starts in the whole text at Version
 	Text        string    `json:"text"`
 	Edits       []Applied `json:"edits"`
 	Stale       bool      `json:"stale"`
@@ -46,10 +50,25 @@ var errSiteStale = errors.New("the site is stale")
 // error, when ctx does or a node refuses for good.
 func (c *Client) Watch(ctx context.Context, doc, since string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		w := watch{c, doc, since, yield}
-		if err := c.retry(ctx, func(node string) error { return w.follow(ctx, node) }); err != nil {
-			yield(Event{}, err)
-		}
+		w := watch{client: c, doc: doc, since: since, yield: yield}
+		w.run(ctx)
+	}
+}
+
+// RangeOptions says which range to watch.
+type RangeOptions struct {
+	Range
+	At    string        // the version that the offsets refer to; the newest if empty
+	Every time.Duration // the least time between two changes; 100 ms if zero
+}
+
+// WatchRange follows a range whose ends move with the text. Its events hold only that range, and their offsets count from
+// its start. It begins with a Reset, and gives another when it resumes at another node. It ends as Watch does,
+// and also with VersionTooOld if it has been away for so long that nobody can know where the range now is.
+func (c *Client) WatchRange(ctx context.Context, doc string, options RangeOptions) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		w := watch{client: c, doc: doc, since: options.At, part: new(options.Range), every: options.Every, yield: yield}
+		w.run(ctx)
 	}
 }
 
@@ -57,14 +76,50 @@ type watch struct {
 	client *Client
 	doc    string
 	since  string
+	part   *Range // at since; nil for the whole document
+	every  time.Duration
 	yield  func(Event, error) bool
+}
+
+func (w *watch) run(ctx context.Context) {
+	if err := w.client.retry(ctx, func(node string) error { return w.follow(ctx, node) }); err != nil {
+		w.yield(Event{}, err)
+	}
+}
+
+func (w *watch) query() url.Values {
+	if w.part == nil {
+		return setIfAny(url.Values{}, "since", w.since)
+	}
+	query := ReadOptions{Range: w.part, At: w.since}.query()
+	if w.every > 0 {
+		query.Set("every", strconv.FormatInt(w.every.Milliseconds(), 10))
+	}
+	return query
+}
+
+// note keeps the place from which the watch would resume.
+func (w *watch) note(event Event) {
+	w.since = event.Version
+	if w.part == nil {
+		return
+	}
+	length := w.part.To - w.part.From
+	if event.Kind == Reset {
+		length = utf8.RuneCountInString(event.Text)
+	}
+	for _, edit := range event.Edits {
+		for _, p := range edit.Patches {
+			length += utf8.RuneCountInString(p.Insert) - p.Delete
+		}
+	}
+	*w.part = Range{event.From, event.From + length}
 }
 
 // follow returns nil only when the caller has had enough.
 func (w *watch) follow(ctx context.Context, node string) error {
-	query := setIfAny(url.Values{}, "since", w.since)
-	stream, err := w.client.open(ctx, node, request{method: http.MethodGet, path: docPath(w.doc) + "/watch", query: query})
-	if Code(err) == VersionTooOld && w.since != "" {
+	stream, err := w.client.open(ctx, node, request{method: http.MethodGet, path: docPath(w.doc) + "/watch", query: w.query()})
+	if Code(err) == VersionTooOld && w.since != "" && w.part == nil {
 		w.since = ""
 		return w.follow(ctx, node)
 	}
@@ -77,11 +132,12 @@ func (w *watch) follow(ctx context.Context, node string) error {
 		if err != nil {
 			return err
 		}
-		w.since = event.Version
+		w.note(event)
 		if !w.yield(event, nil) {
 			return nil
 		}
-		if event.Stale {
+		// A change that waits for its time makes the stream stale, through no fault of the site's.
+		if event.Stale && (w.every == 0 || event.StalenessMS > (time.Second+w.every).Milliseconds()) {
 			stale++
 		} else if event.Kind == Status {
 			stale = 0

@@ -64,6 +64,9 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 	flags.DurationVar(&o.AgeTail, "age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
 	flags.IntVar(&o.Size, "size", 3_000_000, "the contract's length in characters")
 	flags.IntVar(&o.Watchers, "watchers", 0, "watchers of the contract (default: the scenario's)")
+	flags.IntVar(&o.RangeWatchers, "range-watchers", 0, "also so many watchers of 5,000 characters each, all at the first site")
+	flags.BoolVar(&o.Gzip, "gzip", false, "the watchers that are not timed ask for compressed streams")
+	flags.DurationVar(&o.Batch, "batch", 0, "gather edits for this long, and send them in one request (default: each alone)")
 	flags.IntVar(&o.Connections, "connections", 0, "the most for edits to each site (default: as many as there are descriptors for)")
 	flags.StringVar(&o.Doc, "doc", "bench", "the document to make, or to go on with")
 	flags.Uint64Var(&o.Seed, "seed", 0, "for arrivals and edits (default: random)")
@@ -98,8 +101,8 @@ func (o *benchOptions) complete() (err error) {
 	if len(o.delays) != 3 {
 		return errors.New("--delays takes three durations, such as 40ms,80ms,120ms")
 	}
-	if min(o.Rate, float64(o.Duration), float64(o.Age), float64(o.Size), float64(o.Watchers), float64(o.Connections)) < 0 {
-		return errors.New("--rate, --duration, --age, --size, --watchers and --connections cannot be negative")
+	if min(o.Rate, float64(o.Duration), float64(o.Age), float64(o.Size), float64(o.Watchers), float64(o.RangeWatchers), float64(o.Batch), float64(o.Connections)) < 0 {
+		return errors.New("--rate, --duration, --age, --size, --watchers, --range-watchers, --batch and --connections cannot be negative")
 	}
 	if o.Part < 0 || o.Part >= o.Parts {
 		return errors.New("--part counts from 0, and must be below --parts")

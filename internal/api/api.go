@@ -15,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/express"
+	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
@@ -30,6 +31,7 @@ type Node interface {
 	Read(ctx context.Context, read node.Read) (node.Text, error)
 	Inspect(ctx context.Context, q node.Inspection) (node.Inspected, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
+	WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error)
 	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
 
@@ -57,8 +59,8 @@ type Node interface {
 
 // Watcher is what the API needs of a *node.Watcher.
 type Watcher interface {
-	Next(ctx context.Context) ([][]byte, error)
-	Lend(ctx context.Context, offer func([][]byte) bool)
+	Next(ctx context.Context) ([]feed.Chunk, error)
+	Lend(ctx context.Context, offer func([]feed.Chunk) bool)
 	Close()
 }
 
@@ -66,6 +68,10 @@ type realNode struct{ *node.Node }
 
 func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error) {
 	return n.Node.Watch(ctx, doc, since)
+}
+
+func (n realNode) WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error) {
+	return n.Node.WatchRange(ctx, doc, watch)
 }
 
 func (n realNode) Revocations() Revocations { return n.Node.Revocations() }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -99,7 +100,7 @@ func (r *rooms) relay(ctx context.Context, doc string, out *stream) {
 	tick := time.NewTicker(cursorsEvery)
 	defer tick.Stop()
 	for sent := uint64(0); ; {
-		var events [][]byte
+		var events []feed.Chunk
 		if events, sent = r.since(room, sent); len(events) > 0 && out.send(events...) != nil {
 			return
 		}
@@ -130,7 +131,7 @@ func (r *rooms) leave(doc string) {
 }
 
 // since returns the cursors that moved after the given move, and the newest move.
-func (r *rooms) since(room *room, move uint64) (events [][]byte, newest uint64) {
+func (r *rooms) since(room *room, move uint64) (events []feed.Chunk, newest uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if room.moves == move && len(room.cursors) < maxCursors {
@@ -140,7 +141,7 @@ func (r *rooms) since(room *room, move uint64) (events [][]byte, newest uint64) 
 	maps.DeleteFunc(room.cursors, func(_ string, c cursor) bool { return c.heard.Before(expired) })
 	for _, c := range room.cursors {
 		if c.move > move {
-			events = append(events, c.event)
+			events = append(events, feed.Chunk{Bytes: c.event})
 		}
 	}
 	return events, room.moves

@@ -17,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/clause"
+	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/revocation"
@@ -26,16 +27,17 @@ import (
 // fakeNode is one site with no peers, for testing what the API itself does. It keeps every
 // version whole, and does not merge: an edit applies to the text at its base.
 type fakeNode struct {
-	mu        sync.Mutex
-	docs      map[string]*fakeDoc
-	edits     []node.Edit
-	ledger    []node.Charge
-	holds     map[string]node.Reservation
-	limit     int64
-	staleness time.Duration
-	fullReads int
-	fault     error // for reads, edits and the end of the ledger
-	listeners []func([]byte)
+	mu         sync.Mutex
+	docs       map[string]*fakeDoc
+	edits      []node.Edit
+	ledger     []node.Charge
+	holds      map[string]node.Reservation
+	limit      int64
+	staleness  time.Duration
+	fullReads  int
+	rangeWatch node.RangeWatch // the last one
+	fault      error           // for reads, edits and the end of the ledger
+	listeners  []func([]byte)
 
 	revocations []auth.Revocation
 	enforcers   []revocation.Enforcer
@@ -190,6 +192,11 @@ func (n *fakeNode) Watch(ctx context.Context, doc, _ string) (Watcher, error) {
 	return &fakeWatcher{node: n, doc: doc}, err
 }
 
+func (n *fakeNode) WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error) {
+	n.with(func() { n.rangeWatch = watch })
+	return n.Watch(ctx, doc, "")
+}
+
 // fakeWatcher sends a reset, again and again.
 type fakeWatcher struct {
 	node *fakeNode
@@ -197,7 +204,7 @@ type fakeWatcher struct {
 	wait time.Duration
 }
 
-func (w *fakeWatcher) Next(ctx context.Context) ([][]byte, error) {
+func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -206,11 +213,11 @@ func (w *fakeWatcher) Next(ctx context.Context) ([][]byte, error) {
 	w.wait = 20 * time.Millisecond
 	t, err := w.node.Read(ctx, node.Read{Doc: w.doc})
 	data, _ := json.Marshal(map[string]string{"version": t.Version, "text": t.Text})
-	return [][]byte{[]byte("event: reset\n"), fmt.Appendf(nil, "data: %s\n\n", data)}, err
+	return []feed.Chunk{{Bytes: fmt.Appendf(nil, "event: reset\ndata: %s\n\n", data)}}, err
 }
 
-func (w *fakeWatcher) Lend(context.Context, func([][]byte) bool) {}
-func (w *fakeWatcher) Close()                                    {}
+func (w *fakeWatcher) Lend(context.Context, func([]feed.Chunk) bool) {}
+func (w *fakeWatcher) Close()                                        {}
 
 func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []node.Listed, err error) {
 	n.mu.Lock()

@@ -31,6 +31,10 @@ var (
 	}
 	watchParameters = []parameter{
 		{"since", "string", "the version to start from; without it a reset comes first"},
+		{"from", "integer", "the start of a range to follow, in code points; its events then have from, and their offsets count from there"},
+		{"to", "integer", "the end of that range"},
+		{"at", "string", "the version that from and to refer to; the newest if absent. It cannot go with since"},
+		{"every", "integer", "the least time between two changes of a range, in ms; 100 if absent"},
 		{"cursors", "boolean", "also send cursor events"},
 		{"access_token", "string", "the credential, for a client that cannot set headers"},
 	}

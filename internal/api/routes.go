@@ -32,7 +32,7 @@ func (s *server) routes() []route {
 		{"GET /v1/docs/{doc}", toRead, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
 		{"POST /v1/docs/{doc}/edits", toEdit, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
 		{"POST /v1/edits", toEdit, s.editBatch, "editBatch", "Make many edits, each exactly once and each by itself", nil, batchRequest{}, batchAnswer{}},
-		{"GET /v1/docs/{doc}/watch", toWatch, s.watch, "watch", "Follow a document", watchParameters, nil, media("text/event-stream")},
+		{"GET /v1/docs/{doc}/watch", toWatch, s.watch, "watch", "Follow a document, or a range of it; compressed if the request accepts gzip", watchParameters, nil, media("text/event-stream")},
 		{"POST /v1/docs/{doc}/catch-up", toRead, s.catchUp, "catchUp", "Say what changed since a version, and which of it is yours", nil, catchUpRequest{}, catchUpAnswer{}},
 		{"POST /v1/docs/{doc}/cursors", toRead, s.showCursor, "showCursor", "Show watchers where you are", nil, cursorRequest{}, nil},
 		{"GET /v1/docs/{doc}/passages", toRead, s.passages, "passages", "Say who wrote each passage", readParameters, nil, passagesAnswer{}},

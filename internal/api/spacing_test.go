@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/feed"
 )
 
 func TestSpacingSavesUpNoTurns(t *testing.T) {
@@ -35,8 +37,8 @@ func TestRefusalsWaitOnlySoLong(t *testing.T) {
 func TestAHugeEventArrivesWhole(t *testing.T) {
 	event, got := make([]byte, 2*hugeEvent+1), httptest.NewRecorder()
 	rand.NewChaCha8([32]byte{}).Read(event)
-	out := &stream{out: patientWriter{w: got}, huge: newHugeSpacing()}
-	if err := out.send(event); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
+	out := newStream(got, newHugeSpacing(), false)
+	if err := out.send(feed.Chunk{Bytes: event}); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
 		t.Errorf("%d of %d bytes arrived, or others: %v", got.Body.Len(), len(event), err)
 	}
 }

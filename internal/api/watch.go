@@ -1,21 +1,33 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"io"
+	"mime"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/eager"
+	"quillmesh.dev/quillmesh/internal/feed"
+	"quillmesh.dev/quillmesh/internal/node"
 )
 
 // unreadFor is how long a stream may go unread before it is dropped.
 const unreadFor = 10 * time.Second
 
+const (
+	defaultEveryMS = 100
+	longestEveryMS = 3_600_000
+)
+
 func (s *server) watch(c *call) error {
 	q := c.query()
-	since, withCursors := q.Get("since"), q.flag("cursors")
+	ofRange, withCursors := q.rangeWatch(), q.flag("cursors")
 	if q.err != nil {
 		return q.err
 	}
@@ -23,7 +35,13 @@ func (s *server) watch(c *call) error {
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 
-	watcher, err := s.node.Watch(ctx, c.doc, since)
+	var watcher Watcher
+	var err error
+	if ofRange != nil {
+		watcher, err = s.node.WatchRange(ctx, c.doc, *ofRange)
+	} else {
+		watcher, err = s.node.Watch(ctx, c.doc, q.Get("since"))
+	}
 	if err != nil {
 		return err
 	}
@@ -37,7 +55,12 @@ func (s *server) watch(c *call) error {
 		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
 		h.Set("Transfer-Encoding", "identity")
 	}
-	out := &stream{out: patientWriter{w: c.w}, huge: s.huge}
+	gzip := acceptsGzip(c.r)
+	if gzip {
+		h.Set("Content-Encoding", "gzip")
+	}
+	h.Add("Vary", "Accept-Encoding")
+	out := newStream(c.w, s.huge, gzip)
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -46,7 +69,9 @@ func (s *server) watch(c *call) error {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
 	socket := eager.Under(c.r)
-	offer := func(events [][]byte) bool { return !c.who.lapsed() && out.send(events...) == nil && socket.KeepsUp() }
+	offer := func(events []feed.Chunk) bool {
+		return !c.who.lapsed() && out.send(events...) == nil && socket.KeepsUp()
+	}
 	for !c.who.lapsed() {
 		events, err := watcher.Next(ctx)
 		if err != nil || out.send(events...) != nil {
@@ -58,40 +83,80 @@ func (s *server) watch(c *call) error {
 	}
 	cancel()
 	relay.Wait()
+	out.encoder.Close() // It fails only if the client has gone.
 	return nil
+}
+
+// rangeWatch returns nil unless the query asks for a range.
+func (q *query) rangeWatch() *node.RangeWatch {
+	if !slices.ContainsFunc([]string{"from", "to", "at", "every"}, q.Has) {
+		return nil
+	}
+	if q.Has("since") {
+		q.refuse("a watch of a range starts with its text: give the version as at, not as since")
+	}
+	watch := &node.RangeWatch{Range: feed.Range{To: maxOffset}, At: q.version("at")}
+	watch.Every = time.Duration(q.number("every", defaultEveryMS, 0, longestEveryMS)) * time.Millisecond
+	if r := q.read("").Range; r != nil {
+		watch.Range = feed.Range(*r)
+	}
+	return watch
+}
+
+// acceptsGzip reads Accept-Encoding, in which "gzip;q=0" is a refusal.
+func acceptsGzip(r *http.Request) bool {
+	for coding := range strings.SplitSeq(strings.Join(r.Header.Values("Accept-Encoding"), ","), ",") {
+		name, parameters, err := mime.ParseMediaType(coding)
+		if err == nil && name == "gzip" {
+			weight, err := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
+			return err == nil && weight > 0
+		}
+	}
+	return false
 }
 
 // stream is a response that is flushed as it goes, and that two goroutines may write.
 type stream struct {
-	mu   sync.Mutex
-	out  patientWriter
-	huge *spacing
+	mu      sync.Mutex
+	out     patientWriter
+	encoder feed.Encoder
 }
 
-func (s *stream) send(chunks ...[]byte) error {
+func newStream(w http.ResponseWriter, huge *spacing, gzip bool) *stream {
+	s := &stream{out: patientWriter{w: w}}
+	s.encoder = feed.NewEncoder(spacedWriter{&s.out, huge}, gzip)
+	return s
+}
+
+func (s *stream) send(chunks ...feed.Chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.out.extend()
-	for _, chunk := range chunks {
-		if err := s.write(chunk); err != nil {
-			return err
-		}
+	if err := s.encoder.Write(chunks...); err != nil {
+		return err
 	}
 	return http.NewResponseController(s.out.w).Flush()
 }
 
-func (s *stream) write(chunk []byte) error {
-	if len(chunk) < hugeEvent {
-		_, err := s.out.Write(chunk)
-		return err
+// spacedWriter writes a huge event in pieces, each in its turn.
+type spacedWriter struct {
+	out  io.Writer
+	huge *spacing
+}
+
+func (w spacedWriter) Write(b []byte) (written int, err error) {
+	if len(b) < hugeEvent {
+		return w.out.Write(b)
 	}
-	for piece := range slices.Chunk(chunk, hugePiece) {
-		s.huge.wait()
-		if _, err := s.out.Write(piece); err != nil {
-			return err
+	for piece := range slices.Chunk(b, hugePiece) {
+		w.huge.wait()
+		n, err := w.out.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
 		}
 	}
-	return nil
+	return written, nil
 }
 
 // patientWriter waits as long as the client keeps reading, however large the response.

@@ -25,6 +25,8 @@ type edit struct {
 	baseAge  time.Duration
 	shed     bool // do not send it again after overload
 	inDoubt  bool // an attempt may have been applied without our hearing of it
+
+	batch []*edit // if set, it only carries these, and has nothing else
 }
 
 // stillWanted drops an edit that has queued here for so long that sending it would only prolong an overload.

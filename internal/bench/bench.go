@@ -44,16 +44,19 @@ type Options struct {
 	OwnLedger   bool // with From: leave the other sites' ledgers to the machines there, and compare only their sums
 	AnyNode     bool // do not send edits straight to the node that hosts their document
 
-	Doc         string // the document, or the start of the documents' names
-	Size        int    // in characters
-	Rate        float64
-	Watchers    int
-	Connections int // at most, for edits to each site
-	Duration    time.Duration
-	WarmUp      time.Duration
-	Age         int           // edits to make first, at full speed
-	AgeTail     time.Duration // the end of those is at Peak's pace, for this long
-	Seed        uint64
+	Doc           string // the document, or the start of the documents' names
+	Size          int    // in characters
+	Rate          float64
+	Watchers      int
+	RangeWatchers int           // of 5,000 characters each, all at the first site
+	Gzip          bool          // the watchers that only drain ask for compression
+	Batch         time.Duration // for which edits gather into one request; 0 sends each alone
+	Connections   int           // at most, for edits to each site
+	Duration      time.Duration
+	WarmUp        time.Duration
+	Age           int           // edits to make first, at full speed
+	AgeTail       time.Duration // the end of those is at Peak's pace, for this long
+	Seed          uint64
 
 	Progress io.Writer // nil for none
 	Terminal bool      // Progress can rewrite its line

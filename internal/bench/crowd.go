@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"syscall"
@@ -18,15 +20,19 @@ func (r *run) watchEverywhere(n int) {
 	for _, s := range r.homes {
 		r.addWatchers(r.watching, s, n/3-1, fromNewest)
 	}
+	r.addWatchers(r.watching, r.homes[0], r.RangeWatchers, fromRange)
 }
 
 // A beginning is where a watch starts.
-type beginning bool
+type beginning int
 
 const (
-	fromNewest beginning = false // the version that the mirror has
-	fromReset  beginning = true  // the whole text
+	fromNewest beginning = iota // the version that the mirror has
+	fromReset                   // the whole text
+	fromRange                   // a range at a random place, which is all that it follows
 )
+
+const watchedRange = 5000
 
 // addWatchers starts watchers that cost the node as much as any, and us very little: they only drain.
 func (r *run) addWatchers(ctx context.Context, s *site, n int, from beginning) {
@@ -83,8 +89,17 @@ func (m *mirror) openWatch(from beginning) (fd int, err error) {
 	}
 	defer socket.Close()
 	line := "GET /v1/docs/" + m.doc.name + "/watch"
-	if from == fromNewest {
+	switch from {
+	case fromNewest:
 		line += "?since=" + m.newest.Load().version
+	case fromRange:
+		at := rand.IntN(cmp.Or(m.run.Size, 3_000_000))
+		line += fmt.Sprintf("?from=%d&to=%d", at, at+watchedRange)
+	}
+	if m.run.Gzip {
+		asking := *c.endpoint
+		asking.headers += "Accept-Encoding: gzip\r\n"
+		c.endpoint = &asking
 	}
 	if err := c.send(line, nil); err != nil {
 		return 0, err

@@ -20,13 +20,14 @@ type lane struct {
 	failed atomic.Int64 // when the node last gave no answer
 	node   *lab.Node    // nil unless the cluster is our own
 
-	mu      sync.Mutex
-	idle    []idler // the last to finish goes first, so that few connections stay warm
-	spare   []*conn // for requests other than edits
-	queue   []*edit
-	workers int
-	keep    int // how many workers stay however long they idle
-	closed  bool
+	mu       sync.Mutex
+	idle     []idler // the last to finish goes first, so that few connections stay warm
+	spare    []*conn // for requests other than edits
+	queue    []*edit
+	gathered []*edit // for the next batch
+	workers  int
+	keep     int // how many workers stay however long they idle
+	closed   bool
 }
 
 type idler struct {
@@ -43,8 +44,17 @@ func (l *lane) shunned() bool {
 }
 
 func (l *lane) submit(e *edit) {
+	if l.run.Batch > 0 && e.line == e.doc.post {
+		l.gather(e)
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.dispatch(e)
+}
+
+// dispatch finds an edit or a batch its connection. It is called with the lane's lock.
+func (l *lane) dispatch(e *edit) {
 	switch last := len(l.idle) - 1; {
 	case l.closed:
 	case last >= 0:
@@ -82,7 +92,9 @@ func (l *lane) work(e *edit) {
 		e = l.next(inbox)
 	}
 	for ; e != nil; e = l.next(inbox) {
-		if l.run.stillWanted(e) {
+		if e.batch != nil {
+			w.postBatch(e.batch)
+		} else if l.run.stillWanted(e) {
 			status, answer, err := w.post(e)
 			if err != nil {
 				l.failed.Store(int64(l.run.now()))

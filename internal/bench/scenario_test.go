@@ -13,6 +13,7 @@ import (
 func TestScenariosPlayToTheEnd(t *testing.T) {
 	flags := map[string][]string{
 		"peak":         nil,
+		"hot":          nil,
 		"day":          {"--documents=3", "--cold=5", "--longest-wait=1s", "--period=2s"},
 		"catch-up":     {"--behind=1000", "--fault=wipe", "--retire"},
 		"site-failure": {"--fault=cut"},
@@ -33,7 +34,7 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 				s.nodes = 2
 			}
 			report, err := Run(t.Context(), s, Options{Delays: lab.Standard, Size: 50_000, Rate: 200, Watchers: 6, AnyNode: s.Name == "day",
-				Duration: 2 * time.Second, WarmUp: time.Second,
+				Duration: 2 * time.Second, WarmUp: time.Second, Batch: map[string]time.Duration{"hot": 50 * time.Millisecond}[s.Name],
 				Lab: lab.Config{Binary: labtest.Binary(t), Dir: t.TempDir(), Nodes: min(s.nodes, 2), Secure: s.Name == "peak"}})
 			if err != nil {
 				t.Fatal(err)

@@ -106,7 +106,7 @@ func (r *run) shareConnections(watchers int) error {
 		return err
 	}
 	descriptors := int(min(limit.Cur, 1<<20)) / int(runs.Load())
-	spare := descriptors - watchers - descriptors/10
+	spare := descriptors - watchers - r.RangeWatchers - descriptors/10
 	if r.lab != nil {
 		spare -= 4 * len(r.lab.Nodes) * len(r.lab.Nodes) // its proxies
 	}

@@ -17,6 +17,16 @@ const (
 	maxCohorts = 128
 )
 
+// A crowd is the watchers of one kind: the first few, and the cohorts of the rest.
+type crowd struct {
+	crowded chan struct{} // closed with the first cohort
+	round   round         // of the watchers in none
+
+	// The rest is guarded by the feed's lock.
+	front   int // watchers in no cohort
+	cohorts []*cohort
+}
+
 type cohort struct {
 	round round
 
@@ -26,48 +36,48 @@ type cohort struct {
 }
 
 // enlist finds a watcher its cohort, which is nil for the first few.
-func (f *Feed) enlist() *cohort {
+func (f *Feed) enlist(all *crowd) *cohort {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.front < cohortSize {
-		f.front++
+	if all.front < cohortSize {
+		all.front++
 		return nil
 	}
 	var c *cohort
-	if i := slices.IndexFunc(f.cohorts, func(c *cohort) bool { return c.members < cohortSize }); i >= 0 {
-		c = f.cohorts[i]
-	} else if len(f.cohorts) == maxCohorts {
-		c = slices.MinFunc(f.cohorts, func(a, b *cohort) int { return cmp.Compare(a.members, b.members) })
+	if i := slices.IndexFunc(all.cohorts, func(c *cohort) bool { return c.members < cohortSize }); i >= 0 {
+		c = all.cohorts[i]
+	} else if len(all.cohorts) == maxCohorts {
+		c = slices.MinFunc(all.cohorts, func(a, b *cohort) int { return cmp.Compare(a.members, b.members) })
 	} else {
 		c = &cohort{woken: make(chan struct{})}
-		if f.cohorts = append(f.cohorts, c); len(f.cohorts) == 1 {
-			close(f.crowded)
+		if all.cohorts = append(all.cohorts, c); len(all.cohorts) == 1 {
+			close(all.crowded)
 		}
 	}
 	c.members++
 	return c
 }
 
-func (f *Feed) disband(c *cohort) {
+func (f *Feed) disband(all *crowd, c *cohort) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if c == nil {
-		f.front--
+		all.front--
 	} else {
 		c.members--
 	}
 }
 
 // cry goes round the cohorts whenever the feed has changed since its last round began.
-func (f *Feed) cry(ctx context.Context) {
-	for changed := f.crowded; ; {
+func (f *Feed) cry(ctx context.Context, all *crowd) {
+	for changed := all.crowded; ; {
 		select {
 		case <-changed:
 		case <-ctx.Done():
 			return
 		}
 		f.mu.RLock()
-		cohorts := f.cohorts
+		cohorts := all.cohorts
 		changed = f.changed
 		f.mu.RUnlock()
 		for _, c := range cohorts {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,13 +47,39 @@ func ChangeEvent(version string, edits []Edit) []byte {
 	return append(b, "]}\n\n"...)
 }
 
+func rangeResetEvent(version string, e Excerpt) []byte {
+	b := appendHead(make([]byte, 0, len(e.Text)+len(e.Text)/32+len(version)+96), "reset", version)
+	b = appendString(append(appendFrom(b, e.From), `,"text":`...), e.Text)
+	return append(b, "}\n\n"...)
+}
+
+// rangeChangeEvent takes the edits as a JSON list without its brackets. It leaves room for a status.
+func rangeChangeEvent(version string, from int, edits []byte) []byte {
+	b := appendHead(make([]byte, 0, len(edits)+2*len(version)+192), "change", version)
+	b = append(appendFrom(b, from), `,"edits":[`...)
+	return append(append(b, edits...), "]}\n\n"...)
+}
+
+func appendRangeStatus(b []byte, p place) []byte {
+	b = appendHead(slices.Grow(b, len(p.version)+112), "status", p.version)
+	return appendStaleness(appendFrom(b, p.from), p.asOf)
+}
+
+func appendFrom(b []byte, from int) []byte {
+	return strconv.AppendInt(append(b, `,"from":`...), int64(from), 10)
+}
+
 // appendStatus describes a text that holds every edit acknowledged before asOf.
 func appendStatus(b []byte, version string, asOf time.Time) []byte {
+	return appendStaleness(appendHead(b, "status", version), asOf)
+}
+
+// appendStaleness ends a status.
+func appendStaleness(b []byte, asOf time.Time) []byte {
 	if asOf.IsZero() {
 		asOf = time.Unix(0, 0) // Nothing is known, so the bound is all of history.
 	}
 	ms := time.Since(asOf).Milliseconds() + 1
-	b = appendHead(b, "status", version)
 	b = strconv.AppendBool(append(b, `,"stale":`...), ms > StaleAfter.Milliseconds())
 	b = strconv.AppendInt(append(b, `,"staleness_ms":`...), ms, 10)
 	return append(b, "}\n\n"...)

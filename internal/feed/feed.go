@@ -3,6 +3,9 @@
 // A feed pulls from its source at a pace that suits its audience, and keeps what it
 // pulled, already encoded, in a short backlog. Watchers read the backlog at their own
 // pace. One that falls off its end is sent a single difference, and holds up nobody.
+//
+// A watcher of a range reads the same backlog, and keeps only what falls in its range (range.go, step.go).
+// A compressed stream is put together from pieces that were compressed once for all (encode.go).
 package feed
 
 import (
@@ -41,6 +44,8 @@ type Source interface {
 	Newest(ctx context.Context, after string) (Mark, error)
 	// Bridge returns an event that leads from since to the mark: a change if it can, else a reset.
 	Bridge(ctx context.Context, since string, to Mark) ([]byte, error)
+	// Excerpt follows a range from since, or from the mark itself if that is empty, and gives its text at the mark.
+	Excerpt(ctx context.Context, since string, r Range, to Mark) (Excerpt, error)
 	Close()
 }
 
@@ -59,30 +64,37 @@ const (
 
 // batch is one step of the backlog.
 type batch struct {
-	from   Mark
-	events []byte
-	made   time.Time
+	from, to Mark
+	events   Chunk
+	made     time.Time
+	step     func() (*step, error) // works it out once
 }
 
 // Feed is one document's changes at one node.
 type Feed struct {
-	source  Source
-	crowded chan struct{} // closed with the first cohort
-	round   round         // of the watchers in none
+	source   Source
+	excerpts chan struct{} // holds a token for each question that a watcher of a range has put to the source
+
+	// Thousands of watchers of ranges must not lengthen the round of those who watch everything.
+	whole, ranges crowd
 
 	mu       sync.RWMutex
-	backlog  []batch
+	backlog  []*batch
 	slab     []byte // whose free end takes the next batch
 	bytes    int
 	head     Mark
 	asOf     time.Time
 	beats    uint64
-	changed  chan struct{} // closed and replaced with every update
-	front    int           // watchers in no cohort
-	cohorts  []*cohort
+	changed  chan struct{}      // closed and replaced with every update
 	bridges  map[string]*shared // being made, by where they lead from
 	audience int
 	lastSeen time.Time // when the audience last shrank
+}
+
+func newFeed(source Source) *Feed {
+	f := &Feed{source: source, excerpts: make(chan struct{}, excerptsAtOnce), changed: make(chan struct{}), bridges: map[string]*shared{}}
+	f.whole.crowded, f.ranges.crowded = make(chan struct{}), make(chan struct{})
+	return f
 }
 
 // pace is the pause between batches, each of which costs a write for each watcher: 10 ms for 50 or more.
@@ -95,7 +107,8 @@ func (f *Feed) pump(ctx context.Context, wanted func() bool) {
 	defer f.source.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go f.cry(ctx)
+	go f.cry(ctx, &f.whole)
+	go f.cry(ctx, &f.ranges)
 	for ctx.Err() == nil && wanted() {
 		beat, cancel := context.WithTimeout(ctx, beatBy)
 		f.pumpUntilBeat(beat)
@@ -112,7 +125,8 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 			continue
 		}
 		next := asked.Add(pace(f.publish(update)))
-		if f.round.make(); len(update.Events) > 0 {
+		f.writeToFronts()
+		if len(update.Events) > 0 {
 			time.Sleep(time.Until(next))
 		}
 		if update.Beat {
@@ -120,7 +134,12 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 		}
 	}
 	f.publish(Update{Head: f.head, AsOf: f.asOf, Beat: true})
-	f.round.make()
+	f.writeToFronts()
+}
+
+func (f *Feed) writeToFronts() {
+	f.whole.round.make()
+	f.ranges.round.make()
 }
 
 func (f *Feed) publish(u Update) (audience int) {
@@ -131,12 +150,14 @@ func (f *Feed) publish(u Update) (audience int) {
 		f.backlog, f.bytes = nil, 0
 	}
 	for len(f.backlog) > 0 && (f.bytes > keepBytes || now.Sub(f.backlog[0].made) > keepFor) {
-		f.bytes -= len(f.backlog[0].events)
-		f.backlog[0] = batch{}
+		f.bytes -= len(f.backlog[0].events.Bytes)
+		f.backlog[0] = nil
 		f.backlog = f.backlog[1:]
 	}
 	if len(u.Events) > 0 {
-		f.backlog = append(f.backlog, batch{f.head, f.lay(u.Events), now})
+		events := f.lay(u.Events)
+		step := sync.OnceValues(func() (*step, error) { return parseStep(events) })
+		f.backlog = append(f.backlog, &batch{f.head, u.Head, sharedChunk(events), now, step})
 		f.bytes += len(u.Events)
 	} else if len(f.backlog) == 0 {
 		f.slab = nil
@@ -162,20 +183,9 @@ func (f *Feed) lay(events []byte) []byte {
 	return f.slab[len(f.slab)-len(events):]
 }
 
-// extend adds events to a list of chunks, as part of the last if they lie right behind it.
-func extend(chunks [][]byte, events []byte) [][]byte {
-	if n := len(chunks); n > 0 {
-		if last := chunks[n-1]; cap(last) > len(last) && &last[:len(last)+1][len(last)] == &events[0] {
-			chunks[n-1] = last[:len(last)+len(events)]
-			return chunks
-		}
-	}
-	return append(chunks, events)
-}
-
 // glance is a feed at one moment, from one reader's place.
 type glance struct {
-	events  [][]byte
+	batches []*batch
 	gap     bool // the reader's place is not in the backlog
 	head    Mark
 	asOf    time.Time
@@ -183,11 +193,11 @@ type glance struct {
 	changed <-chan struct{}
 }
 
-// look appends to events whatever leads from a mark to the head. The reader's cohort may be nil.
-func (f *Feed) look(from Mark, c *cohort, events [][]byte) glance {
+// look appends to batches whatever leads from a mark to the head. The reader's cohort may be nil.
+func (f *Feed) look(from Mark, c *cohort, batches []*batch) glance {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	g := glance{events: events, head: f.head, asOf: f.asOf, beats: f.beats, changed: f.changed}
+	g := glance{batches: batches, head: f.head, asOf: f.asOf, beats: f.beats, changed: f.changed}
 	if c != nil {
 		g.changed = c.woken
 	}
@@ -196,9 +206,7 @@ func (f *Feed) look(from Mark, c *cohort, events [][]byte) glance {
 	}
 	for i, b := range slices.Backward(f.backlog) {
 		if b.from == from {
-			for _, b := range f.backlog[i:] {
-				g.events = extend(g.events, b.events)
-			}
+			g.batches = append(g.batches, f.backlog[i:]...)
 			return g
 		}
 	}
@@ -239,7 +247,7 @@ func (f *Feed) reach(ctx context.Context, v mesh.Vector) (Mark, error) {
 func (f *Feed) pull(ctx context.Context, from Mark) (Update, error) {
 	g := f.look(from, nil, nil)
 	beats := g.beats
-	for !g.gap && len(g.events) == 0 && g.beats == beats {
+	for !g.gap && len(g.batches) == 0 && g.beats == beats {
 		select {
 		case <-g.changed:
 			g = f.look(from, nil, nil)
@@ -247,7 +255,11 @@ func (f *Feed) pull(ctx context.Context, from Mark) (Update, error) {
 			return Update{}, ctx.Err()
 		}
 	}
-	return Update{Events: slices.Concat(g.events...), Gap: g.gap, Head: g.head, AsOf: g.asOf, Beat: g.beats != beats}, nil
+	events := make([]byte, 0, size(g.batches))
+	for _, b := range g.batches {
+		events = append(events, b.events.Bytes...)
+	}
+	return Update{Events: events, Gap: g.gap, Head: g.head, AsOf: g.asOf, Beat: g.beats != beats}, nil
 }
 
 func (f *Feed) count(change int) {

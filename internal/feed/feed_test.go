@@ -87,6 +87,10 @@ func (s *typist) Bridge(_ context.Context, since string, to Mark) (event []byte,
 	return event, nil
 }
 
+func (s *typist) Excerpt(context.Context, string, Range, Mark) (Excerpt, error) {
+	return Excerpt{}, errors.New("ranges are tested with a real text")
+}
+
 // relay is another node's source: the first node's hub.
 type relay struct {
 	*typist
@@ -125,8 +129,10 @@ func (r *reader) next() {
 	r.apply(chunks)
 }
 
-func (r *reader) apply(chunks [][]byte) {
-	for event := range strings.SplitSeq(strings.TrimSpace(string(bytes.Join(chunks, nil))), "\n\n") {
+func (r *reader) apply(chunks []Chunk) {
+	var stream bytes.Buffer
+	NewEncoder(&stream, false).Write(chunks...)
+	for event := range strings.SplitSeq(strings.TrimSpace(stream.String()), "\n\n") {
 		kind, data, _ := strings.Cut(event, "\ndata: ")
 		var e struct {
 			Version, Text string

@@ -29,16 +29,15 @@ func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 		f.count(-1)
 		return nil, first.err
 	}
-	w := &Watcher{feed: f, cohort: f.enlist(), turns: h.turns, statusDue: true}
-	w.life, w.end = context.WithCancel(h.ctx)
-	if len(first.event) < largeCatchUp {
-		w.catching = make(chan bridge, 1)
-		w.catching <- first
-		return w, nil
-	}
-	w.at.Version = since // for statuses, while it waits its turn
-	w.await(func() bridge { return first })
+	w := h.newWatcher(f, &f.whole)
+	w.begin(first, since)
 	return w, nil
+}
+
+func (h *Hub) newWatcher(f *Feed, all *crowd) *Watcher {
+	w := &Watcher{feed: f, crowd: all, cohort: f.enlist(all), turns: h.turns, statusDue: true}
+	w.life, w.end = context.WithCancel(h.ctx)
+	return w
 }
 
 // Pull lets another node's feed use this node's as its source.
@@ -65,7 +64,7 @@ func (h *Hub) join(doc string) *Feed {
 	defer h.mu.Unlock()
 	f := h.feeds[doc]
 	if f == nil {
-		f = &Feed{source: h.open(doc), changed: make(chan struct{}), crowded: make(chan struct{}), bridges: map[string]*shared{}}
+		f = newFeed(h.open(doc))
 		h.feeds[doc] = f
 		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
 	}

@@ -16,14 +16,14 @@ type round struct {
 }
 
 type loan struct {
-	offer func([][]byte) bool
+	offer func([]Chunk) bool
 	ended chan struct{}
 }
 
 // Lend has the feed pass on what Next would return, to offer, which must write it without ever blocking.
 // It returns once offer says false, or there is something that only Next can do, such as to catch up or to fail.
-func (w *Watcher) Lend(ctx context.Context, offer func([][]byte) bool) {
-	r, l := &w.feed.round, loan{offer, make(chan struct{})}
+func (w *Watcher) Lend(ctx context.Context, offer func([]Chunk) bool) {
+	r, l := &w.crowd.round, loan{offer, make(chan struct{})}
 	if w.cohort != nil {
 		r = &w.cohort.round
 	}
@@ -66,11 +66,11 @@ func (r *round) make() {
 }
 
 // deliver offers a status if one is due, and then the changes. It reports whether the loan may go on.
-func (w *Watcher) deliver(offer func([][]byte) bool) bool {
-	defer func() { clear(w.chunks) }()
+func (w *Watcher) deliver(offer func([]Chunk) bool) bool {
+	defer w.forget()
 	for {
-		g := w.feed.look(w.at, w.cohort, w.chunks[:0])
-		if g.gap || w.catching != nil || size(g.events) > maxOffer {
+		g := w.look()
+		if !w.suitsRound(&g) {
 			return false
 		}
 		chunks := w.take(&g)
@@ -83,9 +83,18 @@ func (w *Watcher) deliver(offer func([][]byte) bool) bool {
 	}
 }
 
-func size(chunks [][]byte) (bytes int) {
-	for _, chunk := range chunks {
-		bytes += len(chunk)
+// suitsRound reports whether what the watcher has to write is small, and can be written now.
+func (w *Watcher) suitsRound(g *glance) bool {
+	if w.view == nil {
+		return !g.gap && w.catching == nil && size(g.batches) <= maxOffer
+	}
+	w.moveRange(g)
+	return !g.gap && w.catching == nil && len(w.view.pending) <= maxOffer && !w.view.held()
+}
+
+func size(batches []*batch) (bytes int) {
+	for _, b := range batches {
+		bytes += len(b.events.Bytes)
 	}
 	return bytes
 }

@@ -23,7 +23,7 @@ func TestLentWatchersGetEveryChangeAndStatus(t *testing.T) {
 		for range 3 * cohortSize {
 			r := lentReader(t, hub)
 			crowd.Go(func() {
-				r.Lend(ctx, func(chunks [][]byte) bool { r.apply(chunks); return true })
+				r.Lend(ctx, func(chunks []Chunk) bool { r.apply(chunks); return true })
 				if age := time.Since(r.statusAt); ctx.Err() == nil || len(r.text) != 500 || age > time.Second || r.stale {
 					t.Errorf("a loan ended with %d characters and a status %v old", len(r.text), age)
 				}
@@ -46,7 +46,7 @@ func TestLoanEndsWithoutLosingThePlace(t *testing.T) {
 				s, hub := newHub(t)
 				r := lentReader(t, hub)
 				time.AfterFunc(time.Second, func() { s.add(strings.Repeat("x", size)) })
-				r.Lend(t.Context(), func(chunks [][]byte) bool { r.apply(chunks); return r.text == "" })
+				r.Lend(t.Context(), func(chunks []Chunk) bool { r.apply(chunks); return r.text == "" })
 				if len(r.text) > maxOffer {
 					t.Error("a round wrote a large change")
 				}

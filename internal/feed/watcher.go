@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -16,7 +17,9 @@ var errStopping = problem.New(problem.Recovering, "this node is stopping: watch 
 // Watcher is one client's place in a feed. It is for one goroutine.
 type Watcher struct {
 	feed   *Feed
+	crowd  *crowd
 	cohort *cohort
+	view   *view // nil unless it watches a range
 	turns  turns
 	life   context.Context
 	end    context.CancelFunc
@@ -27,43 +30,60 @@ type Watcher struct {
 	statusDue bool
 	catching  chan bridge // set while a catch-up is being made
 	endTurn   func()      // set while a large one is being written
-	chunks    [][]byte
+	batches   []*batch
+	chunks    []Chunk
 	status    []byte
 }
 
 // bridge is the outcome of a catch-up.
 type bridge struct {
-	event   []byte
+	event   Chunk
 	to      Mark
+	moved   Range // where a watched range lies at to
 	err     error
 	endTurn func()
+}
+
+// begin has the watcher's first catch-up delivered: at once, or in its turn if it is large.
+func (w *Watcher) begin(first bridge, since string) {
+	if len(first.event.Bytes) < largeCatchUp {
+		w.catching = make(chan bridge, 1)
+		w.catching <- first
+		return
+	}
+	w.at.Version = since // for statuses, while it waits its turn
+	w.await(func() bridge { return first })
 }
 
 // Next waits for events, and returns them as server-sent events ready to write: reset,
 // change and status, as in the contract. The chunks are shared, and valid until the next call.
 // Call it again only when they are written: a status speaks of what was returned before it.
 // It returns within a second, and after an error the stream should end.
-func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
-	clear(w.chunks)
+func (w *Watcher) Next(ctx context.Context) ([]Chunk, error) {
+	w.forget()
 	if w.endTurn != nil {
 		w.endTurn()
 		w.endTurn = nil
 	}
 	for {
-		g := w.feed.look(w.at, w.cohort, w.chunks[:0])
+		g := w.look()
 		if chunks := w.take(&g); chunks != nil {
 			return chunks, nil
 		}
 		if g.gap && w.catching == nil {
 			w.startCatchUp()
 		}
+		var due <-chan time.Time
+		if w.view != nil && len(w.view.pending) > 0 {
+			due = time.After(time.Until(w.view.dueAt))
+		}
 		select {
 		case <-g.changed:
+		case <-due:
 		case b := <-w.catching:
-			if w.catching = nil; b.err == nil {
-				if w.at, w.endTurn = b.to, b.endTurn; len(b.event) > 0 {
-					return w.only(b.event), nil
-				}
+			chunks, err := w.caughtUp(b)
+			if chunks != nil || err != nil {
+				return chunks, err
 			}
 		case <-w.life.Done():
 			return nil, errStopping
@@ -73,24 +93,62 @@ func (w *Watcher) Next(ctx context.Context) ([][]byte, error) {
 	}
 }
 
+// caughtUp moves the watcher to the end of a catch-up. One that failed is tried again, unless a range's place is lost.
+func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
+	w.catching = nil
+	if p, ok := errors.AsType[*problem.Error](b.err); ok && p.Code == problem.VersionTooOld && w.view != nil {
+		return nil, b.err
+	}
+	if b.err != nil {
+		return nil, nil
+	}
+	w.at, w.endTurn = b.to, b.endTurn
+	if w.view != nil {
+		w.view.Range, w.view.pending = b.moved, nil
+		w.view.delivered = place{b.to.Version, b.moved.From, w.asOf}
+	}
+	if len(b.event.Bytes) == 0 {
+		return nil, nil
+	}
+	return w.only(b.event), nil
+}
+
+func (w *Watcher) look() glance {
+	g := w.feed.look(w.at, w.cohort, w.batches[:0])
+	w.batches = g.batches
+	return g
+}
+
+// forget lets go of what was last returned, so that an idle watcher keeps no part of an old backlog alive.
+func (w *Watcher) forget() {
+	clear(w.batches[:cap(w.batches)])
+	clear(w.chunks[:cap(w.chunks)])
+}
+
 // take moves the watcher past what is to be written next, and returns that. It may be nothing.
-func (w *Watcher) take(g *glance) [][]byte {
+func (w *Watcher) take(g *glance) []Chunk {
 	if g.beats != w.beats {
 		w.beats, w.statusDue = g.beats, true
 	}
+	if w.view != nil {
+		return w.takeRange(g)
+	}
 	following := !g.gap && w.catching == nil
-	if following && len(g.events) == 0 {
+	if following && len(g.batches) == 0 {
 		w.asOf = later(w.asOf, g.asOf)
 	}
 	// A status goes alone, so that it cannot grow old behind a long write.
 	// The first waits until there is something true to say.
-	if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.events) == 0) {
+	if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.batches) == 0) {
 		w.statusDue = false
 		w.status = appendStatus(w.status[:0], w.at.Version, w.asOf)
-		return w.only(w.status)
+		return w.only(Chunk{Bytes: w.status})
 	}
-	if following && len(g.events) > 0 {
-		w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), g.events
+	if following && len(g.batches) > 0 {
+		w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), w.chunks[:0]
+		for _, b := range g.batches {
+			w.chunks = append(w.chunks, b.events)
+		}
 		return w.chunks
 	}
 	return nil
@@ -99,21 +157,26 @@ func (w *Watcher) take(g *glance) [][]byte {
 // Close leaves the feed.
 func (w *Watcher) Close() {
 	w.end()
-	w.feed.disband(w.cohort)
+	w.feed.disband(w.crowd, w.cohort)
 	w.feed.count(-1)
 }
 
-func (w *Watcher) only(event []byte) [][]byte {
+func (w *Watcher) only(event Chunk) []Chunk {
 	w.chunks = append(w.chunks[:0], event)
 	return w.chunks
 }
 
 func (w *Watcher) startCatchUp() {
 	since := w.at.Version
+	catchUp := func(ctx context.Context) bridge { return w.feed.catchUp(ctx, since) }
+	if w.view != nil {
+		r := w.view.Range
+		catchUp = func(ctx context.Context) bridge { return w.feed.excerpt(ctx, since, r) }
+	}
 	w.await(func() bridge {
 		ctx, cancel := context.WithTimeout(w.life, catchUpWithin)
 		defer cancel()
-		b := w.feed.catchUp(ctx, since)
+		b := catchUp(ctx)
 		if b.err != nil {
 			time.Sleep(4 * retryAfter)
 		}
@@ -129,7 +192,7 @@ func (w *Watcher) await(catchUp func() bridge) {
 	}
 	go func() {
 		b := catchUp()
-		if len(b.event) >= largeCatchUp {
+		if len(b.event.Bytes) >= largeCatchUp {
 			b.endTurn = w.turns.take(patience, w.life.Done())
 		}
 		done <- b
@@ -167,9 +230,11 @@ func (f *Feed) bridge(ctx context.Context, since string, newest Mark) bridge {
 	defer f.share(since, -1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b := &s.last; b.event == nil || b.err != nil || !b.to.Vector.Includes(newest.Vector) {
+	if b := &s.last; b.event.Bytes == nil || b.err != nil || !b.to.Vector.Includes(newest.Vector) {
 		if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil {
-			b.event, b.err = f.source.Bridge(ctx, since, b.to)
+			var event []byte
+			event, b.err = f.source.Bridge(ctx, since, b.to)
+			b.event = sharedChunk(event)
 		}
 	}
 	return s.last

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -43,6 +44,7 @@ var (
 	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
 	methodInspect  = method[Inspection, Inspected]{40, (*Node).inspectHere}
 	methodEdits    = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
+	methodExcerpt  = method[excerptOf, feed.Excerpt]{31, (*Node).excerptHere}
 	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
@@ -56,7 +58,7 @@ type servable interface {
 var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
-	methodEdits, methodCatchUp, methodInspect,
+	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodReserve, methodUsage, methodHolds,
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -28,6 +29,21 @@ func (n *Node) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 		return nil, inTime(err)
 	}
 	w, err := n.feeds.Watch(ctx, doc, since)
+	return w, inTime(err)
+}
+
+// RangeWatch asks to follow a range of a document.
+type RangeWatch = feed.RangeWatch
+
+// WatchRange follows a range of a document as the text moves. The caller must Close the watcher.
+func (n *Node) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Watcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	// A request that must fail does so before it costs a feed.
+	if _, err := methodNewest.on(ctx, n, mesh.ShardOf(doc), newest{doc, watch.At}); err != nil {
+		return nil, inTime(err)
+	}
+	w, err := n.feeds.WatchRange(ctx, doc, watch)
 	return w, inTime(err)
 }
 
@@ -111,6 +127,10 @@ func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte
 	return methodBridge.on(ctx, s.node, mesh.ShardOf(s.doc), bridge{s.doc, since, to.Version})
 }
 
+func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Mark) (feed.Excerpt, error) {
+	return methodExcerpt.on(ctx, s.node, mesh.ShardOf(s.doc), excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
+}
+
 // The questions and answers of a feed whose replica is at another node.
 type (
 	mark = feed.Mark
@@ -122,6 +142,11 @@ type (
 	newest struct{ Doc, After string }
 	bridge struct{ Doc, Since, To string }
 	event  []byte
+
+	excerptOf struct {
+		Doc, Since, To string
+		Range          feed.Range // at Since
+	}
 )
 
 func (n *Node) pullHere(ctx context.Context, p pull) (update, error) {
@@ -158,6 +183,24 @@ func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 			e = feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: view.Text.Diff(view.Since, view.At)}}})
 		}
 	})
+	return e, err
+}
+
+func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, err error) {
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.To, Since: q.Since})
+	if err != nil {
+		return e, err
+	}
+	view := a.View
+	defer view.Text.Release()
+	walked := 0
+	if view.Since != view.At {
+		walked = view.Text.Len(view.At)
+	}
+	err = rendering(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
+	if err == nil {
+		err = rendering(ctx, e.To-e.From, func() { e.Text = view.Text.Text(view.At, e.From, e.To) })
+	}
 	return e, err
 }
 

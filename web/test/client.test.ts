@@ -6,7 +6,7 @@ import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { Client } from "../src/client";
 
-type Reply = [status: number, body: object] | "hang up";
+type Reply = [status: number, body: object | string] | "hang up";
 
 /** A node that gives these replies in turn, and records what it was asked. */
 async function node(t: TestContext, ...replies: Reply[]) {
@@ -15,7 +15,7 @@ async function node(t: TestContext, ...replies: Reply[]) {
     asked.push(`${request.url} ${await text(request)}`.trim());
     const reply = replies.shift()!;
     if (reply === "hang up") response.destroy();
-    else response.writeHead(reply[0], { Connection: "close" }).end(JSON.stringify(reply[1]));
+    else response.writeHead(reply[0], { Connection: "close" }).end(typeof reply[1] === "string" ? reply[1] : JSON.stringify(reply[1]));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close());
@@ -61,4 +61,46 @@ test("after many unrelated edits one fresh read stands for them all", async (t) 
   for (let i = 0; i < 7; i++) await client.edit("d", edit);
   await client.read("d");
   assert.equal(only.asked[7], "/v1/docs/d?fresh=true");
+});
+
+test("edits that are made together share a request, and each keeps its own outcome", async (t) => {
+  const results = [
+    { status: 200, version: "v1" },
+    { status: 429, code: "no_headroom" },
+    { status: 503, code: "behind" },
+  ];
+  const [first, second] = [await node(t, [200, { results }]), await node(t, [200, { version: "v2" }])];
+  const client = new Client({ urls: [first.url, second.url] });
+  const outcomes = ["a", "b", "c"].map((doc) =>
+    client.edit(doc, edit).then(
+      (ack) => ack.version,
+      (error) => error.code,
+    ),
+  );
+  assert.deepEqual(await Promise.all(outcomes), ["v1", "no_headroom", "v2"]);
+  assert.match(first.asked[0], /^\/v1\/edits .*"doc":"a".*"doc":"b".*:3","doc":"c"/);
+  assert.match(second.asked[0], /^\/v1\/docs\/c\/edits .*:3"/);
+});
+
+test("a node without batches gets the edits singly", async (t) => {
+  const only = await node(t, [404, { code: "not_found" }], [200, { version: "v1" }], [200, { version: "v1" }]);
+  const client = new Client({ urls: [only.url] });
+  await Promise.all([client.edit("d", edit), client.edit("d", edit)]);
+  assert.equal(only.asked.length, 3);
+});
+
+test("a watch of a range goes on at another site from where the range has moved to", async (t) => {
+  const event = (type: string, data: object) => `event: ${type}\ndata: ${JSON.stringify(data)}\n\n`;
+  const stream = [
+    event("reset", { version: "v1", from: 10, text: "a😀c" }),
+    event("change", { version: "v2", from: 8, edits: [{ patches: [{ at: 0, delete: 1, insert: "😀😀😀" }] }] }),
+    event("status", { version: "v3", from: 20 }),
+  ];
+  const [first, second] = [await node(t, [200, stream.join("")]), await node(t, [410, { code: "version_too_old" }])];
+  const seen: string[] = [];
+  const client = new Client({ urls: [first.url, second.url] });
+  const watching = client.watchRange("d", { from: 10, to: 99, every: 50 }, (events) => seen.push(...events.map((e) => e.type)));
+  await assert.rejects(watching, { status: 410 });
+  assert.deepEqual(seen, ["reset", "change", "status"]);
+  assert.deepEqual(second.asked, ["/v1/docs/d/watch?from=20&to=25&every=50&at=v3"]);
 });

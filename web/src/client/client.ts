@@ -1,6 +1,7 @@
+import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link } from "./link";
-import { type Ack, type Edit, isRefusal, type Node, type Reading, type WatchEvent } from "./protocol";
+import { type Ack, type Edit, isRefusal, type Node, type RangeEvent, type Reading, type WatchEvent } from "./protocol";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */
@@ -18,6 +19,15 @@ export interface ReadOptions {
   /** Versions that the text must include. By default, those of this client's edits. */
   after?: string[];
   signal?: AbortSignal;
+}
+
+export interface RangeOptions {
+  from: number;
+  to: number;
+  /** The version that the offsets refer to. By default, the newest. */
+  at?: string;
+  /** The least time between two changes, in milliseconds. By default, 100. */
+  every?: number;
 }
 
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
@@ -44,6 +54,7 @@ export class Client {
   private home: string;
   private lookedHome = 0;
   private leave = new AbortController();
+  private batcher = new Batcher(() => this.link);
   private writer: string;
   private count = 0;
   private written = new Map<string, string[]>();
@@ -83,9 +94,13 @@ export class Client {
     return this.call(`/v1/docs/${doc}`, { method: "PUT" });
   }
 
-  /** Makes an edit under the next ID. It is applied and charged once, however often it has to be sent. */
+  /**
+   * Makes an edit under the next ID. It is applied and charged once, however often it has to be sent.
+   * Edits that are made together share requests.
+   */
   async edit(doc: string, edit: Omit<Edit, "id">, signal?: AbortSignal): Promise<Ack> {
-    const ack = await this.call<Ack>(`/v1/docs/${doc}/edits`, { body: { ...edit, id: `${this.writer}:${++this.count}` } }, signal);
+    const numbered = { ...edit, id: `${this.writer}:${++this.count}` };
+    const ack = await this.persist(() => this.batcher.send(doc, numbered), signal);
     // A list that is too long means "read afresh", which covers any versions left out of it.
     const known = this.written.get(doc) ?? [];
     this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((version) => version !== edit.base), ack.version]);
@@ -120,6 +135,27 @@ export class Client {
       for await (const text of link.stream(`/v1/docs/${doc}/watch`, call, signal)) {
         this.failures = 0;
         receive(parser.feed(text));
+      }
+      throw new Error("the node ended the stream");
+    }, signal);
+  }
+
+  /**
+   * Follows a range of a document, whose ends move with the text. It starts with a reset, and after a change of
+   * site goes on with another. It ends only on a refusal, or on `signal`. A 410 means that the range's place is lost.
+   */
+  watchRange(doc: string, range: RangeOptions, receive: (events: RangeEvent[]) => void, signal?: AbortSignal): Promise<never> {
+    let place = { ...range };
+    return this.persist(async (link) => {
+      const parser = new EventParser();
+      for await (const text of link.stream(`/v1/docs/${doc}/watch`, { query: place, patienceMs: 4000 }, signal)) {
+        this.failures = 0;
+        const events = parser.feed(text) as RangeEvent[];
+        for (const event of events) {
+          const { from, version } = event.data;
+          place = { ...place, from, to: from + lengthAfter(event, place.to - place.from), at: version };
+        }
+        receive(events);
       }
       throw new Error("the node ended the stream");
     }, signal);
@@ -191,6 +227,14 @@ export class Client {
     this.leave.abort();
     this.leave = new AbortController();
   }
+}
+
+/** The length of a range after an event, in code points. */
+function lengthAfter(event: RangeEvent, length: number): number {
+  if (event.type === "reset") return [...event.data.text].length;
+  if (event.type !== "change") return length;
+  const patches = event.data.edits.flatMap((edit) => edit.patches ?? []);
+  return patches.reduce((sum, patch) => sum + [...(patch.insert ?? "")].length - (patch.delete ?? 0), length);
 }
 
 export const pause = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));

@@ -1,5 +1,5 @@
 // The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
-export { Client, newWriter } from "./client";
+export { Client, newWriter, type RangeOptions } from "./client";
 export * from "./protocol";
 export { type Host, Session } from "./session";
 export type { SetAside } from "../sync/set-aside";

@@ -80,6 +80,12 @@ export type WatchEvent =
   | { type: "status"; data: Status }
   | { type: "cursor"; data: Cursor };
 
+/** Texts and offsets are the range's own. `from` is where the range starts in the whole text at `version`. */
+export type RangeEvent =
+  | { type: "reset"; data: Snapshot & { from: number } }
+  | { type: "change"; data: ChangeEvent & { from: number } }
+  | { type: "status"; data: Status & { from: number } };
+
 export interface Passage {
   from: number;
   to: number;

@@ -1,0 +1,143 @@
+package feed
+
+import (
+	"context"
+	"time"
+)
+
+// Range is the code points in [From, To).
+type Range struct{ From, To int }
+
+// RangeWatch asks to follow a range as the text moves.
+type RangeWatch struct {
+	Range
+	At    string        // the version that the offsets refer to; the newest if empty
+	Every time.Duration // the least time between two change events
+}
+
+// Excerpt is a range of the text at one version.
+type Excerpt struct {
+	Range
+	Text string
+}
+
+const (
+	// maxPending is the most that a watcher of a range gathers for its next change event. More stays in the backlog.
+	maxPending = 256 << 10
+	// smallChange is an event so quick to write that a status can follow it in the same write.
+	smallChange = 4 << 10
+	// excerptsAtOnce keeps thousands of watchers, who all lose their place with a snapshot, from filling the shard's queue.
+	excerptsAtOnce = 4
+)
+
+// view is the state of a watcher that follows a range.
+type view struct {
+	Range   // at the watcher's mark
+	every   time.Duration
+	pending []byte    // the edits that lead from what was delivered to the watcher's mark, as a JSON list
+	dueAt   time.Time // of the next change event
+
+	delivered place
+}
+
+// place is what a status says of a range.
+type place struct {
+	version string
+	from    int
+	asOf    time.Time
+}
+
+// held reports whether a change is waiting for its time.
+func (v *view) held() bool { return len(v.pending) > 0 && time.Now().Before(v.dueAt) }
+
+// WatchRange returns a watcher whose first event is a reset with the range's text, at a version
+// that includes whatever the source had when WatchRange was called.
+func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Watcher, error) {
+	f := h.join(doc)
+	first := f.excerpt(ctx, watch.At, watch.Range)
+	if first.err != nil {
+		f.count(-1)
+		return nil, first.err
+	}
+	w := h.newWatcher(f, &f.ranges)
+	w.view = &view{every: watch.Every}
+	w.begin(first, "")
+	return w, nil
+}
+
+// excerpt makes the reset that takes a range of the text at since to the feed's head.
+func (f *Feed) excerpt(ctx context.Context, since string, r Range) (b bridge) {
+	var newest Mark
+	b.err = f.askForExcerpt(ctx, func() (err error) {
+		newest, err = f.source.Newest(ctx, since)
+		return err
+	})
+	if b.err == nil {
+		_, b.err = f.reach(ctx, newest.Vector)
+	}
+	if b.err != nil {
+		return b
+	}
+	b.err = f.askForExcerpt(ctx, func() (err error) {
+		b.to, err = f.reach(ctx, newest.Vector) // The head has moved on during the wait.
+		if err != nil {
+			return err
+		}
+		excerpt, err := f.source.Excerpt(ctx, since, r, b.to)
+		b.event, b.moved = Chunk{Bytes: rangeResetEvent(b.to.Version, excerpt)}, excerpt.Range
+		return err
+	})
+	return b
+}
+
+func (f *Feed) askForExcerpt(ctx context.Context, ask func() error) error {
+	select {
+	case f.excerpts <- struct{}{}:
+		defer func() { <-f.excerpts }()
+		return ask()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// moveRange takes the watcher through the batches of a glance, as far as it has room for their edits.
+func (w *Watcher) moveRange(g *glance) {
+	if g.gap || w.catching != nil {
+		return
+	}
+	v := w.view
+	for len(g.batches) > 0 && len(v.pending) <= maxPending {
+		step, err := g.batches[0].step()
+		if err != nil {
+			g.gap = true // A reset does not need these events.
+			return
+		}
+		v.Range, v.pending = step.follow(v.Range, v.pending)
+		w.at, g.batches = g.batches[0].to, g.batches[1:]
+	}
+	if len(g.batches) == 0 {
+		w.asOf = later(w.asOf, g.asOf)
+	}
+}
+
+// takeRange is take for a watcher of a range.
+func (w *Watcher) takeRange(g *glance) []Chunk {
+	w.moveRange(g)
+	v := w.view
+	var events []byte
+	if len(v.pending) > 0 && !v.held() {
+		events = rangeChangeEvent(w.at.Version, v.From, v.pending)
+		v.pending, v.dueAt = nil, time.Now().Add(v.every)
+	}
+	if len(v.pending) == 0 { // The range has the text that was delivered, wherever it now lies.
+		v.delivered = place{w.at.Version, v.From, w.asOf}
+	}
+	if w.statusDue && v.delivered.version != "" && len(events) <= smallChange {
+		w.statusDue = false
+		events = appendRangeStatus(events, v.delivered)
+	}
+	if events == nil {
+		return nil
+	}
+	return w.only(Chunk{Bytes: events})
+}
