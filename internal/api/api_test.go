@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -160,10 +161,16 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 func TestWatcherThatDoesNotReadIsDropped(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Options{})
-	r.put("large", strings.Repeat("x", 1<<20))
-	r.open("GET /v1/docs/large/watch?cursors=true", nil)
-	r.eventually("the watcher enters", func() bool { return r.rooms() == 1 })
-	r.eventually("the watcher is dropped", func() bool { return r.rooms() == 0 })
+	var noise strings.Builder // It must fill the socket even when compressed.
+	for noise.Len() < 1<<20 {
+		noise.WriteString(rand.Text())
+	}
+	for _, encoding := range []string{"identity", "gzip"} {
+		r.put(encoding, noise.String())
+		r.open("GET /v1/docs/"+encoding+"/watch?cursors=true", nil, "Accept-Encoding: "+encoding)
+	}
+	r.eventually("the watchers enter", func() bool { return r.rooms() == 2 })
+	r.eventually("the watchers are dropped", func() bool { return r.rooms() == 0 })
 }
 
 func (r *rig) rooms() int {
