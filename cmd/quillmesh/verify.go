@@ -71,6 +71,8 @@ func verifyLoadFlags(cmd *cobra.Command, load *drive.Config) {
 	flags.IntVar(&load.Size, "size", 3_000_000, "characters in the large document")
 	flags.IntVar(&load.Watchers, "watchers", 7, "watchers, each recorded in full")
 	flags.IntVar(&load.Pasters, "pasters", 0, "clients that each make a very large edit every few seconds: up to 16 MiB, or 100,000 patches")
+	flags.IntVar(&load.RangeWatchers, "range-watchers", 0, "watchers of ranges, each checked against a read after every event")
+	flags.BoolVar(&load.Batches, "batches", false, "send half of the edits in batches")
 	flags.BoolVar(&load.Tools, "tools", false, "also search, replace by quotation, name versions and list the documents")
 	flags.BoolVar(&load.Mixed, "mixed-connections", false, "give most edits connections of their own, and with TLS use HTTP/2 as well")
 	flags.DurationVar(&load.Period, "pool-period", 10*time.Second, "length of a pool day")

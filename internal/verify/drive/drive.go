@@ -34,15 +34,17 @@ type Config struct {
 	Recorders int
 	Local     bool // See record.Header.
 
-	Docs     int // The first has Size characters and most of the edits; the rest are small, and always read whole.
-	Size     int
-	Rate     float64 // Edits a second, open loop.
-	Clashes  float64 // Pairs of contents under one ID, a second. Each may cost a meeting.
-	Duration time.Duration
-	Clients  int // The most edits under way at once; without limit if zero.
-	Watchers int
-	Pasters  int  // Clients that each make a very large edit every few seconds.
-	Tools    bool // Some clients search, replace by quotation, name versions and list the documents.
+	Docs          int // The first has Size characters and most of the edits; the rest are small, and always read whole.
+	Size          int
+	Rate          float64 // Edits a second, open loop.
+	Clashes       float64 // Pairs of contents under one ID, a second. Each may cost a meeting.
+	Duration      time.Duration
+	Clients       int // The most edits under way at once; without limit if zero.
+	Watchers      int
+	RangeWatchers int  // Each follows a range, and reads it again after every event.
+	Batches       bool // Half of the attempts at edits go in batches.
+	Pasters       int  // Clients that each make a very large edit every few seconds.
+	Tools         bool // Some clients search, replace by quotation, name versions and list the documents.
 
 	Limit        int64
 	Period       time.Duration
@@ -122,6 +124,7 @@ type Round struct {
 	count  atomic.Uint64
 	ids    [writers]atomic.Uint64
 
+	batches  batches
 	skipped  atomic.Int64
 	created  []string
 	named    []*record.Naming
@@ -173,11 +176,14 @@ func (r *Round) Write(event record.Event) { r.main.Write(event) }
 func (r *Round) Load(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	var wg sync.WaitGroup
-	errs := make([]error, r.Watchers+1)
+	errs := make([]error, r.Watchers+1+r.RangeWatchers)
 	for i := range r.Watchers {
 		wg.Go(func() { errs[i] = r.watch(running, i) })
 	}
 	wg.Go(func() { errs[r.Watchers] = r.readLarge(ctx, running) })
+	for i := range r.RangeWatchers {
+		wg.Go(func() { errs[r.Watchers+1+i] = r.watchRange(running, i) })
+	}
 	var pasters sync.WaitGroup
 	for i := range r.Pasters {
 		pasters.Go(func() { r.paste(ctx, i) })
@@ -233,6 +239,7 @@ const (
 	closingStream
 	watcherStream
 	pasterStream = 1 << 33
+	rangeStream  = 1 << 37
 	namerStream  = 1 << 34
 )
 

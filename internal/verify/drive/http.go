@@ -165,6 +165,9 @@ func (r *Round) read(ctx context.Context, node int, read *record.Read) {
 
 // post sends an edit once, to the given node.
 func (r *Round) post(ctx context.Context, node int, doc string, request record.Request) (a record.Attempt) {
+	if r.Batches && fitsBatch(request) && rand.IntN(2) == 0 { // Not from the seed, whose load so stays the same.
+		return r.postInBatch(ctx, node, doc, request)
+	}
 	path, body := "/edits", any(request)
 	if request.Quote != nil {
 		path, body = "/replace", replacement{request.ID, request.Base, request.Tokens, request.Reservation, request.Quote}

@@ -80,6 +80,8 @@ func (t *trial) checkTexts(files []record.File) error {
 		switch {
 		case strings.HasPrefix(f.Part, "watch"):
 			group.Go(func() error { return t.replay(f) })
+		case strings.HasPrefix(f.Part, "range"):
+			group.Go(func() error { return t.replayRange(f) })
 		case f.Part == "texts":
 			group.Go(func() error { return t.checkLargeReads(f) })
 		}

@@ -54,6 +54,7 @@ type Day struct {
 type tally struct {
 	reads, wholeReads, rangesMatched, ackVersions    atomic.Int64
 	watchedEdits, watchedVersions, statuses          atomic.Int64
+	watchedRanges                                    atomic.Int64
 	searches, bothKept, limitChanges, internalErrors atomic.Int64
 }
 
@@ -153,6 +154,8 @@ func (t *trial) counts() []Count {
 		{"ranges matched to a whole text", t.tally.rangesMatched.Load()},
 		{"acknowledgements matched to a whole text", t.tally.ackVersions.Load()},
 		{"watched edits", t.tally.watchedEdits.Load()},
+		{"watched ranges matched to a read", t.tally.watchedRanges.Load()},
+		{"edits acknowledged in batches", t.acknowledgedInBatches()},
 		{"watched versions", t.tally.watchedVersions.Load()},
 		{"watchers' statuses", t.tally.statuses.Load()},
 		{"limit changes held to", t.tally.limitChanges.Load()},
@@ -189,4 +192,13 @@ func (t *trial) seconds() map[string][]Second {
 		}
 	}
 	return sites
+}
+
+func (t *trial) acknowledgedInBatches() (count int64) {
+	for _, e := range t.edits {
+		if e.ack != nil && e.ack.Batched {
+			count++
+		}
+	}
+	return count
 }

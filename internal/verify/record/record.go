@@ -5,6 +5,7 @@
 //	rN-main.jsonl.zst      its header, then requests and answers, faults and the closing state
 //	rN-texts.jsonl.zst     reads too large to hold in memory together
 //	rN-watchK.jsonl.zst    all that one watcher received
+//	rN-rangeK.jsonl.zst    all that one watcher of a range received, and its reads of that range
 //
 // so the records of several machines merge by being put in, or under, one folder.
 package record
@@ -145,6 +146,7 @@ type Ack struct {
 type Attempt struct {
 	Call
 	Ack
+	Batched bool `json:",omitempty"`
 }
 
 // Edit is one content, what its author meant by it, and every attempt to send it.
@@ -209,6 +211,7 @@ type Watch struct {
 // WatchData is an event's data as the API has it. In an "open", Version is the `since` that was sent.
 type WatchData struct {
 	Version     string        `json:"version,omitempty"`
+	From        int           `json:"from,omitempty"`
 	Text        string        `json:"text,omitempty"`
 	Edits       []WatchedEdit `json:"edits,omitempty"`
 	Stale       bool          `json:"stale,omitempty"`
