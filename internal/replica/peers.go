@@ -1,12 +1,15 @@
 package replica
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if !r.hear(site, &status.Progress) {
 		return
 	}
-	r.health.Answered(site, sentAt)
+	r.health.Answered(site, health.Answer{SentAt: sentAt, Saving: status.Saving, Up: status.Up})
 	r.fail(r.view.Probed(site, &status.Progress, &status.State, sentAt))
 	r.probedForFreshness(site, status, sentAt)
 }

@@ -248,7 +248,7 @@ func (r *Replica) documentTime() document.Time {
 // advance is one turn, after its inputs.
 func (r *Replica) advance(tick bool) {
 	// Learn what the inputs have brought: who answers, new entries, and steps of a view change.
-	r.health.Update(r.peers.Strangers())
+	r.health.Ignore(r.peers.Strangers())
 	r.view.Observe()
 	r.follow()
 	r.succeed()

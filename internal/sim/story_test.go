@@ -127,9 +127,13 @@ func storySetup(c command) Setup {
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1
 	}
+	var patient mesh.Roster
+	for _, name := range c.options["patient"] {
+		patient = patient.With(mesh.Site(name - 'A'))
+	}
 	return Setup{
 		Docs: []string{storyDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
-		Dry: slices.Contains(c.words, "dry"),
+		Dry: slices.Contains(c.words, "dry"), Patient: patient,
 	}
 }
 

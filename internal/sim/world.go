@@ -47,6 +47,15 @@ type Setup struct {
 	Period    time.Duration
 	Tuning    replica.Tuning
 	QuickJobs time.Duration // the most that a quick job waits before it runs, and again before its result is used
+	Patient   mesh.Roster   // these sites are a little slower to drop an absent member, so that another proposes it
+}
+
+func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {
+	tuning := s.Tuning
+	if s.Patient.Has(site) {
+		tuning.DropAfter += 300 * time.Millisecond
+	}
+	return tuning
 }
 
 // NewWorld starts three blank sites. A trace, if given, gets a line for each fault and each change of epoch.

@@ -1,4 +1,5 @@
-// Package health is a replica's failure detector. It grades the other two sites by their answers to probes.
+// Package health is a replica's one failure detector. It grades the other two sites by their answers to probes.
+// Replication, catch-up and view changes all read these grades, and keep no notion of a slow site of their own.
 //
 // Only progress depends on a grade. A wrong one can cost time, but can never lose an edit.
 package health
@@ -10,43 +11,116 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+// Grade is how well a site seems to work, as seen from this one.
+type Grade uint8
+
+const (
+	// Down means that the site has not answered for a whole silence, or that its process is known to have ended.
+	Down Grade = iota
+	// Slow means that it is heard, but that waiting for it would be noticed:
+	// its last answer is overdue, its round trip is long, or its disk is slow.
+	Slow
+	// Up means that its entries and promises come here about as fast as any other way could bring them.
+	Up
+)
+
+// The limits of Up, as shares of the silence. With the standard 1.2 s they are 240, 400 and 300 ms.
+const (
+	overdueShare   = 5 // since the last answer; probes go out every 100 ms
+	roundTripShare = 3
+	slowDiskShare  = 4 // for one save of the hard state
+)
+
+// Answer is what the answer to a probe says about health. That it came shows that both directions of the link work.
+type Answer struct {
+	SentAt mesh.Instant // of the probe
+	Saving bool         // the site is waiting for its disk to sync its hard state
+	Up     mesh.Roster  // the sites that it grades Up
+}
+
 // Detector grades the other sites. Its caller probes each of them several times a second.
 type Detector struct {
 	silence time.Duration
 	now     mesh.Instant
 	sites   [mesh.Sites]site
-	heard   mesh.Roster
+	ignored mesh.Roster
+	ended   mesh.Roster
+
+	heard, up mesh.Roster // always follow from the rest
 }
 
 type site struct {
-	answered  mesh.Moment
-	roundTrip time.Duration
-	ended     bool
+	answered    mesh.Moment
+	sentAt      mesh.Instant // of the newest probe that was answered
+	roundTrip   time.Duration
+	savingSince mesh.Moment
+	up          mesh.Roster
 }
 
 // New returns a detector that grades a site Down once it has not answered for the given time.
 func New(silence time.Duration) *Detector { return &Detector{silence: silence} }
 
-// SetTime is called before any other method in each of the replica's turns.
-func (d *Detector) SetTime(now mesh.Instant) { d.now = now }
-
-// Answered records the answer to a probe, which shows that both directions of the link work.
-func (d *Detector) Answered(s mesh.Site, sentAt mesh.Instant) {
-	d.sites[s] = site{answered: mesh.At(d.now), roundTrip: d.now.Sub(sentAt)}
+// SetTime is called first in each of the replica's turns.
+func (d *Detector) SetTime(now mesh.Instant) {
+	d.now = now
+	d.regrade()
 }
 
-// ReportEnded grades a site Down at once, because its process is said to have ended. Its next answer undoes that.
-func (d *Detector) ReportEnded(s mesh.Site) { d.sites[s].ended = true }
+// Answered records the answer to a probe.
+func (d *Detector) Answered(s mesh.Site, answer Answer) {
+	site := &d.sites[s]
+	overtaken := !site.answered.IsZero() && answer.SentAt < site.sentAt
+	site.answered = mesh.At(d.now)
+	// After a slow spell, old answers trickle in among the new. They show that the site lives, and no more.
+	if !overtaken {
+		site.sentAt, site.roundTrip, site.up = answer.SentAt, d.now.Sub(answer.SentAt), answer.Up
+		if !answer.Saving {
+			site.savingSince = mesh.Moment{}
+		} else if site.savingSince.IsZero() {
+			site.savingSince = mesh.At(d.now)
+		}
+	}
+	d.ended = d.ended.Without(s)
+	d.regrade()
+}
 
-// Ended reports whether a site's process is said to have ended, and nothing has answered there since.
-func (d *Detector) Ended(s mesh.Site) bool { return d.sites[s].ended }
+// ReportEnded takes in a report that a site's process has ended. It is Down until it next answers.
+func (d *Detector) ReportEnded(s mesh.Site) {
+	d.ended = d.ended.With(s)
+	d.regrade()
+}
 
-// Update works out who is heard. The ignored sites are not, whatever they answer.
-func (d *Detector) Update(ignored mesh.Roster) {
-	d.heard = 0
-	for s := range (mesh.Everyone &^ ignored).All() {
-		if d.now.Since(d.sites[s].answered) < d.silence && !d.sites[s].ended {
+// Ignore has exactly these sites graded Down whatever they answer, because they belong to another cluster.
+func (d *Detector) Ignore(sites mesh.Roster) {
+	if sites != d.ignored {
+		d.ignored = sites
+		d.regrade()
+	}
+}
+
+// Grade grades one of the other sites.
+func (d *Detector) Grade(s mesh.Site) Grade {
+	site := &d.sites[s]
+	quiet := d.now.Since(site.answered)
+	slowDisk := !site.savingSince.IsZero() && d.now.Since(site.savingSince) >= d.silence/slowDiskShare
+	switch {
+	case quiet >= d.silence || d.ended.Has(s) || d.ignored.Has(s):
+		return Down
+	case quiet >= d.silence/overdueShare || site.roundTrip >= d.silence/roundTripShare || slowDisk:
+		return Slow
+	}
+	return Up
+}
+
+func (d *Detector) regrade() {
+	d.heard, d.up = 0, 0
+	for s := range mesh.Everyone.All() {
+		grade := d.Grade(s)
+		if grade != Down {
 			d.heard = d.heard.With(s)
+		}
+		if grade == Up {
+			d.up = d.up.With(s)
 		}
 	}
 }
@@ -54,25 +128,21 @@ func (d *Detector) Update(ignored mesh.Roster) {
 // Heard is the sites that are not Down.
 func (d *Detector) Heard() mesh.Roster { return d.heard }
 
-// Prompt is the sites whose answers are not even late.
-func (d *Detector) Prompt() (sites mesh.Roster) {
-	for s := range d.heard.All() {
-		if d.now.Since(d.sites[s].answered) < d.silence/3 {
-			sites = sites.With(s)
-		}
+// Up is the sites that are Up.
+func (d *Detector) Up() mesh.Roster { return d.up }
+
+// UpAnywhere is the sites that are Up here, and those that are Up at a site that is. That may include this site itself.
+// If one is Up only there, it is only the link that fails, and the site in between relays what it sends.
+func (d *Detector) UpAnywhere() mesh.Roster {
+	sites := d.up
+	for s := range d.up.All() {
+		sites |= d.sites[s].up
 	}
-	return sites
+	return sites &^ d.ignored &^ d.ended
 }
 
-// Up is the sites whose entries come here as fast as any other way could bring them.
-func (d *Detector) Up() (sites mesh.Roster) {
-	for s := range d.heard.All() {
-		if d.now.Since(d.sites[s].answered) < d.silence/5 && d.sites[s].roundTrip < d.silence/3 {
-			sites = sites.With(s)
-		}
-	}
-	return sites
-}
+// Ended reports whether a site's process is said to have ended, and nothing has answered there since.
+func (d *Detector) Ended(s mesh.Site) bool { return d.ended.Has(s) }
 
 // LastAnswer is when a site last answered a probe.
 func (d *Detector) LastAnswer(s mesh.Site) mesh.Moment { return d.sites[s].answered }
@@ -80,10 +150,8 @@ func (d *Detector) LastAnswer(s mesh.Site) mesh.Moment { return d.sites[s].answe
 // RoundTrip is how long a site's last answer took.
 func (d *Detector) RoundTrip(s mesh.Site) time.Duration { return d.sites[s].roundTrip }
 
-// Best narrows some sites to those with the best grade among them.
-func (d *Detector) Best(sites mesh.Roster) mesh.Roster {
-	return cmp.Or(sites&d.Up(), sites&d.Prompt(), sites)
-}
+// Best narrows some sites to those that are Up, if any is.
+func (d *Detector) Best(sites mesh.Roster) mesh.Roster { return cmp.Or(sites&d.up, sites) }
 
 // Nearest picks the site with the shortest round trip. It avoids those that just failed to help, if there is another.
 func (d *Detector) Nearest(sites, failed mesh.Roster) mesh.Site {

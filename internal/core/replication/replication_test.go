@@ -25,9 +25,8 @@ func newRig() *rig {
 	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, func(data []byte) int { return len(data) }, nil)}
 	detector := health.New(time.Second)
 	detector.SetTime(r.now)
-	detector.Answered(1, r.now.Add(-80*time.Millisecond))
-	detector.Answered(2, r.now.Add(-160*time.Millisecond))
-	detector.Update(0)
+	detector.Answered(1, health.Answer{SentAt: r.now.Add(-80 * time.Millisecond)})
+	detector.Answered(2, health.Answer{SentAt: r.now.Add(-160 * time.Millisecond)})
 	config := &Config{
 		Logs: r.logs, Health: detector, Peers: &r.peers, Now: func() mesh.Instant { return r.now },
 		Beat: 5 * time.Millisecond, FetchAfter: 150 * time.Millisecond, Retry: 700 * time.Millisecond, MaxLag: time.Second, FetchBytes: 4 << 20,

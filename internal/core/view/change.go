@@ -9,9 +9,10 @@ import (
 // change is this incarnation's part in the last view change that it promised to. Every participant sends its promise
 // to every other, and works out the same view by itself. So a view change takes one round trip, wherever its proposer is.
 type change struct {
-	promises  *Promises // nil before the first
-	began     mesh.Moment
+	promises  *Promises   // nil before the first
+	began     mesh.Moment // of the current timeout
 	refused   bool
+	judged    bool        // it has failed, and the site to blame, if any, has been excluded
 	sentAt    mesh.Moment // when this site last sent its promise
 	relayedTo mesh.Roster // the participants that have been sent all the promises
 	continues mesh.Roster // the logs of the old view in which this site still votes: see MayVote
@@ -31,7 +32,7 @@ func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
 	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) {
 		return false
 	}
-	return !m.illChosen(p) && m.state.mayPromise(m.config.Site, p)
+	return !m.leavesOutWelcomeMember(p) && m.state.mayPromise(m.config.Site, p)
 }
 
 // Promise joins a view change, which ends this incarnation's writing in its view.
@@ -70,14 +71,22 @@ func (m *Machine) Receive(from mesh.Site, theirs *Promises) {
 	switch {
 	case m.learner || !p.Members.Has(from):
 	case m.change.isFor(p.Ballot):
-		for s := range theirs.From.Without(m.config.Site).All() {
-			m.change.promises.add(s, theirs.Of[s])
-		}
+		m.collect(theirs)
 	case m.state.Successor && p.Ballot == m.state.Promised:
 		// It promised before it moved, so the others may yet finish.
 	default:
 		m.config.SendRefusal(p.Members, p.Ballot)
-		m.refusedToJoin(p)
+	}
+}
+
+func (m *Machine) collect(theirs *Promises) {
+	promises := m.change.promises
+	wasComplete := promises.complete()
+	for s := range theirs.From.Without(m.config.Site).All() {
+		promises.add(s, theirs.Of[s])
+	}
+	if promises.complete() && !wasComplete {
+		m.change.began = m.now() // Fetching the start and installing it get a timeout of their own.
 	}
 }
 

@@ -68,7 +68,7 @@ type Machine struct {
 type otherSite struct {
 	state   State
 	askedAt mesh.Moment // when the probe left that brought state
-	saving  mesh.Moment // since when its answers have said that state is about to change
+	saving  bool        // state was about to change
 	present mesh.Moment // when it last did its share as a member of the view
 }
 
@@ -154,12 +154,7 @@ func (m *Machine) Enter(next View) {
 func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State, sentAt mesh.Instant) error {
 	other := &m.others[site]
 	if other.askedAt.IsZero() || sentAt >= other.askedAt.Instant() {
-		other.state, other.askedAt = *state, mesh.At(sentAt)
-		if !progress.Saving {
-			other.saving = mesh.Moment{}
-		} else if other.saving.IsZero() {
-			other.saving = m.now()
-		}
+		other.state, other.askedAt, other.saving = *state, mesh.At(sentAt), progress.Saving
 	}
 	if m.state.replaced(m.config.Site, state) {
 		return ErrFenced

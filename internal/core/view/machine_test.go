@@ -28,10 +28,19 @@ type cluster struct {
 	random   *rand.Rand
 	sites    [mesh.Sites]*testSite
 	inFlight []func()
+	answers  [mesh.Sites]answer // as they were at the end of the last step
+}
+
+// answer is what a probe brings back.
+type answer struct {
+	progress peers.Progress
+	shown    State
+	view     View
 }
 
 type testSite struct {
 	*Machine
+	answer
 	held, voted mesh.Vector
 	open        bool
 	health      *health.Detector
@@ -40,6 +49,7 @@ type testSite struct {
 	disk        HardState
 
 	paused  bool // it does nothing, and what is sent to it is lost
+	deaf    bool // it answers probes, but makes no proposal and gets none
 	stalled bool // its disk syncs nothing
 	err     error
 }
@@ -65,7 +75,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 	send := func(to mesh.Roster, deliver func(*testSite)) {
 		for other := range to.Without(site).All() {
 			k.inFlight = append(k.inFlight, func() {
-				if !k.sites[other].paused {
+				if !k.sites[other].paused && !k.sites[other].deaf {
 					deliver(k.sites[other])
 				}
 			})
@@ -107,16 +117,14 @@ func (s *testSite) enter(next View) {
 }
 
 func (k *cluster) probe(s *testSite, site mesh.Site) {
-	other := k.sites[site]
-	other.serial++
-	progress := peers.Progress{Serial: other.serial, Hears: other.health.Heard(), Up: other.health.Up(), CaughtUp: true}
-	other.Describe(&progress)
+	other := &k.answers[site]
+	progress := other.progress
 	s.peers.Record(site, &progress)
-	s.health.Answered(site, k.now.Add(-step))
-	s.err = errors.Join(s.err, s.Probed(site, &progress, new(other.Shown()), k.now.Add(-step)))
+	s.health.Answered(site, health.Answer{SentAt: k.now.Add(-step), Saving: progress.Saving, Up: progress.Up})
+	s.err = errors.Join(s.err, s.Probed(site, &progress, &other.shown, k.now.Add(-step)))
 
 	if s.Current().Ballot.Less(progress.View) && !s.Bypasses(progress.View) {
-		s.enter(*other.Current())
+		s.enter(other.view)
 	}
 	s.open = s.open || s.Installed() && progress.Installed && progress.View == s.Current().Ballot
 }
@@ -124,12 +132,15 @@ func (k *cluster) probe(s *testSite, site mesh.Site) {
 func (k *cluster) turn(site mesh.Site) {
 	s := k.sites[site]
 	s.health.SetTime(k.now)
+	if !s.stalled {
+		s.disk = s.Save(uint64(k.now))
+		s.Synced(uint64(k.now))
+	}
 	for other := range mesh.Everyone.Without(site).All() {
 		if !k.sites[other].paused {
 			k.probe(s, other)
 		}
 	}
-	s.health.Update(0)
 	s.Observe()
 	s.Succeed()
 	if !s.Learner() {
@@ -142,19 +153,22 @@ func (k *cluster) turn(site mesh.Site) {
 			s.enter(next)
 		}
 		s.AdvanceRetirement()
-		if p := s.Propose(true); p != nil {
+		if p := s.Propose(!s.deaf); p != nil {
 			s.promise(p)
 		}
 	}
-	if !s.stalled {
-		s.disk = s.Save(uint64(k.now))
-		s.Synced(uint64(k.now))
-	}
+	s.serial++
+	s.progress = peers.Progress{Serial: s.serial, Hears: s.health.Heard(), Up: s.health.Up(), CaughtUp: true}
+	s.Describe(&s.progress)
+	s.shown, s.view = s.Shown(), *s.Current()
 }
 
 func (k *cluster) run(d time.Duration) {
 	for end := k.now.Add(d); k.now < end; {
 		k.now = k.now.Add(step)
+		for site, s := range k.sites {
+			k.answers[site] = s.answer
+		}
 		arriving := k.inFlight
 		k.inFlight = nil
 		for _, deliver := range arriving {

@@ -1,276 +1,33 @@
 package view
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// proposer decides when to call a meeting, and with whom. Only progress depends on it.
+// This file decides when to propose a view change, and with whom. There is one rule:
+//
+//   - Invite the sites that are up. Do not wait for any other, if the remaining two are a quorum.
+//   - A site that keeps the others waiting for a whole timeout is excluded for a while, even if it seems to be up.
+//   - After a refusal, back off for a random time.
+//
+// The method welcome says who is worth waiting for. The same answer decides whom to invite (invitees),
+// which invitations to refuse (leavesOutWelcomeMember), and when to stop waiting for a promise (givenUp).
+//
+// No committed entry depends on any of this. One promise to clients does: see needed.
+
+// proposer is what the rule remembers.
 type proposer struct {
-	wantedSince mesh.Moment
-	obstacle    error       // why the last plan failed
-	excluded    mesh.Roster // has lately held up a meeting
+	wantedSince mesh.Moment   // zero unless a view change is wanted, and none is under way
+	backoff     time.Duration // from wantedSince
+	obstacle    error         // why the last proposal could not be made
+
+	excluded    mesh.Roster
 	excludedAt  mesh.Moment
-	neededSince mesh.Moment // when they were first needed in this epoch
-}
-
-// Propose returns the view change that this replica should start now, or nil. The caller then calls Promise.
-func (m *Machine) Propose(caughtUp bool) *Proposal {
-	m.review()
-	sites := m.wanted(caughtUp)
-	if sites == 0 {
-		m.proposer.wantedSince, m.proposer.obstacle = mesh.Moment{}, nil
-		return nil
-	}
-	if m.proposer.wantedSince.IsZero() {
-		m.proposer.wantedSince = m.now()
-	}
-	waited := m.since(m.proposer.wantedSince)
-	if late := m.unread(sites); late.Len() == 1 && sites == mesh.Everyone && m.overdue(late.First(), waited) {
-		m.proposer.excluded = late
-	}
-	// Writes may be waiting, so a site that would keep the other two waiting is left out, if the rules allow.
-	if pair := sites &^ m.laggards(); pair.Len() == 2 && m.proposer.obstacle == nil && !m.wouldOust(pair) {
-		sites = pair
-	}
-	if m.unread(sites) == 0 && waited >= m.deference(sites) {
-		return m.plan(sites)
-	}
-	return nil
-}
-
-// overdue reports whether a site's card has taken too long. A slow disk gets less time once a meeting has failed.
-func (m *Machine) overdue(site mesh.Site, waited time.Duration) bool {
-	return m.change.attempts > 0 && m.slowToSave(site) || waited >= m.config.Timeout && (m.saving()|^m.wellHeard()).Has(site)
-}
-
-func (m *Machine) slowToSave(site mesh.Site) bool {
-	since := m.others[site].saving
-	return !since.IsZero() && m.since(since) >= m.config.Timeout/3
-}
-
-// review keeps excluded up to date. It lasts a little beyond the meeting, in case another is needed at once.
-func (m *Machine) review() {
-	switch {
-	case m.change.attempts > 0 && m.change.refused && m.change.promises.Proposal.Members != mesh.Everyone:
-		m.proposer.excluded &^= m.wellHeard() // The partner knows better.
-	case m.change.attempts > 0 && !m.Changing():
-		m.proposer.excluded, m.proposer.excludedAt = cmp.Or(m.defaulters(), m.proposer.excluded&^(m.change.promises.From&m.wellHeard())), m.now()
-	case m.proposer.excluded&m.config.Health.Up()&^m.saving()&^m.current.Members != 0:
-		m.proposer.excluded = 0 // It is out, and well again. A run of clashes must not keep it out.
-	case m.change.attempts > 0 || !m.proposer.wantedSince.IsZero():
-		m.proposer.excludedAt = m.now()
-	case m.since(m.proposer.excludedAt) >= m.config.Silence:
-		m.proposer.excluded = 0
-	}
-}
-
-// shuns is the excluded sites that may be left out. Whatever it has done, an arbiter gets a whole meeting's time.
-func (m *Machine) shuns() mesh.Roster {
-	if m.since(m.proposer.neededSince) < m.config.Timeout {
-		return m.proposer.excluded &^ m.needed()
-	}
-	return m.proposer.excluded
-}
-
-// unread is the other sites whose cards may not be used (rule 3), or are about to change, so that a call would be refused.
-func (m *Machine) unread(sites mesh.Roster) (unread mesh.Roster) {
-	for s := range sites.Without(m.config.Site).All() {
-		p := &m.others[s]
-		old := !m.changedAt.IsZero() && p.askedAt.Instant() <= m.changedAt.Instant()
-		nameless := p.state.Disk == 0 // a seat must name a disk that will still be known after a crash
-		installing := m.Active() && p.state.Promised == m.current.Ballot && p.state.Installed != m.current.Ballot && m.since(m.changedAt) < m.config.Timeout
-		if old || nameless || installing || !p.saving.IsZero() {
-			unread = unread.With(s)
-		}
-	}
-	return unread
-}
-
-func (m *Machine) saving() (sites mesh.Roster) {
-	for s := range m.config.Health.Heard().All() {
-		if !m.others[s].saving.IsZero() {
-			sites = sites.With(s)
-		}
-	}
-	return sites
-}
-
-// laggards would keep a meeting waiting.
-// A slow outsider is among them: it can call its own meeting, and then nobody waits for it.
-func (m *Machine) laggards() mesh.Roster {
-	laggards := m.shuns() | m.config.Health.Heard()&m.fading()
-	if m.state.Installed == m.current.Ballot {
-		laggards |= (m.distant() | m.saving()) &^ m.current.Members
-	}
-	return laggards
-}
-
-func (m *Machine) plan(sites mesh.Roster) *Proposal {
-	request := request{proposer: m.config.Site, members: sites, override: m.overriding()}
-	request.states[m.config.Site] = m.state
-	for s := range sites.Without(m.config.Site).All() {
-		request.states[s] = m.others[s].state
-	}
-	if m.current.Ballot.IsZero() {
-		request.secret = Secret{m.config.Random(), m.config.Random()}
-	}
-	p, err := plan(&request)
-	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
-		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
-		request.members = mesh.RosterOf(m.config.Site, partner)
-		p, err = plan(&request)
-	}
-	m.proposer.obstacle = err
-	if err != nil || !m.state.mayPromise(m.config.Site, p) {
-		return nil
-	}
-	return p
-}
-
-// wanted is the sites that this replica would like to meet now, itself included; or none.
-func (m *Machine) wanted(caughtUp bool) mesh.Roster {
-	if m.Changing() || !caughtUp {
-		return 0
-	}
-	sites := (m.needed() &^ m.shuns()).With(m.config.Site)
-	for s := range m.config.Health.Heard().All() {
-		if m.config.Peers.Of(s).CaughtUp {
-			sites = sites.With(s)
-		}
-	}
-	switch {
-	case sites.Len() < 2:
-		return 0
-	case !m.state.working() || !m.config.Logs.Open() || m.conflict || m.overriding():
-		if m.wouldOust(sites) {
-			return 0
-		}
-		return sites
-	}
-	if absentee, ok := m.absentee(); ok {
-		return mesh.Everyone.Without(absentee)
-	}
-	return 0
-}
-
-// wouldOust reports whether an outsider, by meeting one of a working pair, would push the other out.
-func (m *Machine) wouldOust(sites mesh.Roster) bool {
-	if sites == mesh.Everyone {
-		return false
-	}
-	partner, third := m.config.Peers.Of(sites.Without(m.config.Site).First()), (mesh.Everyone &^ sites).First()
-	failing := m.config.Health.Prompt().Has(third) && !(m.config.Peers.Of(third).Active && m.config.Peers.Of(third).CaughtUp)
-	return partner.Active && !partner.Members.Has(m.config.Site) && partner.Hears.Has(third) && !failing
-}
-
-// absentee is a member of the roster whom it is time to drop, to free its tokens and the horizon.
-// Writes go on without dropping it, so there is no hurry unless its tokens are wanted.
-func (m *Machine) absentee() (mesh.Site, bool) {
-	if m.current.Members != mesh.Everyone {
-		return 0, false
-	}
-	tuning := &m.config
-	for s := range m.otherSites().All() {
-		partner := m.otherSites().Without(s).First()
-		absence := m.Absence(s)
-		if m.config.Health.Ended(s) {
-			absence = tuning.DropAfter // It will not come back, so there is nothing to wait for.
-		}
-		if absence < tuning.Silence || m.Absence(partner) >= tuning.Silence || m.config.Peers.Of(partner).Hears.Has(s) && !m.config.Health.Heard().Has(s) {
-			continue
-		}
-		patience := tuning.DropAfter
-		if p := m.config.Peers.Of(s); m.config.Health.Heard().Has(s) && !p.Active {
-			patience *= 2 // It is catching up, and will call a meeting of its own.
-		}
-		if absence >= patience || !m.config.Health.Heard().Has(s) && (m.retirement.asked || m.config.QuotaShort()) {
-			return s, true
-		}
-	}
-	return 0, false
-}
-
-// illChosen reports whether a meeting would leave out a member that, as far as this site can tell, is working.
-// It is then more likely the caller that is in trouble.
-func (m *Machine) illChosen(p *Proposal) bool {
-	for s := range (m.config.Health.Up() &^ p.Members &^ m.shuns()).All() {
-		if peer := m.config.Peers.Of(s); peer.CaughtUp && !m.slowToSave(s) && m.current.Members.Has(s) && !m.others[s].state.Installed.IsZero() {
-			return !p.Override
-		}
-	}
-	return false
-}
-
-// deference is how long to leave the call to others, so that two callers do not duel.
-func (m *Machine) deference(sites mesh.Roster) time.Duration {
-	step, wait := m.config.Timeout/3, time.Duration(0)
-	// Writes wait for a clash, and sites that see it at once call one and the same meeting.
-	together := m.conflict && m.state.working()
-	for s := range sites.Without(m.config.Site).All() {
-		if s < m.config.Site && (!m.config.Peers.Of(s).Active || m.state.working()) {
-			wait += step * time.Duration(min(1+m.change.attempts, 2))
-		}
-	}
-	if together {
-		return 0
-	}
-	if m.change.refused {
-		wait += step / 2 * time.Duration(m.config.Site) // The others may have another roster in mind, and so another order.
-	}
-	if third := (mesh.Everyone &^ sites).First(); sites != mesh.Everyone && !m.state.working() {
-		switch partner := m.config.Peers.Of(sites.Without(m.config.Site).First()); {
-		case m.change.refused && m.change.promises.Proposal.Members == sites && partner.Up.Has(third): // The partner will want it there.
-			wait += 4 * step
-		case !m.laggards().Has(third) && (m.config.Health.Heard()|partner.Up).Has(third) || m.state.Installed.IsZero() && partner.Hears.Has(third): // It may be only a moment behind.
-			wait += 2 * step
-		}
-	}
-	return wait
-}
-
-// wellHeard is the sites that are timely here or at the third site. If one is not here, it is only the link that fails.
-func (m *Machine) wellHeard() mesh.Roster {
-	sites := m.config.Health.Up()
-	for s := range m.config.Health.Prompt().All() {
-		sites |= m.config.Peers.Of(s).Up
-	}
-	return sites
-}
-
-// distant is the sites that answer steadily, but slowly by every way.
-func (m *Machine) distant() mesh.Roster { return m.config.Health.Prompt() &^ m.wellHeard() }
-
-// fading is the sites that a meeting should not wait for.
-func (m *Machine) fading() mesh.Roster {
-	return m.otherSites() &^ m.config.Health.Prompt() &^ m.wellHeard() &^ m.needed()
-}
-
-// arbiters is the members whose promise may be the only word on which of two clashing copies they
-// witnessed. Meeting without one may keep both, which only the loss of its site excuses.
-// That may be any of them: the promises can hold other clashes than the one seen here.
-// An heir cannot know of a clash that its meeting will bring to light, and a move is no loss of a site.
-func (m *Machine) needed() mesh.Roster {
-	if !m.conflict && !m.state.Successor && (m.change.promises == nil || !m.change.promises.conflictIn(m.current.Ballot)) {
-		return 0
-	}
-	return m.current.Members & m.config.Health.Heard()
-}
-
-// givenUp reports whether the last view change can no longer be expected to succeed.
-func (m *Machine) givenUp() bool {
-	inTime := !m.change.promises.From.Has(m.config.Site) || m.since(m.change.began) < m.meetingTime()
-	return !inTime || m.doomed() || m.defaulters()&m.fading() != 0
-}
-
-// refusedToJoin has the sites agree at least on whom to invite next.
-func (m *Machine) refusedToJoin(p *Proposal) {
-	if left := m.otherSites() &^ p.Members &^ m.wellHeard(); left != 0 {
-		m.proposer.excluded, m.proposer.excludedAt = left, m.now()
-	}
+	neededSince mesh.Moment // when every member's promise was first needed: see needed
 }
 
 // Obstacle is why the view change that this replica wants cannot be proposed, or nil.
@@ -279,37 +36,256 @@ func (m *Machine) Obstacle() error { return m.proposer.obstacle }
 // Busy reports whether a view change is wanted or under way, so that a timer may soon have something to do.
 func (m *Machine) Busy() bool { return !m.proposer.wantedSince.IsZero() || m.Changing() }
 
-// meetingTime grows with each failure, so that even slow sites meet in the end, unless two can do without the third.
-func (m *Machine) meetingTime() time.Duration {
-	if partner := m.otherSites() &^ m.defaulters(); partner.Len() == 1 &&
-		isQuorum(m.config.Site, partner.First(), &m.state, &m.others[partner.First()].state) {
-		return m.config.Timeout
+// Propose returns the view change that this replica should start now, or nil. The caller then calls Promise.
+// Call it in every turn. A replica that has not caught up proposes nothing, since the others would have to wait for it.
+func (m *Machine) Propose(caughtUp bool) *Proposal {
+	p := &m.proposer
+	m.updateExcluded()
+	var sites mesh.Roster
+	if caughtUp && !m.Changing() {
+		sites = m.invitees()
 	}
-	return m.config.Timeout * time.Duration(min(m.change.attempts, 8))
+	if sites == 0 {
+		p.wantedSince, p.obstacle = mesh.Moment{}, nil
+		return nil
+	}
+	if p.wantedSince.IsZero() {
+		p.wantedSince, p.backoff = m.now(), m.drawBackoff()
+	}
+	if m.since(p.wantedSince) < p.backoff || !m.statesAreCurrent(sites) {
+		return nil
+	}
+	proposal, err := m.plan(sites)
+	p.obstacle = err
+	if err != nil || !m.state.mayPromise(m.config.Site, proposal) {
+		return nil
+	}
+	return proposal
 }
 
-// doomed reports whether the last meeting was refused, or waits for a process that has since been replaced.
-func (m *Machine) doomed() bool {
-	if p := m.change.promises; p != nil {
-		for s := range (p.Proposal.Members & m.otherSites() &^ p.From).All() {
-			if peer := &m.others[s]; peer.askedAt.Instant() > m.change.began.Instant() && peer.state.Incarnation != p.Proposal.Fingerprints[s].Incarnation {
-				return true
-			}
+// welcome is the other sites that a view change should wait for.
+func (m *Machine) welcome() mesh.Roster {
+	needed := m.needed()
+	behind := m.config.Health.Heard() &^ m.caughtUp() &^ needed
+	sites := m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
+	if m.since(m.proposer.neededSince) < m.config.Timeout {
+		sites |= needed // However slow it is, it gets one whole timeout.
+	}
+	return sites
+}
+
+// needed is the members whose promises are needed to settle an ID conflict, if there may be one.
+//
+// Only a site's own promise can say which of two conflicting copies it voted for, and so may have shown. A view change
+// without it keeps both. The promises to clients allow that only if the site is lost, so it must not be left out lightly.
+// A successor cannot know of a conflict that its view change will bring to light, and a planned move loses no site.
+func (m *Machine) needed() mesh.Roster {
+	promises := m.change.promises
+	reported := promises != nil && promises.conflictIn(m.current.Ballot)
+	if m.conflict || reported || m.state.Successor {
+		return m.current.Members & m.config.Health.Heard()
+	}
+	return 0
+}
+
+// caughtUp is the other sites that are heard, and could install a view without first fetching much.
+func (m *Machine) caughtUp() (sites mesh.Roster) {
+	for s := range m.config.Health.Heard().All() {
+		if m.config.Peers.Of(s).CaughtUp {
+			sites = sites.With(s)
 		}
 	}
-	return m.change.refused
+	return sites
 }
 
-// defaulters is the one site, if any, that the other two are waiting for.
-func (m *Machine) defaulters() mesh.Roster {
-	p := m.change.promises
-	switch {
-	case m.change.attempts == 0 || p.From.Len() != 2:
-		return 0
-	case m.doomed() && m.change.attempts == 1 && m.needed() != 0: // One slow round trip may have been a pause.
-		return 0
-	case m.doomed(): // A site that refuses is excused, unless each try costs a slow round trip.
-		return p.Proposal.Members &^ p.From & m.distant()
+// invitees is the members of the view that this replica wants, itself included, or none if it wants no change.
+func (m *Machine) invitees() mesh.Roster {
+	working := m.state.working() && m.config.Logs.Open() && !m.conflict
+	if working && !m.overriding() {
+		return m.withoutAbsentMember()
 	}
-	return p.Proposal.Members &^ p.From
+	others := m.welcome()
+	if others.Len() != 1 || !m.mayPairWith(others.First()) {
+		others |= m.caughtUp() // It cannot choose, so it takes whoever can come.
+	}
+	if others == 0 {
+		return 0
+	}
+	return others.With(m.config.Site)
+}
+
+// mayPairWith reports whether this replica and another are a quorum without the third (rule 5).
+func (m *Machine) mayPairWith(site mesh.Site) bool {
+	return m.state.Voters.Sites == mesh.RosterOf(m.config.Site, site) || m.IsQuorumWith(site, &m.others[site].state)
+}
+
+// withoutAbsentMember is the view of two that should follow a view of three, if one member has stopped doing its share.
+func (m *Machine) withoutAbsentMember() mesh.Roster {
+	if m.current.Members != mesh.Everyone {
+		return 0
+	}
+	for s := range m.otherSites().All() {
+		partner := mesh.Third(m.config.Site, s)
+		partnerWorks := m.Absence(partner) < m.config.Silence && m.caughtUp().Has(partner)
+		if partnerWorks && m.shouldDrop(s, partner) {
+			return mesh.Everyone.Without(s)
+		}
+	}
+	return 0
+}
+
+// shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
+// Writes go on without that, so there is no hurry unless its tokens are wanted or it is to be retired.
+func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
+	absence := m.Absence(site)
+	if m.config.Health.Heard().Has(site) {
+		if m.config.Peers.Of(site).Active {
+			return absence >= m.config.DropAfter
+		}
+		return absence >= 2*m.config.DropAfter // It is catching up, and will propose a view of its own.
+	}
+	switch {
+	case m.config.Peers.Of(partner).Hears.Has(site):
+		return false // Only the link to it has failed.
+	case m.config.Health.Ended(site):
+		return true
+	case absence < m.config.Silence:
+		return false
+	}
+	return absence >= m.config.DropAfter || m.retirement.asked || m.config.QuotaShort()
+}
+
+// updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.
+func (m *Machine) updateExcluded() {
+	p, c := &m.proposer, &m.change
+	if m.since(p.excludedAt) >= m.config.Silence {
+		p.excluded = 0
+	}
+	if !p.wantedSince.IsZero() && m.since(p.wantedSince) >= m.config.Timeout {
+		m.exclude(m.welcome() &^ m.config.Health.Heard()) // The third site hears it, but its state cannot be read from here.
+	}
+	justFailed := c.attempts > 0 && !c.judged && !m.Changing()
+	if !justFailed {
+		return
+	}
+	c.judged = true
+	late, oneIsLate := m.awaited()
+	switch {
+	case c.refused:
+		p.excluded &= m.Invited() // If a site was left out, the partner may well have refused for its sake.
+	case oneIsLate && m.since(c.began) >= m.config.Timeout:
+		m.exclude(mesh.RosterOf(late))
+	}
+}
+
+func (m *Machine) exclude(sites mesh.Roster) {
+	if sites != 0 {
+		m.proposer.excluded, m.proposer.excludedAt = sites, m.now()
+	}
+}
+
+// drawBackoff is how long to wait before proposing. Sites that want the same members make the very same proposal,
+// so there is usually no need to. But a refusal shows that two proposals differed, and then one must get a head start.
+func (m *Machine) drawBackoff() time.Duration {
+	const longest = 4 // steps
+	step, wait := m.config.Timeout/6, time.Duration(0)
+	if m.current.Ballot.IsZero() && m.config.Site != 0 {
+		wait = 2 * step // No two founding proposals are the same, since each has its own secret. So the first site goes first.
+	}
+	if c := &m.change; c.attempts > 0 && c.refused {
+		window := step * time.Duration(min(c.attempts, longest))
+		wait += time.Duration(m.config.Random() % uint64(window))
+	}
+	return wait
+}
+
+// statesAreCurrent reports whether a proposal may be built on what the other sites last showed.
+func (m *Machine) statesAreCurrent(sites mesh.Roster) bool {
+	for s := range sites.Without(m.config.Site).All() {
+		other := &m.others[s]
+		switch {
+		case !m.changedAt.IsZero() && other.askedAt.Instant() <= m.changedAt.Instant():
+			return false // Rule 3: it must be asked for after this replica's own last changed.
+		case other.state.Disk == 0:
+			return false // A registration must name a disk that will still be known after a crash.
+		case other.saving || m.config.Health.Grade(s) == health.Down:
+			return false // It is likely to have changed, and the proposal would be refused.
+		case m.current.Ballot.Less(m.config.Peers.Of(s).View):
+			return false // This replica should enter that view first, and a promise might put that off.
+		}
+	}
+	return true
+}
+
+// plan makes a proposal for the given sites, if the rules allow one.
+func (m *Machine) plan(sites mesh.Roster) (*Proposal, error) {
+	r := request{proposer: m.config.Site, members: sites, override: m.overriding()}
+	r.states[r.proposer] = m.state
+	for s := range sites.Without(r.proposer).All() {
+		r.states[s] = m.others[s].state
+	}
+	if m.current.Ballot.IsZero() {
+		r.secret = Secret{m.config.Random(), m.config.Random()}
+	}
+	proposal, err := plan(&r)
+	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
+		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
+		r.members = mesh.RosterOf(r.proposer, partner)
+		return plan(&r)
+	}
+	return proposal, err
+}
+
+// leavesOutWelcomeMember reports whether a proposal would push out a member that this site can see working.
+// It is then more likely the proposer that is in trouble, so the proposal is refused.
+func (m *Machine) leavesOutWelcomeMember(p *Proposal) bool {
+	if p.Override {
+		return false
+	}
+	working := m.welcome() & m.config.Health.Up() & m.caughtUp() & m.current.Members
+	for s := range (working &^ p.Members).All() {
+		restarted := m.others[s].state.Installed.IsZero()
+		if !restarted {
+			return true
+		}
+	}
+	return false
+}
+
+// awaited finds the one site whose promise the other two are waiting for.
+func (m *Machine) awaited() (mesh.Site, bool) {
+	promises := m.change.promises
+	missing := promises.Proposal.Members &^ promises.From
+	return missing.First(), promises.From.Len() == 2 && missing.Len() == 1 && promises.From.Has(m.config.Site)
+}
+
+// givenUp reports whether the last view change can no longer be expected to succeed.
+func (m *Machine) givenUp() bool {
+	c := &m.change
+	if c.refused || m.inviteeRestarted() {
+		return true
+	}
+	if !c.promises.From.Has(m.config.Site) {
+		return false // The time runs from when this site's own disk has synced the promise.
+	}
+	waited := m.since(c.began)
+	if late, ok := m.awaited(); ok && m.mayPairWith(mesh.Third(m.config.Site, late)) {
+		return waited >= m.config.Timeout || !m.welcome().Has(late)
+	}
+	// There is no other quorum to try. So the timeout grows with each failure, and even slow sites succeed in the end.
+	const longest = 8
+	return waited >= m.config.Timeout*time.Duration(min(c.attempts, longest))
+}
+
+// inviteeRestarted reports whether the last view change waits for an incarnation that has since been replaced.
+func (m *Machine) inviteeRestarted() bool {
+	promises := m.change.promises
+	for s := range (promises.Proposal.Members & m.otherSites() &^ promises.From).All() {
+		other := &m.others[s]
+		askedSince := other.askedAt.Instant() > m.change.began.Instant()
+		if askedSince && other.state.Incarnation != promises.Proposal.Fingerprints[s].Incarnation {
+			return true
+		}
+	}
+	return false
 }

@@ -74,7 +74,7 @@ func (m *Machine) retirementDue(pair mesh.Roster) bool {
 	health, third := m.config.Health, (mesh.Everyone &^ pair).First()
 	silence := min(m.since(health.LastAnswer(third)), m.since(m.started))
 	gone := health.Ended(third) || silence >= m.config.RetireAfter
-	return gone && health.Prompt()&pair != 0
+	return gone && health.Up()&pair != 0
 }
 
 // soundSolePartner finds a site whose replica has kept running, and holds all that this site can have acknowledged.

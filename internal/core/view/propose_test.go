@@ -1,0 +1,84 @@
+package view
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// oneChange is enough steps to promise, sync, exchange the promises, install and open.
+const oneChange = 8 * step
+
+func TestSitesThatWantTheSameMembersNeedOneViewChange(t *testing.T) {
+	k := founded(t)
+	before := k.sites[a].Current().Number
+	for _, s := range k.sites {
+		s.NoteConflict()
+	}
+	k.expectView(oneChange, mesh.Everyone)
+	if got := k.sites[a].Current().Number; got != before+1 {
+		t.Errorf("there were %d view changes", got-before)
+	}
+}
+
+func TestASiteThatIsDownIsNotWaitedFor(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	k.run(silence)
+	k.sites[a].NoteConflict()
+	k.expectView(oneChange, mesh.RosterOf(a, b))
+}
+
+func TestInAConflictASlowMemberGetsOneTimeoutAndNoMore(t *testing.T) {
+	k := founded(t)
+	k.sites[c].stalled = true
+	k.sites[a].NoteConflict()
+	if took := k.expectView(timeout+2*oneChange, mesh.RosterOf(a, b)); took < timeout {
+		t.Errorf("it is left out after only %v", took)
+	}
+}
+
+func TestASiteThatSeemsUpButNeverPromisesIsExcludedForAWhile(t *testing.T) {
+	k := founded(t)
+	k.sites[c].deaf = true
+	k.sites[a].NoteConflict()
+	k.expectView(timeout+2*oneChange, mesh.RosterOf(a, b))
+	if k.sites[a].welcome().Has(c) {
+		t.Error("it is welcome again at once")
+	}
+	k.run(silence)
+	if !k.sites[a].welcome().Has(c) {
+		t.Error("it is never readmitted")
+	}
+}
+
+func TestAProposalThatLeavesOutAWorkingMemberIsRefused(t *testing.T) {
+	k := founded(t)
+	p, err := k.sites[a].plan(mesh.RosterOf(a, b))
+	if err != nil || k.sites[b].ShouldPromise(a, p) {
+		t.Errorf("it is accepted, or cannot be made: %v", err)
+	}
+	k.sites[c].paused = true
+	k.run(300 * time.Millisecond)
+	if !k.sites[b].ShouldPromise(a, p) {
+		t.Error("it is still refused when that member is slow")
+	}
+}
+
+func TestTheBackoffAfterARefusalIsRandomAndGrows(t *testing.T) {
+	m := founded(t).sites[a].Machine
+	var longest time.Duration
+	for attempts := 1; attempts <= 3; attempts++ {
+		m.change.attempts, m.change.refused = attempts, true
+		least, most := time.Hour, time.Duration(0)
+		for range 100 {
+			backoff := m.drawBackoff()
+			least, most = min(least, backoff), max(most, backoff)
+		}
+		if least > most/4 || most <= longest {
+			t.Errorf("after %d attempts it is from %v to %v", attempts, least, most)
+		}
+		longest = most
+	}
+}
