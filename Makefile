@@ -33,7 +33,7 @@ soak:
 sim:
 	go test ./internal/sim -run 'Seeds|Holds|Clocks' -v -timeout 0 -seeds 100000 $(SIM)
 
-# The time limits of promise 6, in the simulator. Some seeds still fail: see journal/staying-fresh.md.
+# The time limits of promise 6, in the simulator. A rare seed may fail: see journal/one-view-change-rule.md.
 vigil:
 	go test ./internal/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 

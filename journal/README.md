@@ -14,6 +14,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [One ID, one content](one-id-one-content.md): a replica that moves bequeaths its votes; a clash waits for its arbiter.
 - [Handing a shard over](handover.md): the process moves with its shard, so a move never needs both other sites.
 - [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
+- [One rule for a view change](one-view-change-rule.md): the protocol in six packages, three grades in place of 17 predicates, and 21 variants measured.
 - [Branches](branches.md): a version from a history that was given up is refused, and every other survives.
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
