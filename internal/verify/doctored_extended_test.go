@@ -41,6 +41,11 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 	revoked := func(tries ...record.Call) record.Event {
 		return record.Event{Revocation: &record.Revocation{Attempts: []record.Call{call(0, 0, 200)}, Tries: tries}}
 	}
+	waitedAtB := func(try record.Call) record.Event {
+		attempt := call(1, 0, 200)
+		attempt.Done += 3 * time.Second
+		return record.Event{Revocation: &record.Revocation{Attempts: []record.Call{attempt}, Tries: []record.Call{try}}}
+	}
 	hold := func(seconds float64, status int) *record.Hold {
 		return &record.Hold{Call: call(0, seconds, status), ID: "agent:1", Reservation: "h", Tokens: 5, Day: modelDay, TTL: time.Minute}
 	}
@@ -76,6 +81,8 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 		{"a revocation arrives in time", "slow-revocation", false, events{revoked(call(1, 1, 200), call(1, 2.1, 401))}},
 		{"a revocation arrives late", "slow-revocation", true, events{attack, revoked(call(1, 2.1, 200))}},
 		{"a revocation cannot reach a site", "slow-revocation", false, events{cutOff, revoked(call(1, 2.1, 200))}},
+		{"a revocation waits at a site that is cut off", "slow-revocation", false, events{cutOff, waitedAtB(call(0, 4, 200))}},
+		{"a revocation waits there, and then arrives late", "slow-revocation", true, events{cutOff, waitedAtB(call(0, 5.1, 200))}},
 		{"a revocation is refused", "slow-revocation", true, events{attack, {Revocation: &record.Revocation{Attempts: []record.Call{call(1, 0, 503)}}}}},
 		{"a revocation is forgotten", "unrevoked", true, events{cutOff, revoked(call(1, 1, 401), call(1, 3, 200))}},
 		{"a revocation never arrives", "unrevoked", true, events{cutOff, {Revocation: &record.Revocation{Attempts: []record.Call{call(0, 0, 200)}, Finally: []record.Call{call(1, 30, 200)}}}}},

@@ -24,7 +24,10 @@ const (
 // deadAndCrash kills a node for good, and then crashes a node at another site.
 func (m *Maker) deadAndCrash() []*fault {
 	sites := m.sites()
-	dead, crashed := m.kill(m.nodeOf(sites[0])), m.kill(m.nodeOf(sites[1]))
+	// Sites of one size place their shards alike, so only nodes of the same rank are sure to share some.
+	first, second := m.Cluster.Site(sites[0]), m.Cluster.Site(sites[1])
+	rank := m.random.IntN(min(len(first), len(second)))
+	dead, crashed := m.kill(first[rank:rank+1]), m.kill(second[rank:rank+1])
 	return m.crashDuring(dead, crashed, nodeRetired, readyBesideDeadNode)
 }
 
