@@ -72,7 +72,7 @@ func (c collector) collectWork(m meter) {
 	for shard := range placement.All.Each() {
 		if h := c.replicas.Running(shard); h != nil {
 			s := h.Condition()
-			applied, meetings, checkpoints = applied+s.Applied.Sum(), meetings+s.Meetings, checkpoints+s.Checkpoints
+			applied, meetings, checkpoints = applied+s.Applied.Sum(), meetings+s.ViewChanges, checkpoints+s.Checkpoints
 			sent, installed = sent+s.SnapshotsSent, installed+s.SnapshotsInstalled
 			snapshotBytes, checkpointBytes = max(snapshotBytes, s.LastSnapshotBytes), max(checkpointBytes, s.LastCheckpointBytes)
 		}

@@ -55,7 +55,7 @@ func (r *Replica) refersTo(id chunk.ID) bool {
 			return true
 		}
 	}
-	return r.draft != nil && slices.ContainsFunc(r.draft.slots, refers)
+	return r.speculation != nil && slices.ContainsFunc(r.speculation.slots, refers)
 }
 
 // recoverable is the entries whose effect could be had from this disk alone, also after a restart.
@@ -87,8 +87,8 @@ func (r *Replica) resume(in *checkpoint.Incoming) {
 	for _, slot := range r.unapplied(r.config.Site) {
 		r.service.Recall(slot.Entry)
 	}
-	if d := r.draft; d != nil && !d.landed {
-		d.disown(r)
+	if s := r.speculation; s != nil && !s.logged {
+		s.abandon(r)
 	}
 	r.out.Jumped = true
 	r.counters.SnapshotsInstalled++

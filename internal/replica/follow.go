@@ -61,8 +61,8 @@ func (r *Replica) claim(e *entry.Entry, site mesh.Site, seq uint64) {
 	}
 }
 
-// adopt replaces the logs with those of a later epoch, in one write (rule 8).
-// It is an install if this process is promised to that epoch, and otherwise seats nobody.
+// adopt replaces the logs with those of a later view, in one write (rule 8).
+// It also installs that view if this incarnation is promised to it. Otherwise the replica only follows the logs.
 func (r *Replica) adopt(next view.View) {
 	if !r.mayAdopt(&next) {
 		return
@@ -71,7 +71,7 @@ func (r *Replica) adopt(next view.View) {
 	r.cut(keep)
 	for _, dot := range next.NoOps {
 		if dot.Seq <= keep[dot.Site] && dot.Seq > r.logs.Committed()[dot.Site] {
-			r.void(dot)
+			r.makeNoOp(dot)
 		}
 	}
 	r.enter(next)
@@ -79,8 +79,8 @@ func (r *Replica) adopt(next view.View) {
 	r.settleIn()
 }
 
-// settleIn completes the logs of the epoch just entered. Every replica writes the same
-// begin entries for itself, so that a site's drafts can follow its own without waiting for it.
+// settleIn completes the logs of the view just entered. Every replica writes the same
+// begin entries for itself, so that a site's speculative entries can follow its own without waiting for it.
 func (r *Replica) settleIn() {
 	current := r.view.Current()
 	begin := (&entry.Entry{Kind: entry.Begin, Seen: current.Start, View: current.Number, Members: current.Members, Timeline: document.Timeline(current.Timeline)}).Encode()
@@ -88,13 +88,13 @@ func (r *Replica) settleIn() {
 		r.logs.Offer(current.Ballot, shardlog.Dot{Site: s, Seq: current.Start[s] + 1}, begin)
 	}
 	r.drainInbox()
-	r.land()
-	r.takeDrafts()
+	r.logSpeculation()
+	r.takeSpeculative()
 	r.drainInbox()
 	r.relog()
 	if r.view.Install() {
 		r.logs.ResetVote(current.Start)
-		r.counters.Meetings++
+		r.counters.ViewChanges++
 	}
 }
 
@@ -129,7 +129,7 @@ func (r *Replica) cut(keep mesh.Vector) {
 	r.sender.Rewind(keep[r.config.Site])
 }
 
-func (r *Replica) void(dot shardlog.Dot) {
+func (r *Replica) makeNoOp(dot shardlog.Dot) {
 	loser := r.logs.At(dot.Site, dot.Seq).Entry
 	r.release(loser)
 	note := loser.NoOp()

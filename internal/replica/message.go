@@ -24,7 +24,7 @@ const (
 	isSnapshot
 	isArchiveRequest
 	isArchiveReply
-	isDrafts
+	isSpeculative
 	isPayloadPush
 	isPayloadSaved
 	isChunkRequest
@@ -48,8 +48,8 @@ func decodeMessage(data []byte) (message, error) {
 		m = &promise{view.ReadPromises(r)}
 	case isRefusal:
 		m = &refusal{shardlog.ReadBallot(r)}
-	case isDrafts:
-		m = readDrafts(r)
+	case isSpeculative:
+		m = readSpeculative(r)
 	default:
 		m = readControl(kind, r)
 	}
@@ -63,7 +63,7 @@ func encodeMessage(m message) []byte {
 }
 
 // The sizes from which a message would hold up acknowledgements. What was asked for goes to a site
-// that is catching up, whose link is new and slow to start, and must not delay its probes and meetings.
+// that is catching up, whose link is new and slow to start, and must not delay its probes and view changes.
 const (
 	bulkBytes      = replication.BulkBytes
 	bulkReplyBytes = 24 << 10

@@ -92,7 +92,8 @@ type Replica struct {
 	snapshots   *checkpoint.Receiver
 	transfer    *transfer.Endpoint
 
-	drafting
+	speculation *speculation
+	received    []*speculative // the other sites', for a view not yet entered
 	persistence
 	early     []earlyPromise
 	latest    Progress
@@ -159,7 +160,7 @@ func (r *Replica) assemble(hard view.HardState) {
 		QuotaShort:   func() bool { return r.state.Account.Short(r.service.PoolView()) },
 		SendPromises: func(to mesh.Roster, promises *view.Promises) { r.tell(to, &promise{*promises}) },
 		SendRefusal:  func(to mesh.Roster, ballot view.Ballot) { r.tell(to, &refusal{ballot}) },
-		Timeout:      tuning.MeetingTime, Retry: tuning.Retry, Silence: tuning.Silence, DropAfter: tuning.DropAfter, RetireAfter: tuning.RetireAfter,
+		Timeout:      tuning.ViewChangeTimeout, Retry: tuning.Retry, Silence: tuning.Silence, DropAfter: tuning.DropAfter, RetireAfter: tuning.RetireAfter,
 	}, hard)
 	shared := &replication.Config{
 		Site: site, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant,
@@ -268,7 +269,7 @@ func (r *Replica) advance(tick bool) {
 	r.catchUp()
 	r.pace(tick)
 	r.persist()
-	r.sendDrafts()
+	r.sendSpeculation()
 	r.replicate()
 
 	// These wait for the turn's write, so they come after it.

@@ -44,8 +44,8 @@ type serviceLog struct{ r *Replica }
 func (l serviceLog) Serving() bool                      { return l.r.serving }
 func (l serviceLog) Writable() bool                     { return l.r.writable() }
 func (l serviceLog) Unwritable() (*problem.Error, bool) { return l.r.unwritable() }
-func (l serviceLog) MaySpeculate() bool                 { return l.r.mayDraft() }
-func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.draft.covers(op) }
+func (l serviceLog) MaySpeculate() bool                 { return l.r.maySpeculate() }
+func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(op) }
 func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
 func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
 func (l serviceLog) Heard() mesh.Roster                 { return l.r.health.Heard() }

@@ -58,8 +58,8 @@ func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(d
 
 // Counters count from the replica's opening.
 type Counters struct {
-	Meetings, SnapshotsInstalled uint64
-	Unreadable                   mesh.Roster // the sites that have sent an entry which this build cannot read
+	ViewChanges, SnapshotsInstalled uint64
+	Unreadable                      mesh.Roster // the sites that have sent an entry which this build cannot read
 	checkpoint.Counters
 }
 

@@ -15,14 +15,14 @@ type Tuning struct {
 	Patience time.Duration // of a request
 	Beat     time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
 
-	Silence     time.Duration // after which a site is not heard
-	FetchAfter  time.Duration // that entries known to exist may take to arrive unasked
-	Retry       time.Duration // of a message that had no answer
-	BulkRetry   time.Duration
-	PayloadWait time.Duration // after which a large edit is logged, though its payload is not everywhere yet
-	MeetingTime time.Duration // after which a first meeting is given up
-	DropAfter   time.Duration // of absence, unless a site's tokens are wanted sooner
-	RetireAfter time.Duration
+	Silence           time.Duration // after which a site is not heard
+	FetchAfter        time.Duration // that entries known to exist may take to arrive unasked
+	Retry             time.Duration // of a message that had no answer
+	BulkRetry         time.Duration
+	PayloadWait       time.Duration // after which a large edit is logged, though its payload is not everywhere yet
+	ViewChangeTimeout time.Duration // after which a first view change is given up
+	DropAfter         time.Duration // of absence, unless a site's tokens are wanted sooner
+	RetireAfter       time.Duration
 
 	document.Tuning
 
@@ -41,7 +41,7 @@ var Standard = Tuning{
 	Beat: 5 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
-	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, MeetingTime: 900 * time.Millisecond,
+	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, ViewChangeTimeout: 900 * time.Millisecond,
 	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second,
 
 	Tuning: document.Tuning{

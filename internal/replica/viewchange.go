@@ -76,7 +76,7 @@ func (r *Replica) promise(p *view.Proposal) {
 	r.replicate()
 	working := r.writable() && !r.view.Conflict()
 	r.view.Promise(p, working, r.sender.Sent())
-	r.startDraft(p, working)
+	r.startSpeculation(p, working)
 }
 
 // settleConflicts picks the edits that become no-ops in a view that starts with the given entries,

@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// writable reports whether this site may add to its log. It must have applied the epoch's
+// writable reports whether this site may add to its log. It must have applied the view's
 // starting state: only then does it know its quota, the IDs in use and the horizon.
 func (r *Replica) writable() bool {
 	return r.view.MayWrite() && r.state.View() == r.view.Current().Number && !r.installing() && r.health.Heard() != 0
@@ -66,7 +66,7 @@ func (r *Replica) append(e *entry.Entry) {
 	if s := (slot{Data: e.Encode(), Entry: e}); r.writable() {
 		r.hold(r.config.Site, s)
 	} else {
-		r.addDraft(s)
+		r.speculate(s)
 	}
 	r.state.Account.Logged(e.Op)
 	r.unseen = 0

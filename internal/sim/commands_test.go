@@ -348,7 +348,7 @@ func (s *story) takeOver(c command) {
 		s.leave(site)
 	}
 	if slices.Contains(c.words, "votes-only") {
-		site.estates[s.shards[0]].Bequeath(mesh.Vector{})
+		site.predecessors[s.shards[0]].HandOff(mesh.Vector{})
 	}
 	s.seat(site.learner)
 }

@@ -24,7 +24,7 @@ func (h *handover) powerCut(p *process, strikes bool) {
 		return
 	}
 	if p.stalled = true; p == h.donor {
-		clear(h.site.estates[:])
+		clear(h.site.predecessors[:])
 	}
 	p.kill()
 }

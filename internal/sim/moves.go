@@ -54,11 +54,11 @@ func (w *World) promote(learner *process) {
 
 // leave stops a site's process for good. One that has crashed leaves nothing.
 func (w *World) leave(s *site) {
-	s.estates = [mesh.Shards]*replica.Estate{}
+	s.predecessors = [mesh.Shards]*replica.Predecessor{}
 	if old := s.process; old != nil {
 		old.kill()
 		for _, h := range old.hosted {
-			s.estates[h.shard] = h.Leave()
+			s.predecessors[h.shard] = h.Leave()
 		}
 	}
 }
@@ -71,8 +71,8 @@ func (w *World) seat(learner *process) {
 	s.process, s.learner, s.disk, s.bad = learner, nil, learner.disk, true
 	for _, h := range learner.hosted {
 		var bequest []byte
-		if estate := s.estates[h.shard]; estate != nil {
-			bequest = estate.Bequeath(h.status.Committed)
+		if predecessor := s.predecessors[h.shard]; predecessor != nil {
+			bequest = predecessor.HandOff(h.status.Committed)
 		}
 		h.Promote(bequest)
 		learner.after(0, func() { learner.step(h) })

@@ -77,8 +77,8 @@ var mutants = []mutant{
 	one("carry-on-after-two-promises", "core/view/change.go", "working && pair.Len() == 2", "pair.Len() == 2"),
 	one("carry-on-votes-unreported", "core/view/change.go", "own.Votes.Continues = continues", ""),
 	one("draft-whole-quota", "pool/account.go", "today, day) / mesh.Sites", "today, day)"),
-	one("draft-on-any-base", "replica/draft.go", " && m.base == r.view.Current().Base", ""),
-	one("draft-lands-on-any-base", "replica/draft.go", "if d.base != r.view.Current().Base {", "if false {"),
+	one("draft-on-any-base", "replica/speculation.go", " && m.base == current.Base", ""),
+	one("draft-lands-on-any-base", "replica/speculation.go", "if s.base != r.view.Current().Base {", "if false {"),
 	one("draft-is-stable-at-once", "core/state/state.go", "(e.Members &^ m.members).All()", "e.Members.All()"),
 
 	// Staying fresh while entries are stuck.
@@ -95,16 +95,16 @@ var mutants = []mutant{
 
 	// Handing a shard over.
 	one("no-heir", "core/view/handoff.go", "failed || m.state.Installed.IsZero()", "true"),
-	one("two-heirs", "replica/handover.go", "*e = Estate{handoff: view.Handoff{Votes: h.Votes}}", ""),
+	one("two-heirs", "replica/handoff.go", "*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}", ""),
 	all("heir-without-tail",
 		change{"core/view/handoff.go", "return m.config.Logs.Held().Includes(h.Held)", "return true"},
-		change{"replica/handover.go", "r.receive(h.View.Ballot, run)", "_ = run"}),
+		change{"replica/handoff.go", "r.receive(h.View.Ballot, run)", "_ = run"}),
 	one("heir-over-a-gap", "core/view/handoff.go", "return m.config.Logs.Held().Includes(h.Held)", "return true"),
 	one("heir-of-a-later-epoch", "core/view/handoff.go", "h.View.Ballot.Less(m.current.Ballot) && ", ""),
 	one("heir-across-an-override", "core/view/handoff.go", " && !h.View.Ballot.Less(m.current.Override)", ""),
-	one("heir-forgets-votes", "replica/handover.go", "ResetVote(h.Votes.Voted)", "ResetVote(mesh.Vector{})"),
-	one("heir-forgets-commits", "replica/handover.go", "r.logs.Learn(h.Committed)", ""),
-	one("heir-forgets-sent", "replica/handover.go", "r.sender.InheritSent(h.Sent)", ""),
+	one("heir-forgets-votes", "replica/handoff.go", "ResetVote(h.Votes.Voted)", "ResetVote(mesh.Vector{})"),
+	one("heir-forgets-commits", "replica/handoff.go", "r.logs.Learn(h.Committed)", ""),
+	one("heir-forgets-sent", "replica/handoff.go", "r.sender.InheritSent(h.Sent)", ""),
 	one("heir-forgets-promise", "core/view/state.go", "s.Disk, s.Successor = disk, true", "s.Disk, s.Successor, s.Promised = disk, true, old.Installed"),
 	one("heir-forgets-pledge", "core/view/state.go", "s.Disk, s.Successor = disk, true", "s.Disk, s.Successor, s.Pledge = disk, true, 0"),
 	one("heir-uses-old-cards", "core/view/handoff.go", "\tm.save(nil)\n", "\tm.save(nil)\n\tm.changedAt = mesh.Moment{}\n"),

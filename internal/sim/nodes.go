@@ -221,7 +221,7 @@ func (n *node) handOff(shard mesh.Shard, committed mesh.Vector, answer func([]by
 		n.after(10*time.Millisecond, func() { n.handOff(shard, committed, answer) })
 	default:
 		n.groups.Handoffs++
-		answer(m.left.Bequeath(committed))
+		answer(m.left.HandOff(committed))
 	}
 }
 
@@ -231,7 +231,7 @@ type member struct {
 	node *node
 	role *reconciler.Role
 	err  error
-	left *replica.Estate
+	left *replica.Predecessor
 	done chan struct{}
 }
 

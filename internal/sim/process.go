@@ -16,16 +16,16 @@ import (
 
 // site is one machine.
 type site struct {
-	id       mesh.Site
-	process  *process                     // nil while it is down
-	zombie   *process                     // a process that was replaced, and lives on with a disk of its own
-	learner  *process                     // copies the shards, to take over from process
-	estates  [mesh.Shards]*replica.Estate // of the last process to hand over
-	disk     *disk
-	backups  []*disk
-	bad      bool // its disk is old or empty, and has not been made whole
-	skew     time.Duration
-	syncTime time.Duration
+	id           mesh.Site
+	process      *process                          // nil while it is down
+	zombie       *process                          // a process that was replaced, and lives on with a disk of its own
+	learner      *process                          // copies the shards, to take over from process
+	predecessors [mesh.Shards]*replica.Predecessor // of the last process to hand over
+	disk         *disk
+	backups      []*disk
+	bad          bool // its disk is old or empty, and has not been made whole
+	skew         time.Duration
+	syncTime     time.Duration
 }
 
 // process runs its replicas in the loop of a real node, for which it is the clock, the disk and the background.

@@ -55,7 +55,7 @@ type Host struct {
 	inbox               []input
 	queued, queuedBytes int
 	err                 error
-	estate              *replica.Estate // nil if the replica panicked, or never opened
+	predecessor         *replica.Predecessor // nil if the replica panicked, or never opened
 }
 
 // Start opens a replica in the background, and runs it until it fails or is stopped.
@@ -105,10 +105,10 @@ func (h *Host) HandOff(ctx context.Context, committed mesh.Vector) ([]byte, erro
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.estate == nil {
+	if h.predecessor == nil {
 		return nil, errGone
 	}
-	return h.estate.Bequeath(committed), nil
+	return h.predecessor.HandOff(committed), nil
 }
 
 // Err says why the host has stopped, or is stopping.
@@ -258,7 +258,7 @@ func (o *owner) Stopped(why error) {
 		_ = catch(o.replica.Close) // If it has panicked once, it may again.
 	}
 	if o.replica != nil && !errors.Is(why, ErrPanic) {
-		h.estate = o.replica.Leave()
+		h.predecessor = o.replica.Leave()
 	}
 	close(h.left)
 	for _, in := range append(o.inputs, h.take(nil)...) {

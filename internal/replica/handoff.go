@@ -8,30 +8,30 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Estate is what remains of a replica that has stopped so that its shard can move: see view.Handoff.
-type Estate struct {
+// Predecessor is what remains of a replica that has stopped so that its shard can move: see view.Handoff.
+type Predecessor struct {
 	handoff view.Handoff
 	logs    *shardlog.Logs[*entry.Entry]
 }
 
 // Leave ends the replica. Nothing else may be called after it.
-func (r *Replica) Leave() *Estate {
+func (r *Replica) Leave() *Predecessor {
 	h := r.view.Leave(r.out.Err != nil)
 	if h.State.Installed.IsZero() {
-		return &Estate{handoff: h}
+		return &Predecessor{handoff: h}
 	}
 	h.Serial, h.Sent = r.latest.Serial, r.sender.Sent()
-	return &Estate{h, r.logs}
+	return &Predecessor{h, r.logs}
 }
 
-// Bequeath is for the Promote of one learner, which has the given entries committed.
+// HandOff is for the Promote of one learner, which has the given entries committed.
 // Whoever asks after that gets only the votes: two successors could each form a view with a different site.
-func (e *Estate) Bequeath(committed mesh.Vector) []byte {
-	h := e.handoff
-	if e.logs != nil {
-		h.Runs = e.logs.Runs(committed.Join(e.logs.Trimmed()), h.Held, shardlog.Unlimited)
+func (p *Predecessor) HandOff(committed mesh.Vector) []byte {
+	h := p.handoff
+	if p.logs != nil {
+		h.Runs = p.logs.Runs(committed.Join(p.logs.Trimmed()), h.Held, shardlog.Unlimited)
 	}
-	*e = Estate{handoff: view.Handoff{Votes: h.Votes}}
+	*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}
 	return encode(h.Write)
 }
 
