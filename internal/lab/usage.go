@@ -11,6 +11,7 @@ import (
 type Usage struct {
 	CPU      time.Duration // user and system, since the process started
 	Resident int64         // bytes now
+	Peak     int64         // the most that has been resident
 }
 
 // Usage measures the node's current process from outside.
@@ -27,7 +28,7 @@ func ProcessUsage(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	status, err := p.NewStatus()
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS)}, err
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS), int64(status.VmHWM)}, err
 }
 
 // waitFrozen waits for a pause to reach threads that are in the middle of a write.

@@ -1,0 +1,175 @@
+package attack
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
+)
+
+// client sends bare requests under one credential. A site is an index in the cluster's nodes.
+type client struct {
+	cluster     *lab.Cluster
+	name, token string
+	http        *http.Client
+	helper      *client // creates documents for a role that may not
+	edits       atomic.Int64
+
+	mu       sync.Mutex
+	statuses map[int]int
+}
+
+func newClient(cluster *lab.Cluster, name string, role auth.Role) *client {
+	token, _, err := cluster.Authority.Issue(auth.Grant{Name: name, Role: role, Docs: []string{"*"}}, time.Now().Add(24*time.Hour))
+	if err != nil {
+		panic(err) // The names and roles are this package's own.
+	}
+	transport := &http.Transport{TLSClientConfig: cluster.TLS.Clone(), MaxIdleConnsPerHost: auth.DefaultConnections}
+	return &client{cluster: cluster, name: name, token: token, http: &http.Client{Transport: transport}, statuses: map[int]int{}}
+}
+
+// answer has the fields that any caller needs, if the body was short.
+type answer struct {
+	status     int // 0 if none came
+	Version    string
+	Length     int
+	Detail     string
+	Backfilled bool
+}
+
+func (a answer) ok() bool { return a.status/100 == 2 }
+
+// final reports whether the same request would fare no better.
+func (a answer) final() bool { return a.status != 0 && a.status < 500 }
+
+// open takes a route such as "GET /v1/me".
+func (c *client) open(ctx context.Context, site int, route string, body []byte) (*http.Response, error) {
+	method, path, _ := strings.Cut(route, " ")
+	request, err := http.NewRequestWithContext(ctx, method, c.cluster.Nodes[site].URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	return c.http.Do(request)
+}
+
+// send pauses after a refusal, since the clients share the nodes' cores.
+func (c *client) send(ctx context.Context, site int, route string, body []byte) (a answer) {
+	response, err := c.open(ctx, site, route, body)
+	if err == nil {
+		defer response.Body.Close()
+		a.status = response.StatusCode
+		start, _ := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+		json.Unmarshal(start, &a)
+		io.Copy(io.Discard, response.Body)
+	} else {
+		a.Detail = err.Error()
+	}
+	c.count(a.status)
+	if !a.ok() {
+		pause(ctx, 50*time.Millisecond)
+	}
+	return a
+}
+
+func (c *client) download(ctx context.Context, site int, path string) []byte {
+	response, err := c.open(ctx, site, "GET "+path, nil)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	content, _ := io.ReadAll(response.Body)
+	return content
+}
+
+// until repeats a request until its answer is good.
+func (c *client) until(ctx context.Context, site int, route string, body []byte, good func(answer) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	var last answer
+	for ctx.Err() == nil {
+		a := c.send(ctx, site, route, body)
+		if good(a) {
+			return nil
+		}
+		if ctx.Err() == nil {
+			last = a
+		}
+		pause(ctx, 5*time.Millisecond)
+	}
+	return fmt.Errorf("%s got no good answer in %v; the last was %d %s", route, giveUpAfter, last.status, last.Detail)
+}
+
+// insist repeats a request until its answer is final.
+func (c *client) insist(ctx context.Context, site int, route string, body []byte) (last answer) {
+	c.until(ctx, site, route, body, func(a answer) bool {
+		last = a
+		return a.final()
+	})
+	return last
+}
+
+// stall begins a request, and for a while neither finishes it nor reads its answer.
+func (c *client) stall(ctx context.Context, site int, route string, declared int, body []byte, d time.Duration) {
+	dialer := tls.Dialer{Config: c.cluster.TLS}
+	conn, err := dialer.DialContext(ctx, "tcp", c.cluster.Nodes[site].Listen)
+	if err != nil {
+		pause(ctx, 50*time.Millisecond)
+		return
+	}
+	socket := conn.(*tls.Conn).NetConn().(*net.TCPConn)
+	defer socket.Close()
+	socket.SetReadBuffer(4096)
+	conn.SetDeadline(time.Now().Add(d))
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n", route, c.token, declared)
+	conn.Write(body)
+	c.count(0)
+	pause(ctx, d)
+}
+
+func (c *client) count(status int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.statuses[status]++
+}
+
+func (c *client) tally() map[int]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.statuses)
+}
+
+func (c *client) newID() string { return fmt.Sprintf("%s:%d", c.name, c.edits.Add(1)) }
+
+// editBody takes patches that are already JSON, without their brackets.
+func (c *client) editBody(base, patches string) []byte {
+	return fmt.Appendf(nil, `{"id":%q,"base":%q,"patches":[%s]}`, c.newID(), base, patches)
+}
+
+func (c *client) edit(ctx context.Context, site int, doc, base, patches string) answer {
+	return c.insist(ctx, site, editRoute(doc), c.editBody(base, patches))
+}
+
+func (c *client) create(ctx context.Context, site int, doc string) answer {
+	return c.insist(ctx, site, "PUT /v1/docs/"+doc, nil)
+}
+
+func editRoute(doc string) string { return "POST /v1/docs/" + doc + "/edits" }
+
+// insertion takes text that is already escaped for JSON.
+func insertion(text string) string { return `{"at":0,"insert":"` + text + `"}` }
+
+func deletion(length int) string { return fmt.Sprintf(`{"at":0,"delete":%d}`, length) }
