@@ -44,6 +44,20 @@ func fetchStatus(ctx context.Context, c *client.Client) (status node.Status, err
 	return status, err
 }
 
+// printBudget leaves out the shares that are nearly empty.
+func printBudget(out io.Writer, s node.Status) {
+	if s.Disk.Warning != "" {
+		fmt.Fprintf(out, "Warning: %s\n", s.Disk.Warning)
+	}
+	fmt.Fprintf(out, "Its disk has %d MB free, and its memory's budget is %d MB", s.Disk.FreeBytes/1e6, s.Memory.BudgetBytes/1e6)
+	for _, share := range s.Memory.Shares {
+		if share.UsedBytes >= 1e6 {
+			fmt.Fprintf(out, "; %s use %d of %d MB", share.Name, share.UsedBytes/1e6, share.LimitBytes/1e6)
+		}
+	}
+	fmt.Fprintln(out, ".")
+}
+
 func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	readiness := "ready"
 	if !s.Ready {
@@ -61,6 +75,7 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	for _, warning := range s.Clocks {
 		fmt.Fprintf(out, "Warning: %s\n", warning)
 	}
+	printBudget(out, s)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nSITE\tNODE\tSTATE\tROUND TRIP\tSHARDS\tBUILD\tURL")
 	slices.SortFunc(s.Nodes, func(a, b node.NodeStatus) int {

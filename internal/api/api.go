@@ -17,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/express"
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Node is what the API needs of a *node.Node.
@@ -24,6 +25,7 @@ type Node interface {
 	Site() string
 	Name() string
 	Ready() bool
+	Bodies() *memory.Pool
 
 	Create(ctx context.Context, doc string) (node.Created, error)
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
@@ -98,13 +100,14 @@ type server struct {
 	revocations  Revocations
 	metricsPages *metricsPages
 
-	bodies   *budget
-	members  *recent[[]member]
-	agents   *agentTotals
-	redlines *turns
-	cursors  *rooms
-	huge     *spacing
-	shed     *spacing
+	bodies      *memory.Pool
+	largestBody int // that one caller can find room for
+	members     *recent[[]member]
+	agents      *agentTotals
+	redlines    *turns
+	cursors     *rooms
+	huge        *spacing
+	shed        *spacing
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -117,12 +120,13 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		Options: options,
 		node:    n,
 		life:    ctx,
-		bodies:  newBudget(bodyBudget),
+		bodies:  n.Bodies(),
 		agents:  &agentTotals{},
 		huge:    newHugeSpacing(),
 		shed:    newShedSpacing(),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
+	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineTurns()
 	s.revocations = n.Revocations()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 const edits = "POST /v1/docs/contract/edits"
@@ -169,7 +171,7 @@ func TestSizeLimit(t *testing.T) {
 			}
 		}
 	}
-	r.eventually("the whole budget is back", func() bool { return r.server.bodies.left.Load() == bodyBudget })
+	r.eventually("the whole budget is back", func() bool { return r.server.bodies.Used() == 0 })
 }
 
 // stall sends the start of an edit, and no more.
@@ -187,9 +189,9 @@ func TestSlowClientsAreBoundedAndAnswered(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Options{})
 	const room = 1 << 20
-	r.server.bodies.left.Store(room)
+	r.server.bodies = memory.NewPool(room)
 	silent, hog := r.stall(maxEditBody, 1), r.stall(maxEditBody, room/2)
-	r.eventually("the hog holds the budget", func() bool { return r.server.bodies.left.Load() == 0 })
+	r.eventually("the hog holds the budget", func() bool { return r.server.bodies.Used() == room })
 
 	if a := r.do(edits, editOfSize("large", room/2)); a.code != "overloaded" {
 		t.Errorf("a large edit with no room: %d %s", a.StatusCode, a.body)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -17,9 +18,11 @@ import (
 const (
 	maxEditBody  = 16 << 20
 	maxOtherBody = 16 << 10
-	// smallBody is the size of the pooled buffers. Anything larger is counted against bodyBudget.
-	smallBody  = 16 << 10
-	bodyBudget = 128 << 20
+	// smallBody is the size of the pooled buffers. Anything larger is counted against the node's pool for bodies,
+	// as it arrives, so that declaring a large body and sending nothing takes none of the pool.
+	smallBody = 16 << 10
+	// parsedPatchBytes is what a patch takes on its way to the log: parsed, in a slice that grows, and encoded.
+	parsedPatchBytes = 64
 	// A body has bodyWithin to arrive, and that long again after each bodyProgress bytes.
 	bodyWithin   = 4 * time.Second
 	bodyProgress = 256 << 10
@@ -52,12 +55,13 @@ func (b *body) recycle() {
 func (s *server) release(b *body) {
 	b.recycle()
 	if b.taken > 0 {
-		s.bodies.give(b.owner, b.taken)
+		s.bodies.Give(b.owner.name(), b.taken)
 	}
 }
 
 // readBody fills b, which the caller must release whatever the outcome.
 func (s *server) readBody(c *call, b *body, limit int) error {
+	limit = min(limit, s.largestBody)
 	if c.r.ContentLength > int64(limit) {
 		if !strings.EqualFold(c.r.Header.Get("Expect"), "100-continue") {
 			drain(c)
@@ -97,13 +101,48 @@ func (s *server) grow(b *body, declared int64, limit int) bool {
 		limit = int(declared)
 	}
 	size := min(4*cap(b.bytes), limit+1)
-	if !s.bodies.take(b.owner, size-b.taken) {
+	if !s.bodies.Take(b.owner.name(), size-b.taken) {
 		return false
 	}
 	larger := wire.Append(make([]byte, 0, size), b.bytes)
 	b.recycle()
 	b.bytes, b.taken = larger, size
 	return true
+}
+
+// makeRoomForPatches counts what parsing will make of a body, if that is more than the body itself.
+func (s *server) makeRoomForPatches(b *body) error {
+	if b.taken == 0 || bytes.Count(b.bytes, []byte("{"))*parsedPatchBytes <= b.taken {
+		return nil
+	}
+	needed := countObjects(b.bytes) * parsedPatchBytes
+	switch {
+	case needed <= b.taken:
+		return nil
+	case needed > s.largestBody:
+		return problem.New(problem.TooLarge, "this node has the memory for %d patches in one request: split it into several, or have the operator raise --memory",
+			s.largestBody/parsedPatchBytes-1)
+	case !s.bodies.Take(b.owner.name(), needed-b.taken):
+		return errNoRoom
+	}
+	b.taken = needed
+	return nil
+}
+
+// countObjects is exact for valid JSON.
+func countObjects(json []byte) (count int) {
+	quoted := false
+	for i := 0; i < len(json); i++ {
+		switch c := json[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == '{' && !quoted:
+			count++
+		}
+	}
+	return count
 }
 
 // drain reads on, because many clients look at no answer until they have sent everything.

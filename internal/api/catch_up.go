@@ -37,6 +37,9 @@ func (s *server) catchUp(c *call) error {
 	if err := s.readBody(c, &b, limit); err != nil {
 		return err
 	}
+	if err := s.makeRoomForPatches(&b); err != nil {
+		return err
+	}
 	var request catchUpRequest
 	if err := unmarshal(b.bytes, &request); err != nil {
 		return err

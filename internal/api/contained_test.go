@@ -13,12 +13,13 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/auth"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 func TestHalfSentBodiesLeaveRoomForOthers(t *testing.T) {
 	r := newSecureRig(t)
 	const room = 4 << 20
-	r.server.bodies.left.Store(room)
+	r.server.bodies = memory.NewPool(room)
 	reader := r.as("mallory", auth.Reader, "other")
 	for range 100 { // Each would take 64 KB.
 		conn, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
@@ -28,7 +29,7 @@ func TestHalfSentBodiesLeaveRoomForOthers(t *testing.T) {
 		defer conn.Close()
 		fmt.Fprintf(conn, "POST /mcp HTTP/1.1\r\nHost: x\r\n%s\r\nContent-Length: %d\r\n\r\n%s", reader, maxMCPBody, strings.Repeat(" ", 20_000))
 	}
-	r.eventually("the reader has its share", func() bool { return r.server.bodies.left.Load() <= room/2 })
+	r.eventually("the reader has its share", func() bool { return r.server.bodies.Used() >= room/2 })
 	for i := range 20 {
 		r.wantAs(r.admin, edits, editOfSize(fmt.Sprint("root:", i), 500_000), 200)
 	}

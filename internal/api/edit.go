@@ -43,6 +43,9 @@ func (s *server) edit(c *call) error {
 	if err := s.readBody(c, &b, maxEditBody); err != nil {
 		return err
 	}
+	if err := s.makeRoomForPatches(&b); err != nil {
+		return err
+	}
 	request, err := parseEdit(b.bytes)
 	b.recycle()
 	if err != nil {

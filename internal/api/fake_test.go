@@ -19,6 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/clause"
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/revocation"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -363,3 +364,5 @@ func (n *fakeNode) Retire(context.Context, string) error   { return nil }
 func (n *fakeNode) Override(context.Context, string) error { return nil }
 func (n *fakeNode) CopyDisk(io.Writer) error               { return nil }
 func (n *fakeNode) Drain(context.Context, bool) error      { return nil }
+
+func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }

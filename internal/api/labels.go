@@ -26,7 +26,7 @@ func (s *server) addToIndex(ctx context.Context, doc string, line indexLine) err
 	if err != nil {
 		return err
 	}
-	return s.prepend(ctx, doc+labelIndexMark, rand.Text(), string(encoded)+"\n")
+	return s.prepend(ctx, doc+labelIndexMark, rand.Text(), line.Author, string(encoded)+"\n")
 }
 
 // indexedLabels gives the labels of which the index is sure, by name. Without the index it gives none.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/web"
 )
@@ -114,6 +115,9 @@ func (s *server) handler(route route) http.HandlerFunc {
 		}
 		if err := c.who.permit(route.needs, c.doc); err != nil {
 			return err
+		}
+		if name := c.who.name(); name != "" && !isEdit(c.r.URL.Path) { // An edit renders nothing, and is spared the copy.
+			c.r = c.r.WithContext(memory.WithOwner(c.r.Context(), name))
 		}
 		return route.serve(c)
 	}

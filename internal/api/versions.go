@@ -119,7 +119,7 @@ func (s *server) nameVersion(c *call) error {
 	// Look first, so that a retry succeeds even when its version has grown too old to read.
 	named, err := s.readVersion(ctx, c.doc, wanted.Name, false)
 	if hasCode(err, problem.NoSuchVersion) {
-		if err = s.writeVersion(ctx, c.doc, wanted); err == nil {
+		if err = s.writeVersion(ctx, c.who, c.doc, wanted); err == nil {
 			named, err = s.readVersion(ctx, c.doc, wanted.Name, false)
 		}
 		if hasCode(err, problem.NoSuchVersion) {
@@ -142,9 +142,22 @@ func (s *server) nameVersion(c *call) error {
 	return problem.New(problem.NameTaken, "%s already names another version: choose a new name", wanted.Name)
 }
 
-// writeVersion does not say whether a rival for the name won.
-func (s *server) writeVersion(ctx context.Context, doc string, l label) error {
-	original, err := s.node.Read(ctx, node.Read{Doc: doc, At: l.Version})
+// writeVersion does not say whether a rival for the name won. The copy costs its author what a paste of the same text would.
+func (s *server) writeVersion(ctx context.Context, who caller, doc string, l label) error {
+	// The empty read gives the length, so that a request for which there is no room copies nothing.
+	original, err := s.node.Read(ctx, node.Read{Doc: doc, At: l.Version, Range: &node.Range{}})
+	if err != nil {
+		return err
+	}
+	length := original.Length
+	if length > s.bodies.Largest() {
+		return problem.New(problem.TooLarge, "this node has the memory to name a version of up to %d characters: have the operator raise --memory", s.bodies.Largest())
+	}
+	if !s.bodies.Take(who.name(), length) {
+		return errNoRoom
+	}
+	defer s.bodies.Give(who.name(), length)
+	original, err = s.node.Read(ctx, node.Read{Doc: doc, At: l.Version})
 	if err != nil {
 		return err
 	}
@@ -156,7 +169,7 @@ func (s *server) writeVersion(ctx context.Context, doc string, l label) error {
 	if err := s.addToIndex(ctx, doc, indexLine{label: l}); err != nil {
 		return err
 	}
-	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, string(line)+"\n"+original.Text)
+	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+original.Text)
 	if hasCode(err, problem.IDReused) {
 		return nil
 	}
@@ -167,11 +180,11 @@ func (s *server) writeVersion(ctx context.Context, doc string, l label) error {
 	return err
 }
 
-// prepend writes to one of the system's own documents, creating it if need be.
-func (s *server) prepend(ctx context.Context, doc, id, text string) error {
+// prepend writes to one of the system's own documents, creating it if need be. The author is charged for the time.
+func (s *server) prepend(ctx context.Context, doc, id, author, text string) error {
 	created, err := s.node.Create(ctx, doc)
 	if err == nil {
-		_, err = s.editInTime(ctx, node.Edit{Doc: doc, ID: id, Base: created.Version, Patches: []node.Patch{{Insert: text}}})
+		_, err = s.editInTime(ctx, node.Edit{Doc: doc, ID: id, Base: created.Version, Author: node.Author{Name: author}, Patches: []node.Patch{{Insert: text}}})
 	}
 	return err
 }

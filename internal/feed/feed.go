@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Mark is a version of the document, both as the replica and as clients know it.
@@ -72,7 +73,9 @@ type batch struct {
 
 // Feed is one document's changes at one node.
 type Feed struct {
+	doc      string
 	source   Source
+	memory   *memory.Pool
 	excerpts chan struct{} // holds a token for each question that a watcher of a range has put to the source
 
 	// Thousands of watchers of ranges must not lengthen the round of those who watch everything.
@@ -91,8 +94,8 @@ type Feed struct {
 	lastSeen time.Time // when the audience last shrank
 }
 
-func newFeed(source Source) *Feed {
-	f := &Feed{source: source, excerpts: make(chan struct{}, excerptsAtOnce), changed: make(chan struct{}), bridges: map[string]*shared{}}
+func newFeed(doc string, source Source, backlogs *memory.Pool) *Feed {
+	f := &Feed{doc: doc, source: source, memory: backlogs, excerpts: make(chan struct{}, excerptsAtOnce), changed: make(chan struct{}), bridges: map[string]*shared{}}
 	f.whole.crowded, f.ranges.crowded = make(chan struct{}), make(chan struct{})
 	return f
 }
@@ -155,10 +158,7 @@ func (f *Feed) publish(u Update) (audience int) {
 		f.backlog = f.backlog[1:]
 	}
 	if len(u.Events) > 0 {
-		events := f.lay(u.Events)
-		step := sync.OnceValues(func() (*step, error) { return parseStep(events) })
-		f.backlog = append(f.backlog, &batch{f.head, u.Head, sharedChunk(events), now, step})
-		f.bytes += len(u.Events)
+		f.keep(u, now)
 	} else if len(f.backlog) == 0 {
 		f.slab = nil
 	}
@@ -171,13 +171,35 @@ func (f *Feed) publish(u Update) (audience int) {
 	return f.audience
 }
 
-// lay puts a batch right behind the last, so that a watcher can write a run of them at once.
+// keep adds a batch to the backlog. If memory is short the backlog starts afresh, and whoever needed it is sent a difference.
+func (f *Feed) keep(u Update, now time.Time) {
+	events := f.lay(u.Events)
+	if events == nil {
+		memory.Collect()
+		f.backlog, f.bytes, f.slab = nil, 0, nil
+		events = f.lay(u.Events)
+	}
+	if events != nil {
+		step := sync.OnceValues(func() (*step, error) { return parseStep(events) })
+		f.backlog = append(f.backlog, &batch{f.head, u.Head, sharedChunk(events), now, step})
+		f.bytes += len(events)
+	}
+}
+
+// lay puts a batch right behind the last, so that a watcher can write a run of them at once. It returns nil if there is no room.
 func (f *Feed) lay(events []byte) []byte {
 	if len(events) > maxSlab/4 {
+		if !f.memory.Keep(f.doc, memory.Slice(events, 0)) {
+			return nil
+		}
 		return events
 	}
 	if len(events) > cap(f.slab)-len(f.slab) {
-		f.slab = make([]byte, 0, min(len(events)+f.bytes, maxSlab))
+		slab := make([]byte, 0, min(len(events)+f.bytes, maxSlab))
+		if !f.memory.Keep(f.doc, memory.Slice(slab, 0)) {
+			return nil
+		}
+		f.slab = slab
 	}
 	f.slab = append(f.slab, events...)
 	return f.slab[len(f.slab)-len(events):]

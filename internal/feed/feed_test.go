@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/text"
 )
 
@@ -30,7 +31,7 @@ type typist struct {
 func newHub(t *testing.T) (*typist, *Hub) {
 	s := &typist{typed: make(chan struct{}, 1), beat: time.NewTicker(BeatEvery)}
 	t.Cleanup(func() { time.Sleep(2 * catchUpWithin) })
-	return s, NewHub(t.Context(), func(string) Source { return s })
+	return s, NewHub(t.Context(), memory.NewPool(1<<30), func(string) Source { return s })
 }
 
 func (s *typist) do(f func()) {
@@ -161,7 +162,7 @@ func (r *reader) apply(chunks []Chunk) {
 func TestWatchersFollowDirectlyAndThroughAnotherNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, near := newHub(t)
-		far := NewHub(t.Context(), func(string) Source { return relay{s, near} })
+		far := NewHub(t.Context(), memory.NewPool(1<<30), func(string) Source { return relay{s, near} })
 		s.add("Whereas")
 		readers := []*reader{watch(t, near), watch(t, far)}
 		for i := range 100 {

@@ -3,21 +3,24 @@ package feed
 import (
 	"context"
 	"sync"
+
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Hub keeps one feed for each document that is being watched at this node.
 type Hub struct {
-	ctx   context.Context
-	open  func(doc string) Source
-	turns turns
+	ctx    context.Context
+	open   func(doc string) Source
+	turns  turns
+	memory *memory.Pool
 
 	mu    sync.Mutex
 	feeds map[string]*Feed
 }
 
-// NewHub returns a hub whose feeds and watchers end with ctx. Open must not block.
-func NewHub(ctx context.Context, open func(doc string) Source) *Hub {
-	return &Hub{ctx: ctx, open: open, turns: make(turns, turnsAtOnce), feeds: map[string]*Feed{}}
+// NewHub returns a hub whose feeds and watchers end with ctx. Their backlogs are counted in a pool. Open must not block.
+func NewHub(ctx context.Context, backlogs *memory.Pool, open func(doc string) Source) *Hub {
+	return &Hub{ctx: ctx, open: open, memory: backlogs, turns: make(turns, turnsAtOnce), feeds: map[string]*Feed{}}
 }
 
 // Watch returns a watcher whose first event leads from since, or from nothing, to a
@@ -29,14 +32,14 @@ func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 		f.count(-1)
 		return nil, first.err
 	}
-	w := h.newWatcher(f, &f.whole)
+	w := h.newWatcher(ctx, f, &f.whole)
 	w.begin(first, since)
 	return w, nil
 }
 
-func (h *Hub) newWatcher(f *Feed, all *crowd) *Watcher {
+func (h *Hub) newWatcher(ctx context.Context, f *Feed, all *crowd) *Watcher {
 	w := &Watcher{feed: f, crowd: all, cohort: f.enlist(all), turns: h.turns, statusDue: true}
-	w.life, w.end = context.WithCancel(h.ctx)
+	w.life, w.end = context.WithCancel(memory.WithOwner(h.ctx, memory.Owner(ctx)))
 	return w
 }
 
@@ -64,7 +67,7 @@ func (h *Hub) join(doc string) *Feed {
 	defer h.mu.Unlock()
 	f := h.feeds[doc]
 	if f == nil {
-		f = newFeed(h.open(doc))
+		f = newFeed(doc, h.open(doc), h.memory)
 		h.feeds[doc] = f
 		go f.pump(h.ctx, func() bool { return h.keep(doc, f) })
 	}

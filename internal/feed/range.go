@@ -59,7 +59,7 @@ func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Wa
 		f.count(-1)
 		return nil, first.err
 	}
-	w := h.newWatcher(f, &f.ranges)
+	w := h.newWatcher(ctx, f, &f.ranges)
 	w.view = &view{every: watch.Every}
 	w.begin(first, "")
 	return w, nil

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/text"
 )
@@ -36,7 +37,7 @@ type naive struct {
 func newNaive(t *testing.T, length int) (*naive, *Hub) {
 	s := &naive{texts: [][]rune{[]rune(strings.Repeat("0123456789", length/10))}, edited: make(chan struct{}, 1), beat: time.NewTicker(BeatEvery)}
 	t.Cleanup(func() { time.Sleep(2 * catchUpWithin) })
-	return s, NewHub(t.Context(), func(string) Source { return s })
+	return s, NewHub(t.Context(), memory.NewPool(1<<30), func(string) Source { return s })
 }
 
 func markOf(n int) Mark { return Mark{mesh.Vector{uint64(n)}, strconv.Itoa(n)} }
@@ -207,7 +208,7 @@ func TestARangeAlwaysEqualsTheOracles(t *testing.T) {
 func watchRangesAtRandom(t *testing.T, random *rand.Rand, length int) {
 	const edits, watchers = 1500, 150
 	s, near := newNaive(t, length)
-	far := NewHub(t.Context(), func(string) Source { return relayed{s, near} })
+	far := NewHub(t.Context(), memory.NewPool(1<<30), func(string) Source { return relayed{s, near} })
 	ctx, end := context.WithCancel(t.Context())
 	var all sync.WaitGroup
 	for n := range edits {

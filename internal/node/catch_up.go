@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -48,10 +49,18 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 		keys = append(keys, key)
 	}
 	answer := CaughtUp{Version: a.Version}
-	err = rendering(ctx, view.Text.Len(view.At), func() {
+	err = n.rendering(ctx, view.Text.Len(view.At), differenceBytes(view), func() []memory.Piece {
 		answer.SplitDiff = view.Text.DiffAround(view.Since, view.At, keys)
+		return answer.pieces()
 	})
 	return answer, err
+}
+
+// differenceBytes is a guess, since most differences are tiny. One that turns out larger is still counted in full.
+func differenceBytes(view *replica.View) int { return view.Text.Len(view.At) }
+
+func (c *CaughtUp) pieces() []memory.Piece {
+	return []memory.Piece{patchesPiece(c.Others), patchesPiece(c.Own), patchesPiece(c.OwnDeleted)}
 }
 
 func (q *CatchUp) write(w *wire.Writer, origin time.Time) {

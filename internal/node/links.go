@@ -46,6 +46,8 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Admit:   func(id string) bool { return n.directory.Admit(id) != nil },
 		Receive: n.receive,
 		Changed: n.linkChanged,
+		// A site asks for about one share at a time, and large edits are pushed beside that.
+		MaxWaiting: 2 * n.budget.replicas.Transfers.Limit(),
 	})
 	if err != nil {
 		return err

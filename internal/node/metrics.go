@@ -39,6 +39,18 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	c.collectShards(m)
 	c.collectWork(m)
+	c.collectBudget(m)
+}
+
+func (c collector) collectBudget(m meter) {
+	memory, disk := c.budget.describeMemory(), c.budget.describeDisk()
+	m.gauge("memory_budget_bytes", "The most that this node should have resident.", float64(memory.BudgetBytes))
+	for _, share := range memory.Shares {
+		m.gauge("memory_used_bytes", "What a part of the node uses of its share of the budget.", float64(share.UsedBytes), "share", share.Name)
+		m.gauge("memory_limit_bytes", "A part's share of the budget.", float64(share.LimitBytes), "share", share.Name)
+	}
+	m.gauge("disk_free_bytes", "Free space on the disk that holds the data.", float64(disk.FreeBytes))
+	m.gauge("disk_reserve_bytes", "With less than this free, the node refuses edits.", float64(disk.ReserveBytes))
 }
 
 func (c collector) collectShards(m meter) {

@@ -74,6 +74,7 @@ type Node struct {
 	board     *pool.Board
 	quota     *quota
 	shared    *replica.Shared
+	budget    *budget
 
 	// What it keeps for its clients.
 	feeds       *feed.Hub
@@ -94,10 +95,11 @@ func Start(config Config) (*Node, error) {
 		board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
 	n.ledgers.open = map[uint64]*ledger{}
-	n.shared = replica.NewShared(config.Memory.Documents(), func() time.Duration { return time.Since(n.clock.started) })
+	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
+	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
-	n.feeds = feed.NewHub(n.life, func(doc string) feed.Source { return &source{node: n, doc: doc} })
+	n.feeds = feed.NewHub(n.life, n.budget.feeds, func(doc string) feed.Source { return &source{node: n, doc: doc} })
 
 	listener, err := net.Listen("tcp", config.Self.PeerListen)
 	if err != nil {
@@ -118,12 +120,12 @@ func Start(config Config) (*Node, error) {
 		n.disk.Close()
 		return nil, err
 	}
-	n.runner = loop.NewRunner(n.disk.Store, n.clock)
+	n.runner = loop.NewRunner(n.disk.Store, n.clock, n.budget.messages)
 	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, seated: n.replicas.Seated, links: n.links}
 	close(n.wired)
 	for _, work := range []func(context.Context){
-		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.keepComparingClocks,
+		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.keepComparingClocks, n.keepMeasuringDisk,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -87,12 +88,22 @@ func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, passages
 	if from == to {
 		return t, nil
 	}
-	err := rendering(ctx, to-from, func() {
-		if t.Text = view.Text.Text(view.At, from, to); passages {
+	mostBytes := textBytes(view.Text, to-from)
+	if passages {
+		mostBytes += view.Text.Weight() / 2 // A passage is about as large as a segment.
+	}
+	err := n.rendering(ctx, to-from, mostBytes, func() []memory.Piece {
+		t.Text = view.Text.Text(view.At, from, to)
+		if passages {
 			t.Passages = view.Text.Passages(view.At, from, to)
 		}
+		return t.pieces()
 	})
 	return t, err
+}
+
+func (t *Text) pieces() []memory.Piece {
+	return []memory.Piece{memory.String(t.Text), memory.Slice(t.Passages, 0)}
 }
 
 func (t *Text) write(w *wire.Writer, origin time.Time) {

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -93,6 +94,9 @@ func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, q
 		return answer, err
 	}
 	err = unpack(r, &answer, sent)
+	if large, ok := any(&answer).(interface{ pieces() []memory.Piece }); ok && err == nil {
+		err = n.keepForwarded(ctx, large.pieces())
+	}
 	return answer, err
 }
 

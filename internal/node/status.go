@@ -26,6 +26,9 @@ type Status struct {
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, and none is moving.
 	Backfilled bool `json:"backfilled"`
+	// Memory and Disk are those of the node that answers.
+	Memory MemoryStatus `json:"memory"`
+	Disk   DiskStatus   `json:"disk"`
 }
 
 // NodeStatus is one node, and the link to it.
@@ -82,6 +85,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	defer cancel()
 	layout := n.directory.Layout()
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: true}
+	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))

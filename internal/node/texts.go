@@ -6,11 +6,14 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/text"
 )
 
 const (
@@ -25,8 +28,9 @@ var renderers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 var errReadsQueued = problem.New(problem.Overloaded, "too many large reads are queued here: read a range, or try again shortly")
 
-func rendering(ctx context.Context, size int, render func()) error {
-	if size > smallText {
+// inTurn does work that goes through so many code points of a text.
+func inTurn(ctx context.Context, length int, work func()) error {
+	if length > smallText {
 		select {
 		case renderers <- struct{}{}:
 			defer func() { <-renderers }()
@@ -34,7 +38,76 @@ func rendering(ctx context.Context, size int, render func()) error {
 			return ctx.Err()
 		}
 	}
-	render()
+	work()
+	return nil
+}
+
+var errNoRoomToRead = problem.New(problem.Overloaded, "this node's memory for large answers is in use: finish reading earlier answers, read a range, or try again shortly")
+
+// rendering makes a large answer in its turn, and counts it against the request's owner for as long as anything holds it.
+// The length is in code points, and mostBytes is about the most that the answer can take.
+func (n *Node) rendering(ctx context.Context, length, mostBytes int, render func() []memory.Piece) error {
+	answers, owner := n.budget.answers, memory.Owner(ctx)
+	renderAndTrack := func() {
+		for _, piece := range render() {
+			answers.Track(owner, piece)
+		}
+	}
+	if length <= smallText {
+		renderAndTrack()
+		return nil
+	}
+	if length > answers.Largest() {
+		return problem.New(problem.TooLarge, "this node has the memory to answer with %d characters at once: read the text in ranges, or have the operator raise --memory", answers.Largest())
+	}
+	mostBytes = min(mostBytes, answers.Largest())
+	rendered := false
+	renderIfRoom := func() {
+		rendered = answers.Take(owner, mostBytes)
+		if rendered {
+			defer answers.Give(owner, mostBytes)
+			renderAndTrack()
+		}
+	}
+	// Answers that have been sent still count until they are collected. A collection that is under way may miss some.
+	for range 3 {
+		err := inTurn(ctx, length, renderIfRoom)
+		if err != nil || rendered {
+			return err
+		}
+		select {
+		case <-memory.Collect():
+		case <-ctx.Done():
+			return errNoRoomToRead
+		}
+	}
+	return errNoRoomToRead
+}
+
+// textBytes is about the most that so many code points of a text take.
+func textBytes(t *text.Frozen, length int) int {
+	return min(utf8.UTFMax*length, max(length, t.Weight()))
+}
+
+func patchesPiece(patches []Patch) memory.Piece {
+	inserted := 0
+	for _, p := range patches {
+		inserted += len(p.Insert)
+	}
+	return memory.Slice(patches, inserted)
+}
+
+// keepForwarded counts an answer that another node has rendered, and refuses it if there is no room.
+func (n *Node) keepForwarded(ctx context.Context, pieces []memory.Piece) error {
+	for _, piece := range pieces {
+		if n.budget.answers.Keep(memory.Owner(ctx), piece) {
+			continue
+		}
+		<-memory.Collect()
+		if !n.budget.answers.Keep(memory.Owner(ctx), piece) {
+			return errNoRoomToRead
+		}
+	}
 	return nil
 }
 

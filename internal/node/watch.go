@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/feed"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/text"
@@ -176,12 +177,13 @@ func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 	view := a.View
 	defer view.Text.Release()
 	length := view.Text.Len(view.At)
-	err = rendering(ctx, length, func() {
+	err = n.rendering(ctx, length, textBytes(view.Text, length), func() []memory.Piece {
 		if b.Since == "" {
 			e = feed.ResetEvent(b.To, view.Text.Text(view.At, 0, length))
 		} else {
 			e = feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: view.Text.Diff(view.Since, view.At)}}})
 		}
+		return e.pieces()
 	})
 	return e, err
 }
@@ -197,9 +199,12 @@ func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, er
 	if view.Since != view.At {
 		walked = view.Text.Len(view.At)
 	}
-	err = rendering(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
+	err = inTurn(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
 	if err == nil {
-		err = rendering(ctx, e.To-e.From, func() { e.Text = view.Text.Text(view.At, e.From, e.To) })
+		err = n.rendering(ctx, e.To-e.From, textBytes(view.Text, e.To-e.From), func() []memory.Piece {
+			e.Text = view.Text.Text(view.At, e.From, e.To)
+			return []memory.Piece{memory.String(e.Text)}
+		})
 	}
 	return e, err
 }
@@ -219,6 +224,8 @@ func (u *update) read(r *wire.Reader, origin time.Time) {
 		AsOf: origin.Add(time.Duration(r.Int())), Events: r.Bytes(),
 	}
 }
+
+func (e *event) pieces() []memory.Piece { return []memory.Piece{memory.Slice(*e, 0)} }
 
 func (e *event) write(w *wire.Writer, _ time.Time) { w.Bytes(*e) }
 func (e *event) read(r *wire.Reader, _ time.Time)  { *e = r.Bytes() }

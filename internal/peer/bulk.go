@@ -34,7 +34,7 @@ type bulk struct {
 // SendBulk queues a large message and never blocks. The payload must not change afterwards.
 // It travels beside the small messages, and in no order with them or with other large ones.
 // It survives broken lanes and a change of route, and is dropped after some seconds without one,
-// or if it would make more than [MaxBulk] bytes wait for one link.
+// or if it would make more than Config.MaxWaiting bytes wait for one link.
 func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 	if len(payload) <= minBulk {
 		m.Send(to, topic, payload)
@@ -46,7 +46,8 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 	if l == nil {
 		return
 	}
-	if l = l.carrier(now); l.queue.bytes+len(payload) > MaxBulk {
+	l = l.carrier(now)
+	if !l.hasRoomFor(len(payload)) {
 		m.config.Log.Warn("dropped a large message: too much is waiting", "peer", to, "bytes", len(payload))
 		return
 	}
@@ -55,6 +56,11 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 		l.queue.push(chunk{p, i, payload[i*chunkSize : min((i+1)*chunkSize, p.size)]})
 	}
 	l.dispatch(now)
+}
+
+func (l *link) hasRoomFor(bytes int) bool {
+	waiting := l.queue.bytes + bytes
+	return waiting <= MaxBulk && (l.queue.bytes == 0 || waiting <= cmp.Or(l.mesh.config.MaxWaiting, MaxBulk))
 }
 
 // Warm dials a share, up to 1, of a link's lanes ahead of need, which saves a large message one round
@@ -111,7 +117,7 @@ func (c *conn) handleChunk(r *wire.Reader) {
 func (m *Mesh) relayChunk(from *link, k chunk) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l := m.links[k.to]; l != nil && k.from == from.name && l.queue.bytes+len(k.data) <= MaxBulk {
+	if l := m.links[k.to]; l != nil && k.from == from.name && l.hasRoomFor(len(k.data)) {
 		l.queue.push(k)
 		l.dispatch(m.now())
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	Receive func(from string, topic Topic, payload []byte)
 	// Changed, if set, hears of every change to a peer's Reachable, Via or Err, from one goroutine.
 	Changed func(Status)
+	// MaxWaiting bounds the bytes of large messages that wait for one link, unless there is only one. Zero means MaxBulk.
+	MaxWaiting int
 	// Log defaults to slog's.
 	Log *slog.Logger
 

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"reflect"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -39,14 +41,38 @@ var controlTypes = [messageKinds]proto.Message{
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// chunks lists those whose data the message carries. The data follows the checksum, because protobuf would
+// copy it at each end in one step that holds up the whole process. Its receiver checks it against its hash.
+func (m *control) chunks() []*pb.Chunk {
+	switch body := m.body.(type) {
+	case *pb.PayloadPush:
+		if body.Chunk != nil {
+			return []*pb.Chunk{body.Chunk}
+		}
+	case *pb.ChunkReply:
+		return body.Chunks
+	}
+	return nil
+}
+
+// write takes the data out of the body's chunks.
 func (m *control) write(w *wire.Writer) {
+	var attached [][]byte
+	attachedBytes := 0
+	for _, c := range m.chunks() {
+		attached, attachedBytes = append(attached, c.Data), attachedBytes+binary.MaxVarintLen32+len(c.Data)
+		c.Data = nil
+	}
 	w.Byte(byte(slices.IndexFunc(controlTypes[:], func(body proto.Message) bool { return reflect.TypeOf(body) == reflect.TypeOf(m.body) })))
 	start, size := len(*w), proto.Size(m.body)
 	w.Fixed64(m.cluster)
 	m.timeline.Write(w)
 	w.Count(size)
-	*w = pb.Append(slices.Grow(*w, size+crc32.Size), m.body)
+	*w = pb.Append(append(make([]byte, 0, len(*w)+size+crc32.Size+attachedBytes), *w...), m.body)
 	w.Fixed32(crc32.Checksum((*w)[start:], castagnoli))
+	for _, data := range attached {
+		w.Bytes(data)
+	}
 }
 
 func readControl(kind byte, r *wire.Reader) *control {
@@ -57,6 +83,9 @@ func readControl(kind byte, r *wire.Reader) *control {
 	if r.Fixed32() != sum || proto.Unmarshal(body, m.body) != nil {
 		r.Fail()
 	}
+	for _, c := range m.chunks() {
+		c.Data = r.Bytes()
+	}
 	return m
 }
 
@@ -64,7 +93,7 @@ func (m *control) deliver(r *Replica, from Address) {
 	if r.peers.IsForeign(m.cluster) || m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
 	}
-	reply := func(answer proto.Message) { r.sendControl(from, answer) }
+	reply := func(answer proto.Message) { r.sendControl(answer, from) }
 	switch body := m.body.(type) {
 	case *pb.SnapshotRequest:
 		if r.checkpoints.Order(from.Site, from.Node, body, reply) {
@@ -97,8 +126,25 @@ func (m *control) namesByNumbers() bool {
 	return false
 }
 
-func (r *Replica) sendControl(to Address, body proto.Message) {
-	r.reply(to, encodeMessage(&control{r.origin(), body}))
+// sendControl keeps the body. A message with much data is put together in a job.
+func (r *Replica) sendControl(body proto.Message, to ...Address) {
+	m, attachedBytes := &control{r.origin(), body}, 0
+	for _, c := range m.chunks() {
+		attachedBytes += len(c.Data)
+	}
+	send := func(data []byte) {
+		for _, address := range to {
+			r.reply(address, data)
+		}
+	}
+	if attachedBytes <= wire.Piece {
+		send(encodeMessage(m))
+		return
+	}
+	r.startJob(job.Quick, func() job.Result {
+		data := encodeMessage(m)
+		return job.Result{Then: func() { send(data) }}
+	})
 }
 
 // otherSites is the other replicas, as the parts that copy chunks and dedup records see them.
@@ -109,4 +155,12 @@ func (o otherSites) Nearest(sites, failed mesh.Roster) mesh.Site {
 	return o.r.health.Nearest(sites, failed)
 }
 func (o otherSites) Archived(site mesh.Site) mesh.Vector { return o.r.peers.Of(site).Archived }
-func (o otherSites) Send(to mesh.Site, m proto.Message)  { o.r.sendControl(Address{Site: to}, m) }
+func (o otherSites) Send(to mesh.Site, m proto.Message)  { o.r.sendControl(m, Address{Site: to}) }
+
+func (o otherSites) Broadcast(m proto.Message) {
+	var to []Address
+	for site := range o.Reachable().All() {
+		to = append(to, Address{Site: site})
+	}
+	o.r.sendControl(m, to...)
+}

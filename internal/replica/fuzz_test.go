@@ -87,7 +87,7 @@ func FuzzRecords(f *testing.F) {
 }
 
 func configOn(disk kv.Disk) Config {
-	shared := NewShared(1<<30, func() time.Duration { return 0 })
+	shared := NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), Capacity{})
 	return Config{Disk: disk, Board: pool.NewBoard(0, 1000), Shared: shared, Limit: 1000, Rand: rand.NewPCG(1, 2), Tuning: Standard}
 }
 

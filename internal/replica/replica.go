@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -54,19 +53,6 @@ type Config struct {
 	Tuning  Tuning
 }
 
-// Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.
-type Shared struct {
-	documents *document.Resources
-	transfers transfer.Window
-	replay    checkpoint.ReplayBudget
-}
-
-// NewShared allows the documents in memory to weigh so many bytes together.
-// The stopwatch reads a monotonic clock, on any goroutine, and is used to price edits.
-func NewShared(documentBytes int, stopwatch func() time.Duration) *Shared {
-	return &Shared{documents: document.NewResources(documentBytes, stopwatch)}
-}
-
 // Replica is one incarnation, in the sense of package view.
 type Replica struct {
 	config Config
@@ -101,6 +87,7 @@ type Replica struct {
 	partnered mesh.Moment // when another site was last active in this view, or changing views with this one
 	serving   bool
 	counters  Counters
+	usage     usage
 }
 
 // Open starts a new incarnation on whatever the disk holds. It may be called on any goroutine.
@@ -125,6 +112,7 @@ func (r *Replica) Close() {
 	r.state.Docs.Close()
 	r.transfer.Puller.Close()
 	r.checkpoints.Close()
+	r.usage.set(r.config.Shared, 0, 0)
 }
 
 // assembleState makes the parts around the state, which load then opens.
@@ -132,7 +120,7 @@ func (r *Replica) assembleState() (err error) {
 	config, tuning := &r.config, &r.config.Tuning
 	r.transfer, err = transfer.Open(transfer.Config{
 		Tables: r.tables.Docs, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
-		Retry: tuning.Retry, RequestBytes: chunk.Size,
+		Memory: config.Shared.Transfers, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
 	}, r.tables.payloads, r.random())
 	shared := &checkpoint.Config{
 		Site: config.Site, Tables: r.tables.Tables, Logs: r.logs, Health: r.health, Peers: &r.peers, Transfer: r.transfer,
@@ -177,14 +165,18 @@ func (r *Replica) Step(from Address, data []byte) error {
 	if err != nil || from.Site == r.config.Site || from.Site >= mesh.Sites {
 		return fmt.Errorf("message from site %d: %w", from.Site, errors.Join(err, wire.ErrMalformed))
 	}
-	r.inputs = append(r.inputs, func() { m.deliver(r, from) })
+	if r.config.Shared.follows() {
+		r.inputs = append(r.inputs, func() { m.deliver(r, from) })
+	}
 	return nil
 }
 
 // Probed hands over another site's Status, which it read after a probe that was sent at sentAt.
 // The caller probes each site several times a second.
 func (r *Replica) Probed(site mesh.Site, status Status, sentAt mesh.Instant) {
-	r.inputs = append(r.inputs, func() { r.probed(site, &status, sentAt) })
+	if r.config.Shared.follows() {
+		r.inputs = append(r.inputs, func() { r.probed(site, &status, sentAt) })
+	}
 }
 
 // Synced says that the Writes up to n are on disk.
@@ -275,7 +267,7 @@ func (r *Replica) advance(tick bool) {
 	// These wait for the turn's write, so they come after it.
 	r.installSnapshot()
 	r.checkpoint(tick)
-	r.sender.Trim(r.checkpoints.Forgettable())
+	r.trim()
 	r.startJobs()
 	r.report()
 }

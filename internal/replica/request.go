@@ -48,6 +48,7 @@ func (l serviceLog) MaySpeculate() bool                 { return l.r.maySpeculat
 func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(op) }
 func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
 func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
+func (l serviceLog) Crowded() bool                      { return l.r.crowded() }
 func (l serviceLog) Heard() mesh.Roster                 { return l.r.health.Heard() }
 func (l serviceLog) SureAfter(at mesh.Instant) bool     { return l.r.fresh.SureAfter(at) }
 func (l serviceLog) FreshAt() mesh.Instant              { return l.r.fresh.FreshAt() }

@@ -26,6 +26,8 @@ func (r *Replica) noteServing() {
 // unwritable says why an edit cannot be logged now, and whether it is worth its while to wait.
 func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	switch {
+	case !r.config.Shared.follows() && !r.writable():
+		return errDiskFull, false
 	case !r.serving && r.view.Obstacle() != nil:
 		return problem.New(problem.Recovering, "%v", r.view.Obstacle()), false
 	case !r.serving && r.health.Heard() == 0:
@@ -51,6 +53,8 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 }
 
 const maxLogBytes = 256 << 20
+
+var errDiskFull = problem.New(problem.Overloaded, "this node's disk is all but full, so it has stopped following the other sites: try another site, and tell the operator")
 
 var errRecovering = problem.New(problem.Recovering, "this node is catching up after a start: try another site, or again in a moment")
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -97,7 +98,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 
 // newShared has a stopwatch that stands still, since a core takes no virtual time.
 func (w *World) newShared() *replica.Shared {
-	return replica.NewShared(1<<30, func() time.Duration { return 0 })
+	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), replica.Capacity{})
 }
 
 func (p *process) open(shard mesh.Shard) {

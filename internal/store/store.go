@@ -124,6 +124,12 @@ func (s *Store) options() *pebble.Options {
 	return o
 }
 
+// Space gives the free and the total bytes of the file system that the store is on.
+func (s *Store) Space() (free, total int64, err error) {
+	usage, err := s.fs.GetDiskUsage(s.root)
+	return int64(usage.AvailBytes), int64(usage.TotalBytes), err
+}
+
 // Gather leaves a pause between syncs, so that more commits share each. Zero ends that.
 func (s *Store) Gather(pause time.Duration) { s.gather.Store(int64(pause)) }
 

@@ -72,6 +72,9 @@ func (f *Frozen) leasedBlocks() []frozenBlock {
 // Version counts the edits applied from each site.
 func (f *Frozen) Version() mesh.Vector { return f.version }
 
+// Weight is that of the document, without the old versions that it keeps encoded.
+func (f *Frozen) Weight() int { return f.weight }
+
 // Horizon is the oldest usable version.
 func (f *Frozen) Horizon() mesh.Vector {
 	if f.archive != nil {

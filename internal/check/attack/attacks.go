@@ -41,7 +41,7 @@ var All = []Attack{
 const (
 	pasteBytes = 16_000_000
 	// logEditBytes is just under the size from which patches travel apart from the log.
-	logEditBytes = 60_000
+	logEditBytes = 250_000
 	// manyConnections leaves a few of a credential's connections for the attack's other requests.
 	manyConnections = auth.DefaultConnections - 16
 )

@@ -26,7 +26,8 @@ func (s *Set) imageIsDue(d *Document) bool {
 	if d.text == nil {
 		worthwhile = 10*s.tuning.MinReplay + 2*d.imageTime()
 	}
-	return !d.imaging && (d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail)
+	due := d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
+	return due && !d.imaging && s.node.Disk.HasRoom(d.weight)
 }
 
 // loadIfNeeded starts a load if somebody wants the text, or if it is time for a new image.
@@ -43,7 +44,7 @@ func (s *Set) loadIfNeeded(d *Document) bool {
 		return true
 	case !wanted && !s.imageIsDue(d):
 		return false
-	case !wanted && s.loadingFor != nil, !s.node.reserve(d, wanted, s.now.Instant):
+	case !wanted && s.loadingFor != nil, !s.node.jobs.Fits(s.loadBytes(d)), !s.node.reserve(d, wanted, s.now.Instant):
 		return wanted || s.loadingFor != nil
 	case !wanted:
 		s.loadingFor = d
@@ -51,6 +52,9 @@ func (s *Set) loadIfNeeded(d *Document) bool {
 	s.startLoad(d)
 	return len(d.queue) > 0
 }
+
+// loadBytes is what a load needs besides the text: at worst the largest edit, packed and unpacked.
+func (s *Set) loadBytes(d *Document) int { return s.node.jobShare(min(2*d.weight, 32<<20)) }
 
 func (s *Set) startLoad(d *Document) {
 	if len(d.queue) > 0 && !d.merged.Includes(d.manifest.ImageVersion) {
@@ -67,6 +71,8 @@ func (s *Set) startLoad(d *Document) {
 		class = job.Heavy
 	}
 	d.inJob = true
+	bytes := s.loadBytes(d)
+	s.countJob(bytes)
 	s.startJob(class, func() job.Result {
 		t, err := l.run()
 		return job.Result{Err: diskError(err), Then: func() {
@@ -74,6 +80,7 @@ func (s *Set) startLoad(d *Document) {
 				s.loadingFor = nil
 			}
 			d.inJob = false
+			s.countJob(-bytes)
 			if err != nil {
 				s.giveUp(d, err)
 			} else {
@@ -190,6 +197,7 @@ func (s *Set) imageIfDue(d *Document) {
 		class = job.Heavy
 	}
 	d.imaging = true
+	s.node.Disk.Spend(d.weight)
 	s.startJob(class, func() job.Result {
 		version := frozen.Version()
 		_, err := frozen.WriteTo(w)

@@ -240,8 +240,25 @@ func (s *Set) skipQueue(d *Document) {
 	s.listener.Skipped(d, skipped)
 }
 
+// startMerge does nothing while other jobs have the memory that this one needs.
+// If there is no room for what the text would grow to, it is unloaded instead.
 func (s *Set) startMerge(d *Document) {
 	n, expected := d.nextBatch(jobTime)
+	growth := 0
+	for _, q := range d.queue[:n] {
+		growth += q.size().Weight()
+	}
+	bytes := s.node.jobShare(3 * growth) // A large edit is read, unpacked and parsed.
+	if !s.node.jobs.Fits(bytes) {
+		return
+	}
+	if bytes > 0 && !s.node.grow(d, growth, s.now.Instant) {
+		if !d.imaging {
+			s.unload(d)
+		}
+		return
+	}
+	s.countJob(bytes)
 	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128}, job.Quick
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones
@@ -261,6 +278,7 @@ func (s *Set) startMerge(d *Document) {
 		}
 		return job.Result{Err: diskError(b.err), Then: func() {
 			d.inJob = false
+			s.countJob(-bytes)
 			s.finishMerge(d, t, b)
 		}}
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -15,9 +16,13 @@ type Resources struct {
 	// Stopwatch reads a monotonic clock. Jobs call it too.
 	Stopwatch func() time.Duration
 
-	limit, used int
-	residents   map[*Document]resident
-	serial      uint64
+	// Disk is asked before an image is written. It may be nil.
+	Disk *capacity.Disk
+
+	limit                int
+	texts, records, jobs *capacity.Share
+	residents            map[*Document]resident
+	serial               uint64
 
 	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
 	prunedAt  mesh.Instant
@@ -30,12 +35,32 @@ type resident struct {
 }
 
 // NewResources allows the texts in memory to weigh limit bytes together.
+// The documents' records may take an eighth as much, and jobs half as much for the copies that they make.
 func NewResources(limit int, stopwatch func() time.Duration) *Resources {
-	return &Resources{Stopwatch: stopwatch, limit: limit, residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{}}
+	return &Resources{
+		Stopwatch: stopwatch, limit: limit, texts: capacity.NewShare(limit), records: capacity.NewShare(limit / 8), jobs: capacity.NewShare(limit / 2),
+		residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{},
+	}
 }
 
 // Used is the weight of the texts in memory.
-func (r *Resources) Used() int { return r.used }
+func (r *Resources) Used() int { return r.texts.Used() }
+
+// Shares may be called, and its results read, on any goroutine.
+func (r *Resources) Shares() (texts, records, jobs *capacity.Share) {
+	return r.texts, r.records, r.jobs
+}
+
+// recordBytes is about what a document takes in memory without its text.
+const recordBytes = 768
+
+// jobShare is what a job that needs so many bytes is counted as. Small ones never wait, and the largest leaves room for others.
+func (r *Resources) jobShare(bytes int) int {
+	if bytes <= smallEdit*16 {
+		return 0
+	}
+	return min(bytes, r.jobs.Limit()/4*3)
+}
 
 const (
 	// An edit that adds no more than smallEdit to its document's weight is typing, or a rewritten clause.
@@ -60,10 +85,10 @@ func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
 		r.serial++
 		held = resident{serial: r.serial}
 	}
-	r.used += weight - held.weight
+	r.texts.Add(weight - held.weight)
 	held.weight = weight
 	r.residents[d] = held
-	r.makeRoom(0, d, weight, now)
+	r.makeRoom(0, d, min(weight, r.limit/16), now)
 }
 
 // reserve sets aside the memory for a load, and reports whether there is enough.
@@ -73,10 +98,23 @@ func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 	if wanted {
 		larger = d.weight
 	}
-	if !r.makeRoom(d.weight, d, larger, now) && len(r.residents) > 0 {
+	// The texts that fill the memory may all be in jobs. A small one need not wait for those.
+	squeezesIn := wanted && d.weight <= r.limit/64 && r.Used()+d.weight <= r.limit+r.limit/16
+	if !r.makeRoom(d.weight, d, larger, now) && len(r.residents) > 0 && !squeezesIn {
 		return false
 	}
 	r.hold(d, d.weight, now)
+	return true
+}
+
+// grow sets aside the memory for a large merge, and reports whether there is enough.
+func (r *Resources) grow(d *Document, bytes int, now mesh.Instant) bool {
+	weight := d.text.Weight() + bytes
+	more := weight - r.residents[d].weight
+	if !r.makeRoom(more, d, min(weight, r.limit/16), now) && weight > r.limit/64 {
+		return false
+	}
+	r.hold(d, weight, now)
 	return true
 }
 
@@ -87,7 +125,7 @@ const inUseFor = time.Second
 // The longest idle go first. Then go those that are in use and weigh more than larger, so that
 // a few huge documents cannot keep out everybody else's.
 func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Instant) bool {
-	if r.used+bytes <= r.limit {
+	if r.Used()+bytes <= r.limit {
 		return true
 	}
 	var victims []*Document
@@ -102,17 +140,17 @@ func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Ins
 	})
 	for _, d := range victims {
 		// Idle texts make a little more room than is needed, so that the next edit does not sort them all again.
-		if r.used+bytes <= r.limit-r.limit/16 || r.used+bytes <= r.limit && now.Sub(d.usedAt) < inUseFor {
+		if r.Used()+bytes <= r.limit-r.limit/16 || r.Used()+bytes <= r.limit && now.Sub(d.usedAt) < inUseFor {
 			break
 		}
 		r.release(d)
 	}
-	return r.used+bytes <= r.limit
+	return r.Used()+bytes <= r.limit
 }
 
 // release drops a document's text, if it has one.
 func (r *Resources) release(d *Document) {
-	r.used -= r.residents[d].weight
+	r.texts.Add(-r.residents[d].weight)
 	delete(r.residents, d)
 	d.text, d.untidy = nil, false
 }

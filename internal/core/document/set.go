@@ -92,6 +92,7 @@ type Set struct {
 	dirty  []*Document // those whose records have changed since the last checkpoint began
 	gaps   gaps
 
+	jobBytes   int // of the node's share for jobs
 	newWork    bool
 	saveWanted bool
 	loadingFor *Document // the one that is being loaded only to get a new image
@@ -127,7 +128,12 @@ func Open(config Config) (*Set, error) {
 
 // Close gives back the Set's memory. The results of its jobs are ignored from now on.
 func (s *Set) Close() {
+	if s.closed {
+		return
+	}
 	s.closed = true
+	s.node.records.Add(-len(s.open) * recordBytes)
+	s.node.jobs.Add(-s.jobBytes)
 	for _, d := range s.open {
 		s.node.release(d)
 	}
@@ -142,6 +148,12 @@ func (s *Set) startJob(class job.Class, run func() job.Result) {
 			}
 		}}
 	})
+}
+
+// countJob changes what the Set's jobs have of the node's share.
+func (s *Set) countJob(bytes int) {
+	s.jobBytes += bytes
+	s.node.jobs.Add(bytes)
 }
 
 // SetTime is called at the start of each turn.
@@ -180,6 +192,7 @@ func (s *Set) Peek(name string) mesh.Vector {
 func (s *Set) keep(name string, r record) *Document {
 	d := &Document{name: strings.Clone(name), record: r, usedAt: s.now.Instant}
 	s.byName[d.name], s.open = d, append(s.open, d)
+	s.node.records.Add(recordBytes)
 	return d
 }
 
@@ -259,12 +272,21 @@ func (s *Set) List(prefix, after string, limit int, filter func(name string) boo
 
 // Evict lets go of the documents that nobody has used for a while. It may be called as often as the caller likes.
 func (s *Set) Evict() {
-	if s.now.Instant.Sub(s.evictedAt) < s.tuning.IdleAfter/4 {
+	// Small documents are quick to read again, so they go early when there are too many records.
+	smallIdleAfter := s.tuning.IdleAfter
+	if s.node.records.Full() {
+		smallIdleAfter = min(smallIdleAfter, inUseFor)
+	}
+	if s.now.Instant.Sub(s.evictedAt) < smallIdleAfter/4 {
 		return
 	}
 	s.evictedAt = s.now.Instant
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
-		if s.now.Instant.Sub(d.usedAt) < s.tuning.IdleAfter || d.isActive || d.inJob || d.imaging {
+		idleAfter := s.tuning.IdleAfter
+		if d.weight <= smallEdit || !d.isResident() {
+			idleAfter = smallIdleAfter
+		}
+		if s.now.Instant.Sub(d.usedAt) < idleAfter || d.isActive || d.inJob || d.imaging {
 			return false
 		}
 		s.node.release(d)
@@ -273,6 +295,7 @@ func (s *Set) Evict() {
 			return false
 		}
 		delete(s.byName, d.name)
+		s.node.records.Add(-recordBytes)
 		return true
 	})
 }

@@ -189,19 +189,23 @@ func (s *Sender) Skip(seq uint64) {
 
 // Trim frees the stable entries, but keeps a tail for any site that may ask for it.
 // A site that is further behind than the tail is cheaper to serve with a snapshot.
-func (s *Sender) Trim(stable mesh.Vector) {
+// If memory is short it keeps far fewer, and a site that lags may then need a snapshot.
+func (s *Sender) Trim(stable mesh.Vector, memoryShort bool) {
 	logs := s.config.Logs
 	spare := stable.Meet(logs.Written())
 	for site := range mesh.Everyone.All() {
-		for seq := logs.Trimmed()[site] + 1; seq <= spare[site] && !s.keepsOldest(site, seq); seq++ {
+		for seq := logs.Trimmed()[site] + 1; seq <= spare[site] && !s.keepsOldest(site, seq, memoryShort); seq++ {
 			logs.Trim(site, seq)
 		}
 	}
 }
 
 // keepsOldest reports whether to keep seq, the oldest entry of a site's log.
-func (s *Sender) keepsOldest(site mesh.Site, seq uint64) bool {
+func (s *Sender) keepsOldest(site mesh.Site, seq uint64, memoryShort bool) bool {
 	tail, bytes := s.config.TailBytes, s.config.Logs.Bytes(site)
+	if memoryShort {
+		tail /= 32
+	}
 	if bytes <= tail/16 {
 		return true
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -13,6 +14,10 @@ import (
 const (
 	// maxDocument is in code points.
 	maxDocument = 256 << 20
+	// maxEditBytes keeps an edit within one chunk. Only the copy for a named version can come near it.
+	maxEditBytes = chunk.MaxSize - 1<<20
+	// typedBytes is the size up to which an edit is taken though the logs' memory is full.
+	typedBytes = 1 << 10
 	// maxDocuments in one shard keeps a snapshot, which lists them, to some tens of megabytes.
 	maxDocuments = 250_000
 )
@@ -30,6 +35,9 @@ var (
 	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds %d documents: choose another name", maxDocuments)
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
 	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
+	errHugeEdit   = problem.New(problem.TooLarge, "one edit, or the text of one named version, may be up to %d bytes: split the document", maxEditBytes)
+	errLogsFull   = problem.New(problem.Overloaded, "this node's memory is full of edits that have yet to reach every site: send this one again shortly")
+	errDiskFull   = problem.New(problem.Overloaded, "this node's disk is nearly full, so it takes no new edits: try another site, and tell the operator")
 	errLoading    = problem.New(problem.Behind, "this site is still loading or copying this document: try again, or at another site")
 	errLookingUp  = problem.New(problem.Behind, "this site is still finding out whether this ID has been used: try again, or at another site")
 )
@@ -53,6 +61,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	}
 	if c.key == 0 {
 		c.size = document.SizeOf(edit.Patches)
+		if c.size.Bytes() > maxEditBytes {
+			return s.refuse(c, errHugeEdit)
+		}
 		if c.size.Bytes() >= s.config.PayloadBytes {
 			return s.pack(c, edit, base.Vector)
 		}
@@ -124,6 +135,10 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
 	case !c.large.pushed() && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
+	case !c.large.pushed() && !s.config.Resources.Disk.HasRoom(c.size.Bytes()):
+		return false, s.refuse(c, errDiskFull)
+	case c.large == nil && c.size.Bytes() > typedBytes && s.config.Log.Crowded():
+		return false, s.refuse(c, errLogsFull)
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
 	}
@@ -188,6 +203,9 @@ func (create *Create) try(s *Service, c *call) *problem.Error {
 	}
 	if why, wait := s.config.Log.Unwritable(); why != nil {
 		return s.awaitWritable(c, why, wait)
+	}
+	if !s.config.Resources.Disk.HasRoom(0) {
+		return s.refuse(c, errDiskFull)
 	}
 	if s.state.Documents() >= maxDocuments {
 		return s.refuseOnceFresh(c, errTooMany)

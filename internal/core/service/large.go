@@ -23,16 +23,23 @@ var errTravelling = problem.New(problem.Overloaded, "this large edit took too lo
 
 func (l *large) pushed() bool { return l != nil && !l.pushedAt.IsZero() }
 
-// pack hashes and compresses a large edit.
+// pack hashes and compresses a large edit. Its payer is charged for that, though the edit may yet be refused.
 func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
+	resources := s.config.Resources
+	if resources.Overdrawn(edit.payer(), s.now()) {
+		return s.refuse(c, errOverdrawn)
+	}
 	l, own, size, nonce := new(large), signer{secret: s.signer.secret}, c.size, s.config.Random()
 	c.large = l
 	s.config.Start(job.Compute, func() job.Result {
+		began := resources.Stopwatch()
 		encoded := make(wire.Writer, 0, size.Bytes()+32)
 		document.WritePatches(&encoded, edit.Patches)
 		key := own.keyOfEncoded(edit, base, encoded)
 		payload, data := document.PackPayload(encoded, size, nonce)
+		took := resources.Stopwatch() - began
 		return job.Result{Then: func() {
+			resources.Charge(edit.payer(), took, s.now())
 			l.payload, l.id, l.data, c.key = payload, chunk.ID{Doc: edit.Doc, Ref: payload.Ref}, data, key
 			s.Wake()
 		}}

@@ -33,6 +33,8 @@ type Log interface {
 	Append(*entry.Entry)
 	// Overloaded reports whether committed entries arrive faster than they can be applied.
 	Overloaded() bool
+	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.
+	Crowded() bool
 
 	// Heard is the other sites that answer.
 	Heard() mesh.Roster

@@ -43,6 +43,12 @@ func (l *Logs[E]) Receive(view Ballot, run Run) {
 	in.runs = append(in.runs, bufferedRun{view, run, size})
 }
 
+// InboxMemory is the length of the entries in the inbox.
+func (l *Logs[E]) InboxMemory() int { return l.inbox.bytes }
+
+// DropInbox does what an overflow does.
+func (l *Logs[E]) DropInbox() { l.inbox = inbox{} }
+
 // Offer is Receive for one entry that the caller made itself, and so could not fetch again.
 // It never makes the inbox overflow, which would lose the entries that this one follows.
 func (l *Logs[E]) Offer(view Ballot, dot Dot, data []byte) {

@@ -62,6 +62,9 @@ func (l *Logs[E]) Trimmed() mesh.Vector {
 // Bytes is the size, as given to New, of the entries that a site's log has in memory.
 func (l *Logs[E]) Bytes(site mesh.Site) int { return l.logs[site].bytes }
 
+// Memory is the length of the entries that the logs have in memory.
+func (l *Logs[E]) Memory() int { return l.logs[0].memory + l.logs[1].memory + l.logs[2].memory }
+
 // At returns an entry that is held and not trimmed.
 func (l *Logs[E]) At(site mesh.Site, seq uint64) Slot[E] { return *l.logs[site].at(seq) }
 
@@ -146,6 +149,7 @@ type log[E any] struct {
 	trimmed uint64 // entries before slots[0]
 	slots   []Slot[E]
 	bytes   int
+	memory  int
 	size    func(data []byte) int
 }
 
@@ -157,6 +161,7 @@ func (l *log[E]) beyond(seq uint64) []Slot[E] { return l.slots[min(seq, l.held()
 func (l *log[E]) append(slot Slot[E]) {
 	l.slots = append(l.slots, slot)
 	l.bytes += l.size(slot.Data)
+	l.memory += len(slot.Data)
 }
 
 func (l *log[E]) cut(seq uint64) {
@@ -177,6 +182,7 @@ func (l *log[E]) trim(seq uint64) {
 func (l *log[E]) forget(slots []Slot[E]) {
 	for _, slot := range slots {
 		l.bytes -= l.size(slot.Data)
+		l.memory -= len(slot.Data)
 	}
 	clear(slots)
 }

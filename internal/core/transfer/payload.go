@@ -75,14 +75,15 @@ func (ps *Payloads) key(id chunk.ID) []byte {
 
 // Push writes one of this site's payloads, and sends it to the sites within reach. It calls changed when it is on this disk.
 func (ps *Payloads) Push(id chunk.ID, data []byte, changed func()) {
-	for site := range ps.config.Peers.Reachable().All() {
-		ps.config.Peers.Send(site, &pb.PayloadPush{Chunk: id.Proto(data)})
-	}
+	ps.config.Peers.Broadcast(&pb.PayloadPush{Chunk: id.Proto(data)})
 	ps.save(ps.findOrAdd(id), data, changed)
 }
 
-// Receive takes in a payload that another site has pushed.
+// Receive takes in a payload that another site has pushed, unless there is no room for it. Then it is fetched once its entry arrives.
 func (ps *Payloads) Receive(m *pb.PayloadPush, reply Reply) {
+	if ps.config.Memory.Full() || !ps.config.Disk.HasRoomToFollow(len(m.Chunk.GetData())) {
+		return
+	}
 	p := ps.findOrAdd(chunk.IDFrom(m.Chunk))
 	if !p.saved && !p.busy {
 		ps.save(p, m.Chunk.GetData(), func() { reply(&pb.PayloadSaved{Document: p.id.Doc, Ref: p.id.Ref.Proto()}) })
@@ -93,7 +94,10 @@ func (ps *Payloads) save(p *payload, data []byte, then func()) {
 	id, chunks, key := p.id, ps.config.Tables.Chunks(), ps.key(p.id)
 	p.fetch.Cancel()
 	p.busy, p.fetch = true, nil
+	ps.config.Disk.Spend(len(data))
+	ps.config.Memory.Add(len(data))
 	ps.config.Start(job.Disk, func() job.Result {
+		defer ps.config.Memory.Add(-len(data))
 		if !id.Names(data) {
 			return job.Result{Then: func() { p.busy = false }} // It is as good as lost.
 		}

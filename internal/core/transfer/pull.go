@@ -85,7 +85,7 @@ func (p *Puller) Busy() bool { return len(p.unchecked)+len(p.fetches)+len(p.requ
 // Close gives back the Puller's share of the window.
 func (p *Puller) Close() {
 	for _, r := range p.requests {
-		p.config.Window.add(r.urgent, -r.bytes)
+		p.count(r.urgent, -r.bytes)
 	}
 	p.requests = nil
 }
@@ -114,10 +114,15 @@ func (p *Puller) Advance() {
 	}
 	for _, urgent := range []bool{true, false} {
 		for site := range reachable.All() {
-			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {
+			for p.config.Window.hasRoom(urgent, p.windowBytes()) && !p.config.Memory.Full() && p.ask(site, urgent) {
 			}
 		}
 	}
+}
+
+func (p *Puller) count(urgent bool, bytes int) {
+	p.config.Window.add(urgent, bytes)
+	p.config.Memory.Add(bytes)
 }
 
 func (p *Puller) nextNumber() uint64 {
@@ -168,6 +173,9 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 	for _, f := range p.fetches {
 		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
+			if !p.config.Disk.HasRoomToFollow(r.bytes + id.Size) {
+				break
+			}
 			f.todo, f.inFlight = f.todo[1:], f.inFlight+max(1, id.Size)
 			r.chunks, r.fetches, r.bytes = append(r.chunks, id), append(r.fetches, f), r.bytes+id.Size
 		}
@@ -176,7 +184,8 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 		return false
 	}
 	r.number, p.requests = p.nextNumber(), append(p.requests, r)
-	p.config.Window.add(urgent, r.bytes)
+	p.count(urgent, r.bytes)
+	p.config.Disk.Spend(r.bytes)
 	p.send(r)
 	return true
 }
@@ -205,7 +214,7 @@ func (p *Puller) overdue(r *request) bool {
 func (p *Puller) forget(r *request) {
 	if i := slices.Index(p.requests, r); i >= 0 {
 		p.requests = slices.Delete(p.requests, i, i+1)
-		p.config.Window.add(r.urgent, -r.bytes)
+		p.count(r.urgent, -r.bytes)
 	}
 }
 

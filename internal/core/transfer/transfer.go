@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -23,6 +24,8 @@ type Peers interface {
 	Nearest(sites, failed mesh.Roster) mesh.Site
 	// Send may lose the message.
 	Send(to mesh.Site, m proto.Message)
+	// Broadcast is Send to every site within reach.
+	Broadcast(m proto.Message)
 }
 
 // Reply sends a message back to the replica that a request came from.
@@ -35,6 +38,9 @@ type Config struct {
 	Start  job.Starter
 	Now    func() mesh.Instant
 	Window *Window
+	// Memory counts the chunks that have been asked for or pushed, and are not yet written. It and Disk may be nil.
+	Memory *capacity.Share
+	Disk   *capacity.Disk
 	// Retry is how long a small request may go unanswered before it is sent again.
 	Retry time.Duration
 	// RequestBytes is about how much one request asks for.

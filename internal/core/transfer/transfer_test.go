@@ -48,6 +48,12 @@ func (r *rig) Nearest(sites, failed mesh.Roster) mesh.Site {
 	return sites.First()
 }
 
+func (r *rig) Broadcast(m proto.Message) {
+	for site := range r.Reachable().All() {
+		r.Send(site, m)
+	}
+}
+
 func (r *rig) Send(to mesh.Site, m proto.Message) {
 	if request, ok := m.(*pb.ChunkRequest); ok {
 		for _, c := range request.Chunks {

@@ -24,9 +24,9 @@ type Surroundings struct {
 const (
 	// maxQueued requests wait for one replica: about 100 ms of work. More would only be late.
 	maxQueued = 8192
-	// maxQueuedBytes of messages wait for it. The replica fetches again what is dropped.
-	maxQueuedBytes = 128 << 20
-	describeEvery  = 50 * time.Millisecond
+	// A larger message is dropped while the node's share for messages is full. The replica fetches again what it has lost.
+	smallMessage  = 16 << 10
+	describeEvery = 50 * time.Millisecond
 )
 
 // ErrStopped is the end of a host that was told to stop.
@@ -129,17 +129,20 @@ func (h *Host) close(why error) {
 
 func (h *Host) put(in input) error {
 	h.mu.Lock()
+	// Votes and small entries are not dropped for the sake of a large message ahead of them.
+	noRoom := h.runner.messages.Full() && (len(in.message) > smallMessage || len(h.inbox) >= maxQueued)
 	switch {
 	case h.err != nil:
 		h.mu.Unlock()
 		return errGone
-	case in.call != nil && h.queued >= maxQueued, in.message != nil && h.queuedBytes >= maxQueuedBytes:
+	case in.call != nil && h.queued >= maxQueued, in.message != nil && noRoom:
 		h.mu.Unlock()
 		return errBusy
 	case in.call != nil:
 		h.queued++
 	}
 	h.queuedBytes += len(in.message)
+	h.runner.messages.Add(len(in.message))
 	h.inbox = append(h.inbox, in)
 	first := len(h.inbox) == 1
 	h.mu.Unlock()
@@ -154,6 +157,7 @@ func (h *Host) take(empty []input) []input {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	inbox := h.inbox
+	h.runner.messages.Add(-h.queuedBytes)
 	h.inbox, h.queued, h.queuedBytes = empty, 0, 0
 	return inbox
 }

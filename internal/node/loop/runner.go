@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -38,18 +39,19 @@ type Clock interface {
 
 // Runner gives a Loop a goroutine, a clock and a disk. It is safe for concurrent use.
 type Runner struct {
-	loop    *Loop
-	wake    chan struct{}
-	closing chan struct{}
-	closed  chan struct{}
+	loop     *Loop
+	messages *capacity.Share
+	wake     chan struct{}
+	closing  chan struct{}
+	closed   chan struct{}
 
 	mu     sync.Mutex
 	events []func() // to be called before the next turn
 }
 
-// NewRunner starts a loop with no replicas.
-func NewRunner(disk kv.Disk, clock Clock) *Runner {
-	r := &Runner{wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+// NewRunner starts a loop with no replicas. The messages that wait for them are counted in a share.
+func NewRunner(disk kv.Disk, clock Clock, messages *capacity.Share) *Runner {
+	r := &Runner{messages: messages, wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
 	r.loop = New(&environment{clock, r, disk, make(chan func()), coresForJobs()})
 	go r.run()
 	return r

@@ -14,7 +14,7 @@ import (
 type Size int64
 
 const (
-	// Least is the smallest budget in which the largest request can still be served.
+	// Least is the smallest budget in which a node has room for the 3 MB contract, and for the collector.
 	Least Size = 256_000_000
 	// mostByDefault leaves a large machine to other programs, and keeps nodes on unlike machines alike.
 	mostByDefault Size = 8 << 30
@@ -71,5 +71,24 @@ const outsideHeap = 64 << 20
 // Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
 func (s Size) Heap() int { return int(s) - outsideHeap - int(s)/16 }
 
-// Documents is for the texts that are loaded, with their deleted text.
-func (s Size) Documents() int { return s.Heap() * 2 / 5 }
+// Shares are the limits of a node's parts, in bytes. They come to about three quarters of the heap. Documents' records and jobs
+// get amounts in proportion to Documents. The collector has what the parts are not using: one client cannot fill them all at once.
+type Shares struct {
+	Documents int // the texts that are loaded, with their deleted text
+	Bodies    int // of requests, and the patches parsed from them
+	Answers   int // texts that have been rendered, for as long as a reader or a cache holds them
+	Feeds     int // changes on their way to watchers
+	Logs      int // entries, of all shards
+	Inboxes   int // entries that cannot join their logs yet
+	Transfers int // chunks that have been asked for or pushed, and are not yet written
+	Messages  int // from other sites, that wait for the loop
+}
+
+// Shares divides the budget. At 512 MB, half of Bodies just holds the largest request that the contract allows.
+func (s Size) Shares() Shares {
+	heap := s.Heap()
+	return Shares{
+		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Feeds: heap / 20,
+		Logs: heap / 20, Inboxes: heap / 40, Transfers: heap / 16, Messages: heap / 40,
+	}
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"quillmesh.dev/quillmesh/internal/core/capacity"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/replica"
+)
+
+// budget is what a node's parts have of its memory and its disk.
+type budget struct {
+	total                  memory.Size
+	bodies, answers, feeds *memory.Pool
+	documents              *document.Resources
+	replicas               replica.Capacity
+	messages               *capacity.Share
+}
+
+func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
+	shares := total.Shares()
+	return &budget{
+		total:  total,
+		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
+		documents: document.NewResources(shares.Documents, stopwatch),
+		replicas: replica.Capacity{
+			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes), Transfers: capacity.NewShare(shares.Transfers),
+			Disk: new(capacity.Disk),
+		},
+		messages: capacity.NewShare(shares.Messages),
+	}
+}
+
+// Bodies is the memory for requests' bodies, and for what is made of them on their way to a replica.
+func (n *Node) Bodies() *memory.Pool { return n.budget.bodies }
+
+// MemoryStatus is a node's budget, and what each part uses of its share.
+type MemoryStatus struct {
+	BudgetBytes int64         `json:"budget_bytes"`
+	Shares      []MemoryShare `json:"shares"`
+}
+
+// MemoryShare is one part of a node's budget.
+type MemoryShare struct {
+	Name       string `json:"name"`
+	UsedBytes  int    `json:"used_bytes"`
+	LimitBytes int    `json:"limit_bytes"`
+}
+
+// DiskStatus is the space on a node's disk.
+type DiskStatus struct {
+	FreeBytes    int64  `json:"free_bytes"`
+	ReserveBytes int64  `json:"reserve_bytes"` // with less than this free, the node refuses edits
+	Warning      string `json:"warning,omitempty"`
+}
+
+func (b *budget) describeMemory() MemoryStatus {
+	type counted interface {
+		Used() int
+		Limit() int
+	}
+	of := func(name string, c counted) MemoryShare { return MemoryShare{name, c.Used(), c.Limit()} }
+	texts, records, jobs := b.documents.Shares()
+	return MemoryStatus{int64(b.total), []MemoryShare{
+		of("documents", texts), of("records", records), of("jobs", jobs), of("bodies", b.bodies), of("answers", b.answers), of("feeds", b.feeds),
+		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("transfers", b.replicas.Transfers), of("messages", b.messages),
+	}}
+}
+
+func (b *budget) describeDisk() DiskStatus {
+	disk := b.replicas.Disk
+	s := DiskStatus{FreeBytes: disk.Free(), ReserveBytes: disk.Reserve()}
+	remedy := fmt.Sprintf("it goes on by itself once over %s is free", humanize.Bytes(uint64(s.ReserveBytes)))
+	switch {
+	case s.FreeBytes < s.ReserveBytes/2:
+		s.Warning = "this node's disk is all but full, so it refuses edits and has stopped following the other sites: " + remedy
+	case s.FreeBytes < s.ReserveBytes:
+		s.Warning = "this node's disk is nearly full, so it refuses edits: " + remedy
+	}
+	return s
+}
+
+const measureDiskEvery = 100 * time.Millisecond
+
+// keepMeasuringDisk goes by the last figures if the file system gives none.
+func (n *Node) keepMeasuringDisk(ctx context.Context) {
+	warned := ""
+	for ticks := time.Tick(measureDiskEvery); ctx.Err() == nil; {
+		if free, total, err := n.disk.Space(); err == nil {
+			n.budget.replicas.Disk.Measured(free, total)
+		}
+		switch status := n.budget.describeDisk(); {
+		case status.Warning == warned:
+		case status.Warning == "":
+			warned = ""
+			slog.Info("the disk has room again", "free_bytes", status.FreeBytes)
+		default:
+			warned = status.Warning
+			slog.Error(warned, "free_bytes", status.FreeBytes)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
