@@ -1,10 +1,10 @@
-.PHONY: generate performance build test lint soak sim vigil mutants model
+.PHONY: generate performance build test lint soak attacks sim vigil mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
 # These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
-CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal/deploy ./internal/dev ./internal/mcp ./internal/node ./internal/peer ./internal/verify)
+CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal/check/attack ./internal/deploy ./internal/dev ./internal/mcp ./internal/node ./internal/peer ./internal/verify)
 
 test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
@@ -28,6 +28,12 @@ include web/web.mk
 soak:
 	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
 	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)
+
+# Promise 11: each attack for 20 s on real processes, at two budgets. About a quarter of an hour, on a quiet machine. Pass more flags as ATTACKS="--duration 1m refill".
+attacks:
+	go build -o .bin/quillmesh-attacks ./cmd/quillmesh
+	.bin/quillmesh-attacks attack --memory 512MB $(ATTACKS)
+	.bin/quillmesh-attacks attack --memory 1GB $(ATTACKS)
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:

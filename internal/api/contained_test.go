@@ -138,3 +138,28 @@ func TestRedlinesCopyFewTextsAtOnceAndLeaveSearchesAlone(t *testing.T) {
 	close(slow.release)
 	redlines.Wait()
 }
+
+// authorsNode notes who each edit is by.
+type authorsNode struct {
+	*fakeNode
+	authors sync.Map
+}
+
+func (n *authorsNode) Edit(ctx context.Context, edit node.Edit) (node.Ack, error) {
+	n.authors.Store(edit.Doc, edit.Author.Name)
+	return n.fakeNode.Edit(ctx, edit)
+}
+
+func TestANamedVersionIsChargedToItsAuthor(t *testing.T) {
+	r := newRig(t, Options{})
+	noting := &authorsNode{fakeNode: r.node}
+	other := httptest.NewServer(newServer(t.Context(), noting, Options{}))
+	defer other.Close()
+	r.url = other.URL
+	r.want("PUT /v1/docs/contract/versions/draft", `{"version":"v1","author":"ann"}`, 200)
+	for _, doc := range []string{"contract~v~draft", "contract~labels"} {
+		if author, _ := noting.authors.Load(doc); author != "ann" {
+			t.Errorf("%s was written by %q", doc, author)
+		}
+	}
+}

@@ -47,6 +47,7 @@ type answer struct {
 	Length     int
 	Detail     string
 	Backfilled bool
+	Disk       struct{ Warning string }
 }
 
 func (a answer) ok() bool { return a.status/100 == 2 }

@@ -362,3 +362,40 @@ func FuzzHistory(f *testing.F) {
 		l.replay(text.New(), mesh.Vector{}, data)
 	})
 }
+
+func TestLargeMergesWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
+	const memory, paste = 16 << 20, 1 << 20
+	r := newRig(t, memory)
+	docs := []string{"a", "b", "c", "d", "e", "f"}
+	for _, doc := range append(docs, "small") {
+		r.Text(r.Create(doc, r), mesh.Vector{})
+	}
+	for _, doc := range docs {
+		r.apply(doc, doc, text.Patch{Insert: strings.Repeat("x", paste)})
+	}
+	r.apply("small", "small", text.Patch{Insert: "x"})
+	r.StartJobs()
+	if started := len(r.jobs.Jobs); started != 3 || !r.Get("small").inJob {
+		t.Errorf("%d jobs began, where there is room for two large ones and the small one", started)
+	}
+	r.settle()
+	if len(r.merged) != len(docs)+1 || r.node.jobs.Used() != 0 {
+		t.Errorf("merged %q, and %d bytes are still counted for jobs", r.merged, r.node.jobs.Used())
+	}
+}
+
+func TestRecordsLeaveEarlyWhenThereAreTooMany(t *testing.T) {
+	r := newRig(t, 8*100*recordBytes)
+	for round, want := range []int{60, 0} {
+		for i := range 60 {
+			r.apply(fmt.Sprint(round, "-", i), "id", text.Patch{Insert: "x"})
+		}
+		r.pass(2*time.Second, 0)
+		r.pass(2*time.Second, 0)
+		r.settle()
+		r.pass(2*time.Second, 0)
+		if len(r.Set.open) != want || r.node.records.Used() != want*recordBytes {
+			t.Errorf("after round %d, %d records are in memory and %d bytes counted; want %d records", round, len(r.Set.open), r.node.records.Used(), want)
+		}
+	}
+}
