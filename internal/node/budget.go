@@ -30,8 +30,8 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
 		documents: document.NewResources(shares.Documents, stopwatch),
 		replicas: replica.Capacity{
-			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes), Transfers: capacity.NewShare(shares.Transfers),
-			Disk: new(capacity.Disk),
+			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
+			Pulls: capacity.NewShare(shares.Pulls), Pushes: capacity.NewShare(shares.Pushes), Disk: new(capacity.Disk),
 		},
 		messages: capacity.NewShare(shares.Messages),
 	}
@@ -69,7 +69,8 @@ func (b *budget) describeMemory() MemoryStatus {
 	texts, records, jobs := b.documents.Shares()
 	return MemoryStatus{int64(b.total), []MemoryShare{
 		of("documents", texts), of("records", records), of("jobs", jobs), of("bodies", b.bodies), of("answers", b.answers), of("feeds", b.feeds),
-		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("transfers", b.replicas.Transfers), of("messages", b.messages),
+		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("pulls", b.replicas.Pulls), of("pushes", b.replicas.Pushes),
+		of("messages", b.messages),
 	}}
 }
 

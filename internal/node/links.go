@@ -46,8 +46,8 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Admit:   func(id string) bool { return n.directory.Admit(id) != nil },
 		Receive: n.receive,
 		Changed: n.linkChanged,
-		// A site asks for about one share at a time, and large edits are pushed beside that.
-		MaxWaiting: 2 * n.budget.replicas.Transfers.Limit(),
+		// This bounds what a slow link pins. A site that keeps up never has so much on its way.
+		MaxWaiting: 3 * n.budget.replicas.Pushes.Limit(),
 	})
 	if err != nil {
 		return err

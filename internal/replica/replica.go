@@ -120,7 +120,7 @@ func (r *Replica) assembleState() (err error) {
 	config, tuning := &r.config, &r.config.Tuning
 	r.transfer, err = transfer.Open(transfer.Config{
 		Tables: r.tables.Docs, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
-		Memory: config.Shared.Transfers, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
+		Pulls: config.Shared.Pulls, Pushes: config.Shared.Pushes, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
 	}, r.tables.payloads, r.random())
 	shared := &checkpoint.Config{
 		Site: config.Site, Tables: r.tables.Tables, Logs: r.logs, Health: r.health, Peers: &r.peers, Transfer: r.transfer,

@@ -9,8 +9,8 @@ import (
 
 // Capacity is a node's room for what its replicas hold besides documents. A nil field sets no limit.
 type Capacity struct {
-	Logs, Inboxes, Transfers *capacity.Share
-	Disk                     *capacity.Disk
+	Logs, Inboxes, Pulls, Pushes *capacity.Share
+	Disk                         *capacity.Disk
 }
 
 // Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.

@@ -134,6 +134,7 @@ func Run(ctx context.Context, attack Attack, options Options) (Result, error) {
 
 	r.check("the bystander's text", bystander.checkText(ctx))
 	r.measureNodes(ctx)
+	os.WriteFile(filepath.Join(r.Dir, "refusals.txt"), append(bystander.listRefusals(), r.attacker.listRefusals()...), 0o644)
 	return r.result, playErr
 }
 

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type client struct {
 
 	mu       sync.Mutex
 	statuses map[int]int
+	refusals map[string]int // by site and detail
 }
 
 func newClient(cluster *lab.Cluster, name string, role auth.Role) *client {
@@ -37,7 +39,7 @@ func newClient(cluster *lab.Cluster, name string, role auth.Role) *client {
 		panic(err) // The names and roles are this package's own.
 	}
 	transport := &http.Transport{TLSClientConfig: cluster.TLS.Clone(), MaxIdleConnsPerHost: auth.DefaultConnections}
-	return &client{cluster: cluster, name: name, token: token, http: &http.Client{Transport: transport}, statuses: map[int]int{}}
+	return &client{cluster: cluster, name: name, token: token, http: &http.Client{Transport: transport}, statuses: map[int]int{}, refusals: map[string]int{}}
 }
 
 // answer has the fields that any caller needs, if the body was short.
@@ -81,6 +83,7 @@ func (c *client) send(ctx context.Context, site int, route string, body []byte) 
 	}
 	c.count(a.status)
 	if !a.ok() {
+		c.noteRefusal(site, a)
 		pause(ctx, 50*time.Millisecond)
 	}
 	return a
@@ -145,6 +148,22 @@ func (c *client) count(status int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.statuses[status]++
+}
+
+func (c *client) noteRefusal(site int, a answer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if a.status != 0 {
+		c.refusals[fmt.Sprintf("%s at %s: %d %s", c.name, c.cluster.Nodes[site].Name, a.status, a.Detail)]++
+	}
+}
+
+// listRefusals is for after the client's last request.
+func (c *client) listRefusals() (list []byte) {
+	for _, refusal := range slices.Sorted(maps.Keys(c.refusals)) {
+		list = fmt.Appendf(list, "%7d %s\n", c.refusals[refusal], refusal)
+	}
+	return list
 }
 
 func (c *client) tally() map[int]int {

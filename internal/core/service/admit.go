@@ -61,13 +61,13 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	}
 	if c.key == 0 {
 		c.size = document.SizeOf(edit.Patches)
-		if c.size.Bytes() > maxEditBytes {
-			return s.refuse(c, errHugeEdit)
+		if why := s.tooDearToHash(edit, c.size); why != nil {
+			return s.refuse(c, why)
 		}
 		if c.size.Bytes() >= s.config.PayloadBytes {
 			return s.pack(c, edit, base.Vector)
 		}
-		c.key = s.signer.key(edit, base.Vector)
+		c.key = s.hash(edit, base.Vector, c.size)
 	}
 	if known, why := s.recognise(c, d, edit); known {
 		return why
@@ -83,6 +83,29 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return s.push(c, edit)
 	}
 	return s.logEdit(c, d, edit, base.Vector)
+}
+
+// tooDearToHash refuses an edit before any time is spent on its patches. A retry of an applied edit may meet a 503 here, and never the 413.
+func (s *Service) tooDearToHash(edit *Edit, size document.Size) *problem.Error {
+	switch bytes := size.Bytes(); {
+	case bytes <= typedBytes:
+		return nil
+	case bytes > maxEditBytes:
+		return errHugeEdit
+	case s.config.Resources.Overdrawn(edit.payer(), s.now()):
+		return errOverdrawn
+	case bytes < s.config.PayloadBytes && s.config.Log.Crowded():
+		return errLogsFull
+	}
+	return nil
+}
+
+// hash charges the payer for more than a typed edit, though it may yet be refused.
+func (s *Service) hash(edit *Edit, base mesh.Vector, size document.Size) uint64 {
+	if size.Bytes() > typedBytes {
+		s.config.Resources.Charge(edit.payer(), size.Time()/4, s.now())
+	}
+	return s.signer.key(edit, base)
 }
 
 // recognise answers a call whose ID is in use, or has it wait until that can be told.
@@ -137,8 +160,6 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuse(c, errOverdrawn)
 	case !c.large.pushed() && !s.config.Resources.Disk.HasRoom(c.size.Bytes()):
 		return false, s.refuse(c, errDiskFull)
-	case c.large == nil && c.size.Bytes() > typedBytes && s.config.Log.Crowded():
-		return false, s.refuse(c, errLogsFull)
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
 	}

@@ -26,9 +26,6 @@ func (l *large) pushed() bool { return l != nil && !l.pushedAt.IsZero() }
 // pack hashes and compresses a large edit. Its payer is charged for that, though the edit may yet be refused.
 func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	resources := s.config.Resources
-	if resources.Overdrawn(edit.payer(), s.now()) {
-		return s.refuse(c, errOverdrawn)
-	}
 	l, own, size, nonce := new(large), signer{secret: s.signer.secret}, c.size, s.config.Random()
 	c.large = l
 	s.config.Start(job.Compute, func() job.Result {

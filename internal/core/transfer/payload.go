@@ -81,7 +81,7 @@ func (ps *Payloads) Push(id chunk.ID, data []byte, changed func()) {
 
 // Receive takes in a payload that another site has pushed, unless there is no room for it. Then it is fetched once its entry arrives.
 func (ps *Payloads) Receive(m *pb.PayloadPush, reply Reply) {
-	if ps.config.Memory.Full() || !ps.config.Disk.HasRoomToFollow(len(m.Chunk.GetData())) {
+	if ps.config.Pushes.Full() || !ps.config.Disk.HasRoomToFollow(len(m.Chunk.GetData())) {
 		return
 	}
 	p := ps.findOrAdd(chunk.IDFrom(m.Chunk))
@@ -95,9 +95,9 @@ func (ps *Payloads) save(p *payload, data []byte, then func()) {
 	p.fetch.Cancel()
 	p.busy, p.fetch = true, nil
 	ps.config.Disk.Spend(len(data))
-	ps.config.Memory.Add(len(data))
+	ps.config.Pushes.Add(len(data))
 	ps.config.Start(job.Disk, func() job.Result {
-		defer ps.config.Memory.Add(-len(data))
+		defer ps.config.Pushes.Add(-len(data))
 		if !id.Names(data) {
 			return job.Result{Then: func() { p.busy = false }} // It is as good as lost.
 		}

@@ -114,7 +114,7 @@ func (p *Puller) Advance() {
 	}
 	for _, urgent := range []bool{true, false} {
 		for site := range reachable.All() {
-			for p.config.Window.hasRoom(urgent, p.windowBytes()) && !p.config.Memory.Full() && p.ask(site, urgent) {
+			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {
 			}
 		}
 	}
@@ -122,7 +122,7 @@ func (p *Puller) Advance() {
 
 func (p *Puller) count(urgent bool, bytes int) {
 	p.config.Window.add(urgent, bytes)
-	p.config.Memory.Add(bytes)
+	p.config.Pulls.Add(bytes)
 }
 
 func (p *Puller) nextNumber() uint64 {
@@ -173,7 +173,7 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 	for _, f := range p.fetches {
 		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
-			if !p.config.Disk.HasRoomToFollow(r.bytes + id.Size) {
+			if !p.hasRoomFor(r.bytes + id.Size) {
 				break
 			}
 			f.todo, f.inFlight = f.todo[1:], f.inFlight+max(1, id.Size)
@@ -188,6 +188,12 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 	p.config.Disk.Spend(r.bytes)
 	p.send(r)
 	return true
+}
+
+// hasRoomFor lets a small request pass the large ones that have filled the memory, so that a small document never waits for those.
+func (p *Puller) hasRoomFor(bytes int) bool {
+	small := bytes <= p.config.RequestBytes/16
+	return (small || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
 }
 
 func (r *request) hasRoom(id chunk.ID, limit int) bool {

@@ -38,9 +38,9 @@ type Config struct {
 	Start  job.Starter
 	Now    func() mesh.Instant
 	Window *Window
-	// Memory counts the chunks that have been asked for or pushed, and are not yet written. It and Disk may be nil.
-	Memory *capacity.Share
-	Disk   *capacity.Disk
+	// Pulls and Pushes count the chunks that have been asked for, or pushed, and are not yet written. They and Disk may be nil.
+	Pulls, Pushes *capacity.Share
+	Disk          *capacity.Disk
 	// Retry is how long a small request may go unanswered before it is sent again.
 	Retry time.Duration
 	// RequestBytes is about how much one request asks for.

@@ -80,7 +80,8 @@ type Shares struct {
 	Feeds     int // changes on their way to watchers
 	Logs      int // entries, of all shards
 	Inboxes   int // entries that cannot join their logs yet
-	Transfers int // chunks that have been asked for or pushed, and are not yet written
+	Pulls     int // chunks that have been asked for, and are not yet written
+	Pushes    int // large edits, likewise
 	Messages  int // from other sites, that wait for the loop
 }
 
@@ -89,6 +90,6 @@ func (s Size) Shares() Shares {
 	heap := s.Heap()
 	return Shares{
 		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Feeds: heap / 20,
-		Logs: heap / 20, Inboxes: heap / 40, Transfers: heap / 16, Messages: heap / 40,
+		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 16, Messages: heap / 40,
 	}
 }
