@@ -53,6 +53,9 @@ func (s *server) editBatch(c *call) error {
 	if err := s.readBody(c, &b, maxEditBody); err != nil {
 		return err
 	}
+	if err := s.makeRoomForPatches(&b); err != nil {
+		return err
+	}
 	items, err := splitBatch(b.bytes)
 	if err != nil {
 		return err
