@@ -89,3 +89,13 @@ func TestUnreadAnswersCountAgainstTheirReaderAlone(t *testing.T) {
 	unread[0].Body.Close()
 	want(t, "a read once the first is given up", mallory.insist(ctx, 0, "GET /v1/docs/long?from=9", nil), 200, "")
 }
+
+func TestLogsThatFilledTheirMemoryGiveItBack(t *testing.T) {
+	c, _ := startSmall(t)
+	const docs, edits = 12, 8 // Nearly three times the logs' share.
+	for n := range docs {
+		if versions := c.grow(t.Context(), fmt.Sprint("logged-", n), insertion(noise(logEditBytes)), edits); len(versions) <= edits {
+			t.Fatalf("document %d took only %d edits:\n%s", n, len(versions)-1, c.listRefusals())
+		}
+	}
+}

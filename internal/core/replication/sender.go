@@ -211,6 +211,9 @@ func (s *Sender) keepsOldest(site mesh.Site, seq uint64, memoryShort bool) bool 
 	}
 	// After a crash, a disk holds a little less than its site last reported.
 	unsynced := uint64(tail >> 11)
+	if memoryShort {
+		unsynced = 0 // Otherwise a few large entries in every shard could keep it short for ever.
+	}
 	for other := range s.config.others().All() {
 		peer := s.config.Peers.Of(other)
 		switch {
