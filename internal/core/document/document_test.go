@@ -386,7 +386,8 @@ func TestLargeMergesWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
 
 func TestRecordsLeaveEarlyWhenThereAreTooMany(t *testing.T) {
 	r := newRig(t, 8*100*recordBytes)
-	for round, want := range []int{60, 0} {
+	const want = 60 // The first round's stay until the second's make them too many.
+	for round := range 2 {
 		for i := range 60 {
 			r.apply(fmt.Sprint(round, "-", i), "id", text.Patch{Insert: "x"})
 		}
