@@ -25,6 +25,7 @@ type Account struct {
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
 	notice       notice
 	inbox        inboxMark
+	takesChecked bool // The board has shown a give for every token that this log's counters have taken.
 
 	live      bool   // Steer has run in this epoch, so this is the process that writes.
 	steeredAt uint64 // In microseconds.
@@ -66,6 +67,7 @@ func (a *Account) ForgetLogged() {
 
 func (a *Account) rebuild() {
 	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxMark{}, true
+	a.takesChecked = false
 	for _, op := range a.tail {
 		a.ahead.apply(a.self.Site, op)
 	}

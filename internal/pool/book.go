@@ -28,6 +28,7 @@ type book struct {
 type moved struct {
 	given [accounts]int64 // By beneficiary.
 	taken [accounts]int64 // By the giving shard, and the site of this one that it named.
+	used  bool            // Some op has added to these, though a later one may have put it all back.
 }
 
 func newBook(shard mesh.Shard, limit int64) *book {
@@ -124,7 +125,7 @@ func (b *book) open(day Day) {
 		b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
 	}
 	if day > b.day {
-		if b.moved[today] != (moved{}) {
+		if b.moved[today].used {
 			*b.ended.counters(b.day) = b.moved[today]
 		}
 		b.day = day
@@ -141,10 +142,12 @@ func (b *book) closeHold(op Op) {
 
 // counters returns the counters that a give or a take adds to.
 func (b *book) counters(op Op) *moved {
+	m := &b.moved[op.span]
 	if op.span == today && op.Day < b.day {
-		return b.ended.counters(op.Day)
+		m = b.ended.counters(op.Day)
 	}
-	return &b.moved[op.span]
+	m.used = true
+	return m
 }
 
 // move changes a site's quota on the dates that a give or a take is for.

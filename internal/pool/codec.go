@@ -54,14 +54,18 @@ func (a *Account) Decode(r *wire.Reader) error {
 }
 
 func (m *moved) encode(w *wire.Writer) {
-	encodeCounters(w, listCounters(&m.given))
-	encodeCounters(w, listCounters(&m.taken))
+	given, taken := listCounters(&m.given), listCounters(&m.taken)
+	if m.used && len(given)+len(taken) == 0 {
+		taken = []counter{{}} // A counter of zero says that they were used.
+	}
+	encodeCounters(w, given)
+	encodeCounters(w, taken)
 }
 
 func decodeMoved(r *wire.Reader) (m moved) {
 	for _, totals := range []*[accounts]int64{&m.given, &m.taken} {
 		for _, c := range decodeCounters(r) {
-			totals[c.peer.index()] = c.total
+			totals[c.peer.index()], m.used = c.total, true
 		}
 	}
 	return m

@@ -30,7 +30,7 @@ const (
 	opNone    opKind = iota
 	opCharge         // Spend Tokens, closing the hold if one is named.
 	opGive           // Move Tokens from this site's quota into a counter.
-	opTake           // Take the Tokens that a counter has gained since the last take.
+	opTake           // Take the Tokens that a counter has gained since the last take, or if they are negative put some back.
 	opHold           // Set Tokens aside.
 	opRelease        // Close a hold unspent.
 	opDiscard        // Undo an expired or second copy of a hold, leaving its ID open.
@@ -114,7 +114,7 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.kind == opHold {
 		op.holder = decodeHolder(r)
 	}
-	if op.Tokens < 0 && op.kind != opAdjust {
+	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake {
 		r.Fail()
 	}
 	return op

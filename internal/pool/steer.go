@@ -37,6 +37,7 @@ func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
 		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
 	}
 	a.take(&t)
+	a.returnUngiven(&t)
 	a.weigh(&t, waiting)
 	a.discardHolds(&t)
 	a.answer(&t)

@@ -1,0 +1,55 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A restore has wound shard 5 back to before it gave 900 tokens, which shard 1 has taken, and mostly spent.
+func TestTokensWhoseGiveWasLostAreReturned(t *testing.T) {
+	const limit, day = 1000 * accounts, Day(20_000)
+	board := NewBoard(0, limit)
+	var all [accounts]*Account
+	for i := range all {
+		all[i] = NewAccount(addressAt(i).Shard, addressAt(i).Site, limit)
+	}
+	apply := func(at Address, op Op) {
+		for site := range mesh.Everyone.All() {
+			all[Address{at.Shard, site}.index()].Apply(at.Site, op)
+		}
+	}
+	taker := Address{1, 0}
+	apply(taker, Op{kind: opTake, Day: day, peer: Address{5, 0}, Tokens: 900})
+	apply(taker, Op{kind: opCharge, Day: day, Tokens: 1800})
+
+	v := View{Today: day, Wall: day.Start(24 * time.Hour), Present: mesh.Everyone, Board: board}
+	for range 20 {
+		v.Now = v.Now.Add(20 * time.Millisecond)
+		for _, a := range all {
+			ops, asks := a.Steer(v, nil)
+			for _, op := range ops {
+				a.Logged(op)
+				apply(a.self, op)
+			}
+			for _, ask := range asks {
+				all[ask.To.index()].Asked(v.Now, ask)
+			}
+			report, _ := a.Report()
+			board.Merge(report)
+		}
+	}
+
+	var spendable int64
+	for _, a := range all {
+		quota := a.applied.quota(a.self.Site, today, day)
+		if quota < 0 {
+			t.Errorf("%v has a quota of %d", a.self, quota)
+		}
+		spendable += quota
+	}
+	if spendable != limit-1800 {
+		t.Errorf("the accounts may spend %d, and %d are left", spendable, limit-1800)
+	}
+}
