@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 )
 
 // SetLimit changes the pool's limit. It needs an administrator, as does the rest of this file.
@@ -38,7 +39,46 @@ func (c *Client) Backup(ctx context.Context, to io.Writer) error {
 	return c.download(ctx, "/v1/admin/backup", to)
 }
 
-// CopyDisk writes a copy of one node's disk: give the client only that node's URL. After an error, discard what was written.
+// IsAdministrator reports whether the credential is an administrator's, or the cluster asks for none.
+func (c *Client) IsAdministrator(ctx context.Context) (bool, error) {
+	var me struct {
+		Role   string
+		Secure bool
+	}
+	if err := c.call(ctx, request{method: http.MethodGet, path: "/v1/me"}, &me); err != nil {
+		return false, err
+	}
+	return !me.Secure || me.Role == "administrator", nil
+}
+
+// Author is who wrote some words.
+type Author struct {
+	Name  string `json:"author"`
+	Agent bool   `json:"agent,omitempty"`
+}
+
+// RestoreEdit is Edit for words from a backup. They get the given author, and cost nothing. The edit needs an ID.
+func (c *Client) RestoreEdit(ctx context.Context, doc string, edit Edit, by Author) (Ack, error) {
+	body := struct {
+		Edit
+		Author
+	}{edit, by}
+	return c.write(ctx, doc, edit.Base, func(node string) (ack Ack, err error) {
+		err = c.callAt(ctx, node, request{method: http.MethodPost, path: restorePath(doc) + "/edits", body: body}, &ack)
+		return ack, err
+	})
+}
+
+// RestoreVersion is NameVersion for a name from a backup, which the given author chose.
+func (c *Client) RestoreVersion(ctx context.Context, doc, name, version, author string) error {
+	body := map[string]string{"version": version, "author": author}
+	return c.call(ctx, request{method: http.MethodPut, path: restorePath(doc) + "/versions/" + url.PathEscape(name), body: body}, nil)
+}
+
+func restorePath(doc string) string { return "/v1/admin/restore/" + url.PathEscape(doc) }
+
+// CopyDisk writes a copy of one node's disk: give the client only that node's URL.
+// It waits until the node has a full copy of its shards. After an error, discard what was written.
 func (c *Client) CopyDisk(ctx context.Context, to io.Writer) error {
 	return c.download(ctx, "/v1/admin/disk", to)
 }

@@ -70,3 +70,20 @@ func setIfAny(query url.Values, key, value string) url.Values {
 	}
 	return query
 }
+
+// Passage is a range of characters that has one author.
+type Passage struct {
+	From int `json:"from"`
+	To   int `json:"to"`
+	Author
+}
+
+// Passages says who wrote each part of a document.
+func (c *Client) Passages(ctx context.Context, doc string, options ReadOptions) ([]Passage, error) {
+	var answer struct {
+		Version  string
+		Passages []Passage
+	}
+	err := c.look(ctx, doc, "/passages", options, nil, &answer, &answer.Version)
+	return answer.Passages, err
+}

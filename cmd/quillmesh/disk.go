@@ -8,20 +8,27 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/node/format2"
 	"quillmesh.dev/quillmesh/internal/store"
 )
 
 func init() {
 	disk := &cobra.Command{
-		Use: "disk", Short: "Copy a running node's disk, or put a copy back",
-		Long: `A copy holds all that one node has, with edit IDs, authors, revocations and the pool. It is for
-the loss of all three sites: a node that loses its disk needs no copy, and refills from the others.
+		Use: "disk", Short: "Take a full backup, or restore one",
+		Long: `A full backup is a copy of every node's disk. It keeps the texts with their authors and history, named versions,
+edit IDs, the ledger, the pool and revocations. It is for the loss of all three sites: a node that loses its
+disk needs no copy, and refills from the others.
 
-After restoring every node, the edits since the newest copy are gone, and so are their charges.
-A version from that lost time gets 410, and credentials revoked in it work until revoked again.`,
+To take one, run "disk save" for every node of every site. To restore one, stop all the nodes, run
+"disk restore" on each with its own copy, and start them all with the same command lines as before.
+
+The edits since the backup are then gone, and so are their charges. A version from that lost
+time gets 410, and credentials revoked in it work until revoked again.`,
 	}
 	save := addClientCommand(&cobra.Command{
 		Use: "save FILE.tar.zst", Short: "Copy the disk of the node at --url, as of one instant", Args: cobra.ExactArgs(1),
+		Long: `Copy the disk of the node at --url, as of one instant, while it runs. A full backup needs this for every node.
+If the node is still catching up with the others, the command waits for it, until --timeout.`,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if urls, _ := command.Flags().GetStringSlice("url"); len(urls) != 1 {
 				return errors.New("name exactly one node with --url")
@@ -34,14 +41,30 @@ A version from that lost time gets 410, and credentials revoked in it work until
 	root.RemoveCommand(save)
 	disk.AddCommand(save, &cobra.Command{
 		Use: "restore FILE.tar.zst DATA_DIR", Short: "Check a copy, and unpack it for the same node to start on", Args: cobra.ExactArgs(2),
+		Long: `Check a copy, and unpack it into DATA_DIR for the same node to start on. DATA_DIR must not hold a store.
+
+A copy made by version 0.1 is converted to this build's format. In place of the file you may give the data
+directory of a node that is stopped, or the store from it. That is only read, so it is the way to upgrade from 0.1.`,
 		RunE: func(_ *cobra.Command, args []string) error {
-			backup, err := os.Open(args[0])
-			if err != nil {
-				return err
-			}
-			defer backup.Close()
-			return store.Restore(args[1], backup)
+			return restoreDisk(args[0], args[1])
 		},
 	})
 	root.AddCommand(disk)
+}
+
+func restoreDisk(source, dir string) error {
+	converter := store.Converter{Format: format2.Format, Convert: format2.Convert}
+	backup, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer backup.Close()
+	info, err := backup.Stat()
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return store.RestoreFrom(dir, source, converter)
+	}
+	return store.Restore(dir, backup, converter)
 }

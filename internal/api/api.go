@@ -54,6 +54,7 @@ type Node interface {
 	Retire(ctx context.Context, site string) error
 	Override(ctx context.Context, site string) error
 	Drain(ctx context.Context, drain bool) error
+	CheckFullCopy() error
 	CopyDisk(w io.Writer) error
 
 	Revocations() Revocations

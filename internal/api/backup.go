@@ -42,8 +42,11 @@ func (s *server) backup(c *call) error {
 	return nil
 }
 
-// copyDisk is the other kind of backup: of one node only, but with IDs, authors and the ledger.
+// copyDisk gives this node's part of a full backup.
 func (s *server) copyDisk(c *call) error {
+	if err := s.node.CheckFullCopy(); err != nil {
+		return err
+	}
 	c.w.Header().Set("Content-Type", "application/zstd")
 	c.w.Header().Set("Cache-Control", "no-store")
 	if http.NewResponseController(c.w).Flush() != nil {
@@ -85,21 +88,37 @@ func (b *backupWriter) write(ctx context.Context, today time.Time) error {
 	return b.archive.Close()
 }
 
+// docAuthors is the file authors/{doc}.
+type docAuthors struct {
+	Passages []passage         `json:"passages"` // of docs/{doc}
+	Versions map[string]string `json:"versions"` // who named each
+}
+
 func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
+	authors := docAuthors{Versions: map[string]string{}}
 	for version, err := range b.eachVersion(ctx, doc) {
 		if err == nil {
+			authors.Versions[version.Name] = version.Author
 			err = b.add("versions/"+doc+"/"+version.Name, version.Text)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	text, err := b.node.Read(ctx, node.Read{Doc: doc})
+	text, err := b.node.Read(ctx, node.Read{Doc: doc, Passages: true})
 	if err != nil {
 		return err
 	}
 	b.manifest.Docs[doc] = text.Version
-	return b.add("docs/"+doc, text.Text)
+	if err := b.add("docs/"+doc, text.Text); err != nil {
+		return err
+	}
+	file, err := b.create("authors/" + doc)
+	if err != nil {
+		return err
+	}
+	authors.Passages = passagesOf(text)
+	return json.MarshalWrite(file, authors, json.Deterministic(true))
 }
 
 func (b *backupWriter) addLedger(ctx context.Context, day time.Time) error {

@@ -362,6 +362,7 @@ func (n *fakeNode) Period() time.Duration                  { return 24 * time.Ho
 func (n *fakeNode) Owner(string) node.Owner                { return node.Owner{Node: "e1"} }
 func (n *fakeNode) Retire(context.Context, string) error   { return nil }
 func (n *fakeNode) Override(context.Context, string) error { return nil }
+func (n *fakeNode) CheckFullCopy() error                   { return nil }
 func (n *fakeNode) CopyDisk(io.Writer) error               { return nil }
 func (n *fakeNode) Drain(context.Context, bool) error      { return nil }
 

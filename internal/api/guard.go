@@ -32,6 +32,7 @@ var (
 	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
+	toRestore    = right{roles: administrators}
 	toAdminister = right{roles: administrators, everyDoc: true}
 	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
 )

@@ -92,6 +92,8 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"POST /v1/admin/override", "", `{"site":"west"}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},
+	{"POST /v1/admin/restore/{doc}/edits", "", `{"id":"$ID:40","base":"v1","author":"alice","patches":[{"at":0}]}`, "m"},
+	{"PUT /v1/admin/restore/{doc}/versions/{name}", "", `{"version":"v1","author":"alice"}`, "m"},
 	{"GET /v1/admin/disk", "", "", "m"},
 	{"POST /v1/admin/revocations", "", `{"name":"nobody"}`, "m"},
 	{"GET /v1/admin/revocations", "", "", "m"},

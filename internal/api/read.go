@@ -132,9 +132,13 @@ func (s *server) passages(c *call) error {
 	if err != nil {
 		return err
 	}
-	answer := passagesAnswer{stateOf(text, 0), make([]passage, len(text.Passages))}
+	return c.reply(passagesAnswer{stateOf(text, 0), passagesOf(text)})
+}
+
+func passagesOf(text node.Text) []passage {
+	passages := make([]passage, len(text.Passages))
 	for i, p := range text.Passages {
-		answer.Passages[i] = passage{p.From, p.To, p.Author.Name, p.Author.Agent, p.Overlap}
+		passages[i] = passage{p.From, p.To, p.Author.Name, p.Author.Agent, p.Overlap}
 	}
-	return c.reply(answer)
+	return passages
 }

@@ -65,7 +65,9 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/override", toRepair, s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
 		{"POST /v1/admin/drain", toAdminister, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
 		{"GET /v1/admin/backup", toAdminister, s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
-		{"GET /v1/admin/disk", toAdminister, s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant", nil, nil, media("application/zstd")},
+		{"POST /v1/admin/restore/{doc}/edits", toRestore, s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
+		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
+		{"GET /v1/admin/disk", toAdminister, s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
 		{"POST /v1/admin/revocations", toAdminister, s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 

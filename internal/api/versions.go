@@ -101,7 +101,10 @@ type nameRequest struct {
 	Author  string `json:"author,omitzero" jsonschema:"with security on, the credential's name is used instead"`
 }
 
-func (s *server) nameVersion(c *call) error {
+func (s *server) nameVersion(c *call) error { return s.nameVersionAs(c, c.who.name()) }
+
+// nameVersionAs takes the request's word for the author, unless it is given one.
+func (s *server) nameVersionAs(c *call, author string) error {
 	var request nameRequest
 	if err := s.decode(c, &request); err != nil {
 		return err
@@ -114,7 +117,7 @@ func (s *server) nameVersion(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	wanted := label{c.r.PathValue("name"), request.Version, cmp.Or(c.who.name(), request.Author)}
+	wanted := label{c.r.PathValue("name"), request.Version, cmp.Or(author, request.Author)}
 
 	// Look first, so that a retry succeeds even when its version has grown too old to read.
 	named, err := s.readVersion(ctx, c.doc, wanted.Name, false)

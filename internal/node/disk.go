@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/store"
 )
@@ -98,8 +99,42 @@ func (d *disk) read(config Config) (found contents, err error) {
 	return found, d.checkIdentity(config, found.table.Founded|found.copies != 0)
 }
 
-// CopyDisk writes the store as of one instant, for store.Restore.
-func (n *Node) CopyDisk(w io.Writer) error { return n.disk.Backup(w) }
+// CheckFullCopy fails unless this node has all of each shard that it hosts: every text, all history and the whole ledger.
+func (n *Node) CheckFullCopy() error {
+	incomplete := 0
+	for shard := range n.directory.Layout().Mine.Each() {
+		if h := n.replicas.Seated(shard); h == nil || !h.Condition().Serving || !h.Condition().Backfilled {
+			incomplete++
+		}
+	}
+	switch {
+	case incomplete > 0:
+		return problem.New(problem.Recovering, "this node is still copying %d of its shards from the other sites, "+
+			"so a copy of its disk would not be a full one: ask again when it has caught up", incomplete)
+	case !n.Ready() || !n.revocations.Complete():
+		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
+	}
+	return nil
+}
+
+// CopyDisk writes the store as of one instant, for store.Restore. It writes nothing unless that is a full copy.
+func (n *Node) CopyDisk(w io.Writer) error { return n.disk.Backup(&checkedWriter{w, n.CheckFullCopy}) }
+
+// checkedWriter makes a check before its first write, which comes after the instant that is copied.
+type checkedWriter struct {
+	io.Writer
+	check func() error
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	if w.check != nil {
+		if err := w.check(); err != nil {
+			return 0, err
+		}
+		w.check = nil
+	}
+	return w.Writer.Write(data)
+}
 
 func (d *disk) loadTable() (*placement.Table, error) {
 	record, err := d.Get(keyTable)

@@ -81,6 +81,21 @@ type List struct {
 
 var keyPrefix = []byte("n/revocation/")
 
+func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
+
+// Import adds revocations to a disk on which no List is open.
+func Import(disk kv.Disk, revocations []auth.Revocation) error {
+	var batch kv.Batch
+	for _, revocation := range revocations {
+		r, err := encodeRecord(revocation)
+		if err != nil {
+			return err
+		}
+		batch.Set(r.key(), r.encoded)
+	}
+	return disk.Commit(batch)
+}
+
 // Open reads what is on disk. Call Run next.
 func Open(config Config) (*List, error) {
 	l := &List{
@@ -190,7 +205,7 @@ func (l *List) save() error {
 	var saved []record
 	l.mu.Lock()
 	for _, r := range l.unsaved {
-		batch.Set(slices.Concat(keyPrefix, r.digest[:]), r.encoded)
+		batch.Set(r.key(), r.encoded)
 		saved = append(saved, r)
 	}
 	l.mu.Unlock()

@@ -23,7 +23,7 @@ var ErrOtherFormat = errors.New("this build cannot read that data, and has left 
 // checkFormat stamps a store that holds nothing yet.
 func (s *Store) checkFormat() error {
 	names, err := s.fs.List(s.root)
-	if err != nil || slices.Contains(names, stamp) {
+	if err != nil || slices.Contains(names, stampPrefix+s.format) {
 		return err
 	}
 	found := "does not say its format"

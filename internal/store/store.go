@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // ErrClosed answers any use of a Store after Close.
@@ -31,6 +32,7 @@ var ErrClosed = errors.New("the store is closed")
 type Store struct {
 	fs     vfs.FS
 	root   string
+	format string
 	db     *pebble.DB
 	files  *files
 	health *health
@@ -57,7 +59,12 @@ func rootIn(dir string) string { return filepath.Join(dir, "store") }
 
 // open takes die, which must not return, for the failures that Pebble cannot survive.
 func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
-	s := &Store{fs: fs, root: rootIn(dir), stop: make(chan struct{}), swept: make(chan struct{})}
+	return openFormat(fs, dir, wire.Format, die)
+}
+
+// openFormat can open the stores of earlier formats too, since only their rows differ.
+func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) {
+	s := &Store{fs: fs, format: format, root: rootIn(dir), stop: make(chan struct{}), swept: make(chan struct{})}
 	s.health = newHealth(fs, s.root, die)
 	s.files = newFiles(fs, filepath.Join(s.root, "files"))
 	if err := s.load(); err != nil {

@@ -127,14 +127,18 @@ func (a *Archive) extend(through mesh.Vector, gather func() ([mesh.Sites][]*Reco
 		for _, records := range blocks {
 			tables.addBlock(&batch, records)
 		}
-		var row wire.Writer
-		row.Vector(through)
-		batch.Set(tables.Archived, row)
+		tables.setArchived(&batch, through)
 		return job.Result{Err: tables.Disk.Commit(batch), Then: func() {
 			a.archived, a.busy = through, false
 			a.config.Changed()
 		}}
 	})
+}
+
+func (t Tables) setArchived(batch *kv.Batch, through mesh.Vector) {
+	var row wire.Writer
+	row.Vector(through)
+	batch.Set(t.Archived, row)
 }
 
 // addBlock adds some of one site's records, and indexes them by day and by ID.

@@ -1,0 +1,117 @@
+package format2
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// actions is indexed by an op's first byte.
+var actions = []pool.Action{
+	pool.DoNothing, pool.DoCharge, pool.DoGive, pool.DoTake, pool.DoHold, pool.DoRelease, pool.DoDiscard, pool.DoPass, pool.DoAdjust,
+}
+
+// readOp gives a take the Tokens that it had in format 2. See convertTakes.
+func readOp(r *wire.Reader) (op pool.ImportedOp) {
+	op.Action = actions[r.Below(uint64(len(actions)))]
+	if op.Action == pool.DoNothing {
+		return op
+	}
+	op.Day, op.Tokens = readDay(r), r.Int()
+	if op.Action == pool.DoGive || op.Action == pool.DoTake || op.Action == pool.DoPass {
+		op.Later, op.Peer = r.Below(2) == 1, readAddress(r)
+	}
+	op.Hold = r.Text()
+	if op.Hold != "" {
+		op.Copy, op.Frees, op.AtMS = r.Site(), readAmount(r), r.Int()
+	}
+	return op
+}
+
+// convertTakes makes each take say what it gains. In format 2 it said the total that had then been taken of its counter.
+// A counter has one taker at a time, so every site finds the same gain for an entry.
+func convertTakes(unapplied []*logged, account *pool.Statement) {
+	type counter struct {
+		later bool
+		day   pool.Day // zero for a counter of later days, which is never reset
+		peer  pool.Address
+	}
+	taken := map[counter]int64{}
+	for peer, total := range account.Today.Taken {
+		taken[counter{day: account.Day, peer: peer}] = total
+	}
+	for peer, total := range account.Later.Taken {
+		taken[counter{later: true, peer: peer}] = total
+	}
+	// An entry has seen more than any entry that it has seen, so this order is causal.
+	slices.SortStableFunc(unapplied, func(a, b *logged) int { return cmp.Compare(a.entry.Seen.Sum(), b.entry.Seen.Sum()) })
+	for _, l := range unapplied {
+		op := &l.op
+		if op.Action != pool.DoTake {
+			continue
+		}
+		c := counter{later: op.Later, peer: op.Peer}
+		if !op.Later {
+			c.day = op.Day
+		}
+		op.Tokens = max(op.Tokens-taken[c], 0)
+		if !op.Later && op.Day < account.Day {
+			op.Tokens = 0 // The checkpoint no longer has that day's counters, and gives that day no tokens.
+		}
+		taken[c] += op.Tokens
+	}
+}
+
+func readStatement(r *wire.Reader) pool.Statement {
+	s := pool.Statement{View: r.Uint(), Members: r.Roster(), Day: readDay(r), Steward: r.Site(), Today: readPurse(r), Later: readPurse(r)}
+	for range r.Count() {
+		s.Holds = append(s.Holds, pool.OpenHold{ID: r.Text(), Maker: r.Site(), Tokens: readAmount(r), ExpiresMS: r.Int(), Keeper: r.Site()})
+	}
+	const periodMS = 30_000
+	period := r.Int()
+	s.ClosedHolds = map[string]int64{}
+	for range r.Count() {
+		id := r.Text()
+		s.ClosedHolds[id] = (period - r.Int()) * periodMS
+	}
+	s.FoundingLimit, s.LimitChanges = r.Int(), r.Uint()
+	for range r.Count() {
+		s.Limits = append(s.Limits, pool.DayLimit{Day: readDay(r), Limit: r.Int()})
+	}
+	var day pool.Day
+	for range r.Count() {
+		day += pool.Day(r.Int())
+		s.Days = append(s.Days, pool.DayStatement{Day: day, BySite: readBySite(r), Held: r.Int()})
+	}
+	return s
+}
+
+func readPurse(r *wire.Reader) pool.Purse {
+	return pool.Purse{Quota: readBySite(r), Given: readCounters(r), Taken: readCounters(r)}
+}
+
+func readCounters(r *wire.Reader) map[pool.Address]int64 {
+	totals := map[pool.Address]int64{}
+	for range r.Count() {
+		peer := readAddress(r)
+		totals[peer] = readAmount(r)
+	}
+	return totals
+}
+
+func readAddress(r *wire.Reader) pool.Address {
+	index := r.Below(mesh.Shards * mesh.Sites)
+	return pool.Address{Shard: mesh.Shard(index / mesh.Sites), Site: mesh.Site(index % mesh.Sites)}
+}
+
+func readBySite(r *wire.Reader) [mesh.Sites]int64 {
+	return [mesh.Sites]int64{r.Int(), r.Int(), r.Int()}
+}
+
+func readAmount(r *wire.Reader) int64 { return int64(r.Below(1 << 63)) }
+
+// readDay is below 1<<43 even with periods of a millisecond, so it never counts as a rewind.
+func readDay(r *wire.Reader) pool.Day { return pool.Day(r.Below(1 << 43)) }

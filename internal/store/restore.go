@@ -1,0 +1,215 @@
+package store
+
+import (
+	"archive/tar"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Converter rewrites the rows of a store of an earlier format into an empty store of this one.
+type Converter struct {
+	Format  string
+	Convert func(from kv.Reader, to kv.Disk) error
+}
+
+// Restore unpacks a backup into dir, which must not hold a store. It leaves either the whole
+// store or none. To the other sites the node is then one that started on an old copy of its disk.
+func Restore(dir string, backup io.Reader, converters ...Converter) error {
+	return restore(dir, converters, func(root string) error { return unpack(root, backup) })
+}
+
+// RestoreFrom is Restore for the folder of a store that no node is using, which it only reads.
+// The folder may also be a data directory with such a store in it.
+func RestoreFrom(dir, folder string, converters ...Converter) error {
+	if _, err := os.Stat(rootIn(folder)); err == nil {
+		folder = rootIn(folder)
+	}
+	return restore(dir, converters, func(root string) error { return copyStore(root, folder) })
+}
+
+func restore(dir string, converters []Converter, fill func(root string) error) error {
+	if _, err := os.Stat(rootIn(dir)); err == nil {
+		return fmt.Errorf("%s already holds a store: restore into an empty directory", dir)
+	}
+	staging := filepath.Join(dir, "restoring-"+rand.Text())
+	defer os.RemoveAll(staging)
+	if err := fill(rootIn(staging)); err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	if found, err := pebble.Peek(filepath.Join(rootIn(staging), "db"), vfs.Default); err != nil || !found.Exists {
+		return errors.Join(errNotADisk, err)
+	}
+	ready, err := prepare(staging, converters)
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(rootIn(ready), rootIn(dir)); err != nil {
+		return err
+	}
+	return syncDir(vfs.Default, dir)
+}
+
+var errNotADisk = errors.New("that is not a copy of a node's disk")
+
+// prepare checks the store in staging, and converts it if need be. It returns the directory that has the result.
+func prepare(staging string, converters []Converter) (string, error) {
+	for _, c := range converters {
+		if _, err := os.Stat(filepath.Join(rootIn(staging), stampPrefix+c.Format)); err == nil {
+			converted := filepath.Join(staging, "converted")
+			return converted, withChecked(staging, c.Format, func(old *Store) error { return convert(old, converted, c) })
+		}
+	}
+	return staging, withChecked(staging, wire.Format, func(*Store) error { return nil })
+}
+
+func withChecked(dir, format string, use func(*Store) error) error {
+	s, err := openFormat(vfs.Default, dir, format, exit)
+	if err != nil {
+		return err
+	}
+	err = s.check()
+	if err == nil {
+		err = use(s)
+	}
+	return errors.Join(err, s.Close())
+}
+
+func convert(old *Store, dir string, c Converter) error {
+	s, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.Convert(old, s), s.Close()); err != nil {
+		return fmt.Errorf("convert it from format %s: %w", c.Format, err)
+	}
+	return nil
+}
+
+// copyStore holds Pebble's lock meanwhile, since a copy of the files of a running store may lack anything.
+func copyStore(root, from string) error {
+	lockFile := filepath.Join(from, "db", "LOCK")
+	if _, err := os.Stat(lockFile); err != nil {
+		return errors.Join(errNotADisk, err)
+	}
+	lock, err := vfs.Default.Lock(lockFile)
+	if err != nil {
+		return fmt.Errorf("cannot lock %s: stop the node that uses it, or take a copy with `quillmesh disk save`: %w", from, err)
+	}
+	defer lock.Close()
+	for _, part := range []string{".", "db", "files"} {
+		if err := copyFiles(filepath.Join(root, part), filepath.Join(from, part)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyFiles(to, from string) error {
+	files, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if err := makeDir(vfs.Default, to); err != nil {
+		return err
+	}
+	for count, file := range files {
+		if file.IsDir() || file.Name() == "LOCK" { // To close the lock's file would give up the lock.
+			continue
+		}
+		if err := copyFile(to, from, file, count); err != nil {
+			return err
+		}
+	}
+	return syncDir(vfs.Default, to)
+}
+
+func copyFile(to, from string, file fs.DirEntry, count int) error {
+	info, err := file.Info()
+	if err != nil {
+		return err
+	}
+	if err := checkRoom(to, count, info.Size()); err != nil {
+		return err
+	}
+	content, err := os.Open(filepath.Join(from, file.Name()))
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return writeFile(vfs.Default, filepath.Join(to, file.Name()), content)
+}
+
+func unpack(root string, backup io.Reader) error {
+	packed, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return err
+	}
+	defer packed.Close()
+	db, files := filepath.Join(root, "db"), filepath.Join(root, "files")
+	if err := errors.Join(makeDir(vfs.Default, db), makeDir(vfs.Default, files)); err != nil {
+		return err
+	}
+	archive := tar.NewReader(packed)
+	for count := 0; ; count++ {
+		header, err := archive.Next()
+		if err == io.EOF && count > 0 {
+			break
+		} else if err != nil {
+			return err
+		}
+		name := filepath.Join(root, header.Name)
+		if parent := filepath.Dir(name); parent != db && parent != files && (parent != root || !isStamp(filepath.Base(name))) {
+			return fmt.Errorf("%q does not belong in a backup", header.Name)
+		}
+		if err := checkRoom(root, count, header.Size); err != nil {
+			return err
+		}
+		if err := writeFile(vfs.Default, name, archive); err != nil {
+			return err
+		}
+	}
+	_, err = io.Copy(io.Discard, packed) // the checksum comes last
+	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files), syncDir(vfs.Default, root))
+}
+
+const (
+	mostFiles = 1 << 20
+	spareRoom = 256 << 20
+)
+
+// checkRoom keeps an archive from filling the disk. Its own size says nothing: text may pack a thousandfold.
+func checkRoom(root string, files int, next int64) error {
+	if files == mostFiles {
+		return fmt.Errorf("it holds over %d files, which no node's disk does", mostFiles)
+	}
+	disk, err := vfs.Default.GetDiskUsage(root)
+	if err == nil && uint64(next)+spareRoom > disk.AvailBytes {
+		return fmt.Errorf("its next file has %d bytes, and this disk has %d free, of which the node needs %d: make room", next, disk.AvailBytes, spareRoom)
+	}
+	return err
+}
+
+// check reads every value.
+func (s *Store) check() error {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{dataSpace}})
+	if err != nil {
+		return err
+	}
+	var value []byte
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		value, err = s.expand(value[:0], it.Value())
+	}
+	return s.health.judge(errors.Join(err, it.Close()))
+}
