@@ -21,3 +21,4 @@ And `dead-and-crash` at first picked any two nodes, which half the time share no
 
 **What it catches in 0.1.** `quillmesh verify --binary OLD --seed 1301 --secure --faults attack,holds` found empty holds at midnight and under a released ID,
 no list of holds, and three revocations in a row refused with 503.
+Seed 1306 with `two-clocks` found its day still ahead, and seed 1307 with `dead-and-crash` a node that waited 18.8 s for the dead one. Both had two nodes a site.
