@@ -75,7 +75,7 @@ func (r *Reader) PiecesWith(words string, from, to int) iter.Seq[Piece] {
 		matched := 0      // the most bytes of the words that may end the text so far
 		for a := s.first; nonEmpty && !r.stopped && !s.last.before(a); a = r.after(a) {
 			if a.leaf == 0 {
-				r.prefetchSummaries(r.frozen.blocks[a.block].leaves, folded)
+				r.prefetchSummaries(r.frozen.blocks[a.block].leaves)
 			}
 			sum := r.summaryOf(r.leafAt(a))
 			if sum.mostBytes == 0 {

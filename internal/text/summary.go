@@ -49,9 +49,12 @@ func (r *Reader) slotOf(l *leaf) *atomic.Pointer[summary] {
 	return &l.summaries.older
 }
 
+// prefetchedFilterWords is the filter of a leaf of 2 KB. A search looks at too little of a larger one to fetch it all.
+const prefetchedFilterWords = 128
+
 // prefetchSummaries asks for what a search will look at in a block, one level at a time.
 // Otherwise it would spend most of its time waiting for each leaf, summary and filter in turn.
-func (r *Reader) prefetchSummaries(leaves []*leaf, words []byte) {
+func (r *Reader) prefetchSummaries(leaves []*leaf) {
 	for _, l := range leaves {
 		prefetchAt(&l.touched)
 		prefetchAt(&l.summaries)
@@ -62,14 +65,8 @@ func (r *Reader) prefetchSummaries(leaves []*leaf, words []byte) {
 		}
 	}
 	for _, l := range leaves {
-		s := r.slotOf(l).Load()
-		if s == nil || s.grams == nil {
-			continue
-		}
-		// Nearly always, reach looks at the words' first gram and the one after a seam, and finds neither.
-		for i := 0; i < gramSize && i+gramSize <= len(words); i += gramSize - 1 {
-			word, _ := s.grams.place(gramAt(words[i:]))
-			prefetchAt(&s.grams[word])
+		if s := r.slotOf(l).Load(); s != nil {
+			prefetch(s.grams[:min(len(s.grams), prefetchedFilterWords)])
 		}
 	}
 }
