@@ -58,7 +58,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 ## What clients meet
 
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
-- [Agents' tools](api-agents-tools.md): searches share the next copy of the text; a replace must name its base.
+- [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
+- [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
 - [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.
 - [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.

@@ -4,6 +4,8 @@
 
 ## Search and outline: share the next copy
 
+This was version 0.1's design. The third option below has since [replaced it](search-in-place.md).
+
 Folding case and finding headings in 3 MB takes 13 ms; a search in the result takes 0.12 ms (`go test ./internal/clause -bench .`). So the cost is the copy, and at Peak no copy is ever current.
 
 1. *Copy whenever the text has changed.* Simple, and as fresh as a read.
