@@ -44,12 +44,22 @@ Summaries stay until their leaf changes or the document leaves memory.
 
 ## Results
 
-RESULTS
+Day at its full rate (`--warm-up 2s --duration 25s`), with all three nodes and the load on one quiet machine of 32 cores. Three runs of each build, alternately; the worst site's figures, in ms. Every run passed every check.
+
+| | search p99 | acknowledgement p99 above the floor | seen elsewhere, p99 | cores a node |
+| --- | --- | --- | --- | --- |
+| target | 20 | 10 | | 2 |
+| 0.1 | 971, 12,270, 573 | 764, 11,844, 380 | 764, 11,660, 379 | 8.4, 8.0, 8.5 |
+| now | 8.3, 7.5, 9.5 | 18.4, 16.7, 20.5 | 25.5, 24.1, 27.2 | 2.8, 2.5, 3.0 |
+
+The search's target is met, and the other two are not. The newer build also has the engine's other changes since 0.1.
 
 ## What was wrong, and what is left
 
 - We expected building to be the cost. It is the cache: a leaf, its summary and its filter are three misses, one after another, for thousands of leaves. Fetching a block's worth ahead took a search from 930-1,080 µs to 590-630,
   and a quotation from 990-1,930 to 880-980 (three runs of each, side by side on the busy machine). Fetching only the two words of the filter that we expected to look at gave 520-640 and 1,160-1,290.
 - Words of up to six bytes can hide in the seam between two leaves, and a common word is in every filter. Such a search goes through all the text, since it must count its matches.
-- The first search of a document builds all its summaries, which costs about what a copy did. So does the first at an old base.
+- The first search of a document builds all its summaries, so it reads every leaf, as a copy did. So does the first at an old base.
 - The oracle tests (`TestPiecesAgreeWithModel`, `TestAgreesWithOracle`) caught each of seven faults that we put in by hand, such as a summary that outlives an edit, and one that ignores a copied insert.
+- On a machine that had no CPU to spare (load average 110 to 325), Day at its full rate collapsed twice. Slow answers make clients open more connections, and a quarter of the node's CPU then went to TLS handshakes.
+  In the run that we read to its end, the load ran out of file descriptors, and 223 requests went unanswered for 45 s. No answer was wrong.
