@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -53,15 +52,15 @@ func rangeResetEvent(version string, e Excerpt) []byte {
 	return append(b, "}\n\n"...)
 }
 
-// rangeChangeEvent takes the edits as a JSON list without its brackets. It leaves room for a status.
-func rangeChangeEvent(version string, from int, edits []byte) []byte {
-	b := appendHead(make([]byte, 0, len(edits)+2*len(version)+192), "change", version)
+// appendRangeChange takes the edits as a JSON list without its brackets.
+func appendRangeChange(b []byte, version string, from int, edits []byte) []byte {
+	b = appendHead(b, "change", version)
 	b = append(appendFrom(b, from), `,"edits":[`...)
 	return append(append(b, edits...), "]}\n\n"...)
 }
 
 func appendRangeStatus(b []byte, p place) []byte {
-	b = appendHead(slices.Grow(b, len(p.version)+112), "status", p.version)
+	b = appendHead(b, "status", p.version)
 	return appendStaleness(appendFrom(b, p.from), p.asOf)
 }
 

@@ -124,10 +124,10 @@ func (w *Watcher) moveRange(g *glance) {
 func (w *Watcher) takeRange(g *glance) []Chunk {
 	w.moveRange(g)
 	v := w.view
-	var events []byte
+	events := w.own[:0]
 	if len(v.pending) > 0 && !v.held() {
-		events = rangeChangeEvent(w.at.Version, v.From, v.pending)
-		v.pending, v.dueAt = nil, time.Now().Add(v.every)
+		events = appendRangeChange(events, w.at.Version, v.From, v.pending)
+		v.pending, v.dueAt = keepIfSmall(v.pending), time.Now().Add(v.every)
 	}
 	if len(v.pending) == 0 { // The range has the text that was delivered, wherever it now lies.
 		v.delivered = place{w.at.Version, v.From, w.asOf}
@@ -136,8 +136,17 @@ func (w *Watcher) takeRange(g *glance) []Chunk {
 		w.statusDue = false
 		events = appendRangeStatus(events, v.delivered)
 	}
-	if events == nil {
+	if len(events) == 0 {
 		return nil
 	}
+	w.own = keepIfSmall(events)
 	return w.only(Chunk{Bytes: events})
+}
+
+// keepIfSmall empties a buffer for its next use. With tens of thousands of watchers, their events would otherwise be most of a node's garbage.
+func keepIfSmall(buffer []byte) []byte {
+	if cap(buffer) > smallChange {
+		return nil
+	}
+	return buffer[:0]
 }

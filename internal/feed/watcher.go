@@ -32,7 +32,7 @@ type Watcher struct {
 	endTurn   func()      // set while a large one is being written
 	batches   []*batch
 	chunks    []Chunk
-	status    []byte
+	own       []byte // for the events that are this watcher's alone
 }
 
 // bridge is the outcome of a catch-up.
@@ -141,8 +141,8 @@ func (w *Watcher) take(g *glance) []Chunk {
 	// The first waits until there is something true to say.
 	if w.statusDue && w.at.Version != "" && (!w.asOf.IsZero() || !following || len(g.batches) == 0) {
 		w.statusDue = false
-		w.status = appendStatus(w.status[:0], w.at.Version, w.asOf)
-		return w.only(Chunk{Bytes: w.status})
+		w.own = appendStatus(w.own[:0], w.at.Version, w.asOf)
+		return w.only(Chunk{Bytes: w.own})
 	}
 	if following && len(g.batches) > 0 {
 		w.at, w.asOf, w.chunks = g.head, later(w.asOf, g.asOf), w.chunks[:0]
