@@ -75,6 +75,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for 5 ms.
 - [Peak](speed-peak.md): a hush for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
+- [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
+- [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
 - [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
