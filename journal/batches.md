@@ -34,4 +34,17 @@ Each edit keeps its own retries, so one 503 in a batch sends only that edit to a
 
 ## Figures
 
-FIGURES
+`quillmesh bench hot --rate 15000 --duration 8s`, with and without `--batch 2ms`, three times in turn. The machine was shared and badly overloaded (load average over 100 on 32 cores), so the waits say little.
+
+| clients | acknowledged a second | cores at the busiest node | p99 above the floor |
+| --- | --- | --- | --- |
+| single edits | 6,470 to 7,660 | 1.54 to 1.90 | 12 to 19 s |
+| batches | 14,920 to 15,070 | 1.33 to 1.52 | 75 to 523 ms |
+
+Single edits that are refused and sent again at once cost enough to keep such a machine behind; refused batches do not. In a quieter moment both kept up, at 1.38 and 1.31 cores.
+So at this rate the batch saves less CPU than the prototype promised: 2 ms gathers only ten edits for each node. In a profile at 30,000 a second, with most attempts refused, the batches' handler was 13% of the node.
+
+**Overload.** `quillmesh bench overload --rate 40000 --batch 2ms` offered 80,000 edits/s for 15 s (one run, same machine). 42,000 a second were acknowledged and the rest shed, every answer was right, and the nodes stayed at 840 to 930 MB.
+Afterwards, at 20,000 a second, p99 was 94 ms within the first 5 s and 50 ms in the next. That machine never reached the benchmark's 25 ms at that rate, even with no overload before (68 ms), so its `recovered_ms` was "never".
+
+**Under faults.** `quillmesh verify --seed 7 --nodes 2 --secure --batches --range-watchers 12 --rate 600 --size 400000 --duration 90s` met 23 faults. 20,695 edits were acknowledged in batches, 4,175 events of ranges were matched to a read, and every promise held.

@@ -33,7 +33,8 @@ So at Peak it is 0.08 cores. At Hot with edits spread evenly over half the range
 The rest is writes: two statuses a second for each watcher, and its changes. They go out in the feed's paced rounds, in cohorts apart from those of whole watches, so that editors do not wait behind the crowd.
 A full round of 128 cohorts takes a quarter of a second or so, so with that many watchers a change can come later than `every` asks. When thousands lose their place at once, only four at a time ask the replica.
 
-FIGURES
+`quillmesh bench peak --range-watchers 17000 --gzip` took their node from 0.5 to 2.1 cores, and from 140 to 870 MB (one run, on an overloaded machine). In a profile, sending was 45% of that node and moving the ranges 12%.
+The limit of 20,000 open files for a process kept us from the full 20,000. Whether the acknowledgements' p99 stays the same could not be told on that machine.
 
 ## Compression
 
