@@ -51,6 +51,9 @@ The same measurement is charged to the edit's author, beyond a free 200 µs. An 
 - The simulator's oracle knew what had been applied only from the changes shown to watchers. With merging put off, it counted a version as 19 edits behind when it was 20. It now reads the records.
 - A site that installed a snapshot and was cut off again had no text to serve, though it had been serving one a moment before. It now keeps the earlier text, marked stale, until the new one has come.
   My first version served that to readers and not to watchers. Seed 1000000000029 found a watcher that was then told that it was fresh.
+- A restarted replica began to serve once it had *applied* enough, while a document's merging still lagged. A neighbour that had acknowledged an edit through the old replica then read a text without it, which breaks promise 3.
+  `quillmesh verify --seed 1307 --secure --nodes 2 --docs 16 --faults dead-and-crash --duration 120s --rate 500 --size 1000000` found it. The simulator had not, since it followed reads for each replica and not for each site.
+  Reads now wait for all that was applied when the replica began to serve.
 
 ## Purging idle documents
 

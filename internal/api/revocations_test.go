@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -202,4 +203,24 @@ func TestMistypedRevocationDoesNotPassForASuccess(t *testing.T) {
 		t.Errorf("a name in the wrong case: %s", a.body)
 	}
 	r.wantAs(reax, "GET /v1/me", "", 401)
+}
+
+func TestRevocationsWorkAfterAnOverride(t *testing.T) {
+	t.Parallel()
+	f := startFirm(t, lab.Config{Delays: &lab.Delays{}})
+	survivor, lost := f.Nodes[0], f.Nodes[1:]
+	before, after := f.as("mallory", auth.Reader, "*"), f.as("trudy", auth.Reader, "*")
+	f.definitely(survivor, f.admin, "POST /v1/admin/revocations", `{"name":"mallory"}`, 200)
+	if err := errors.Join(lost.Wipe(), lost.Start()); err != nil {
+		t.Fatal(err)
+	}
+	f.eventually("overridden", func() bool {
+		f.once(survivor, f.admin, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, lost[0].Site))
+		return lost[0].Ready(t.Context()) && lost[1].Ready(t.Context())
+	})
+	f.definitely(lost[0], f.admin, "POST /v1/admin/revocations", `{"name":"trudy"}`, 200)
+	for _, n := range f.Nodes {
+		f.definitely(n, before, "GET /v1/me", "", 401)
+		f.eventually("trudy is refused", func() bool { return f.once(n, after, "GET /v1/me", "").StatusCode == 401 })
+	}
 }

@@ -85,9 +85,11 @@ func (r *replica) try(c *call) (done bool) {
 	switch {
 	case verdict == Paid:
 		r.log(op, c)
-	case verdict == Empty || verdict == Invalid || verdict == Closed:
+	case verdict == Empty || verdict == Invalid || verdict == Closed && c.Kind == Reserve:
 		c.outcome = refused
 		r.w.audit.refused(c)
+	case verdict == Closed:
+		panic("only a reservation can find its ID closed")
 	case c.waited >= patience:
 		c.outcome = timedOut
 	default:

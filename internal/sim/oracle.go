@@ -265,6 +265,10 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 		w.failf("%s went back from %v to %v", request.Doc, h.shown[request.Doc], r.at)
 	}
 	h.shown[request.Doc] = r.at
+	// Other nodes of its site may have acknowledged or shown those edits, and they now pass their reads to this one.
+	if before := d.shownBefore(h.process.started); !r.at.Includes(before) {
+		w.failf("stale: %s reads %s at %v, though %v had been applied before it started", h.process.name(), request.Doc, r.at, before)
+	}
 	if shown := d.shownBefore(sent); request.Fresh && !r.at.Includes(shown) {
 		w.failf("stale: a fresh read of %s gives %v, though %v had been shown", request.Doc, r.at, shown)
 	}

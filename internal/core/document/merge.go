@@ -100,6 +100,13 @@ func (d *Document) Show() mesh.Vector {
 	return d.shown
 }
 
+// ShowAll is Show for every document. One whose record is not in memory has nothing waiting to be merged.
+func (s *Set) ShowAll() {
+	for _, d := range s.open {
+		d.Show()
+	}
+}
+
 // Shown is the least version that a read may give, so that a client sees what it has been told is there.
 func (d *Document) Shown() mesh.Vector { return d.shown }
 

@@ -92,6 +92,7 @@ type Service struct {
 	logged     []*call // waiting for their entries, oldest first
 	changed    bool    // something has changed that a waiting call may have waited for
 	woken      bool    // something has come that one did wait for
+	serving    bool
 	couldWrite bool
 	unpaid     []pool.Request // of the waiting calls
 	steerSoon  bool
@@ -172,6 +173,7 @@ const eagerRetries = 64
 
 // Serve tries the new requests, and those of the waiting ones that may now succeed. At a tick it tries them all.
 func (s *Service) Serve(tick bool) {
+	s.noteServing()
 	writable := s.config.Log.Writable()
 	if tick && writable {
 		s.steer()
@@ -196,6 +198,16 @@ func (s *Service) Serve(tick bool) {
 	if tick {
 		s.expireLogged()
 	}
+}
+
+// noteServing finds the moment at which the replica has caught up. Its site may already have shown or acknowledged all that is applied by then,
+// through an earlier replica and a node that is still running. So no read may give less.
+func (s *Service) noteServing() {
+	serving := s.config.Log.Serving()
+	if serving && !s.serving {
+		s.state.Docs.ShowAll()
+	}
+	s.serving = serving
 }
 
 func (s *Service) retry() {

@@ -1,0 +1,186 @@
+package service
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/state"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/text"
+)
+
+// rig is a Service on a log that commits whatever it is given, in the next turn.
+type rig struct {
+	*Service
+	t        *testing.T
+	jobs     jobtest.Queue
+	clock    mesh.Instant
+	serving  bool
+	appended []*entry.Entry
+	answers  map[any]Answer
+}
+
+func (r *rig) Serving() bool                         { return r.serving }
+func (r *rig) Writable() bool                        { return false } // so that the account does not steer
+func (r *rig) Unwritable() (*problem.Error, bool)    { return nil, false }
+func (r *rig) MaySpeculate() bool                    { return false }
+func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
+func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.appended, e) }
+func (r *rig) Overloaded() bool                      { return false }
+func (r *rig) Crowded() bool                         { return false }
+func (r *rig) Heard() mesh.Roster                    { return mesh.RosterOf(1, 2) }
+func (r *rig) HasRecentNews() bool                   { return true }
+func (r *rig) SureAfter(mesh.Instant) bool           { return true }
+func (r *rig) FreshAt() mesh.Instant                 { return r.clock }
+func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
+func (r *rig) MayChangeView() bool                   { return false }
+
+func newRig(t *testing.T, memory int) *rig {
+	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
+	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })
+	r.Service = New(Config{Log: r, Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
+	machine, err := state.Open(state.Config{
+		Account: pool.NewAccount(0, 0, 1000),
+		Docs: document.Config{
+			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k")},
+			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100}, // No time is allowed inline, so every merge is a job.
+			Node:   resources, Start: r.jobs.Start, Listener: r.Listener(),
+		},
+		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.SetState(machine)
+	return r
+}
+
+func (r *rig) apply(site mesh.Site, e *entry.Entry) {
+	if e.Kind == entry.Edit {
+		r.state.Claim(e, site, r.state.Applied()[site]+1)
+	}
+	if err := r.state.Apply(site, e); err != nil {
+		r.t.Fatal(err)
+	}
+	r.Applied(e)
+}
+
+// applyRemote inserts at the start of the newest text, as another site's entry.
+func (r *rig) applyRemote(insert string) {
+	v := r.state.Docs.Get("lease").Version()
+	edit := text.Edit{Site: 1, Base: v, Seen: v, Key: v.Sum() + 1, Patches: []text.Patch{{Insert: insert}}}
+	r.apply(1, &entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: edit, ID: fmt.Sprint("remote:", v.Sum())}})
+}
+
+// turn runs the jobs that the last turn started, if it is told to.
+func (r *rig) turn(runJobs bool) {
+	r.clock = r.clock.Add(10 * time.Millisecond)
+	r.BeginTurn(pool.View{Now: r.clock})
+	r.state.Docs.SetTime(document.Time{Instant: r.clock, FreshAt: r.clock})
+	if runJobs {
+		r.jobs.Run(r.t)
+	}
+	for _, e := range r.appended {
+		r.apply(0, e)
+	}
+	r.appended = nil
+	r.state.Docs.MergeInline()
+	r.Serve(true)
+	r.state.Docs.StartJobs()
+	for _, a := range r.Output().Answers {
+		r.answers[a.Tag] = a
+	}
+}
+
+func (r *rig) ask(request Request) Answer {
+	tag := new(int)
+	r.Submit(request, tag)
+	for {
+		if a, answered := r.answers[tag]; answered {
+			return a
+		}
+		r.turn(true)
+	}
+}
+
+func (r *rig) insert(id, words string) Answer {
+	return r.ask(&Edit{Doc: "lease", ID: id, Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Insert: words}}})
+}
+
+func textOf(a Answer) string { return a.View.Text.Text(a.View.At, 0, a.View.Text.Len(a.View.At)) }
+
+func codeOf(a Answer) string {
+	if a.Err == nil {
+		return "ok"
+	}
+	return string(a.Err.Code)
+}
+
+func TestARetryIsADuplicateAndAnotherContentIsRefused(t *testing.T) {
+	r := newRig(t, 1<<30)
+	edit := Edit{Doc: "lease", ID: "w:1", Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Insert: "30 days"}}}
+	other := edit
+	other.Patches = []text.Patch{{Insert: "90 days"}}
+	first, retry, reuse := r.ask(&edit), r.ask(&edit), r.ask(&other)
+	if first.Duplicate || !retry.Duplicate || codeOf(reuse) != "id_reused" || textOf(r.ask(&Read{Doc: "lease"})) != "30 days" {
+		t.Errorf("the answers are %+v, %+v and %+v", first, retry, reuse)
+	}
+}
+
+func TestAReadOfADocumentThatLagsSaysSoAndAFreshOneWaits(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "a")
+	appliedAt := r.clock
+	r.applyRemote("b")
+	r.Submit(&Read{Doc: "lease", Fresh: true}, "fresh")
+	plain := r.ask(&Read{Doc: "lease"})
+	if _, answered := r.answers["fresh"]; textOf(plain) != "a" || plain.FreshAt > appliedAt || answered {
+		t.Errorf("it reads %q as of %v, and the fresh read is answered: %v", textOf(plain), plain.FreshAt, answered)
+	}
+	r.turn(true)
+	if got := textOf(r.answers["fresh"]); got != "ba" {
+		t.Errorf("the fresh read gives %q", got)
+	}
+}
+
+// Another node of its site may have acknowledged those edits, and would then see them vanish. A check under faults found this.
+func TestAReplicaThatBeginsToServeShowsAllThatItHasApplied(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "a")
+	r.serving = false
+	r.turn(true)
+	r.applyRemote("b")
+	r.serving = true
+	if got := textOf(r.ask(&Read{Doc: "lease"})); got != "ba" {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestPastesStopShortOfTheWeightAtWhichTypingDoes(t *testing.T) {
+	r := newRig(t, 2<<20)
+	refused := "ok"
+	for i := 0; refused == "ok" && i < 100; i++ {
+		refused = codeOf(r.insert(fmt.Sprint("paste:", i), strings.Repeat("x", 50_000)))
+	}
+	if typed := codeOf(r.insert("typist:1", "a")); refused != "too_large" || typed != "ok" {
+		t.Errorf("the last paste got %s, and a keystroke then got %s", refused, typed)
+	}
+}
+
+func TestOnlyTheOverdrawnClientIsRefused(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.config.Resources.Charge("mallory", time.Minute, r.clock)
+	if mallory, alice := codeOf(r.insert("mallory:1", "m")), codeOf(r.insert("alice:1", "a")); mallory != "overloaded" || alice != "ok" {
+		t.Errorf("mallory got %s, and alice %s", mallory, alice)
+	}
+}
