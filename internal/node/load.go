@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,9 @@ func (b *batching) adjust(rate float64) {
 		writes, syncs = writeEvery, syncEvery
 	}
 	b.links.Gather(writes)
-	b.disk.Gather(syncs)
+	if os.Getenv("QM_NO_SYNC_PAUSE") == "" { // an experiment
+		b.disk.Gather(syncs)
+	}
 	heap.Busy(busy)
 }
 
