@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -45,9 +44,7 @@ func (b *batching) adjust(rate float64) {
 		writes, syncs = writeEvery, syncEvery
 	}
 	b.links.Gather(writes)
-	if os.Getenv("QM_NO_SYNC_PAUSE") == "" { // an experiment
-		b.disk.Gather(syncs)
-	}
+	b.disk.Gather(syncs)
 	heap.Busy(busy)
 }
 
