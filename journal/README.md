@@ -77,6 +77,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Peak](speed-peak.md): a hush for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
 - [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
+- [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
 - [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
@@ -88,6 +89,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 
 ## How we know
 
+- [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [The simulator](simulator.md): seeds, stories and mutants, and the bugs that they found.
 - [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
