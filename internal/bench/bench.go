@@ -73,6 +73,10 @@ type run struct {
 	sites, homes []*site // all, and those whose clients we play
 	docs         []*document
 	writers      map[string]*writer
+	hired        []*writer     // the same, by index
+	oldestBase   time.Duration // of an agent's edit, if not the usual one
+	ids          idForm
+	even         bool // every document gets the same share of the edits
 	zipf         zipf
 	workday      *workday // nil unless the scenario is Day
 	pace         atomic.Pointer[pace]
@@ -120,6 +124,7 @@ func cause(ctx context.Context, err error) error {
 // begin starts or finds the cluster.
 func begin(ctx context.Context, options Options) (*run, error) {
 	r := &run{Options: options, id: strings.ToLower(rand.Text()[:5]), start: time.Now(), writers: map[string]*writer{}}
+	r.ids = countedIDs{r.writers}
 	runs.Add(1)
 	r.Doc, r.Parts = cmp.Or(r.Doc, "bench"), max(r.Parts, 1)
 	r.loading, r.stopLoad = context.WithCancel(ctx)

@@ -21,6 +21,7 @@ const watchedAfar = 100
 type cast struct {
 	sizes                     []int // of each document, hottest first
 	active                    int   // how many are edited
+	even                      bool  // each of those as often as any other, and not by Zipf's law
 	agents, editors, watchers int   // in the whole cluster; watchers only drain, apart from the mirrors
 	moreWatchers              int   // that the scenario will add itself
 }
@@ -68,6 +69,7 @@ func (d *document) lane(s *site) *lane {
 // open writes the documents that are not there yet, starts the watchers, and waits until all can be edited.
 func (r *run) open(ctx context.Context, c cast) error {
 	r.zipf = newZipf(max(c.active, slices.Max(c.sizes)/prose.ClauseLength))
+	r.even = c.even
 	followers := 0
 	for i := range c.active {
 		doc := r.newDocument(i, c)
@@ -106,10 +108,14 @@ func (r *run) newDocument(i int, c cast) *document {
 	if !r.plays(i) {
 		return doc
 	}
+	share := r.zipf.share(i, c.active)
+	if c.even {
+		share = 1 / float64(c.active)
+	}
 	hire := func(s *site, kind string, inCluster int) (writers []*writer) {
-		for range max(1, int(math.Round(float64(inCluster)*r.zipf.share(i, c.active)/3))) {
-			w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), site: s}
-			r.writers[w.name] = w
+		for range max(1, int(math.Round(float64(inCluster)*share/3))) {
+			w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), index: len(r.hired), site: s}
+			r.writers[w.name], r.hired = w, append(r.hired, w)
 			writers = append(writers, w)
 		}
 		return writers

@@ -18,6 +18,7 @@ type reading struct {
 	at                       time.Time
 	cpu                      time.Duration
 	resident, heap, snapshot int64
+	peak                     int64 // of resident, since the process started. For a node that is not local, only its present value is known.
 }
 
 // readMeters reads every node, and last this process, whose cost includes a local cluster's proxies.
@@ -50,10 +51,11 @@ func (r *run) readNode(ctx context.Context, l *lane) reading {
 		heap:     int64(metrics["go_gc_heap_live_bytes"]),
 		snapshot: int64(metrics["quillmesh_snapshot_bytes"]),
 	}
+	m.peak = m.resident
 	if l.node != nil {
 		m.name = l.node.Name
 		if usage, err := l.node.Usage(); err == nil {
-			m.cpu, m.resident = usage.CPU, usage.Resident
+			m.cpu, m.resident, m.peak = usage.CPU, usage.Resident, usage.Peak
 		}
 	}
 	return m

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sort"
 	"strconv"
@@ -33,13 +34,14 @@ type draft struct {
 // An author makes up one site's edits. It keeps no text: a view says where the clauses are.
 type author struct {
 	prose.Writer
-	zipf zipf
+	zipf       zipf
+	oldestBase time.Duration // if not the usual one
 }
 
 // rewrite is an agent's edit, on a version that it read up to a minute ago.
 func (a author) rewrite(doc *document, home *site, m *mirror, now time.Duration) draft {
 	agents := doc.agents[home.index]
-	age := time.Duration(a.Int64N(int64(oldestBase)))
+	age := time.Duration(a.Int64N(int64(cmp.Or(a.oldestBase, oldestBase))))
 	newest := m.newest.Load()
 	if other := doc.mirrors[a.IntN(3)]; other != nil && age > time.Second && a.Float64() < travelShare*1.5 && other.lively(now) {
 		// A third of these draws are the same site again. Views from the last second may not have arrived.
@@ -108,10 +110,10 @@ func (a author) clause(n int) int {
 }
 
 // encode returns the request's body, and the ID within it.
-func (a author) encode(d draft, number int) (body, id []byte) {
+func (a author) encode(d draft, ids idForm, number int) (body, id []byte) {
 	body = append(make([]byte, 0, 176+len(d.writer.name)+len(d.base.version)), `{"id":"`...)
 	start := len(body)
-	body = strconv.AppendInt(append(append(body, d.writer.name...), ':'), int64(number), 10)
+	body = ids.appendID(body, d.writer, number)
 	id = body[start:]
 	body = append(append(body, `","base":"`...), d.base.version...)
 	body = strconv.AppendInt(append(body, `","tokens":`...), int64(d.tokens), 10)

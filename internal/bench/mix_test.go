@@ -21,7 +21,7 @@ func desk() (author, *document, *site, *mirror) {
 		m.version = now.String()
 		m.publish(now, true)
 	}
-	return author{prose.New(2), r.zipf}, doc, r.sites[0], m
+	return author{Writer: prose.New(2), zipf: r.zipf}, doc, r.sites[0], m
 }
 
 func TestRewritesFollowTheMix(t *testing.T) {
@@ -31,7 +31,7 @@ func TestRewritesFollowTheMix(t *testing.T) {
 	var tokens, age, hits float64
 	for i := range n {
 		d := a.rewrite(doc, home, m, oldestBase)
-		body, _ := a.encode(d, i)
+		body, _ := a.encode(d, countedIDs{}, i)
 		var edit client.Edit
 		if err := json.Unmarshal(body, &edit); err != nil {
 			t.Fatalf("%s: %v", body, err)
@@ -55,6 +55,6 @@ func TestRewritesFollowTheMix(t *testing.T) {
 func BenchmarkMakingARewrite(b *testing.B) {
 	a, doc, home, m := desk()
 	for b.Loop() {
-		a.encode(a.rewrite(doc, home, m, oldestBase), 1)
+		a.encode(a.rewrite(doc, home, m, oldestBase), countedIDs{}, 1)
 	}
 }

@@ -30,7 +30,7 @@ func (p *pace) at(site int) (rate, agents float64) {
 
 // drive sends one site's edits until ctx ends.
 func (r *run) drive(ctx context.Context, home *site) {
-	a := author{prose.New(r.Seed + uint64(home.index)), r.zipf}
+	a := author{prose.New(r.Seed + uint64(home.index)), r.zipf, r.oldestBase}
 	var current *pace
 	var due time.Duration
 	for ctx.Err() == nil {
@@ -56,6 +56,8 @@ func (r *run) drive(ctx context.Context, home *site) {
 			r.workday.issue(a, home, due, agent)
 		case r.workday != nil: // Day first ages its contract with Peak's mix.
 			r.issueTo(r.docs[0], a, home, due, agent, current.shed)
+		case r.even:
+			r.issueTo(r.docs[a.IntN(len(r.docs))], a, home, due, agent, current.shed)
 		default:
 			r.issueTo(r.docs[r.zipf.draw(a.Rand, len(r.docs))], a, home, due, agent, current.shed)
 		}
@@ -79,7 +81,7 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 	}
 	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
 	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at, shed: shed}
-	e.body, e.id = a.encode(d, d.writer.number(index))
+	e.body, e.id = a.encode(d, r.ids, d.writer.number(index))
 	home.inFlight.Add(1)
 	doc.lane(to).submit(e)
 }

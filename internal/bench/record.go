@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math"
 	"sort"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,8 +96,9 @@ const gap = -1
 
 // A writer is one agent or editor. It stays with one site and one document.
 type writer struct {
-	name string // its IDs are name:1, name:2 and so on
-	site *site
+	name  string
+	index int // among the run's writers
+	site  *site
 
 	clause, offset int // an editor's cursor
 	word           string
@@ -119,12 +118,10 @@ func (w *writer) number(index int32) int {
 // lookup finds the record behind an edit's ID. It reports ours for any ID in the name of
 // one of this run's writers, with a nil record if that writer never sent it.
 func (r *run) lookup(id string) (rec *record, ours bool) {
-	name, number, _ := strings.Cut(id, ":")
-	w := r.writers[name]
+	w, n := r.ids.parse(id)
 	if w == nil {
 		return nil, false
 	}
-	n, _ := strconv.Atoi(number)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if n < 1 || n > len(w.edits) || w.edits[n-1] == gap {

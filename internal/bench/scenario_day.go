@@ -115,7 +115,7 @@ func (w *workday) issue(a author, home *site, due time.Duration, agent bool) {
 		r.issueTo(doc, a, home, due, false, false)
 		return
 	}
-	t := &task{workday: w, author: author{prose.New(a.Uint64()), a.zipf}, doc: doc, home: home}
+	t := &task{workday: w, author: author{Writer: prose.New(a.Uint64()), zipf: a.zipf}, doc: doc, home: home}
 	r.load.Go(func() { t.prepare(due) })
 }
 

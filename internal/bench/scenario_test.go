@@ -16,6 +16,8 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 		"hot":          nil,
 		"day":          {"--documents=3", "--cold=5", "--longest-wait=1s", "--period=2s"},
 		"catch-up":     {"--behind=1000", "--fault=wipe", "--retire"},
+		"starts":       {"--edits=1000", "--ids=uuid", "--documents=2"},
+		"refill":       {"--megabytes=6", "--named=2"},
 		"site-failure": {"--fault=cut"},
 		"node-failure": {"--scale=0.001"},
 		"neighbours":   {"--only=replace-all,one-sentence"},

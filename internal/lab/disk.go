@@ -36,6 +36,12 @@ func (n *Node) RestoreDisk(label string) error {
 	return replaceDir(n.Data, n.savedDisk(label))
 }
 
+// DiskBytes is the size of all the node's files.
+func (n *Node) DiskBytes() (int64, error) {
+	_, total, err := matchingFiles(n.Data, "*")
+	return total, err
+}
+
 func (n *Node) savedDisk(label string) string { return n.Data + "@" + label }
 
 func replaceDir(to, from string) error {
