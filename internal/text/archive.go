@@ -30,6 +30,10 @@ type archive struct {
 	used                       mesh.Vector // included in periodStart, and in every version used since
 	needed                     mesh.Vector // the same for previousStart
 
+	// An old version is one from before previousStart. These are kept for ReleaseOldVersions.
+	usedOld  bool // one has been used since the last call
+	holdsOld bool // one was used before that, and has not been released
+
 	next *atomic.Pointer[nextSnapshot]
 }
 
@@ -64,13 +68,34 @@ func (d *Doc) IsArchived(v mesh.Vector) bool {
 // use must be called before the histories are asked about a version.
 func (d *Doc) use(v mesh.Vector) {
 	a := d.archive
-	if a == nil || v.Includes(a.used) && v.Includes(a.needed) && v.Includes(d.horizon) {
+	if a == nil {
+		return
+	}
+	if !a.usedOld && !v.Includes(a.previousStart) {
+		a.usedOld = true
+	}
+	if v.Includes(a.used) && v.Includes(a.needed) && v.Includes(d.horizon) {
 		return
 	}
 	a.used, a.needed = a.used.Meet(v), a.needed.Meet(v)
 	if d.IsArchived(v) {
 		d.unarchive()
 	}
+}
+
+// ReleaseOldVersions has Tidy free the old versions, if some were in use and none has been used since the last call.
+// It reports whether that is so. Call it now and then: periods are counted in edits, and last long once those are few.
+func (d *Doc) ReleaseOldVersions() bool {
+	a := d.archive
+	if a == nil {
+		return false
+	}
+	release := a.holdsOld && !a.usedOld
+	a.holdsOld, a.usedOld = a.usedOld, false
+	if release {
+		a.needed, a.used = a.previousStart, a.periodStart
+	}
+	return release
 }
 
 // unarchive brings every usable version back into memory. The archive stays, for when they are unused again.

@@ -88,3 +88,34 @@ func TestDeletedTextLeavesTheArchive(t *testing.T) {
 		t.Error("the text outlived the horizon")
 	}
 }
+
+func TestOldVersionsAreReleasedOnceNobodyUsesThem(t *testing.T) {
+	t.Parallel()
+	d := New()
+	var old mesh.Vector
+	for i, e := range shortDocument(12_000).generate() {
+		d.Apply(e)
+		d.Tidy()
+		if i == 100 {
+			old = d.Version()
+		}
+	}
+	checkpoint(d)
+	want := d.Slice(old, 0, 1<<30)
+	for range 3 {
+		d.Slice(old, 0, 1)
+		released := d.ReleaseOldVersions()
+		tidyAll(d)
+		if released || d.IsArchived(old) {
+			t.Fatal("a version that is in use was released")
+		}
+	}
+	released := d.ReleaseOldVersions()
+	tidyAll(d)
+	if !released || !d.IsArchived(old) || d.ReleaseOldVersions() {
+		t.Fatal("a version that is no longer in use should be released, once")
+	}
+	if d.Slice(old, 0, 1<<30) != want {
+		t.Error("the released version reads differently")
+	}
+}

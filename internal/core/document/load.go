@@ -26,6 +26,9 @@ func (s *Set) imageIsDue(d *Document) bool {
 	if d.text == nil {
 		worthwhile = 10*s.tuning.MinReplay + 2*d.imageTime()
 	}
+	if s.now.Instant < d.settlesAt {
+		worthwhile *= 4 // At a start, the images of the first texts to be loaded would hold up the loading of the rest.
+	}
 	due := d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
 	return due && !d.imaging && s.node.Disk.HasRoom(d.weight)
 }
@@ -71,6 +74,10 @@ func (s *Set) startLoad(d *Document) {
 		class = job.Heavy
 	}
 	d.inJob = true
+	if d.wanted || len(d.queue) > 0 {
+		d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 4)
+		d.oldImages = true // A crash may have left an image that no checkpoint came to name.
+	}
 	bytes := s.loadBytes(d)
 	s.countJob(bytes)
 	s.startJob(class, func() job.Result {
@@ -193,8 +200,8 @@ func (s *Set) imageIfDue(d *Document) {
 	}
 	frozen, replayed := d.text.Freeze(), d.manifest.Replay
 	w, class := s.tables.Chunks().NewWriter(d.name, s.tuning.ChunkBytes), job.Disk
-	if d.imageTime() > 10*jobTime {
-		class = job.Heavy
+	if d.imageTime() > jobTime {
+		class = job.Heavy // Few run at once, which bounds their memory too.
 	}
 	d.imaging = true
 	s.node.Disk.Spend(d.weight)

@@ -22,6 +22,8 @@ type residence struct {
 	oldBase *mesh.Vector // one does, for a version that the text keeps encoded
 	failure error        // why it cannot be loaded or merged
 
+	settlesAt mesh.Instant // until when it counts as just loaded for a client
+
 	queue  []Queued
 	merged mesh.Vector   // the version before the queue, if there is one
 	pace   time.Duration // the time that an edit has lately taken beyond what was expected

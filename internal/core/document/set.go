@@ -281,6 +281,7 @@ func (s *Set) Evict() {
 		return
 	}
 	s.evictedAt = s.now.Instant
+	s.releaseOldVersions()
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
 		idleAfter := s.tuning.IdleAfter
 		if d.weight <= smallEdit || !d.isResident() {
@@ -298,6 +299,18 @@ func (s *Set) Evict() {
 		s.node.records.Add(-recordBytes)
 		return true
 	})
+}
+
+// releaseOldVersions shrinks the texts whose clients have stopped using old versions.
+// Replaying an edit with an old base would have to decode those versions again, so a new image is then worth writing.
+func (s *Set) releaseOldVersions() {
+	for _, d := range s.open {
+		if d.text != nil && d.text.ReleaseOldVersions() {
+			d.manifest.Replay += s.tuning.MinReplay + 2*d.imageTime()
+			d.untidy = true
+			s.activate(d)
+		}
+	}
 }
 
 // InMemory counts the documents whose texts are loaded.
