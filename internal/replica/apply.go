@@ -82,7 +82,8 @@ func (r *Replica) housekeep() {
 		}
 	}
 	r.state.Archive.File(r.state.Stable(), r.archivedElsewhere())
-	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() { // The ledger is in no hurry, and should not take bandwidth from the texts.
+	// The ledger is in no hurry, and should not take bandwidth from the texts, of this shard or of any other.
+	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() {
 		r.state.Archive.Backfill()
 	}
 	r.state.Docs.Evict()

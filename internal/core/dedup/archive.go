@@ -55,9 +55,10 @@ type Config struct {
 type Archive struct {
 	config   Config
 	recent   *Recent
-	archived mesh.Vector // the disk has the records of all entries up to here
-	busy     bool        // a job is extending that
-	wanted   bool        // another site needs it to go further
+	archived mesh.Vector  // the disk has the records of all entries up to here
+	filedAt  mesh.Instant // when File last extended that
+	busy     bool         // a job is extending that
+	wanted   bool         // another site needs it to go further
 
 	backfill pending
 	lookups  lookups
@@ -103,22 +104,32 @@ func (a *Archive) File(stable, mirrored mesh.Vector) {
 	if through := mirrored.Meet(a.archived).Meet(stable); !a.recent.filed.Includes(through) {
 		a.recent.drop(through, a.lookups.note)
 	}
-	if stable.Sum() < a.archived.Sum()+uint64(a.config.BlockRecords) && !a.wanted {
+	if stable.Sum() < a.archived.Sum()+a.worthFiling() && !a.wanted {
 		return
 	}
 	var blocks [mesh.Sites][]*Record
 	for site, records := range a.recent.applied {
 		blocks[site] = slices.Clone(between(records, a.archived[site], stable[site]))
 	}
-	a.wanted = false
-	a.extend(a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
+	a.wanted, a.filedAt = false, a.config.Now()
+	a.extend(job.Disk, a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
+}
+
+// worthFiling is how many entries make a block. A shard that would be slow to fill one writes
+// smaller ones, or a node with many such shards would keep a full block of each in memory.
+func (a *Archive) worthFiling() uint64 {
+	const slowToFill = 2 * time.Second
+	if a.config.Now().Sub(a.filedAt) >= slowToFill {
+		return uint64(a.config.BlockRecords+15) / 16
+	}
+	return uint64(a.config.BlockRecords)
 }
 
 // extend takes the archive to through, with the records that gather returns in a job.
-func (a *Archive) extend(through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
+func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
 	a.busy = true
 	tables := a.config.Tables
-	a.config.Start(job.Disk, func() job.Result {
+	a.config.Start(class, func() job.Result {
 		blocks, err := gather()
 		if err != nil {
 			return job.Result{Then: func() { a.busy = false }} // A peer's bad reply is as good as lost.

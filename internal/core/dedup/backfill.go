@@ -65,7 +65,8 @@ func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply) {
 		return
 	}
 	a.backfill = pending{}
-	a.extend(through, func() (lists [mesh.Sites][]*Record, err error) {
+	// A reply takes ten times its size once it is decoded, and all of a blank node's shards get theirs at once.
+	a.extend(job.Heavy, through, func() (lists [mesh.Sites][]*Record, err error) {
 		for _, block := range m.Blocks {
 			site := mesh.Site(block.GetSite() % mesh.Sites)
 			records, err := decodeBlock(site, block.GetData())

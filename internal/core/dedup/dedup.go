@@ -141,7 +141,7 @@ func (rs *Recent) drop(through mesh.Vector, visit func(*Record)) {
 	rs.filed = rs.filed.Join(through)
 
 	// A map never shrinks, and records pile up while a member of the view is silent.
-	if rs.largest > 8192+4*len(rs.byKey) {
+	if rs.largest > 1024+4*len(rs.byKey) {
 		rs.byKey, rs.largest = maps.Collect(maps.All(rs.byKey)), 0
 	}
 }

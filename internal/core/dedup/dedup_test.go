@@ -177,3 +177,18 @@ func chargeOf(tokens int64) pool.Op {
 	w.Text(noHold)
 	return pool.DecodeOp(wire.NewReader(w))
 }
+
+func TestASlowShardFilesSmallerBlocks(t *testing.T) {
+	s := newSite(t, new(jobtest.Queue))
+	var now mesh.Instant
+	s.config.BlockRecords, s.config.Now = 64, func() mesh.Instant { return now }
+	s.apply("w:1", "w:2", "w:3", "w:4")
+	if s.Archived().Sum() != 0 {
+		t.Fatal("a block was written before it was full")
+	}
+	now = now.Add(time.Minute)
+	s.apply("w:5")
+	if s.Archived().Sum() != 5 || len(s.recent.byKey) != 0 {
+		t.Errorf("after a minute %d records are archived, and %d still in memory", s.Archived().Sum(), len(s.recent.byKey))
+	}
+}

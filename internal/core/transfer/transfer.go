@@ -74,6 +74,9 @@ func (w *Window) hasRoom(urgent bool, size int) bool {
 	return w.urgent == 0 && w.background < size
 }
 
+// Urgent reports whether any of the node's replicas is copying something that is waited for.
+func (w *Window) Urgent() bool { return w.urgent > 0 }
+
 // travelTime is a pessimistic guess at how long everything in the window takes to arrive.
 func (w *Window) travelTime() time.Duration {
 	const bytesPerSecond = 4 << 20
