@@ -16,10 +16,10 @@ import (
 
 const (
 	adjustEvery = 250 * time.Millisecond
-	// The room for garbage is about a second's worth, within these bounds, and at least half the live heap.
+	// The room for garbage is about a second's worth, within these bounds, and at least a quarter of the live heap.
 	minRoom      = 12 << 20
 	maxRoom      = 256 << 20
-	leastPercent = 50
+	leastPercent = 25
 	// A busy node gets more: each collection is a tenth of a second of late edits.
 	busyRoom = 512 << 20
 )
@@ -42,7 +42,7 @@ func Pace(ctx context.Context) {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	var allocated, perSecond uint64
+	var allocated, lately, sustained uint64
 	set := 100
 	for ticks := time.Tick(adjustEvery); ; {
 		select {
@@ -52,8 +52,10 @@ func Pace(ctx context.Context) {
 		}
 		metrics.Read(samples)
 		total, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
-		// An average over two seconds, so that one snapshot does not pass for a load.
-		perSecond = (7*perSecond + (total-allocated)*uint64(time.Second/adjustEvery)) / 8
+		// The lesser of the averages over 2 and 32 seconds, so that a start does not pass for a load, and the end of a load shows soon.
+		rate := (total - allocated) * uint64(time.Second/adjustEvery)
+		lately, sustained = (7*lately+rate)/8, (127*sustained+rate)/128
+		perSecond := min(lately, sustained)
 		allocated = total
 		// A change stops the world for a moment, so small ones are not made, but for the last step down.
 		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {

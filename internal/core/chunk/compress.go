@@ -1,18 +1,26 @@
 package chunk
 
 import (
+	"sync"
+
 	"github.com/klauspost/compress/zstd"
 )
 
-// Both may be used by many goroutines at once. The fastest level is used because an acknowledgement waits for a large edit's.
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4),
+// encoders take 3 MB each, so only as many are kept as have lately been used at once.
+// The fastest level is used because an acknowledgement waits for a large edit's.
+var encoders = sync.Pool{New: func() any {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
-	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(MaxSize))
-)
+	return encoder
+}}
+
+// decoder may be used by many goroutines at once.
+var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(MaxSize))
 
 // Compress makes a History chunk of raw bytes.
 func Compress(raw []byte) (Ref, []byte) {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	data := encoder.EncodeAll(raw, nil)
 	return RefOf(History, data), data
 }
