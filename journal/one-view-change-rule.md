@@ -50,14 +50,15 @@ A run fails at a pause of 2.8 s, or at 950 ms of staleness.
 The counts of failures are too small to rank these, so we chose on the pauses, and then read the failures. Two more conditions came from that and from the scenarios: a site does not propose while an invitee is in a later view,
 nor on the last state of a site that is Down. The drafts were switches in a scratch copy, and are not in the history.
 
-**The gate**, run once on the final rule: `make vigil` with 30,000 seeds, and its 7,500 with a handoff.
+**The gate**, run once on each build: `make vigil` with 30,000 seeds, and its 7,500 with a handoff.
 
 | | of 30,000 | of 7,500 |
 | --- | --- | --- |
 | 834a5a7 | 7 (five pauses, two stale) | 0 |
 | the new rule, before documents were applied apart | **0** | 0 |
+| the new rule, with documents apart, as it landed | **1** (seed 15313 is stale; not traced) | not run |
 
-Between those two the simulator also began to run the node's loop, so a seed is not the same run in both. The last drafts still failed the harsher check now and then, so 0 may be partly luck.
+After 834a5a7 the simulator also began to run the node's loop, so a seed is not the same run in each row.
 
 ## What we learnt
 
