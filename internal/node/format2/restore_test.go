@@ -44,7 +44,7 @@ func TestMakeSample(t *testing.T) {
 		t.Skip("needs -old and -keep-sample")
 	}
 	f, dir := newFirm(t, *oldBinary, 1, facts{}), must(filepath.Abs("testdata"))
-	f.work(dir, 100*time.Second)
+	f.work(dir, pauses{early: untilCheckpoints})
 	f.run(*oldBinary, f.Nodes[0], "backup", filepath.Join(dir, "firm.zip"))
 	must(0, os.WriteFile("testdata/facts.json", must(json.MarshalIndent(f.facts, "", " ")), 0o644))
 }
@@ -61,25 +61,26 @@ func TestDisksSavedByThisBuildRestore(t *testing.T) {
 	for _, nodes := range []int{1, 2} {
 		t.Run(fmt.Sprint(nodes, " nodes a site"), func(t *testing.T) {
 			t.Parallel()
-			checkRestore(t, labtest.Binary(t), nodes, 0)
+			checkRestore(t, labtest.Binary(t), nodes, pauses{})
 		})
 	}
 }
 
+// After a late pause, the first site lacks takes that the others have applied and cannot convert, so it needs snapshots.
 func TestNodeGroupsOfVersion01Restore(t *testing.T) {
 	if *oldBinary == "" {
 		t.Skip("needs -old")
 	}
 	t.Parallel()
-	for _, pause := range []time.Duration{0, 100 * time.Second} {
-		t.Run(fmt.Sprint("after a pause of ", pause), func(t *testing.T) {
+	for _, pause := range []pauses{{}, {early: untilCheckpoints}, {late: untilCheckpoints}} {
+		t.Run(fmt.Sprintf("early %v, late %v", pause.early, pause.late), func(t *testing.T) {
 			t.Parallel()
 			checkRestore(t, *oldBinary, 2, pause)
 		})
 	}
 }
 
-func checkRestore(t *testing.T, binary string, nodes int, pause time.Duration) {
+func checkRestore(t *testing.T, binary string, nodes int, pause pauses) {
 	before, dir := newFirm(t, binary, nodes, facts{}), t.TempDir()
 	before.work(dir, pause)
 	before.Nodes.Kill()

@@ -205,9 +205,14 @@ func (f *firm) typeAway(doc string) {
 
 var paste = strings.Repeat("Zoë 😀 shall pay. ", 20_000)
 
-// work plays two days at the firm, and saves its disks in dir. The first site's are saved
-// half way, so they lack what came later. With a pause of over a minute, all that came earlier is in checkpoints.
-func (f *firm) work(dir string, pause time.Duration) {
+// untilCheckpoints is a pause after which version 0.1 has all its documents in checkpoints.
+const untilCheckpoints = 100 * time.Second
+
+// pauses come before the early and the late copies.
+type pauses struct{ early, late time.Duration }
+
+// work plays two days at the firm, and saves its disks in dir. The first site's are saved half way, so they lack what came later.
+func (f *firm) work(dir string, pause pauses) {
 	f.issue("admin", auth.Administrator)
 	f.issue("alice", auth.Editor)
 	f.issue("clerk", auth.Agent)
@@ -226,7 +231,7 @@ func (f *firm) work(dir string, pause time.Duration) {
 	f.typeAway("minutes")
 	f.edit("alice", 1, "annex", 0, client.Patch{Insert: paste})
 	must(f.as("clerk", 0).Reserve(f.ctx, "contract", 5000, 10*time.Minute))
-	time.Sleep(pause)
+	time.Sleep(pause.early)
 	for _, n := range f.Site(lab.Varnholm) {
 		f.save(n, dir)
 	}
@@ -258,6 +263,7 @@ func (f *firm) work(dir string, pause time.Duration) {
 			f.Fatalf("%s gives %s", path, f.Answers[path])
 		}
 	}
+	time.Sleep(pause.late)
 	for _, n := range f.Except(f.Site(lab.Varnholm)) {
 		f.save(n, dir)
 	}
