@@ -39,6 +39,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 ## Disks, links and nodes
 
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
+- [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.

@@ -1,0 +1,64 @@
+package format2
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+const someDay = 20_000
+
+// oldTake is an entry of format 2 that takes up to a total from the first account.
+func oldTake(total int64) (w wire.Writer) {
+	w.Byte(0) // a note
+	w.Vector(mesh.Vector{})
+	w.Byte(3) // a take
+	w.Uint(someDay)
+	w.Int(total)
+	w.Byte(0)  // for today
+	w.Count(0) // from that account
+	w.Text("") // with no hold
+	return w
+}
+
+func TestTheLogBeginsAfterAppliedTakesAndLaterOnesSayWhatTheyGain(t *testing.T) {
+	var record wire.Writer
+	record.Vector(mesh.Vector{})
+	record.Vector(mesh.Vector{2})
+	record.Count(1)
+	record.Byte(0)
+	record.Uint(0)
+	record.Count(3)
+	for _, total := range []int64{500, 700, 750} {
+		record.Bytes(oldTake(total))
+	}
+	from, to := kvtest.NewDisk(), kvtest.NewDisk()
+	s := &shard{number: 1, from: from, to: replica.NewImporter(to, 1)}
+	from.Commit(kv.Batch{{Key: s.table(tableLog).Key(1), Value: record}})
+
+	// The first is applied, and no other site has seen it.
+	account := pool.Statement{Day: someDay, Today: pool.Purse{Taken: map[pool.Address]int64{{}: 500}}}
+	floor, err := s.convertLog(&checkpoint{applied: mesh.Vector{1}, members: mesh.Everyone, account: account})
+	if err != nil || floor != (mesh.Vector{1}) {
+		t.Fatalf("the floor is %v: %v", floor, err)
+	}
+	var gains []int64
+	to.Scan(nil, []byte{0xff}, func(_, row []byte) bool {
+		written, _ := shardlog.DecodeRecord(row)
+		for _, data := range written.Runs[0].Entries {
+			e, _ := entry.Decode(0, data)
+			gains = append(gains, e.Op.Tokens)
+		}
+		return true
+	})
+	if len(gains) != 2 || gains[0] != 200 || gains[1] != 50 {
+		t.Errorf("the takes gain %v", gains)
+	}
+}
