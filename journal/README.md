@@ -97,5 +97,6 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 - [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
 - [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines.
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
+- [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.
 - [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
 - [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.

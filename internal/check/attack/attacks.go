@@ -33,6 +33,7 @@ var All = []Attack{
 	{"many-patches", "edits of 200,000 patches that are accepted", auth.Editor, sendManyPatches, nil},
 	{"old-bases", "edits and reads at the first versions of short documents with long histories", auth.Editor, useOldBases, nil},
 	{"tiny-documents", "new documents, as fast as they are created", auth.Editor, createDocuments, nil},
+	{"tiny-refill", "the same, and a site's disk is wiped", auth.Editor, createDocuments, wipeSite},
 	{"full-logs", "edits just small enough to travel in the log, in every shard", auth.Editor, fillLogs, nil},
 	{"unread-answers", "reads and watches of large texts, whose answers are never read", auth.Editor, leaveUnread, nil},
 	{"unread-changes", "pastes into documents whose watchers never read", auth.Editor, pasteToWatchers, nil},
