@@ -47,7 +47,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Receive: n.receive,
 		Changed: n.linkChanged,
 		// This bounds what a slow link pins. A site that keeps up never has so much on its way.
-		MaxWaiting: 3 * n.budget.replicas.Pushes.Limit(),
+		MaxWaiting: 2 * n.budget.replicas.Pushes.Limit(),
 	})
 	if err != nil {
 		return err

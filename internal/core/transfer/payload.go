@@ -150,6 +150,7 @@ func (ps *Payloads) fetch(p *payload, preferred, failed mesh.Roster) {
 			p.fetch, p.retryAt = nil, ps.config.Now().Add(ps.config.Retry)
 		}
 	})
+	p.fetch.holdsUpLog = true
 }
 
 // Cleanup is the payloads' part of one checkpoint.

@@ -27,10 +27,11 @@ type Fetch struct {
 	// Urgent means that a client is waiting. It may be set at any time.
 	Urgent bool
 
-	from     mesh.Roster
-	todo     []chunk.ID // not yet asked for
-	inFlight int        // bytes
-	done     func(ok bool)
+	holdsUpLog bool // it is for the payload of an entry
+	from       mesh.Roster
+	todo       []chunk.ID // not yet asked for
+	inFlight   int        // bytes
+	done       func(ok bool)
 }
 
 // request is one message's worth of chunks, from one or more fetches.
@@ -173,7 +174,7 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 	for _, f := range p.fetches {
 		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
-			if !p.hasRoomFor(r.bytes + id.Size) {
+			if !p.hasRoomFor(f, r.bytes+id.Size) {
 				break
 			}
 			f.todo, f.inFlight = f.todo[1:], f.inFlight+max(1, id.Size)
@@ -191,9 +192,10 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 }
 
 // hasRoomFor lets a small request pass the large ones that have filled the memory, so that a small document never waits for those.
-func (p *Puller) hasRoomFor(bytes int) bool {
+// Nor does a log: only the window bounds the requests that one waits for.
+func (p *Puller) hasRoomFor(f *Fetch, bytes int) bool {
 	small := bytes <= p.config.RequestBytes/16
-	return (small || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
+	return (small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
 }
 
 func (r *request) hasRoom(id chunk.ID, limit int) bool {

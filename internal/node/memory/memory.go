@@ -71,8 +71,11 @@ const outsideHeap = 64 << 20
 // Heap is the limit for the Go runtime. What the shares leave of it is the collector's room for garbage.
 func (s Size) Heap() int { return int(s) - outsideHeap - int(s)/16 }
 
-// Shares are the limits of a node's parts, in bytes. They come to about three quarters of the heap. Documents' records and jobs
-// get amounts in proportion to Documents. The collector has what the parts are not using: one client cannot fill them all at once.
+// Shares are the limits of a node's parts, in bytes. Documents' records and jobs get amounts in proportion to Documents.
+// The collector has what the parts are not using. One client cannot fill them all at once.
+//
+// Pushes and Messages are wide, and fill only if the disk or the loop stalls: a large edit that is
+// dropped must be fetched again, and all that follows it in its site's log waits meanwhile.
 type Shares struct {
 	Documents int // the texts that are loaded, with their deleted text
 	Bodies    int // of requests, and the patches parsed from them
@@ -90,6 +93,6 @@ func (s Size) Shares() Shares {
 	heap := s.Heap()
 	return Shares{
 		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Feeds: heap / 20,
-		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 16, Messages: heap / 40,
+		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 8, Messages: heap / 8,
 	}
 }
