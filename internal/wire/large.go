@@ -12,7 +12,7 @@ const Piece = 128 << 10
 
 // Append is append, in pieces.
 func Append[T string | []byte](to []byte, more T) []byte {
-	if len(more) <= Piece {
+	if len(more) <= 2*Piece { // A node's loop copies edits up to this size, and must not give up its core.
 		return append(to, more...)
 	}
 	if size := len(to) + len(more); size > cap(to) {
@@ -27,7 +27,7 @@ func Append[T string | []byte](to []byte, more T) []byte {
 
 // String is a conversion, in pieces.
 func String(b []byte) string {
-	if len(b) <= Piece {
+	if len(b) <= 2*Piece {
 		return string(b)
 	}
 	var s strings.Builder

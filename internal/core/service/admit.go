@@ -1,6 +1,8 @@
 package service
 
 import (
+	"time"
+
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -18,6 +20,9 @@ const (
 	maxEditBytes = chunk.MaxSize - 1<<20
 	// typedBytes is the size up to which an edit is taken though the logs' memory is full.
 	typedBytes = 1 << 10
+	// timePerLoggedByte is the price of patches that travel in the log. The loops of all three sites copy them
+	// several times, and everything else waits for those. It allows one payer about 2.5 MB a second at each site.
+	timePerLoggedByte = 100 * time.Nanosecond
 	// maxDocuments in one shard keeps a snapshot, which lists them, to some tens of megabytes.
 	maxDocuments = 250_000
 )
@@ -213,7 +218,7 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		why = s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold})
 	}
 	if c.logged && c.large == nil {
-		s.config.Resources.Charge(edit.payer(), c.size.Time(), s.now())
+		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes())*timePerLoggedByte, s.now())
 	}
 	return why
 }
