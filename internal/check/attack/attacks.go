@@ -19,6 +19,7 @@ import (
 
 // All lists the attacks.
 var All = []Attack{
+	{"none", "nothing, which shows the gaps that the machine itself causes", auth.Editor, func(context.Context, *client) error { return nil }, nil},
 	{"tombstones", "tiny edits that each delete 1,200,000 fragments again", auth.Editor, deleteFragments, nil},
 	{"restart", "the same, and all nodes are killed and restarted", auth.Editor, deleteFragments, restartAll},
 	{"inspections", "redlines, outlines and searches of the largest texts that are accepted", auth.Editor, inspectHugeTexts, nil},

@@ -78,6 +78,9 @@ func (r *Resources) MaxWeight(size Size) int {
 	return min(r.limit/2*3/4, maxPasted)
 }
 
+// MaxDocuments bounds one shard's documents. A snapshot lists them all, and each takes about 1,400 bytes while it is installed.
+func (r *Resources) MaxDocuments() int { return min(r.limit/2048, 250_000) }
+
 // hold notes what a document's text weighs now, and makes room if it has outgrown the limit.
 func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
 	held, known := r.residents[d]

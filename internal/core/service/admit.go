@@ -23,8 +23,6 @@ const (
 	// timePerLoggedByte is the price of patches that travel in the log. The loops of all three sites copy them
 	// several times, and everything else waits for those. It allows one payer about 2.5 MB a second at each site.
 	timePerLoggedByte = 100 * time.Nanosecond
-	// maxDocuments in one shard keeps a snapshot, which lists them, to some tens of megabytes.
-	maxDocuments = 250_000
 )
 
 var (
@@ -37,7 +35,7 @@ var (
 	errTooLarge = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
 	errTooHeavy = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
-	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds %d documents: choose another name", maxDocuments)
+	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds as many documents as it can: choose another name")
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
 	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
 	errHugeEdit   = problem.New(problem.TooLarge, "one edit, or the text of one named version, may be up to %d bytes: split the document", maxEditBytes)
@@ -233,7 +231,7 @@ func (create *Create) try(s *Service, c *call) *problem.Error {
 	if !s.config.Resources.Disk.HasRoom(0) {
 		return s.refuse(c, errDiskFull)
 	}
-	if s.state.Documents() >= maxDocuments {
+	if s.state.Documents() >= uint64(s.config.Resources.MaxDocuments()) {
 		return s.refuseOnceFresh(c, errTooMany)
 	}
 	s.log(c, &entry.Entry{Kind: entry.Create, Doc: create.Doc})
