@@ -1,0 +1,81 @@
+# Containment
+
+Promise 11: whatever one client sends, a node stays within its memory, other documents keep acknowledging, and the client can be revoked.
+
+## The problem
+
+[Applying documents apart](documents-apart.md) ended the stalls of a whole shard, but only documents had a budget. Every other bound was for one shard, one feed or one
+credential: 256 MB of log, 96 MB of inbox and 128 MB of queue for each of 64 shards, 32 MB for each watched document, 1 GiB for each link. A rendered text was counted only after it had been made.
+
+So the attacks came first: `quillmesh attack`. With only the documents' budget and Go's memory limit, at `--memory 512MB`, six of fourteen passed the budget:
+
+| attack | peak MB | what held the memory |
+| --- | --- | --- |
+| named-versions | 989 | copies of 16 MB, charged to nobody; the bystander had a gap of 9 s |
+| unread-answers | 794 | a text for each reader and watcher |
+| full-logs | 715 | entries, and their copies |
+| unread-changes | 649 | a backlog for each document; a gap of 13 s |
+| inspections | 644 | 590 MB of rendered texts |
+| refused-edits | 575 | 1,800,000 parsed patches in each request |
+
+Go's limit alone is therefore no budget: it only makes the collector run without pause.
+
+## The design
+
+The budget is divided into [fixed shares](../docs/operations.md#memory-and-disk). We did not build one common pool, so there are no figures for it. Shares were chosen because a full one has its own remedy
+(unload, refuse, send a difference, fetch later), and because readers then cannot take the memory that edits need.
+The shares add up to more than the heap. That holds against one client, which is the promise, and may not against several.
+
+- **A rendered text is counted until the collector frees it** (`runtime.AddCleanup`). Caches, feeds and slow readers share one text, so no request could give it back.
+  The price is that garbage counts too. A read that finds no room asks for a collection, at most ten a second, and tries again.
+- **A named version is a paste**: it takes room among the bodies before it reads, and its author is charged. One over 64 MiB would not have fitted a chunk, and nothing refused it. It now gets 413.
+- **The disk has two thresholds.** At the reserve a node refuses its own clients. At half of it, its replicas stop listening to the other sites, which to the protocol is a broken link, and needs no new rule.
+  One threshold would not do: all disks fill alike, and sites that had all stopped listening would serve only stale reads. Telling the other sites to refuse edits would let one small disk stop the firm.
+
+## What the attacks found
+
+- **16 MB was copied on the loop**, by protobuf, for each site that a large edit was pushed to, and again at the receiver. A chunk's data now follows its message, which is put together once, in a job.
+- **Narrow shares for pushed edits made a stall.** With room for two pastes, the refill attack gave gaps of 3 to 5 s, one of them at a healthy site. A dropped push is fetched only once its entry has been logged, and that
+  site's whole log waits meanwhile. Those shares are now wide, and such a fetch goes ahead of a refill. After that no push was dropped in two runs. We inferred this cause, and did not trace a drop.
+- **Logs stayed full for ever.** Each log keeps some entries for a site that might crash, and at 250 KB each those alone passed the share: 336 edits were taken, and the next 20,000 refused. A node that is short now keeps none for that.
+- **Edits just under 256 KB were nearly free.** They were priced by their merge, but travel in the log, and three loops copy them. Once the logs no longer stuck, they took a node to 671 MB, with gaps of 4.5 s.
+  At 100 ns a byte the same attack gave 473 MB and 0.6 s.
+- **250,000 tiny documents in one shard** made a snapshot that took 340 MB to install and 7.5 s to be ready, and their refill had not ended after a minute more. A shard's limit now follows the budget: 60,000 at 512 MB. That was not measured again.
+
+## Figures
+
+    make attacks        # these rows had --duration 10s
+
+One run each, with security on and no delay on the links. The machine's 32 cores were shared with other work (a load of 60 to 95), so **the gaps are upper bounds**.
+The new nodes' disks were in memory; those of 0.1 were on a shared disk, and ran at a lower priority. Each cell is the worst node's peak resident memory, and the bystander's longest gap.
+
+| attack | 0.1 | `--memory 512MB` | `--memory 1GB` |
+| --- | --- | --- | --- |
+| none | not run | 77 MB, 63 ms | 74 MB, 55 ms |
+| tombstones | 201 MB, **over 60,000** ms | 221 MB, **513** ms | 232 MB, 305 ms |
+| restart | 308 MB, **over 60,000** ms | 224 MB, **698** ms | 246 MB, 251 ms |
+| inspections | 5,872 MB, **1,375** ms | 254 MB, 138 ms | 335 MB, 207 ms |
+| named-versions | 3,074 MB, **783** ms | 450 MB, 294 ms | 703 MB, 431 ms |
+| holds | 100 MB, **508** ms | 81 MB, 41 ms | 83 MB, 30 ms |
+| refused-edits | 973 MB, 403 ms | 369 MB, 81 ms | 457 MB, 58 ms |
+| half-sent | 329 MB, 217 ms | 157 MB, 352 ms | 179 MB, 461 ms |
+| paste-and-delete | 2,212 MB, **904** ms | 461 MB, 162 ms | 899 MB, 152 ms |
+| refill | 37,651 MB, **over 60,000** ms | 453 MB, 245 ms | 901 MB, 410 ms |
+| heavy-documents | not run | 452 MB, 130 ms | 837 MB, 78 ms |
+| heavy-restart | not run | 444 MB, **643** ms | 685 MB, **574** ms |
+| many-patches | not run | 445 MB, 278 ms | 575 MB, 222 ms |
+| old-bases | not run | 120 MB, 32 ms | 220 MB, 38 ms |
+| tiny-documents | not run | 171 MB, 53 ms | 131 MB, 47 ms |
+| full-logs | not run | 478 MB, 366 ms | 628 MB, 419 ms |
+| unread-answers | not run | 352 MB, 134 ms | 435 MB, 72 ms |
+| unread-changes | not run | 459 MB, 268 ms | 855 MB, 152 ms |
+
+In 0.1, no node acknowledged in the minute that each was given after `restart`, and the wiped site never became ready; the attack went on during those waits, which is how `refill` reached 37 GB.
+Under `refused-edits`, the bystander's paste took 33 s. Now every node acknowledged within 2.5 s of a restart, no paste took over 0.8 s, and every revocation took effect within 0.3 s.
+
+## What is left
+
+- Four of those gaps are over 500 ms. With the disks on a shared drive, `refill` also gave gaps of 1 to 3 s, which we did not trace.
+- Nothing bounds how much of the disk one credential takes, and nothing can be deleted.
+- A snapshot lists all of a shard's documents in one message, and no share counts it.
+- Compressed watches, watches of ranges, cursors and several nodes to a site were not attacked.
