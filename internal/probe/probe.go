@@ -7,6 +7,7 @@
 package probe
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/placement"
 	"quillmesh.dev/quillmesh/internal/replica"
@@ -144,14 +145,20 @@ func (p Pong) Write(w *wire.Writer) {
 	w.Uint(uint64(p.Hosted))
 	w.Uint(uint64(p.Changed))
 	for i := range p.Statuses {
-		p.Statuses[i].Write(w)
+		pb.Write(w, p.Statuses[i].Proto())
 	}
 }
 
 func ReadPong(r *wire.Reader) Pong {
 	p := Pong{Ping: ReadPing(r), At: readPlace(r), Hosted: placement.Set(r.Uint()), Changed: placement.Set(r.Uint())}
 	for range p.Changed.Len() {
-		p.Statuses = append(p.Statuses, replica.ReadStatus(r))
+		var m pb.Status
+		pb.Read(r, &m)
+		status, err := replica.StatusFromProto(&m)
+		if err != nil {
+			r.Fail()
+		}
+		p.Statuses = append(p.Statuses, status)
 	}
 	return p
 }

@@ -24,7 +24,7 @@ func (r *Replica) checkpoint(tick bool) {
 	}
 	around := checkpoint.Surroundings{Receiving: r.snapshots.Receiving(), Refers: r.refersTo}
 	if ordered != 0 {
-		around.View, around.Tail = encode(r.view.Current().Write), r.tailFor(ordered)
+		around.View, around.Tail = r.view.Current().Proto(), r.tailFor(ordered)
 	}
 	write := r.checkpoints.Begin(around)
 	// A checkpoint that got ahead of its view's record would sit beside another view's log.

@@ -66,9 +66,11 @@ func (m *control) write(w *wire.Writer) {
 	w.Byte(byte(slices.IndexFunc(controlTypes[:], func(body proto.Message) bool { return reflect.TypeOf(body) == reflect.TypeOf(m.body) })))
 	start, size := len(*w), proto.Size(m.body)
 	w.Fixed64(m.cluster)
-	m.timeline.Write(w)
-	w.Count(size)
+	w.Fixed32(uint32(m.timeline))
+	w.Fixed32(0) // the body's length, which is filled in below
+	bodyStart := len(*w)
 	*w = pb.Append(append(make([]byte, 0, len(*w)+size+crc32.Size+attachedBytes), *w...), m.body)
+	binary.BigEndian.PutUint32((*w)[bodyStart-4:], uint32(len(*w)-bodyStart))
 	w.Fixed32(crc32.Checksum((*w)[start:], castagnoli))
 	for _, data := range attached {
 		w.Bytes(data)
@@ -77,8 +79,8 @@ func (m *control) write(w *wire.Writer) {
 
 func readControl(kind byte, r *wire.Reader) *control {
 	all := r.Rest()
-	m := &control{origin{r.Fixed64(), view.ReadTimeline(r)}, controlTypes[kind].ProtoReflect().New().Interface()}
-	body := r.Bytes()
+	m := &control{origin{r.Fixed64(), view.Timeline(r.Fixed32())}, controlTypes[kind].ProtoReflect().New().Interface()}
+	body := r.Take(uint64(r.Fixed32()))
 	sum := crc32.Checksum(all[:len(all)-len(r.Rest())], castagnoli)
 	if r.Fixed32() != sum || proto.Unmarshal(body, m.body) != nil {
 		r.Fail()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -65,7 +67,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add(sampleEntry().Encode())
 	f.Add(large.Encode())
 	f.Add((&shardlog.Record{Runs: sampleRuns()}).Encode())
-	f.Add(encode((&Status{}).Write))
+	f.Add(pb.Encode((&Status{}).Proto()))
 	f.Add(must(Open(configOn(kvtest.NewDisk()))).state.Freeze(mesh.Vector{})())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, err := entry.Decode(0, data); err == nil {
@@ -74,7 +76,9 @@ func FuzzRecords(f *testing.F) {
 			}
 		}
 		entry.Size(data)
-		ReadStatus(wire.NewReader(data))
+		if status := new(pb.Status); proto.Unmarshal(data, status) == nil {
+			StatusFromProto(status)
+		}
 		tables := tablesOf(nil, 0)
 		for _, key := range [][]byte{tables.hardState, tables.View, tables.State, tables.Log.Key(1), tables.archive.Archived, tables.payloads.Key(1)} {
 			disk := kvtest.NewDisk()

@@ -33,10 +33,10 @@ func (im *Importer) set(key, value []byte) error {
 }
 
 func (im *Importer) SetHardState(hard view.HardState) error {
-	return im.set(im.tables.hardState, encode(hard.Write))
+	return im.set(im.tables.hardState, pb.Encode(hard.Proto()))
 }
 
-func (im *Importer) SetView(v view.View) error { return im.set(im.tables.View, encode(v.Write)) }
+func (im *Importer) SetView(v view.View) error { return im.set(im.tables.View, pb.Encode(v.Proto())) }
 
 // SetLog takes all the entries beyond the checkpoint's floor.
 func (im *Importer) SetLog(record shardlog.Record) error {

@@ -4,23 +4,25 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/state"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // load takes the checkpoint and the log beyond it from the disk: at a start, and after a snapshot.
 // After a snapshot it is told the donor, and which documents that was using.
 func (r *Replica) load(donor mesh.Roster, inUse []string) error {
-	var saved view.View
-	if err := r.loadRow(r.tables.View, "view", func(rd *wire.Reader) { saved = view.ReadView(rd) }); err != nil {
+	saved, err := loadRow(r.config.Disk, r.tables.View, "view", new(pb.View), view.FromProto)
+	if err != nil {
 		return err
 	}
 	if saved.Ballot != r.view.Current().Ballot {
@@ -115,16 +117,18 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 	return e, nil
 }
 
-// loadRow reads a table of one row.
-func (r *Replica) loadRow(t kv.Table, name string, read func(*wire.Reader)) error {
-	data, err := r.config.Disk.Get(t)
+// loadRow reads a table of one row. A row that is absent gives the zero value.
+func loadRow[M proto.Message, T any](disk kv.Disk, t kv.Table, name string, m M, convert func(M) (T, error)) (value T, err error) {
+	data, err := disk.Get(t)
 	if data == nil {
-		return err
+		return value, err
 	}
-	rd := wire.NewReader(data)
-	read(rd)
-	if err := rd.End(); err != nil {
-		return kv.Damaged(name, err)
+	err = proto.Unmarshal(data, m)
+	if err == nil {
+		value, err = convert(m)
 	}
-	return nil
+	if err != nil {
+		return value, kv.Damaged(name, err)
+	}
+	return value, nil
 }

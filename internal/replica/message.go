@@ -2,7 +2,6 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/replication"
-	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -14,7 +13,7 @@ type message interface {
 	deliver(r *Replica, from Address)
 }
 
-// A message's first byte.
+// A message's first byte. New kinds go at the end.
 const (
 	isUpdate byte = iota
 	isFetch
@@ -36,18 +35,28 @@ const (
 	messageKinds
 )
 
+// unknown is a message of a kind that a later build has added. It is ignored, as if it had been lost.
+type unknown struct{ kind byte }
+
+func (m unknown) write(w *wire.Writer)    { w.Byte(m.kind) }
+func (unknown) deliver(*Replica, Address) {}
+
 func decodeMessage(data []byte) (message, error) {
 	var m message
 	r := wire.NewReader(data)
-	switch kind := byte(r.Below(uint64(messageKinds))); kind {
+	kind := r.Byte()
+	if kind >= messageKinds {
+		return unknown{kind}, nil
+	}
+	switch kind {
 	case isUpdate:
 		m = &update{replication.ReadUpdate(r)}
 	case isFetch:
-		m = &fetch{replication.ReadFetch(r)}
+		m = readFetch(r)
 	case isPromise:
 		m = &promise{view.ReadPromises(r)}
 	case isRefusal:
-		m = &refusal{shardlog.ReadBallot(r)}
+		m = readRefusal(r)
 	case isSpeculative:
 		m = readSpeculative(r)
 	default:

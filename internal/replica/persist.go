@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -42,11 +43,11 @@ func (r *Replica) persist() {
 		w.then = append(w.then, func() { r.savedCommitted = rec.Committed })
 	}
 	if r.viewChanged {
-		batch.Set(r.tables.View, encode(r.view.Current().Write))
+		batch.Set(r.tables.View, pb.Encode(r.view.Current().Proto()))
 	}
 	if r.view.Unsaved() {
 		hard := r.view.Save(r.lastWrite)
-		batch.Set(r.tables.hardState, encode(hard.Write))
+		batch.Set(r.tables.hardState, pb.Encode(hard.Proto()))
 	}
 	r.unsynced = append(r.unsynced, w)
 	r.viewChanged = false

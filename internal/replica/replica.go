@@ -17,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/freshness"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/service"
@@ -93,8 +94,8 @@ type Replica struct {
 // Open starts a new incarnation on whatever the disk holds. It may be called on any goroutine.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, tables: tablesOf(config.Disk, config.Shard)}
-	var hard view.HardState
-	if err := r.loadRow(r.tables.hardState, "hard state", func(rd *wire.Reader) { hard = view.ReadHardState(rd) }); err != nil {
+	hard, err := loadRow(config.Disk, r.tables.hardState, "hard state", new(pb.HardState), view.HardStateFromProto)
+	if err != nil {
 		return nil, err
 	}
 	r.assemble(hard)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -53,7 +54,13 @@ type fetch struct{ replication.Fetch }
 
 func (f *fetch) write(w *wire.Writer) {
 	w.Byte(isFetch)
-	f.Write(w)
+	pb.Write(w, f.Proto())
+}
+
+func readFetch(r *wire.Reader) *fetch {
+	var m pb.Fetch
+	pb.Read(r, &m)
+	return &fetch{replication.FetchFromProto(&m)}
 }
 
 func (f *fetch) deliver(r *Replica, from Address) {

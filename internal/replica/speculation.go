@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/pool"
@@ -148,13 +149,14 @@ type speculative struct {
 
 func (m *speculative) write(w *wire.Writer) {
 	w.Byte(isSpeculative)
-	m.ballot.Write(w)
-	m.base.Write(w)
+	pb.Write(w, &pb.Speculative{Ballot: m.ballot.Proto(), Base: m.base.Proto()})
 	shardlog.WriteRuns(w, []shardlog.Run{m.Run})
 }
 
 func readSpeculative(r *wire.Reader) *speculative {
-	m := &speculative{ballot: shardlog.ReadBallot(r), base: shardlog.ReadBallot(r)}
+	var header pb.Speculative
+	pb.Read(r, &header)
+	m := &speculative{ballot: shardlog.BallotFromProto(header.Ballot), base: shardlog.BallotFromProto(header.Base)}
 	if runs := shardlog.ReadRuns(r); len(runs) == 1 {
 		m.Run = runs[0]
 	} else {

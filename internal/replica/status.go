@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"errors"
+
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -33,12 +36,18 @@ func (r *Replica) progress() Progress {
 	return p
 }
 
-func (s *Status) Write(w *wire.Writer) {
-	s.Progress.Write(w)
-	s.State.Write(w)
+func (s *Status) Proto() *pb.Status {
+	progress := make(wire.Writer, 0, 96)
+	s.Progress.Write(&progress)
+	return &pb.Status{Progress: progress, State: s.State.Proto()}
 }
 
-func ReadStatus(r *wire.Reader) Status { return Status{peers.ReadProgress(r), view.ReadState(r)} }
+func StatusFromProto(m *pb.Status) (Status, error) {
+	r := wire.NewReader(m.GetProgress())
+	progress := peers.ReadProgress(r)
+	state, err := view.StateFromProto(m.GetState())
+	return Status{progress, state}, errors.Join(err, r.End())
+}
 
 // Condition describes a replica to its own node and to an operator.
 type Condition struct {

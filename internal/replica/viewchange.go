@@ -2,6 +2,7 @@ package replica
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -38,7 +39,13 @@ type refusal struct{ ballot view.Ballot }
 
 func (f *refusal) write(w *wire.Writer) {
 	w.Byte(isRefusal)
-	f.ballot.Write(w)
+	pb.Write(w, &pb.Refusal{Ballot: f.ballot.Proto()})
+}
+
+func readRefusal(r *wire.Reader) *refusal {
+	var m pb.Refusal
+	pb.Read(r, &m)
+	return &refusal{shardlog.BallotFromProto(m.Ballot)}
 }
 
 func (f *refusal) deliver(r *Replica, _ Address) { r.view.Refused(f.ballot) }

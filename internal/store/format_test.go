@@ -58,7 +58,7 @@ func writeSample(ctx context.Context, t *testing.T) {
 	}
 }
 
-// If this fails, the format has changed: raise wire.Format, and replace the sample with -keep-sample.
+// If this fails, a change is incompatible. Undo that, or raise wire.Format and replace the sample with -keep-sample.
 func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

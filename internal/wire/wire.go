@@ -1,5 +1,5 @@
-// Package wire reads and writes the varint fields from which every record on
-// disk and every message between nodes is made.
+// Package wire reads and writes the varint fields of log entries, texts and other bulk data, and of the few
+// messages that are sent too often for protobuf. Other records are in package pb.
 package wire
 
 import (
@@ -10,8 +10,9 @@ import (
 )
 
 // Format names the layout and meaning of all that a node keeps on disk or sends to another.
-// Raise it when a change would make one build misread another's: they then refuse each other's stores and links.
-const Format = "5"
+// Raise it only for an incompatible change, since two builds then refuse each other's stores and links,
+// and there is no rolling upgrade between them. docs/operations.md#upgrade says what is compatible.
+const Format = "6"
 
 // ErrMalformed means that bytes did not hold what their reader expected.
 var ErrMalformed = errors.New("malformed record")
@@ -49,6 +50,10 @@ func (w *Writer) Vector(v mesh.Vector) {
 		w.Uint(n)
 	}
 }
+
+// EmptyExtension ends a record whose codec is compact for speed. A later build may write a protobuf message
+// in its place, with Bytes, and this build skips that.
+func (w *Writer) EmptyExtension() { w.Count(0) }
 
 // Reader takes fields from untrusted bytes. After the first bad field every
 // read gives zero, so a decoder checks Err or End once, when it is done.
@@ -131,9 +136,21 @@ func (r *Reader) Count() int {
 	return int(n)
 }
 
+// Take returns the next n bytes, and aliases the input.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	return r.take(int(n))
+}
+
 // Bytes aliases the input.
 func (r *Reader) Bytes() []byte { return r.take(r.Count()) }
 func (r *Reader) Text() string  { return String(r.Bytes()) }
+
+// SkipExtension passes over whatever stands where this build writes an EmptyExtension.
+func (r *Reader) SkipExtension() { r.Bytes() }
 
 func (r *Reader) Vector() mesh.Vector { return mesh.Vector{r.Uint(), r.Uint(), r.Uint()} }
 func (r *Reader) Site() mesh.Site     { return mesh.Site(r.Below(mesh.Sites)) }

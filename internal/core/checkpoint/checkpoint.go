@@ -163,8 +163,9 @@ type Surroundings struct {
 	Receiving bool
 	// Refers reports whether an entry that is still to be applied has the given payload.
 	Refers func(chunk.ID) bool
-	// View and Tail are encoded, and are needed only if a site is waiting. The tail holds the entries beyond Forgettable.
-	View, Tail []byte
+	// View and Tail are needed only if a site is waiting. The tail is encoded, and holds the entries beyond Forgettable.
+	View *pb.View
+	Tail []byte
 }
 
 // Begin takes note of the state now, and returns the slow part as a job.

@@ -88,9 +88,10 @@ func (r *Receiver) patience() time.Duration { return r.config.BulkRetry << min(r
 
 // Receive takes in a donor's reply.
 func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
-	encodedView, tail := wire.NewReader(m.View), wire.NewReader(m.Tail)
-	in := &Incoming{Donor: mesh.RosterOf(from), View: view.ReadView(encodedView), message: m, tail: shardlog.ReadRuns(tail)}
-	if r.incoming == nil && r.donor != 0 && errors.Join(encodedView.End(), tail.End()) == nil {
+	tail := wire.NewReader(m.Tail)
+	donorsView, err := view.FromProto(m.View)
+	in := &Incoming{Donor: mesh.RosterOf(from), View: donorsView, message: m, tail: shardlog.ReadRuns(tail)}
+	if r.incoming == nil && r.donor != 0 && errors.Join(err, tail.End()) == nil {
 		r.incoming, r.donor = in, 0
 	}
 }
@@ -205,7 +206,7 @@ func (in *Incoming) InUse() []string { return in.adoption.InUse() }
 func (r *Receiver) Install(in *Incoming, own view.Ballot, write uint64, reload func()) {
 	tables := r.config.Tables
 	var batch kv.Batch
-	batch.Set(tables.View, in.message.View)
+	batch.Set(tables.View, pb.Encode(in.message.View))
 	batch.Set(tables.State, in.message.State)
 	batch.DeleteRange(tables.Log, tables.Log.End())
 	batch.Set(tables.Log.Key(write), r.logBeyond(in, in.View.Ballot == own).Encode())

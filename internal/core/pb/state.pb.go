@@ -10,12 +10,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -572,7 +571,7 @@ func (x *SnapshotRequest) GetApplied() []uint64 {
 // Snapshot is a donor's checkpoint, without the chunks, and its log beyond that.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	View    []byte                 `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	View    *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	Since   []uint64               `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
 	Applied []uint64               `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	// The tail holds the entries beyond the floor.
@@ -614,7 +613,7 @@ func (*Snapshot) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Snapshot) GetView() []byte {
+func (x *Snapshot) GetView() *View {
 	if x != nil {
 		return x.View
 	}
@@ -1714,7 +1713,7 @@ var File_internal_core_pb_state_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/core/pb/state.proto\x12\tquillmesh\"F\n" +
+	"\x1cinternal/core/pb/state.proto\x12\tquillmesh\x1a\x1finternal/core/pb/protocol.proto\"F\n" +
 	"\bChunkRef\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -1774,9 +1773,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
-	"\aapplied\x18\x03 \x03(\x04R\aapplied\"\xc6\x01\n" +
-	"\bSnapshot\x12\x12\n" +
-	"\x04view\x18\x01 \x01(\fR\x04view\x12\x14\n" +
+	"\aapplied\x18\x03 \x03(\x04R\aapplied\"\xd7\x01\n" +
+	"\bSnapshot\x12#\n" +
+	"\x04view\x18\x01 \x01(\v2\x0f.quillmesh.ViewR\x04view\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
 	"\aapplied\x18\x03 \x03(\x04R\aapplied\x12\x14\n" +
 	"\x05floor\x18\x04 \x03(\x04R\x05floor\x12\x12\n" +
@@ -1876,6 +1875,7 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document_Gap)(nil),       // 23: quillmesh.Document.Gap
 	(*Checkpoint_Seen)(nil),    // 24: quillmesh.Checkpoint.Seen
 	(*ArchiveReply_Block)(nil), // 25: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 26: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
@@ -1889,22 +1889,23 @@ var file_internal_core_pb_state_proto_depIdxs = []int32{
 	23, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
 	24, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
 	3,  // 10: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	5,  // 11: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 12: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	8,  // 13: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	8,  // 14: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 15: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 16: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	8,  // 17: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 18: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	25, // 19: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	17, // 20: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	17, // 21: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 11: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	5,  // 12: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 13: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	8,  // 14: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	8,  // 15: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 16: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 17: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	8,  // 18: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 19: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	25, // 20: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	17, // 21: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	17, // 22: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -1912,6 +1913,7 @@ func file_internal_core_pb_state_proto_init() {
 	if File_internal_core_pb_state_proto != nil {
 		return
 	}
+	file_internal_core_pb_protocol_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -48,6 +48,7 @@ func (p *Progress) flags() [8]*bool {
 	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving}
 }
 
+// Write is compact, because protobuf would be too slow for every batch. New fields go in the extension.
 func (p *Progress) Write(w *wire.Writer) {
 	w.Fixed64(p.Incarnation)
 	w.Uint(p.Serial)
@@ -63,6 +64,7 @@ func (p *Progress) Write(w *wire.Writer) {
 	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived, p.Recoverable} {
 		w.Vector(v)
 	}
+	w.EmptyExtension()
 }
 
 func ReadProgress(r *wire.Reader) Progress {
@@ -76,6 +78,7 @@ func ReadProgress(r *wire.Reader) Progress {
 	}
 	p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived = r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
 	p.Recoverable = r.Vector()
+	r.SkipExtension()
 	return p
 }
 

@@ -8,7 +8,10 @@ package replication
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quillmesh.dev/quillmesh/internal/core/health"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -70,18 +73,31 @@ func (u *Update) Write(w *wire.Writer) {
 	w.Uint(u.Fetched)
 	w.Bool(u.Awaited)
 	shardlog.WriteRuns(w, u.Runs)
-	w.Bool(u.View != nil)
-	if u.View != nil {
-		u.View.Write(w)
+	if u.View == nil {
+		w.EmptyExtension()
+	} else {
+		pb.Write(w, &pb.UpdateExtension{View: u.View.Proto()})
 	}
 }
 
 func ReadUpdate(r *wire.Reader) Update {
 	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Runs: shardlog.ReadRuns(r)}
-	if r.Bool() {
-		u.View = new(view.ReadView(r))
+	if extension := r.Bytes(); len(extension) > 0 {
+		if err := u.readExtension(extension); err != nil {
+			r.Fail()
+		}
 	}
 	return u
+}
+
+func (u *Update) readExtension(data []byte) error {
+	var extension pb.UpdateExtension
+	if err := proto.Unmarshal(data, &extension); err != nil || extension.View == nil {
+		return err
+	}
+	v, err := view.FromProto(extension.View)
+	u.View = &v
+	return err
 }
 
 // Fetch asks for the entries beyond those that its sender has.
@@ -93,13 +109,10 @@ type Fetch struct {
 	Committed mesh.Vector
 }
 
-func (f *Fetch) Write(w *wire.Writer) {
-	w.Uint(f.Number)
-	f.View.Write(w)
-	w.Vector(f.Have)
-	w.Vector(f.Committed)
+func (f *Fetch) Proto() *pb.Fetch {
+	return &pb.Fetch{Number: f.Number, View: f.View.Proto(), Have: pb.Numbers(f.Have), Committed: pb.Numbers(f.Committed)}
 }
 
-func ReadFetch(r *wire.Reader) Fetch {
-	return Fetch{r.Uint(), shardlog.ReadBallot(r), r.Vector(), r.Vector()}
+func FetchFromProto(m *pb.Fetch) Fetch {
+	return Fetch{m.Number, shardlog.BallotFromProto(m.View), pb.Vector(m.Have), pb.Vector(m.Committed)}
 }

@@ -3,6 +3,7 @@ package shardlog
 import (
 	"math"
 
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -29,6 +30,16 @@ func (b Ballot) Write(w *wire.Writer) {
 }
 
 func ReadBallot(r *wire.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }
+
+// Proto is nil for the zero ballot.
+func (b Ballot) Proto() *pb.Ballot {
+	if b == (Ballot{}) {
+		return nil
+	}
+	return &pb.Ballot{Round: b.Round, Mark: b.Mark}
+}
+
+func BallotFromProto(m *pb.Ballot) Ballot { return Ballot{m.GetRound(), m.GetMark()} }
 
 // Dot names one entry of a shard: the site whose log it is in, and its number there.
 type Dot struct {

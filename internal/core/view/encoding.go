@@ -1,196 +1,228 @@
 package view
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-func writeRegistrations(w *wire.Writer, registrations []Registration, voters Voters) {
-	for _, registration := range registrations {
-		w.Uint(registration.Incarnation)
-		w.Uint(registration.Disk)
-		registration.Since.Write(w)
+// This file converts the package's types to and from their protobuf records. A record may share memory with the value that it was made from.
+
+// decoder converts records, and rejects values that make no sense.
+type decoder struct{ pb.Checker }
+
+func ballotOf(m *pb.Ballot) Ballot { return shardlog.BallotFromProto(m) }
+
+func disksOf(numbers []uint64) (disks Disks) {
+	copy(disks[:], numbers)
+	return disks
+}
+
+func secretOf(numbers []uint64) (secret Secret) {
+	copy(secret[:], numbers)
+	return secret
+}
+
+func sentProto(sent [mesh.Sites]mesh.Vector) (list []*pb.VersionVector) {
+	for _, v := range sent {
+		list = append(list, &pb.VersionVector{Entries: pb.Numbers(v)})
 	}
-	w.Byte(byte(voters.Sites))
-	voters.Since.Write(w)
+	return list
 }
 
-func readRegistrations(r *wire.Reader, registrations []Registration) Voters {
-	for s := range registrations {
-		registrations[s] = Registration{r.Uint(), r.Uint(), shardlog.ReadBallot(r)}
+func sentOf(list []*pb.VersionVector) (sent [mesh.Sites]mesh.Vector) {
+	for s, m := range pb.BySite(list) {
+		sent[s] = pb.Vector(m.GetEntries())
 	}
-	return Voters{r.Roster(), shardlog.ReadBallot(r)}
+	return sent
 }
 
-func (d Disks) write(w *wire.Writer) {
-	for _, disk := range d {
-		w.Fixed64(disk)
+func registrationsProto(registrations [mesh.Sites]Registration) []*pb.Registration {
+	list := make([]*pb.Registration, mesh.Sites)
+	for s, r := range registrations {
+		list[s] = &pb.Registration{Incarnation: r.Incarnation, Disk: r.Disk, Since: r.Since.Proto()}
+	}
+	return list
+}
+
+func registrationsOf(list []*pb.Registration) (registrations [mesh.Sites]Registration) {
+	for s, m := range pb.BySite(list) {
+		registrations[s] = Registration{m.GetIncarnation(), m.GetDisk(), ballotOf(m.GetSince())}
+	}
+	return registrations
+}
+
+func (v Voters) proto() *pb.Voters { return &pb.Voters{Sites: uint32(v.Sites), Since: v.Since.Proto()} }
+
+func (d *decoder) voters(m *pb.Voters) Voters {
+	return Voters{d.Roster(m.GetSites()), ballotOf(m.GetSince())}
+}
+
+func (h *HardState) Proto() *pb.HardState {
+	return &pb.HardState{
+		Disk: h.Disk, Whole: h.Whole, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
+		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(),
 	}
 }
 
-func readDisks(r *wire.Reader) Disks { return Disks{r.Fixed64(), r.Fixed64(), r.Fixed64()} }
-
-func (h *HardState) Write(w *wire.Writer) {
-	w.Uint(h.Disk)
-	w.Bool(h.Whole)
-	h.DiskInstalled.Write(w)
-	h.Promised.Write(w)
-	w.Byte(byte(h.Pledge))
-	writeRegistrations(w, h.Registrations[:], h.Voters)
+func (d *decoder) hardState(m *pb.HardState) HardState {
+	return HardState{
+		Disk: m.GetDisk(), Whole: m.GetWhole(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
+		Pledge: d.Roster(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
+	}
 }
 
-func ReadHardState(r *wire.Reader) HardState {
-	h := HardState{Disk: r.Uint(), Whole: r.Bool(), DiskInstalled: shardlog.ReadBallot(r), Promised: shardlog.ReadBallot(r), Pledge: r.Roster()}
-	h.Voters = readRegistrations(r, h.Registrations[:])
-	return h
+func HardStateFromProto(m *pb.HardState) (HardState, error) {
+	var d decoder
+	h := d.hardState(m)
+	return h, d.Err()
 }
 
-func (s *State) Write(w *wire.Writer) {
-	s.HardState.Write(w)
-	w.Uint(s.Incarnation)
-	w.Uint(s.BornMS)
-	s.View.Write(w)
-	s.Disks.write(w)
-	s.Installed.Write(w)
-	w.Bool(s.Successor)
-	w.Bool(s.MayFound)
+func (s *State) Proto() *pb.ViewState {
+	return &pb.ViewState{
+		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, BornMilliseconds: s.BornMS, View: s.View.Proto(), Disks: s.Disks[:],
+		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound,
+	}
 }
 
-func ReadState(r *wire.Reader) State {
-	return State{ReadHardState(r), r.Uint(), r.Uint(), shardlog.ReadBallot(r), readDisks(r), shardlog.ReadBallot(r), r.Bool(), r.Bool()}
+func (d *decoder) state(m *pb.ViewState) State {
+	return State{
+		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), BornMS: m.GetBornMilliseconds(), View: ballotOf(m.GetView()),
+		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
+	}
 }
 
-func (s Secret) write(w *wire.Writer) {
-	w.Fixed64(s[0])
-	w.Fixed64(s[1])
+func StateFromProto(m *pb.ViewState) (State, error) {
+	var d decoder
+	s := d.state(m)
+	return s, d.Err()
 }
 
-func readSecret(r *wire.Reader) Secret { return Secret{r.Fixed64(), r.Fixed64()} }
+// Proto shares no memory with the view.
+func (v View) Proto() *pb.View {
+	m := &pb.View{
+		Ballot: v.Ballot.Proto(), Number: v.Number, Members: uint32(v.Members), Base: v.Base.Proto(), Start: pb.Numbers(v.Start),
+		Secret: v.Secret[:], Timeline: uint32(v.Timeline), Disks: v.Disks[:], Override: v.Override.Proto(), OverrideStart: pb.Numbers(v.OverrideStart),
+	}
+	for _, dot := range v.NoOps {
+		m.NoOps = append(m.NoOps, &pb.View_NoOp{Site: uint32(dot.Site), Seq: dot.Seq})
+	}
+	return m
+}
 
-func (t Timeline) Write(w *wire.Writer) { w.Uint(uint64(t)) }
+func (d *decoder) view(m *pb.View) View {
+	v := View{
+		Ballot: ballotOf(m.GetBallot()), Number: m.GetNumber(), Members: d.Roster(m.GetMembers()), Base: ballotOf(m.GetBase()),
+		Start: pb.Vector(m.GetStart()), Secret: secretOf(m.GetSecret()), Timeline: Timeline(m.GetTimeline()), Disks: disksOf(m.GetDisks()),
+		Override: ballotOf(m.GetOverride()), OverrideStart: pb.Vector(m.GetOverrideStart()),
+	}
+	for _, noOp := range m.GetNoOps() {
+		v.NoOps = append(v.NoOps, shardlog.Dot{Site: d.Site(noOp.GetSite()), Seq: noOp.GetSeq()})
+	}
+	return v
+}
 
-func ReadTimeline(r *wire.Reader) Timeline { return Timeline(r.Below(1 << 32)) }
+func FromProto(m *pb.View) (View, error) {
+	var d decoder
+	v := d.view(m)
+	return v, d.Err()
+}
 
-func (p *Proposal) write(w *wire.Writer) {
-	p.Ballot.Write(w)
-	w.Byte(byte(p.Members))
+func (p *Proposal) proto() *pb.Proposal {
+	m := &pb.Proposal{
+		Ballot: p.Ballot.Proto(), Members: uint32(p.Members), Registrations: registrationsProto(p.Registrations), Voters: p.Voters.proto(),
+		Founding: p.Founding, Secret: p.Secret[:], Override: p.Override,
+	}
 	for _, f := range p.Fingerprints {
-		w.Uint(f.Incarnation)
-		f.Promised.Write(w)
-		f.Installed.Write(w)
-		f.Voters.Write(w)
-		w.Byte(byte(f.Pledge))
-		w.Uint(f.MovedTo)
+		m.Fingerprints = append(m.Fingerprints, &pb.Proposal_Fingerprint{
+			Incarnation: f.Incarnation, Promised: f.Promised.Proto(), Installed: f.Installed.Proto(), Voters: f.Voters.Proto(),
+			Pledge: uint32(f.Pledge), MovedTo: f.MovedTo,
+		})
 	}
-	writeRegistrations(w, p.Registrations[:], p.Voters)
-	w.Bool(p.Founding)
-	p.Secret.write(w)
-	w.Bool(p.Override)
+	return m
 }
 
-func readProposal(r *wire.Reader) *Proposal {
-	p := &Proposal{Ballot: shardlog.ReadBallot(r), Members: r.Roster()}
-	for s := range p.Fingerprints {
-		p.Fingerprints[s] = Fingerprint{r.Uint(), shardlog.ReadBallot(r), shardlog.ReadBallot(r), shardlog.ReadBallot(r), r.Roster(), r.Uint()}
+func (d *decoder) proposal(m *pb.Proposal) *Proposal {
+	p := &Proposal{
+		Ballot: ballotOf(m.GetBallot()), Members: d.Roster(m.GetMembers()), Registrations: registrationsOf(m.GetRegistrations()),
+		Voters: d.voters(m.GetVoters()), Founding: m.GetFounding(), Secret: secretOf(m.GetSecret()), Override: m.GetOverride(),
 	}
-	p.Voters = readRegistrations(r, p.Registrations[:])
-	p.Founding, p.Secret, p.Override = r.Bool(), readSecret(r), r.Bool()
+	for s, f := range pb.BySite(m.GetFingerprints()) {
+		p.Fingerprints[s] = Fingerprint{
+			Incarnation: f.GetIncarnation(), Promised: ballotOf(f.GetPromised()), Installed: ballotOf(f.GetInstalled()),
+			Voters: ballotOf(f.GetVoters()), Pledge: d.Roster(f.GetPledge()), MovedTo: f.GetMovedTo(),
+		}
+	}
 	if p.Members.Len() < 2 {
-		r.Fail()
+		d.Fail()
 	}
 	return p
 }
 
-func (v *Votes) Write(w *wire.Writer) {
-	v.View.Write(w)
-	w.Vector(v.Voted)
-	w.Byte(byte(v.Continues))
-	w.Count(len(v.Skipped))
+func (v *Votes) proto() *pb.Votes {
+	m := &pb.Votes{View: v.View.Proto(), Voted: pb.Numbers(v.Voted), Continues: uint32(v.Continues)}
 	for _, ballot := range v.Skipped {
-		ballot.Write(w)
+		m.Skipped = append(m.Skipped, &pb.Ballot{Round: ballot.Round, Mark: ballot.Mark})
 	}
+	return m
 }
 
-func ReadVotes(r *wire.Reader) Votes {
-	v := Votes{View: shardlog.ReadBallot(r), Voted: r.Vector(), Continues: r.Roster()}
-	for range r.Count() {
-		v.Skipped = append(v.Skipped, shardlog.ReadBallot(r))
+func (d *decoder) votes(m *pb.Votes) Votes {
+	v := Votes{View: ballotOf(m.GetView()), Voted: pb.Vector(m.GetVoted()), Continues: d.Roster(m.GetContinues())}
+	for _, ballot := range m.GetSkipped() {
+		v.Skipped = append(v.Skipped, ballotOf(ballot))
 	}
 	return v
 }
 
 func (p *Promises) Write(w *wire.Writer) {
-	p.Proposal.write(w)
-	w.Byte(byte(p.From))
+	m := &pb.Promises{Proposal: p.Proposal.proto()}
 	for s := range p.From.All() {
 		promise := &p.Of[s]
-		promise.View.Write(w)
-		w.Vector(promise.Held)
-		w.Bool(promise.Conflict)
-		promise.Votes.Write(w)
-		for _, sent := range promise.Sent {
-			w.Vector(sent)
-		}
+		m.Promises = append(m.Promises, &pb.Promises_Promise{
+			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held), Conflict: promise.Conflict,
+			Votes: promise.Votes.proto(), Sent: sentProto(promise.Sent),
+		})
 	}
+	pb.Write(w, m)
 }
 
 func ReadPromises(r *wire.Reader) Promises {
-	p := Promises{Proposal: readProposal(r), From: r.Roster()}
-	for s := range p.From.All() {
-		p.Of[s] = Promise{shardlog.ReadBallot(r), r.Vector(), r.Bool(), ReadVotes(r), [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()}}
+	var m pb.Promises
+	pb.Read(r, &m)
+	var d decoder
+	p := Promises{Proposal: d.proposal(m.Proposal)}
+	for _, promise := range m.Promises {
+		p.add(d.Site(promise.GetSite()), Promise{
+			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()), Conflict: promise.GetConflict(),
+			Votes: d.votes(promise.GetVotes()), Sent: sentOf(promise.GetSent()),
+		})
 	}
-	if p.From&^p.Proposal.Members != 0 {
+	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {
 		r.Fail()
 	}
 	return p
 }
 
-func (v *View) Write(w *wire.Writer) {
-	v.Ballot.Write(w)
-	w.Uint(v.Number)
-	w.Byte(byte(v.Members))
-	v.Base.Write(w)
-	w.Vector(v.Start)
-	v.Secret.write(w)
-	v.Timeline.Write(w)
-	v.Disks.write(w)
-	v.Override.Write(w)
-	w.Vector(v.OverrideStart)
-	w.Count(len(v.NoOps))
-	for _, dot := range v.NoOps {
-		w.Byte(byte(dot.Site))
-		w.Uint(dot.Seq)
-	}
-}
-
-func ReadView(r *wire.Reader) View {
-	v := View{
-		Ballot: shardlog.ReadBallot(r), Number: r.Uint(), Members: r.Roster(), Base: shardlog.ReadBallot(r), Start: r.Vector(),
-		Secret: readSecret(r), Timeline: ReadTimeline(r), Disks: readDisks(r), Override: shardlog.ReadBallot(r), OverrideStart: r.Vector(),
-	}
-	for range r.Count() {
-		v.NoOps = append(v.NoOps, shardlog.Dot{Site: r.Site(), Seq: r.Uint()})
-	}
-	return v
-}
-
 func (h *Handoff) Write(w *wire.Writer) {
-	h.Votes.Write(w)
-	h.State.Write(w)
-	w.Uint(h.Serial)
-	for _, sent := range h.Sent {
-		w.Vector(sent)
-	}
-	h.View.Write(w)
-	w.Vector(h.Held)
-	w.Vector(h.Committed)
+	pb.Write(w, &pb.Handoff{
+		Votes: h.Votes.proto(), State: h.State.Proto(), Serial: h.Serial, Sent: sentProto(h.Sent),
+		View: h.View.Proto(), Held: pb.Numbers(h.Held), Committed: pb.Numbers(h.Committed),
+	})
 	shardlog.WriteRuns(w, h.Runs)
 }
 
 func ReadHandoff(r *wire.Reader) Handoff {
-	return Handoff{
-		Votes: ReadVotes(r), State: ReadState(r), Serial: r.Uint(), Sent: [...]mesh.Vector{r.Vector(), r.Vector(), r.Vector()},
-		View: ReadView(r), Held: r.Vector(), Committed: r.Vector(), Runs: shardlog.ReadRuns(r),
+	var m pb.Handoff
+	pb.Read(r, &m)
+	var d decoder
+	h := Handoff{
+		Votes: d.votes(m.Votes), State: d.state(m.State), Serial: m.Serial, Sent: sentOf(m.Sent),
+		View: d.view(m.View), Held: pb.Vector(m.Held), Committed: pb.Vector(m.Committed), Runs: shardlog.ReadRuns(r),
 	}
+	if d.Err() != nil {
+		r.Fail()
+	}
+	return h
 }

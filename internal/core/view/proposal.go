@@ -119,9 +119,32 @@ func plan(r *request) (*Proposal, error) {
 
 // digest makes a proposal the same whoever makes it, so that two proposers do not duel:
 // each takes the other's proposal for a promise.
+//
+// Sites that run different builds must get the same digest, so the bytes that are hashed here never change.
+// They are not protobuf's, which may differ between builds even for the same fields.
 func (p *Proposal) digest() uint64 {
 	var w wire.Writer
-	p.write(&w)
+	p.Ballot.Write(&w)
+	w.Byte(byte(p.Members))
+	for _, f := range p.Fingerprints {
+		w.Uint(f.Incarnation)
+		f.Promised.Write(&w)
+		f.Installed.Write(&w)
+		f.Voters.Write(&w)
+		w.Byte(byte(f.Pledge))
+		w.Uint(f.MovedTo)
+	}
+	for _, registration := range p.Registrations {
+		w.Uint(registration.Incarnation)
+		w.Uint(registration.Disk)
+		registration.Since.Write(&w)
+	}
+	w.Byte(byte(p.Voters.Sites))
+	p.Voters.Since.Write(&w)
+	w.Bool(p.Founding)
+	w.Fixed64(p.Secret[0])
+	w.Fixed64(p.Secret[1])
+	w.Bool(p.Override)
 	sum := sha256.Sum256(w)
 	return binary.BigEndian.Uint64(sum[:])
 }
