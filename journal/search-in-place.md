@@ -54,6 +54,25 @@ Day at its full rate (`--warm-up 2s --duration 25s`), with all three nodes and t
 
 The search's target is met, and the other two are not. The newer build also has the engine's other changes since 0.1.
 
+With Kestrel Bay killed and brought back (`--fault kill --duration 10s`, three runs), every check passed. A search's p99 was 15 to 19 ms, and the other nodes took 3.8 to 4.0 cores.
+The acknowledgement's p99 was 130 to 131 ms above the new floor, which is far from the target. We did not trace it. Two suspects are the reservations and bases that the killed site had not yet passed on,
+and the handshakes of the clients that move.
+
+One question in the aged contract, in µs of CPU with the four edits before it (`go test ./internal/clause -bench Aged`, three runs on the quiet machine):
+
+| | |
+| --- | --- |
+| the four edits alone | 51 to 66 |
+| a search for a passage | 460 to 580 |
+| a quotation, on a base up to 30 s old | 730 to 810 |
+| a search for two common words | 1,060 to 1,190 |
+| an outline | 1,070 to 1,450 |
+| a search for a word that is everywhere | 6,900 to 7,000 |
+
+A node pays more than this benchmark, perhaps because other work empties its caches. In three profiles under Day, of 2.6 to 2.7 cores, questions took 30%, the loop 18 to 20%, the collector 8 to 10%, the scheduler 8 to 9%
+and watchers 6 to 7%. Over all documents, a whole search request cost 0.6 ms and a whole replace request 1.2 ms. Half of them are in the small documents, so a replace in the contract probably costs about 2 ms, and misses the target.
+Building filters is a quarter of the questions' cost. Most of the rest is visiting every leaf's filter, so the next thing to try is one filter for each block, laid out so that one cache line answers for all its leaves.
+
 ## What was wrong, and what is left
 
 - We expected building to be the cost. It is the cache: a leaf, its summary and its filter are three misses, one after another, for thousands of leaves. Fetching a block's worth ahead took a search from 930-1,080 µs to 590-630,
