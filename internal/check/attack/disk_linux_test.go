@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -59,6 +60,8 @@ func (s *smallDisks) revoke(site int) {
 	}
 }
 
+var filler = sync.OnceValue(func() string { return insertion(noise(4_000_000)) })
+
 func refusedForSpace(a answer) bool { return a.status == 503 && strings.Contains(a.Detail, "disk is") }
 
 // paste writes 4 MB to a new document. It reports false if that is refused for lack of space.
@@ -72,7 +75,7 @@ func (s *smallDisks) paste(site, n int) bool {
 	doc := fmt.Sprint("filler-", n)
 	s.must(s.writer.until(s.t.Context(), site, "PUT /v1/docs/"+doc, nil, settled))
 	if last.ok() {
-		s.must(s.writer.until(s.t.Context(), site, editRoute(doc), s.writer.editBody(last.Version, insertion(noise(4_000_000))), settled))
+		s.must(s.writer.until(s.t.Context(), site, editRoute(doc), s.writer.editBody(last.Version, filler()), settled))
 	}
 	return last.ok()
 }
