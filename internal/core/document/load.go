@@ -19,12 +19,14 @@ const maxTail = 32
 // imageTime is about how long a new image of the document would take to decode.
 func (d *Document) imageTime() time.Duration { return time.Duration(d.weight) * timePerByte }
 
-// imageIsDue weighs the replay against the image that would replace it. Both a load and the writing of
-// images then cost a constant share of the merging. An image of a text that is not loaded costs a load as well.
+// imageIsDue weighs the replay against the image that would replace it, so that a load and the writing of images both cost
+// a constant share of the merging. Writing an image takes a few times as long as decoding one, so a replay may be longer
+// than that for as long as it is short in itself. An image of a text that is not loaded costs a load as well.
 func (s *Set) imageIsDue(d *Document) bool {
-	worthwhile := s.tuning.MinReplay + d.imageTime()*5/4
+	decode, short := d.imageTime(), 30*s.tuning.MinReplay
+	worthwhile := s.tuning.MinReplay + max(decode*5/4, min(8*decode, short))
 	if d.text == nil {
-		worthwhile = 10*s.tuning.MinReplay + 2*d.imageTime()
+		worthwhile += 10*s.tuning.MinReplay + decode
 	}
 	if s.now.Instant < d.settlesAt {
 		worthwhile *= 4 // At a start, the images of the first texts to be loaded would hold up the loading of the rest.
