@@ -4,22 +4,22 @@ build:
 	go build -o quillmesh ./cmd/quillmesh
 
 # These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
-CLUSTERED = $(shell go list ./cmd/... ./internal/api ./internal/bench ./internal/check/attack ./internal/deploy ./internal/dev ./internal/mcp ./internal/node ./internal/peer ./internal/verify)
+CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/node ./internal/node/peer ./internal/check/verify)
 
-test: lint test-web test-browser internal/mcp/testdata/node_modules/.package-lock.json
+test: lint test-web test-browser internal/front/mcp/testdata/node_modules/.package-lock.json
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
 	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
-	go test ./internal/pool ./internal/sim ./internal/check/model # their loads and random faults are too slow under the race detector
-	go test -tags faults -run Faults ./internal/store
-	go test ./internal/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
+	go test ./internal/core/pool ./internal/check/sim ./internal/check/model # their loads and random faults are too slow under the race detector
+	go test -tags faults -run Faults ./internal/node/store
+	go test ./internal/core/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
 	go vet ./...
 	go tool staticcheck ./...
 
-# The npm MCP client, for the test in internal/mcp.
-internal/mcp/testdata/node_modules/.package-lock.json: internal/mcp/testdata/package-lock.json
+# The npm MCP client, for the test in internal/front/mcp.
+internal/front/mcp/testdata/node_modules/.package-lock.json: internal/front/mcp/testdata/package-lock.json
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk
@@ -37,15 +37,15 @@ attacks:
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:
-	go test ./internal/sim -run 'Seeds|Holds|Clocks|NodeGroups' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
+	go test ./internal/check/sim -run 'Seeds|Holds|Clocks|NodeGroups' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
 
 # The time limits of promise 6, in the simulator. A rare seed may fail: see journal/one-view-change-rule.md.
 vigil:
-	go test ./internal/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
+	go test ./internal/check/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 
 # Takes out one safety rule at a time, and prints what notices.
 mutants:
-	go test ./internal/sim -run Mutants -timeout 0 -v -mutants 2000
+	go test ./internal/check/sim -run Mutants -timeout 0 -v -mutants 2000
 
 # The protocol's model: every state within wide bounds, ten million random walks, and a counterexample for each weakened rule.
 model:

@@ -3,7 +3,7 @@
 **Problem.** At 50,000 edits/s every microsecond in the handler is 5% of a core, and the contract wants strictness that `encoding/json`
 cannot give: it turns bad UTF-8 and lone surrogates into U+FFFD without a word, which would store text that nobody sent, and it matches `"ID"` to `id`.
 
-All figures are from a busy shared machine (load average 6 to 110 on 32 cores): `go test ./internal/api -bench Edit`, a 160-byte agent's edit.
+All figures are from a busy shared machine (load average 6 to 110 on 32 cores): `go test ./internal/front/api -bench Edit`, a 160-byte agent's edit.
 
 | parser | µs | allocations | strict |
 | --- | --- | --- | --- |

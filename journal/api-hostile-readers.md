@@ -1,7 +1,7 @@
 # What one reader can cost the HTTP front
 
 **Problem.** A security review found that a reader's credential was enough to take gigabytes of a node's memory, to stop other people's searches, and to stop their pastes.
-`go test ./internal/api -run Hostile -hostile -v` repeats each attack on real processes, with security on and `GOMAXPROCS=4`, while another reader searches a 3 MB contract.
+`go test ./internal/front/api -run Hostile -hostile -v` repeats each attack on real processes, with security on and `GOMAXPROCS=4`, while another reader searches a 3 MB contract.
 These are single runs on a busy machine. Memory is the node's resident size before the attack, and at its peak.
 
 | attack | | answers | longest | memory, MB | the other reader's searches |

@@ -49,7 +49,7 @@ A seed founds the cluster, and then for 15 s crashes nodes and whole sites, paus
 3. With one node dead, its site must acknowledge edits of every document within 8 s.
 4. The texts and ledgers must match all that clients were told.
 
-    go test ./internal/sim -run NodeGroups -groups 200 -v
+    go test ./internal/check/sim -run NodeGroups -groups 200 -v
 
 Seeds 1 to 200 passed at 16a8779, with 74,778 acknowledgements, 11,167 handoffs and 58 wiped disks. So it has found no bug yet. To see what it could find, we broke the code in eight ways, and gave each 16 seeds.
 

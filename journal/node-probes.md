@@ -4,7 +4,7 @@
 a second. A heartbeat for each shard would be 1,280 exchanges a second between idle nodes, and idle shards must cost no traffic of their own.
 
 **Chosen.** A node pings each node that shares a shard every 100 ms, and at once when a replica asks. The pong holds only the statuses that changed since
-a counter named in the ping (`internal/probe`). The asker keeps a copy of the rest, and hands every replica its peer's status with the time at which the *ping* was sent.
+a counter named in the ping (`internal/node/probe`). The asker keeps a copy of the rest, and hands every replica its peer's status with the time at which the *ping* was sent.
 The pong also carries the wall clock for the day gate, the node's part in moves, and a digest of the placement table, with the table itself only if the digests differ.
 
 Pushing statuses would halve the messages, but a push proves nothing about time without trusting clocks. A pull does: the answer was read after our own question left.

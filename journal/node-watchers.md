@@ -2,7 +2,7 @@
 
 **Problem.** At Peak a watcher is sent about 250 kB/s. 5,000 of them are over a gigabyte a second from one node, which must not move the editors' p99; and one that stops reading must hold up nobody.
 
-**Shape** (`internal/feed`). The replica's goroutine only appends a document's edits to a tap. One goroutine for each document and node draws them, encodes one event, and adds it to a backlog of five seconds.
+**Shape** (`internal/node/feed`). The replica's goroutine only appends a document's edits to a tap. One goroutine for each document and node draws them, encodes one event, and adds it to a backlog of five seconds.
 A watcher is a place in that backlog, with no queue of its own. One that falls off the end, or whose replica jumped to a snapshot or moved, gets a single difference from its own version, or a reset if that is too old.
 A node that does not host the document long-polls the host's feed with its last version. That needs no subscription to keep alive, and a lost message, a restart and a move are all the same case.
 

@@ -32,9 +32,9 @@ Only the chosen design was built. These were rejected by reasoning:
 
 ## How it is checked
 
-- **The model** (`internal/pool/model_test.go`) runs the real accounts and boards of three shards with no gate and no timing. Each site takes any of four dates for today, after any number of rewinds.
+- **The model** (`internal/core/pool/model_test.go`) runs the real accounts and boards of three shards with no gate and no timing. Each site takes any of four dates for today, after any number of rewinds.
   Entries and reports arrive in any order, among holds, changes of the limit, epochs and restarts that forget every rewind. It counts each date's tokens without the books, and at the end opens every date again and spends all that it can.
-  It catches each of eight weakened rules within the first ten seeds. `go test ./internal/pool -run NoDateIsOverspent -seeds N` runs ten times N seeds.
+  It catches each of eight weakened rules within the first ten seeds. `go test ./internal/core/pool -run NoDateIsOverspent -seeds N` runs ten times N seeds.
 - `TestRandomClocks` adds jumps of two clocks to the random faults of all 192 accounts, and then requires that every token left on the true date can be spent.
 - The simulator has the story `two-fast-clocks`, seeds from 9,000,000,000,000 in which two clocks jump among six dates beside its other faults, and four new mutants. Its older seeds already slowed two clocks at once, and so now rewind too.
 - `TestTheDayFollowsTwoClocksBack` does what the check did, on real processes with `--clock-offset`.

@@ -38,10 +38,10 @@ The proof can be wrong for one link delay, always towards refusing, after a rele
 
 ## How it is checked
 
-`internal/pool` has a world of all 192 accounts in virtual time, with model replicas. An audit, which does not use the books, counts each entry when it is
+`internal/core/pool` has a world of all 192 accounts in virtual time, with model replicas. An audit, which does not use the books, counts each entry when it is
 first applied anywhere and fails on the spot if a day's spent plus held passes its limit. `TestRandomFaults` adds loss, repeats, reordering, one-way cuts, dropped
 sites with cut tails, snapshots, duplicates, a clock 90 s off, two-second days, holds and limit changes; then it heals, and one edit must get every token that is left.
-`go test ./internal/pool -run RandomFaults -seeds N` runs more seeds; 2,000 have passed.
+`go test ./internal/core/pool -run RandomFaults -seeds N` runs more seeds; 2,000 have passed.
 
 We broke 14 rules one at a time. Ten were caught. Four were not (a later-days move that crosses midnight, such a move taken a day early, a hold passed to two sites, a refund
 to a dropped site), and now have tests of their own in `book_test.go`.

@@ -14,7 +14,7 @@ An account whose requests wait has a *ticket*, the time that they began to. It m
 
 ## Figures
 
-In virtual time on the standard links, edits of 20 to 340 tokens (`go test ./internal/pool -run RunsDry -v -full`). None overspent.
+In virtual time on the standard links, edits of 20 to 340 tokens (`go test ./internal/core/pool -run RunsDry -v -full`). None overspent.
 
 | load | limit | left | first 429 at | waited, of all | of the last edits | asks |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Tests that starved each other
 
-**The problem.** Two tests of `internal/peer` timed out on a clean checkout, after passing many times: 2 MB had not crossed a loopback link in 30 s, and links went up and down every second.
+**The problem.** Two tests of `internal/node/peer` timed out on a clean checkout, after passing many times: 2 MB had not crossed a loopback link in 30 s, and links went up and down every second.
 It looked like a storm of our own lanes. Run again, the package failed again, and took 83 s of user time and **435 s of system time**.
 
 **The cause.** A profile put 55% of the samples in page faults, and 30% in the kernel telling the other 31 cores to forget a page. The race detector reads its shadow of fresh memory before it writes it,

@@ -21,7 +21,7 @@ A watcher of a range is a place in the document's one backlog, as [any watcher](
 Each batch of the backlog (10 ms of edits) is parsed once, and its edits are composed into sorted regions. A range that touches no region finds its shift with one binary search.
 Only a range that is touched goes through the batch's edits. Parsing our own JSON looks odd, but it lets a node serve ranges from the bytes that it already pulls from a neighbour.
 
-`go test ./internal/feed -bench Ranges` takes 20,000 ranges of 5,000 characters over one batch, with edits spread evenly (three runs on a busy machine):
+`go test ./internal/node/feed -bench Ranges` takes 20,000 ranges of 5,000 characters over one batch, with edits spread evenly (three runs on a busy machine):
 
 | a batch of | each range through every edit | with regions |
 | --- | --- | --- |

@@ -56,7 +56,7 @@ The model also loses an edit if two sites are being replaced at once while both 
 
 ## A silent site is retired after 15 s
 
-`go test ./internal/sim -run RetirementDelays -v -double-faults 3000` takes one site away, and a second at a random moment during that outage.
+`go test ./internal/check/sim -run RetirementDelays -v -double-faults 3000` takes one site away, and a second at a random moment during that outage.
 Partitions and power losses last a log-normal time with a median of two minutes, up to 30; a crash lasts 1 to 10 s. These lengths are our guess, not field data.
 The figures are mean seconds without writes, with 500 runs in each row. If faults are independent, a long outage is more likely to meet a second one, so it counts by its length.
 If the first fault brings on the second, each run counts once.

@@ -7,7 +7,7 @@ By a reviewer who wrote none of the system. Figures are single runs on a shared 
 The first probes were written from the contract alone, in another language, with proxies of their own: one for each direction of each pair,
 which refused, reset, held or dropped, with no delay or 120 ms. They covered odd names; 1 to 3 nodes a site; limits from 0 to 10^15; days of 0.5 to 3 s;
 clocks 90 s out both ways; SIGTERM, kill -9 and SIGSTOP; wiped disks, and disks copied while running; the error rows but 410; the queries in
-combination; and 16 framings of a request. `internal/conformance` keeps the part that no test of real processes covered.
+combination; and 16 framings of a request. `internal/check/conformance` keeps the part that no test of real processes covered.
 
 **One answer differed from the text.** An edit sent to all three sites at once, over 120 ms links, was called a `duplicate` by all three, in 4 of 6 races.
 Each site applied another's copy before its own was committed. It was applied and charged once, but a client that counts its new edits would have missed it.

@@ -100,5 +100,5 @@ We first put 12 down to the machines. It showed only once we timed starts from o
 - **3e674c7**, the editor's long absence: as strict. Edits are held back in another way; every assertion stays, and a new one proves that they were held.
 - **538d4e7**, where the load takes its bases: as strict. Any 410 still fails a run, and bases are still up to a minute old. What set the old failure off,
   two survivors that looked stale, no longer trips it; `verify` checks that directly.
-- **`internal/peer/harness_test.go`**: as strict. No limit or assertion moved. Registering a connection before the check closes a gap through which a cut could miss it,
+- **`internal/node/peer/harness_test.go`**: as strict. No limit or assertion moved. Registering a connection before the check closes a gap through which a cut could miss it,
   the queue's length is the same, and more tests at once is harsher. The first of these predates the file's first commit, so only its result could be read.

@@ -1,7 +1,7 @@
 # The simulator: what it checks, what it found, and what it would notice
 
-`internal/sim` runs the production `replica`, `roster`, `pool` and `text` of three sites in one goroutine, on virtual time. It has three parts:
-random seeds (`make sim`), 106 scripted [stories](../internal/sim/testdata/README.md), and 124 mutants (`make mutants`). One oracle watches all of them.
+`internal/check/sim` runs the production `replica`, `roster`, `pool` and `text` of three sites in one goroutine, on virtual time. It has three parts:
+random seeds (`make sim`), 106 scripted [stories](../internal/check/sim/testdata/README.md), and 124 mutants (`make mutants`). One oracle watches all of them.
 At cc26f7a, seeds 1 to 100,000 pass, and 20,000 more with a dry pool; 120 mutants break a promise, three only change a story, and one is redundant. Almost any change to the protocol reshuffles them, so a seed is cited with its commit, and its bug is kept as a story or a test. It also keeps a [vigil](staying-fresh.md) for the time limits of promise 6 (`make vigil`).
 
 ## What it models

@@ -6,7 +6,7 @@ For every request it starts and stops a goroutine that listens for a hang-up, an
 **Options.**
 1. `net/http` alone: everything up to `c09bfde`.
 2. `fasthttp`. Not built: it has its own request type, so the routes, the guard and the errors would exist twice or pay for an adapter, and it has no HTTP/2.
-3. **A lane beside `net/http`** (`internal/express`). Once `net/http` has served one small edit on a connection, the lane takes the connection and calls *the same handler* for those that follow.
+3. **A lane beside `net/http`** (`internal/front/express`). Once `net/http` has served one small edit on a connection, the lane takes the connection and calls *the same handler* for those that follow.
    At the first request that is not plain (another path, chunks, a repeated header, over 8 KB, or 250 ms in arriving) it gives the connection back, unread.
 
 Hot at 40,000 edits/s for 12 s with `GOMAXPROCS=8`, on a quiet machine: `e7030fc`, and the same with the lane closed. Two alternating runs each.

@@ -69,7 +69,7 @@ The bound is now twice what the sites' rations admit (`4fc502d`). Of 24 at once,
 Of `text.Apply`'s time for 500,000 patches, 38% went to splitting leaves and blocks over and over, and 38% to finding each patch from the top.
 An edit with 2,000 patches, and six for each leaf, now lets leaves overflow, finds each patch from the last, and rebuilds the tree once, on up to four cores (`text/dense.go`, `77bf4ea`). A third of the model's seeds take this path.
 
-| `go test ./internal/text -bench Heavy -benchtime 1x`, ms; one run each on a busy machine | before | after |
+| `go test ./internal/core/text -bench Heavy -benchtime 1x`, ms; one run each on a busy machine | before | after |
 | --- | --- | --- |
 | 500,000 inserts | 1,129 | 419 |
 | 500,000 deletions | 933 | 384 |

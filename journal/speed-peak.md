@@ -76,7 +76,7 @@ The node and the load now grow theirs at the start. **We did not measure this by
 
 ### Watchers (`9f27eb8`, `edc50da`)
 
-One goroutine now writes to each cohort of 64 in turn (`feed/round.go`), where 64 were woken. It never waits for a socket: what does not fit is kept below TLS (`internal/eager`), and that watcher
+One goroutine now writes to each cohort of 64 in turn (`feed/round.go`), where 64 were woken. It never waits for a socket: what does not fit is kept below TLS (`internal/front/eager`), and that watcher
 goes back to its own goroutine until it has caught up. So do HTTP/2 and events over 128 KB. Watchers fell from 12% of the profile to 9%, nearly all of it the kernel's.
 
 **Wrong guess: that this would cure the 5,000.** They added 39 ms before it and 42 after. The slow edits were in the second in which the crowd *connects*, and at the moment when it leaves.

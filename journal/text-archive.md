@@ -4,7 +4,7 @@
 Every one of those edits is inside its document's window, so every version must stay usable.
 
 All figures are from a shared machine with a load average of 30 to 100 on 32 cores. Sizes are reliable, and times are rough.
-`go test ./internal/text -run '^$' -bench 'ShortDocument|PeakNewAuthors|DeleteAgain' -benchtime 1x` repeats most of them.
+`go test ./internal/core/text -run '^$' -bench 'ShortDocument|PeakNewAuthors|DeleteAgain' -benchtime 1x` repeats most of them.
 
 ## Where the bytes were
 

@@ -5,7 +5,7 @@ It held 34 MB of a node's 50. We wanted 200,000 edits/s, no step over 2 ms, 28 M
 
 ## Where it stands
 
-Old and new ran in turn on a machine of their own, three times each: `go test ./internal/text -run xx -cpu 4 -bench 'Peak$' -benchtime 1x -age 700000`, and the other benchmarks there. Medians, with ranges.
+Old and new ran in turn on a machine of their own, three times each: `go test ./internal/core/text -run xx -cpu 4 -bench 'Peak$' -benchtime 1x -age 700000`, and the other benchmarks there. Medians, with ranges.
 
 | | b5aa7e4 | d678fa9 | wanted |
 | --- | --- | --- | --- |

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // usableEdits is how far back a node keeps versions usable at Peak.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/bench"
+	"quillmesh.dev/quillmesh/internal/check/bench"
 )
 
 // playIn puts a build's nodes under the final build's load, and records the outcome. A job's last output stays in NAME.log.

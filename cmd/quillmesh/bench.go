@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/bench"
-	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/check/bench"
+	"quillmesh.dev/quillmesh/internal/check/lab"
 )
 
 type benchOptions struct {

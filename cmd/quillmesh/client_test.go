@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/auth"
-	"quillmesh.dev/quillmesh/internal/lab"
-	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 // terminal runs commands as one person, at one node.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/auth"
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 func init() {

@@ -9,7 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/node/format2"
-	"quillmesh.dev/quillmesh/internal/store"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 func init() {

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/clause"
-	"quillmesh.dev/quillmesh/internal/redline"
+	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/front/redline"
 )
 
 func init() {

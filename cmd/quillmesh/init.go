@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/auth"
-	"quillmesh.dev/quillmesh/internal/cluster"
-	"quillmesh.dev/quillmesh/internal/deploy"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
+	"quillmesh.dev/quillmesh/internal/node/deploy"
 )
 
 func init() {

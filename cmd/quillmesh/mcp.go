@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/mcp"
+	"quillmesh.dev/quillmesh/internal/front/mcp"
 )
 
 func init() {

@@ -18,12 +18,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/api"
-	"quillmesh.dev/quillmesh/internal/auth"
-	"quillmesh.dev/quillmesh/internal/eager"
-	"quillmesh.dev/quillmesh/internal/heap"
+	"quillmesh.dev/quillmesh/internal/front/api"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/eager"
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/store"
+	"quillmesh.dev/quillmesh/internal/node/heap"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 // finishWithin is how long requests in flight may hold up a clean stop.

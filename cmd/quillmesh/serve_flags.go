@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"quillmesh.dev/quillmesh/internal/auth"
-	"quillmesh.dev/quillmesh/internal/cluster"
+	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 

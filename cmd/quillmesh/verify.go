@@ -18,13 +18,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/lab"
-	"quillmesh.dev/quillmesh/internal/verify"
-	"quillmesh.dev/quillmesh/internal/verify/drive"
-	"quillmesh.dev/quillmesh/internal/verify/judge"
-	"quillmesh.dev/quillmesh/internal/verify/record"
-	"quillmesh.dev/quillmesh/internal/verify/report"
-	"quillmesh.dev/quillmesh/internal/verify/storm"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/verify"
+	"quillmesh.dev/quillmesh/internal/check/verify/drive"
+	"quillmesh.dev/quillmesh/internal/check/verify/judge"
+	"quillmesh.dev/quillmesh/internal/check/verify/record"
+	"quillmesh.dev/quillmesh/internal/check/verify/report"
+	"quillmesh.dev/quillmesh/internal/check/verify/storm"
 )
 
 func init() {

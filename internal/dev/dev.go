@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/lab"
-	"quillmesh.dev/quillmesh/internal/prose"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/prose"
 )
 
 // Doc is the name of the generated document.

@@ -16,30 +16,30 @@ const Sites = 3
 // Site numbers a site by the rank of its name among the three.
 type Site uint8
 
-// Roster is a set of sites.
-type Roster uint8
+// SiteSet is a set of sites.
+type SiteSet uint8
 
-// Everyone is the roster of all three sites.
-const Everyone Roster = 1<<Sites - 1
+// Everyone is the set of all three sites.
+const Everyone SiteSet = 1<<Sites - 1
 
-// RosterOf returns the set of the given sites.
-func RosterOf(sites ...Site) (r Roster) {
+// SiteSetOf returns the set of the given sites.
+func SiteSetOf(sites ...Site) (r SiteSet) {
 	for _, s := range sites {
 		r = r.With(s)
 	}
 	return r
 }
 
-func (r Roster) Has(s Site) bool       { return r&(1<<s) != 0 }
-func (r Roster) With(s Site) Roster    { return r | 1<<s }
-func (r Roster) Without(s Site) Roster { return r &^ (1 << s) }
-func (r Roster) Len() int              { return bits.OnesCount8(uint8(r)) }
+func (r SiteSet) Has(s Site) bool        { return r&(1<<s) != 0 }
+func (r SiteSet) With(s Site) SiteSet    { return r | 1<<s }
+func (r SiteSet) Without(s Site) SiteSet { return r &^ (1 << s) }
+func (r SiteSet) Len() int               { return bits.OnesCount8(uint8(r)) }
 
-// First is the lowest site of a roster that is not empty.
-func (r Roster) First() Site { return Site(bits.TrailingZeros8(uint8(r))) }
+// First is the lowest site of a set that is not empty.
+func (r SiteSet) First() Site { return Site(bits.TrailingZeros8(uint8(r))) }
 
-// All yields the roster's sites in order.
-func (r Roster) All() iter.Seq[Site] {
+// All yields the set's sites in order.
+func (r SiteSet) All() iter.Seq[Site] {
 	return func(yield func(Site) bool) {
 		for s := range Site(Sites) {
 			if r.Has(s) && !yield(s) {

@@ -10,8 +10,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/node/memory"
-	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // budget is what a node's parts have of its memory and its disk.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // instantsStart keeps the zero Instant, which means never, far in the past.

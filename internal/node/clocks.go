@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/pool"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/cluster"
-	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
 )
 
 func TestClusterFileAndOperatorsCommands(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/rpc"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // When the link between two nodes of a site fails, the mesh finds a way around it within a second.

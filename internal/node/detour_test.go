@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/rpc"
 )
 
 // The first copy may lie in a stalled connection, and be applied after the second was refused.

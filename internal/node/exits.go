@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/peer"
 )
 
 // When a node's process ends, its neighbours tell the other sites, which then retire its replicas at once.

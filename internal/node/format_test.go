@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/lab"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/store"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

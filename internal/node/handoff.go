@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/rpc"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -7,11 +7,11 @@ import (
 	"net"
 	"slices"
 
-	"quillmesh.dev/quillmesh/internal/group"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/group"
+	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -154,7 +154,7 @@ func warm(links *peer.Mesh, c *directory.Peer, shards placement.Set) {
 // checkSettings ends a new node whose settings both other sites refuse. One that has been
 // part of a cluster has had its settings checked against its disk, so the fault is the others'.
 func (n *Node) checkSettings() {
-	var refusing mesh.Roster
+	var refusing mesh.SiteSet
 	var why error
 	for _, link := range n.links.Peers() {
 		if _, mismatch := errors.AsType[*peer.MismatchError](link.Err); mismatch {

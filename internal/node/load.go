@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/alarm"
-	"quillmesh.dev/quillmesh/internal/heap"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/store"
+	"quillmesh.dev/quillmesh/internal/node/heap"
+	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 const (

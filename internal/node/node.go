@@ -20,19 +20,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/cluster"
-	"quillmesh.dev/quillmesh/internal/feed"
-	"quillmesh.dev/quillmesh/internal/group"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/node/group"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/revocation"
-	"quillmesh.dev/quillmesh/internal/rpc"
+	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // Config is all that a node is told.

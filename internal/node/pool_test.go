@@ -5,9 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 func TestNoTornSumIsAnAnswer(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/replica"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -5,13 +5,13 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
-	"quillmesh.dev/quillmesh/internal/peer"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // reconcile runs the node's replicas until the node ends, and then stops them.

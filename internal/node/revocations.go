@@ -3,7 +3,7 @@ package node
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/revocation"
+	"quillmesh.dev/quillmesh/internal/node/revocation"
 )
 
 // Revocations is this node's copy of the list of revoked credentials.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/lab"
-	"quillmesh.dev/quillmesh/internal/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/prose"
-	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/store"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 func TestOneCommandLineForEveryDisk(t *testing.T) {

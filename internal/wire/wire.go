@@ -152,6 +152,6 @@ func (r *Reader) Text() string  { return String(r.Bytes()) }
 // SkipExtension passes over whatever stands where this build writes an EmptyExtension.
 func (r *Reader) SkipExtension() { r.Bytes() }
 
-func (r *Reader) Vector() mesh.Vector { return mesh.Vector{r.Uint(), r.Uint(), r.Uint()} }
-func (r *Reader) Site() mesh.Site     { return mesh.Site(r.Below(mesh.Sites)) }
-func (r *Reader) Roster() mesh.Roster { return mesh.Roster(r.Below(1 << mesh.Sites)) }
+func (r *Reader) Vector() mesh.Vector   { return mesh.Vector{r.Uint(), r.Uint(), r.Uint()} }
+func (r *Reader) Site() mesh.Site       { return mesh.Site(r.Below(mesh.Sites)) }
+func (r *Reader) SiteSet() mesh.SiteSet { return mesh.SiteSet(r.Below(1 << mesh.Sites)) }

@@ -122,7 +122,7 @@ func (w *Writer) Order(site mesh.Site, node string, m *pb.SnapshotRequest, reply
 }
 
 // Ordered is the sites that wait for a snapshot.
-func (w *Writer) Ordered() (sites mesh.Roster) {
+func (w *Writer) Ordered() (sites mesh.SiteSet) {
 	for _, o := range w.orders {
 		sites = sites.With(o.site)
 	}

@@ -22,7 +22,7 @@ type Receiver struct {
 	config *Config
 	writer *Writer
 
-	donor      mesh.Roster // that has been asked, and has not answered
+	donor      mesh.SiteSet // that has been asked, and has not answered
 	nonce      uint64
 	askedAt    mesh.Moment
 	remindedAt mesh.Moment
@@ -33,7 +33,7 @@ type Receiver struct {
 
 // Incoming is a snapshot that has arrived, and is not yet installed.
 type Incoming struct {
-	Donor mesh.Roster
+	Donor mesh.SiteSet
 	View  view.View
 
 	message         *pb.Snapshot
@@ -62,7 +62,7 @@ func (r *Receiver) Receiving() bool { return r.incoming != nil }
 func (r *Receiver) Installing() bool { return r.incoming != nil && r.incoming.installing }
 
 // Ask has a snapshot sent from one of the sites. Call it in every turn for as long as one is needed.
-func (r *Receiver) Ask(donors mesh.Roster) {
+func (r *Receiver) Ask(donors mesh.SiteSet) {
 	c := r.config
 	for site := range donors.All() {
 		if c.Peers.Of(site).Recoverable == (mesh.Vector{}) {
@@ -73,7 +73,7 @@ func (r *Receiver) Ask(donors mesh.Roster) {
 		return
 	}
 	if r.donor&donors&c.Health.Heard() == 0 || c.Now().Since(r.askedAt) >= r.patience() {
-		r.donor, r.nonce = mesh.RosterOf(c.Health.Nearest(donors, r.donor)), c.Random()
+		r.donor, r.nonce = mesh.SiteSetOf(c.Health.Nearest(donors, r.donor)), c.Random()
 		r.askedAt, r.remindedAt = mesh.At(c.Now()), mesh.Moment{}
 		r.attempts++
 	}
@@ -90,7 +90,7 @@ func (r *Receiver) patience() time.Duration { return r.config.BulkRetry << min(r
 func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
 	tail := wire.NewReader(m.Tail)
 	donorsView, err := view.FromProto(m.View)
-	in := &Incoming{Donor: mesh.RosterOf(from), View: donorsView, message: m, tail: shardlog.ReadRuns(tail)}
+	in := &Incoming{Donor: mesh.SiteSetOf(from), View: donorsView, message: m, tail: shardlog.ReadRuns(tail)}
 	if r.incoming == nil && r.donor != 0 && errors.Join(err, tail.End()) == nil {
 		r.incoming, r.donor = in, 0
 	}

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -27,9 +27,9 @@ type Tables struct {
 // Peers is the other sites' replicas of the shard.
 type Peers interface {
 	// Reachable is the sites that answer.
-	Reachable() mesh.Roster
+	Reachable() mesh.SiteSet
 	// Nearest picks one of the sites. It avoids those in failed, if it can.
-	Nearest(sites, failed mesh.Roster) mesh.Site
+	Nearest(sites, failed mesh.SiteSet) mesh.Site
 	// Archived is how far a site has last said that its archive goes.
 	Archived(site mesh.Site) mesh.Vector
 	// Send may lose the message.
@@ -66,7 +66,7 @@ type Archive struct {
 
 // pending is a request to a peer that has not been answered.
 type pending struct {
-	site mesh.Roster
+	site mesh.SiteSet
 	at   mesh.Instant
 }
 
@@ -199,9 +199,9 @@ func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {
 }
 
 // donors is the sites within reach whose archives go far enough, or else all of them, since one may be about to.
-func (a *Archive) donors() mesh.Roster {
+func (a *Archive) donors() mesh.SiteSet {
 	reachable := a.config.Peers.Reachable()
-	var able mesh.Roster
+	var able mesh.SiteSet
 	for site := range reachable.All() {
 		if a.config.Peers.Archived(site).Includes(a.recent.filed) {
 			able = able.With(site)
@@ -225,5 +225,5 @@ func (a *Archive) ask(last pending, m proto.Message) pending {
 	}
 	site := a.config.Peers.Nearest(donors, last.site)
 	a.config.Peers.Send(site, m)
-	return pending{mesh.RosterOf(site), a.config.Now()}
+	return pending{mesh.SiteSetOf(site), a.config.Now()}
 }

@@ -9,10 +9,10 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -38,9 +38,9 @@ type site struct {
 	asked   int // rows of IDs, of its peer
 }
 
-func (s *site) Reachable() mesh.Roster             { return mesh.RosterOf(1) }
-func (s *site) Nearest(_, _ mesh.Roster) mesh.Site { return 1 }
-func (s *site) stable() mesh.Vector                { return s.applied }
+func (s *site) Reachable() mesh.SiteSet             { return mesh.SiteSetOf(1) }
+func (s *site) Nearest(_, _ mesh.SiteSet) mesh.Site { return 1 }
+func (s *site) stable() mesh.Vector                 { return s.applied }
 
 type peersOf struct{ *site }
 

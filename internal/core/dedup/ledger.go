@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 )
 
 // Charge is one row of the ledger.

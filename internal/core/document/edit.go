@@ -5,7 +5,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
-	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // Tuning holds the times and sizes. None bears on safety, though the window's are promised by the contract.

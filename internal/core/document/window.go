@@ -44,7 +44,7 @@ func (d *Document) PromiseLogged(version mesh.Vector) {
 }
 
 // ApplyPromise takes in a site's promise to admit no base older than the version.
-func (s *Set) ApplyPromise(d *Document, site mesh.Site, version mesh.Vector, members mesh.Roster, at Position) {
+func (s *Set) ApplyPromise(d *Document, site mesh.Site, version mesh.Vector, members mesh.SiteSet, at Position) {
 	w := &d.window
 	w.promised[site] = w.promised[site].Join(version)
 	watermark := w.promised[site]

@@ -7,8 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type Entry struct {
 
 	// Of the view that it begins.
 	View     uint64
-	Members  mesh.Roster
+	Members  mesh.SiteSet
 	Timeline document.Timeline
 
 	Local
@@ -128,7 +128,7 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	}
 	switch e.Kind {
 	case Begin:
-		e.View, e.Members, e.Timeline = r.Uint(), r.Roster(), document.Timeline(r.Below(1<<32))
+		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(r.Below(1<<32))
 	case Create, Promise:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case Edit:

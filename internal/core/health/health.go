@@ -35,7 +35,7 @@ const (
 type Answer struct {
 	SentAt mesh.Instant // of the probe
 	Saving bool         // the site is waiting for its disk to sync its hard state
-	Up     mesh.Roster  // the sites that it grades Up
+	Up     mesh.SiteSet // the sites that it grades Up
 }
 
 // Detector grades the other sites. Its caller probes each of them several times a second.
@@ -43,10 +43,10 @@ type Detector struct {
 	silence time.Duration
 	now     mesh.Instant
 	sites   [mesh.Sites]site
-	ignored mesh.Roster
-	ended   mesh.Roster
+	ignored mesh.SiteSet
+	ended   mesh.SiteSet
 
-	heard, up mesh.Roster // always follow from the rest
+	heard, up mesh.SiteSet // always follow from the rest
 }
 
 type site struct {
@@ -54,7 +54,7 @@ type site struct {
 	sentAt      mesh.Instant // of the newest probe that was answered
 	roundTrip   time.Duration
 	savingSince mesh.Moment
-	up          mesh.Roster
+	up          mesh.SiteSet
 }
 
 // New returns a detector that grades a site Down once it has not answered for the given time.
@@ -91,7 +91,7 @@ func (d *Detector) ReportEnded(s mesh.Site) {
 }
 
 // Ignore has exactly these sites graded Down whatever they answer, because they belong to another cluster.
-func (d *Detector) Ignore(sites mesh.Roster) {
+func (d *Detector) Ignore(sites mesh.SiteSet) {
 	if sites != d.ignored {
 		d.ignored = sites
 		d.regrade()
@@ -126,14 +126,14 @@ func (d *Detector) regrade() {
 }
 
 // Heard is the sites that are not Down.
-func (d *Detector) Heard() mesh.Roster { return d.heard }
+func (d *Detector) Heard() mesh.SiteSet { return d.heard }
 
 // Up is the sites that are Up.
-func (d *Detector) Up() mesh.Roster { return d.up }
+func (d *Detector) Up() mesh.SiteSet { return d.up }
 
 // UpAnywhere is the sites that are Up here, and those that are Up at a site that is. That may include this site itself.
 // If one is Up only there, it is only the link that fails, and the site in between relays what it sends.
-func (d *Detector) UpAnywhere() mesh.Roster {
+func (d *Detector) UpAnywhere() mesh.SiteSet {
 	sites := d.up
 	for s := range d.up.All() {
 		sites |= d.sites[s].up
@@ -151,10 +151,10 @@ func (d *Detector) LastAnswer(s mesh.Site) mesh.Moment { return d.sites[s].answe
 func (d *Detector) RoundTrip(s mesh.Site) time.Duration { return d.sites[s].roundTrip }
 
 // Best narrows some sites to those that are Up, if any is.
-func (d *Detector) Best(sites mesh.Roster) mesh.Roster { return cmp.Or(sites&d.up, sites) }
+func (d *Detector) Best(sites mesh.SiteSet) mesh.SiteSet { return cmp.Or(sites&d.up, sites) }
 
 // Nearest picks the site with the shortest round trip. It avoids those that just failed to help, if there is another.
-func (d *Detector) Nearest(sites, failed mesh.Roster) mesh.Site {
+func (d *Detector) Nearest(sites, failed mesh.SiteSet) mesh.Site {
 	sites = cmp.Or(sites&^failed, sites)
 	best := sites.First()
 	for s := range sites.All() {

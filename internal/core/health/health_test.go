@@ -61,14 +61,14 @@ func TestAnEndedOrForeignSiteIsDownAtOnce(t *testing.T) {
 	expectGrade(t, d, 100, Down, "once its process has ended")
 	answer(d, 1, 200, Answer{SentAt: ms(120)})
 	expectGrade(t, d, 200, Up, "once it has answered again")
-	d.Ignore(mesh.RosterOf(1))
+	d.Ignore(mesh.SiteSetOf(1))
 	expectGrade(t, d, 200, Down, "while it is ignored")
 }
 
 func TestASiteThatIsUpVouchesForTheThird(t *testing.T) {
 	d := New(silence)
-	answer(d, 1, 100, Answer{SentAt: ms(20), Up: mesh.RosterOf(2)})
-	if got := d.UpAnywhere(); got != mesh.RosterOf(1, 2) {
+	answer(d, 1, 100, Answer{SentAt: ms(20), Up: mesh.SiteSetOf(2)})
+	if got := d.UpAnywhere(); got != mesh.SiteSetOf(1, 2) {
 		t.Errorf("%03b are up anywhere", got)
 	}
 	d.SetTime(ms(400))
@@ -78,14 +78,14 @@ func TestASiteThatIsUpVouchesForTheThird(t *testing.T) {
 }
 
 func TestTheBestDonorIsTheNearestThatIsUpAndHasNotJustFailed(t *testing.T) {
-	d, both := New(silence), mesh.RosterOf(1, 2)
+	d, both := New(silence), mesh.SiteSetOf(1, 2)
 	answer(d, 1, 100, Answer{SentAt: ms(20)})
 	answer(d, 2, 300, Answer{SentAt: ms(140)})
-	if d.Nearest(both, 0) != 1 || d.Nearest(both, mesh.RosterOf(1)) != 2 || d.Nearest(both, both) != 1 {
+	if d.Nearest(both, 0) != 1 || d.Nearest(both, mesh.SiteSetOf(1)) != 2 || d.Nearest(both, both) != 1 {
 		t.Error("it is not the nearest of those that have not failed")
 	}
 	d.SetTime(ms(400))
-	if d.Best(both) != mesh.RosterOf(2) || d.Best(mesh.RosterOf(1)) != mesh.RosterOf(1) {
+	if d.Best(both) != mesh.SiteSetOf(2) || d.Best(mesh.SiteSetOf(1)) != mesh.SiteSetOf(1) {
 		t.Error("a slow site is not just the last resort")
 	}
 }

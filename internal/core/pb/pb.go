@@ -69,7 +69,9 @@ func (c *Checker) Below(n, limit uint64) uint64 {
 
 func (c *Checker) Site(n uint32) mesh.Site { return mesh.Site(c.Below(uint64(n), mesh.Sites)) }
 
-func (c *Checker) Roster(n uint32) mesh.Roster { return mesh.Roster(c.Below(uint64(n), 1<<mesh.Sites)) }
+func (c *Checker) Roster(n uint32) mesh.SiteSet {
+	return mesh.SiteSet(c.Below(uint64(n), 1<<mesh.Sites))
+}
 
 // BySite cuts a list to one item for each site.
 func BySite[T any](list []T) []T { return list[:min(len(list), mesh.Sites)] }

@@ -13,9 +13,9 @@ type Progress struct {
 	Serial      uint64 // counts this incarnation's changes, since messages overtake each other
 	View        shardlog.Ballot
 	ClusterID   uint64 // the same for all replicas of one cluster's shard; 0 before its first view
-	Members     mesh.Roster
-	Hears       mesh.Roster // the sites that it does not grade Down
-	Up          mesh.Roster // the sites that it grades Up, whose entries it needs nobody to relay
+	Members     mesh.SiteSet
+	Hears       mesh.SiteSet // the sites that it does not grade Down
+	Up          mesh.SiteSet // the sites that it grades Up, whose entries it needs nobody to relay
 
 	Installed bool // this incarnation has installed View, and Voted is its vote there
 	Active    bool // and it has promised nothing since
@@ -70,7 +70,7 @@ func (p *Progress) Write(w *wire.Writer) {
 func ReadProgress(r *wire.Reader) Progress {
 	p := Progress{
 		Incarnation: r.Fixed64(), Serial: r.Uint(), View: shardlog.ReadBallot(r), ClusterID: r.Fixed64(),
-		Members: r.Roster(), Hears: r.Roster(), Up: r.Roster(),
+		Members: r.SiteSet(), Hears: r.SiteSet(), Up: r.SiteSet(),
 	}
 	bits := r.Byte()
 	for i, flag := range p.flags() {
@@ -86,7 +86,7 @@ func ReadProgress(r *wire.Reader) Progress {
 type Table struct {
 	clusterID uint64
 	progress  [mesh.Sites]Progress
-	foreign   mesh.Roster
+	foreign   mesh.SiteSet
 }
 
 // ClusterID is this replica's, or 0 before its first view.
@@ -101,7 +101,7 @@ func (t *Table) IsForeign(id uint64) bool {
 }
 
 // Foreign is the sites whose last word came from another cluster.
-func (t *Table) Foreign() mesh.Roster { return t.foreign }
+func (t *Table) Foreign() mesh.SiteSet { return t.foreign }
 
 // Record takes in a site's progress, and reports whether it was newer than the last.
 // The progress of another cluster's replica is not kept, and makes its site Foreign.
@@ -123,7 +123,7 @@ func (t *Table) Record(site mesh.Site, progress *Progress) (newer bool) {
 func (t *Table) Of(site mesh.Site) *Progress { return &t.progress[site] }
 
 // Strangers is Foreign, and also the sites that were heard before this replica knew its own cluster, and are of another.
-func (t *Table) Strangers() mesh.Roster {
+func (t *Table) Strangers() mesh.SiteSet {
 	sites := t.foreign
 	for s := range mesh.Everyone.All() {
 		if t.IsForeign(t.progress[s].ClusterID) {

@@ -25,7 +25,7 @@ func TestAnotherClustersReplicaIsKeptOut(t *testing.T) {
 	if table.Record(2, &Progress{Incarnation: 2, ClusterID: 99}) || table.Of(2).Incarnation != 0 {
 		t.Error("its progress is kept")
 	}
-	if got := table.Strangers(); got != mesh.RosterOf(1, 2) {
+	if got := table.Strangers(); got != mesh.SiteSetOf(1, 2) {
 		t.Errorf("the strangers are %03b", got)
 	}
 	if !table.Record(2, &Progress{Incarnation: 3}) || table.Foreign() != 0 {

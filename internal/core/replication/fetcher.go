@@ -15,7 +15,7 @@ type Fetcher struct {
 	lacking bool
 	lacked  target // the oldest entries that a peer offers and that have not come
 
-	donor      mesh.Roster // of the fetch that is waited for; empty if there is none
+	donor      mesh.SiteSet // of the fetch that is waited for; empty if there is none
 	askedAt    mesh.Moment
 	donorWasUp bool
 	fetches    uint64 // so far
@@ -51,9 +51,9 @@ type Situation struct {
 // Plan is what to ask for now, if anything.
 type Plan struct {
 	Fetch     Fetch
-	FetchFrom mesh.Roster
+	FetchFrom mesh.SiteSet
 	// SnapshotFrom is the sites that could send a snapshot, when none has the entries any more.
-	SnapshotFrom mesh.Roster
+	SnapshotFrom mesh.SiteSet
 }
 
 func NewFetcher(config *Config) *Fetcher { return &Fetcher{config: config} }
@@ -70,8 +70,8 @@ type supply struct {
 	have      mesh.Vector // what this replica has of that view's logs
 	offered   mesh.Vector
 	committed mesh.Vector
-	donors    mesh.Roster // have something that this replica lacks
-	withTail  mesh.Roster // and have not trimmed any of it
+	donors    mesh.SiteSet // have something that this replica lacks
+	withTail  mesh.SiteSet // and have not trimmed any of it
 }
 
 // Plan compares this replica with its peers. Call it in every turn.
@@ -100,7 +100,7 @@ func (f *Fetcher) Plan(s *Situation) Plan {
 
 	health := f.config.Health
 	donor := health.Nearest(health.Best(supply.withTail), f.donor)
-	f.donor, f.askedAt, f.donorWasUp = mesh.RosterOf(donor), mesh.At(now), health.Up().Has(donor)
+	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), mesh.At(now), health.Up().Has(donor)
 	f.fetches++
 	plan := Plan{Fetch: Fetch{f.fetches, supply.view, supply.have, f.config.Logs.Committed()}, FetchFrom: f.donor}
 	if f.caughtUp && s.Serving && !inNewestView {
@@ -137,12 +137,12 @@ func (f *Fetcher) survey(s *Situation) supply {
 }
 
 // newestView is the latest view within hearing, and the other sites that are in it.
-func (f *Fetcher) newestView(own shardlog.Ballot) (view shardlog.Ballot, sites mesh.Roster) {
+func (f *Fetcher) newestView(own shardlog.Ballot) (view shardlog.Ballot, sites mesh.SiteSet) {
 	view = own
 	for site := range f.config.Health.Heard().All() {
 		theirs := f.config.Peers.Of(site).View
 		if view.Less(theirs) {
-			view, sites = theirs, mesh.RosterOf(site)
+			view, sites = theirs, mesh.SiteSetOf(site)
 		} else if view == theirs {
 			sites = sites.With(site)
 		}
@@ -170,7 +170,7 @@ func (f *Fetcher) judgeLag(s *Situation, committed mesh.Vector, withinReach bool
 }
 
 // worthWaiting reports whether the last fetch may still be answered sooner than a new one.
-func (f *Fetcher) worthWaiting(s *Situation, donors mesh.Roster) bool {
+func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 	health := f.config.Health
 	if f.donor&health.Heard() == 0 || f.config.Now().Since(f.askedAt) >= f.patience(s) {
 		return false

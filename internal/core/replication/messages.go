@@ -54,7 +54,7 @@ type Config struct {
 	TailBytes  int           // of applied entries, kept for a site that lags
 }
 
-func (c *Config) others() mesh.Roster { return mesh.Everyone.Without(c.Site) }
+func (c *Config) others() mesh.SiteSet { return mesh.Everyone.Without(c.Site) }
 
 // Update carries a replica's progress, which includes its vote, and entries as they are in its view.
 type Update struct {

@@ -97,11 +97,11 @@ func TestASyncWaitsForTheBeatUnlessAnAcknowledgementNeedsIt(t *testing.T) {
 func TestTheThirdSitesEntriesAreRelayedOnlyToASiteThatMissesIt(t *testing.T) {
 	r := newRig()
 	r.append(2, 1)
-	r.peers.Record(1, &peers.Progress{Serial: 1, CaughtUp: true, Up: mesh.RosterOf(0, 2)})
+	r.peers.Record(1, &peers.Progress{Serial: 1, CaughtUp: true, Up: mesh.SiteSetOf(0, 2)})
 	if r.push(1) != 0 {
 		t.Error("they are relayed needlessly")
 	}
-	r.peers.Record(1, &peers.Progress{Serial: 2, CaughtUp: true, Up: mesh.RosterOf(0)})
+	r.peers.Record(1, &peers.Progress{Serial: 2, CaughtUp: true, Up: mesh.SiteSetOf(0)})
 	if r.push(1) != 1 || r.push(1) != 0 {
 		t.Error("they are not relayed once")
 	}
@@ -116,17 +116,17 @@ func TestWhatIsLackingIsFetchedFromTheNearestSiteThatStillHasIt(t *testing.T) {
 		t.Errorf("entries get no time to come unasked: %+v", plan)
 	}
 	r.now = r.now.Add(150 * time.Millisecond)
-	if plan := r.plan(); plan.FetchFrom != mesh.RosterOf(1) || r.plan() != (Plan{}) {
+	if plan := r.plan(); plan.FetchFrom != mesh.SiteSetOf(1) || r.plan() != (Plan{}) {
 		t.Errorf("the nearest site is not asked once: %+v", plan)
 	}
 	r.now = r.now.Add(700 * time.Millisecond)
-	if plan := r.plan(); plan.FetchFrom != mesh.RosterOf(2) {
+	if plan := r.plan(); plan.FetchFrom != mesh.SiteSetOf(2) {
 		t.Errorf("the retry does not go to the other: %+v", plan)
 	}
 	for _, site := range []mesh.Site{1, 2} {
 		r.peers.Record(site, &peers.Progress{Serial: 2, Held: mesh.Vector{0, 5}, Trimmed: mesh.Vector{0, 1}})
 	}
-	if plan := r.plan(); plan.SnapshotFrom != mesh.RosterOf(1, 2) || r.fetcher.CaughtUp() {
+	if plan := r.plan(); plan.SnapshotFrom != mesh.SiteSetOf(1, 2) || r.fetcher.CaughtUp() {
 		t.Errorf("trimmed entries do not call for a snapshot: %+v", plan)
 	}
 }
@@ -134,7 +134,7 @@ func TestWhatIsLackingIsFetchedFromTheNearestSiteThatStillHasIt(t *testing.T) {
 // Each answer led to another fetch, so repeats multiplied them without end (found by seed 23770 at dee5f88).
 func TestOnlyOneAnswerLeadsToTheNextFetch(t *testing.T) {
 	var f Fetcher
-	ask := func() { f.donor, f.fetches = mesh.RosterOf(1), f.fetches+1 }
+	ask := func() { f.donor, f.fetches = mesh.SiteSetOf(1), f.fetches+1 }
 	answer := func(number uint64) (ended bool) {
 		f.Received(1, &Update{Fetched: number})
 		return f.donor == 0
@@ -154,7 +154,7 @@ func TestOnlyOneAnswerLeadsToTheNextFetch(t *testing.T) {
 }
 
 func TestALargeMessageFromTheDonorEndsTheFetchThatCrossedIt(t *testing.T) {
-	f := Fetcher{donor: mesh.RosterOf(1), fetches: 2, answered: 1}
+	f := Fetcher{donor: mesh.SiteSetOf(1), fetches: 2, answered: 1}
 	ends := func(from mesh.Site, size int) bool {
 		f.Received(from, &Update{Fetched: 1, Runs: []shardlog.Run{{Entries: [][]byte{make([]byte, size)}}}})
 		return f.donor == 0

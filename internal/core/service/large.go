@@ -16,7 +16,7 @@ type large struct {
 	id       chunk.ID
 	data     []byte // until it has been pushed
 	pushedAt mesh.Moment
-	pushedTo mesh.Roster
+	pushedTo mesh.SiteSet
 }
 
 var errTravelling = problem.New(problem.Overloaded, "this large edit took too long to reach the other sites: send the same request again")

@@ -2,10 +2,10 @@ package service
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds and *PoolRequest.

@@ -10,10 +10,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/state"
 	"quillmesh.dev/quillmesh/internal/core/transfer"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -37,7 +37,7 @@ type Log interface {
 	Crowded() bool
 
 	// Heard is the other sites that answer.
-	Heard() mesh.Roster
+	Heard() mesh.SiteSet
 	// HasRecentNews reports whether both other sites have lately been heard to work in this view.
 	HasRecentNews() bool
 	// SureAfter reports whether every entry that was committed by that moment is applied here.

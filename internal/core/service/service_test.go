@@ -10,13 +10,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/state"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/text"
 )
 
 // rig is a Service on a log that commits whatever it is given, in the next turn.
@@ -38,7 +38,7 @@ func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
 func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.appended, e) }
 func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) Crowded() bool                         { return false }
-func (r *rig) Heard() mesh.Roster                    { return mesh.RosterOf(1, 2) }
+func (r *rig) Heard() mesh.SiteSet                   { return mesh.SiteSetOf(1, 2) }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
 func (r *rig) FreshAt() mesh.Instant                 { return r.clock }

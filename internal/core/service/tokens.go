@@ -2,7 +2,7 @@ package service
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
-	"quillmesh.dev/quillmesh/internal/pool"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 

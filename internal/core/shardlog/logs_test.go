@@ -111,9 +111,9 @@ func TestALateVoteFollowsOnlyTheThirdSitesVote(t *testing.T) {
 	sync(l, 1)
 	l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{0, 3}})
 	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{0, 2}})
-	l.VoteLate(mesh.RosterOf(1))
+	l.VoteLate(mesh.SiteSetOf(1))
 	expect(t, "following the log's own site", l.Voted(), mesh.Vector{})
-	l.VoteLate(mesh.RosterOf(2))
+	l.VoteLate(mesh.SiteSetOf(2))
 	expect(t, "following the third", l.Voted(), mesh.Vector{0, 2})
 }
 

@@ -11,8 +11,8 @@ type votes struct {
 	ownInBase mesh.Vector // zero unless this incarnation installed the base view
 
 	others    [mesh.Sites]mesh.Vector
-	installed mesh.Roster // the other sites that have installed the view
-	reported  mesh.Vector // what is known to be committed from the others' word
+	installed mesh.SiteSet // the other sites that have installed the view
+	reported  mesh.Vector  // what is known to be committed from the others' word
 
 	open      bool
 	committed mesh.Vector // never beyond the logs
@@ -53,7 +53,7 @@ func (l *Logs[E]) Enter(view, base Ballot, wasInstalled bool) {
 func (l *Logs[E]) ResetVote(voted mesh.Vector) { l.votes.own = voted }
 
 // Vote votes for all that is durable in the given sites' logs.
-func (l *Logs[E]) Vote(logs mesh.Roster) {
+func (l *Logs[E]) Vote(logs mesh.SiteSet) {
 	for s := range logs.All() {
 		l.votes.own[s] = max(l.votes.own[s], l.disk.durable[s])
 	}
@@ -61,7 +61,7 @@ func (l *Logs[E]) Vote(logs mesh.Roster) {
 
 // VoteLate votes for the durable entries that one other site logged and the third has already voted for.
 // Voters are the sites whose votes may be followed in this way.
-func (l *Logs[E]) VoteLate(voters mesh.Roster) {
+func (l *Logs[E]) VoteLate(voters mesh.SiteSet) {
 	v := &l.votes
 	for voter := range voters.All() {
 		s := mesh.Third(l.site, voter)

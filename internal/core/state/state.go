@@ -14,9 +14,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -34,7 +34,7 @@ type Machine struct {
 	seen      [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
 	floor     mesh.Vector
 	view      uint64
-	members   mesh.Roster
+	members   mesh.SiteSet
 	timeline  document.Timeline
 	documents uint64
 }
@@ -202,7 +202,7 @@ func (m *Machine) decode(data []byte) error {
 		return errors.Join(err, wire.ErrMalformed)
 	}
 	m.applied, m.floor, m.documents = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor), checkpoint.Documents
-	m.view, m.members, m.timeline = checkpoint.View, mesh.Roster(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
+	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
 	for site, seen := range checkpoint.Seen {
 		m.seen[site] = pb.Vector(seen.GetEntries())
 	}

@@ -25,7 +25,7 @@ func Open(config Config, provisional kv.Table, random uint64) (*Endpoint, error)
 }
 
 // Refill starts on the gaps of documents that have just been opened, and gives up any earlier ones. See NewRefiller.
-func (e *Endpoint) Refill(docs Documents, donor mesh.Roster, inUse []string) {
+func (e *Endpoint) Refill(docs Documents, donor mesh.SiteSet, inUse []string) {
 	if e.refiller != nil {
 		e.refiller.Close()
 	}

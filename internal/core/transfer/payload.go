@@ -36,7 +36,7 @@ type payload struct {
 	busy        bool // it is being written or deleted
 	fetch       *Fetch
 	provisional bool
-	savedAt     mesh.Roster  // the other sites that have said so
+	savedAt     mesh.SiteSet // the other sites that have said so
 	retryAt     mesh.Instant // of a fetch, after every site has failed to give it
 }
 
@@ -119,7 +119,7 @@ func (ps *Payloads) NoteSaved(from mesh.Site, m *pb.PayloadSaved) {
 }
 
 // Saved reports whether a payload is known to be on this disk, and on which other sites'.
-func (ps *Payloads) Saved(id chunk.ID) (here bool, elsewhere mesh.Roster) {
+func (ps *Payloads) Saved(id chunk.ID) (here bool, elsewhere mesh.SiteSet) {
 	if p := ps.find(id); p != nil {
 		return p.saved, p.savedAt
 	}
@@ -130,15 +130,15 @@ func (ps *Payloads) Saved(id chunk.ID) (here bool, elsewhere mesh.Roster) {
 func (ps *Payloads) Require(id chunk.ID, preferred mesh.Site) bool {
 	p := ps.findOrAdd(id)
 	if !p.saved && !p.busy && p.fetch == nil && ps.config.Now() >= p.retryAt {
-		ps.fetch(p, mesh.RosterOf(preferred), 0)
+		ps.fetch(p, mesh.SiteSetOf(preferred), 0)
 	}
 	return p.saved
 }
 
-func (ps *Payloads) fetch(p *payload, preferred, failed mesh.Roster) {
-	var from mesh.Roster
+func (ps *Payloads) fetch(p *payload, preferred, failed mesh.SiteSet) {
+	var from mesh.SiteSet
 	if untried := ps.config.Peers.Reachable() &^ failed; untried != 0 {
-		from = mesh.RosterOf(ps.config.Peers.Nearest(untried, untried&^preferred))
+		from = mesh.SiteSetOf(ps.config.Peers.Nearest(untried, untried&^preferred))
 	}
 	p.fetch = ps.puller.Fetch([]chunk.ID{p.id}, from, true, func(ok bool) {
 		switch {

@@ -28,7 +28,7 @@ type Fetch struct {
 	Urgent bool
 
 	holdsUpLog bool // it is for the payload of an entry
-	from       mesh.Roster
+	from       mesh.SiteSet
 	todo       []chunk.ID // not yet asked for
 	inFlight   int        // bytes
 	done       func(ok bool)
@@ -58,7 +58,7 @@ func NewPuller(config Config, firstNumber uint64) *Puller {
 
 // Fetch has the chunks copied from the site in from, which holds one site at most. Then it calls done, unless the fetch was cancelled.
 // That is told false if some chunk is needed, and the site lacks it or has stopped answering. What has been written stays.
-func (p *Puller) Fetch(ids []chunk.ID, from mesh.Roster, urgent bool, done func(ok bool)) *Fetch {
+func (p *Puller) Fetch(ids []chunk.ID, from mesh.SiteSet, urgent bool, done func(ok bool)) *Fetch {
 	f := &Fetch{Urgent: urgent, from: from, todo: ids, done: done}
 	p.unchecked = append(p.unchecked, f)
 	return f

@@ -23,7 +23,7 @@ type Refiller struct {
 	config Config
 	puller *Puller
 	docs   Documents
-	donor  mesh.Roster // of the snapshot, if this process knows
+	donor  mesh.SiteSet // of the snapshot, if this process knows
 
 	texts, histories []string // the documents that wait their turn
 	running          []*refill
@@ -36,10 +36,10 @@ type refill struct {
 	urgent  bool
 	fetch   *Fetch
 	// tried is the sites that cannot give the manifest's chunks, or those whose history has been copied to its end.
-	tried      mesh.Roster
+	tried      mesh.SiteSet
 	lookedHere bool // for the manifest's chunks, which needs no other site
 
-	asked   mesh.Roster // for a manifest or a page of history
+	asked   mesh.SiteSet // for a manifest or a page of history
 	askedAt mesh.Instant
 	number  uint64 // of that request, until it is answered
 	cursor  []byte
@@ -53,7 +53,7 @@ const maxRunning = 32
 
 // NewRefiller starts on the gaps of documents that have just been opened. If that was after a snapshot,
 // donor is the site that sent it, and inUse the documents to copy first, the most likely to be wanted at their head.
-func NewRefiller(config Config, puller *Puller, docs Documents, donor mesh.Roster, inUse []string) *Refiller {
+func NewRefiller(config Config, puller *Puller, docs Documents, donor mesh.SiteSet, inUse []string) *Refiller {
 	r := &Refiller{config: config, puller: puller, docs: docs, donor: donor}
 	if len(inUse) > 0 {
 		r.hurry(inUse[0])
@@ -164,15 +164,15 @@ func (r *Refiller) copyText(f *refill, gap *document.Gap, manifest document.Mani
 		r.ask(f, gap, reachable)
 		return
 	}
-	var from mesh.Roster
+	var from mesh.SiteSet
 	if untried != 0 {
-		from = mesh.RosterOf(r.config.Peers.Nearest(untried, 0))
+		from = mesh.SiteSetOf(r.config.Peers.Nearest(untried, 0))
 	}
 	f.tried, f.lookedHere = f.tried|from, true
 	r.fetchText(f, manifest, from)
 }
 
-func (r *Refiller) fetchText(f *refill, manifest document.Manifest, from mesh.Roster) {
+func (r *Refiller) fetchText(f *refill, manifest document.Manifest, from mesh.SiteSet) {
 	f.fetch = r.puller.Fetch(idsOf(f.name, manifest.Chunks()), from, f.urgent, func(ok bool) {
 		f.fetch = nil
 		if ok {
@@ -191,12 +191,12 @@ func idsOf(doc string, refs []chunk.Ref) (ids []chunk.ID) {
 }
 
 // ask sends a request to one of the sites. It keeps to the same site for as long as that answers.
-func (r *Refiller) ask(f *refill, gap *document.Gap, sites mesh.Roster) {
+func (r *Refiller) ask(f *refill, gap *document.Gap, sites mesh.SiteSet) {
 	if sites == 0 {
 		return
 	}
 	if unanswered := f.number != 0; unanswered || f.asked&sites == 0 {
-		site := mesh.RosterOf(r.config.Peers.Nearest(sites, f.asked))
+		site := mesh.SiteSetOf(r.config.Peers.Nearest(sites, f.asked))
 		if site != f.asked {
 			f.asked, f.cursor = site, nil
 		}

@@ -19,9 +19,9 @@ import (
 // Peers is the other sites' replicas of the shard.
 type Peers interface {
 	// Reachable is the sites that answer.
-	Reachable() mesh.Roster
+	Reachable() mesh.SiteSet
 	// Nearest picks one of the sites. It avoids those in failed, if it can.
-	Nearest(sites, failed mesh.Roster) mesh.Site
+	Nearest(sites, failed mesh.SiteSet) mesh.Site
 	// Send may lose the message.
 	Send(to mesh.Site, m proto.Message)
 	// Broadcast is Send to every site within reach.

@@ -28,7 +28,7 @@ type rig struct {
 	window    Window
 	jobs      jobtest.Queue
 	now       mesh.Instant
-	reachable mesh.Roster
+	reachable mesh.SiteSet
 	network   []func()
 	lose      func(proto.Message) bool
 	asked     []string // the document of each chunk that site 0 has asked for
@@ -39,9 +39,9 @@ type rig struct {
 	found, wanted []string
 }
 
-func (r *rig) Reachable() mesh.Roster { return r.reachable }
+func (r *rig) Reachable() mesh.SiteSet { return r.reachable }
 
-func (r *rig) Nearest(sites, failed mesh.Roster) mesh.Site {
+func (r *rig) Nearest(sites, failed mesh.SiteSet) mesh.Site {
 	if sites&^failed != 0 {
 		sites &^= failed
 	}
@@ -90,7 +90,7 @@ func (r *rig) HistoryArrived(name string, _ []document.Segment, last bool) {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, reachable: mesh.RosterOf(1, 2), gaps: map[string]*document.Gap{}, manifests: map[string]document.Manifest{}}
+	r := &rig{t: t, reachable: mesh.SiteSetOf(1, 2), gaps: map[string]*document.Gap{}, manifests: map[string]document.Manifest{}}
 	for site := range mesh.Everyone.All() {
 		r.tables[site] = document.Tables{Disk: kvtest.NewDisk(), Records: kv.Table("d"), Segments: kv.Table("h"), Data: kv.Table("k")}
 		r.start(site)
@@ -104,7 +104,7 @@ func (r *rig) start(site mesh.Site) {
 		Retry: time.Second, RequestBytes: chunkBytes,
 	}
 	r.sites[site], _ = Open(config, kv.Table("p"), uint64(r.now)<<20)
-	r.sites[site].Refill(r, mesh.RosterOf(1), nil)
+	r.sites[site].Refill(r, mesh.SiteSetOf(1), nil)
 }
 
 // store gives a site a document whose image has so many chunks. No two sites cut it alike.
@@ -213,7 +213,7 @@ func TestAnotherSiteTakesOverFromALostDonor(t *testing.T) {
 	r.snapshot("archive", 200)
 	first := r.manifests["archive"]
 	r.runUntil(func() bool { return len(r.asked) > 50 })
-	r.reachable = mesh.RosterOf(2)
+	r.reachable = mesh.SiteSetOf(2)
 	r.finish()
 	if slices.Equal(first.Image, r.manifests["archive"].Image) {
 		t.Error("the manifest is still the lost donor's")
@@ -223,7 +223,7 @@ func TestAnotherSiteTakesOverFromALostDonor(t *testing.T) {
 func TestADonorThatIsBehindIsNotBelieved(t *testing.T) {
 	r := newRig(t)
 	r.snapshot("contract", 3)
-	r.gaps["contract"].Through, r.reachable = mesh.Vector{2}, mesh.RosterOf(2)
+	r.gaps["contract"].Through, r.reachable = mesh.Vector{2}, mesh.SiteSetOf(2)
 	r.runUntil(func() bool { return r.now > mesh.Instant(5*time.Second) })
 	if !r.gaps["contract"].Text || !r.sites[2].Donor.WantsSave() {
 		t.Error("an older manifest was taken, or its site does not know to take a checkpoint")

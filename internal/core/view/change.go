@@ -12,10 +12,10 @@ type change struct {
 	promises  *Promises   // nil before the first
 	began     mesh.Moment // of the current timeout
 	refused   bool
-	judged    bool        // it has failed, and the site to blame, if any, has been excluded
-	sentAt    mesh.Moment // when this site last sent its promise
-	relayedTo mesh.Roster // the participants that have been sent all the promises
-	continues mesh.Roster // the logs of the old view in which this site still votes: see MayVote
+	judged    bool         // it has failed, and the site to blame, if any, has been excluded
+	sentAt    mesh.Moment  // when this site last sent its promise
+	relayedTo mesh.SiteSet // the participants that have been sent all the promises
+	continues mesh.SiteSet // the logs of the old view in which this site still votes: see MayVote
 
 	attempts int      // view changes since a view was last open here
 	skipped  []Ballot // the last few that were promised since the last install
@@ -46,7 +46,7 @@ func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vecto
 	}
 	m.state.promise(p)
 
-	var continues mesh.Roster
+	var continues mesh.SiteSet
 	if pair := p.workingIn(m.current.Ballot); working && pair.Len() == 2 && pair.Has(site) {
 		continues = pair
 	}
@@ -98,7 +98,7 @@ func (m *Machine) Refused(ballot Ballot) {
 }
 
 // Invited is the participants of the last view change that this incarnation promised to.
-func (m *Machine) Invited() mesh.Roster { return m.change.promises.Proposal.Members }
+func (m *Machine) Invited() mesh.SiteSet { return m.change.promises.Proposal.Members }
 
 // Changing reports whether a view change is under way that may yet succeed.
 // It lasts until the new view is open. Giving one up does not take back the promise.
@@ -153,7 +153,7 @@ func (m *Machine) relayPromises() {
 		peer := m.config.Peers.Of(s)
 		if !peer.Up.Has(mesh.Third(m.config.Site, s)) && peer.View.Less(c.promises.Proposal.Ballot) {
 			c.relayedTo = c.relayedTo.With(s)
-			m.config.SendPromises(mesh.RosterOf(s), c.promises)
+			m.config.SendPromises(mesh.SiteSetOf(s), c.promises)
 		}
 	}
 }

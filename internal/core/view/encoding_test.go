@@ -12,7 +12,7 @@ import (
 // fill gives every field a value that is not zero, so that one which the codec forgets is missed.
 func fill(v reflect.Value, random *rand.Rand) {
 	switch v.Interface().(type) {
-	case mesh.Roster:
+	case mesh.SiteSet:
 		v.SetUint(uint64(mesh.Everyone))
 		return
 	case mesh.Site:

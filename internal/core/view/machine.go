@@ -29,8 +29,8 @@ type Config struct {
 	Random     func() uint64 // unguessable, and never zero
 	QuotaShort func() bool   // whether requests are waiting for tokens that an absent member holds
 
-	SendPromises func(to mesh.Roster, promises *Promises)
-	SendRefusal  func(to mesh.Roster, ballot Ballot)
+	SendPromises func(to mesh.SiteSet, promises *Promises)
+	SendRefusal  func(to mesh.SiteSet, ballot Ballot)
 
 	Timeout     time.Duration // after which a first view change is given up
 	Retry       time.Duration // of a promise that had no answer
@@ -246,4 +246,4 @@ func (m *Machine) Synced(n uint64) {
 
 func (m *Machine) now() mesh.Moment                   { return mesh.At(m.config.Now()) }
 func (m *Machine) since(at mesh.Moment) time.Duration { return m.config.Now().Since(at) }
-func (m *Machine) otherSites() mesh.Roster            { return mesh.Everyone.Without(m.config.Site) }
+func (m *Machine) otherSites() mesh.SiteSet           { return mesh.Everyone.Without(m.config.Site) }

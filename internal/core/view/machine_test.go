@@ -72,7 +72,7 @@ func founded(t *testing.T) *cluster {
 
 func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool) *testSite {
 	s := &testSite{health: health.New(silence), disk: disk, held: view.Start}
-	send := func(to mesh.Roster, deliver func(*testSite)) {
+	send := func(to mesh.SiteSet, deliver func(*testSite)) {
 		for other := range to.Without(site).All() {
 			k.inFlight = append(k.inFlight, func() {
 				if !k.sites[other].paused && !k.sites[other].deaf {
@@ -84,7 +84,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 	s.Machine = NewMachine(Config{
 		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers,
 		Now: func() mesh.Instant { return k.now }, Random: func() uint64 { return k.random.Uint64() | 1 }, QuotaShort: func() bool { return false },
-		SendPromises: func(to mesh.Roster, promises *Promises) {
+		SendPromises: func(to mesh.SiteSet, promises *Promises) {
 			sent := *promises
 			send(to, func(other *testSite) {
 				if other.ShouldPromise(site, sent.Proposal) {
@@ -93,7 +93,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 				other.Receive(site, &sent)
 			})
 		},
-		SendRefusal: func(to mesh.Roster, ballot Ballot) { send(to, func(other *testSite) { other.Refused(ballot) }) },
+		SendRefusal: func(to mesh.SiteSet, ballot Ballot) { send(to, func(other *testSite) { other.Refused(ballot) }) },
 		Timeout:     timeout, Retry: 700 * time.Millisecond, Silence: silence, DropAfter: 10 * time.Second, RetireAfter: time.Hour,
 	}, disk)
 	s.Enter(view)
@@ -182,7 +182,7 @@ func (k *cluster) run(d time.Duration) {
 	}
 }
 
-func (k *cluster) inView(members mesh.Roster) bool {
+func (k *cluster) inView(members mesh.SiteSet) bool {
 	for site := range members.All() {
 		s := k.sites[site]
 		if !s.MayWrite() || s.Conflict() || s.Current().Members != members {
@@ -193,7 +193,7 @@ func (k *cluster) inView(members mesh.Roster) bool {
 }
 
 // expectView runs until the sites work together in a view of their own, and returns how long that took.
-func (k *cluster) expectView(within time.Duration, members mesh.Roster) time.Duration {
+func (k *cluster) expectView(within time.Duration, members mesh.SiteSet) time.Duration {
 	k.Helper()
 	began := k.now
 	for !k.inView(members) {
@@ -237,13 +237,13 @@ func TestAfterARetirementEitherSurvivorMayRestart(t *testing.T) {
 		t.Error("the retirement does not end")
 	}
 	k.restart(b)
-	k.expectView(time.Second, mesh.RosterOf(a, b))
+	k.expectView(time.Second, mesh.SiteSetOf(a, b))
 }
 
 func TestAnAbsentMemberIsDroppedAndTakenBack(t *testing.T) {
 	k := founded(t)
 	k.sites[c].paused = true
-	if took := k.expectView(11*time.Second, mesh.RosterOf(a, b)); took < 9*time.Second {
+	if took := k.expectView(11*time.Second, mesh.SiteSetOf(a, b)); took < 9*time.Second {
 		t.Errorf("it is dropped after only %v", took)
 	}
 	k.sites[c].paused = false
@@ -305,7 +305,7 @@ func TestASuccessorIsAQuorumWithOneOtherSite(t *testing.T) {
 	if successor.MayWrite() || successor.MayVote() != 0 {
 		t.Error("it works before its view change")
 	}
-	k.expectView(2*time.Second, mesh.RosterOf(a, b))
+	k.expectView(2*time.Second, mesh.SiteSetOf(a, b))
 }
 
 func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {

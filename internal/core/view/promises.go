@@ -12,7 +12,7 @@ import (
 type View struct {
 	Ballot   Ballot
 	Number   uint64 // counts the views that this one descends from
-	Members  mesh.Roster
+	Members  mesh.SiteSet
 	Base     Ballot // the view whose logs it carries on
 	Start    mesh.Vector
 	NoOps    []shardlog.Dot // entries of Base that lost an ID conflict, and are no-ops from this view on
@@ -44,8 +44,8 @@ type Promise struct {
 type Votes struct {
 	View      Ballot
 	Voted     mesh.Vector
-	Continues mesh.Roster // the logs in which it may yet vote for more
-	Skipped   []Ballot    // promised since, and not installed: no other incarnation of the site can have, so it has no vote there
+	Continues mesh.SiteSet // the logs in which it may yet vote for more
+	Skipped   []Ballot     // promised since, and not installed: no other incarnation of the site can have, so it has no vote there
 }
 
 func (v *Votes) cover(view Ballot, dot shardlog.Dot) bool {
@@ -56,7 +56,7 @@ func (v *Votes) cover(view Ballot, dot shardlog.Dot) bool {
 // gives the sender's promise, and passes on the others', so that a view change can finish though its proposer has failed.
 type Promises struct {
 	Proposal *Proposal
-	From     mesh.Roster
+	From     mesh.SiteSet
 	Of       [mesh.Sites]Promise
 }
 

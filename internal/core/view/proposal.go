@@ -16,7 +16,7 @@ type Secret [2]uint64
 // Proposal is a view change: who takes part, on what ballot, and in what state the proposer saw them.
 type Proposal struct {
 	Ballot        Ballot
-	Members       mesh.Roster
+	Members       mesh.SiteSet
 	Fingerprints  [mesh.Sites]Fingerprint
 	Registrations [mesh.Sites]Registration
 	Voters        Voters
@@ -26,7 +26,7 @@ type Proposal struct {
 }
 
 // comingFrom is the participants whose incarnations installed the given view, and no later one.
-func (p *Proposal) comingFrom(view Ballot) (sites mesh.Roster) {
+func (p *Proposal) comingFrom(view Ballot) (sites mesh.SiteSet) {
 	for s := range p.Members.All() {
 		if p.Fingerprints[s].Installed == view {
 			sites = sites.With(s)
@@ -36,7 +36,7 @@ func (p *Proposal) comingFrom(view Ballot) (sites mesh.Roster) {
 }
 
 // workingIn is those of them that have not moved since.
-func (p *Proposal) workingIn(view Ballot) (sites mesh.Roster) {
+func (p *Proposal) workingIn(view Ballot) (sites mesh.SiteSet) {
 	for s := range p.comingFrom(view).All() {
 		if p.Fingerprints[s].MovedTo == 0 {
 			sites = sites.With(s)
@@ -61,7 +61,7 @@ var ErrFenced = errors.New("another process has taken this replica's seat")
 // request is what a proposer knows when it plans a view change.
 type request struct {
 	proposer mesh.Site
-	members  mesh.Roster
+	members  mesh.SiteSet
 	states   [mesh.Sites]State // the others' were read after the proposer's own last changed (rule 3)
 	secret   Secret            // used if the shard is being founded
 	override bool
@@ -188,7 +188,7 @@ func (p *Proposal) countsInPair(site mesh.Site, state *State) bool {
 // isQuorum reports whether two incarnations may form a view without the third site, because both have recovered (rule 5).
 // If so, nothing has been committed that neither of them has voted for (rule 12).
 func isQuorum(a, b mesh.Site, ofA, ofB *State) bool {
-	p := Proposal{Members: mesh.RosterOf(a, b)}
+	p := Proposal{Members: mesh.SiteSetOf(a, b)}
 	p.merge(a, ofA)
 	p.merge(b, ofB)
 	registered := p.Registrations[a].Incarnation == ofA.Incarnation && p.Registrations[b].Incarnation == ofB.Incarnation

@@ -25,7 +25,7 @@ type proposer struct {
 	backoff     time.Duration // from wantedSince
 	obstacle    error         // why the last proposal could not be made
 
-	excluded    mesh.Roster
+	excluded    mesh.SiteSet
 	excludedAt  mesh.Moment
 	neededSince mesh.Moment // when every member's promise was first needed: see needed
 }
@@ -41,7 +41,7 @@ func (m *Machine) Busy() bool { return !m.proposer.wantedSince.IsZero() || m.Cha
 func (m *Machine) Propose(caughtUp bool) *Proposal {
 	p := &m.proposer
 	m.updateExcluded()
-	var sites mesh.Roster
+	var sites mesh.SiteSet
 	if caughtUp && !m.Changing() {
 		sites = m.invitees()
 	}
@@ -64,7 +64,7 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 }
 
 // welcome is the other sites that a view change should wait for.
-func (m *Machine) welcome() mesh.Roster {
+func (m *Machine) welcome() mesh.SiteSet {
 	needed := m.needed()
 	behind := m.config.Health.Heard() &^ m.caughtUp() &^ needed
 	sites := m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
@@ -79,7 +79,7 @@ func (m *Machine) welcome() mesh.Roster {
 // Only a site's own promise can say which of two conflicting copies it voted for, and so may have shown. A view change
 // without it keeps both. The promises to clients allow that only if the site is lost, so it must not be left out lightly.
 // A successor cannot know of a conflict that its view change will bring to light, and a planned move loses no site.
-func (m *Machine) needed() mesh.Roster {
+func (m *Machine) needed() mesh.SiteSet {
 	promises := m.change.promises
 	reported := promises != nil && promises.conflictIn(m.current.Ballot)
 	if m.conflict || reported || m.state.Successor {
@@ -89,7 +89,7 @@ func (m *Machine) needed() mesh.Roster {
 }
 
 // caughtUp is the other sites that are heard, and could install a view without first fetching much.
-func (m *Machine) caughtUp() (sites mesh.Roster) {
+func (m *Machine) caughtUp() (sites mesh.SiteSet) {
 	for s := range m.config.Health.Heard().All() {
 		if m.config.Peers.Of(s).CaughtUp {
 			sites = sites.With(s)
@@ -99,7 +99,7 @@ func (m *Machine) caughtUp() (sites mesh.Roster) {
 }
 
 // invitees is the members of the view that this replica wants, itself included, or none if it wants no change.
-func (m *Machine) invitees() mesh.Roster {
+func (m *Machine) invitees() mesh.SiteSet {
 	working := m.state.working() && m.config.Logs.Open() && !m.conflict
 	if working && !m.overriding() {
 		return m.withoutAbsentMember()
@@ -116,11 +116,11 @@ func (m *Machine) invitees() mesh.Roster {
 
 // mayPairWith reports whether this replica and another are a quorum without the third (rule 5).
 func (m *Machine) mayPairWith(site mesh.Site) bool {
-	return m.state.Voters.Sites == mesh.RosterOf(m.config.Site, site) || m.IsQuorumWith(site, &m.others[site].state)
+	return m.state.Voters.Sites == mesh.SiteSetOf(m.config.Site, site) || m.IsQuorumWith(site, &m.others[site].state)
 }
 
 // withoutAbsentMember is the view of two that should follow a view of three, if one member has stopped doing its share.
-func (m *Machine) withoutAbsentMember() mesh.Roster {
+func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 	if m.current.Members != mesh.Everyone {
 		return 0
 	}
@@ -174,11 +174,11 @@ func (m *Machine) updateExcluded() {
 	case c.refused:
 		p.excluded &= m.Invited() // If a site was left out, the partner may well have refused for its sake.
 	case oneIsLate && m.since(c.began) >= m.config.Timeout:
-		m.exclude(mesh.RosterOf(late))
+		m.exclude(mesh.SiteSetOf(late))
 	}
 }
 
-func (m *Machine) exclude(sites mesh.Roster) {
+func (m *Machine) exclude(sites mesh.SiteSet) {
 	if sites != 0 {
 		m.proposer.excluded, m.proposer.excludedAt = sites, m.now()
 	}
@@ -200,7 +200,7 @@ func (m *Machine) drawBackoff() time.Duration {
 }
 
 // statesAreCurrent reports whether a proposal may be built on what the other sites last showed.
-func (m *Machine) statesAreCurrent(sites mesh.Roster) bool {
+func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 	for s := range sites.Without(m.config.Site).All() {
 		other := &m.others[s]
 		switch {
@@ -218,7 +218,7 @@ func (m *Machine) statesAreCurrent(sites mesh.Roster) bool {
 }
 
 // plan makes a proposal for the given sites, if the rules allow one.
-func (m *Machine) plan(sites mesh.Roster) (*Proposal, error) {
+func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
 	r := request{proposer: m.config.Site, members: sites, override: m.overriding()}
 	r.states[r.proposer] = m.state
 	for s := range sites.Without(r.proposer).All() {
@@ -230,7 +230,7 @@ func (m *Machine) plan(sites mesh.Roster) (*Proposal, error) {
 	proposal, err := plan(&r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
 		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
-		r.members = mesh.RosterOf(r.proposer, partner)
+		r.members = mesh.SiteSetOf(r.proposer, partner)
 		return plan(&r)
 	}
 	return proposal, err

@@ -27,14 +27,14 @@ func TestASiteThatIsDownIsNotWaitedFor(t *testing.T) {
 	k.sites[c].paused = true
 	k.run(silence)
 	k.sites[a].NoteConflict()
-	k.expectView(oneChange, mesh.RosterOf(a, b))
+	k.expectView(oneChange, mesh.SiteSetOf(a, b))
 }
 
 func TestInAConflictASlowMemberGetsOneTimeoutAndNoMore(t *testing.T) {
 	k := founded(t)
 	k.sites[c].stalled = true
 	k.sites[a].NoteConflict()
-	if took := k.expectView(timeout+2*oneChange, mesh.RosterOf(a, b)); took < timeout {
+	if took := k.expectView(timeout+2*oneChange, mesh.SiteSetOf(a, b)); took < timeout {
 		t.Errorf("it is left out after only %v", took)
 	}
 }
@@ -43,7 +43,7 @@ func TestASiteThatSeemsUpButNeverPromisesIsExcludedForAWhile(t *testing.T) {
 	k := founded(t)
 	k.sites[c].deaf = true
 	k.sites[a].NoteConflict()
-	k.expectView(timeout+2*oneChange, mesh.RosterOf(a, b))
+	k.expectView(timeout+2*oneChange, mesh.SiteSetOf(a, b))
 	if k.sites[a].welcome().Has(c) {
 		t.Error("it is welcome again at once")
 	}
@@ -55,7 +55,7 @@ func TestASiteThatSeemsUpButNeverPromisesIsExcludedForAWhile(t *testing.T) {
 
 func TestAProposalThatLeavesOutAWorkingMemberIsRefused(t *testing.T) {
 	k := founded(t)
-	p, err := k.sites[a].plan(mesh.RosterOf(a, b))
+	p, err := k.sites[a].plan(mesh.SiteSetOf(a, b))
 	if err != nil || k.sites[b].ShouldPromise(a, p) {
 		t.Errorf("it is accepted, or cannot be made: %v", err)
 	}

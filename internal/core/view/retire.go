@@ -70,7 +70,7 @@ func (m *Machine) AdvanceRetirement() {
 
 // retirementDue reports whether a pair should retire the third site without being asked. A pledge made while
 // the partner is away too would retire nobody, and would keep this site from pairing with the third if that returned first.
-func (m *Machine) retirementDue(pair mesh.Roster) bool {
+func (m *Machine) retirementDue(pair mesh.SiteSet) bool {
 	health, third := m.config.Health, (mesh.Everyone &^ pair).First()
 	silence := min(m.since(health.LastAnswer(third)), m.since(m.started))
 	gone := health.Ended(third) || silence >= m.config.RetireAfter

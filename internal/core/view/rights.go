@@ -41,7 +41,7 @@ func (m *Machine) Conflict() bool { return m.conflict }
 // When exactly two working sites go through a view change, each continues to vote in those two sites' logs.
 // Both stop writing when they promise, and each promise covers its maker's whole log,
 // so the view change cannot cut those entries. Acknowledgements then need not wait for it.
-func (m *Machine) MayVote() mesh.Roster {
+func (m *Machine) MayVote() mesh.SiteSet {
 	switch {
 	case !m.Installed() || m.AllPromised():
 		return 0
@@ -57,7 +57,7 @@ func (m *Machine) MayVote() mesh.Roster {
 //
 // The first voter's promise will hold the entry, and have the view change keep it against any rival, so a late vote
 // decides nothing new. Without it, the last entries of a lost site could be neither shown nor ruled out until the next view.
-func (m *Machine) MayVoteAfter() mesh.Roster {
+func (m *Machine) MayVoteAfter() mesh.SiteSet {
 	switch {
 	case !m.Installed() || m.AllPromised() || len(m.change.skipped) > 1:
 		return 0

@@ -29,7 +29,7 @@ type Disks [mesh.Sites]uint64
 
 // Voters are the sites that may form a view even if they have restarted: all three, or the two that retired the third.
 type Voters struct {
-	Sites mesh.Roster
+	Sites mesh.SiteSet
 	Since Ballot
 }
 
@@ -39,7 +39,7 @@ type HardState struct {
 	Whole         bool   // this disk founded the shard or has installed a view
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
-	Pledge        mesh.Roster // the only view of two that this replica may join; empty if it is free
+	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
 	Voters        Voters
 	Registrations [mesh.Sites]Registration
 }
@@ -104,7 +104,7 @@ func (s *State) replaced(site mesh.Site, other *State) bool {
 type Fingerprint struct {
 	Incarnation                 uint64
 	Promised, Installed, Voters Ballot
-	Pledge                      mesh.Roster
+	Pledge                      mesh.SiteSet
 	MovedTo                     uint64 // a successor's disk
 }
 

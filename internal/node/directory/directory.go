@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/cluster"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/probe"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 )
 
 // maxPeers bounds what strangers can make an insecure node remember.
@@ -97,7 +97,7 @@ func (d *Directory) Site() mesh.Site { return d.site }
 func (d *Directory) Name() string    { return d.config.Self.Name }
 
 // SiteNames names some sites.
-func (d *Directory) SiteNames(sites mesh.Roster) (names []string) {
+func (d *Directory) SiteNames(sites mesh.SiteSet) (names []string) {
 	for site := range sites.All() {
 		names = append(names, d.sites[site])
 	}

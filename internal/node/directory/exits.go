@@ -1,7 +1,7 @@
 package directory
 
 import (
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -3,9 +3,9 @@ package directory
 import (
 	"hash/crc64"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // Layout is one state of the placement table, in the forms that requests and probes need. It never changes.

@@ -3,7 +3,7 @@ package directory
 import (
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/liveness"
-	"quillmesh.dev/quillmesh/internal/probe"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 )
 
 // Peer is what this node knows of another.

@@ -5,8 +5,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/liveness"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -191,7 +191,7 @@ func (d *Directory) hearForeigner(p *Peer, clusterID uint64) {
 	p.news.ClusterID = clusterID
 	p.mu.Unlock()
 	known := p.foreign.Swap(true)
-	agreeing := mesh.RosterOf(d.site)
+	agreeing := mesh.SiteSetOf(d.site)
 	for _, other := range d.Peers() {
 		if other.Foreign() && other.News().ClusterID == clusterID {
 			agreeing = agreeing.With(other.Site)

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/cluster"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/liveness"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/probe"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 type checkpoint struct {
 	applied  mesh.Vector
 	view     uint64
-	members  mesh.Roster
+	members  mesh.SiteSet
 	timeline uint32
 	seen     [mesh.Sites]mesh.Vector
 	records  *dedup.Recent
@@ -25,7 +25,7 @@ type checkpoint struct {
 }
 
 func (c *checkpoint) read(r *wire.Reader) {
-	c.applied, c.view, c.members, c.timeline = r.Vector(), r.Uint(), r.Roster(), readTimeline(r)
+	c.applied, c.view, c.members, c.timeline = r.Vector(), r.Uint(), r.SiteSet(), readTimeline(r)
 	filed := r.Vector()
 	var records [mesh.Sites][]*dedup.Record
 	for site := range mesh.Everyone.All() {

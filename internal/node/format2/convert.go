@@ -14,10 +14,10 @@ import (
 	"fmt"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/revocation"
+	"quillmesh.dev/quillmesh/internal/node/revocation"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 

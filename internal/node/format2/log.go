@@ -9,11 +9,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
-	"quillmesh.dev/quillmesh/internal/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -161,7 +161,7 @@ func (l *logged) read(r *wire.Reader, site mesh.Site) {
 	e.Kind, e.Seen, l.op = kinds[r.Below(uint64(len(kinds)))], r.Vector(), readOp(r)
 	switch e.Kind {
 	case entry.Begin:
-		e.View, e.Members, e.Timeline = r.Uint(), r.Roster(), document.Timeline(readTimeline(r))
+		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(readTimeline(r))
 	case entry.Create, entry.Promise:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case entry.Edit:

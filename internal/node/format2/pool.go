@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/pool"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -66,7 +66,7 @@ func convertTakes(unapplied []*logged, account *pool.Statement) {
 }
 
 func readStatement(r *wire.Reader) pool.Statement {
-	s := pool.Statement{View: r.Uint(), Members: r.Roster(), Day: readDay(r), Steward: r.Site(), Today: readPurse(r), Later: readPurse(r)}
+	s := pool.Statement{View: r.Uint(), Members: r.SiteSet(), Day: readDay(r), Steward: r.Site(), Today: readPurse(r), Later: readPurse(r)}
 	for range r.Count() {
 		s.Holds = append(s.Holds, pool.OpenHold{ID: r.Text(), Maker: r.Site(), Tokens: readAmount(r), ExpiresMS: r.Int(), Keeper: r.Site()})
 	}

@@ -9,11 +9,11 @@ import (
 func (s *shard) convertHardState() error {
 	var h view.HardState
 	found, err := s.readRow(s.table(tableHardState), "hard state", func(r *wire.Reader) {
-		h = view.HardState{Disk: r.Uint(), Whole: r.Bool(), DiskInstalled: readBallot(r), Promised: readBallot(r), Pledge: r.Roster()}
+		h = view.HardState{Disk: r.Uint(), Whole: r.Bool(), DiskInstalled: readBallot(r), Promised: readBallot(r), Pledge: r.SiteSet()}
 		for site := range h.Registrations {
 			h.Registrations[site] = view.Registration{Incarnation: r.Uint(), Disk: r.Uint(), Since: readBallot(r)}
 		}
-		h.Voters = view.Voters{Sites: r.Roster(), Since: readBallot(r)}
+		h.Voters = view.Voters{Sites: r.SiteSet(), Since: readBallot(r)}
 	})
 	if !found || err != nil {
 		return err
@@ -25,7 +25,7 @@ func (s *shard) convertView() error {
 	var v view.View
 	found, err := s.readRow(s.table(tableView), "view", func(r *wire.Reader) {
 		v = view.View{
-			Ballot: readBallot(r), Number: r.Uint(), Members: r.Roster(), Base: readBallot(r), Start: r.Vector(),
+			Ballot: readBallot(r), Number: r.Uint(), Members: r.SiteSet(), Base: readBallot(r), Start: r.Vector(),
 			Secret: view.Secret{r.Fixed64(), r.Fixed64()}, Timeline: view.Timeline(readTimeline(r)),
 			Disks: view.Disks{r.Fixed64(), r.Fixed64(), r.Fixed64()}, Override: readBallot(r), OverrideStart: r.Vector(),
 		}

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 )
 
 // batch is several calls for which one goroutine waits.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // patience outlasts the replica's own, and matters only if the loop is stuck.

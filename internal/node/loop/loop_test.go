@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/replica"
 )
 
 // bench is a loop's environment, in which nothing ends until the test says so. It records what the loop does.

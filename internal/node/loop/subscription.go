@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"quillmesh.dev/quillmesh/internal/feed"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/replica"
-	"quillmesh.dev/quillmesh/internal/text"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 )
 
 // Subscription gathers one document's changes for a feed, which encodes them away from the loop.

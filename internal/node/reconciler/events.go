@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 const (
@@ -42,7 +42,7 @@ type occurrence struct {
 // remembered is what the event log last saw of a shard.
 type remembered struct {
 	hosted, backfilling bool
-	members             mesh.Roster
+	members             mesh.SiteSet
 	retired             bool
 	snapshots           uint64
 	waitingSince        mesh.Instant

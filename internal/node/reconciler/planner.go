@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 const (
@@ -90,7 +90,7 @@ func willingNeighbours(d *directory.Directory, alive []string, now mesh.Instant)
 
 // informed reports whether a shard that nobody has claimed in this node's table is really free.
 func (p *planner) informed(alive []string, now mesh.Instant) bool {
-	alone, gathered, heard := true, true, mesh.RosterOf(p.site)
+	alone, gathered, heard := true, true, mesh.SiteSetOf(p.site)
 	for _, peer := range p.directory.Peers() {
 		if peer.Met() {
 			heard = heard.With(peer.Site)

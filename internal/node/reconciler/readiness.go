@@ -5,7 +5,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // awaitNeighboursFor is how long readiness waits for shards that this node only forwards to, if all sites answer.
@@ -48,7 +48,7 @@ func surveyNeighbours(layout *directory.Layout, now mesh.Instant) (hosting, reco
 }
 
 func hearsEverySite(d *directory.Directory, now mesh.Instant) bool {
-	heard := mesh.RosterOf(d.Site())
+	heard := mesh.SiteSetOf(d.Site())
 	for _, peer := range d.Peers() {
 		if peer.Up(now) {
 			heard = heard.With(peer.Site)

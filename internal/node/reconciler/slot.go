@@ -5,12 +5,12 @@ import (
 	"log/slog"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
-	"quillmesh.dev/quillmesh/internal/placement"
-	"quillmesh.dev/quillmesh/internal/replica"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 const (
@@ -121,7 +121,7 @@ func (r *Reconciler[R]) mayOpen(shard mesh.Shard, now mesh.Instant) bool {
 // othersHoldIt reports whether every other member of a shard runs on a disk that has it.
 // Without that, one bad record at all three sites would have each erase its copy.
 func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
-	holders, members := mesh.RosterOf(r.site), mesh.Roster(0)
+	holders, members := mesh.SiteSetOf(r.site), mesh.SiteSet(0)
 	for site := range mesh.Everyone.Without(r.site).All() {
 		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok && report.State.Whole {
 			holders, members = holders.With(site), members|report.Members

@@ -3,10 +3,10 @@ package reconciler
 import (
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/cluster"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/placement"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // warmer is a reconciler's environment that records which links are warmed.

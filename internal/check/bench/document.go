@@ -1,0 +1,258 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/check/prose"
+)
+
+// watchedAfar is how many of the hottest documents a load machine also follows at the sites that are not its own.
+const watchedAfar = 100
+
+// A cast is the documents and clients of a load.
+type cast struct {
+	sizes                     []int // of each document, hottest first
+	active                    int   // how many are edited
+	even                      bool  // each of those as often as any other, and not by Zipf's law
+	agents, editors, watchers int   // in the whole cluster; watchers only drain, apart from the mirrors
+	moreWatchers              int   // that the scenario will add itself
+}
+
+// A document is one that is being edited.
+type document struct {
+	index           int
+	name, post      string
+	agents, editors [3][]*writer
+	mirrors         [3]*mirror // nil where it is not followed
+	owners          [3]*lane   // nil where any node will do
+	turn            atomic.Uint32
+}
+
+// route returns the site for an edit's nth attempt: the nearest that seems well, then each other in turn.
+func (d *document) route(home *site, attempt int, now time.Duration) *site {
+	first := slices.IndexFunc(home.nearest, func(s *site) bool { return d.mirrors[s.index] == nil || d.mirrors[s.index].lively(now) })
+	return home.nearest[(max(0, first)+attempt)%3]
+}
+
+// source returns the mirror to take bases from for an edit that goes to a site: that site's if it is lively,
+// or else the one heard from last. A long-dead site's newest version is too old to be a base.
+func (d *document) source(s *site, now time.Duration) *mirror {
+	best := d.mirrors[s.index]
+	if best != nil && best.lively(now) {
+		return best
+	}
+	for _, m := range d.mirrors {
+		if m != nil && (best == nil || m.heard.Load() > best.heard.Load()) {
+			best = m
+		}
+	}
+	return best
+}
+
+// lane returns the document's owner at a site, or else takes turns among the nodes that have not just failed.
+func (d *document) lane(s *site) *lane {
+	l := d.owners[s.index]
+	for tries := 0; tries < len(s.lanes) && (l == nil || l.shunned()); tries++ {
+		l = s.lanes[int(d.turn.Add(1))%len(s.lanes)]
+	}
+	return l
+}
+
+// open writes the documents that are not there yet, starts the watchers, and waits until all can be edited.
+func (r *run) open(ctx context.Context, c cast) error {
+	r.zipf = newZipf(max(c.active, slices.Max(c.sizes)/prose.ClauseLength))
+	r.even = c.even
+	followers := 0
+	for i := range c.active {
+		doc := r.newDocument(i, c)
+		r.docs = append(r.docs, doc)
+		followers += len(doc.followers())
+	}
+	if err := r.shareConnections(followers + c.watchers + c.moreWatchers); err != nil {
+		return err
+	}
+	r.stage("writing the first drafts")
+	if err := r.seedAll(ctx, c.sizes); err != nil {
+		return err
+	}
+	r.stage("starting watchers")
+	if err := each(ctx, len(r.docs), func(ctx context.Context, i int) error { return r.attach(ctx, r.docs[i]) }); err != nil {
+		return err
+	}
+	for _, s := range r.homes {
+		r.load.Go(func() { r.drive(r.loading, s) })
+	}
+	return nil
+}
+
+func (r *run) docName(i int) string {
+	if i == 0 {
+		return r.Doc
+	}
+	return fmt.Sprintf("%s-%d", r.Doc, i)
+}
+
+// plays reports whether a document falls to this one of its site's load machines.
+func (r *run) plays(doc int) bool { return doc%max(r.Parts, 1) == r.Part }
+
+func (r *run) newDocument(i int, c cast) *document {
+	doc := &document{index: i, name: r.docName(i), post: "POST /v1/docs/" + r.docName(i) + "/edits"}
+	if !r.plays(i) {
+		return doc
+	}
+	share := r.zipf.share(i, c.active)
+	if c.even {
+		share = 1 / float64(c.active)
+	}
+	hire := func(s *site, kind string, inCluster int) (writers []*writer) {
+		for range max(1, int(math.Round(float64(inCluster)*share/3))) {
+			w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), index: len(r.hired), site: s}
+			r.writers[w.name], r.hired = w, append(r.hired, w)
+			writers = append(writers, w)
+		}
+		return writers
+	}
+	for _, s := range r.sites {
+		home := slices.Contains(r.homes, s)
+		if home {
+			doc.agents[s.index], doc.editors[s.index] = hire(s, "a", c.agents), hire(s, "e", c.editors)
+		}
+		if home || i < watchedAfar {
+			doc.mirrors[s.index] = &mirror{run: r, doc: doc, site: s}
+		}
+	}
+	return doc
+}
+
+func (d *document) followers() []*mirror {
+	return slices.DeleteFunc(slices.Clone(d.mirrors[:]), func(m *mirror) bool { return m == nil })
+}
+
+// seedAll splits the documents among the sites, and so among load machines too.
+func (r *run) seedAll(ctx context.Context, sizes []int) error {
+	return each(ctx, len(sizes), func(ctx context.Context, i int) error {
+		s := r.sites[i/r.Parts%3]
+		if !slices.Contains(r.homes, s) || !r.plays(i) {
+			return nil
+		}
+		if err := r.seed(ctx, s, i, sizes[i]); err != nil {
+			return fmt.Errorf("writing %s: %w", r.docName(i), err)
+		}
+		return nil
+	})
+}
+
+func (r *run) seed(ctx context.Context, s *site, i, size int) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	c, err := r.clientOf(s.lanes[i/r.Parts/3%len(s.lanes)])
+	if err != nil {
+		return err
+	}
+	version, err := c.Create(ctx, r.docName(i))
+	if err != nil {
+		return err
+	}
+	doc, err := c.Read(ctx, r.docName(i), client.ReadOptions{Range: &client.Range{}, After: version})
+	if err != nil || doc.Length > 0 {
+		return err
+	}
+	_, err = c.Edit(ctx, r.docName(i), client.Edit{ID: r.prefix + "first-draft:1", Base: doc.Version,
+		Patches: []client.Patch{{Insert: firstDraft(i, size)}}})
+	return err
+}
+
+func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }
+
+// clientOf returns a client that prefers one node, and stays at its site.
+func (r *run) clientOf(l *lane) (*client.Client, error) {
+	urls := []string{l.url}
+	for _, other := range l.site.lanes {
+		if other != l {
+			urls = append(urls, other.url)
+		}
+	}
+	return client.New(client.Config{URLs: urls, Credential: r.Credential, HTTP: r.http})
+}
+
+// attach finds a document's nodes and starts its mirrors. It may have to wait for another load machine to write it.
+func (r *run) attach(ctx context.Context, doc *document) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	for _, m := range doc.followers() {
+		if err := until(ctx, 100*time.Millisecond, func() error { return r.hasText(ctx, m) }); err != nil {
+			return err
+		}
+		if !r.AnyNode {
+			doc.owners[m.site.index] = r.ownerOf(ctx, doc, m.site)
+		}
+		c, err := r.clientOf(doc.lane(m.site))
+		if err != nil {
+			return err
+		}
+		r.watchers.Go(func() { m.follow(r.watching, c) })
+	}
+	return until(ctx, 10*time.Millisecond, func() error {
+		if slices.ContainsFunc(doc.followers(), func(m *mirror) bool { return m.newest.Load() == nil }) {
+			return fmt.Errorf("no watch has shown numbered clauses in %s", doc.name)
+		}
+		return nil
+	})
+}
+
+func (r *run) hasText(ctx context.Context, m *mirror) error {
+	doc, err := m.site.client.Read(ctx, m.doc.name, client.ReadOptions{Range: &client.Range{}})
+	if err == nil && doc.Length == 0 {
+		return fmt.Errorf("%s is empty at %s", m.doc.name, m.site.name)
+	}
+	return err
+}
+
+// ownerOf returns the node that hosts a document at a site, or nil if the site does not say.
+func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *lane {
+	var owner struct{ URL string }
+	if len(s.lanes) == 1 || r.getJSON(ctx, doc.lane(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
+		return nil
+	}
+	if i := slices.IndexFunc(s.lanes, func(l *lane) bool { return l.url == owner.URL }); i >= 0 {
+		return s.lanes[i]
+	}
+	return nil
+}
+
+// each calls f for every number below n, many at a time, and stops at the first error.
+func each(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(768)
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		group.Go(func() error { return f(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// until repeats try until it succeeds, or returns its last error once ctx ends.
+func until(ctx context.Context, every time.Duration, try func() error) error {
+	for {
+		err := try()
+		if err == nil || sleep(ctx, every) != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
+	}
+}

@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/alarm"
+	"quillmesh.dev/quillmesh/internal/check/prose"
+)
+
+// A pace is how hard the whole cluster is driven. The zero value sends nothing.
+type pace struct {
+	rate     float64    // edits a second, arriving at random whatever the cluster does
+	inFlight int        // if set, closed loop instead: this many edits outstanding at each site
+	agents   [3]float64 // each site's share of the agents' edits; equal if zero
+	workday  bool       // the mix is Day's
+	shed     bool       // an edit that meets overload is not sent again
+}
+
+// at returns one site's rate, and how much of that is agents'.
+func (p *pace) at(site int) (rate, agents float64) {
+	share := 1.0 / 3
+	if p.agents != [3]float64{} {
+		share = p.agents[site]
+	}
+	agents = agentShare * share
+	all := agents + (1-agentShare)/3
+	return p.rate * all, agents / all
+}
+
+// drive sends one site's edits until ctx ends.
+func (r *run) drive(ctx context.Context, home *site) {
+	a := author{prose.New(r.Seed + uint64(home.index)), r.zipf, r.oldestBase}
+	var current *pace
+	var due time.Duration
+	for ctx.Err() == nil {
+		if p := r.pace.Load(); p != current {
+			current, due = p, r.now()
+		}
+		rate, agents := current.at(home.index)
+		switch {
+		case home.inFlight.Load() < int64(current.inFlight):
+			due = r.now()
+		case rate == 0:
+			time.Sleep(time.Millisecond)
+			continue
+		default:
+			due += time.Duration(a.ExpFloat64() / rate * float64(time.Second))
+			if current.workday {
+				r.workday.replaceUntil(home, due)
+			}
+			alarm.SleepUntil(r.start.Add(due))
+		}
+		switch agent := a.Float64() < agents; {
+		case current.workday:
+			r.workday.issue(a, home, due, agent)
+		case r.workday != nil: // Day first ages its contract with Peak's mix.
+			r.issueTo(r.docs[0], a, home, due, agent, current.shed)
+		case r.even:
+			r.issueTo(r.docs[a.IntN(len(r.docs))], a, home, due, agent, current.shed)
+		default:
+			r.issueTo(r.docs[r.zipf.draw(a.Rand, len(r.docs))], a, home, due, agent, current.shed)
+		}
+	}
+}
+
+func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, agent, shed bool) {
+	if !r.plays(doc.index) {
+		return
+	}
+	to := doc.route(home, 0, due)
+	m := doc.source(to, due)
+	var d draft
+	if agent {
+		d = a.rewrite(doc, home, m, due)
+	} else {
+		d = a.keystroke(doc, home, m)
+	}
+	if a.Float64() < gapShare {
+		d.writer.number(gap)
+	}
+	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
+	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at, shed: shed}
+	e.body, e.id = a.encode(d, r.ids, d.writer.number(index))
+	home.inFlight.Add(1)
+	doc.lane(to).submit(e)
+}

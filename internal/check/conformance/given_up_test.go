@@ -1,0 +1,244 @@
+package conformance
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+)
+
+// These tests give a history up, in each way that an operator can, while clients keep its versions. The new history
+// has as many edits at each site, and then more, so a version that only counts edits would come to name another text.
+
+func TestVersionsThatAnOverrideGaveUp(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, 1)
+	lost, survivor := s.Nodes[:2], s.Nodes[2]
+	s.Isolate(lab.Group{survivor}, lab.Reset)
+	s.writeDoomed(lost)
+	must(t, lost.Wipe())
+	s.Heal()
+	must(t, lost[0].Start())
+	eventually(t, "the override end the wait", func() bool {
+		ask(t, survivor, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, lost[1].Site))
+		return lost[0].Ready(t.Context())
+	})
+	s.outgrow(lab.Group{lost[0], survivor})
+	must(t, lost[1].Start())
+	s.outgrow(s.Nodes)
+	s.refill()
+}
+
+func TestVersionsThatARestoreGaveUp(t *testing.T) {
+	t.Parallel()
+	s, archives := newStory(t, 1), t.TempDir()
+	for _, n := range s.Nodes {
+		run(t, n, "disk", "save", filepath.Join(archives, n.Name+".tar.zst"), "--url", n.URL)
+	}
+	s.writeDoomed(s.Nodes)
+	must(t, s.Nodes.Stop())
+	for _, n := range s.Nodes {
+		must(t, os.RemoveAll(filepath.Join(n.Data, "store")))
+		run(t, n, "disk", "restore", filepath.Join(archives, n.Name+".tar.zst"), n.Data)
+	}
+	must(t, s.Nodes.Start())
+	s.outgrow(s.Nodes)
+	s.refill()
+}
+
+// Nothing tells these nodes that their disks went back, and they go back to the same copies twice.
+func TestVersionsThatOldDisksGaveUp(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, 2)
+	for _, n := range s.Nodes {
+		must(t, n.SaveDisk("old"))
+	}
+	for range 2 {
+		s.writeDoomed(s.Nodes)
+		must(t, s.Nodes.RestoreDisk("old"))
+		must(t, s.Nodes.Start())
+		s.outgrow(s.Nodes)
+	}
+}
+
+// A story is a cluster, and what its clients remember. Document "d" is older than the history that is given up, and "e" begins in it.
+type story struct {
+	*lab.Cluster
+	t      *testing.T
+	kept   issued   // from before that history
+	doomed []issued // from within it
+	sent   int
+
+	takings atomic.Int32
+}
+
+type issued struct{ doc, version, text string }
+
+func newStory(t *testing.T, nodes int) *story {
+	s := &story{t: t}
+	s.Cluster, _, _ = start(t, lab.Config{Nodes: nodes, Delays: &lab.Delays{}})
+	for _, n := range s.Nodes {
+		s.kept = s.write(n, "d", "kept ")
+	}
+	for _, n := range s.Nodes {
+		want(t, n, "GET /v1/docs/d?after="+s.kept.version, "", "200")
+	}
+	s.awaitBackfill()
+	return s
+}
+
+// write adds to the end of a document, which it creates if need be.
+func (s *story) write(n *lab.Node, doc, words string) issued {
+	create(s.t, n, doc)
+	path := "/v1/docs/" + doc
+	base := want(s.t, n, "GET "+path+"?fresh=true", "", "200")
+	s.sent++
+	patch := fmt.Sprintf(`{"at":%d,"insert":%q}`, base.Length, words)
+	version := want(s.t, n, "POST "+path+"/edits", edit(fmt.Sprint("w:", s.sent), base.Version, 1, patch), "200").Version
+	if slices.ContainsFunc(s.doomed, func(old issued) bool { return old.version == version }) {
+		s.t.Errorf("%s gave version %s of %s to a second text", n, version, doc)
+	}
+	return issued{doc, version, base.Text + words}
+}
+
+// writeDoomed writes more than the new history will, so that its offsets reach past the end of that one's texts.
+func (s *story) writeDoomed(nodes lab.Group) {
+	for i := range 3 {
+		for _, doc := range []string{"d", "e"} {
+			s.doomed = append(s.doomed, s.write(nodes[i%len(nodes)], doc, strings.Repeat("doomed ", 50)))
+		}
+	}
+}
+
+// outgrow writes the new history while clients use the old one's versions, and has them try again afterwards.
+func (s *story) outgrow(nodes lab.Group) {
+	labtest.WaitReady(s.t, nodes)
+	create(s.t, nodes[0], "e")
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for i := range 4 * len(nodes) {
+		if i%(2*len(nodes)) == 0 {
+			s.useOld(&clients, nodes)
+		}
+		s.write(nodes[i%len(nodes)], "d", "new ")
+		s.write(nodes[i%len(nodes)], "e", "new ")
+	}
+	s.useOld(&clients, nodes)
+	clients.Wait()
+	s.checkTexts(nodes)
+}
+
+// refill has a node that never saw either history learn the difference from the others.
+func (s *story) refill() {
+	s.awaitBackfill()
+	n := s.Nodes[:1]
+	must(s.t, n.Wipe())
+	must(s.t, n.Start())
+	s.outgrow(n)
+}
+
+func (s *story) awaitBackfill() {
+	for _, n := range s.Nodes {
+		eventually(s.t, "a full copy", func() bool { return strings.Contains(ask(s.t, n, "GET /v1/cluster", "").body, `"backfilled":true`) })
+	}
+}
+
+// useOld sends every request that takes a version, with every version that was given up, to every node.
+func (s *story) useOld(clients *sync.WaitGroup, nodes lab.Group) {
+	for _, n := range nodes {
+		for _, old := range s.doomed {
+			s.sent++
+			path, v, id := "/v1/docs/"+old.doc, old.version, fmt.Sprint(s.sent)
+			for request, body := range map[string]string{
+				"GET " + path + "?at=" + v:              "",
+				"GET " + path + "?after=" + v:           "",
+				"GET " + path + "/passages?at=" + v:     "",
+				"GET " + path + "/search?q=new&at=" + v: "",
+				"GET " + path + "/redline?from=" + v:    "",
+				"PUT " + path + "/versions/v" + id:      fmt.Sprintf(`{"version":%q}`, v),
+				"POST " + path + "/replace":             fmt.Sprintf(`{"id":"quoter:%s","base":%q,"old":"d","new":"astray","to":7}`, id, v),
+			} {
+				clients.Go(func() { s.mustRefuse(n, request, ask(s.t, n, request, body)) })
+			}
+			for _, at := range []int{0, len(old.text) - 1} {
+				request, body := "POST "+path+"/edits", edit(fmt.Sprint("at", at, ":", id), v, 1, fmt.Sprintf(`{"at":%d,"delete":1,"insert":"astray"}`, at))
+				clients.Go(func() { s.mustRefuse(n, request+" "+body, ask(s.t, n, request, body)) })
+			}
+			clients.Go(func() { s.watchOld(n, path+"/watch?since="+v) })
+		}
+	}
+}
+
+func (s *story) mustRefuse(n *lab.Node, request string, a answer) {
+	if a.status != 0 && a.status != 503 && a.outcome() != "410 version_too_old" && a.outcome() != "400 bad_request" {
+		s.taken(n, request, fmt.Sprintf("%d %.200s", a.status, a.body))
+	}
+}
+
+// watchOld lets a stream be refused, or start over.
+func (s *story) watchOld(n *lab.Node, path string) {
+	response, err := patient.Get(n.URL + path)
+	if err != nil {
+		s.t.Errorf("%s at %s: %v", path, n, err)
+		return
+	}
+	defer response.Body.Close()
+	if slices.Contains([]int{400, 410, 503}, response.StatusCode) {
+		return
+	}
+	if event, _, err := events(response)(); event != "reset" {
+		s.taken(n, path, fmt.Sprintf("%s, then %q, %v", response.Status, event, err))
+	}
+}
+
+// taken reports the first few of what may be thousands.
+func (s *story) taken(n *lab.Node, request, got string) {
+	if s.takings.Add(1) <= 10 {
+		s.t.Errorf("%s at %s took a version that was given up: %s", request, n, got)
+	}
+}
+
+// checkTexts wants no trace of the old history, nor of an edit on it, and that its clients are told to read again.
+// A version from before both has its own text, if any.
+func (s *story) checkTexts(nodes lab.Group) {
+	for _, n := range nodes {
+		for _, doc := range []string{"d", "e"} {
+			text := want(s.t, n, "GET /v1/docs/"+doc+"?fresh=true", "", "200").Text
+			if doc == "d" {
+				text = strings.TrimPrefix(text, s.kept.text)
+			}
+			if text == "" || strings.ReplaceAll(text, "new ", "") != "" {
+				s.t.Errorf("the new history of %s at %s is %q", doc, n, text)
+			}
+		}
+		for _, old := range s.doomed {
+			want(s.t, n, "GET /v1/docs/"+old.doc+"?at="+old.version, "", "410 version_too_old")
+		}
+		request := "GET /v1/docs/d?at=" + s.kept.version
+		if a := ask(s.t, n, request, ""); a.Text != s.kept.text {
+			s.mustRefuse(n, request, a)
+		}
+	}
+}
+
+func run(t *testing.T, n *lab.Node, args ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), n.Binary, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", args, err, output)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+var mutantSeeds = flag.Int("mutants", 0, "build every mutant, and give it the scenarios and this many seeds")
+
+// mutant is the production code with one rule taken out. The code has no switches for that.
+type mutant struct {
+	name      string
+	changes   []change
+	redundant string // why nothing breaks without it, if so
+}
+
+// change replaces the one occurrence of a text in a file under internal/.
+type change struct{ file, from, to string }
+
+// sources returns the changed files by their paths.
+func (m *mutant) sources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, c := range m.changes {
+		path := must(filepath.Abs(filepath.Join("..", "..", c.file)))
+		source := cmp.Or(sources[path], string(must(os.ReadFile(path))))
+		if n := strings.Count(source, c.from); n != 1 {
+			t.Errorf("mutant %s: %s has %d of %q: bring the table up to date, and run make mutants", m.name, c.file, n, c.from)
+		}
+		sources[path] = strings.Replace(source, c.from, c.to, 1)
+	}
+	return sources
+}
+
+func TestEveryMutantStillApplies(t *testing.T) {
+	for _, m := range mutants {
+		m.sources(t)
+	}
+}
+
+func TestMutants(t *testing.T) {
+	if *mutantSeeds == 0 {
+		t.Skip("run make mutants")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			binary := m.build(t)
+			broken, differs := failingScenarios(t, binary)
+			seed := firstFailingSeed(binary, len(broken) > 0)
+			fmt.Printf("| %s | %s | %s | %s |\n", m.name, strings.Join(broken, " "), strings.Join(differs, " "), seed)
+			if killed := len(broken) > 0 || seed != ""; killed && m.redundant != "" {
+				t.Errorf("it is not redundant after all")
+			} else if !killed && len(differs) == 0 && m.redundant == "" {
+				t.Errorf("it survives")
+			}
+		})
+	}
+}
+
+func (m *mutant) build(t *testing.T) (binary string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	write := func(name string, data []byte) string {
+		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return filepath.Join(dir, name)
+	}
+	for path, source := range m.sources(t) {
+		replace[path] = write(fmt.Sprint(len(replace), ".go"), []byte(source))
+	}
+	overlay := write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
+	binary = filepath.Join(dir, "sim.test")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+func output(binary string, args ...string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, binary, append(args, "-test.cpu=1")...)
+	cmd.Dir = filepath.Dir(binary)
+	out, _ := cmd.CombinedOutput()
+	return string(out)
+}
+
+// failingScenarios tells the stories in which a promise is broken from those that only come out differently.
+// It rewrites a copy of them, so that each is told to its end.
+func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
+	copied := filepath.Join(filepath.Dir(binary), scenarios)
+	if err := os.CopyFS(copied, os.DirFS(scenarios)); err != nil {
+		t.Fatal(err)
+	}
+	out := output(binary, "-test.run=TestScenarios", "-rewrite")
+	for _, file := range must(os.ReadDir(scenarios)) {
+		name := file.Name()
+		if strings.Contains(out, "--- FAIL: TestScenarios/"+name+" ") {
+			broken = append(broken, name)
+		} else if !bytes.Equal(must(os.ReadFile(filepath.Join(scenarios, name))), must(os.ReadFile(filepath.Join(copied, name)))) {
+			differs = append(differs, name)
+		}
+	}
+	return broken, differs
+}
+
+var seedFailure = regexp.MustCompile(`(seed \d+): at \S+ ([^:\n]{1,40})`)
+
+// firstFailingSeed looks less far for a mutant that is already dead.
+func firstFailingSeed(binary string, dead bool) string {
+	seeds := *mutantSeeds
+	if dead {
+		seeds /= 20
+	}
+	match := seedFailure.FindStringSubmatch(output(binary, "-test.run=TestSeeds|TestLargeEdits|TestHolds|TestTwoWrongClocks", "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
+	if match == nil {
+		return ""
+	}
+	return match[1] + ": " + match[2]
+}

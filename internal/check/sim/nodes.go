@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/reconciler"
+)
+
+// machine is one member of a node group, and what outlasts its processes.
+type machine struct {
+	cluster.Node
+	site  mesh.Site
+	disk  *disk
+	table placement.Table // as last saved
+	node  *node           // nil while it is down
+}
+
+// node is a process that runs a real node's directory, reconciler and link policy, as well as its loop.
+// It stands in only for the sockets, for the gossip within a site, and for the calls between a site's nodes.
+type node struct {
+	*process
+	groups    *groups
+	machine   *machine
+	directory *directory.Directory
+	replicas  *reconciler.Reconciler[*member]
+	links     *links
+	urgent    placement.Set // the shards that want a probe now
+}
+
+// gossipDeathAfter is about how long memberlist takes to declare a node dead.
+const gossipDeathAfter = 1500 * time.Millisecond
+
+func (g *groups) start(m *machine) {
+	w := g.World
+	p := &process{
+		w: w, site: &site{id: m.site, syncTime: time.Millisecond}, disk: m.disk,
+		started: w.now - time.Hour, // so that an instant of zero can mean never
+		board:   pool.NewBoard(m.site, w.setup.Limit), gate: pool.NewGate(m.site, w.setup.Period),
+	}
+	p.loop, p.shared = loop.New(p), w.newShared()
+	n := &node{process: p, groups: g, machine: m}
+	m.node, p.forward = n, n.forward
+
+	var copies placement.Set
+	for shard := range placement.All.Each() {
+		if holds, _ := replica.HoldsData(m.disk, shard); holds {
+			copies = copies.With(shard)
+		}
+	}
+	n.directory = directory.New(directory.Config{Cluster: g.cluster, Self: m.Node, Run: w.rand.Uint64() | 1, Table: &m.table}, n)
+	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: copies, Log: slog.New(slog.DiscardHandler)}, n)
+	n.links = newLinks(n)
+	n.every(reconciler.StepEvery, func() { n.replicas.Step() })
+	round := 0
+	n.every(directory.ProbeEvery, func() {
+		n.directory.ProbeRound(round)
+		round++
+	})
+}
+
+// every calls do at intervals, from a random moment in the first.
+func (n *node) every(interval time.Duration, do func()) {
+	var again func()
+	again = func() {
+		do()
+		n.after(interval, again)
+	}
+	n.after(n.w.upTo(interval), again)
+}
+
+// forward finds the process of this site that a request must go to, or nil if it would be refused.
+func (n *node) forward(shard mesh.Shard) *process {
+	host := n
+	if neighbour := n.directory.Layout().Neighbour(shard); neighbour != nil {
+		if !neighbour.Up(n.Now()) {
+			return nil
+		}
+		host = n.groups.named(neighbour.ID).node
+	}
+	if host == nil || host.replicas.Seated(shard) == nil {
+		return nil
+	}
+	return host.process
+}
+
+// send carries a message by the route that the link policy has chosen.
+func (n *node) send(to string, arrive func(at *node, from *directory.Peer)) {
+	n.links.send(to, func(at *node) { arrive(at, at.directory.Admit(n.machine.String())) })
+}
+
+// A node is its directory's environment.
+
+func (n *node) Wall() time.Time           { return n.wall() }
+func (n *node) Introduce(*directory.Peer) {}
+func (n *node) Lost(*directory.Peer)      {}
+
+func (n *node) SendPing(to *directory.Peer, message []byte) {
+	n.send(to.ID, func(at *node, from *directory.Peer) { at.directory.HearPing(from, message) })
+}
+
+func (n *node) SendPong(to *directory.Peer, message []byte) {
+	n.send(to.ID, func(at *node, from *directory.Peer) {
+		at.directory.HearPong(from, message)
+		at.turn()
+	})
+}
+
+func (n *node) HeardClock(asked, now mesh.Instant, site mesh.Site, wall time.Time) {
+	n.gate.Heard(asked, now, site, wall)
+}
+
+func (n *node) Probed(shard mesh.Shard, site mesh.Site, status replica.Status, asked mesh.Instant) {
+	if m := n.replicas.Running(shard); m != nil && m.err == nil {
+		m.Probed(site, status, asked)
+		m.slot.Wake()
+	}
+}
+
+func (n *node) TableChanged() {
+	n.after(n.w.upTo(10*time.Millisecond), func() { n.machine.table = n.directory.Layout().Table })
+}
+
+func (n *node) Foreign(p *directory.Peer, _ bool) {
+	n.w.failf("split: %v takes %s for a node of another cluster", n.machine, p.ID)
+}
+
+// A node is its reconciler's environment.
+
+func (n *node) Warm(*directory.Peer, placement.Set) {}
+func (n *node) Fail(err error)                      { n.w.failf("%v ends: %v", n.machine, err) }
+
+func (n *node) Alive() []string {
+	alive := []string{n.machine.Name}
+	for _, l := range n.links.all {
+		if l.to.site == n.machine.site && l.reachedWithin(gossipDeathAfter) {
+			alive = append(alive, l.to.Name)
+		}
+	}
+	return alive
+}
+
+func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
+	w := n.w
+	r, err := replica.Open(replica.Config{
+		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
+		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(),
+	})
+	if err != nil {
+		panic(fmt.Sprintf("%v cannot open shard %d: %v", n.machine, shard, err))
+	}
+	m := &member{hosted: n.newHosted(r, shard), node: n, role: role, done: make(chan struct{})}
+	m.slot = n.loop.Add(r, m)
+	n.hosted = append(n.hosted, m.hosted)
+	n.after(0, n.turn)
+	return m
+}
+
+func (n *node) Erase(shard mesh.Shard) <-chan error {
+	erased := make(chan error, 1)
+	var batch kv.Batch
+	batch.DeleteRange(replica.Prefix(shard), kv.After(replica.Prefix(shard)))
+	n.Commit(batch, func(err error) {
+		n.groups.Erasures++
+		erased <- err
+	})
+	return erased
+}
+
+// Promote asks the predecessor for its handoff state, and gives up when a call between nodes would.
+func (n *node) Promote(shard mesh.Shard, learner *member, committed mesh.Vector, predecessor *directory.Peer) {
+	promoted := false
+	promote := func(state []byte) {
+		if !promoted {
+			promoted = true
+			learner.Do(func(r *replica.Replica) { r.Promote(state) })
+		}
+	}
+	var giveUpIfSilent func()
+	giveUpIfSilent = func() {
+		if predecessor == nil || !predecessor.Up(n.Now()) {
+			promote(nil)
+		} else if !promoted {
+			n.after(directory.ProbeEvery, giveUpIfSilent)
+		}
+	}
+	giveUpIfSilent()
+	if promoted {
+		return
+	}
+	n.after(3500*time.Millisecond, func() { promote(nil) })
+	n.send(predecessor.ID, func(old *node, successor *directory.Peer) {
+		old.handOff(shard, committed, func(state []byte) {
+			old.send(successor.ID, func(at *node, _ *directory.Peer) {
+				if at == n {
+					promote(state)
+				}
+			})
+		})
+	})
+}
+
+// handOff waits for the replica that was last seated here to stop.
+func (n *node) handOff(shard mesh.Shard, committed mesh.Vector, answer func([]byte)) {
+	switch m := n.replicas.LastSeated(shard); {
+	case m == nil:
+		answer(nil)
+	case m.left == nil:
+		n.after(10*time.Millisecond, func() { n.handOff(shard, committed, answer) })
+	default:
+		n.groups.Handoffs++
+		answer(m.left.HandOff(committed))
+	}
+}
+
+// member is a replica in a node. It is to a simulated node what a loop.Host is to a real one.
+type member struct {
+	*hosted
+	node *node
+	role *reconciler.Role
+	err  error
+	left *replica.Predecessor
+	done chan struct{}
+}
+
+func (m *member) Condition() *replica.Condition { return new(m.Replica.Condition()) }
+func (m *member) Err() error                    { return m.err }
+func (m *member) Done() <-chan struct{}         { return m.done }
+func (m *member) Released()                     { close(m.done) }
+
+func (m *member) Do(do func(*replica.Replica)) {
+	if m.err == nil {
+		do(m.Replica)
+		m.slot.Wake()
+		m.node.after(0, m.node.turn)
+	}
+}
+
+func (m *member) Stop() {
+	m.slot.Stop(loop.ErrStopped)
+	m.node.after(0, m.node.turn)
+}
+
+func (m *member) Stopped(why error) {
+	n := m.node
+	m.err, m.left = why, m.Leave()
+	m.Close()
+	n.hosted = slices.DeleteFunc(n.hosted, func(h *hosted) bool { return h == m.hosted })
+	if !errors.Is(why, loop.ErrStopped) && !errors.Is(why, replica.ErrFenced) {
+		n.w.failf("shard %d stopped at %v: %v", m.shard, n.machine, why)
+	}
+}
+
+func (m *member) Post(status *replica.Status) {
+	if *status != m.status {
+		m.node.w.observe(m.process, m.hosted, status)
+		m.status = *status
+		m.role.Post(status)
+	}
+}
+
+func (m *member) Send(e replica.Envelope) {
+	shard, learner := m.shard, m.role.Learner()
+	m.node.send(m.node.directory.Layout().Receiver(shard, e.To), func(at *node, sender *directory.Peer) {
+		from, heard := at.directory.Layout().Sender(shard, sender, learner)
+		if receiver := at.replicas.Running(shard); heard && receiver != nil {
+			receiver.Do(func(r *replica.Replica) {
+				if err := r.Step(from, e.Data); err != nil {
+					at.w.failf("%v cannot read a message: %v", at.machine, err)
+				}
+			})
+		}
+	})
+}
+
+// Publish drops requests for quota, since the node groups' pool is ample.
+func (m *member) Publish(ready *replica.Ready) {
+	n := m.node
+	if slices.Contains(n.w.shards, m.shard) { // Clients use no other.
+		m.show(ready)
+	}
+	if !ready.Probe {
+		return
+	}
+	if n.urgent == 0 {
+		n.after(time.Millisecond, func() {
+			n.directory.ProbeFor(n.urgent)
+			n.urgent = 0
+		})
+	}
+	n.urgent = n.urgent.With(m.shard)
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds       = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	first       = flag.Uint64("first", 1, "the first of them")
+	maxFailures = flag.Uint64("failures", 10, "stop after this many")
+	seed        = flag.Uint64("seed", 0, "run only this seed, with a trace")
+)
+
+// eachSeed runs so many seeds, or the one that the flags ask for, on every core, and returns how many it ran.
+func eachSeed(t *testing.T, count uint64, run func(seed uint64, trace io.Writer) error) uint64 {
+	from := *first
+	var trace io.Writer
+	if *seed != 0 {
+		from, count, trace = *seed, 1, os.Stdout
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < count && failures.Load() < *maxFailures; n = next.Add(1) - 1 {
+				if err := run(from+n, trace); err != nil {
+					failures.Add(1)
+					t.Errorf("%v\nreplay with: go test ./internal/check/sim -run %s -seed %d", err, t.Name(), from+n)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return count
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	var (
+		mu    sync.Mutex
+		total Coverage
+	)
+	sums := reflect.ValueOf(&total).Elem()
+	count := eachSeed(t, *seeds, func(seed uint64, trace io.Writer) error {
+		coverage, err := Run(seed, trace)
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range sums.NumField() {
+			sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(coverage).Field(i).Int())
+		}
+		return err
+	})
+	t.Logf("%+v", total)
+	for i := range sums.NumField() {
+		if count >= allShardsEvery && sums.Field(i).IsZero() {
+			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
+		}
+	}
+}
+
+func TestHealthySitesStayFresh(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds, Vigil)
+}
+
+func TestHandoverCostsNoAvailability(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/4, VigilOverHandover)
+}
+
+func TestLargeEditsUnderFaults(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, payloadSeeds)
+}
+
+func TestHoldsInADryPool(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, drySeeds)
+}
+
+func TestTwoWrongClocks(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, clockSeeds)
+}
+
+func TestSeedsWithReportedExits(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, exitSeeds)
+}
+
+func TestReportedExitCostsNoAvailability(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/4, VigilOverExits)
+}
+
+// someSeeds runs a fifth as many seeds of a special kind.
+func someSeeds(t *testing.T, kind uint64) {
+	for n := range *seeds / 5 {
+		seed := kind + *first + n
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := Run(seed, nil); err != nil {
+				t.Errorf("%v\nreplay with: go test ./internal/check/sim -run Seeds -seed %d", err, seed)
+			}
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= defaultSeeds/20; seed++ {
+		var a, b strings.Builder
+		once, _ := Run(seed, &a)
+		again, _ := Run(seed, &b)
+		if once != again || a.String() != b.String() {
+			t.Errorf("seed %d ran in two ways: %+v, then %+v", seed, once, again)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// docIn names a document in each shard.
+var docIn = func() (docs [mesh.Shards]string) {
+	for n := 0; slices.Contains(docs[:], ""); n++ {
+		if doc := fmt.Sprint("d", n); docs[mesh.ShardOf(doc)] == "" {
+			docs[mesh.ShardOf(doc)] = doc
+		}
+	}
+	return docs
+}()
+
+// allotted is the simulated shards' part of the founding limit. The others give nothing, so it is the tight bound.
+func (w *World) allotted() int64 { return w.setup.Limit / mesh.Shards * int64(len(w.shards)) }
+
+// totals sums a day over the simulated shards. Its Limit is what they may spend.
+func (w *World) totals(p *process, day pool.Day) (t pool.Totals) {
+	for _, shard := range w.shards {
+		t.Add(w.call(p, docIn[shard], &errand{request: &replica.Totals{Day: day}}).Totals)
+	}
+	if !slices.Contains(w.limits, t.Limit) {
+		w.failf("%s has a limit of %d for day %d, which nobody set", p.name(), t.Limit, day)
+	}
+	t.Limit += w.allotted() - w.setup.Limit
+	return t
+}
+
+// usePool changes the limit, or makes a hold and then settles, releases or abandons it, each at any site.
+func (w *World) usePool(doc string) {
+	if w.chance(0.15) {
+		limit := w.setup.Limit + w.rand.Int64N(w.allotted()) - w.allotted()/2
+		w.limits = append(w.limits, limit)
+		w.askPool(docIn[pool.LimitShard], pool.Request{Kind: pool.SetLimit, Tokens: limit}, &w.Limits)
+		return
+	}
+	hold := w.newID()
+	for range 1 + w.rand.IntN(2) {
+		w.askPool(doc, pool.Request{Kind: pool.Reserve, Hold: hold, Tokens: w.dearest, TTL: time.Millisecond + w.upTo(4*time.Second)}, new(int))
+	}
+	for range w.rand.IntN(3) {
+		w.afterInChaos(w.upTo(time.Second), func() {
+			if w.chance(0.3) {
+				w.askPool(doc, pool.Request{Kind: pool.Release, Hold: hold}, new(int))
+				return
+			}
+			id := w.newID()
+			if w.chance(5 * w.clashes) {
+				w.sendEdit(w.compose(doc, id, 0))
+			}
+			e := w.compose(doc, id, w.rand.Int64N(2*w.dearest))
+			e.request.Hold = hold
+			w.sendEdit(e)
+		})
+	}
+}
+
+func (w *World) askPool(doc string, request pool.Request, granted *int) {
+	w.submit(w.anyProcess(), doc, &errand{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
+		if a.Err == nil {
+			*granted++
+		} else if a.Err.Code == problem.BadRequest {
+			w.failf("%+v: %v", request, a.Err)
+		}
+	}})
+}
+
+// expectToSpendAll sends one edit that costs all that is left today, wherever that lies.
+func (w *World) expectToSpendAll(p *process) {
+	if w.failure != nil {
+		return
+	}
+	t, doc := w.totals(p, p.Clock().Today), pick(w, w.setup.Docs...)
+	e := w.composeOn(w.docs[doc].texts[w.call(p, doc, &errand{request: &replica.Read{Doc: doc}}).Version], doc, w.newID(), t.Limit-t.Spent-t.Held)
+	if e.request.Tokens <= 0 {
+		return
+	}
+	w.tracef("%s spends the last %d tokens", p.name(), e.request.Tokens)
+	err := w.call(p, doc, e.errand()).Err
+	if err != nil { // a day of three seconds may end while the tokens are being gathered
+		err = w.call(p, doc, e.errand()).Err
+	}
+	if w.Reclaimed++; err != nil {
+		w.failf("stranded: %s cannot spend the %d tokens that are left: %v%s", p.name(), e.request.Tokens, err, w.describe())
+	}
+}

@@ -1,0 +1,90 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/verify/record"
+)
+
+// checkReservations holds every answer to a reservation to what was asked.
+func (t *trial) checkReservations() {
+	for _, h := range t.reservations {
+		switch {
+		case h.OK() && (h.Short != 0 || h.Reservation == ""):
+			t.report(emptyHold, h.Done, "reservation %s of %d tokens got 200, with %d tokens and the handle %q", h.ID, h.Tokens, h.Tokens-h.Short, h.Reservation)
+		case h.Status == http.StatusConflict && (h.Code != "id_reused" || !t.wasFreed(h)):
+			t.report(wrongError, h.Done, "reservation %s, never released or settled: %d %s: %s", h.ID, h.Status, h.Code, h.Detail)
+		}
+	}
+}
+
+// wasFreed says that a reservation repeats the ID of a followed hold, which someone had tried to free.
+func (t *trial) wasFreed(h *record.Hold) bool {
+	return slices.ContainsFunc(t.followed, func(f *record.FollowedHold) bool { return f.ID == h.ID && f.Freeing[0].Sent < h.Done })
+}
+
+// checkFollowedHold holds the lists of healthy sites to what had been done to a hold.
+func (t *trial) checkFollowedHold(h *record.FollowedHold) {
+	first, last := h.Freeing[0], h.Freeing[len(h.Freeing)-1]
+	for _, look := range h.Looks {
+		node := t.headers[0].Nodes[look.Node]
+		if !look.OK() || look.Stale || !t.healthy(node.Site, h.Hold.Sent, look.Done) {
+			continue
+		}
+		askedAgain := h.Again != nil && h.Again.Sent < look.Done && !h.Again.Refused()
+		switch {
+		case look.Done < first.Sent:
+			if t.mustBeListed(h.Hold, look) && look.Tokens != h.Hold.Tokens {
+				t.report(holdList, look.Done, "%s lists %d tokens for %s, which was granted %d at %.3fs", node.Name, look.Tokens, h.ID, h.Hold.Tokens, h.Hold.Done.Seconds())
+			}
+		case askedAgain:
+			// If the release had no clear answer, it may have come after the second request.
+			if last.OK() && t.mustBeListed(h.Again, look) && look.Tokens == 0 {
+				t.report(holdList, look.Done, "%s does not list %s, which was released and then granted again at %.3fs", node.Name, h.ID, h.Again.Done.Seconds())
+			}
+		case last.OK() && look.Sent >= last.Done+record.FreedWithin && look.Tokens != 0:
+			t.report(holdList, look.Done, "%s still lists %s, freed by its %s at %.3fs", node.Name, h.ID, h.FreedBy, last.Done.Seconds())
+		}
+	}
+}
+
+// mustBeListed says that a hold had had time to be listed, and can neither have expired nor have lapsed with its day.
+func (t *trial) mustBeListed(h *record.Hold, look record.Look) bool {
+	header := t.headers[0]
+	dayEnds := time.Unix(0, dayKey(h.Day)).Add(header.Period).Sub(header.Began)
+	return h.OK() && look.Sent >= h.Done+record.ListedWithin && look.Done < min(h.Sent+h.TTL, dayEnds) && t.clocksRight(h.Sent, look.Done)
+}
+
+// mayStayHeld returns how many tokens a day may show as held when the round is over. It is 0 but for one stated limit:
+// holds that are open when two clocks jump stay held on their date, until that date has truly passed.
+func (t *trial) mayStayHeld(day string) int64 {
+	header := t.headers[0]
+	start := time.Unix(0, dayKey(day)).Sub(header.Began)
+	end := start + header.Period
+	if end < t.closing.Agreed+record.Settling {
+		return 0
+	}
+	var jumps []*record.Fault
+	for _, f := range t.faults {
+		shownEarly := start <= f.Over+f.Ahead && f.From+f.Ahead < end
+		endedEarly := start <= f.Over && f.From < end
+		if f.Ahead > 0 && (shownEarly || endedEarly) {
+			jumps = append(jumps, f)
+		}
+	}
+	settled := map[string]bool{}
+	for _, e := range t.edits {
+		if len(jumps) > 0 && e.Reservation != "" && e.ack != nil && dayKey(e.ack.Day) == dayKey(day) {
+			settled[e.Reservation] = true
+		}
+	}
+	tokens := header.HeldEarly[day]
+	for _, h := range t.reservations {
+		if !h.Refused() && !settled[h.Reservation] && len(inEffect(jumps, h.Sent, h.Done+h.TTL+time.Second)) > 0 {
+			tokens += h.Tokens
+		}
+	}
+	return tokens
+}

@@ -1,0 +1,83 @@
+package storm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+)
+
+const (
+	// The documents promise that two sites retire a dead node at once, and a silent site after 15 s.
+	// These times add what it takes to notice the loss, and to agree.
+	nodeRetired = time.Second
+	siteRetired = 18 * time.Second
+
+	// A restarted node has the contract's 3 s. Beside a dead node it may first wait 3 s for that node's shards to move,
+	// and 3 s more for their new replicas to start.
+	readyBesideRetiredSite = 3 * time.Second
+	readyBesideDeadNode    = 9 * time.Second
+)
+
+// deadAndCrash kills a node for good, and then crashes a node at another site.
+func (m *Maker) deadAndCrash() []*fault {
+	sites := m.sites()
+	// Sites of one size place their shards alike, so only nodes of the same rank are sure to share some.
+	first, second := m.Cluster.Site(sites[0]), m.Cluster.Site(sites[1])
+	rank := m.random.IntN(min(len(first), len(second)))
+	dead, crashed := m.kill(first[rank:rank+1]), m.kill(second[rank:rank+1])
+	return m.crashDuring(dead, crashed, nodeRetired, readyBesideDeadNode)
+}
+
+// outageAndCrash takes a site away, and then crashes a node at one of the other two.
+func (m *Maker) outageAndCrash() []*fault {
+	sites := m.sites()
+	site := m.Cluster.Site(sites[0])
+	outage := []*fault{m.kill(site), m.pause(site), m.isolate(sites[0])}[m.random.IntN(3)]
+	return m.crashDuring(outage, m.kill(m.nodeOf(sites[1])), siteRetired, readyBesideRetiredSite)
+}
+
+// crashDuring times a crash within a loss. One crash in four comes before what was lost must have been retired:
+// writes may then wait, and only safety is demanded. After the others, the node must be ready while the loss goes on.
+func (m *Maker) crashDuring(loss, crash *fault, retired, ready time.Duration) []*fault {
+	crash.lasts = m.upTo(500 * time.Millisecond)
+	if m.random.IntN(4) == 0 {
+		crash.after = m.upTo(retired)
+	} else {
+		crash.after, crash.ReadyWithin = retired+m.upTo(3*time.Second), ready
+	}
+	// The loss outlasts the judge's grace after the restart, so that a stall can be seen.
+	loss.lasts = crash.after + crash.lasts + ready + 9*time.Second
+	return []*fault{loss, crash}
+}
+
+// twoClocks restarts two sites with their clocks ahead by the same time, and later with them right.
+func (m *Maker) twoClocks() *fault {
+	sites := m.sites()
+	nodes := slices.Concat(m.Cluster.Site(sites[0]), m.Cluster.Site(sites[1]))
+	// The shortest jump is to days that truly come a little later, and so are opened a second time.
+	ahead := []time.Duration{3 * m.Period, 24 * time.Hour, 365 * 24 * time.Hour}[m.random.IntN(3)]
+	f := m.onNodes(fmt.Sprintf("advance by %v the clocks of", ahead), nodes)
+	f.Ahead, f.lasts = ahead, f.lasts+6*time.Second
+	restartWith := func(offset time.Duration) error {
+		for _, n := range nodes {
+			n.ClockOffset = offset
+		}
+		return nodes.Restart()
+	}
+	f.do = func(ctx context.Context, f *fault) error {
+		if err := restartWith(ahead); err != nil {
+			return err
+		}
+		return f.wait(ctx)
+	}
+	f.undo = func() error { return restartWith(0) }
+	return f
+}
+
+func (m *Maker) nodeOf(site string) lab.Group {
+	nodes := m.Cluster.Site(site)
+	return lab.Group{nodes[m.random.IntN(len(nodes))]}
+}

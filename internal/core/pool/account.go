@@ -1,0 +1,146 @@
+package pool
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Account is one replica's part in the pool. It is not safe for concurrent use.
+//
+// Admit and Steer may be called only while the replica may write, and after
+// Begin for the epoch it writes in. Every op that they return must be appended
+// to the log and passed to Logged, in order, before either is called again
+// (Admit's may be dropped instead). An entry must be applied everywhere after
+// all that its site had applied when it logged it.
+type Account struct {
+	self    Address
+	applied *book
+	ahead   *book // The applied book, with the tail applied too.
+	tail    []Op  // This site's ops that are logged and not yet applied.
+
+	demand       demand
+	ticket       int64 // Unix ms since when requests have waited for tokens without a break, or 0.
+	pending      []pendingAsk
+	requests     [spans]requests
+	passAt       map[string]mesh.Instant // When each hold was last asked for.
+	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
+	notice       notice
+	inbox        inboxMark
+	takesChecked bool // The board has shown a give for every token that this log's counters have taken.
+
+	live      bool   // Steer has run in this epoch, so this is the process that writes.
+	steeredAt uint64 // In microseconds.
+	steeredOn Day
+	present   mesh.SiteSet
+	gave      bool // The applied gives may have changed since the last report.
+	report    Report
+}
+
+// NewAccount returns the account of a shard that has no entries yet. limit is the founding limit.
+func NewAccount(shard mesh.Shard, site mesh.Site, limit int64) *Account {
+	b := newBook(shard, limit)
+	return &Account{self: Address{shard, site}, applied: b, ahead: b.clone(), present: mesh.Everyone, passAt: map[string]mesh.Instant{}}
+}
+
+// Begin starts an epoch. Call it when the applied entries are exactly that
+// epoch's starting state. It may be called again on the same state, and the
+// last call wins. epoch is the ballot's number: it must grow from one epoch to the next.
+func (a *Account) Begin(epoch uint64, roster mesh.SiteSet) {
+	a.live = a.live && epoch == a.applied.epoch
+	a.applied.begin(epoch, roster)
+	a.rebuild()
+}
+
+// Logged tells the account of an op that this site has appended to its log.
+func (a *Account) Logged(op Op) {
+	if op.kind != opNone {
+		a.tail = append(a.tail, op)
+		a.ahead.apply(a.self.Site, op)
+	}
+}
+
+// ForgetLogged forgets the ops that are logged and not applied. After a cut, a
+// void or a snapshot, call it, and then Logged for each that is still in the log.
+func (a *Account) ForgetLogged() {
+	a.tail = nil
+	a.rebuild()
+}
+
+func (a *Account) rebuild() {
+	a.ahead, a.inbox, a.gave = a.applied.clone(), inboxMark{}, true
+	a.takesChecked = false
+	for _, op := range a.tail {
+		a.ahead.apply(a.self.Site, op)
+	}
+}
+
+// Apply applies the op of a committed entry of any site's log, in causal order.
+func (a *Account) Apply(site mesh.Site, op Op) {
+	if op.kind == opNone {
+		return
+	}
+	a.applied.apply(site, op)
+	if op.kind == opGive {
+		a.gave, a.inbox = true, inboxMark{}
+	}
+	switch {
+	case site != a.self.Site || len(a.tail) == 0:
+		a.ahead.apply(site, op)
+	case a.tail[0] == op:
+		a.tail = a.tail[1:]
+	default: // An entry from before those that Logged was told of.
+		a.rebuild()
+	}
+}
+
+// Refund undoes an applied charge, from the given site's log, that has turned
+// out to be the losing copy of a duplicate. Call it as the later of the two
+// copies is applied. A copy from an earlier epoch needs no special care: the
+// split at Begin left its tokens out, so they come back exactly once.
+func (a *Account) Refund(site mesh.Site, op Op) {
+	if op.IsCharge() {
+		a.applied.refund(site, op)
+		a.ahead.refund(site, op)
+	}
+}
+
+// Assured is what this account may spend today even if an epoch begins first: however that
+// splits the shard's quota, each member gets at least a third of what this one has alone.
+func (a *Account) Assured(v View) (Day, int64) {
+	day := a.day(v)
+	return day, a.ahead.quota(a.self.Site, today, day) / mesh.Sites
+}
+
+// Totals is this shard's part of the totals of any day's date, from the applied entries.
+// The sum over all shards is the pool's.
+func (a *Account) Totals(day Day) Totals {
+	day = max(day, a.applied.day.On(day.Date())) // The caller may not have heard of the last rewind.
+	t := a.applied.history.totals(day.Date())
+	if a.self.Shard == LimitShard {
+		t.Limit = a.applied.history.limit(day)
+	}
+	return t
+}
+
+// day is the day to spend on: the newest that anyone is known to have opened.
+func (a *Account) day(v View) Day { return max(v.Today, a.ahead.day, v.Board.Day()) }
+
+// excepted is the dates that an op for later dates must leave alone, because their tokens may be spent.
+// It has all that this shard has opened, so a giver has the tokens that it gives. It also has all that any
+// report has named, so a taker gets tokens for no date on which their giver kept them.
+// A taker must read the board's counters before it calls this.
+func (a *Account) excepted(board *Board, day Day) dateSet {
+	ranges := append(a.ahead.opened().ranges(), board.openedDates().ranges()...)
+	return cover(append(ranges, only(day.Date())), day.Date())
+}
+
+// moveOp returns a give or a take.
+func (a *Account) moveOp(t *turn, kind opKind, s span, peer Address, tokens int64) Op {
+	op := Op{kind: kind, Day: t.day, span: s, peer: peer, Tokens: tokens}
+	if s == later {
+		op.except = a.excepted(t.Board, t.day)
+	}
+	return op
+}
+
+// keeps reports whether this log acts for the given site.
+func (a *Account) keeps(site mesh.Site) bool { return a.ahead.agent(site) == a.self.Site }

@@ -1,0 +1,170 @@
+package pool
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A book is one shard's part of the pool. It is a function of the ops applied
+// to it and of the epochs' starts, whatever causal order the ops came in.
+//
+// Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
+// on an earlier day again. Quota belongs to a date, which a later day may open again.
+// Holds end with their day, and their tokens do not come back to its date.
+type book struct {
+	epoch    uint64
+	roster   mesh.SiteSet
+	day      Day
+	calendar calendar
+	moved    [spans]moved
+	ended    endedDays
+	holds    holds
+	steward  mesh.Site // Whose log may change the limit.
+	history  history
+}
+
+// moved counts the tokens of one span that have left or entered the shard's quota.
+type moved struct {
+	given [accounts]int64 // By beneficiary.
+	taken [accounts]int64 // By the giving shard, and the site of this one that it named.
+	used  bool            // Some op has added to these, though a later one may have put it all back.
+}
+
+func newBook(shard mesh.Shard, limit int64) *book {
+	b := &book{
+		calendar: newCalendar([mesh.Sites]int64{share(limit, int(shard), mesh.Shards)}),
+		holds:    newHolds(),
+		history:  history{founding: limit},
+	}
+	b.begin(0, mesh.Everyone)
+	return b
+}
+
+func (b *book) clone() *book {
+	c := *b
+	c.calendar = b.calendar.clone()
+	c.ended = slices.Clone(b.ended)
+	c.holds = b.holds.clone()
+	c.history.days = slices.Clone(b.history.days)
+	c.history.limits = slices.Clone(b.history.limits)
+	return &c
+}
+
+// begin splits the shard's quota over a new roster. It changes nothing else,
+// so a second call on the same state leaves no trace of the first.
+func (b *book) begin(epoch uint64, roster mesh.SiteSet) {
+	b.epoch, b.roster = epoch, roster
+	b.calendar.split(roster)
+}
+
+// agent is the one site that acts for the given one in this epoch: it takes
+// its gives, closes its holds and gets its refunds.
+func (b *book) agent(site mesh.Site) mesh.Site {
+	if b.roster.Has(site) {
+		return site
+	}
+	return b.roster.First()
+}
+
+// quota is what a site has of a span, as of a day.
+func (b *book) quota(site mesh.Site, s span, day Day) int64 {
+	if s == later {
+		return b.calendar.standing(site)
+	}
+	return b.calendar.quota(site, day.Date())
+}
+
+// opened has every date whose quota may differ from the standing quota.
+func (b *book) opened() dateSet { return b.calendar.opened(b.day.Date()) }
+
+// taken is how much of a counter has been taken, as of a day that is not before the book's.
+func (b *book) taken(counter Address, s span, day Day) int64 {
+	if s == today && day > b.day {
+		return 0
+	}
+	return b.moved[s].taken[counter.index()]
+}
+
+func (b *book) apply(site mesh.Site, op Op) {
+	b.open(op.Day)
+	switch op.kind {
+	case opCharge:
+		b.closeHold(op)
+		b.debit(site, op.Day, op.Tokens, -op.frees)
+	case opRelease, opDiscard:
+		b.closeHold(op)
+		b.debit(site, op.Day, 0, -op.frees)
+	case opHold:
+		if op.Day == b.day {
+			b.holds.add(site, op)
+		}
+		b.debit(site, op.Day, 0, op.Tokens)
+	case opPass:
+		if op.hold == "" {
+			b.steward = op.peer.Site
+		} else if op.Day == b.day {
+			b.holds.pass(op)
+		}
+	case opGive:
+		b.counters(op).given[op.peer.index()] += op.Tokens
+		b.move(site, op, -op.Tokens)
+	case opTake:
+		b.counters(op).taken[op.peer.index()] += op.Tokens
+		b.move(site, op, op.Tokens)
+	case opAdjust:
+		b.history.adjust(limitChange{op.Day, op.Tokens, op.standing, op.except})
+		b.calendar.add(site, op.Day.Date(), op.Tokens)
+		b.calendar.addStanding(site, op.except, op.standing)
+	}
+}
+
+func (b *book) open(day Day) {
+	b.calendar.open(only(day.Date()))
+	if day.Rewinds() > b.day.Rewinds() {
+		b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
+	}
+	if day > b.day {
+		if b.moved[today].used {
+			*b.ended.counters(b.day) = b.moved[today]
+		}
+		b.day = day
+		b.moved[today] = moved{}
+		b.holds.lapse()
+	}
+}
+
+func (b *book) closeHold(op Op) {
+	if op.Day.Rewinds() == b.day.Rewinds() {
+		b.holds.close(op, op.Day == b.day)
+	}
+}
+
+// counters returns the counters that a give or a take adds to.
+func (b *book) counters(op Op) *moved {
+	m := &b.moved[op.span]
+	if op.span == today && op.Day < b.day {
+		m = b.ended.counters(op.Day)
+	}
+	m.used = true
+	return m
+}
+
+// move changes a site's quota on the dates that a give or a take is for.
+func (b *book) move(site mesh.Site, op Op, gain int64) {
+	if op.span == later {
+		b.calendar.addStanding(site, op.except, gain)
+	} else {
+		b.calendar.add(site, op.Day.Date(), gain)
+	}
+}
+
+func (b *book) debit(site mesh.Site, day Day, spent, held int64) {
+	b.history.add(day.Date(), site, spent, held)
+	b.calendar.add(site, day.Date(), -spent-held)
+}
+
+func (b *book) refund(site mesh.Site, op Op) {
+	b.history.add(op.Day.Date(), site, -op.Tokens, 0)
+	b.calendar.add(b.agent(site), op.Day.Date(), op.Tokens)
+}

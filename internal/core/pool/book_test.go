@@ -1,0 +1,99 @@
+package pool
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// These are races too narrow for random faults to find. Each account starts with 1,000 tokens.
+const roundLimit = 1000 * accounts
+
+func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
+	tomorrow := Op{kind: opCharge, Day: 6, Tokens: 1}
+	for _, op := range []Op{
+		{kind: opCharge, Day: 5, Tokens: 10},
+		{kind: opHold, Day: 5, Tokens: 10, hold: "h"},
+		{kind: opGive, Day: 5, Tokens: 10},
+		{kind: opGive, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
+		{kind: opTake, Day: 5, Tokens: 10},
+		{kind: opTake, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
+		{kind: opAdjust, Day: 5, Tokens: -10, standing: -10, except: pack(only(5))},
+	} {
+		a, b := NewAccount(0, 0, roundLimit), NewAccount(0, 1, roundLimit)
+		a.Apply(0, op)
+		a.Apply(1, tomorrow)
+		b.Apply(1, tomorrow)
+		b.Apply(0, op)
+		if !bytes.Equal(bytesOf(a), bytesOf(b)) {
+			t.Errorf("%+v: the quotas are %v in one order and %v in the other", op, a.applied.calendar.runs, b.applied.calendar.runs)
+		}
+	}
+}
+
+// The giver has had its tokens for day 6, so the taker must not get them for day 6 too.
+func TestLaterDaysTokensAreNotTakenEarly(t *testing.T) {
+	giver, taker, board := NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit), NewBoard(0, roundLimit)
+	giver.Apply(0, Op{kind: opGive, Day: 6, Tokens: 10, span: later, peer: taker.self})
+	report, _ := giver.Report()
+	board.Merge(report)
+	if ops, _ := taker.Steer(View{Today: 5, Board: board}, nil); len(ops) != 1 || ops[0].Day != 6 {
+		t.Errorf("got %+v, want one take on day 6", ops)
+	}
+}
+
+func TestAHoldIsPassedToOneSite(t *testing.T) {
+	a := NewAccount(0, 0, roundLimit)
+	v := View{Wall: time.UnixMilli(1), Today: 5, Board: NewBoard(0, roundLimit)}
+	a.Apply(0, Op{kind: opHold, Day: 5, Tokens: 10, hold: "h", at: 1000})
+	for site := range mesh.SiteSetOf(1, 2).All() {
+		a.Asked(v.Now, Ask{From: Address{0, site}, To: a.self, day: 5, hold: "h"})
+	}
+	if ops, _ := a.Steer(v, nil); len(ops) != 1 || ops[0].kind != opPass {
+		t.Errorf("got %+v, want one pass", ops)
+	}
+}
+
+func TestARefundToADroppedSiteCanBeSpent(t *testing.T) {
+	a, old := NewAccount(0, 0, roundLimit), Op{kind: opCharge, Day: 5, Tokens: 1000}
+	v := View{Today: 5, Board: NewBoard(0, roundLimit)}
+	a.Apply(2, old)
+	a.Begin(2, mesh.SiteSetOf(0, 1))
+	a.Refund(2, old)
+	_, all := a.Admit(v, charge(2000))
+	_, more := a.Admit(v, charge(2001))
+	if all != Paid || more != Wait {
+		t.Errorf("verdicts %d and %d, want half of the shard's 2,000 and the refund, and no more", all, more)
+	}
+}
+
+func TestOnlyTheFirstInLineWaitsLongForTheLastTokens(t *testing.T) {
+	v := View{Today: 5, Board: NewBoard(0, roundLimit)}
+	spender, first, second := NewAccount(0, 0, roundLimit), NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit)
+	post := func(a *Account) {
+		report, _ := a.Report()
+		v.Board.Merge(report)
+	}
+	for i, a := range []*Account{first, second} {
+		v.Wall = time.UnixMilli(int64(1 + i))
+		a.Steer(v, []Request{charge(1001)})
+		post(a)
+	}
+	outranked := func(a *Account) bool {
+		_, verdict := a.Admit(v, charge(1001))
+		return verdict == Outranked
+	}
+	if outranked(second) {
+		t.Error("an account gives up while the pool is full")
+	}
+	spender.Apply(0, Op{kind: opCharge, Day: 5, Tokens: roundLimit - 1500})
+	if post(spender); outranked(first) || !outranked(second) {
+		t.Errorf("outranked: the first %v, the second %v", outranked(first), outranked(second))
+	}
+	second.Apply(1, Op{kind: opHold, Day: 5, Tokens: 100, hold: "h"})
+	if _, verdict := second.Admit(v, settle("h", 100)); verdict != Pending {
+		t.Errorf("verdict %d for an edit that waits only for its hold", verdict)
+	}
+}

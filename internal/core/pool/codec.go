@@ -1,0 +1,194 @@
+package pool
+
+import (
+	"github.com/google/btree"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Encode writes the applied book, with its epoch and roster, for a checkpoint
+// or a snapshot. Sites that have applied the same entries write the same bytes.
+func (a *Account) Encode(w *wire.Writer) {
+	b := a.applied
+	w.Uint(b.epoch)
+	w.Byte(byte(b.roster))
+	w.Uint(uint64(b.day))
+	w.Byte(byte(b.steward))
+	b.calendar.encode(w)
+	for s := range b.moved {
+		b.moved[s].encode(w)
+	}
+	b.ended.encode(w)
+	b.holds.encode(w)
+	b.history.encode(w)
+}
+
+// Freeze returns a function that writes what Encode would write now. It may run on any
+// goroutine, so that a checkpoint of many holds does not delay the shard's edits.
+func (a *Account) Freeze() func(*wire.Writer) {
+	frozen := &Account{applied: a.applied.clone()}
+	return frozen.Encode
+}
+
+// Decode replaces the applied book with one that any site's Encode wrote, and
+// forgets the logged ops. If it returns an error, the account is as it was.
+func (a *Account) Decode(r *wire.Reader) error {
+	b := &book{epoch: r.Uint(), roster: r.SiteSet(), day: Day(decodeAmount(r)), steward: r.Site()}
+	b.calendar = decodeCalendar(r)
+	for s := range b.moved {
+		b.moved[s] = decodeMoved(r)
+	}
+	b.ended = decodeEndedDays(r)
+	b.holds, b.history = decodeHolds(r), decodeHistory(r)
+	if b.roster == 0 {
+		r.Fail()
+	}
+	if err := r.Err(); err != nil {
+		return err
+	}
+	a.live = a.live && b.epoch == a.applied.epoch
+	a.applied = b
+	a.ForgetLogged()
+	return nil
+}
+
+func (m *moved) encode(w *wire.Writer) {
+	given, taken := listCounters(&m.given), listCounters(&m.taken)
+	if m.used && len(given)+len(taken) == 0 {
+		taken = []counter{{}} // A counter of zero says that they were used.
+	}
+	encodeCounters(w, given)
+	encodeCounters(w, taken)
+}
+
+func decodeMoved(r *wire.Reader) (m moved) {
+	for _, totals := range []*[accounts]int64{&m.given, &m.taken} {
+		for _, c := range decodeCounters(r) {
+			totals[c.peer.index()], m.used = c.total, true
+		}
+	}
+	return m
+}
+
+func encodeBySite(w *wire.Writer, bySite [mesh.Sites]int64) {
+	for _, n := range bySite {
+		w.Int(n)
+	}
+}
+
+func decodeBySite(r *wire.Reader) [mesh.Sites]int64 {
+	return [mesh.Sites]int64{r.Int(), r.Int(), r.Int()}
+}
+
+// A counter is the total that a shard has given to an account, or taken for one.
+type counter struct {
+	peer  Address
+	total int64
+}
+
+func listCounters(totals *[accounts]int64) (list []counter) {
+	for i, total := range totals {
+		if total != 0 {
+			list = append(list, counter{addressAt(i), total})
+		}
+	}
+	return list
+}
+
+func encodeCounters(w *wire.Writer, list []counter) {
+	w.Count(len(list))
+	for _, c := range list {
+		c.peer.encode(w)
+		w.Uint(uint64(c.total))
+	}
+}
+
+func decodeCounters(r *wire.Reader) (list []counter) {
+	for range r.Below(accounts + 1) {
+		list = append(list, counter{decodeAddress(r), decodeAmount(r)})
+	}
+	return list
+}
+
+func (h *holds) encode(w *wire.Writer) {
+	w.Int(h.clock)
+	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
+		w.Count(ids.Len())
+		ids.Ascend(func(id string) bool {
+			w.Text(id)
+			return true
+		})
+	}
+	w.Count(h.open.Len())
+	h.open.Ascend(func(c *holdCopy) bool {
+		w.Text(c.id)
+		w.Byte(byte(c.maker))
+		w.Uint(uint64(c.tokens))
+		w.Int(c.expires)
+		w.Byte(byte(c.keeper))
+		c.holder.encode(w)
+		return true
+	})
+}
+
+func decodeHolds(r *wire.Reader) holds {
+	h := newHolds()
+	h.clock = r.Int()
+	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
+		for range r.Count() {
+			ids.ReplaceOrInsert(r.Text())
+		}
+	}
+	for range r.Count() {
+		c := holdCopy{holdKey: holdKey{r.Text(), r.Site()}, tokens: decodeAmount(r), expires: r.Int(), keeper: r.Site(), holder: decodeHolder(r)}
+		c.discardAt = c.expires
+		h.put(c)
+		h.reschedule(c.id)
+	}
+	return h
+}
+
+func (ref holderRef) encode(w *wire.Writer) {
+	holder := ref.holder()
+	w.Text(holder.Name)
+	w.Text(holder.Credential)
+	w.Int(holder.IssuedMS)
+}
+
+func decodeHolder(r *wire.Reader) holderRef {
+	return refTo(Holder{Name: r.Text(), Credential: r.Text(), IssuedMS: r.Int()})
+}
+
+func (h *history) encode(w *wire.Writer) {
+	w.Int(h.founding)
+	w.Uint(h.changes)
+	w.Count(len(h.limits))
+	for _, l := range h.limits {
+		w.Uint(uint64(l.day))
+		w.Int(l.today)
+		w.Int(l.standing)
+		l.except.encode(w)
+	}
+	w.Count(len(h.days))
+	var previous Date
+	for _, d := range h.days {
+		w.Int(int64(d.date - previous))
+		encodeBySite(w, d.bySite)
+		w.Int(d.held)
+		previous = d.date
+	}
+}
+
+func decodeHistory(r *wire.Reader) history {
+	h := history{founding: r.Int(), changes: r.Uint()}
+	for range r.Below(keptDays + 1) {
+		h.limits = append(h.limits, limitChange{Day(decodeAmount(r)), r.Int(), r.Int(), decodeDateSet(r)})
+	}
+	var date Date
+	for range r.Below(keptDays + 1) {
+		date += Date(r.Int())
+		h.days = append(h.days, dayTotals{date, decodeBySite(r), r.Int()})
+	}
+	return h
+}

@@ -1,0 +1,142 @@
+package pool
+
+import (
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// This file lets a converter of old backups make accounts and ops. A running node never uses it.
+
+// Statement is one shard's part of the pool in plain figures, for a cluster whose clocks have never gone back.
+type Statement struct {
+	View    uint64
+	Members mesh.SiteSet
+	Steward mesh.Site // Whose log may change the limit.
+
+	Day          Day // The newest that any op has named. The days before it get no tokens.
+	Today, Later Purse
+
+	Holds       []OpenHold
+	ClosedHolds map[string]int64 // When each was closed, in Unix ms.
+
+	Days          []DayStatement // In order.
+	FoundingLimit int64
+	Limits        []DayLimit // In order. Each holds until the next.
+	LimitChanges  uint64
+}
+
+// Purse is the tokens of one day, or of each day after it.
+type Purse struct {
+	Quota        [mesh.Sites]int64
+	Given, Taken map[Address]int64
+}
+
+// OpenHold is one site's copy of a reservation.
+type OpenHold struct {
+	ID                string
+	Maker, Keeper     mesh.Site
+	Tokens, ExpiresMS int64
+}
+
+// DayStatement is what one day spent, and still held.
+type DayStatement struct {
+	Day    Day
+	BySite [mesh.Sites]int64
+	Held   int64
+}
+
+// DayLimit is a limit that was set on one day.
+type DayLimit struct {
+	Day   Day
+	Limit int64
+}
+
+// Account returns an account that has applied what the statement says. It is only to be encoded.
+func (s *Statement) Account() *Account {
+	b := &book{
+		epoch: s.View, roster: s.Members, steward: s.Steward, day: s.Day, holds: s.holds(), history: s.history(),
+		moved: [spans]moved{today: s.Today.moved(), later: s.Later.moved()},
+		calendar: calendar{runs: []run{
+			{from: s.Day.Date(), opened: true, quota: s.Today.Quota},
+			{from: s.Day.Date() + 1, quota: s.Later.Quota},
+		}},
+	}
+	return &Account{applied: b}
+}
+
+func (p *Purse) moved() (m moved) {
+	for peer, total := range p.Given {
+		m.given[peer.index()] = total
+	}
+	for peer, total := range p.Taken {
+		m.taken[peer.index()] = total
+	}
+	m.used = len(p.Given)+len(p.Taken) > 0
+	return m
+}
+
+func (s *Statement) holds() holds {
+	h := newHolds()
+	for id, closedMS := range s.ClosedHolds {
+		h.remember(id, closedMS/closedFor)
+	}
+	for _, open := range s.Holds {
+		h.put(holdCopy{holdKey: holdKey{open.ID, open.Maker}, tokens: open.Tokens, expires: open.ExpiresMS, keeper: open.Keeper})
+		h.reschedule(open.ID)
+	}
+	return h
+}
+
+func (s *Statement) history() history {
+	h := history{founding: s.FoundingLimit, changes: s.LimitChanges}
+	for _, d := range s.Days {
+		h.days = append(h.days, dayTotals{d.Day.Date(), d.BySite, d.Held})
+	}
+	before := s.FoundingLimit
+	for _, l := range s.Limits {
+		h.limits = append(h.limits, limitChange{l.Day, l.Limit - before, l.Limit - before, upTo(l.Day)})
+		before = l.Limit
+	}
+	return h
+}
+
+// upTo is a day's date and all before it.
+func upTo(day Day) dateSet { return pack(dateRange{0, day.Date() + 1}) }
+
+// Action is what an imported op does. The op kinds say what each means.
+type Action uint8
+
+const (
+	DoNothing = Action(opNone)
+	DoCharge  = Action(opCharge)
+	DoGive    = Action(opGive)
+	DoTake    = Action(opTake)
+	DoHold    = Action(opHold)
+	DoRelease = Action(opRelease)
+	DoDiscard = Action(opDiscard)
+	DoPass    = Action(opPass)
+	DoAdjust  = Action(opAdjust)
+)
+
+// ImportedOp has the fields of an [Op]. A change of the limit is for its day and every day after.
+type ImportedOp struct {
+	Action Action
+	Day    Day
+	Tokens int64
+	Later  bool // A give or a take is for every day after Day, and not for that one.
+	Peer   Address
+	Hold   string
+	Copy   mesh.Site
+	Frees  int64
+	AtMS   int64
+}
+
+func (i ImportedOp) Op() Op {
+	op := Op{kind: opKind(i.Action), Day: i.Day, Tokens: i.Tokens, peer: i.Peer, hold: i.Hold, copy: i.Copy, frees: i.Frees, at: i.AtMS}
+	if i.Later {
+		op.span, op.except = later, upTo(i.Day)
+	}
+	if i.Action == DoAdjust {
+		op.standing, op.except = i.Tokens, upTo(i.Day)
+	}
+	return op
+}

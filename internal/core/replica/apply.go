@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// apply takes committed entries in causal order, a batch at a time so that requests are not kept waiting.
+func (r *Replica) apply() {
+	if r.installing() {
+		return
+	}
+	budget, first := r.config.Tuning.ApplyBatch, mesh.Site(0)
+	if r.backlog() > budget {
+		first = r.config.Site // Acknowledgements wait only for this site's entries.
+	}
+	for before := -1; before != budget; {
+		before = budget
+		for i := range mesh.Site(mesh.Sites) {
+			site := (first + i) % mesh.Sites
+			for budget > 0 && r.out.Err == nil && r.applyNext(site) {
+				budget--
+			}
+		}
+	}
+	if budget == 0 {
+		r.out.Wake = 0
+	}
+	r.state.Docs.MergeInline()
+}
+
+func (r *Replica) applyNext(site mesh.Site) bool {
+	seq := r.state.Applied()[site] + 1
+	// The other two may commit an entry first, but its acknowledgement promises this site's disk too.
+	if seq > r.logs.Committed()[site] || site == r.config.Site && seq > r.logs.Durable()[site] {
+		return false
+	}
+	e := r.logs.At(site, seq).Entry
+	if !r.state.Applied().Includes(e.Seen) {
+		// What its site had applied is committed, even if no vote for that is remembered after a restart.
+		if r.logs.Learn(e.Seen) {
+			r.out.Wake = 0
+		}
+		return false
+	}
+	size := entry.Size(r.logs.Take(site, seq).Data)
+	if err := r.state.Apply(site, e); err != nil {
+		r.fail(err)
+		return false
+	}
+	if empty := e.Kind == entry.Begin || e.Kind == entry.Note && e.Op == (pool.Op{}); !empty && site != r.config.Site {
+		r.unseen += 1 + size/256
+	}
+	r.service.Applied(e)
+	return true
+}
+
+// overloaded reports whether committed entries arrive faster than they can be applied. Every site
+// applies all of them, so each can tell from its own backlog that all must admit fewer.
+func (r *Replica) overloaded() bool {
+	return r.backlog() > r.config.Tuning.MaxBacklog && r.writable()
+}
+
+// backlog counts the entries that are committed and not yet applied.
+func (r *Replica) backlog() int { return int(r.logs.Committed().Sum() - r.state.Applied().Sum()) }
+
+// housekeep is the work of a tick that lets old text, entries and dedup records be forgotten.
+func (r *Replica) housekeep() {
+	if r.installing() {
+		return
+	}
+	if r.writable() {
+		for _, promise := range r.state.Docs.DuePromises(r.state) {
+			e := &entry.Entry{Kind: entry.Promise, Doc: promise.Doc.Name()}
+			e.Edit.Base = promise.Version
+			r.append(e)
+		}
+		// A site that logs nothing would keep the others' entries from becoming stable.
+		if r.unseen > r.config.Tuning.ArchiveRecords/4 {
+			r.append(&entry.Entry{Kind: entry.Note})
+		}
+	}
+	r.state.Archive.File(r.state.Stable(), r.archivedElsewhere())
+	// The ledger is in no hurry, and should not take bandwidth from the texts, of this shard or of any other.
+	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() {
+		r.state.Archive.Backfill()
+	}
+	r.state.Docs.Evict()
+}
+
+func (r *Replica) archivedElsewhere() (entries mesh.Vector) {
+	for s := range r.health.Heard().All() {
+		if p := r.peers.Of(s); p.Installed && p.View == r.view.Current().Ballot {
+			entries = entries.Join(p.Archived)
+		}
+	}
+	return entries
+}
+
+// startJobs begins the slow work that the turn's entries and requests have made necessary.
+func (r *Replica) startJobs() {
+	if r.state.Docs.StartJobs() {
+		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick/10)
+	}
+	r.state.Archive.StartLookups()
+	r.transfer.Advance()
+	if r.service.Woken() || r.state.Docs.HasNewWork() {
+		r.out.Wake = 0
+	}
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/checkpoint"
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+func (r *Replica) installing() bool { return r.snapshots.Installing() }
+
+// checkpoint begins one when it is due, or at once if another site is waiting for a snapshot.
+func (r *Replica) checkpoint(tick bool) {
+	ordered := r.checkpoints.Ordered()
+	due := tick && r.checkpoints.Due()
+	if r.checkpoints.Busy() || r.installing() || ordered == 0 && !due {
+		return
+	}
+	around := checkpoint.Surroundings{Receiving: r.snapshots.Receiving(), Refers: r.refersTo}
+	if ordered != 0 {
+		around.View, around.Tail = r.view.Current().Proto(), r.tailFor(ordered)
+	}
+	write := r.checkpoints.Begin(around)
+	// A checkpoint that got ahead of its view's record would sit beside another view's log.
+	r.onceSynced(func() { r.startJob(job.Disk, write) })
+}
+
+// tailFor encodes the log that goes with a snapshot to the given sites.
+func (r *Replica) tailFor(sites mesh.SiteSet) []byte {
+	through := r.logs.Held()
+	if !r.view.Active() {
+		through = r.logs.Committed().Join(r.view.Current().Start) // for the reason given at view.Machine.Offered
+	}
+	tail := r.logs.Runs(r.checkpoints.Forgettable(), through, shardlog.Unlimited)
+	for s := range sites.All() {
+		r.sender.SendingRuns(s, tail, 0)
+	}
+	return encode(func(w *wire.Writer) { shardlog.WriteRuns(w, tail) })
+}
+
+// refersTo reports whether an entry that is still to be applied, or a speculative one, has the given payload.
+func (r *Replica) refersTo(id chunk.ID) bool {
+	refers := func(s slot) bool {
+		payload, _ := s.Entry.Payload()
+		return payload == id
+	}
+	for s := range mesh.Everyone.All() {
+		if slices.ContainsFunc(r.unapplied(s), refers) {
+			return true
+		}
+	}
+	return r.speculation != nil && slices.ContainsFunc(r.speculation.slots, refers)
+}
+
+// recoverable is the entries whose effect could be had from this disk alone, also after a restart.
+func (r *Replica) recoverable() mesh.Vector {
+	if r.installing() || !r.state.Docs.HasAllTexts() {
+		return mesh.Vector{}
+	}
+	return r.savedCommitted
+}
+
+// installSnapshot puts a snapshot on the disk once it is ready for that, and then starts from the disk, as after a restart.
+func (r *Replica) installSnapshot() {
+	if !r.snapshots.Receiving() {
+		return
+	}
+	own := r.view.Current().Ballot
+	mayEnter := func(next *view.View) bool { return !r.isForeign(next) && r.mayAdopt(next) }
+	if in := r.snapshots.Advance(checkpoint.Situation{View: own, MayEnter: mayEnter, Quiet: len(r.unsynced) == 0}); in != nil {
+		r.lastWrite++
+		r.snapshots.Install(in, own, r.lastWrite, func() { r.resume(in) })
+	}
+}
+
+func (r *Replica) isForeign(v *view.View) bool {
+	return r.peers.IsForeign(service.Secret(v.Secret).ClusterID())
+}
+
+func (r *Replica) resume(in *checkpoint.Incoming) {
+	for _, slot := range r.unapplied(r.config.Site) {
+		r.service.Recall(slot.Entry)
+	}
+	if s := r.speculation; s != nil && !s.logged {
+		s.abandon(r)
+	}
+	r.out.Jumped = true
+	r.counters.SnapshotsInstalled++
+	r.fail(r.load(in.Donor, in.InUse()))
+	if r.out.Err == nil {
+		r.settleIn()
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Clock is read after the inputs that it is to process were handed over.
+type Clock struct {
+	Now     mesh.Instant
+	Wall    time.Time     // safety never rests on it
+	WallLag time.Duration // the most by which it is behind
+	Today   pool.Day      // the day that two sites' clocks have opened
+	Dawning bool          // the next is about to open
+	// Slowest and Fastest are the extremes of the wall clocks within hearing. Slowest is zero if no other site's is.
+	Slowest, Fastest time.Time
+}
+
+// ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.
+func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
+	c := Clock{Now: now, Today: gate.Today(now, wall)}
+	c.Wall, c.WallLag = gate.Wall(now, wall)
+	c.Dawning = gate.Dawning(now, wall, c.Today)
+	c.Slowest, c.Fastest = gate.Extremes(now, wall)
+	return c
+}
+
+// Ready is what the caller must do, in the order of its fields.
+// Its slices are valid until the next call of Ready.
+type Ready struct {
+	// Err means that the replica must be thrown away. Wait for its writes and
+	// jobs to end before opening another on the same disk.
+	Err error
+	// Status must be what probes are told before anything below is acted on.
+	Status Status
+	// Write is to be committed after all earlier writes, then reported to Synced.
+	Write    Write
+	Messages []Envelope
+	// Coming lists those for whom a large message is being made, so that the way may be prepared.
+	Coming []Address
+	// Jobs run in the background, in any order. Each one's Result goes to Finish.
+	Jobs []job.Job
+	// Jumped means that a snapshot changed documents without any Changes.
+	Jumped bool
+	// Changes come before Answers: every read reflects all of them.
+	Changes []Change
+	// FreshAt is when the text, with these changes, was last known to hold every acknowledged edit.
+	// That does not hold for the documents in Lagging, whose edits are still being merged.
+	FreshAt mesh.Instant
+	Lagging []Lag
+	Answers []Answer
+	Asks    []pool.Ask
+	// Swamped means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
+	Swamped bool
+	// Probe asks for the other sites to be probed now, ahead of the usual beat.
+	Probe bool
+	// Wake is how soon Ready wants to be called again, even without input.
+	Wake time.Duration
+}
+
+// Write is a numbered batch. It is empty when there is nothing to write.
+type Write struct {
+	N     uint64
+	Batch kv.Batch
+}
+
+// Address is a site's replica of this shard.
+type Address struct {
+	Site mesh.Site
+	// Node is opaque to the replica, and is echoed in replies so that they find a
+	// learner. Empty means whichever node the site has placed the shard on.
+	Node string
+}
+
+// Envelope is a message for another replica's Step. It may be lost, repeated or overtaken.
+type Envelope struct {
+	To   Address
+	Bulk bool // too large for the connection that carries acknowledgements
+	Data []byte
+}
+
+// Lag is the FreshAt of one document.
+type Lag struct {
+	Doc     string
+	FreshAt mesh.Instant
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// The requests that a replica takes, and what it gives back. Package service describes them.
+type (
+	Request     = service.Request
+	Edit        = service.Edit
+	Create      = service.Create
+	Read        = service.Read
+	List        = service.List
+	Ledger      = service.Ledger
+	Totals      = service.Totals
+	Holds       = service.Holds
+	PoolRequest = service.PoolRequest
+
+	Answer = service.Answer
+	View   = service.View
+	Change = service.Change
+	Charge = dedup.Charge
+)
+
+// Submit hands over a request, which the replica keeps. Its Answer will carry tag.
+func (r *Replica) Submit(request Request, tag any) { r.service.Submit(request, tag) }
+
+// Watch tells the replica how to find out whether a document has watchers here.
+// Only then is it sure to report each of the document's edits as a Change.
+func (r *Replica) Watch(watched func(doc string) bool) { r.service.Watch(watched) }
+
+// Asked hands over another account's request for tokens.
+func (r *Replica) Asked(ask pool.Ask) { r.inputs = append(r.inputs, func() { r.service.Asked(ask) }) }
+
+// serviceLog is the replica as its Service sees it.
+type serviceLog struct{ r *Replica }
+
+func (l serviceLog) Serving() bool                      { return l.r.serving }
+func (l serviceLog) Writable() bool                     { return l.r.writable() }
+func (l serviceLog) Unwritable() (*problem.Error, bool) { return l.r.unwritable() }
+func (l serviceLog) MaySpeculate() bool                 { return l.r.maySpeculate() }
+func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(op) }
+func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
+func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
+func (l serviceLog) Crowded() bool                      { return l.r.crowded() }
+func (l serviceLog) Heard() mesh.SiteSet                { return l.r.health.Heard() }
+func (l serviceLog) SureAfter(at mesh.Instant) bool     { return l.r.fresh.SureAfter(at) }
+func (l serviceLog) FreshAt() mesh.Instant              { return l.r.fresh.FreshAt() }
+func (l serviceLog) MayChangeView() bool                { return !l.r.logs.Open() || l.r.view.PromisedLater() }
+
+// MayAcknowledge holds only in a view that this incarnation has installed. Any successor starts
+// from all of that view's committed entries, but knows nothing of what a zombie has caught up with.
+func (l serviceLog) MayAcknowledge(site mesh.Site, seq uint64) bool {
+	return l.r.view.Installed() && l.r.fresh.MayAcknowledge(shardlog.Dot{Site: site, Seq: seq})
+}
+
+func (l serviceLog) HasRecentNews() bool {
+	for s := range l.r.others().All() {
+		if l.r.view.Absence(s) >= pool.RecentNews-l.r.health.RoundTrip(s) {
+			return false
+		}
+	}
+	return true
+}

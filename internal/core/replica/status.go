@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"errors"
+
+	"quillmesh.dev/quillmesh/internal/core/checkpoint"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Status answers a probe. It can be compared, and is constant while the shard is idle.
+// Because it holds the hard state, a replica can propose a view change without a round trip to ask.
+type Status struct {
+	Progress
+	State view.State // as it is on disk
+}
+
+// Progress is the part of a Status that also goes with every update.
+type Progress = peers.Progress
+
+func (r *Replica) progress() Progress {
+	p := Progress{
+		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
+		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(),
+		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(),
+		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(),
+	}
+	r.view.Describe(&p)
+	if p != r.latest {
+		p.Serial++
+		r.latest = p
+	}
+	return p
+}
+
+func (s *Status) Proto() *pb.Status {
+	progress := make(wire.Writer, 0, 96)
+	s.Progress.Write(&progress)
+	return &pb.Status{Progress: progress, State: s.State.Proto()}
+}
+
+func StatusFromProto(m *pb.Status) (Status, error) {
+	r := wire.NewReader(m.GetProgress())
+	progress := peers.ReadProgress(r)
+	state, err := view.StateFromProto(m.GetState())
+	return Status{progress, state}, errors.Join(err, r.End())
+}
+
+// Condition describes a replica to its own node and to an operator.
+type Condition struct {
+	Serving    bool         // it has caught up since it started, and may answer
+	Waiting    string       // what for, and what an operator can do; empty while it can acknowledge edits
+	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
+	Backfilled bool         // it has every text, all history and the whole ledger
+	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
+	Epoch      uint64
+	Applied    mesh.Vector
+	Docs       int // in memory
+	Counters
+}
+
+// AppliedTo counts the edits that have been applied to a document, merged or not. It is zero for one that has been idle for a while.
+func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(doc) }
+
+// Counters count from the replica's opening.
+type Counters struct {
+	ViewChanges, SnapshotsInstalled uint64
+	Unreadable                      mesh.SiteSet // the sites that have sent an entry which this build cannot read
+	checkpoint.Counters
+}
+
+func (r *Replica) Condition() Condition {
+	c := Condition{
+		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.state.Complete(), Retiring: r.view.Retiring(),
+		Epoch: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
+	}
+	c.Counters.Counters = r.checkpoints.Counters
+	if why, _ := r.unwritable(); why != nil {
+		c.Waiting = why.Detail
+	}
+	return c
+}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var statusOf = map[problem.Code]int{
+	problem.BadRequest:       http.StatusBadRequest,
+	problem.Unauthenticated:  http.StatusUnauthorized,
+	problem.Forbidden:        http.StatusForbidden,
+	problem.HoldLimit:        http.StatusForbidden,
+	problem.NoSuchDocument:   http.StatusNotFound,
+	problem.NoSuchVersion:    http.StatusNotFound,
+	problem.NotFound:         http.StatusNotFound,
+	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
+	problem.IDReused:         http.StatusConflict,
+	problem.NameTaken:        http.StatusConflict,
+	problem.LimitTooLow:      http.StatusConflict,
+	problem.VersionTooOld:    http.StatusGone,
+	problem.TooLarge:         http.StatusRequestEntityTooLarge,
+	problem.OutOfRange:       http.StatusUnprocessableEntity,
+	problem.NoMatch:          http.StatusUnprocessableEntity,
+	problem.Ambiguous:        http.StatusUnprocessableEntity,
+	problem.NoHeadroom:       http.StatusTooManyRequests,
+	problem.Internal:         http.StatusInternalServerError,
+	problem.CutOff:           http.StatusServiceUnavailable,
+	problem.Behind:           http.StatusServiceUnavailable,
+	problem.Recovering:       http.StatusServiceUnavailable,
+	problem.Overloaded:       http.StatusServiceUnavailable,
+}
+
+var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "quillmesh_http_refusals_total",
+	Help: "Requests answered with an error, by its code.",
+}, []string{"code"})
+
+// problemAnswer is an error in the form of RFC 9457.
+type problemAnswer struct {
+	Type    string         `json:"type"`
+	Title   string         `json:"title"`
+	Status  int            `json:"status"`
+	Code    problem.Code   `json:"code"`
+	Detail  string         `json:"detail"`
+	Matches []clause.Match `json:"matches,omitempty" jsonschema:"the first places that an ambiguous quotation matches"`
+}
+
+func answerFor(err error) problemAnswer {
+	p := asProblem(err)
+	status, known := statusOf[p.Code]
+	if !known {
+		status = http.StatusInternalServerError
+	}
+	answer := problemAnswer{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail}
+	if ambiguous, ok := errors.AsType[*clause.AmbiguousError](err); ok {
+		answer.Matches = ambiguous.Matches
+	}
+	return answer
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	answer := answerFor(err)
+	h := w.Header()
+	h["Content-Type"], h["Cache-Control"] = problemType, noStore
+	switch answer.Status {
+	case http.StatusUnauthorized:
+		h.Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		h.Set("Retry-After", "1")
+	}
+	refusals.WithLabelValues(string(answer.Code)).Inc()
+	w.WriteHeader(answer.Status)
+	writeJSON(w, answer)
+}
+
+func asProblem(err error) *problem.Error {
+	if p, ok := errors.AsType[*problem.Error](err); ok {
+		return p
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return problem.New(problem.Overloaded, "no answer in time: send the same request again, to any site")
+	}
+	slog.Error("request failed", "error", err)
+	return problem.New(problem.Internal, "this node failed, and has logged why: send the same request again, to any site")
+}
+
+func hasCode(err error, code problem.Code) bool {
+	p, ok := errors.AsType[*problem.Error](err)
+	return ok && p.Code == code
+}
+
+// breakOff abandons a response that has begun, so that no client can take it for a whole one.
+func breakOff(what string, err error) {
+	slog.Warn("broke off a response", "of", what, "error", err)
+	panic(http.ErrAbortHandler)
+}

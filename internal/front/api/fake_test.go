@@ -1,0 +1,369 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// fakeNode is one site with no peers, for testing what the API itself does. It keeps every
+// version whole, and does not merge: an edit applies to the text at its base.
+type fakeNode struct {
+	mu         sync.Mutex
+	docs       map[string]*fakeDoc
+	edits      []node.Edit
+	ledger     []node.Charge
+	holds      map[string]node.Reservation
+	limit      int64
+	staleness  time.Duration
+	fullReads  int
+	rangeWatch node.RangeWatch // the last one
+	fault      error           // for reads, edits and the end of the ledger
+	listeners  []func([]byte)
+
+	revocations []auth.Revocation
+	enforcers   []revocation.Enforcer
+}
+
+type fakeDoc struct {
+	texts   []string // version "vN" is texts[N]
+	horizon int
+	ids     map[string]string
+}
+
+var fakeDay = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
+
+func newFakeNode() *fakeNode {
+	return &fakeNode{docs: map[string]*fakeDoc{}, holds: map[string]node.Reservation{}, limit: 1_000_000}
+}
+
+func (n *fakeNode) with(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+}
+
+func (d *fakeDoc) newest() string { return "v" + strconv.Itoa(len(d.texts)-1) }
+
+func (d *fakeDoc) at(version string) (string, error) {
+	i, err := strconv.Atoi(strings.TrimPrefix(version, "v"))
+	switch {
+	case err != nil || i < 0:
+		return "", problem.New(problem.BadRequest, "forged version")
+	case i >= len(d.texts):
+		return "", problem.New(problem.Behind, "not here yet")
+	case i < d.horizon:
+		return "", problem.New(problem.VersionTooOld, "read again")
+	}
+	return d.texts[i], nil
+}
+
+func (n *fakeNode) find(doc string) (*fakeDoc, error) {
+	if n.fault == nil && n.docs[doc] == nil {
+		return nil, problem.New(problem.NoSuchDocument, "create it")
+	}
+	return n.docs[doc], n.fault
+}
+
+func (n *fakeNode) Create(_ context.Context, doc string) (node.Created, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.fault != nil {
+		return node.Created{}, n.fault
+	}
+	isNew := n.docs[doc] == nil
+	if isNew {
+		n.docs[doc] = &fakeDoc{texts: []string{""}, ids: map[string]string{}}
+	}
+	return node.Created{Version: n.docs[doc].newest(), New: isNew}, nil
+}
+
+func (n *fakeNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d, err := n.find(e.Doc)
+	if err != nil {
+		return node.Ack{}, err
+	}
+	content := fmt.Sprint(e.Base, e.Tokens, e.Patches)
+	if known, ok := d.ids[e.ID]; ok && known == content {
+		return node.Ack{Version: d.newest(), Duplicate: true}, nil
+	} else if ok {
+		return node.Ack{}, problem.New(problem.IDReused, "use a new ID")
+	}
+	text, err := d.at(e.Base)
+	if err != nil {
+		return node.Ack{}, err
+	}
+	var patches []client.Patch
+	for _, p := range e.Patches {
+		patches = append(patches, client.Patch(p))
+	}
+	text, fits := client.Apply(text, patches)
+	if !fits {
+		return node.Ack{}, problem.New(problem.OutOfRange, "count again")
+	}
+	if n.spent()+e.Tokens > n.limit {
+		return node.Ack{}, problem.New(problem.NoHeadroom, "wait")
+	}
+	d.texts, d.ids[e.ID], n.edits = append(d.texts, text), content, append(n.edits, e)
+	if e.Tokens > 0 {
+		n.ledger = append(n.ledger, node.Charge{Doc: e.Doc, ID: e.ID, Tokens: e.Tokens})
+	}
+	delete(n.holds, e.Hold)
+	return node.Ack{Version: d.newest(), Tokens: e.Tokens, Day: fakeDay, Overlap: e.Base != "v"+strconv.Itoa(len(d.texts)-2)}, nil
+}
+
+func (n *fakeNode) Edits(edits []node.Edit) []node.Outcome {
+	outcomes := make([]node.Outcome, len(edits))
+	for i, e := range edits {
+		outcomes[i].Ack, outcomes[i].Err = n.Edit(context.Background(), e)
+	}
+	return outcomes
+}
+
+func (n *fakeNode) Read(_ context.Context, r node.Read) (node.Text, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d, err := n.find(r.Doc)
+	if err != nil {
+		return node.Text{}, err
+	}
+	t := node.Text{Version: d.newest(), Staleness: n.staleness}
+	if r.At != "" {
+		t.Version = r.At
+	}
+	if t.Text, err = d.at(t.Version); err != nil {
+		return node.Text{}, err
+	}
+	t.Length = utf8.RuneCountInString(t.Text)
+	if r.Range == nil {
+		n.fullReads++
+	} else if r.Range.From == r.Range.To {
+		t.Text = ""
+	} else {
+		t.Text = string([]rune(t.Text)[min(r.Range.From, t.Length):min(r.Range.To, t.Length)])
+	}
+	if r.Passages {
+		t.Passages = []node.Passage{{To: t.Length, Author: n.edits[len(n.edits)-1].Author}}
+	}
+	return t, nil
+}
+
+func (n *fakeNode) Inspect(_ context.Context, q node.Inspection) (node.Inspected, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d, err := n.find(q.Doc)
+	if err != nil {
+		return node.Inspected{}, err
+	}
+	version := cmp.Or(q.At, d.newest())
+	whole, err := d.at(version)
+	if err != nil {
+		return node.Inspected{}, err
+	}
+	doc := text.New()
+	doc.Apply(&text.Edit{Patches: []text.Patch{{Insert: whole}}})
+	reader := doc.Freeze().Reader(doc.Version())
+	answer, err := clause.Ask(reader, q.Question, func() error { return nil })
+	return node.Inspected{Of: node.Text{Version: version, Length: reader.Len(), Staleness: n.staleness}, Answer: answer}, err
+}
+
+func (n *fakeNode) Watch(ctx context.Context, doc, _ string) (Watcher, error) {
+	_, err := n.Read(ctx, node.Read{Doc: doc, Range: &node.Range{}})
+	return &fakeWatcher{node: n, doc: doc}, err
+}
+
+func (n *fakeNode) WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error) {
+	n.with(func() { n.rangeWatch = watch })
+	return n.Watch(ctx, doc, "")
+}
+
+// fakeWatcher sends a reset, again and again.
+type fakeWatcher struct {
+	node *fakeNode
+	doc  string
+	wait time.Duration
+}
+
+func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(w.wait):
+	}
+	w.wait = 20 * time.Millisecond
+	t, err := w.node.Read(ctx, node.Read{Doc: w.doc})
+	data, _ := json.Marshal(map[string]string{"version": t.Version, "text": t.Text})
+	return []feed.Chunk{{Bytes: fmt.Appendf(nil, "event: reset\ndata: %s\n\n", data)}}, err
+}
+
+func (w *fakeWatcher) Lend(context.Context, func([]feed.Chunk) bool) {}
+func (w *fakeWatcher) Close()                                        {}
+
+func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []node.Listed, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, doc := range slices.Sorted(maps.Keys(n.docs)) {
+		visible := strings.Contains(prefix, "~") || !strings.Contains(doc, "~")
+		if visible && strings.HasPrefix(doc, prefix) && doc > after && len(page) < limit {
+			page = append(page, node.Listed{Doc: doc})
+		}
+	}
+	return page, n.fault
+}
+
+func (n *fakeNode) spent() (tokens int64) {
+	for _, charge := range n.ledger {
+		tokens += charge.Tokens
+	}
+	return tokens
+}
+
+func (n *fakeNode) Pool(_ context.Context, day time.Time) (node.Pool, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !day.IsZero() && !day.Equal(fakeDay) {
+		return node.Pool{Day: day, Limit: n.limit}, nil
+	}
+	pool := node.Pool{Day: fakeDay, Limit: n.limit, Spent: n.spent(), SpentBySite: map[string]int64{"east": n.spent()}}
+	for _, hold := range n.holds {
+		pool.Held += hold.Tokens
+	}
+	return pool, nil
+}
+
+func (n *fakeNode) Charges(_ context.Context, _ time.Time, visit func(node.Charge) error) error {
+	n.mu.Lock()
+	ledger, fault := n.ledger, n.fault
+	n.mu.Unlock()
+	for _, charge := range ledger {
+		if err := visit(charge); err != nil {
+			return err
+		}
+	}
+	return fault
+}
+
+func (n *fakeNode) Reserve(_ context.Context, r node.Reservation) (node.Hold, error) {
+	handle := fmt.Sprintf("%x", r.ID)
+	n.with(func() { n.holds[handle] = r })
+	return node.Hold{Handle: handle, Tokens: r.Tokens, Day: fakeDay, Expires: fakeDay.Add(r.For)}, nil
+}
+
+func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if held, ok := n.holds[hold]; ok && held.Owner != owner {
+		return problem.New(problem.Forbidden, "not yours")
+	}
+	delete(n.holds, hold)
+	return nil
+}
+
+// Holds are listed, and released after a revocation, in the tests of real nodes.
+func (n *fakeNode) Holds(context.Context, node.HoldQuery) (node.HoldPage, error) {
+	return node.HoldPage{}, nil
+}
+
+func (n *fakeNode) ReleaseHoldsOf(context.Context, func(node.Holder) bool) {}
+
+func (n *fakeNode) SetLimit(_ context.Context, limit int64) (err error) {
+	n.with(func() { n.limit, err = limit, n.fault })
+	return err
+}
+
+func (n *fakeNode) Listen(hear func([]byte)) {
+	n.with(func() { n.listeners = append(n.listeners, hear) })
+}
+
+func (n *fakeNode) Broadcast(message []byte) {
+	n.with(func() {
+		for _, hear := range n.listeners {
+			hear(message)
+		}
+	})
+}
+
+// fakeRevocations is one list for all the servers on a fake node. While that has a fault the list is
+// incomplete, and a server that starts then is told nothing, as if its disk were empty.
+type fakeRevocations struct{ *fakeNode }
+
+func (n *fakeNode) Revocations() Revocations { return fakeRevocations{n} }
+
+func (l fakeRevocations) Revoke(_ context.Context, r auth.Revocation) (seen bool, err error) {
+	l.with(func() {
+		l.revocations = append(l.revocations, r)
+		l.tellEnforcers()
+		seen = slices.ContainsFunc(l.enforcers, func(e revocation.Enforcer) bool { return e.HasSeen(r) })
+	})
+	return seen, nil
+}
+
+func (l fakeRevocations) All() (all []auth.Revocation) {
+	l.with(func() { all = slices.Clone(l.revocations) })
+	return all
+}
+
+func (l fakeRevocations) Complete() (complete bool) {
+	l.with(func() {
+		complete = l.fault == nil
+		if complete {
+			l.tellEnforcers()
+		}
+	})
+	return complete
+}
+
+func (l fakeRevocations) Enforce(e revocation.Enforcer) {
+	l.with(func() { l.enforcers = append(l.enforcers, e) })
+}
+
+func (l fakeRevocations) tellEnforcers() {
+	for _, e := range l.enforcers {
+		e.SetRevocations(l.revocations)
+	}
+}
+
+func (n *fakeNode) Status(context.Context) node.Status {
+	return node.Status{Site: "east", Node: "e1", Ready: true, Sites: []string{"east", "north", "west"},
+		Nodes: []node.NodeStatus{
+			{Site: "north", Node: "n1", URL: "http://127.0.0.1:7402", Up: true, RoundTripMS: 80},
+			{Site: "east", Node: "e1", URL: "http://east.example.com:7401", Up: true},
+			{Site: "west", Node: "w1"},
+		},
+		Shards: []node.ShardStatus{{Roster: []string{"east", "north"}, Lag: map[string]int64{"west": 7}, StalenessMS: 90}},
+	}
+}
+
+func (n *fakeNode) Site() string                           { return "east" }
+func (n *fakeNode) Name() string                           { return "e1" }
+func (n *fakeNode) Ready() bool                            { return true }
+func (n *fakeNode) Period() time.Duration                  { return 24 * time.Hour }
+func (n *fakeNode) Owner(string) node.Owner                { return node.Owner{Node: "e1"} }
+func (n *fakeNode) Retire(context.Context, string) error   { return nil }
+func (n *fakeNode) Override(context.Context, string) error { return nil }
+func (n *fakeNode) CheckFullCopy() error                   { return nil }
+func (n *fakeNode) CopyDisk(io.Writer) error               { return nil }
+func (n *fakeNode) Drain(context.Context, bool) error      { return nil }
+
+func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }

@@ -1,0 +1,146 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// right is what a route needs of its caller. A route about a document also needs that in scope.
+type right struct {
+	roles     []auth.Role // none for a route that is open to all
+	everyDoc  bool        // the answer names or affects documents beyond any narrower scope
+	early     bool        // needed to mend a node that cannot read the revocations yet
+	risky     bool        // and while early, only for a credential too new to have been revoked long ago
+	tokenURLs bool        // the credential may come in the URL
+}
+
+var (
+	administrators = []auth.Role{auth.Administrator}
+
+	toNothing    = right{}
+	toRead       = right{roles: auth.Roles}
+	toWatch      = right{roles: auth.Roles, tokenURLs: true}
+	toObserve    = right{roles: auth.Roles, early: true}
+	toReadAll    = right{roles: auth.Roles, everyDoc: true}
+	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
+	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
+	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
+	toRestore    = right{roles: administrators}
+	toAdminister = right{roles: administrators, everyDoc: true}
+	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
+)
+
+func (r right) open() bool { return r.roles == nil }
+
+// newFor is how long a credential shows that its holder has just had the signing key.
+const newFor = 15 * time.Minute
+
+var errNotNew = problem.New(problem.Forbidden, "this node cannot read which credentials are revoked, so it takes this command only "+
+	`with one made in the last %.0f minutes: run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
+
+// caller is who sent a request. Without security it holds no credential, and may do anything.
+type caller struct{ credential *auth.Credential }
+
+// enter finds the caller and counts the request against its bounds. Unless it fails, call leave.
+func (s *server) enter(r *http.Request, needs right) (caller, error) {
+	if s.Verifier == nil || needs.open() {
+		return caller{}, nil
+	}
+	// Ask this first: the list may arrive between the two questions.
+	listed := s.knowsRevocations()
+	credential, err := s.Verifier.Verify(tokenOf(r, needs.tokenURLs))
+	if err != nil {
+		return caller{}, err
+	}
+	if !listed && !needs.early {
+		return caller{}, errRevocationsUnknown
+	}
+	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
+		return caller{}, errNotNew
+	}
+	return caller{credential}, credential.Enter()
+}
+
+func tokenOf(r *http.Request, inURL bool) string {
+	if scheme, token, _ := strings.Cut(first(r.Header["Authorization"]), " "); token != "" && strings.EqualFold(scheme, "Bearer") {
+		return token
+	} else if inURL {
+		return r.URL.Query().Get("access_token")
+	}
+	return ""
+}
+
+func (s *server) isGenuine(r *http.Request) bool {
+	_, err := s.Verifier.Verify(tokenOf(r, true))
+	return err == nil
+}
+
+func (who caller) permit(needs right, doc string) error {
+	switch c := who.credential; {
+	case c == nil:
+	case !slices.Contains(needs.roles, c.Role):
+		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.roles)
+	case needs.everyDoc && !c.CoversAll():
+		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
+	case doc != "" && !c.Covers(doc):
+		return problem.New(problem.Forbidden, "%s is not among this credential's documents: ask an administrator", doc)
+	}
+	return nil
+}
+
+func (who caller) covers(doc string) bool { return who.credential == nil || who.credential.Covers(doc) }
+
+// lapsed reports whether the credential has expired or been revoked since its request began.
+func (who caller) lapsed() bool { return who.credential != nil && who.credential.Valid() != nil }
+
+// name is empty without security.
+func (who caller) name() string {
+	if who.credential == nil {
+		return ""
+	}
+	return who.credential.Name
+}
+
+func (who caller) checkOwns(id string) error {
+	if c := who.credential; c != nil && !c.Owns(id) {
+		return problem.New(problem.Forbidden, `this credential's IDs must begin with "%s:" or "%[1]s/"`, c.Name)
+	}
+	return nil
+}
+
+// author says who an edit is by, if the caller may make it on these terms.
+func (who caller) author(t editTerms) (node.Author, error) {
+	c := who.credential
+	switch {
+	case c == nil:
+		return node.Author{Name: cmp.Or(t.Author, writerOf(t.ID)), Agent: t.Tokens > 0}, checkPerson("author", t.Author)
+	case t.Author != "" && t.Author != c.Name:
+		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
+	case c.Role == auth.Agent && t.Tokens == 0:
+		return node.Author{}, problem.New(problem.Forbidden, "an agent's edit costs tokens: give its true cost")
+	case c.Role == auth.Editor && t.Tokens > 0:
+		return node.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
+	}
+	return node.Author{Name: c.Name, Agent: t.Tokens > 0}, who.checkOwns(t.ID)
+}
+
+type meAnswer struct {
+	Name   string    `json:"name" jsonschema:"with which the caller's IDs must begin; empty without security"`
+	Role   auth.Role `json:"role"`
+	Docs   []string  `json:"docs" jsonschema:"names, and prefixes that end in *"`
+	Secure bool      `json:"secure"`
+}
+
+func (s *server) me(c *call) error {
+	if credential := c.who.credential; credential != nil {
+		return c.reply(meAnswer{credential.Name, credential.Role, credential.Docs, true})
+	}
+	return c.reply(meAnswer{Role: auth.Administrator, Docs: []string{"*"}})
+}

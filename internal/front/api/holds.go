@@ -1,0 +1,148 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	usualHold   = time.Minute
+	longestHold = 10 * time.Minute
+)
+
+type reserveRequest struct {
+	ID     string `json:"id" jsonschema:"asking again under this ID holds nothing more, until the hold expires; after it is settled or released, that is 409"`
+	Tokens int64  `json:"tokens"`
+	TTLMS  int64  `json:"ttl_ms,omitzero" jsonschema:"after which an abandoned hold lapses; 60,000 if absent, at most 600,000"`
+}
+
+type reserveAnswer struct {
+	ID          string    `json:"id"`
+	Reservation string    `json:"reservation" jsonschema:"the handle by which to settle or release it"`
+	Tokens      int64     `json:"tokens"`
+	Day         time.Time `json:"day"`
+	Expires     time.Time `json:"expires"`
+	Site        string    `json:"site"`
+}
+
+func (s *server) reserve(c *call) error {
+	request := reserveRequest{TTLMS: usualHold.Milliseconds()}
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if err := checkID(request.ID); err != nil {
+		return err
+	}
+	if err := checkTokens("tokens", request.Tokens, 1); err != nil {
+		return err
+	}
+	if request.TTLMS < 1 || request.TTLMS > longestHold.Milliseconds() {
+		return problem.New(problem.BadRequest, "ttl_ms must be from 1 to %d", longestHold.Milliseconds())
+	}
+	if err := c.who.checkOwns(request.ID); err != nil {
+		return err
+	}
+	reservation := node.Reservation{
+		Doc: c.doc, ID: request.ID, Tokens: request.Tokens, For: time.Duration(request.TTLMS) * time.Millisecond,
+		Holder: node.Holder{Name: s.spenderOf(request.ID)},
+	}
+	if credential := c.who.credential; credential != nil {
+		reservation.Owner = credential.Name
+		reservation.Holder = node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Issued.UnixMilli()}
+		reservation.Bound = &node.HoldBound{Holds: credential.Holds, Percent: credential.HoldPercent}
+	}
+	hold, err := s.node.Reserve(c.r.Context(), reservation)
+	if err != nil {
+		return err
+	}
+	return c.reply(reserveAnswer{request.ID, hold.Handle, hold.Tokens, hold.Day.UTC(), hold.Expires.UTC(), s.node.Site()})
+}
+
+// releaseHold takes a hold's handle, or its ID if that has a ':' or a '/', which no handle has.
+func (s *server) releaseHold(c *call) error {
+	handle := c.r.PathValue("reservation")
+	if id := handle; strings.ContainsAny(id, ":/") {
+		owner := ""
+		if c.who.credential != nil {
+			owner = auth.OwnerOf(id)
+		}
+		handle = node.HoldHandle(owner, id)
+	}
+	user := c.who.name()
+	if c.who.isAdministrator() {
+		user = node.HoldOwner(handle)
+	}
+	if err := s.node.Release(c.r.Context(), c.doc, handle, user); err != nil {
+		return err
+	}
+	return c.replyNothing()
+}
+
+func (who caller) isAdministrator() bool {
+	return who.credential == nil || who.credential.Role == auth.Administrator
+}
+
+type holdsAnswer struct {
+	Holds []listedHold `json:"holds"`
+	Next  string       `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Stale bool         `json:"stale"`
+}
+
+type listedHold struct {
+	Doc         string    `json:"doc"`
+	ID          string    `json:"id"`
+	Holder      string    `json:"holder" jsonschema:"the credential's name; without security, the ID's writer"`
+	Credential  string    `json:"credential,omitzero" jsonschema:"the ID by which the holder's credential can be revoked"`
+	Reservation string    `json:"reservation" jsonschema:"the handle by which to release it"`
+	Tokens      int64     `json:"tokens"`
+	Expires     time.Time `json:"expires"`
+}
+
+// holds shows an administrator every hold in its scope, and anyone else only their own.
+func (s *server) holds(c *call) error {
+	q := c.query()
+	query := node.HoldQuery{Docs: []string{"*"}, Holder: q.Get("holder"), After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
+	if q.err != nil {
+		return q.err
+	}
+	if c.who.credential != nil {
+		query.Docs = c.who.credential.Docs
+	}
+	if !c.who.isAdministrator() {
+		if query.Holder != "" && query.Holder != c.who.name() {
+			return problem.New(problem.Forbidden, "only an administrator may see someone else's holds: leave holder out")
+		}
+		query.Holder = c.who.name()
+	}
+	page, err := s.node.Holds(c.r.Context(), query)
+	if err != nil {
+		return err
+	}
+	answer := holdsAnswer{Next: page.Next, Stale: page.Stale}
+	for _, h := range page.Holds {
+		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC()})
+	}
+	return c.reply(answer)
+}
+
+const releaseRevokedEvery = 250 * time.Millisecond
+
+// releaseRevokedHolds compares this node's holders with the revocations for as long as it runs. So it needs no
+// event, and also finds a hold that was in flight at the revocation, or that comes from a site that was away.
+func (s *server) releaseRevokedHolds() {
+	revoked := func(h node.Holder) bool {
+		return h.Credential != "" && s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
+	}
+	for {
+		select {
+		case <-time.After(releaseRevokedEvery):
+			s.node.ReleaseHoldsOf(s.life, revoked)
+		case <-s.life.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/mcp"
+)
+
+func toolCall(name, arguments string) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{"name":%q,"arguments":%s}}`, name, arguments)
+}
+
+func TestMCPAnswersAreSmall(t *testing.T) {
+	r := newRig(t, Options{})
+	r.put("long", strings.Repeat("1. A heading with a word in it\n", 5000))
+	for _, c := range []struct{ message, want string }{
+		{" [" + toolCall("pool", "{}") + "]", "not a batch"},
+		{toolCall("search", `{"doc":"long","q":"word","limit":1000,"context":1000}`), `"next":`},
+		{toolCall("search", `{"doc":"long","q":"word","limit":1000,"context":1}`), `"next":`},
+		{toolCall("outline", `{"doc":"long","limit":10000}`), `"next":`},
+		{toolCall("read", `{"doc":".","from":0,"to":10}`), "bad_request"},
+	} {
+		if a := r.do("POST /mcp", c.message, mcpHeaders...); !strings.Contains(a.body, c.want) || len(a.body) > 64<<10 {
+			t.Errorf("%s: got %d bytes, want few and %s: %.200s", c.message, len(a.body), c.want, a.body)
+		}
+	}
+}
+
+func TestMCPKeepsNoStreamOpen(t *testing.T) {
+	r := newRig(t, Options{})
+	const listen = `{"jsonrpc":"2.0","id":1,"method":"subscriptions/listen","params":{"notifications":{"toolsListChanged":true},` +
+		`"_meta":{"io.modelcontextprotocol/protocolVersion":"2026-07-28","io.modelcontextprotocol/clientCapabilities":{}}}}`
+	answer := r.open("POST /mcp", strings.NewReader(listen), append(mcpHeaders, "Mcp-Protocol-Version: 2026-07-28", "Mcp-Method: subscriptions/listen")...)
+	defer time.AfterFunc(20*time.Second, func() { answer.Body.Close() }).Stop()
+	if _, err := io.Copy(io.Discard, answer.Body); err != nil || answer.StatusCode != 200 {
+		t.Errorf("status %d, and the stream's end: %v", answer.StatusCode, err)
+	}
+}
+
+func TestLargeToolCallsCountAgainstTheirCredential(t *testing.T) {
+	r := newSecureRig(t)
+	r.put("large", strings.Repeat("x", 32<<20)) // more than sockets hold
+	r.put("long", strings.Repeat("1. A heading with a word in it\n", 5000))
+	idler, _ := r.issue(r.authority, auth.Grant{Name: "idler", Role: auth.Reader, Docs: []string{"*"}, Connections: 8}, time.Hour)
+	r.open("GET /v1/docs/large", nil, idler)
+	for _, c := range []struct {
+		request, body string
+		status        int
+	}{
+		{"POST /mcp", toolCall("pool", "{}"), 200},
+		{"POST /mcp", toolCall("read", `{"doc":[`+strings.Repeat("{},", 10_000)+`{}]}`), 503},
+		{"GET /v1/docs/long/search?q=word", "", 200},
+		{"GET /v1/docs/long/search?q=word&limit=1000&context=1000", "", 503},
+		{"GET /v1/docs/long/outline", "", 200},
+		{"GET /v1/docs/long/outline?limit=10000", "", 503},
+	} {
+		if a := r.do(c.request, c.body, append(mcpHeaders, idler)...); a.StatusCode != c.status {
+			t.Errorf("%s %.80s: status %d, want %d", c.request, c.body, a.StatusCode, c.status)
+		}
+	}
+}
+
+func TestPanicUnderAnMCPToolEndsOnlyThatCall(t *testing.T) {
+	broken := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") })
+	server := httptest.NewServer(mcp.Handler(broken, time.Minute))
+	defer server.Close()
+	r := &rig{T: t, url: server.URL}
+	if a := r.do("POST /mcp", toolCall("pool", "{}"), mcpHeaders...); !strings.Contains(a.body, "internal: ") {
+		t.Errorf("got %s", a.body)
+	}
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// compareFor is how long a redline may look for the smallest changes.
+	compareFor = 1500 * time.Millisecond
+	// maxRedlineContext bounds the bytes of context in one answer, which could otherwise be far longer than the texts.
+	maxRedlineContext = 32 << 20
+	// changeBytes is what a change takes in memory, besides the texts that it points into.
+	changeBytes = 80
+)
+
+// newRedlineTurns are few even on a large machine, since each holds two whole texts, and may work for over a second.
+func newRedlineTurns() *turns { return newTurns(min(max(1, runtime.GOMAXPROCS(0)/4), 2)) }
+
+type redlineAnswer struct {
+	From    string           `json:"from"`
+	To      string           `json:"to"`
+	Changes []redline.Change `json:"changes"`
+}
+
+func (s *server) redline(c *call) error {
+	q := c.query()
+	from, to, around := q.version("from"), q.version("to"), q.number("context", usualContext, 0, maxContext)
+	if from == "" {
+		q.refuse("from is required: give @name or a version")
+	}
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	old, err := s.findSide(ctx, c.doc, from)
+	if err != nil {
+		return err
+	}
+	new, err := s.findSide(ctx, c.doc, to)
+	if err != nil {
+		return err
+	}
+	answer := redlineAnswer{From: old.version, To: new.version}
+	err = s.redlines.take(ctx, c.who, func() (err error) {
+		answer.Changes, err = s.compare(ctx, c, old, new, around)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.begin()
+	answer.stream(c.w)
+	return nil
+}
+
+// side is one of a redline's two texts, which this site is known to have.
+type side struct {
+	version string
+	name    string // if it is a named version
+}
+
+// findSide looks up @name, a version, or for nothing the newest text. It may wait, but copies no text.
+func (s *server) findSide(ctx context.Context, doc, which string) (side, error) {
+	if name, named := strings.CutPrefix(which, "@"); named {
+		version, err := s.readVersion(ctx, doc, name, false)
+		if err != nil {
+			return side{}, err
+		}
+		return side{version.Version, name}, clause.CheckLength(version.length)
+	}
+	text, err := s.node.Read(ctx, node.Read{Doc: doc, At: which, Range: &node.Range{}})
+	if err != nil {
+		return side{}, err
+	}
+	return side{version: text.Version}, clause.CheckLength(text.Length)
+}
+
+func (s *server) readSide(ctx context.Context, doc string, which side) (string, error) {
+	if which.name == "" {
+		text, err := s.node.Read(ctx, node.Read{Doc: doc, At: which.version})
+		return text.Text, err
+	}
+	version, err := s.readVersion(ctx, doc, which.name, true)
+	if err == nil && version.Version != which.version {
+		err = problem.New(problem.Behind, "a race for the name %s has just been settled: ask again", which.name)
+	}
+	return version.Text, err
+}
+
+func (s *server) compare(ctx context.Context, c *call, old, new side, around int) ([]redline.Change, error) {
+	oldText, err := s.readSide(ctx, c.doc, old)
+	if err != nil {
+		return nil, err
+	}
+	newText, err := s.readSide(ctx, c.doc, new)
+	if err != nil {
+		return nil, err
+	}
+	end, _ := ctx.Deadline()
+	changes := redline.Compare(oldText, newText, around, time.Now().Add(min(compareFor, time.Until(end)/2)))
+	contextBytes := 0
+	for _, change := range changes {
+		contextBytes += len(change.Before) + len(change.After)
+	}
+	if contextBytes > maxRedlineContext {
+		return nil, problem.New(problem.TooLarge, "these texts differ in %d places: ask for less context", len(changes))
+	}
+	return changes, c.carry(len(oldText) + len(newText) + len(changes)*changeBytes)
+}
+
+// stream writes the answer in pieces, since a JSON encoder would first copy each long string whole.
+func (a redlineAnswer) stream(w io.Writer) {
+	b := appendQuoted([]byte(`{"from":`), a.From)
+	b = appendQuoted(append(b, `,"to":`...), a.To)
+	b = append(b, `,"changes":[`...)
+	for i, change := range a.Changes {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = fmt.Appendf(b, `{"at":%d,"new_at":%d`, change.At, change.NewAt)
+		for _, field := range [...]struct{ name, text string }{
+			{"before", change.Before}, {"deleted", change.Deleted}, {"inserted", change.Inserted}, {"after", change.After},
+		} {
+			b = fmt.Appendf(b, `,"%s":"`, field.name)
+			for rest := field.text; rest != ""; {
+				b, rest = appendPiece(b, rest)
+				if len(b) < textPiece {
+					continue
+				}
+				if _, err := w.Write(b); err != nil {
+					return
+				}
+				b = b[:0]
+			}
+			b = append(b, '"')
+		}
+		b = append(b, '}')
+	}
+	w.Write(append(b, "]}\n"...))
+}

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/feed"
+)
+
+func TestSpacingSavesUpNoTurns(t *testing.T) {
+	s := newHugeSpacing()
+	for _, now := range []time.Time{time.Unix(1, 0), time.Unix(60, 0)} {
+		for n := range time.Duration(3) {
+			if wait := s.take(now); wait != n*hugePieceEvery {
+				t.Errorf("piece %d at %v waits %v", n, now.Unix(), wait)
+			}
+		}
+	}
+}
+
+func TestRefusalsWaitOnlySoLong(t *testing.T) {
+	s, now := newShedSpacing(), time.Unix(1, 0)
+	for range 10 * shedWithin / s.every {
+		s.take(now)
+	}
+	if wait := s.take(now); wait != shedWithin {
+		t.Errorf("one of a crowd waits %v", wait)
+	}
+	if wait := s.take(now.Add(shedWithin + s.every)); wait != 0 {
+		t.Errorf("one that comes after the crowd waits %v", wait)
+	}
+}
+
+func TestAHugeEventArrivesWhole(t *testing.T) {
+	event, got := make([]byte, 2*hugeEvent+1), httptest.NewRecorder()
+	rand.NewChaCha8([32]byte{}).Read(event)
+	out := newStream(got, newHugeSpacing(), false)
+	if err := out.send(feed.Chunk{Bytes: event}); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
+		t.Errorf("%d of %d bytes arrived, or others: %v", got.Body.Len(), len(event), err)
+	}
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"math"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxWords     = 1000 // bytes of a search
+	maxContext   = 1000
+	usualContext = 60
+	headingBytes = 128
+)
+
+// inspect puts a question about the range and the version that a read asks for.
+func (s *server) inspect(c *call, read node.Read, question clause.Question) (state, clause.Answer, error) {
+	question.From, question.To = 0, maxOffset
+	if read.Range != nil {
+		question.From, question.To = read.Range.From, read.Range.To
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	result, err := s.node.Inspect(ctx, node.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
+	return stateOf(result.Of, 0), result.Answer, err
+}
+
+type outlineAnswer struct {
+	state
+	clause.Outline
+}
+
+func (s *server) outline(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	query := clause.OutlineQuery{Depth: q.number("depth", math.MaxInt, 1, 100), Limit: q.number("limit", 100, 1, 10_000)}
+	if q.err != nil {
+		return q.err
+	}
+	seen, answer, err := s.inspect(c, read, clause.Question{Outline: &query})
+	if err == nil {
+		err = c.carry(len(answer.Outline.Headings) * headingBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(outlineAnswer{seen, answer.Outline})
+}
+
+type searchAnswer struct {
+	state
+	clause.Found
+}
+
+func (s *server) search(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	query := clause.SearchQuery{
+		Words: q.Get("q"), MatchCase: q.flag("case"),
+		Limit: q.number("limit", 10, 1, 1000), Context: q.number("context", usualContext, 0, maxContext),
+	}
+	if query.Words == "" || len(query.Words) > maxWords || !utf8.ValidString(query.Words) {
+		q.refuse("q must be the words to find, in 1 to %d bytes of UTF-8", maxWords)
+	}
+	if q.err != nil {
+		return q.err
+	}
+	seen, answer, err := s.inspect(c, read, clause.Question{Search: &query})
+	if err == nil {
+		err = c.carry(len(answer.Found.Matches) * (2*query.Context + len(query.Words)))
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(searchAnswer{seen, answer.Found})
+}
+
+type replaceRequest struct {
+	editTerms
+	Old  string  `json:"old" jsonschema:"the exact words to replace"`
+	New  *string `json:"new"`
+	From int     `json:"from,omitzero" jsonschema:"look for old only from here"`
+	To   int     `json:"to,omitzero" jsonschema:"look for old only up to here"`
+}
+
+// replace finds the quotation in the text at base, never in the newest text. So every
+// copy of the request, at any site, becomes the same edit, which is applied once.
+func (s *server) replace(c *call) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	request := replaceRequest{To: maxOffset}
+	if err := unmarshal(b.bytes, &request); err != nil {
+		return err
+	}
+	if request.Old == "" || request.New == nil || request.From < 0 || request.To < request.From {
+		return problem.New(problem.BadRequest, "a replace needs old, which is not empty, and new; from must be from 0 to to")
+	}
+	edit, err := c.who.newEdit(c.doc, request.editTerms)
+	if err != nil {
+		return err
+	}
+
+	ctx, cancel := c.deadline()
+	defer cancel()
+	var ack node.Ack
+	at, err := s.locate(ctx, c.who, c.doc, request)
+	switch {
+	case err == nil:
+		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+		ack, err = s.editInTime(ctx, edit)
+	case hasCode(err, problem.VersionTooOld):
+		ack, err = s.recall(ctx, edit, err)
+	}
+	if err != nil {
+		return err
+	}
+	return c.acknowledge(edit.ID, ack)
+}
+
+func (s *server) locate(ctx context.Context, who caller, doc string, r replaceRequest) (int, error) {
+	question := clause.Question{From: r.From, To: r.To, Quotation: r.Old}
+	result, err := s.node.Inspect(ctx, node.Inspection{Doc: doc, At: r.Base, Caller: who.name(), Question: question})
+	if err != nil {
+		return 0, err
+	}
+	return result.Answer.Places.Only()
+}
+
+// recall answers a replace whose base is too old to read: with its acknowledgement if it was
+// applied, else with tooOld. It asks by an edit that lies beyond any text, and so can only be
+// refused; the node looks at the ID first.
+func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node.Ack, error) {
+	edit.Tokens, edit.Hold, edit.Patches = 0, "", []node.Patch{{At: maxOffset, Delete: 1}}
+	ack, err := s.editInTime(ctx, edit)
+	switch {
+	case hasCode(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
+		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
+		return node.Ack{Version: text.Version, Duplicate: true}, err
+	case hasCode(err, problem.OutOfRange):
+		return node.Ack{}, tooOld
+	}
+	return ack, err
+}

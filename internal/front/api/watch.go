@@ -1,0 +1,183 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/eager"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+)
+
+// unreadFor is how long a stream may go unread before it is dropped.
+const unreadFor = 10 * time.Second
+
+const (
+	defaultEveryMS = 100
+	longestEveryMS = 3_600_000
+)
+
+func (s *server) watch(c *call) error {
+	q := c.query()
+	ofRange, withCursors := q.rangeWatch(), q.flag("cursors")
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := context.WithCancel(c.r.Context())
+	defer cancel()
+	defer context.AfterFunc(s.life, cancel)()
+
+	var watcher Watcher
+	var err error
+	if ofRange != nil {
+		watcher, err = s.node.WatchRange(ctx, c.doc, *ofRange)
+	} else {
+		watcher, err = s.node.Watch(ctx, c.doc, q.Get("since"))
+	}
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+
+	h := c.w.Header()
+	h.Set("Content-Type", "text/event-stream")
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Accel-Buffering", "no")
+	if c.r.ProtoMajor == 1 {
+		// A stream ends with its connection, so it needs no chunks, which would make three writes of one.
+		h.Set("Transfer-Encoding", "identity")
+	}
+	gzip := acceptsGzip(c.r)
+	if gzip {
+		h.Set("Content-Encoding", "gzip")
+	}
+	h.Add("Vary", "Accept-Encoding")
+	out := newStream(c.w, s.huge, gzip)
+	if out.send() != nil || c.r.Method == http.MethodHead {
+		return nil
+	}
+	var relay sync.WaitGroup
+	if withCursors {
+		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
+	}
+	socket := eager.Under(c.r)
+	offer := func(events []feed.Chunk) bool {
+		return !c.who.lapsed() && out.send(events...) == nil && socket.KeepsUp()
+	}
+	for !c.who.lapsed() {
+		events, err := watcher.Next(ctx)
+		if err != nil || out.send(events...) != nil {
+			break
+		}
+		if socket != nil && socket.Hurry(func() { watcher.Lend(ctx, offer) }) != nil {
+			break
+		}
+	}
+	cancel()
+	relay.Wait()
+	out.encoder.Close() // It fails only if the client has gone.
+	return nil
+}
+
+// rangeWatch returns nil unless the query asks for a range.
+func (q *query) rangeWatch() *node.RangeWatch {
+	if !slices.ContainsFunc([]string{"from", "to", "at", "every"}, q.Has) {
+		return nil
+	}
+	if q.Has("since") {
+		q.refuse("a watch of a range starts with its text: give the version as at, not as since")
+	}
+	watch := &node.RangeWatch{Range: feed.Range{To: maxOffset}, At: q.version("at")}
+	watch.Every = time.Duration(q.number("every", defaultEveryMS, 0, longestEveryMS)) * time.Millisecond
+	if r := q.read("").Range; r != nil {
+		watch.Range = feed.Range(*r)
+	}
+	return watch
+}
+
+// acceptsGzip reads Accept-Encoding, in which "gzip;q=0" is a refusal.
+func acceptsGzip(r *http.Request) bool {
+	for coding := range strings.SplitSeq(strings.Join(r.Header.Values("Accept-Encoding"), ","), ",") {
+		name, parameters, err := mime.ParseMediaType(coding)
+		if err == nil && name == "gzip" {
+			weight, err := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
+			return err == nil && weight > 0
+		}
+	}
+	return false
+}
+
+// stream is a response that is flushed as it goes, and that two goroutines may write.
+type stream struct {
+	mu      sync.Mutex
+	out     patientWriter
+	encoder feed.Encoder
+}
+
+func newStream(w http.ResponseWriter, huge *spacing, gzip bool) *stream {
+	s := &stream{out: patientWriter{w: w}}
+	s.encoder = feed.NewEncoder(spacedWriter{&s.out, huge}, gzip)
+	return s
+}
+
+func (s *stream) send(chunks ...feed.Chunk) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.out.extend()
+	if err := s.encoder.Write(chunks...); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.out.w).Flush()
+}
+
+// spacedWriter writes a huge event in pieces, each in its turn.
+type spacedWriter struct {
+	out  io.Writer
+	huge *spacing
+}
+
+func (w spacedWriter) Write(b []byte) (written int, err error) {
+	if len(b) < hugeEvent {
+		return w.out.Write(b)
+	}
+	for piece := range slices.Chunk(b, hugePiece) {
+		w.huge.wait()
+		n, err := w.out.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// patientWriter waits as long as the client keeps reading, however large the response.
+type patientWriter struct {
+	w        http.ResponseWriter
+	extended time.Time // zero until the response has begun
+}
+
+func (p *patientWriter) extend() {
+	if time.Since(p.extended) > time.Second {
+		setWriteDeadline(p.w, unreadFor)
+		p.extended = time.Now()
+	}
+}
+
+func (p *patientWriter) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		p.extend()
+		var n int
+		n, err = p.w.Write(b[written:min(len(b), written+textPiece)])
+		written += n
+	}
+	return written, err
+}

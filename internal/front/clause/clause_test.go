@@ -1,0 +1,137 @@
+package clause
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const sample = `Preamble 😀
+# Sale
+1. Parties
+  1.1. Zoë
+2004 was a year, and 3.. is not a number.
+#hashtag
+1.2 Buyer
+## Annex
+7. Last`
+
+// version is one version of a real document.
+type version struct {
+	doc *text.Doc
+	at  mesh.Vector
+}
+
+func written(s string) version {
+	d := text.New()
+	d.Apply(&text.Edit{Patches: []text.Patch{{Insert: s}}})
+	return version{d, d.Version()}
+}
+
+func (v version) ask(q Question) Answer {
+	f := v.doc.FreezeFor(v.at)
+	defer f.Release()
+	answer, err := Ask(f.Reader(v.at), q, func() error { return nil })
+	if err != nil {
+		panic(err)
+	}
+	return answer
+}
+
+func (v version) outline(from, to, depth, limit int) ([]Heading, int) {
+	page := v.ask(Question{From: from, To: to, Outline: &OutlineQuery{depth, limit}}).Outline
+	return page.Headings, page.Next
+}
+
+func (v version) search(q SearchQuery) Found {
+	return v.ask(Question{To: math.MaxInt, Search: &q}).Found
+}
+
+func TestOutline(t *testing.T) {
+	text := []rune(sample)
+	var got []string
+	headings, _ := written(sample).outline(0, math.MaxInt, 9, 100)
+	for _, h := range headings {
+		lines := strings.Count(strings.TrimSuffix(string(text[h.From:h.To]), "\n"), "\n") + 1
+		got = append(got, fmt.Sprintf("%d %s: %d lines", h.Level, h.Title, lines))
+	}
+	want := []string{"1 Sale: 8 lines", "2 1. Parties: 5 lines", "3 1.1. Zoë: 3 lines", "3 1.2 Buyer: 1 lines", "2 Annex: 2 lines", "3 7. Last: 1 lines"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q\nwant %q", got, want)
+	}
+
+	page, next := written(sample).outline(headings[1].From, math.MaxInt, 2, 1)
+	if !slices.Equal(page, headings[1:2]) || next != headings[4].From {
+		t.Errorf("a page of one at depth 2: %v, then %d", page, next)
+	}
+}
+
+func TestSearchIgnoresCaseBeyondASCII(t *testing.T) {
+	found := written("İ K ZOË ΟΔΟΣ zoë οδος").search(SearchQuery{Words: "Zoë Οδοσ", Limit: 9})
+	if want := []Match{{From: 4, To: 12, Text: "ZOË ΟΔΟΣ"}, {From: 13, To: 21, Text: "zoë οδος"}}; !slices.Equal(found.Matches, want) {
+		t.Errorf("got %v", found.Matches)
+	}
+}
+
+func TestMatchesAreNamedForTheirSections(t *testing.T) {
+	var got []string
+	for _, m := range written(sample).search(SearchQuery{Words: "a", Limit: 99}).Matches {
+		got = append(got, m.Heading)
+	}
+	if want := []string{"", "Sale", "1. Parties", "1.1. Zoë", "Annex", "7. Last"}; !slices.Equal(slices.Compact(got), want) {
+		t.Errorf("got %q\nwant %q", got, want)
+	}
+}
+
+func TestEveryPageAgreesWithTheWholeOutline(t *testing.T) {
+	text := written(sample)
+	all, _ := text.outline(0, math.MaxInt, 9, 100)
+	for from := range len(sample) {
+		for to := from; to < len(sample); to++ {
+			for depth := 1; depth <= 3; depth++ {
+				want := slices.DeleteFunc(slices.Clone(all), func(h Heading) bool { return h.From < from || h.From >= to || h.Level > depth })
+				wantNext := 0
+				if len(want) > 2 {
+					want, wantNext = want[:2], want[2].From
+				}
+				if got, next := text.outline(from, to, depth, 2); !slices.Equal(got, want) || next != wantNext {
+					t.Fatalf("from %d to %d at depth %d: %v then %d, want %v then %d", from, to, depth, got, next, want, wantNext)
+				}
+			}
+		}
+	}
+}
+
+func TestMemoryDoesNotGrowWithTheHeadings(t *testing.T) {
+	text := written(strings.Repeat("# \n", 1<<20) + "needle")
+	text.search(SearchQuery{Words: "needle", Limit: 1}) // The first search builds the summaries.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	text.outline(0, math.MaxInt, 9, 1)
+	text.search(SearchQuery{Words: "needle", MatchCase: true, Limit: 1})
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 1<<20 {
+		t.Errorf("one heading and one match of a 3 MB text allocated %d bytes", allocated)
+	}
+}
+
+func TestOnlyHeavyQuestionsWaitAndARefusalEndsThem(t *testing.T) {
+	v := written(strings.Repeat("1.1 The Buyer shall pay.\n", 40_000) + "a needle in the hay")
+	v.search(SearchQuery{Words: "a needle", Limit: 1})
+	refused := errors.New("refused")
+	for words, want := range map[string]error{"needle in the hay": nil, "the buyer": refused} {
+		calls := 0
+		question := Question{To: math.MaxInt, Search: &SearchQuery{Words: words, Limit: 1}}
+		_, err := Ask(v.doc.Freeze().Reader(v.at), question, func() error { calls++; return refused })
+		if err != want || calls > 1 {
+			t.Errorf("%q: %v after %d calls", words, err, calls)
+		}
+	}
+}

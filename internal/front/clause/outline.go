@@ -1,0 +1,184 @@
+package clause
+
+import (
+	"bytes"
+	"iter"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// OutlineQuery asks for up to Limit headings that are no deeper than Depth.
+type OutlineQuery struct{ Depth, Limit int }
+
+// Outline is a page of headings.
+type Outline struct {
+	Headings []Heading `json:"headings"`
+	Next     int       `json:"next,omitzero" jsonschema:"the from of the next page; absent on the last"`
+}
+
+// Heading opens a section. Its level counts the sections that hold it, itself included.
+type Heading struct {
+	Level int    `json:"level"`
+	Title string `json:"title"`
+	From  int    `json:"from"`
+	To    int    `json:"to"`
+}
+
+const (
+	maxTitle = 80
+	// lineStart is how many bytes of a line decide whether it is a heading, and what its title is.
+	lineStart = 1024
+)
+
+// outline lists the headings that start in [from, to).
+// It keeps only the page that was asked for, since a text can have a heading in every three bytes.
+func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
+	const notOnPage = -1
+	type section struct{ rank, heading int }
+	var open []section // not yet ended, outermost first
+	unended := 0       // of the headings on the page
+	end := func(rank, offset int) {
+		for len(open) > 0 && open[len(open)-1].rank >= rank {
+			if i := open[len(open)-1].heading; i != notOnPage {
+				page.Headings[i].To = offset
+				unended--
+			}
+			open = open[:len(open)-1]
+		}
+	}
+	marked := 0 // the rank of the last heading with marks, under which numbered ones nest
+	for offset, line := range t.lines(0, t.Len()) {
+		rank, title := markedHeading(line)
+		if rank > 0 {
+			marked = rank
+		} else if rank, title = numberedHeading(line); rank > 0 {
+			rank += marked
+		} else {
+			continue
+		}
+		end(rank, offset)
+		pageEnded := page.Next != 0 || offset >= to
+		if pageEnded && unended == 0 {
+			return page
+		}
+		opened, level := section{rank, notOnPage}, len(open)+1
+		switch {
+		case pageEnded || offset < from || level > q.Depth:
+		case len(page.Headings) == q.Limit:
+			page.Next = offset
+		default:
+			opened.heading = len(page.Headings)
+			page.Headings = append(page.Headings, Heading{Level: level, Title: shortTitle(title), From: offset})
+			unended++
+		}
+		open = append(open, opened)
+	}
+	end(0, t.Len())
+	return page
+}
+
+// nameSections gives each match the title of the innermost section that holds it. The matches are in order.
+// It looks back from each, in ever longer stretches, to a heading or to the match before.
+func (t *scan) nameSections(matches []Match) {
+	title, seen := "", 0 // title is that of the last heading that starts before seen
+	for i := range matches {
+		end := matches[i].From + 1
+		for to, stretch := end, 2048; to > seen && t.spend(matchWork); stretch *= 4 {
+			from := max(seen, to-stretch)
+			last, found := t.lastTitle(from, to)
+			if found {
+				title = last
+				break
+			}
+			to = from
+		}
+		matches[i].Heading, seen = title, end
+	}
+}
+
+// lastTitle is that of the last heading that starts in [from, to).
+func (t *scan) lastTitle(from, to int) (title string, found bool) {
+	var last []byte
+	for _, line := range t.lines(from, to) {
+		rank, title := markedHeading(line)
+		if rank == 0 {
+			rank, title = numberedHeading(line)
+		}
+		if rank > 0 {
+			last, found = append(last[:0], title...), true
+		}
+	}
+	return shortTitle(last), found
+}
+
+// lines yields the offset and the first bytes of each line that starts in [from, to). The bytes are valid until the next.
+func (t *scan) lines(from, to int) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		offset := max(0, from-1) // of what is left of the piece; the character before from may end a line
+		start := from - 1        // of the current line; before from if it is not wanted, or has been yielded
+		if from == 0 {
+			start = 0
+		}
+		var begun []byte // the bytes of the current line that were in earlier pieces
+		for piece := range t.Pieces(offset, t.Len()) {
+			for part := range bytes.Lines(piece.Text) {
+				ended := part[len(part)-1] == '\n'
+				if start >= from {
+					line := part[:min(len(part), lineStart-len(begun))]
+					complete := ended || len(begun)+len(line) == lineStart
+					if len(begun) > 0 || !complete {
+						begun = append(begun, line...)
+						line = begun
+					}
+					if complete {
+						if !yield(start, line) {
+							return
+						}
+						start, begun = -1, begun[:0]
+					}
+				}
+				offset += text.CountRunes(part)
+				if ended {
+					start = offset
+				}
+				if start >= to || start < from && offset >= to {
+					return
+				}
+			}
+		}
+		if len(begun) > 0 {
+			yield(start, begun)
+		}
+	}
+}
+
+// shortTitle drops what is left of a character that the end of a line's first bytes has cut.
+func shortTitle(title []byte) string {
+	whole := strings.ToValidUTF8(string(title[:min(len(title), maxTitle*utf8.UTFMax)]), "")
+	return strings.TrimSpace(Head(whole, maxTitle))
+}
+
+// markedHeading recognises "## Title".
+func markedHeading(line []byte) (rank int, title []byte) {
+	rest := bytes.TrimLeft(line, "#")
+	if rank = len(line) - len(rest); rank > 6 || !bytes.HasPrefix(rest, []byte(" ")) {
+		return 0, nil
+	}
+	return rank, rest[1:]
+}
+
+// numberedHeading recognises "7. Title", "11.5 Title" and "11.5. Title", but not "2004 was a year".
+func numberedHeading(line []byte) (rank int, title []byte) {
+	title = bytes.TrimLeft(line, " \t")
+	if len(title) == 0 || title[0] < '0' || title[0] > '9' {
+		return 0, nil
+	}
+	rest := bytes.TrimLeft(title, "0123456789.")
+	number, dot := title[:len(title)-len(rest)], []byte(".")
+	if !bytes.HasPrefix(rest, []byte(" ")) || !bytes.Contains(number, dot) || bytes.Contains(number, []byte("..")) {
+		return 0, nil
+	}
+	return bytes.Count(bytes.TrimSuffix(number, dot), dot) + 1, title
+}

@@ -1,0 +1,80 @@
+package mcp_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+)
+
+// contract is 3 MB of clauses that differ only in their headings, so a quotation alone is never enough.
+func contract(rewritten ...string) string {
+	var text strings.Builder
+	for n := range 3000 {
+		heading, verb := fmt.Sprintf("Matter %04d", n), "may"
+		if strings.Contains(strings.Join(rewritten, ","), heading) {
+			verb = "shall not"
+		}
+		fmt.Fprintf(&text, "%d. %s\nThe Buyer %s terminate, if the Buyer says so. %s\n\n", n+1, heading, verb, strings.Repeat("Zoë agrees 😀. ", 52))
+	}
+	return text.String()
+}
+
+func TestNpmClientRewritesAClauseAndIsChargedOnce(t *testing.T) {
+	if _, err := os.Stat("testdata/node_modules"); err != nil {
+		t.Skip(`the npm MCP client is not installed: "make test" installs it`)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	binary := labtest.Binary(t)
+	cluster := labtest.Start(t, lab.Config{Binary: binary})
+	here, there := cluster.Nodes[0].URL, cluster.Nodes[1].URL
+	c, err := client.New(client.Config{URLs: []string{here}})
+	check(t, err)
+	empty, err := c.Create(ctx, "contract")
+	check(t, err)
+	_, err = c.Edit(ctx, "contract", client.Edit{Base: empty, Patches: []client.Patch{{Insert: contract()}}})
+	check(t, err)
+
+	for transport, heading := range map[string]string{"stdio": "Matter 1234", "http": "Matter 2345"} {
+		agent := exec.CommandContext(ctx, "node", "testdata/agent.mjs", transport, binary, here, there, heading)
+		agent.Stderr = t.Output()
+		out, err := agent.Output()
+		check(t, err)
+		read, err := strconv.Atoi(strings.TrimSpace(string(out)))
+		check(t, err)
+		if t.Logf("over %s the agent read %d bytes", transport, read); read >= 4000 {
+			t.Errorf("that is not under 4 KB")
+		}
+	}
+
+	doc, err := c.Read(ctx, "contract", client.ReadOptions{Fresh: true})
+	check(t, err)
+	if doc.Text != contract("Matter 1234", "Matter 2345") {
+		t.Error("the text is not the contract with those two clauses rewritten once each")
+	}
+	ledger, err := c.Charges(ctx, "")
+	check(t, err)
+	if len(ledger) != 2 || ledger[0].Tokens != 180 || ledger[1].Tokens != 180 {
+		t.Errorf("ledger: %v", ledger)
+	}
+	for pool := (client.Pool{}); pool.Spent != 360 || pool.Held != 0; time.Sleep(20 * time.Millisecond) {
+		pool, err = c.Pool(ctx, "")
+		check(t, err)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,144 @@
+package feed
+
+import (
+	"strconv"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// StaleAfter is the staleness beyond which a text is called stale.
+const StaleAfter = time.Second
+
+// Edit is one step of a change event.
+type Edit struct {
+	ID     string // empty in a catch-up
+	Author text.Author
+	text.Change
+}
+
+// ResetEvent tells a watcher to start over from a text.
+func ResetEvent(version, content string) []byte {
+	b := make([]byte, 0, len(content)+len(content)/32+len(version)+64)
+	b = appendHead(b, "reset", version)
+	b = appendString(append(b, `,"text":`...), content)
+	return append(b, "}\n\n"...)
+}
+
+// ChangeEvent tells a watcher to apply edits, in order, to reach a version.
+func ChangeEvent(version string, edits []Edit) []byte {
+	size := 128
+	for i := range edits {
+		size += 80
+		for _, p := range edits[i].Patches {
+			size += 48 + len(p.Insert) + len(p.Insert)/32
+		}
+	}
+	b := appendHead(make([]byte, 0, size), "change", version)
+	b = append(b, `,"edits":[`...)
+	for i := range edits {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendEdit(b, &edits[i])
+	}
+	return append(b, "]}\n\n"...)
+}
+
+func rangeResetEvent(version string, e Excerpt) []byte {
+	b := appendHead(make([]byte, 0, len(e.Text)+len(e.Text)/32+len(version)+96), "reset", version)
+	b = appendString(append(appendFrom(b, e.From), `,"text":`...), e.Text)
+	return append(b, "}\n\n"...)
+}
+
+// appendRangeChange takes the edits as a JSON list without its brackets.
+func appendRangeChange(b []byte, version string, from int, edits []byte) []byte {
+	b = appendHead(b, "change", version)
+	b = append(appendFrom(b, from), `,"edits":[`...)
+	return append(append(b, edits...), "]}\n\n"...)
+}
+
+func appendRangeStatus(b []byte, p place) []byte {
+	b = appendHead(b, "status", p.version)
+	return appendStaleness(appendFrom(b, p.from), p.asOf)
+}
+
+func appendFrom(b []byte, from int) []byte {
+	return strconv.AppendInt(append(b, `,"from":`...), int64(from), 10)
+}
+
+// appendStatus describes a text that holds every edit acknowledged before asOf.
+func appendStatus(b []byte, version string, asOf time.Time) []byte {
+	return appendStaleness(appendHead(b, "status", version), asOf)
+}
+
+// appendStaleness ends a status.
+func appendStaleness(b []byte, asOf time.Time) []byte {
+	if asOf.IsZero() {
+		asOf = time.Unix(0, 0) // Nothing is known, so the bound is all of history.
+	}
+	ms := time.Since(asOf).Milliseconds() + 1
+	b = strconv.AppendBool(append(b, `,"stale":`...), ms > StaleAfter.Milliseconds())
+	b = strconv.AppendInt(append(b, `,"staleness_ms":`...), ms, 10)
+	return append(b, "}\n\n"...)
+}
+
+func appendHead(b []byte, event, version string) []byte {
+	b = append(append(b, "event: "...), event...)
+	return appendString(append(b, "\ndata: {\"version\":"...), version)
+}
+
+func appendEdit(b []byte, e *Edit) []byte {
+	b = append(b, '{')
+	if e.ID != "" {
+		b = append(appendString(append(b, `"id":`...), e.ID), ',')
+	}
+	if e.Author.Name != "" {
+		b = append(appendString(append(b, `"author":`...), e.Author.Name), ',')
+	}
+	if e.Author.Agent {
+		b = append(b, `"agent":true,`...)
+	}
+	if e.Overlap {
+		b = append(b, `"overlap":true,`...)
+	}
+	b = append(b, `"patches":[`...)
+	for i, p := range e.Patches {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = strconv.AppendInt(append(b, `{"at":`...), int64(p.At), 10)
+		if p.Delete > 0 {
+			b = strconv.AppendInt(append(b, `,"delete":`...), int64(p.Delete), 10)
+		}
+		if p.Insert != "" {
+			b = appendString(append(b, `,"insert":`...), p.Insert)
+		}
+		b = append(b, '}')
+	}
+	return append(b, "]}"...)
+}
+
+// appendString quotes valid UTF-8 as JSON.
+func appendString(b []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	plain := 0
+	for i := range len(s) {
+		c := s[i]
+		if c >= ' ' && c != '"' && c != '\\' {
+			continue
+		}
+		b, plain = wire.Append(b, s[plain:i]), i+1
+		switch c {
+		case '"', '\\':
+			b = append(b, '\\', c)
+		case '\n':
+			b = append(b, '\\', 'n')
+		default:
+			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		}
+	}
+	return append(wire.Append(b, s[plain:]), '"')
+}

@@ -1,0 +1,99 @@
+package probe
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Every message ever sent may be delivered at any later step, any number of times.
+func TestStatusesAreNeverOlderThanThePing(t *testing.T) {
+	const shards = 3
+	reported := 0
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		recent := func(n int) int { return max(0, n-1-random.IntN(5)) }
+		board, tracker := NewBoard(1), NewTracker(1)
+		var pings []Ping
+		var pongs []Pong
+		var current [shards]uint64         // a status is named by the step that posted it
+		ended := map[uint64]mesh.Instant{} // when each stopped being its replica's
+		for now := mesh.Instant(2); now < 400; now++ {
+			shard := mesh.Shard(random.IntN(shards))
+			switch n := random.IntN(100); {
+			case n < 20:
+				ended[current[shard]], current[shard] = now, uint64(now)
+				board.Post(shard, named(uint64(now)))
+			case n < 23:
+				ended[current[shard]], current[shard] = now, 0
+				board.Withdraw(shard)
+			case n < 25:
+				for _, status := range current {
+					ended[status] = now
+				}
+				board, current = NewBoard(uint64(now)), [shards]uint64{}
+			case n < 26:
+				tracker = NewTracker(uint64(now))
+			case n < 50:
+				pings = append(pings, tracker.Ping(now, placement.Set(random.IntN(1<<shards)|random.IntN(1<<shards)), 0))
+			case n < 75 && len(pings) > 0:
+				pongs = append(pongs, board.Answer(pings[recent(len(pings))]))
+			case len(pongs) > 0:
+				tracker.Take(pongs[recent(len(pongs))])
+			}
+			if status, ok := tracker.Status(shard); ok {
+				reported++
+				if end, over := ended[status.Incarnation]; status.Incarnation == 0 || over && end < tracker.Sent() {
+					t.Fatalf("seed %d: status %d ended at %d, but answers a ping of %d", seed, status.Incarnation, end, tracker.Sent())
+				}
+			}
+		}
+	}
+	if reported < 100_000 {
+		t.Errorf("only %d statuses were reported", reported)
+	}
+}
+
+func TestIdleShardsAddNothingToAPong(t *testing.T) {
+	board, tracker := NewBoard(1), NewTracker(2)
+	for shard := range placement.All.Each() {
+		board.Post(shard, named(7))
+	}
+	tracker.Take(board.Answer(tracker.Ping(1, placement.All, 0)))
+	board.Post(9, named(8))
+	pong := board.Answer(tracker.Ping(2, placement.All, 0))
+	if len(pong.Statuses) != 1 || !tracker.Take(pong) {
+		t.Fatalf("after one change the pong was %+v", pong)
+	}
+	if status, ok := tracker.Status(63); !ok || status.Incarnation != 7 {
+		t.Errorf("an idle shard's status is %+v, %v", status, ok)
+	}
+}
+
+func FuzzReadPong(f *testing.F) {
+	var w wire.Writer
+	Pong{Changed: 4, Statuses: []replica.Status{named(1)}}.Write(&w)
+	f.Add([]byte(w))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := wire.NewReader(b)
+		pong := ReadPong(r)
+		if r.End() != nil {
+			return
+		}
+		NewTracker(pong.Ping.Run).Take(pong)
+		var w wire.Writer
+		pong.Write(&w)
+		if again := ReadPong(wire.NewReader(w)); !reflect.DeepEqual(pong, again) {
+			t.Fatalf("%+v came back as %+v", pong, again)
+		}
+	})
+}
+
+func named(n uint64) replica.Status {
+	return replica.Status{Progress: replica.Progress{Incarnation: n}}
+}

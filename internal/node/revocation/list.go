@@ -1,0 +1,234 @@
+// Package revocation keeps the list of revoked credentials at every node, apart from the shards,
+// so that nothing a client does to a document can delay it.
+//
+// The list only grows and has no order, so nodes need no agreement: each keeps the union of all
+// that it has heard. A revocation is enforced as soon as a node hears of it, and is acknowledged
+// once it is on disk at two sites. Nodes also compare their lists regularly, which repairs any loss.
+//
+// A node that starts may have an old or empty disk. Its list is complete once it has merged the
+// lists of two sites, since any two sites include one of the two that acknowledged a revocation.
+package revocation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	// retryEvery spaces out the messages and writes that somebody is waiting for.
+	retryEvery = 100 * time.Millisecond
+	// compareEvery spaces out the comparisons of a complete list with the other nodes' lists.
+	compareEvery = 500 * time.Millisecond
+)
+
+// Peer is another node of the cluster.
+type Peer struct {
+	Name      string
+	Site      mesh.Site
+	Answering bool
+	Hosts     bool // some of its site's shards
+}
+
+// Cluster is what a node knows of the others at one moment.
+type Cluster struct {
+	Peers []Peer
+	// Placed is the sites at which every shard has a host.
+	Placed mesh.SiteSet
+	// Partners is the sites with which a replica of this node has caught up as a pair,
+	// which it does only if the third site was retired or declared gone.
+	Partners mesh.SiteSet
+}
+
+// Config connects a list to its node. Send must not block, and may lose a message.
+type Config struct {
+	Site    mesh.Site
+	Disk    kv.Disk
+	Send    func(to string, message []byte)
+	Cluster func() Cluster
+}
+
+// Enforcer refuses revoked credentials. An [*auth.Verifier] is one.
+type Enforcer interface {
+	SetRevocations(all []auth.Revocation)
+	HasSeen(auth.Revocation) bool
+}
+
+// List is one node's copy. It is safe for concurrent use.
+type List struct {
+	config   Config
+	run      uint64 // tells answers to this process from answers to an earlier one
+	complete atomic.Bool
+	toSave   chan struct{}
+
+	mu       sync.Mutex
+	records  set
+	unsaved  map[digest]record
+	enforcer Enforcer
+	merged   map[string]bool // the peers whose lists this process has merged, and whether each was complete
+	offers   map[digest]*offer
+	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
+}
+
+var keyPrefix = []byte("n/revocation/")
+
+func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
+
+// Import adds revocations to a disk on which no List is open.
+func Import(disk kv.Disk, revocations []auth.Revocation) error {
+	var batch kv.Batch
+	for _, revocation := range revocations {
+		r, err := encodeRecord(revocation)
+		if err != nil {
+			return err
+		}
+		batch.Set(r.key(), r.encoded)
+	}
+	return disk.Commit(batch)
+}
+
+// Open reads what is on disk. Call Run next.
+func Open(config Config) (*List, error) {
+	l := &List{
+		config: config, run: rand.Uint64(), toSave: make(chan struct{}, 1),
+		unsaved: map[digest]record{}, merged: map[string]bool{}, offers: map[digest]*offer{}, owed: map[digest]map[string]bool{},
+	}
+	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
+		r, err := decodeRecord(value)
+		if err != nil {
+			slog.Error("a revocation on disk is unreadable, and will be fetched again from the other nodes", "error", err)
+		} else {
+			l.records.add(r)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading the revocations: %w", err)
+	}
+	return l, nil
+}
+
+// Run saves the list and compares it with the other nodes' lists, until ctx ends.
+func (l *List) Run(ctx context.Context) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() { l.keepSaving(ctx) })
+	for {
+		l.compare()
+		pause := compareEvery
+		if !l.Complete() {
+			pause = retryEvery
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Complete reports whether the list has every revocation that was acknowledged before this node started.
+// Until then the node must not honour credentials. Once true, it stays so.
+func (l *List) Complete() bool { return l.complete.Load() }
+
+// All returns the revocations, newest first.
+func (l *List) All() []auth.Revocation {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := l.records.revocations()
+	slices.SortFunc(all, func(a, b auth.Revocation) int { return b.At.Compare(a.At) })
+	return all
+}
+
+// Enforce gives the list to e, now and whenever it grows.
+func (l *List) Enforce(e Enforcer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.enforcer = e
+	e.SetRevocations(l.records.revocations())
+}
+
+// add enforces records at once, and has them saved. The caller holds the lock.
+func (l *List) add(records ...record) {
+	grew := false
+	for _, r := range records {
+		if l.records.add(r) {
+			l.unsaved[r.digest] = r
+			grew = true
+		}
+	}
+	if !grew {
+		return
+	}
+	if l.enforcer != nil {
+		l.enforcer.SetRevocations(l.records.revocations())
+	}
+	signal(l.toSave)
+}
+
+func (l *List) hasSeen(r record) bool {
+	return l.enforcer != nil && l.enforcer.HasSeen(r.revocation)
+}
+
+func (l *List) keepSaving(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-l.toSave:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		err := l.save()
+		if err != nil && retry == nil {
+			slog.Error("cannot save a revocation; it is enforced all the same", "error", err)
+		}
+		retry = nil
+		if err != nil {
+			retry = time.After(retryEvery)
+		}
+	}
+}
+
+// save holds no lock while it writes, so a slow disk delays neither enforcement nor answers to other nodes.
+func (l *List) save() error {
+	var batch kv.Batch
+	var saved []record
+	l.mu.Lock()
+	for _, r := range l.unsaved {
+		batch.Set(r.key(), r.encoded)
+		saved = append(saved, r)
+	}
+	l.mu.Unlock()
+	if len(saved) == 0 {
+		return nil
+	}
+	err := l.config.Disk.Commit(batch)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range saved {
+		delete(l.unsaved, r.digest)
+		l.confirmSaved(r)
+	}
+	return nil
+}
+
+// signal wakes whoever waits on a channel of capacity one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

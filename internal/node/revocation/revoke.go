@@ -1,0 +1,133 @@
+package revocation
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// awaitAllFor is how long a durable revocation waits for the remaining nodes that answer.
+	awaitAllFor = time.Second
+	// awaitDurableFor leaves time to answer within the contract's five seconds.
+	awaitDurableFor = 3 * time.Second
+)
+
+var errNotDurable = problem.New(problem.CutOff, "this node enforces the revocation and will pass it on, "+
+	"but it is not yet on disk at two sites: send it again, to another site")
+
+// offer is a revocation that this node took, and is waiting to acknowledge.
+type offer struct {
+	savedBy map[string]bool // other nodes
+	seen    bool
+	changed chan struct{}
+}
+
+// Revoke enforces a revocation here and offers it to every other node. It returns once that is on disk
+// at two sites, and at every node that answers promptly. Seen says whether any of those nodes has been
+// shown a credential that it revokes. After an error the revocation still stands, and still spreads.
+func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
+	r, err := encodeRecord(revocation)
+	if err != nil {
+		return false, err
+	}
+	o := &offer{savedBy: map[string]bool{}, changed: make(chan struct{}, 1)}
+	l.mu.Lock()
+	l.offers[r.digest] = o
+	o.seen = l.hasSeen(r)
+	l.add(r)
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.offers, r.digest)
+	}()
+
+	retry := time.NewTicker(retryEvery)
+	defer retry.Stop()
+	start, send := time.Now(), true
+	for {
+		p := l.progressOf(r, o)
+		waited := time.Since(start)
+		switch {
+		case p.durable && (len(p.awaited) == 0 || waited >= awaitAllFor):
+			return p.seen, nil
+		case waited >= awaitDurableFor:
+			return p.seen, errNotDurable
+		case send:
+			for _, name := range p.awaited {
+				l.config.Send(name, offerMessage(r))
+			}
+		}
+		select {
+		case <-retry.C:
+			send = true
+		case <-o.changed:
+			send = false
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
+type progress struct {
+	durable, seen bool
+	awaited       []string // nodes that answer, and have not saved it
+}
+
+func (l *List) progressOf(r record, o *offer) progress {
+	peers := l.config.Cluster().Peers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := progress{seen: o.seen}
+	var sites mesh.SiteSet
+	if _, unsaved := l.unsaved[r.digest]; !unsaved {
+		sites = sites.With(l.config.Site)
+	}
+	for _, peer := range peers {
+		if o.savedBy[peer.Name] {
+			sites = sites.With(peer.Site)
+		} else if peer.Answering {
+			p.awaited = append(p.awaited, peer.Name)
+		}
+	}
+	p.durable = sites.Len() >= 2
+	return p
+}
+
+func (l *List) hearOffer(from string, r record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.add(r)
+	if l.owed[r.digest] == nil {
+		l.owed[r.digest] = map[string]bool{}
+	}
+	l.owed[r.digest][from] = true
+	if _, unsaved := l.unsaved[r.digest]; !unsaved {
+		l.confirmSaved(r)
+	}
+}
+
+// confirmSaved tells whoever waits for a record that it is on this node's disk. The caller holds the lock.
+func (l *List) confirmSaved(r record) {
+	for name := range l.owed[r.digest] {
+		l.config.Send(name, savedMessage(r, l.hasSeen(r)))
+	}
+	delete(l.owed, r.digest)
+	if o := l.offers[r.digest]; o != nil {
+		signal(o.changed)
+	}
+}
+
+func (l *List) hearSaved(from string, r record, seen bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if o := l.offers[r.digest]; o != nil {
+		o.savedBy[from] = true
+		o.seen = o.seen || seen
+		signal(o.changed)
+	}
+}
