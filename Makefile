@@ -1,4 +1,4 @@
-.PHONY: generate performance build test lint soak attacks sim vigil mutants model
+.PHONY: generate performance build test lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -40,7 +40,7 @@ sim:
 	go test ./internal/check/sim -run 'Seeds|Holds|Clocks|NodeGroups' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
 
 # The time limits of promise 6, in the simulator. A rare seed may fail: see journal/one-view-change-rule.md.
-vigil:
+liveness:
 	go test ./internal/check/sim -run 'StayFresh|CostsNoAvailability' -timeout 0 -failures 1000 -seeds 100000 $(SIM)
 
 # Takes out one safety rule at a time, and prints what notices.

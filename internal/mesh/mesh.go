@@ -55,7 +55,7 @@ func Third(a, b Site) Site { return Everyone.Without(a).Without(b).First() }
 // Shards is the number of shards in every cluster.
 const Shards = 64
 
-// Shard is a set of documents that share logs, epochs and an allotment of tokens.
+// Shard is a set of documents that share logs, views and an allotment of tokens.
 type Shard uint16
 
 // ShardOf places a document. Whatever follows a '~' is ignored, so that the

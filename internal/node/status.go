@@ -166,7 +166,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		report, _ := n.board.Report(pool.Address{Shard: shard, Site: n.site})
 		s := ShardStatus{
 			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
-			Epoch: condition.Epoch, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
+			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs,
 		}

@@ -101,7 +101,7 @@ func (w *World) auditHistory(doc string) {
 func (w *World) auditText(doc string) (applied []*edit) {
 	d, version := w.docs[doc], ""
 	for _, s := range w.sites {
-		answer := w.call(s.process, doc, &errand{request: &replica.Read{Doc: doc, Fresh: true}})
+		answer := w.call(s.process, doc, &pendingRequest{request: &replica.Read{Doc: doc, Fresh: true}})
 		if answer.Err != nil || version != "" && answer.Version != version {
 			w.failf("diverged: %s reads %s as %q, not %q: %v", siteName(s.id), doc, answer.Version, version, answer.Err)
 			return nil
@@ -141,7 +141,7 @@ func (w *World) auditText(doc string) (applied []*edit) {
 func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
 	var sum int64
 	for _, shard := range w.shards {
-		ledger := w.call(p, docIn[shard], &errand{request: &replica.Ledger{Day: day}})
+		ledger := w.call(p, docIn[shard], &pendingRequest{request: &replica.Ledger{Day: day}})
 		if ledger.Err != nil {
 			w.failf("%s has no ledger: %v", p.name(), ledger.Err)
 			return nil

@@ -17,7 +17,7 @@ func TestAPeersBadEntryStopsNobody(t *testing.T) {
 		"out of range": "\x01\x7f\x00\x06marker",
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := NewWorld(1, storySetup(command{}), nil)
+			w := NewWorld(1, scenarioSetup(command{}), nil)
 			w.onStop = func(p *process, err error) { w.failf("%s stops: %v", p.name(), err) }
 			w.found()
 			spoilt := 0
@@ -26,8 +26,8 @@ func TestAPeersBadEntryStopsNobody(t *testing.T) {
 				return bytes.ReplaceAll(data, []byte(good), []byte(bad))
 			}
 			a := w.sites[0].process
-			base := w.call(a, storyDoc, &errand{request: &replica.Create{Doc: storyDoc}}).Version
-			a.hosted[0].Submit(&replica.Edit{Doc: storyDoc, ID: "a:1", Base: base, Patches: []text.Patch{{Insert: "marker"}}}, &errand{})
+			base := w.call(a, scenarioDoc, &pendingRequest{request: &replica.Create{Doc: scenarioDoc}}).Version
+			a.hosted[0].Submit(&replica.Edit{Doc: scenarioDoc, ID: "a:1", Base: base, Patches: []text.Patch{{Insert: "marker"}}}, &pendingRequest{})
 			a.step(a.hosted[0])
 			w.run(time.Second)
 			a.kill()

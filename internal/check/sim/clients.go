@@ -33,8 +33,8 @@ type reading struct {
 	givenUp bool // it holds an edit that an operator gave up
 }
 
-// errand is a request in flight.
-type errand struct {
+// pendingRequest is a request in flight.
+type pendingRequest struct {
 	request replica.Request
 	edit    *edit
 	forged  bool // it names a version that no site issued
@@ -51,7 +51,7 @@ func (w *World) anyProcess() *process {
 	return s.process
 }
 
-func (w *World) submit(p *process, doc string, e *errand) {
+func (w *World) submit(p *process, doc string, e *pendingRequest) {
 	w.noteHold(e)
 	e.sent = w.now
 	shard := mesh.ShardOf(doc)
@@ -68,7 +68,7 @@ func (w *World) submit(p *process, doc string, e *errand) {
 }
 
 // call sends a request and waits for its answer.
-func (w *World) call(p *process, doc string, e *errand) (answer replica.Answer) {
+func (w *World) call(p *process, doc string, e *pendingRequest) (answer replica.Answer) {
 	answered := false
 	e.then = func(a replica.Answer) { answer, answered = a, true }
 	w.submit(p, doc, e)
@@ -95,7 +95,7 @@ func (w *World) composeOn(base *reading, doc, id string, tokens int64) *edit {
 func (w *World) newEdit(base *reading, at, end int, inserts []rune, request replica.Edit) *edit {
 	e := &edit{request: request, base: base, inserts: inserts, deletes: base.text[at:end]}
 	for _, c := range e.deletes {
-		w.doomed[c] = true
+		w.deleted[c] = true
 	}
 	if at > 0 {
 		e.left = base.text[at-1]
@@ -122,9 +122,9 @@ func (w *World) newID() string {
 	return fmt.Sprintf("w%d:%d", w.ids%5, w.ids*37)
 }
 
-func (e *edit) errand() *errand {
+func (e *edit) pending() *pendingRequest {
 	e.attempts++
-	return &errand{request: &e.request, edit: e}
+	return &pendingRequest{request: &e.request, edit: e}
 }
 
 // act is one thing that some client does.
@@ -133,10 +133,10 @@ func (w *World) act() {
 	d := w.docs[doc]
 	switch n := w.rand.IntN(100); {
 	case len(d.readings) == 0:
-		w.submit(w.anyProcess(), doc, &errand{request: &replica.Create{Doc: doc}})
-		w.submit(w.anyProcess(), doc, &errand{request: &replica.Read{Doc: doc}})
-	case w.chance(w.clashes):
-		w.clash(doc)
+		w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.Create{Doc: doc}})
+		w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.Read{Doc: doc}})
+	case w.chance(w.conflicts):
+		w.sendConflict(doc)
 	case n < 35:
 		read := &replica.Read{Doc: doc, Fresh: w.chance(0.3)}
 		if w.chance(0.2) {
@@ -144,7 +144,7 @@ func (w *World) act() {
 		} else if len(d.acks) > 0 && w.chance(0.3) {
 			read.After = d.acks[len(d.acks)-1].version
 		}
-		w.submit(w.anyProcess(), doc, &errand{request: read})
+		w.submit(w.anyProcess(), doc, &pendingRequest{request: read})
 	case w.setup.Dry && n < 40:
 		w.drip()
 	case w.setup.Dry && n < 70:
@@ -158,8 +158,8 @@ func (w *World) act() {
 	}
 }
 
-// clash sends different contents under one ID, new or old.
-func (w *World) clash(doc string) {
+// sendConflict sends different contents under one ID, new or old.
+func (w *World) sendConflict(doc string) {
 	id := w.newID()
 	if edits := w.docs[doc].edits; len(edits) > 0 && w.chance(0.3) {
 		id = pick(w, edits...).request.ID
@@ -170,8 +170,8 @@ func (w *World) clash(doc string) {
 }
 
 func (w *World) sendEdit(e *edit) {
-	w.submit(w.anyProcess(), e.request.Doc, e.errand())
+	w.submit(w.anyProcess(), e.request.Doc, e.pending())
 	if w.chance(0.1) {
-		w.afterInChaos(w.spread(time.Second), func() { w.submit(w.anyProcess(), e.request.Doc, e.errand()) })
+		w.afterInChaos(w.spread(time.Second), func() { w.submit(w.anyProcess(), e.request.Doc, e.pending()) })
 	}
 }

@@ -14,64 +14,64 @@ import (
 )
 
 // commands are described in testdata/README.md.
-var commands = map[string]func(*story, command){
-	"begin":    (*story).begin,
-	"found":    func(s *story, _ command) { s.found() },
-	"wait":     func(s *story, c command) { s.run(must(time.ParseDuration(c.words[0]))) },
-	"until":    (*story).until,
-	"midnight": (*story).midnight,
-	"show":     each(func(s *story, name string) { s.say("%s: %s", name, strings.Join(facts(s.named(name)), ", ")) }),
-	"audit":    (*story).auditAll,
+var commands = map[string]func(*scenario, command){
+	"begin":    (*scenario).begin,
+	"found":    func(s *scenario, _ command) { s.found() },
+	"wait":     func(s *scenario, c command) { s.run(must(time.ParseDuration(c.words[0]))) },
+	"until":    (*scenario).until,
+	"midnight": (*scenario).midnight,
+	"show":     each(func(s *scenario, name string) { s.say("%s: %s", name, strings.Join(facts(s.named(name)), ", ")) }),
+	"audit":    (*scenario).auditAll,
 
-	"send":    func(s *story, c command) { s.send(c) },
-	"edit":    func(s *story, c command) { s.await(s.send(c)) },
-	"type":    (*story).typeRun,
-	"stream":  each((*story).stream),
-	"slowest": (*story).slowest,
-	"spend":   (*story).spend,
-	"read":    (*story).readText,
-	"ledger":  each((*story).ledger),
+	"send":    func(s *scenario, c command) { s.send(c) },
+	"edit":    func(s *scenario, c command) { s.await(s.send(c)) },
+	"type":    (*scenario).typeRun,
+	"stream":  each((*scenario).stream),
+	"slowest": (*scenario).slowest,
+	"spend":   (*scenario).spend,
+	"read":    (*scenario).readText,
+	"ledger":  each((*scenario).ledger),
 
-	"reserve":   (*story).reserve,
-	"unreserve": (*story).unreserve,
-	"limit":     (*story).setLimit,
+	"reserve":   (*scenario).reserve,
+	"unreserve": (*scenario).unreserve,
+	"limit":     (*scenario).setLimit,
 
-	"drop":    (*story).addRule,
-	"hold":    (*story).addRule,
-	"release": (*story).release,
-	"cut":     func(s *story, c command) { s.sever(c.words[0], c.words[1]) },
-	"isolate": each(func(s *story, name string) { s.sever(name, "") }),
-	"heal":    (*story).mend,
-	"route":   func(s *story, c command) { s.named(c.words[1]).deceives |= mesh.SiteSetOf(s.site(c.words[0]).id) },
-	"unroute": each(func(s *story, name string) { s.named(name).deceives = 0 }),
+	"drop":    (*scenario).addRule,
+	"hold":    (*scenario).addRule,
+	"release": (*scenario).release,
+	"cut":     func(s *scenario, c command) { s.sever(c.words[0], c.words[1]) },
+	"isolate": each(func(s *scenario, name string) { s.sever(name, "") }),
+	"heal":    (*scenario).mend,
+	"route":   func(s *scenario, c command) { s.named(c.words[1]).deceives |= mesh.SiteSetOf(s.site(c.words[0]).id) },
+	"unroute": each(func(s *scenario, name string) { s.named(name).deceives = 0 }),
 
-	"crash":   each(func(s *story, name string) { s.named(name).kill() }),
-	"start":   (*story).startOn,
-	"replace": (*story).replaceOn,
-	"pause":   each(func(s *story, name string) { s.named(name).paused = true }),
-	"resume":  each(func(s *story, name string) { s.named(name).resume() }),
-	"stall":   each(func(s *story, name string) { s.named(name).stalled = true }),
-	"unstall": each(func(s *story, name string) { s.named(name).stalled = false }),
-	"backup":  func(s *story, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.Clone() },
-	"skew":    func(s *story, c command) { s.setClock(s.site(c.words[0]), c.duration("by", 0)) },
+	"crash":   each(func(s *scenario, name string) { s.named(name).kill() }),
+	"start":   (*scenario).startOn,
+	"replace": (*scenario).replaceOn,
+	"pause":   each(func(s *scenario, name string) { s.named(name).paused = true }),
+	"resume":  each(func(s *scenario, name string) { s.named(name).resume() }),
+	"stall":   each(func(s *scenario, name string) { s.named(name).stalled = true }),
+	"unstall": each(func(s *scenario, name string) { s.named(name).stalled = false }),
+	"backup":  func(s *scenario, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.Clone() },
+	"skew":    func(s *scenario, c command) { s.setClock(s.site(c.words[0]), c.duration("by", 0)) },
 
-	"retire":   each(func(s *story, name string) { s.named(name).hosted[0].Retire() }),
-	"override": each(func(s *story, name string) { s.named(name).hosted[0].Override() }),
-	"ended":    each(func(s *story, name string) { s.reportEnded(s.site(name).id) }),
-	"give-up":  (*story).giveUp,
-	"learn":    each(func(s *story, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
-	"promote":  (*story).takeOver,
+	"retire":   each(func(s *scenario, name string) { s.named(name).hosted[0].Retire() }),
+	"override": each(func(s *scenario, name string) { s.named(name).hosted[0].Override() }),
+	"ended":    each(func(s *scenario, name string) { s.reportEnded(s.site(name).id) }),
+	"give-up":  (*scenario).giveUp,
+	"learn":    each(func(s *scenario, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
+	"promote":  (*scenario).takeOver,
 }
 
-func each(do func(*story, string)) func(*story, command) {
-	return func(s *story, c command) {
+func each(do func(*scenario, string)) func(*scenario, command) {
+	return func(s *scenario, c command) {
 		for _, name := range c.words {
 			do(s, name)
 		}
 	}
 }
 
-func (s *story) until(c command) {
+func (s *scenario) until(c command) {
 	name, fact := c.words[0], strings.Join(c.words[1:], " ")
 	holds := func() bool { return slices.Contains(facts(s.named(name)), fact) }
 	switch fact {
@@ -89,12 +89,12 @@ func (s *story) until(c command) {
 	}
 }
 
-func (s *story) midnight(c command) {
+func (s *scenario) midnight(c command) {
 	now := wallStart.Add(s.now)
 	s.run((pool.DayAt(now, s.setup.Period) + 1).Start(s.setup.Period).Sub(now) + c.duration("plus", 0))
 }
 
-func (s *story) auditAll(c command) {
+func (s *scenario) auditAll(c command) {
 	s.converge(30 * time.Second)
 	s.run(s.setup.Tuning.Patience)
 	s.converge(10 * time.Second)
@@ -113,31 +113,31 @@ func letters(r *reading) string {
 }
 
 // newestAt is what a process shows, or else the last text that any did.
-func (s *story) newestAt(p *process) *reading {
-	d := s.docs[storyDoc]
-	if answer := s.call(p, storyDoc, &errand{request: &replica.Read{Doc: storyDoc}}); answer.Err == nil {
+func (s *scenario) newestAt(p *process) *reading {
+	d := s.docs[scenarioDoc]
+	if answer := s.call(p, scenarioDoc, &pendingRequest{request: &replica.Read{Doc: scenarioDoc}}); answer.Err == nil {
 		return d.texts[answer.Version]
 	}
 	return d.readings[len(d.readings)-1]
 }
 
 // editOf adds a letter to the end of the text. The same letter again is a retry.
-func (s *story) editOf(p *process, letter string, c command) *edit {
+func (s *scenario) editOf(p *process, letter string, c command) *edit {
 	if s.edits[letter] == nil {
 		base := s.versions[c.options["base"]]
 		if base == nil {
 			base = s.newestAt(p)
 		}
-		request := replica.Edit{Doc: storyDoc, ID: cmp.Or(c.options["id"], fmt.Sprint("w:", len(s.edits))), Tokens: c.number("cost", 0), Hold: c.options["hold"]}
+		request := replica.Edit{Doc: scenarioDoc, ID: cmp.Or(c.options["id"], fmt.Sprint("w:", len(s.edits))), Tokens: c.number("cost", 0), Hold: c.options["hold"]}
 		s.edits[letter] = s.newEdit(base, len(base.text), len(base.text), []rune(letter), request)
 	}
 	return s.edits[letter]
 }
 
-func (s *story) send(c command) (answered *bool) {
+func (s *scenario) send(c command) (answered *bool) {
 	name, letter, answered := c.words[0], c.words[1], new(bool)
-	errand := s.editOf(s.named(name), letter, c).errand()
-	errand.then = func(a replica.Answer) {
+	pending := s.editOf(s.named(name), letter, c).pending()
+	pending.then = func(a replica.Answer) {
 		outcome := "acknowledged"
 		if *answered = true; a.Err != nil {
 			outcome = fmt.Sprintf("refused: %s", a.Err.Code)
@@ -146,65 +146,65 @@ func (s *story) send(c command) (answered *bool) {
 		}
 		s.say("%s: %s %s", name, letter, outcome)
 	}
-	s.submit(s.named(name), storyDoc, errand)
+	s.submit(s.named(name), scenarioDoc, pending)
 	return answered
 }
 
-func (s *story) await(answered *bool) {
+func (s *scenario) await(answered *bool) {
 	if !s.runUntil(5*time.Second, func() bool { return *answered }) {
 		s.failf("a request had no answer within 5 s")
 	}
 }
 
 // typeRun makes an edit of each letter, taking the given sites in turn, and is silent if all are acknowledged.
-func (s *story) typeRun(c command) {
+func (s *scenario) typeRun(c command) {
 	for i, letter := range c.words[1] {
 		p := s.named(string(c.words[0][i%len(c.words[0])]))
-		if err := s.call(p, storyDoc, s.editOf(p, string(letter), c).errand()).Err; err != nil {
+		if err := s.call(p, scenarioDoc, s.editOf(p, string(letter), c).pending()).Err; err != nil {
 			s.say("%s: %c refused: %s", p.name(), letter, err.Code)
 		}
 	}
 }
 
 // spend pays a token at a time, for edits that it takes out again, until the site refuses.
-func (s *story) spend(c command) {
+func (s *scenario) spend(c command) {
 	p, spent := s.named(c.words[0]), 0
 	for ; spent < 100; spent++ {
 		base := s.newestAt(p)
-		e := s.newEdit(base, 0, 0, []rune{firstRune + rune(len(s.byRune))}, replica.Edit{Doc: storyDoc, ID: s.newID(), Tokens: 1})
-		if s.call(p, storyDoc, e.errand()).Err != nil {
+		e := s.newEdit(base, 0, 0, []rune{firstRune + rune(len(s.byRune))}, replica.Edit{Doc: scenarioDoc, ID: s.newID(), Tokens: 1})
+		if s.call(p, scenarioDoc, e.pending()).Err != nil {
 			break
 		}
 		base = s.newestAt(p)
-		s.call(p, storyDoc, s.newEdit(base, 0, 1, nil, replica.Edit{Doc: storyDoc, ID: s.newID()}).errand())
-		s.docs[storyDoc].edits[len(s.docs[storyDoc].edits)-1].shown = true // a deletion leaves no sign of itself
+		s.call(p, scenarioDoc, s.newEdit(base, 0, 1, nil, replica.Edit{Doc: scenarioDoc, ID: s.newID()}).pending())
+		s.docs[scenarioDoc].edits[len(s.docs[scenarioDoc].edits)-1].shown = true // a deletion leaves no sign of itself
 	}
 	s.say("%s spends %d", p.name(), spent)
 }
 
-func (s *story) reserve(c command) {
+func (s *scenario) reserve(c command) {
 	s.callPool(c, pool.Request{Kind: pool.Reserve, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: c.duration("ttl", time.Hour)})
 }
 
-func (s *story) unreserve(c command) {
+func (s *scenario) unreserve(c command) {
 	s.callPool(c, pool.Request{Kind: pool.Release, Hold: c.words[1]})
 }
 
-// setLimit counts in the story's shard's tokens, as begin does.
-func (s *story) setLimit(c command) {
+// setLimit counts in the scenario's shard's tokens, as begin does.
+func (s *scenario) setLimit(c command) {
 	limit := must(strconv.ParseInt(c.words[1], 10, 64)) + s.setup.Limit - s.allotted()
 	s.limits = append(s.limits, limit)
 	s.callPool(c, pool.Request{Kind: pool.SetLimit, Tokens: limit})
 }
 
-func (s *story) callPool(c command, request pool.Request) {
-	if err := s.call(s.named(c.words[0]), storyDoc, &errand{request: &replica.PoolRequest{Request: request}}).Err; err != nil {
+func (s *scenario) callPool(c command, request pool.Request) {
+	if err := s.call(s.named(c.words[0]), scenarioDoc, &pendingRequest{request: &replica.PoolRequest{Request: request}}).Err; err != nil {
 		s.say("%s: %s refused: %s", c.words[0], c.verb, err.Code)
 	}
 }
 
 // stream sends a paid edit every 10 ms, until slowest.
-func (s *story) stream(name string) {
+func (s *scenario) stream(name string) {
 	base := s.newestAt(s.named(name))
 	s.waits[name] = 0
 	var again func()
@@ -212,7 +212,7 @@ func (s *story) stream(name string) {
 		if _, streaming := s.waits[name]; !streaming {
 			return
 		}
-		e := s.newEdit(base, 0, 0, []rune{firstRune + rune(len(s.byRune))}, replica.Edit{Doc: storyDoc, ID: s.newID(), Tokens: 1}).errand()
+		e := s.newEdit(base, 0, 0, []rune{firstRune + rune(len(s.byRune))}, replica.Edit{Doc: scenarioDoc, ID: s.newID(), Tokens: 1}).pending()
 		e.then = func(a replica.Answer) {
 			if a.Err != nil {
 				s.say("%s: a streamed edit refused: %s", name, a.Err.Code)
@@ -220,21 +220,21 @@ func (s *story) stream(name string) {
 				s.waits[name] = max(longest, s.now-e.sent)
 			}
 		}
-		s.submit(s.named(name), storyDoc, e)
+		s.submit(s.named(name), scenarioDoc, e)
 		s.after(10*time.Millisecond, again)
 	}
 	again()
 }
 
-func (s *story) slowest(c command) {
+func (s *scenario) slowest(c command) {
 	for _, name := range c.words {
 		s.say("%s: the longest wait was %v", name, s.waits[name].Truncate(20*time.Millisecond))
 		delete(s.waits, name)
 	}
 }
 
-func (s *story) readText(c command) {
-	request := &replica.Read{Doc: storyDoc, Fresh: slices.Contains(c.words, "fresh")}
+func (s *scenario) readText(c command) {
+	request := &replica.Read{Doc: scenarioDoc, Fresh: slices.Contains(c.words, "fresh")}
 	if at := s.versions[c.options["at"]]; at != nil {
 		request.At = at.version
 	}
@@ -246,12 +246,12 @@ func (s *story) readText(c command) {
 		signature := len(genuine) - 9
 		request.At = genuine[:signature] + "AAAAAAAA" + genuine[signature+8:]
 	}
-	answer := s.call(s.named(c.words[0]), storyDoc, &errand{request: request, forged: c.options["at"] == "forged"})
+	answer := s.call(s.named(c.words[0]), scenarioDoc, &pendingRequest{request: request, forged: c.options["at"] == "forged"})
 	if answer.Err != nil {
 		s.say("%s: read refused: %s", c.words[0], answer.Err.Code)
 		return
 	}
-	r := s.docs[storyDoc].texts[answer.Version]
+	r := s.docs[scenarioDoc].texts[answer.Version]
 	if name := c.options["as"]; name != "" {
 		s.versions[name] = r
 	}
@@ -259,12 +259,12 @@ func (s *story) readText(c command) {
 }
 
 // ledger prints what each day has cost, counting days from 1.
-func (s *story) ledger(name string) {
+func (s *scenario) ledger(name string) {
 	p, first := s.named(name), pool.DayAt(wallStart, s.setup.Period)
 	today := p.Clock().Today
 	first = today.On(first.Date())
 	for day := first; day <= today; day++ {
-		if err := s.call(p, storyDoc, &errand{request: &replica.Ledger{Day: day}}).Err; err != nil {
+		if err := s.call(p, scenarioDoc, &pendingRequest{request: &replica.Ledger{Day: day}}).Err; err != nil {
 			s.say("%s: ledger refused: %s", name, err.Code)
 			return
 		}
@@ -272,17 +272,17 @@ func (s *story) ledger(name string) {
 	}
 }
 
-func (s *story) addRule(c command) {
+func (s *scenario) addRule(c command) {
 	from, to, _ := strings.Cut(c.words[0], ">")
 	s.rules = append(s.rules, &rule{from: from, to: to, kinds: c.words[1:], holds: c.verb == "hold"})
 }
 
-func (s *story) sever(a, b string) {
+func (s *scenario) sever(a, b string) {
 	s.rules = append(s.rules, &rule{from: a, to: b}, &rule{from: b, to: a})
 }
 
 // release delivers what has been held so far, whatever else has been cut since, and holds no more.
-func (s *story) release(c command) {
+func (s *scenario) release(c command) {
 	from, to, _ := strings.Cut(strings.Join(c.words, ""), ">")
 	s.rules = slices.DeleteFunc(s.rules, func(r *rule) bool {
 		if !r.holds || len(c.words) > 0 && (r.from != from || r.to != to) {
@@ -295,13 +295,13 @@ func (s *story) release(c command) {
 	})
 }
 
-func (s *story) mend(command) {
+func (s *scenario) mend(command) {
 	s.rules = slices.DeleteFunc(s.rules, func(r *rule) bool { return !r.holds })
 }
 
 // giveUp tells the oracle that history goes back to what one site holds, and which edits that costs.
-func (s *story) giveUp(c command) {
-	h, d := s.named(c.words[0]).hosted[0], s.docs[storyDoc]
+func (s *scenario) giveUp(c command) {
+	h, d := s.named(c.words[0]).hosted[0], s.docs[scenarioDoc]
 	s.committed[h.shard], s.newest[h.shard] = h.status.Committed, h.status.View
 	for _, letter := range c.words[1] {
 		e := s.byRune[letter]
@@ -314,7 +314,7 @@ func (s *story) giveUp(c command) {
 	d.news = nil
 }
 
-func (s *story) startOn(c command) {
+func (s *scenario) startOn(c command) {
 	for _, name := range c.words {
 		site := s.site(name)
 		switch disk := c.options["disk"]; disk {
@@ -333,14 +333,14 @@ func (s *story) startOn(c command) {
 }
 
 // replaceOn starts a process while the old one lives on, with a copy of its disk unless another is named.
-func (s *story) replaceOn(c command) {
+func (s *scenario) replaceOn(c command) {
 	site := s.site(c.words[0])
 	site.process.linger()
 	site.disk = site.disk.Clone()
 	s.startOn(c)
 }
 
-func (s *story) takeOver(c command) {
+func (s *scenario) takeOver(c command) {
 	site := s.site(c.words[0])
 	if slices.Contains(c.words, "also") {
 		site.process.linger()
@@ -350,5 +350,5 @@ func (s *story) takeOver(c command) {
 	if slices.Contains(c.words, "votes-only") {
 		site.predecessors[s.shards[0]].HandOff(mesh.Vector{})
 	}
-	s.seat(site.learner)
+	s.register(site.learner)
 }

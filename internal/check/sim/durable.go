@@ -28,7 +28,7 @@ func (p *process) checkDisk(h *hosted) {
 		w.failf("unsynced: %s shows a promise that is not on its disk", p.name())
 	case !claimed.Installed || claimed.View.Less(found.View):
 	case found.View != claimed.View:
-		w.failf("unsynced: %s votes in an epoch that is not on its disk", p.name())
+		w.failf("unsynced: %s votes in a view that is not on its disk", p.name())
 	case !found.Held.Includes(vouched):
 		w.failf("unsynced: %s vouches for %v, and its disk has %v", p.name(), vouched, found.Held)
 	case claimed.Pledged && found.State.Pledge == 0:

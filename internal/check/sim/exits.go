@@ -34,9 +34,9 @@ var exitFaults = []func(*World){
 	},
 }
 
-// VigilOverExits is a vigil in which one site's process ends again and again, and is retired at once each time.
-func VigilOverExits(seed uint64, trace io.Writer) error {
-	w := beginVigil(seed, trace)
+// LivenessOverExits is a liveness check in which one site's process ends again and again, and is retired at once each time.
+func LivenessOverExits(seed uint64, trace io.Writer) error {
+	w := beginLiveness(seed, trace)
 	victim := w.anySite()
 	healthy := mesh.Everyone.Without(victim)
 	var again func()
@@ -47,5 +47,5 @@ func VigilOverExits(seed uint64, trace io.Writer) error {
 		w.afterInChaos(outage+w.upTo(2*time.Second), again)
 	}
 	w.afterInChaos(w.upTo(time.Second), again)
-	return w.endVigil(seed, &healthy)
+	return w.endLiveness(seed, &healthy)
 }

@@ -59,7 +59,7 @@ func (w *World) crashAll() {
 }
 
 // mayBreak keeps to the stated limit of one bad disk at a time. A disk is bad until its replica has
-// recovered and backfilled. A zombie counts as one if it is pledged or was never seated.
+// recovered and backfilled. A zombie counts as one if it is pledged or was never registered.
 func (w *World) mayBreak(id mesh.Site) bool {
 	for other := range mesh.Everyone.Without(id).All() {
 		s := w.sites[other]

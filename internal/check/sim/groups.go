@@ -167,7 +167,7 @@ func (g *groups) keepTrying(s *site, doc string, wanted func() bool, acknowledge
 	if !wanted() {
 		return
 	}
-	onSuccess := func(e *errand, then func(replica.Answer)) {
+	onSuccess := func(e *pendingRequest, then func(replica.Answer)) {
 		e.then = func(a replica.Answer) {
 			if a.Err == nil {
 				then(a)
@@ -175,10 +175,10 @@ func (g *groups) keepTrying(s *site, doc string, wanted func() bool, acknowledge
 		}
 		g.submit(s.process, doc, e)
 	}
-	onSuccess(&errand{request: &replica.Create{Doc: doc}}, func(replica.Answer) {
-		onSuccess(&errand{request: &replica.Read{Doc: doc, Fresh: true}}, func(read replica.Answer) {
+	onSuccess(&pendingRequest{request: &replica.Create{Doc: doc}}, func(replica.Answer) {
+		onSuccess(&pendingRequest{request: &replica.Read{Doc: doc, Fresh: true}}, func(read replica.Answer) {
 			edit := g.composeOn(g.docs[doc].texts[read.Version], doc, g.newID(), 1)
-			onSuccess(edit.errand(), func(replica.Answer) { acknowledged() })
+			onSuccess(edit.pending(), func(replica.Answer) { acknowledged() })
 		})
 	})
 	g.after(500*time.Millisecond, func() { g.keepTrying(s, doc, wanted, acknowledged) })

@@ -29,7 +29,7 @@ func (w *World) reservation(id string) *reservation {
 }
 
 // noteHold sees each request as it is sent.
-func (w *World) noteHold(e *errand) {
+func (w *World) noteHold(e *pendingRequest) {
 	switch request := e.request.(type) {
 	case *replica.Edit:
 		if r := w.reservation(request.Hold); r.user == nil {
@@ -57,7 +57,7 @@ func (w *World) granted(id string, hold pool.Hold) {
 }
 
 // covered reports whether an edit's hold was granted before it was sent, is enough for it, and stands even now.
-func (w *World) covered(sent *errand) bool {
+func (w *World) covered(sent *pendingRequest) bool {
 	request, now := &sent.edit.request, wallStart.Add(w.now)
 	r := w.reservation(request.Hold)
 	if w.secondFastest() > 0 {
@@ -101,7 +101,7 @@ func (w *World) useHold(doc string) {
 	request := pool.Request{Kind: pool.Reserve, Hold: w.newID(), Tokens: 1 + w.rand.Int64N(w.dearest), TTL: time.Millisecond + w.upTo(5*time.Second)}
 	var e *edit
 	reserve := func() {
-		w.submit(w.anyProcess(), doc, &errand{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
+		w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
 			if a.Hold == nil {
 				return
 			}

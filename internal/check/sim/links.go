@@ -27,11 +27,11 @@ type links struct {
 
 // link is a routes.Transport.
 type link struct {
-	node   *node
-	to     *machine
-	policy *routes.Link
-	route  *routes.Conn
-	met    bool
+	node    *node
+	to      *machine
+	policy  *routes.Link
+	route   *routes.Conn
+	reached bool
 }
 
 // socket is one end of a connection, and a routes.Socket.
@@ -97,14 +97,16 @@ func (ls *links) reset() {
 
 func (l *link) now() time.Duration { return time.Duration(l.node.Now()) }
 
-func (l *link) reachedWithin(d time.Duration) bool { return l.met && l.now()-l.policy.ReachedAt() < d }
+func (l *link) reachedWithin(d time.Duration) bool {
+	return l.reached && l.now()-l.policy.ReachedAt() < d
+}
 
 func (l *link) CanDial() bool                { return true }
 func (l *link) Redundant(time.Duration) bool { return false }
 func (l *link) Mended(time.Duration)         {}
 
 func (l *link) Route(route *routes.Conn, _ time.Duration) {
-	l.route, l.met = route, l.met || l.policy.Reachable()
+	l.route, l.reached = route, l.reached || l.policy.Reachable()
 }
 
 // Changed does what a real node does on a change of route, a moment later.

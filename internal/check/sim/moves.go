@@ -11,7 +11,7 @@ import (
 // move has a learner copy a site's shards, onto an empty disk or an old one, and then take over.
 func (w *World) move() { w.moveThen(w.promote) }
 
-// moveBesideFault strikes a site, the moving one included, within a moment of the handover.
+// moveBesideFault strikes a site, the moving one included, within a moment of the handoff.
 func (w *World) moveBesideFault() {
 	w.moveThen(func(learner *process) {
 		s := learner.site
@@ -49,7 +49,7 @@ func (p *process) hasCopied() bool {
 // promote puts a learner in its site's place, with whatever the process there leaves it.
 func (w *World) promote(learner *process) {
 	w.leave(learner.site)
-	w.seat(learner)
+	w.register(learner)
 }
 
 // leave stops a site's process for good. One that has crashed leaves nothing.
@@ -63,8 +63,8 @@ func (w *World) leave(s *site) {
 	}
 }
 
-// seat counts the learner's disk as a bad one until it is sound, as placement does: the bequest may not be enough.
-func (w *World) seat(learner *process) {
+// register counts the learner's disk as a bad one until it is sound, as placement does: the handoff state may not be enough.
+func (w *World) register(learner *process) {
 	w.tracef("%s takes over", learner.name())
 	w.Moves++
 	s := learner.site

@@ -96,7 +96,7 @@ func output(binary string, args ...string) string {
 	return string(out)
 }
 
-// failingScenarios tells the stories in which a promise is broken from those that only come out differently.
+// failingScenarios separates the scenarios in which a promise is broken from those that only come out differently.
 // It rewrites a copy of them, so that each is told to its end.
 func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
 	copied := filepath.Join(filepath.Dir(binary), scenarios)

@@ -36,7 +36,7 @@ type message struct {
 }
 
 // kinds names a replica's messages by their first byte.
-var kinds = []string{"update", "fetch", "promise", "refusal", "snapshot-wanted", "snapshot", "receipts-wanted", "receipts", "drafts", "ahead", "kept",
+var kinds = []string{"update", "fetch", "promise", "refusal", "snapshot-wanted", "snapshot", "dedup-wanted", "dedup", "speculative", "ahead", "kept",
 	"chunks-wanted", "chunks", "manifest-wanted", "manifest", "ids-wanted", "ids"}
 
 // receiver is whichever process the sender takes for the site: with a zombie about, it may be that.

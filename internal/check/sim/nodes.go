@@ -212,7 +212,7 @@ func (n *node) Promote(shard mesh.Shard, learner *member, committed mesh.Vector,
 	})
 }
 
-// handOff waits for the replica that was last seated here to stop.
+// handOff waits for the replica that was last serving here to stop.
 func (n *node) handOff(shard mesh.Shard, committed mesh.Vector, answer func([]byte)) {
 	switch m := n.replicas.LastSeated(shard); {
 	case m == nil:

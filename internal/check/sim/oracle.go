@@ -13,16 +13,16 @@ import (
 
 // oracle judges answers as they come. It knows no merge rule.
 type oracle struct {
-	docs     map[string]*history
-	byRune   map[rune]*edit
-	doomed   map[rune]bool     // some edit deletes it
-	days     map[pool.Day]bool // that any process took for today
-	ids      int
-	dearest  int64   // the most that an edit costs
-	clashes  float64 // the share of acts that send different contents under one ID
-	reserves bool    // clients hold tokens, and change the limit
-	limits   []int64 // the founding one, and all that were asked for
-	founded  bool
+	docs      map[string]*history
+	byRune    map[rune]*edit
+	deleted   map[rune]bool     // some edit deletes it
+	days      map[pool.Day]bool // that any process took for today
+	ids       int
+	dearest   int64   // the most that an edit costs
+	conflicts float64 // the share of acts that send different contents under one ID
+	reserves  bool    // clients hold tokens, and change the limit
+	limits    []int64 // the founding one, and all that were asked for
+	founded   bool
 
 	reservations map[string]*reservation
 	slowed       bool                      // a clock has been set back
@@ -31,7 +31,7 @@ type oracle struct {
 	rewinds      int64                     // the most that any process has counted
 
 	committed [mesh.Shards]mesh.Vector // by anybody
-	newest    [mesh.Shards]view.Ballot // of the epochs that have opened
+	newest    [mesh.Shards]view.Ballot // of the views that have opened
 	Coverage
 }
 
@@ -53,13 +53,13 @@ type ack struct {
 
 // Coverage counts what a run reached, so that a change cannot quietly make the simulator toothless.
 type Coverage struct {
-	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Epochs, Retirements, Snapshots, Purged int
-	Watched, Jumps, Moves, HeirsInPairs, Holds, Limits, Emptied, Reclaimed, Rewinds             int
+	Acks, Duplicates, Reused, TooOld, NoHeadroom, Reads, Views, Retirements, Snapshots, Purged int
+	Watched, Jumps, Moves, SuccessorsInPairs, Holds, Limits, Emptied, Reclaimed, Rewinds       int
 }
 
 func (o *oracle) init(setup Setup) {
 	o.byRune, o.limits = map[rune]*edit{}, []int64{setup.Limit}
-	o.docs, o.doomed, o.dearest = map[string]*history{}, map[rune]bool{}, 1
+	o.docs, o.deleted, o.dearest = map[string]*history{}, map[rune]bool{}, 1
 	o.days, o.reservations = map[pool.Day]bool{}, map[string]*reservation{}
 	for _, doc := range setup.Docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
@@ -70,16 +70,16 @@ func (o *oracle) init(setup Setup) {
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
 	if now.State.Successor && !was.State.Successor {
-		w.tracef("%s inherits shard %d, having witnessed %v", p.name(), h.shard, now.Voted)
+		w.tracef("%s inherits shard %d, having voted for %v", p.name(), h.shard, now.Voted)
 	} else if now.Active && !was.Active {
 		if was.State.Successor && now.Members != mesh.Everyone {
-			w.HeirsInPairs++
+			w.SuccessorsInPairs++
 		}
-		w.Epochs++
-		w.tracef("%s installs epoch %d of shard %d with roster %03b, from %v", siteName(s.id), now.View.Round%1e6, h.shard, now.Members, now.Voted)
-		// Rule 8: an epoch starts with everything that was ever committed. Newer commits would be in a newer epoch.
+		w.Views++
+		w.tracef("%s installs view %d of shard %d with members %03b, from %v", siteName(s.id), now.View.Round%1e6, h.shard, now.Members, now.Voted)
+		// Rule 8: a view starts with everything that was ever committed. Newer commits would be in a newer view.
 		if w.newest[h.shard].Less(now.View) && !now.Held.Includes(w.committed[h.shard]) {
-			w.failf("lost: %s starts an epoch from %v, but %v was committed", siteName(s.id), now.Held, w.committed[h.shard])
+			w.failf("lost: %s starts a view from %v, but %v was committed", siteName(s.id), now.Held, w.committed[h.shard])
 		}
 	}
 	if now.Open && w.newest[h.shard].Less(now.View) {
@@ -100,7 +100,7 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 		}
 	}
 	if s.zombie == p && p.dangerous && now.State.Promised != was.State.Promised {
-		s.bad = true // the seat is the zombie's again, so the site's own disk is an old one
+		s.bad = true // the registration is the zombie's again, so the site's own disk is an old one
 	}
 }
 
@@ -155,7 +155,7 @@ func (w *World) allSound() bool {
 
 // answered judges one answer. freshAt is the moment up to which its site claims to have every acknowledged edit.
 func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt time.Duration) {
-	e := answer.Tag.(*errand)
+	e := answer.Tag.(*pendingRequest)
 	switch request := e.request.(type) {
 	case *replica.Edit:
 		w.edited(e, answer)
@@ -186,7 +186,7 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 	}
 }
 
-func (w *World) edited(sent *errand, answer replica.Answer) {
+func (w *World) edited(sent *pendingRequest, answer replica.Answer) {
 	e := sent.edit
 	d := w.docs[e.request.Doc]
 	if answer.Err == nil {
@@ -287,7 +287,7 @@ func (d *history) gaveUp(version string) bool {
 func (w *World) holds(r *reading, e *edit) bool {
 	present := func(c rune) bool { return slices.Contains(r.text, c) }
 	return !slices.ContainsFunc(e.deletes, present) &&
-		!slices.ContainsFunc(e.inserts, func(c rune) bool { return !w.doomed[c] && !present(c) })
+		!slices.ContainsFunc(e.inserts, func(c rune) bool { return !w.deleted[c] && !present(c) })
 }
 
 func (w *World) checkText(r *reading) {

@@ -53,7 +53,7 @@ type process struct {
 	stalled   bool // its disk syncs nothing
 	backlog   []func()
 	blind     mesh.SiteSet // sites that this process alone cannot reach
-	dangerous bool         // as a zombie, it has been pledged or unseated, and so may yet take the seat back
+	dangerous bool         // as a zombie, it has been pledged or unregistered, and so may yet be registered again
 	deceives  mesh.SiteSet // as a zombie, the sites that still talk to it
 }
 
@@ -310,7 +310,7 @@ func (h *hosted) Stopped(why error) {
 
 func (h *hosted) Released() {}
 
-// sound reports whether every replica has met the others and backfilled.
+// sound reports whether every replica has installed a view and backfilled.
 func (p *process) sound() bool {
 	return p != nil && !slices.ContainsFunc(p.hosted, func(h *hosted) bool { return !h.status.Sound })
 }

@@ -16,9 +16,9 @@ func TestALongLogIsReplayedOnlyOnce(t *testing.T) {
 	tuning.ApplyBatch = 1
 	w := NewWorld(1, Setup{Docs: []string{doc}, Limit: mesh.Shards, Period: time.Hour, Tuning: tuning}, nil)
 	w.found()
-	base := w.docs[doc].texts[w.call(w.sites[0].process, doc, &errand{request: &replica.Read{Doc: doc}}).Version]
+	base := w.docs[doc].texts[w.call(w.sites[0].process, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version]
 	for range edits {
-		w.call(w.sites[0].process, doc, w.composeOn(base, doc, w.newID(), 0).errand())
+		w.call(w.sites[0].process, doc, w.composeOn(base, doc, w.newID(), 0).pending())
 	}
 	restart := func() (applied uint64) {
 		w.run(2 * time.Second)

@@ -70,13 +70,13 @@ func stallDuring(seed uint64, retireAfter time.Duration, first, second siteOutag
 	w := NewWorld(seed, Setup{Docs: docIn[:1], Limit: mesh.Shards, Period: 24 * time.Hour, Tuning: tuning}, nil)
 	w.found()
 	doc, survivor := docIn[0], w.sites[mesh.Everyone.Without(first.site).Without(second.site).First()].process
-	base := w.docs[doc].texts[w.call(survivor, doc, &errand{request: &replica.Read{Doc: doc}}).Version]
+	base := w.docs[doc].texts[w.call(survivor, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version]
 	end := w.now + max(first.ends, second.ends) + 10*time.Second
 	w.schedule(first)
 	w.schedule(second)
 	w.run(second.begins)
 	for w.now < end && w.failure == nil {
-		e := w.composeOn(base, doc, w.newID(), 0).errand()
+		e := w.composeOn(base, doc, w.newID(), 0).pending()
 		e.then = func(a replica.Answer) {
 			if a.Err != nil {
 				seconds++

@@ -30,7 +30,7 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	calm := seed%8 == 0
 	w.reserves, w.dearest = w.chance(0.5), 1+w.allotted()/20%50
 	if calm || w.chance(0.4) {
-		w.clashes = pick(w, 0.01, 0.1)
+		w.conflicts = pick(w, 0.01, 0.1)
 	}
 	if w.setup.AllShards {
 		w.dearest = w.setup.Limit / 4
@@ -107,7 +107,7 @@ func drawSetup(seed uint64) Setup {
 // found waits for the three sites to meet, and creates the first document.
 func (w *World) found() {
 	w.converge(10 * time.Second)
-	w.call(w.sites[0].process, w.setup.Docs[0], &errand{request: &replica.Create{Doc: w.setup.Docs[0]}})
+	w.call(w.sites[0].process, w.setup.Docs[0], &pendingRequest{request: &replica.Create{Doc: w.setup.Docs[0]}})
 	w.converge(10 * time.Second)
 }
 
@@ -218,10 +218,10 @@ func (w *World) expectProgress(sites mesh.SiteSet) {
 				return
 			}
 			p := w.sites[s].process
-			err := w.call(p, doc, &errand{request: &replica.Create{Doc: doc}}).Err
-			read := w.call(p, doc, &errand{request: &replica.Read{Doc: doc, Fresh: true}})
+			err := w.call(p, doc, &pendingRequest{request: &replica.Create{Doc: doc}}).Err
+			read := w.call(p, doc, &pendingRequest{request: &replica.Read{Doc: doc, Fresh: true}})
 			if err = cmp.Or(err, read.Err); err == nil {
-				err = w.call(p, doc, w.composeOn(w.docs[doc].texts[read.Version], doc, w.newID(), 0).errand()).Err
+				err = w.call(p, doc, w.composeOn(w.docs[doc].texts[read.Version], doc, w.newID(), 0).pending()).Err
 			}
 			if err != nil {
 				w.failf("stuck: %s does not acknowledge: %v%s", siteName(s), err, w.describe())

@@ -71,12 +71,12 @@ func TestSeeds(t *testing.T) {
 
 func TestHealthySitesStayFresh(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, *seeds, Vigil)
+	eachSeed(t, *seeds, Liveness)
 }
 
-func TestHandoverCostsNoAvailability(t *testing.T) {
+func TestHandoffCostsNoAvailability(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, *seeds/4, VigilOverHandover)
+	eachSeed(t, *seeds/4, LivenessOverHandoff)
 }
 
 func TestLargeEditsUnderFaults(t *testing.T) {
@@ -101,7 +101,7 @@ func TestSeedsWithReportedExits(t *testing.T) {
 
 func TestReportedExitCostsNoAvailability(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, *seeds/4, VigilOverExits)
+	eachSeed(t, *seeds/4, LivenessOverExits)
 }
 
 // someSeeds runs a fifth as many seeds of a special kind.

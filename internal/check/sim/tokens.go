@@ -27,7 +27,7 @@ func (w *World) allotted() int64 { return w.setup.Limit / mesh.Shards * int64(le
 // totals sums a day over the simulated shards. Its Limit is what they may spend.
 func (w *World) totals(p *process, day pool.Day) (t pool.Totals) {
 	for _, shard := range w.shards {
-		t.Add(w.call(p, docIn[shard], &errand{request: &replica.Totals{Day: day}}).Totals)
+		t.Add(w.call(p, docIn[shard], &pendingRequest{request: &replica.Totals{Day: day}}).Totals)
 	}
 	if !slices.Contains(w.limits, t.Limit) {
 		w.failf("%s has a limit of %d for day %d, which nobody set", p.name(), t.Limit, day)
@@ -55,7 +55,7 @@ func (w *World) usePool(doc string) {
 				return
 			}
 			id := w.newID()
-			if w.chance(5 * w.clashes) {
+			if w.chance(5 * w.conflicts) {
 				w.sendEdit(w.compose(doc, id, 0))
 			}
 			e := w.compose(doc, id, w.rand.Int64N(2*w.dearest))
@@ -66,7 +66,7 @@ func (w *World) usePool(doc string) {
 }
 
 func (w *World) askPool(doc string, request pool.Request, granted *int) {
-	w.submit(w.anyProcess(), doc, &errand{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
+	w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.PoolRequest{Request: request}, then: func(a replica.Answer) {
 		if a.Err == nil {
 			*granted++
 		} else if a.Err.Code == problem.BadRequest {
@@ -81,14 +81,14 @@ func (w *World) expectToSpendAll(p *process) {
 		return
 	}
 	t, doc := w.totals(p, p.Clock().Today), pick(w, w.setup.Docs...)
-	e := w.composeOn(w.docs[doc].texts[w.call(p, doc, &errand{request: &replica.Read{Doc: doc}}).Version], doc, w.newID(), t.Limit-t.Spent-t.Held)
+	e := w.composeOn(w.docs[doc].texts[w.call(p, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version], doc, w.newID(), t.Limit-t.Spent-t.Held)
 	if e.request.Tokens <= 0 {
 		return
 	}
 	w.tracef("%s spends the last %d tokens", p.name(), e.request.Tokens)
-	err := w.call(p, doc, e.errand()).Err
+	err := w.call(p, doc, e.pending()).Err
 	if err != nil { // a day of three seconds may end while the tokens are being gathered
-		err = w.call(p, doc, e.errand()).Err
+		err = w.call(p, doc, e.pending()).Err
 	}
 	if w.Reclaimed++; err != nil {
 		w.failf("stranded: %s cannot spend the %d tokens that are left: %v%s", p.name(), e.request.Tokens, err, w.describe())

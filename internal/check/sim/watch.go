@@ -84,7 +84,7 @@ func (w *World) checkFresh(p *process, doc string, watcher *watcher, freshAt tim
 
 // rejoin carries a watcher over a snapshot. If it cannot, the next read starts a new one.
 func (p *process) rejoin(h *hosted, doc string, watcher *watcher) {
-	p.w.submit(p, doc, &errand{request: &replica.Read{Doc: doc, Since: watcher.version}, then: func(a replica.Answer) {
+	p.w.submit(p, doc, &pendingRequest{request: &replica.Read{Doc: doc, Since: watcher.version}, then: func(a replica.Answer) {
 		if a.Err != nil {
 			delete(h.watchers, doc)
 			return

@@ -58,7 +58,7 @@ func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {
 	return tuning
 }
 
-// NewWorld starts three blank sites. A trace, if given, gets a line for each fault and each change of epoch.
+// NewWorld starts three blank sites. A trace, if given, gets a line for each fault and each change of view.
 func NewWorld(seed uint64, setup Setup, trace io.Writer) *World {
 	w := &World{setup: setup, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	w.onStop = w.restartIfFenced

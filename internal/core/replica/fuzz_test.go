@@ -38,9 +38,9 @@ func sampleSnapshot() *control {
 
 // FuzzMessage checks that whatever is accepted is written back in a form that reads the same.
 func FuzzMessage(f *testing.F) {
-	epoch := &view.View{Members: mesh.Everyone, NoOps: []shardlog.Dot{{Site: 2, Seq: 8}}}
+	current := &view.View{Members: mesh.Everyone, NoOps: []shardlog.Dot{{Site: 2, Seq: 8}}}
 	for _, m := range []message{
-		&update{replication.Update{View: epoch, Runs: sampleRuns()}}, &fetch{}, &speculative{Run: sampleRuns()[0]}, &refusal{}, sampleSnapshot(),
+		&update{replication.Update{View: current, Runs: sampleRuns()}}, &fetch{}, &speculative{Run: sampleRuns()[0]}, &refusal{}, sampleSnapshot(),
 		&promise{view.Promises{Proposal: &view.Proposal{Members: mesh.Everyone}, From: 5}}, &control{body: &pb.ChunkRequest{Number: 7}},
 	} {
 		if _, err := decodeMessage(encodeMessage(m)); err != nil {

@@ -54,8 +54,8 @@ type Ready struct {
 	Lagging []Lag
 	Answers []Answer
 	Asks    []pool.Ask
-	// Swamped means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
-	Swamped bool
+	// Overloaded means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
+	Overloaded bool
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
 	// Wake is how soon Ready wants to be called again, even without input.

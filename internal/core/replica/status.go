@@ -56,7 +56,7 @@ type Condition struct {
 	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
 	Backfilled bool         // it has every text, all history and the whole ledger
 	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
-	Epoch      uint64
+	View       uint64
 	Applied    mesh.Vector
 	Docs       int // in memory
 	Counters
@@ -75,7 +75,7 @@ type Counters struct {
 func (r *Replica) Condition() Condition {
 	c := Condition{
 		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.state.Complete(), Retiring: r.view.Retiring(),
-		Epoch: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
+		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
 	}
 	c.Counters.Counters = r.checkpoints.Counters
 	if why, _ := r.unwritable(); why != nil {

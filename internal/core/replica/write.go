@@ -8,7 +8,7 @@ import (
 )
 
 // writable reports whether this site may add to its log. It must have applied the view's
-// starting state: only then does it know its quota, the IDs in use and the horizon.
+// starting state: only then does it know its quota, the IDs in use and the watermark.
 func (r *Replica) writable() bool {
 	return r.view.MayWrite() && r.state.View() == r.view.Current().Number && !r.installing() && r.health.Heard() != 0
 }
@@ -61,7 +61,7 @@ var errRecovering = problem.New(problem.Recovering, "this node is catching up af
 var errCutOff = problem.New(problem.CutOff, "no second site is working with this one, so nothing can be saved: "+
 	"send the same request to another site")
 
-var errAlone = problem.New(problem.Recovering, "this node has started and hears no other site, and it answers only once it has met them: "+
+var errAlone = problem.New(problem.Recovering, "this node has started and hears no other site, and it answers only once it has joined a view with them: "+
 	"start them, or check the --peer addresses and the links")
 
 // append adds an entry to this site's log, and debits it in the same step.

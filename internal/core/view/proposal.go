@@ -56,7 +56,7 @@ var (
 )
 
 // ErrFenced means that an incarnation was replaced, and must stop (rule 4).
-var ErrFenced = errors.New("another process has taken this replica's seat")
+var ErrFenced = errors.New("another process has been registered in this replica's place")
 
 // request is what a proposer knows when it plans a view change.
 type request struct {

@@ -239,7 +239,7 @@ func (o *owner) Publish(ready *replica.Ready) {
 	o.notify(ready.Jumped, ready.Changes)
 	o.noteLags(ready.Lagging)
 	h.freshAt.Store(int64(ready.FreshAt))
-	h.overloaded.Store(ready.Swamped)
+	h.overloaded.Store(ready.Overloaded)
 	o.answer(ready.Answers)
 	for _, ask := range ready.Asks {
 		o.around.Ask(ask)
