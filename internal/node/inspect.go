@@ -138,11 +138,11 @@ func (i *Inspected) read(r *wire.Reader, origin time.Time) {
 
 func writeJSON(w *wire.Writer, v any) {
 	b, _ := json.Marshal(v) // Our own plain types.
-	*w = append(*w, b...)
+	w.Bytes(b)
 }
 
 func readJSON(r *wire.Reader, into any) {
-	if json.Unmarshal(r.Rest(), into) != nil {
+	if json.Unmarshal(r.Bytes(), into) != nil {
 		r.Fail()
 	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
@@ -134,23 +133,27 @@ type packed interface {
 	read(r *wire.Reader, origin time.Time)
 }
 
+// pack ends every question and answer with an extension, for the fields that a later build adds to one that is not JSON.
 func pack(w *wire.Writer, v any, origin time.Time) {
 	if p, ok := v.(packed); ok {
 		p.write(w, origin)
-		return
+	} else {
+		writeJSON(w, v)
 	}
-	writeJSON(w, v)
+	w.EmptyExtension()
 }
 
 func unpack(r *wire.Reader, v any, origin time.Time) error {
 	if p, ok := v.(packed); ok {
-		if p.read(r, origin); r.Err() == nil {
-			return nil
-		}
-	} else if json.Unmarshal(r.Rest(), v) == nil {
-		return nil
+		p.read(r, origin)
+	} else {
+		readJSON(r, v)
 	}
-	return errGarbled
+	r.SkipExtension()
+	if r.End() != nil {
+		return errGarbled
+	}
+	return nil
 }
 
 // ask puts a request to this node's own replica.

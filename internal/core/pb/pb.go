@@ -69,7 +69,7 @@ func (c *Checker) Below(n, limit uint64) uint64 {
 
 func (c *Checker) Site(n uint32) mesh.Site { return mesh.Site(c.Below(uint64(n), mesh.Sites)) }
 
-func (c *Checker) Roster(n uint32) mesh.SiteSet {
+func (c *Checker) SiteSet(n uint32) mesh.SiteSet {
 	return mesh.SiteSet(c.Below(uint64(n), 1<<mesh.Sites))
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -24,18 +25,25 @@ type Ask struct {
 
 // Encode appends the ask.
 func (k Ask) Encode(w *wire.Writer) {
-	k.From.encode(w)
-	k.To.encode(w)
-	w.Uint(uint64(k.day))
-	w.Byte(byte(k.span))
-	w.Uint(uint64(k.tokens))
-	w.Int(k.ticket)
-	w.Text(k.hold)
+	pb.Write(w, &pb.PoolAsk{
+		From: uint32(k.From.index()), To: uint32(k.To.index()), Day: uint64(k.day), Span: uint32(k.span),
+		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold),
+	})
 }
 
 // DecodeAsk reads what Encode wrote. The caller checks r.Err.
 func DecodeAsk(r *wire.Reader) Ask {
-	return Ask{decodeAddress(r), decodeAddress(r), Day(decodeAmount(r)), span(r.Below(uint64(spans))), decodeAmount(r), r.Int(), r.Text()}
+	var m pb.PoolAsk
+	pb.Read(r, &m)
+	var check checker
+	ask := Ask{
+		From: check.address(m.From), To: check.address(m.To), day: Day(check.amount(m.Day)), span: span(check.Below(uint64(m.Span), uint64(spans))),
+		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold),
+	}
+	if check.Err() != nil {
+		r.Fail()
+	}
+	return ask
 }
 
 const (

@@ -159,3 +159,12 @@ func TestReportsGoOnAfterASnapshot(t *testing.T) {
 	r.w.must(acknowledged, r.at.Site, charge(1))
 	r.w.shows(mesh.Everyone, 900, 31, 9)
 }
+
+func BenchmarkReport(b *testing.B) {
+	report := usedReplica(b).account.report
+	b.ReportAllocs()
+	for b.Loop() {
+		DecodeReport(readerOf(report))
+	}
+	b.ReportMetric(float64(len(bytesOf(report))), "bytes")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -97,37 +98,80 @@ func (r *Report) quota(s span, day Day) int64 {
 	return r.Quota
 }
 
-// Encode takes about 60 bytes, and 5 for each account that the shard has given to today.
+// Encode appends the report.
 func (r Report) Encode(w *wire.Writer) {
-	r.From.encode(w)
-	w.Uint(uint64(r.Day))
-	w.Int(r.Quota)
-	w.Uint(uint64(r.Rate))
-	w.Uint(r.epoch)
-	w.Bool(r.live)
-	w.Byte(byte(r.present))
-	w.Int(r.later)
-	w.Int(r.ticket)
-	encodeBySite(w, r.spent)
-	w.Int(r.held)
-	w.Int(r.limit)
-	w.Uint(r.changes)
-	w.Bool(r.raising)
-	w.Int(r.standingLimit)
-	r.opened.encode(w)
-	w.Uint(r.seq)
-	encodeCounters(w, r.given[today])
-	encodeCounters(w, r.given[later])
-	encodeEndedCounters(w, r.givenBefore)
+	var opened wire.Writer
+	r.opened.encode(&opened)
+	m := &pb.PoolReport{
+		From: uint32(r.From.index()), Day: uint64(r.Day), Quota: r.Quota, Rate: uint64(r.Rate),
+		View: r.epoch, Active: r.live, Present: uint32(r.present), Later: r.later, Ticket: r.ticket, Spent: r.spent[:],
+		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
+		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
+	}
+	var before []counter
+	for _, c := range r.givenBefore {
+		before, m.GivenBeforeDays = append(before, c.counter), append(m.GivenBeforeDays, uint64(c.day))
+	}
+	m.GivenBefore = countersProto(before)
+	pb.Write(w, m)
+}
+
+func countersProto(list []counter) *pb.PoolReport_Counters {
+	if len(list) == 0 {
+		return nil
+	}
+	m := &pb.PoolReport_Counters{Accounts: make([]uint32, len(list)), Totals: make([]uint64, len(list))}
+	for i, c := range list {
+		m.Accounts[i], m.Totals[i] = uint32(c.peer.index()), uint64(c.total)
+	}
+	return m
 }
 
 // DecodeReport reads what Encode wrote. The caller checks r.Err.
 func DecodeReport(r *wire.Reader) Report {
-	f := figures{
-		From: decodeAddress(r), Day: Day(decodeAmount(r)), Quota: r.Int(), Rate: decodeAmount(r),
-		epoch: r.Uint(), live: r.Bool(), present: r.SiteSet(), later: r.Int(), ticket: r.Int(),
-		spent: decodeBySite(r), held: r.Int(), limit: r.Int(), changes: r.Uint(), raising: r.Bool(),
-		standingLimit: r.Int(), opened: decodeDateSet(r),
+	var m pb.PoolReport
+	pb.Read(r, &m)
+	var check checker
+	opened := wire.NewReader(m.Opened)
+	report := Report{seq: m.Seq, figures: figures{
+		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
+		epoch: m.View, live: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
+		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
+	}}
+	copy(report.spent[:], m.Spent)
+	report.given[today], report.given[later] = check.counters(m.GivenToday, accounts), check.counters(m.GivenLater, accounts)
+	before := check.counters(m.GivenBefore, (keptEndedDays+1)*accounts)
+	if check.Err() != nil || opened.End() != nil || len(before) != len(m.GivenBeforeDays) {
+		r.Fail()
+		return Report{}
 	}
-	return Report{f, r.Uint(), [spans][]counter{decodeCounters(r), decodeCounters(r)}, decodeEndedCounters(r)}
+	for i, c := range before {
+		report.givenBefore = append(report.givenBefore, endedCounter{Day(check.amount(m.GivenBeforeDays[i])), c})
+	}
+	if check.Err() != nil {
+		r.Fail()
+	}
+	return report
+}
+
+// checker takes the numbers of a report or an ask.
+type checker struct{ pb.Checker }
+
+func (c *checker) address(index uint32) Address {
+	return addressAt(int(c.Below(uint64(index), accounts)))
+}
+
+func (c *checker) amount(n uint64) int64 { return int64(c.Below(n, 1<<63)) }
+
+func (c *checker) counters(m *pb.PoolReport_Counters, limit int) (list []counter) {
+	peers, totals := m.GetAccounts(), m.GetTotals()
+	if len(peers) != len(totals) || len(peers) > limit {
+		c.Fail()
+		return nil
+	}
+	list = slices.Grow(list, len(peers))
+	for i := range peers {
+		list = append(list, counter{c.address(peers[i]), c.amount(totals[i])})
+	}
+	return list
 }

@@ -143,19 +143,3 @@ func decodeEndedDays(r *wire.Reader) (e endedDays) {
 	}
 	return e
 }
-
-func encodeEndedCounters(w *wire.Writer, list []endedCounter) {
-	w.Count(len(list))
-	for _, c := range list {
-		w.Uint(uint64(c.day))
-		c.peer.encode(w)
-		w.Uint(uint64(c.total))
-	}
-}
-
-func decodeEndedCounters(r *wire.Reader) (list []endedCounter) {
-	for range r.Below((keptEndedDays+1)*accounts + 1) {
-		list = append(list, endedCounter{Day(decodeAmount(r)), counter{decodeAddress(r), decodeAmount(r)}})
-	}
-	return list
-}

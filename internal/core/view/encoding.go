@@ -56,7 +56,7 @@ func registrationsOf(list []*pb.Registration) (registrations [mesh.Sites]Registr
 func (v Voters) proto() *pb.Voters { return &pb.Voters{Sites: uint32(v.Sites), Since: v.Since.Proto()} }
 
 func (d *decoder) voters(m *pb.Voters) Voters {
-	return Voters{d.Roster(m.GetSites()), ballotOf(m.GetSince())}
+	return Voters{d.SiteSet(m.GetSites()), ballotOf(m.GetSince())}
 }
 
 func (h *HardState) Proto() *pb.HardState {
@@ -69,7 +69,7 @@ func (h *HardState) Proto() *pb.HardState {
 func (d *decoder) hardState(m *pb.HardState) HardState {
 	return HardState{
 		Disk: m.GetDisk(), Whole: m.GetWhole(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
-		Pledge: d.Roster(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
+		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
 	}
 }
 
@@ -113,7 +113,7 @@ func (v View) Proto() *pb.View {
 
 func (d *decoder) view(m *pb.View) View {
 	v := View{
-		Ballot: ballotOf(m.GetBallot()), Number: m.GetNumber(), Members: d.Roster(m.GetMembers()), Base: ballotOf(m.GetBase()),
+		Ballot: ballotOf(m.GetBallot()), Number: m.GetNumber(), Members: d.SiteSet(m.GetMembers()), Base: ballotOf(m.GetBase()),
 		Start: pb.Vector(m.GetStart()), Secret: secretOf(m.GetSecret()), Timeline: Timeline(m.GetTimeline()), Disks: disksOf(m.GetDisks()),
 		Override: ballotOf(m.GetOverride()), OverrideStart: pb.Vector(m.GetOverrideStart()),
 	}
@@ -145,13 +145,13 @@ func (p *Proposal) proto() *pb.Proposal {
 
 func (d *decoder) proposal(m *pb.Proposal) *Proposal {
 	p := &Proposal{
-		Ballot: ballotOf(m.GetBallot()), Members: d.Roster(m.GetMembers()), Registrations: registrationsOf(m.GetRegistrations()),
+		Ballot: ballotOf(m.GetBallot()), Members: d.SiteSet(m.GetMembers()), Registrations: registrationsOf(m.GetRegistrations()),
 		Voters: d.voters(m.GetVoters()), Founding: m.GetFounding(), Secret: secretOf(m.GetSecret()), Override: m.GetOverride(),
 	}
 	for s, f := range pb.BySite(m.GetFingerprints()) {
 		p.Fingerprints[s] = Fingerprint{
 			Incarnation: f.GetIncarnation(), Promised: ballotOf(f.GetPromised()), Installed: ballotOf(f.GetInstalled()),
-			Voters: ballotOf(f.GetVoters()), Pledge: d.Roster(f.GetPledge()), MovedTo: f.GetMovedTo(),
+			Voters: ballotOf(f.GetVoters()), Pledge: d.SiteSet(f.GetPledge()), MovedTo: f.GetMovedTo(),
 		}
 	}
 	if p.Members.Len() < 2 {
@@ -169,7 +169,7 @@ func (v *Votes) proto() *pb.Votes {
 }
 
 func (d *decoder) votes(m *pb.Votes) Votes {
-	v := Votes{View: ballotOf(m.GetView()), Voted: pb.Vector(m.GetVoted()), Continues: d.Roster(m.GetContinues())}
+	v := Votes{View: ballotOf(m.GetView()), Voted: pb.Vector(m.GetVoted()), Continues: d.SiteSet(m.GetContinues())}
 	for _, ballot := range m.GetSkipped() {
 		v.Skipped = append(v.Skipped, ballotOf(ballot))
 	}

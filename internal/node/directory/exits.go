@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // SetDirect records whether the link to a node works without a relay.
@@ -17,10 +19,7 @@ func (p *Peer) Direct() bool { return p.direct.Load() }
 
 // ExitReport is the message which says that the neighbour's last known process has ended.
 func (p *Peer) ExitReport() []byte {
-	var report wire.Writer
-	report.Text(p.Name)
-	report.Fixed64(p.lastRun())
-	return report
+	return pb.Encode(&pb.ExitReport{Node: []byte(p.Name), Run: p.lastRun()})
 }
 
 // Exit is the end of another site's process.
@@ -32,10 +31,13 @@ type Exit struct {
 
 // HearExitReport returns the zero Exit for a report about an earlier process, or about one that this node still has a link to.
 func (d *Directory) HearExitReport(reporter *Peer, message []byte) Exit {
-	r := wire.NewReader(message)
-	name, run := r.Text(), r.Fixed64()
+	var report pb.ExitReport
+	if proto.Unmarshal(message, &report) != nil {
+		return Exit{}
+	}
+	name, run := string(report.Node), report.Run
 	ended := d.Find(d.sites[reporter.Site] + "/" + name)
-	if r.Err() != nil || ended == nil || ended.Site == d.site {
+	if ended == nil || ended.Site == d.site {
 		return Exit{}
 	}
 	if ended.Direct() || ended.lastRun() != run {

@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"hash/crc64"
-
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -21,11 +19,9 @@ type Layout struct {
 	digest uint64
 }
 
-var digests = crc64.MakeTable(crc64.ECMA)
-
 func (d *Directory) newLayout(table *placement.Table) *Layout {
 	l := &Layout{Table: *table, Encoded: table.Encode(), Mine: table.Hosted(d.site, d.Name()), site: d.site}
-	l.digest = crc64.Checksum(l.Encoded, digests)
+	l.digest = table.Digest()
 	for site := range mesh.Everyone.All() {
 		l.Unclaimed[site] = table.Hosted(site, "")
 		for shard := range (placement.All &^ l.Unclaimed[site]).Each() {

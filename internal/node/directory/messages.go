@@ -1,10 +1,14 @@
 package directory
 
 import (
+	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/wire"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 )
 
 // Announcement is a node's part in moving shards.
@@ -30,24 +34,21 @@ type News struct {
 	Build     string
 }
 
-func (n *News) write(w *wire.Writer) {
-	w.Uint(uint64(n.Leaving))
-	w.Uint(uint64(n.Learned))
-	w.Int(n.Wall.UnixMicro())
-	w.Fixed64(n.ClusterID)
-	w.Bool(n.Draining)
-	w.Bool(n.Failing)
-	w.Bool(n.HadDisk)
-	w.Text(n.URL)
-	w.Text(n.Build)
+func (n *News) proto() *pb.News {
+	return &pb.News{
+		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
+		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
+	}
 }
 
-func readNews(r *wire.Reader) (n News) {
-	n.Leaving, n.Learned = placement.Set(r.Uint()), placement.Set(r.Uint())
-	n.Wall, n.ClusterID = time.UnixMicro(r.Int()), r.Fixed64()
-	n.Draining, n.Failing, n.HadDisk = r.Bool(), r.Bool(), r.Bool()
-	n.URL, n.Build = r.Text(), r.Text()
-	return n
+func newsFromProto(m *pb.News) News {
+	return News{
+		Announcement: Announcement{
+			Leaving: placement.Set(m.GetLeaving()), Learned: placement.Set(m.GetLearned()), Draining: m.GetDraining(), Failing: m.GetFailing(),
+		},
+		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(),
+		URL: string(m.GetUrl()), Build: string(m.GetBuild()),
+	}
 }
 
 // gossip rides on every ping and pong: the digest of the sender's table, and the table if the other's differs.
@@ -56,23 +57,41 @@ type gossip struct {
 	table  *placement.Table
 }
 
-func (l *Layout) writeGossip(w *wire.Writer, theirs uint64) {
-	differs := theirs != l.digest
-	w.Fixed64(l.digest)
-	w.Bool(differs)
-	if differs {
-		w.Bytes(l.Encoded)
+func (l *Layout) gossipFor(theirs uint64) *pb.Gossip {
+	m := &pb.Gossip{Digest: l.digest}
+	if theirs != l.digest {
+		m.Table = l.Encoded
 	}
+	return m
 }
 
-func readGossip(r *wire.Reader) gossip {
-	digest, hasTable := r.Fixed64(), r.Bool()
-	if !hasTable {
-		return gossip{digest: digest}
+func gossipFromProto(m *pb.Gossip) (g gossip, err error) {
+	g.digest = m.GetDigest()
+	if len(m.GetTable()) > 0 {
+		g.table, err = placement.Decode(m.GetTable())
 	}
-	table, err := placement.Decode(r.Bytes())
-	if err != nil {
-		r.Fail()
+	return g, err
+}
+
+func decodePing(message []byte) (probe.Ping, gossip, error) {
+	var m pb.Probe
+	if err := proto.Unmarshal(message, &m); err != nil {
+		return probe.Ping{}, gossip{}, err
 	}
-	return gossip{digest, table}
+	g, err := gossipFromProto(m.Gossip)
+	return probe.PingFromProto(m.Ping), g, err
+}
+
+func encodePong(pong probe.Pong, news News, g *pb.Gossip) []byte {
+	return pb.Encode(&pb.ProbeReply{Pong: pong.Proto(), News: news.proto(), Gossip: g})
+}
+
+func decodePong(message []byte) (probe.Pong, News, gossip, error) {
+	var m pb.ProbeReply
+	if err := proto.Unmarshal(message, &m); err != nil {
+		return probe.Pong{}, News{}, gossip{}, err
+	}
+	pong, pongErr := probe.PongFromProto(m.Pong)
+	g, gossipErr := gossipFromProto(m.Gossip)
+	return pong, newsFromProto(m.News), g, errors.Join(pongErr, gossipErr)
 }

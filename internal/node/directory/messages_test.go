@@ -6,21 +6,20 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/wire"
+	"quillmesh.dev/quillmesh/internal/node/probe"
 )
 
 func FuzzReadNewsAndGossip(f *testing.F) {
-	var w wire.Writer
-	(&News{Wall: time.Unix(1e9, 0), URL: "u"}).write(&w)
-	(&Layout{digest: 1, Encoded: (&placement.Table{}).Encode()}).writeGossip(&w, 0)
-	f.Add([]byte(w))
+	layout := &Layout{digest: 1, Encoded: (&placement.Table{Founded: 1}).Encode()}
+	f.Add(encodePong(probe.Pong{}, News{Wall: time.Unix(1e9, 0), URL: "u"}, layout.gossipFor(0)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		r := wire.NewReader(b)
-		heard, _ := readNews(r), readGossip(r)
-		var w wire.Writer
-		heard.write(&w)
-		if r.Err() == nil && !reflect.DeepEqual(readNews(wire.NewReader(w)), heard) {
-			t.Fatalf("%+v changed on the way", heard)
+		decodePing(b)
+		pong, heard, _, err := decodePong(b)
+		if err != nil {
+			return
+		}
+		if _, again, _, err := decodePong(encodePong(pong, heard, nil)); err != nil || !reflect.DeepEqual(again, heard) {
+			t.Fatalf("%+v changed on the way: %v", heard, err)
 		}
 	})
 }

@@ -3,11 +3,11 @@ package directory
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/probe"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -76,12 +76,10 @@ func (d *Directory) watching() placement.Set {
 }
 
 func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
-	var w wire.Writer
 	p.mu.Lock()
-	p.tracker.Ping(d.env.Now(), want, waiting).Write(&w)
-	layout.writeGossip(&w, p.digest)
+	m := &pb.Probe{Ping: p.tracker.Ping(d.env.Now(), want, waiting).Proto(), Gossip: layout.gossipFor(p.digest)}
 	p.mu.Unlock()
-	d.env.SendPing(p, w)
+	d.env.SendPing(p, pb.Encode(m))
 }
 
 func (d *Directory) hearGossip(g gossip) {
@@ -92,9 +90,8 @@ func (d *Directory) hearGossip(g gossip) {
 
 // HearPing answers another node's probe.
 func (d *Directory) HearPing(p *Peer, message []byte) {
-	r := wire.NewReader(message)
-	ping, gossip := probe.ReadPing(r), readGossip(r)
-	if r.Err() != nil {
+	ping, gossip, err := decodePing(message)
+	if err != nil {
 		return
 	}
 	d.hearGossip(gossip)
@@ -107,12 +104,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	if p.repeats(pong, d.env.Now()) {
 		return
 	}
-
-	var w wire.Writer
-	pong.Write(&w)
-	news.write(&w)
-	layout.writeGossip(&w, gossip.digest)
-	d.env.SendPong(p, w)
+	d.env.SendPong(p, encodePong(pong, news, layout.gossipFor(gossip.digest)))
 }
 
 // A link counts as new for warmsIn, from a ping that ends a silence of coolsIn.
@@ -150,9 +142,8 @@ func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
 
 // HearPong takes another node's answer to a probe.
 func (d *Directory) HearPong(p *Peer, message []byte) {
-	r := wire.NewReader(message)
-	pong, news, gossip := probe.ReadPong(r), readNews(r), readGossip(r)
-	if r.Err() != nil {
+	pong, news, gossip, err := decodePong(message)
+	if err != nil {
 		return
 	}
 	d.hearGossip(gossip)

@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/probe"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // neighbourly is a directory's environment, with one neighbour whose pongs the test makes.
@@ -35,11 +34,8 @@ func (n *neighbourly) SendPing(*Peer, []byte)                                   
 func (n *neighbourly) HeardClock(mesh.Instant, mesh.Instant, mesh.Site, time.Time) {}
 
 func (n *neighbourly) answerAs(run uint64) {
-	var w wire.Writer
-	probe.NewBoard(run).Answer(n.neighbour.tracker.Ping(n.now, 0, 0)).Write(&w)
-	new(News).write(&w)
-	n.directory.Layout().writeGossip(&w, 0)
-	n.directory.HearPong(n.neighbour, w)
+	pong := probe.NewBoard(run).Answer(n.neighbour.tracker.Ping(n.now, 0, 0))
+	n.directory.HearPong(n.neighbour, encodePong(pong, News{}, n.directory.Layout().gossipFor(0)))
 }
 
 // A neighbour can be back before its link or its probes are missed. Only its new run shows that calls were lost.

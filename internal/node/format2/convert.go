@@ -38,15 +38,16 @@ const (
 	tableBlocks     = 'r' // by site and last entry
 )
 
-// The node's own rows mean the same in both formats.
-var nodeRows = []string{"n/identity", "n/table"}
+// The node's own rows. Its identity is the same in both formats.
+const (
+	keyIdentity = "n/identity"
+	keyTable    = "n/table"
+)
 
 // Convert fills an empty disk. It holds one shard's log and one document in memory at a time.
 func Convert(from kv.Reader, to kv.Disk) error {
-	for _, key := range nodeRows {
-		if err := copyRow(from, to, []byte(key)); err != nil {
-			return err
-		}
+	if err := errors.Join(copyRow(from, to, []byte(keyIdentity)), convertTable(from, to)); err != nil {
+		return err
 	}
 	for number := range mesh.Shard(mesh.Shards) {
 		s := &shard{number: number, from: from, to: replica.NewImporter(to, number)}

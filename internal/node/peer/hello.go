@@ -15,7 +15,7 @@ import (
 
 const (
 	magic = "QMSH"
-	// protocol changes with the meaning of any record but the hello, whose form is fixed for ever.
+	// protocol changes only with an incompatible change to a record after the hello.
 	protocol = "1"
 	maxHello = 8 << 10
 )
@@ -31,6 +31,9 @@ const (
 )
 
 // hello is the first record each way. The dialler does not wait for the answer.
+//
+// Its fields are fixed for ever, and are not protobuf, so that any two builds can tell each other why they will not talk.
+// A later build may add settings, or a protobuf message after the last field. This build ignores both.
 type hello struct {
 	from, to string
 	born     int64 // when the sender's process began: of two with one name, the later is preferred
@@ -84,7 +87,7 @@ func readHello(source io.Reader) (hello, *unframer, error) {
 		name := r.Text()
 		h.settings[name] = r.Text()
 	}
-	if r.End() != nil || !validName(h.from) {
+	if r.Err() != nil || !validName(h.from) {
 		return hello{}, nil, errStranger
 	}
 	return h, in, nil
@@ -101,13 +104,13 @@ func (e *MismatchError) Error() string {
 		e.Peer, e.Setting, e.Theirs, e.Ours)
 }
 
-// agree checks that a hello is meant for this node, and that the settings are equal.
+// agree checks that a hello is meant for this node, and that it has the same value for each of this node's settings.
 func (m *Mesh) agree(h hello) error {
 	if h.to != m.config.Self {
 		return fmt.Errorf("%s looks for %s at the address of %s: check its list of peers", h.from, h.to, m.config.Self)
 	}
 	ours := m.config.Settings
-	for _, name := range slices.Concat(slices.Sorted(maps.Keys(ours)), slices.Sorted(maps.Keys(h.settings))) {
+	for _, name := range slices.Sorted(maps.Keys(ours)) {
 		if ours[name] != h.settings[name] {
 			return &MismatchError{h.from, name, ours[name], h.settings[name]}
 		}

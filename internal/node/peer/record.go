@@ -8,7 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// After the hello, every record begins with its kind.
+// After the hello, every record begins with its kind. A node ignores a kind that it does not know,
+// and whatever follows the fields that it knows of a heartbeat, an advertisement or a request for lanes.
 const (
 	kindMessage     byte = iota // topic, payload
 	kindForward                 // to, topic, payload: asks a relay
@@ -91,7 +92,5 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 		if l, count := m.links[r.Text()], int(r.Below(maxLanes+1)); l != nil {
 			l.openLanes(count, m.now())
 		}
-	default:
-		r.Fail()
 	}
 }

@@ -6,9 +6,13 @@
 package placement
 
 import (
+	"hash/crc64"
 	"iter"
 	"math/bits"
 
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -94,8 +98,11 @@ func (t *Table) Merge(other *Table) {
 	}
 }
 
-// Encode writes equal tables as equal bytes.
-func (t *Table) Encode() []byte {
+var digests = crc64.MakeTable(crc64.ECMA)
+
+// Digest is the same for equal tables, also in different builds, which the bytes of Encode need not be.
+// Nodes whose digests differ send each other the whole table with every probe, so what is hashed here never changes.
+func (t *Table) Digest() uint64 {
 	var w wire.Writer
 	w.Fixed64(uint64(t.Founded))
 	w.Fixed64(t.Lineage)
@@ -105,28 +112,47 @@ func (t *Table) Encode() []byte {
 			w.Text(claim.Node)
 		}
 	}
-	if t.Loads != [mesh.Shards]Load{} {
-		for _, load := range t.Loads {
-			w.Uint(load.Turn)
-			w.Uint(uint64(load.Units))
+	for _, load := range t.Loads {
+		w.Uint(load.Turn)
+		w.Uint(uint64(load.Units))
+	}
+	return crc64.Checksum(w, digests)
+}
+
+// Encode is the table as it is saved and sent.
+func (t *Table) Encode() []byte {
+	m := &pb.PlacementTable{Founded: uint64(t.Founded), ClusterId: t.Lineage}
+	for site := range t.Claims {
+		for shard, claim := range t.Claims[site] {
+			if claim != (Claim{}) {
+				m.Claims = append(m.Claims, &pb.PlacementTable_Claim{Site: uint32(site), Shard: uint32(shard), Turn: claim.Turn, Node: []byte(claim.Node)})
+			}
 		}
 	}
-	return w
+	for shard, load := range t.Loads {
+		if load != (Load{}) {
+			m.Loads = append(m.Loads, &pb.PlacementTable_Load{Shard: uint32(shard), Turn: load.Turn, Units: uint64(load.Units)})
+		}
+	}
+	return pb.Encode(m)
 }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Table, error) {
-	r := wire.NewReader(b)
-	t := &Table{Founded: Set(r.Fixed64()), Lineage: r.Fixed64()}
-	for site := range t.Claims {
-		for shard := range t.Claims[site] {
-			t.Claims[site][shard] = Claim{r.Below(1 << 62), r.Text()}
-		}
+	var m pb.PlacementTable
+	if err := proto.Unmarshal(b, &m); err != nil {
+		return nil, err
 	}
-	if len(r.Rest()) > 0 {
-		for shard := range t.Loads {
-			t.Loads[shard] = Load{r.Below(1 << 62), int(r.Below(maxUnits + 1))}
-		}
+	const maxTurn = 1 << 62
+	var check pb.Checker
+	t := &Table{Founded: Set(m.Founded), Lineage: m.ClusterId}
+	for _, claim := range m.Claims {
+		site, shard := check.Site(claim.Site), check.Below(uint64(claim.Shard), mesh.Shards)
+		t.Claims[site][shard] = Claim{check.Below(claim.Turn, maxTurn), string(claim.Node)}
 	}
-	return t, r.End()
+	for _, load := range m.Loads {
+		shard := check.Below(uint64(load.Shard), mesh.Shards)
+		t.Loads[shard] = Load{check.Below(load.Turn, maxTurn), int(check.Below(load.Units, maxUnits+1))}
+	}
+	return t, check.Err()
 }

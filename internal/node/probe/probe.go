@@ -7,11 +7,13 @@
 package probe
 
 import (
+	"errors"
+	"slices"
+
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Place is a moment in the life of one Board.
@@ -127,45 +129,44 @@ func (t *Tracker) Status(shard mesh.Shard) (replica.Status, bool) {
 	return t.statuses[shard], (t.copied & t.hosted).Has(shard)
 }
 
-func (p Ping) Write(w *wire.Writer) {
-	w.Fixed64(p.Run)
-	w.Int(int64(p.Sent))
-	w.Uint(uint64(p.Want))
-	w.Uint(uint64(p.For))
-	p.Since.write(w)
-}
-
-func ReadPing(r *wire.Reader) Ping {
-	return Ping{r.Fixed64(), mesh.Instant(r.Int()), placement.Set(r.Uint()), placement.Set(r.Uint()), readPlace(r)}
-}
-
-func (p Pong) Write(w *wire.Writer) {
-	p.Ping.Write(w)
-	p.At.write(w)
-	w.Uint(uint64(p.Hosted))
-	w.Uint(uint64(p.Changed))
-	for i := range p.Statuses {
-		pb.Write(w, p.Statuses[i].Proto())
+func (p Ping) Proto() *pb.Ping {
+	return &pb.Ping{
+		Run: p.Run, Sent: int64(p.Sent), Want: uint64(p.Want), Waiting: uint64(p.For),
+		SinceRun: p.Since.Run, SinceChanges: p.Since.Changes,
 	}
 }
 
-func ReadPong(r *wire.Reader) Pong {
-	p := Pong{Ping: ReadPing(r), At: readPlace(r), Hosted: placement.Set(r.Uint()), Changed: placement.Set(r.Uint())}
-	for range p.Changed.Len() {
-		var m pb.Status
-		pb.Read(r, &m)
-		status, err := replica.StatusFromProto(&m)
+func PingFromProto(m *pb.Ping) Ping {
+	return Ping{
+		Run: m.GetRun(), Sent: mesh.Instant(m.GetSent()), Want: placement.Set(m.GetWant()), For: placement.Set(m.GetWaiting()),
+		Since: Place{m.GetSinceRun(), m.GetSinceChanges()},
+	}
+}
+
+func (p Pong) Proto() *pb.Pong {
+	m := &pb.Pong{Ping: p.Ping.Proto(), Run: p.At.Run, Changes: p.At.Changes, Hosted: uint64(p.Hosted), Changed: uint64(p.Changed)}
+	m.Statuses = make([]*pb.Status, len(p.Statuses))
+	for i := range p.Statuses {
+		m.Statuses[i] = p.Statuses[i].Proto()
+	}
+	return m
+}
+
+func PongFromProto(m *pb.Pong) (Pong, error) {
+	p := Pong{
+		Ping: PingFromProto(m.GetPing()), At: Place{m.GetRun(), m.GetChanges()},
+		Hosted: placement.Set(m.GetHosted()), Changed: placement.Set(m.GetChanged()),
+	}
+	if len(m.GetStatuses()) != p.Changed.Len() {
+		return Pong{}, errors.New("a pong lacks the status of a shard that it names")
+	}
+	p.Statuses = slices.Grow(p.Statuses, p.Changed.Len())
+	for _, record := range m.GetStatuses() {
+		status, err := replica.StatusFromProto(record)
 		if err != nil {
-			r.Fail()
+			return Pong{}, err
 		}
 		p.Statuses = append(p.Statuses, status)
 	}
-	return p
+	return p, nil
 }
-
-func (p Place) write(w *wire.Writer) {
-	w.Fixed64(p.Run)
-	w.Uint(p.Changes)
-}
-
-func readPlace(r *wire.Reader) Place { return Place{r.Fixed64(), r.Uint()} }

@@ -5,10 +5,12 @@ import (
 	"reflect"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Every message ever sent may be delivered at any later step, any number of times.
@@ -75,20 +77,23 @@ func TestIdleShardsAddNothingToAPong(t *testing.T) {
 	}
 }
 
+func decodePong(data []byte) (Pong, error) {
+	var m pb.Pong
+	if err := proto.Unmarshal(data, &m); err != nil {
+		return Pong{}, err
+	}
+	return PongFromProto(&m)
+}
+
 func FuzzReadPong(f *testing.F) {
-	var w wire.Writer
-	Pong{Changed: 4, Statuses: []replica.Status{named(1)}}.Write(&w)
-	f.Add([]byte(w))
+	f.Add(pb.Encode(Pong{Changed: 4, Statuses: []replica.Status{named(1)}}.Proto()))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		r := wire.NewReader(b)
-		pong := ReadPong(r)
-		if r.End() != nil {
+		pong, err := decodePong(b)
+		if err != nil {
 			return
 		}
 		NewTracker(pong.Ping.Run).Take(pong)
-		var w wire.Writer
-		pong.Write(&w)
-		if again := ReadPong(wire.NewReader(w)); !reflect.DeepEqual(pong, again) {
+		if again, err := decodePong(pb.Encode(pong.Proto())); err != nil || !reflect.DeepEqual(pong, again) {
 			t.Fatalf("%+v came back as %+v", pong, again)
 		}
 	})

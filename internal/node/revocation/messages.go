@@ -1,94 +1,71 @@
 package revocation
 
-import "quillmesh.dev/quillmesh/internal/wire"
+import (
+	"google.golang.org/protobuf/proto"
 
-// The first byte of a message. A node ignores a kind that it does not know.
-const (
-	kindCompare    byte = iota + 1 // the sender's run, whether it is complete, and its summary
-	kindDifference                 // the asker's run, whether the sender is complete, and the records that the asker may lack
-	kindOffer                      // a new record
-	kindSaved                      // an offered record, and whether the sender has seen a credential that it revokes
+	"quillmesh.dev/quillmesh/internal/core/pb"
 )
 
-// Hear takes a message from another node. It does not block, and ignores a message that it cannot read.
+// Hear takes a message from another node. It does not block, and ignores a message that it cannot read or whose kind it does not know.
 func (l *List) Hear(from string, message []byte) {
-	r := wire.NewReader(message)
-	switch r.Byte() {
-	case kindCompare:
-		run, complete, theirs := r.Fixed64(), r.Bool(), readSummary(r)
-		if r.Err() == nil {
-			l.hearCompare(from, run, complete, theirs)
+	var m pb.RevocationMessage
+	if proto.Unmarshal(message, &m) != nil {
+		return
+	}
+	switch kind := m.Kind.(type) {
+	case *pb.RevocationMessage_Compare_:
+		var theirs summary
+		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
+			l.hearCompare(from, kind.Compare.Run, kind.Compare.Complete, theirs)
 		}
-	case kindDifference:
-		run, complete, records := r.Fixed64(), r.Bool(), readRecords(r)
-		if r.Err() == nil {
-			l.hearDifference(from, run, complete, records)
+	case *pb.RevocationMessage_Difference_:
+		records, err := decodeRecords(kind.Difference.Records)
+		if err == nil {
+			l.hearDifference(from, kind.Difference.Run, kind.Difference.Complete, records)
 		}
-	case kindOffer:
-		offered := readRecord(r)
-		if r.Err() == nil {
+	case *pb.RevocationMessage_Offer_:
+		offered, err := decodeRecord(kind.Offer.Record)
+		if err == nil {
 			l.hearOffer(from, offered)
 		}
-	case kindSaved:
-		saved, seen := readRecord(r), r.Bool()
-		if r.Err() == nil {
-			l.hearSaved(from, saved, seen)
+	case *pb.RevocationMessage_Saved_:
+		saved, err := decodeRecord(kind.Saved.Record)
+		if err == nil {
+			l.hearSaved(from, saved, kind.Saved.Seen)
 		}
 	}
 }
 
 func compareMessage(run uint64, complete bool, ours summary) []byte {
-	w := wire.Writer{kindCompare}
-	w.Fixed64(run)
-	w.Bool(complete)
-	for _, checksum := range ours {
-		w.Uint(checksum)
-	}
-	return w
+	compare := &pb.RevocationMessage_Compare{Run: run, Complete: complete, Summary: ours[:]}
+	return pb.Encode(&pb.RevocationMessage{Kind: &pb.RevocationMessage_Compare_{Compare: compare}})
 }
 
 func differenceMessage(run uint64, complete bool, records []record) []byte {
-	w := wire.Writer{kindDifference}
-	w.Fixed64(run)
-	w.Bool(complete)
-	w.Count(len(records))
+	difference := &pb.RevocationMessage_Difference{Run: run, Complete: complete}
 	for _, r := range records {
-		w.Bytes(r.encoded)
+		difference.Records = append(difference.Records, r.encoded)
 	}
-	return w
+	return pb.Encode(&pb.RevocationMessage{Kind: &pb.RevocationMessage_Difference_{Difference: difference}})
 }
 
 func offerMessage(r record) []byte {
-	w := wire.Writer{kindOffer}
-	w.Bytes(r.encoded)
-	return w
+	offer := &pb.RevocationMessage_Offer{Record: r.encoded}
+	return pb.Encode(&pb.RevocationMessage{Kind: &pb.RevocationMessage_Offer_{Offer: offer}})
 }
 
 func savedMessage(r record, seen bool) []byte {
-	w := wire.Writer{kindSaved}
-	w.Bytes(r.encoded)
-	w.Bool(seen)
-	return w
+	saved := &pb.RevocationMessage_Saved{Record: r.encoded, Seen: seen}
+	return pb.Encode(&pb.RevocationMessage{Kind: &pb.RevocationMessage_Saved_{Saved: saved}})
 }
 
-func readSummary(r *wire.Reader) (s summary) {
-	for i := range s {
-		s[i] = r.Uint()
+func decodeRecords(encoded [][]byte) (records []record, err error) {
+	for _, data := range encoded {
+		r, err := decodeRecord(data)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, r)
 	}
-	return s
-}
-
-func readRecords(r *wire.Reader) (records []record) {
-	for range r.Count() {
-		records = append(records, readRecord(r))
-	}
-	return records
-}
-
-func readRecord(r *wire.Reader) record {
-	decoded, err := decodeRecord(r.Bytes())
-	if err != nil {
-		r.Fail()
-	}
-	return decoded
+	return records, nil
 }

@@ -167,12 +167,15 @@ func WriteError(w *wire.Writer, err error) {
 	}
 	w.Text(string(p.Code))
 	w.Text(p.Detail)
+	w.EmptyExtension()
 }
 
 // ReadError reads what WriteError wrote.
 func ReadError(r *wire.Reader) *problem.Error {
-	if p := (&problem.Error{Code: problem.Code(r.Text()), Detail: r.Text()}); r.End() == nil {
-		return p
+	p := &problem.Error{Code: problem.Code(r.Text()), Detail: r.Text()}
+	r.SkipExtension()
+	if r.End() != nil {
+		return ErrUnreachable
 	}
-	return ErrUnreachable
+	return p
 }
