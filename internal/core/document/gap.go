@@ -134,7 +134,9 @@ func (s *Set) TextArrived(name string, m Manifest) bool {
 	}
 	m.Replay = max(m.Replay, d.manifest.Replay)
 	d.unindexed = append(d.unindexed, m.Tail...)
-	d.manifest, d.oldImages = m.extended(d.manifest.Tail), true
+	// A record with old images is written by every checkpoint until the whole refill ends. Most small documents have never had an image.
+	neverImaged := d.gap.After == mesh.Vector{} && len(d.manifest.Image) == 0 && len(m.Image) == 0
+	d.manifest, d.oldImages = m.extended(d.manifest.Tail), d.oldImages || !neverImaged
 	if d.gap.After.Includes(m.ImageVersion) {
 		d.gap = nil // The tail is all the history that was skipped.
 	} else {
