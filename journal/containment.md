@@ -40,7 +40,8 @@ The shares add up to more than the heap. That holds against one client, which is
 - **Logs stayed full for ever.** Each log keeps some entries for a site that might crash, and at 250 KB each those alone passed the share: 336 edits were taken, and the next 20,000 refused. A node that is short now keeps none for that.
 - **Edits just under 256 KB were nearly free.** They were priced by their merge, but travel in the log, and three loops copy them. Once the logs no longer stuck, they took a node to 671 MB, with gaps of 4.5 s.
   At 100 ns a byte the same attack gave 473 MB and 0.6 s.
-- **250,000 tiny documents in one shard** made a snapshot that took 340 MB to install and 7.5 s to be ready, and their refill had not ended after a minute more. A shard's limit now follows the budget: 60,000 at 512 MB. That was not measured again.
+- **250,000 tiny documents in one shard** made a snapshot that took 340 MB to install and 7.5 s to be ready, and their refill had not ended after a minute more. A shard's limit now follows the budget: 60,000 at 512 MB.
+  The refill also slowed as it went, from 2,000 documents a second to 500, because each checkpoint wrote again every record that had been refilled. It now skips those that never had an image. Neither change has a figure yet.
 
 ## Figures
 
@@ -73,9 +74,14 @@ The new nodes' disks were in memory; those of 0.1 were on a shared disk, and ran
 In 0.1, no node acknowledged in the minute that each was given after `restart`, and the wiped site never became ready; the attack went on during those waits, which is how `refill` reached 37 GB.
 Under `refused-edits`, the bystander's paste took 33 s. Now every node acknowledged within 2.5 s of a restart, no paste took over 0.8 s, and every revocation took effect within 0.3 s.
 
+A second run had the disks on the shared drive, and the load rose to 112 during it. Every node stayed within its budget (456 and 897 MB at most), and no bystander lost an edit,
+but **15 of the 36 gaps were over 500 ms**. The longest were under `many-patches` (1.7 and 3.3 s), `paste-and-delete` (1.4 and 1.9 s) and `unread-changes` (0.8 and 1.3 s).
+In one run at a load that fell to 9, with disks in memory and 512 MB, `tombstones`, `restart` and `heavy-restart` gave 144, 102 and 187 ms.
+
 ## What is left
 
-- Four of those gaps are over 500 ms. With the disks on a shared drive, `refill` also gave gaps of 1 to 3 s, which we did not trace.
+- **The bound of 500 ms has not been shown on a quiet machine with real disks.** We have not told apart how much of the longer gaps is the load, and how much is an attacker's large writes delaying the bystander's syncs.
+- `tiny-refill` has not passed: the refill of a full shard had not ended within the minute that the check allows, and the one run after the last change was stopped before it had an answer.
 - Nothing bounds how much of the disk one credential takes, and nothing can be deleted.
 - A snapshot lists all of a shard's documents in one message, and no share counts it.
 - Compressed watches, watches of ranges, cursors and several nodes to a site were not attacked.
