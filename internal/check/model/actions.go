@@ -4,7 +4,7 @@ type actionKind uint8
 
 const (
 	write actionKind = iota
-	witness
+	vote
 	coordinate
 	promise
 	install
@@ -25,7 +25,7 @@ type action struct {
 
 	entryKind entryKind // write
 	arg, day  uint8     // write: as in an entry
-	entry     uint8     // witness
+	entry     uint8     // vote
 	group     group     // coordinate
 	ballot    ballot    // promise, install
 	donor     uint8     // catchUp
@@ -58,7 +58,7 @@ func (m *Model) newViewChanges(s *state, out []action) []action {
 		if _, highest, why := m.plan(s, g); why != "" || highest.round() >= lastRound {
 			return
 		}
-		// A coordinator uses only answers that it asked for after its own stamp last changed (rule 3).
+		// A coordinator uses only answers that it asked for after its own fingerprint last changed (rule 3).
 		coordinators := g.slots() &^ only(staleAnswer)
 		if g.slots().has(staleAnswer) && m.Weakened != CachedAnswers {
 			coordinators &= s.askedStale
@@ -117,8 +117,8 @@ func (s *state) usableIDs(p *incarnation) set {
 func (m *Model) deliveries(s *state, slot uint8, out []action) []action {
 	p := &s.slots[slot]
 	for i := range s.used.Writes {
-		if m.mayWitness(s, p, &s.entries[i]) {
-			out = append(out, action{kind: witness, slot: slot, entry: i})
+		if m.mayVote(s, p, &s.entries[i]) {
+			out = append(out, action{kind: vote, slot: slot, entry: i})
 		}
 	}
 	for i := range s.underWay {
@@ -186,9 +186,9 @@ func (m *Model) faults(s *state, site uint8, out []action) []action {
 // apply takes an enabled action. It returns a violation that the action itself commits, if any.
 func (m *Model) apply(s *state, a action) violation {
 	p := &s.slots[a.slot]
-	stampBefore, idBefore := p.stamp(), p.id
+	fingerprintBefore, idBefore := p.fingerprint(), p.id
 	v := m.perform(s, p, a)
-	if p.stamp() != stampBefore || p.id != idBefore {
+	if p.fingerprint() != fingerprintBefore || p.id != idBefore {
 		s.askedStale &^= only(a.slot)
 	}
 	m.notePledgedZombies(s)
@@ -201,7 +201,7 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 	switch a.kind {
 	case write:
 		return m.write(s, p, a)
-	case witness:
+	case vote:
 		p.log |= only(a.entry)
 		return m.commit(s, only(a.entry), p.view)
 	case coordinate:

@@ -63,7 +63,7 @@ func (m *Model) replayWithout(path []action, from, to int) (taken []action, fail
 			entries[oldEntry] = newEntry
 		}
 		a.ballot, a.entry = ballots[a.ballot], entries[a.entry]
-		if a.kind != witness {
+		if a.kind != vote {
 			a.entry = 0
 		}
 		if a.entryKind == paidEdit {
@@ -89,8 +89,8 @@ func describe(a action, before, after *state) string {
 	switch a.kind {
 	case write:
 		return describeWrite(a, before.used.Writes)
-	case witness:
-		return fmt.Sprintf("witnesses e%d", a.entry)
+	case vote:
+		return fmt.Sprintf("votes for e%d", a.entry)
 	case coordinate:
 		return fmt.Sprintf("proposes %s at %v", before.names(a.group), p.promised)
 	case promise:

@@ -105,7 +105,7 @@ func (m *Model) checkFreshRead(s *state, p, peer *incarnation) violation {
 		return ""
 	}
 	awaited := p.log | peer.log
-	switch m.Weakened { // A site may not have heard yet that its own entry was witnessed.
+	switch m.Weakened { // A site may not have heard yet that its own entry has a second vote.
 	case ProbeSkipsOwnTail:
 		awaited &^= s.writtenBy(p.site, p.view) &^ peer.log
 	case ProbeSkipsPeerTail:

@@ -1,12 +1,12 @@
 package model
 
-// serves reports whether an incarnation may write, or witness, an entry of a site's log (rule 2).
+// serves reports whether an incarnation may write, or vote for, an entry of a site's log (rule 2).
 func (m *Model) serves(p *incarnation, site uint8) bool {
 	inView := p.installed != 0 && p.installed == p.view
 	switch m.Weakened {
-	case WitnessAfterPromise:
+	case VoteAfterPromise:
 		return inView
-	case WitnessFellowsAfterPromise:
+	case VoteForFellowsAfterPromise:
 		return p.active() || inView && p.partners.has(site)
 	}
 	return p.active()
@@ -43,7 +43,7 @@ func (m *Model) write(s *state, p *incarnation, a action) violation {
 	return ""
 }
 
-func (m *Model) mayWitness(s *state, p *incarnation, e *entry) bool {
+func (m *Model) mayVote(s *state, p *incarnation, e *entry) bool {
 	return e.site != p.site && e.view == p.view && m.serves(p, e.site) && e.seq == s.nextSeq(p.log, e.site)
 }
 

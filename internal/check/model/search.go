@@ -173,7 +173,7 @@ func (w *walk) drawModel() *Model {
 
 func (w *walk) drawWeights() {
 	w.weights = [actionKinds]int{
-		write: 3, witness: 8, coordinate: 3, promise: 24, install: 12, catchUp: 2,
+		write: 3, vote: 8, coordinate: 3, promise: 24, install: 12, catchUp: 2,
 		pledge: 6, retire: 12, answerSlowly: 1, backUp: 2, restart: 1, failOver: 1,
 	}
 	for kind := range w.weights {

@@ -3,16 +3,16 @@
 //
 // The protocol is a relative of Paxos and Viewstamped Replication, and the model uses their words:
 //
-//   - A view (an epoch, in the replica's code) has two or three member sites, and is named by a ballot.
-//   - A view change (a meeting) makes a new view: its participants promise its ballot, and then install its log.
+//   - A view has two or three member sites, and is named by a ballot.
+//   - A view change makes a new view: its participants promise its ballot, and then install its log.
 //   - An incarnation (a process) is one run of one site's replica. It remembers only what is in its hard state.
-//   - The hard state (a card's record) is what is on disk. A restart may find it intact, out of date or empty.
-//   - The membership (the seats) names the incarnation that speaks for each site.
+//   - The hard state is what is on disk. A restart may find it intact, out of date or empty.
+//   - The membership (the registrations) names the incarnation that speaks for each site.
 //   - Two sites retire the third by each pledging never to form a view of two with it. They are then the only voters.
 //
 // Whatever was sent may arrive at any later time or never, which covers loss, reordering, pauses and partitions.
 // Disk writes are atomic, a log is a set of at most eight entries, and there is no time.
-// Edit IDs that clash, purging, snapshots, planned moves and timeouts are left to the simulator.
+// ID conflicts, purging, snapshots, planned moves and timeouts are left to the simulator.
 package model
 
 import "math/bits"
@@ -66,7 +66,7 @@ type incarnation struct {
 	id, site  uint8  // an id of zero marks an unused slot
 	installed ballot // the last view that this incarnation installed; lost in a restart
 	viewOpen  bool   // it knows that two sites have installed its view
-	partners  set    // only for WitnessFellowsAfterPromise: the sites in every view change that it has promised since
+	partners  set    // only for VoteForFellowsAfterPromise: the sites in every view change that it has promised since
 	hardState
 }
 
@@ -75,13 +75,15 @@ func (p *incarnation) active() bool {
 	return p.installed != 0 && p.installed == p.promised && p.installed == p.view
 }
 
-// stamp is what must not change between a coordinator's reading of an incarnation and its promise (rule 7).
-type stamp struct {
+// fingerprint is what must not change between a coordinator's reading of an incarnation and its promise (rule 7).
+type fingerprint struct {
 	promised, installed, votersSince ballot
 	pledge                           set
 }
 
-func (p *incarnation) stamp() stamp { return stamp{p.promised, p.installed, p.voters.since, p.pledge} }
+func (p *incarnation) fingerprint() fingerprint {
+	return fingerprint{p.promised, p.installed, p.voters.since, p.pledge}
+}
 
 // viewChange stands for all the messages of one view change.
 type viewChange struct {
@@ -90,7 +92,7 @@ type viewChange struct {
 	founding     bool // none of them has had a view
 	soleVoters   bool // its two sites have retired the third
 	incarnations [numSites]uint8
-	stamps       [numSites]stamp
+	fingerprints [numSites]fingerprint
 	membership   [numSites]member
 	voters       voters
 
@@ -136,7 +138,7 @@ type state struct {
 	underWay    uint8
 	used        Bounds
 	nextID      uint8
-	askedStale  set // the slots whose stamps are unchanged since the out-of-date answer was asked for
+	askedStale  set // the slots whose fingerprints are unchanged since the out-of-date answer was asked for
 	history
 }
 
@@ -204,7 +206,7 @@ func (m *Model) initial() state {
 			used: true, promised: first, view: first, viewSites: allSites, voters: voters{allSites, first},
 			membership: [numSites]member{{1, first}, {2, first}, {3, first}},
 		}
-		if m.Weakened == WitnessFellowsAfterPromise {
+		if m.Weakened == VoteForFellowsAfterPromise {
 			p.partners = allSites
 		}
 	}

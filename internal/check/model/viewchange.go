@@ -59,7 +59,7 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 // add names a participant, and merges its membership and voters by highest ballot (rule 3).
 func (c *viewChange) add(p *incarnation) {
 	c.sites |= only(p.site)
-	c.incarnations[p.site], c.stamps[p.site] = p.id, p.stamp()
+	c.incarnations[p.site], c.fingerprints[p.site] = p.id, p.fingerprint()
 	if p.voters.since > c.voters.since {
 		c.voters = p.voters
 	}
@@ -83,16 +83,16 @@ func (m *Model) mayPair(c *viewChange, p *incarnation) bool {
 	if p.pledge != 0 && p.pledge != c.sites && m.Weakened != IgnorePledge {
 		return false
 	}
-	seat := c.membership[p.site]
+	registration := c.membership[p.site]
 	switch m.Weakened {
 	case RestartedMayPair:
 		return true
 	case NoMembership:
 		return p.installed != 0
 	case MemberByPromise:
-		return p.installed != 0 && seat.incarnation == p.id
+		return p.installed != 0 && registration.incarnation == p.id
 	}
-	return p.installed != 0 && seat.incarnation == p.id && p.installed >= seat.since
+	return p.installed != 0 && registration.incarnation == p.id && p.installed >= registration.since
 }
 
 // coordinate begins a view change, and makes its coordinator's promise (rule 6).
@@ -137,7 +137,7 @@ func (m *Model) mayPromise(c *viewChange, p *incarnation) bool {
 	if !m.addressed(c, p) || c.promised.has(p.site) || c.ballot <= p.promised {
 		return false
 	}
-	return c.stamps[p.site] == p.stamp() || m.Weakened == PromiseAnyBallot
+	return c.fingerprints[p.site] == p.fingerprint() || m.Weakened == PromiseAnyBallot
 }
 
 func (m *Model) promise(s *state, c *viewChange, p *incarnation) {
@@ -148,7 +148,7 @@ func (m *Model) promise(s *state, c *viewChange, p *incarnation) {
 	}
 	p.partners &= c.sites
 	c.promised |= only(p.site)
-	c.stamps[p.site] = stamp{} // It is of no more use, and would make equal states look different.
+	c.fingerprints[p.site] = fingerprint{} // It is of no more use, and would make equal states look different.
 	m.mergeLog(s, c, p)
 }
 
@@ -183,7 +183,7 @@ func (m *Model) install(s *state, c *viewChange, slot uint8) violation {
 	} else if c.soleVoters && m.Weakened != NoPledgeRenewal {
 		p.pledge = c.sites
 	}
-	if m.Weakened == WitnessFellowsAfterPromise {
+	if m.Weakened == VoteForFellowsAfterPromise {
 		p.partners = c.sites
 	}
 	if slot < firstZombie {

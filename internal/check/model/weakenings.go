@@ -7,16 +7,16 @@ type Weakening string
 const (
 	// Writing and committing.
 	AckFromOneDisk             Weakening = "acknowledge from one disk"
-	WitnessAfterPromise        Weakening = "go on witnessing after a promise"
-	WitnessFellowsAfterPromise Weakening = "go on witnessing fellow participants after a promise"
+	VoteAfterPromise           Weakening = "go on voting after a promise"
+	VoteForFellowsAfterPromise Weakening = "go on voting for fellow participants' entries after a promise"
 	CommitAcrossViews          Weakening = "commit an entry on two disks, whatever their views"
 
 	// View changes.
 	DropOwnTail       Weakening = "leave one's own uncommitted entries out of a new view"
 	MergeAllViews     Weakening = "merge every participant's log, whatever its view"
 	KeepTailInCatchUp Weakening = "catch up without dropping the entries that were cut"
-	PromiseAnyBallot  Weakening = "promise any higher ballot, even if one's stamp has changed"
-	CachedAnswers     Weakening = "coordinate from answers read before one's own stamp changed"
+	PromiseAnyBallot  Weakening = "promise any higher ballot, even if one's fingerprint has changed"
+	CachedAnswers     Weakening = "coordinate from answers read before one's own fingerprint changed"
 	AddressSites      Weakening = "address view changes to sites, not to incarnations"
 	TrustDisk         Weakening = "carry on from the disk after a restart"
 	RestartedMayPair  Weakening = "let a restarted incarnation form a view of two"
@@ -58,7 +58,7 @@ const (
 
 // Weakenings lists them all.
 var Weakenings = []Weakening{
-	AckFromOneDisk, WitnessAfterPromise, WitnessFellowsAfterPromise, CommitAcrossViews,
+	AckFromOneDisk, VoteAfterPromise, VoteForFellowsAfterPromise, CommitAcrossViews,
 	DropOwnTail, MergeAllViews, KeepTailInCatchUp, PromiseAnyBallot, CachedAnswers, AddressSites,
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal,
