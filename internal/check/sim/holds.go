@@ -76,12 +76,12 @@ func (w *World) covered(sent *pendingRequest) bool {
 // spendOtherShards tells a new process that the shards which are not simulated have spent the first day's tokens.
 func (p *process) spendOtherShards() {
 	setup := &p.w.setup
-	view := pool.View{Today: pool.DayAt(wallStart, setup.Period), Board: p.board}
+	inputs := pool.Inputs{Today: pool.DayAt(wallStart, setup.Period), Board: p.board}
 	for shard := range mesh.Shard(mesh.Shards) {
 		if p.host(shard) == nil {
 			account := pool.NewAccount(shard, p.site.id, setup.Limit)
 			account.Begin(1, mesh.SiteSetOf(p.site.id))
-			op, _ := account.Admit(view, pool.Request{Tokens: setup.Limit / mesh.Shards})
+			op, _ := account.Admit(inputs, pool.Request{Tokens: setup.Limit / mesh.Shards})
 			account.Apply(p.site.id, op)
 			report, _ := account.Report()
 			p.board.Merge(report)

@@ -55,7 +55,7 @@ var mutants = []mutant{
 	one("probenoowntail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.committed.Join(peer.voted)"),
 	one("probenopeertail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.voted.Join(peer.committed)"),
 	one("todayonly", "core/pool/calendar.go", "sum(r.quota), 0", "sum(c.runs[len(c.runs)-1].quota), 0"),
-	one("oldtransfer", "core/pool/book.go", "	b.calendar.split(roster)\n", "	b.calendar.split(roster)\n	clear(b.moved[today].taken[:])\n	clear(b.moved[later].taken[:])\n"),
+	one("oldtransfer", "core/pool/book.go", "	b.calendar.split(members)\n", "	b.calendar.split(members)\n	clear(b.moved[today].taken[:])\n	clear(b.moved[later].taken[:])\n"),
 	one("bothrefund", "core/state/state.go", "\t\tm.Account.Refund(loser.Site, loser.Op)\n", "\t\tm.Account.Refund(loser.Site, loser.Op)\n\t\tm.Account.Refund(payer.Site, payer.Op)\n"),
 
 	// Disks.
@@ -182,7 +182,7 @@ var mutants = []mutant{
 	one("bug-early-watermark-candidate", "core/document/window.go", "!at.Stable().Includes(w.notedAt) && ", "false && "),
 	one("bug-sent-after-promise", "core/view/rights.go", "if peer.Active || ", "if true || "),
 	one("bug-early-409", "core/service/admit.go", "applied && why == nil && log.MayChangeView():", "false:"),
-	one("bug-no-op-settlement", "core/entry/entry.go", ", Op: e.Op.Voided()", ""),
+	one("bug-no-op-settlement", "core/entry/entry.go", ", Op: e.Op.ForNoOp()", ""),
 	one("bug-stale-409", "core/service/admit.go", "s.refuseOnceFresh(c, errReused)", "s.refuse(c, errReused)"),
 	one("bug-forgotten-votes", "core/shardlog/votes.go", "own: old.own, ", ""),
 	one("bug-ack-without-dedup-record", "core/service/admit.go", "same && c.recalled && ", "false && "),

@@ -53,7 +53,7 @@ type Local struct {
 }
 
 // NoOp is what remains of an edit that lost an ID conflict: its place in the log, and the end of its hold.
-func (e *Entry) NoOp() *Entry { return &Entry{Seen: e.Seen, Op: e.Op.Voided()} }
+func (e *Entry) NoOp() *Entry { return &Entry{Seen: e.Seen, Op: e.Op.ForNoOp()} }
 
 // Payload names the chunk that holds a large edit's patches.
 func (e *Entry) Payload() (id chunk.ID, isLarge bool) {

@@ -7,7 +7,7 @@ import (
 // Account is one replica's part in the pool. It is not safe for concurrent use.
 //
 // Admit and Steer may be called only while the replica may write, and after
-// Begin for the epoch it writes in. Every op that they return must be appended
+// Begin for the view it writes in. Every op that they return must be appended
 // to the log and passed to Logged, in order, before either is called again
 // (Admit's may be dropped instead). An entry must be applied everywhere after
 // all that its site had applied when it logged it.
@@ -27,7 +27,7 @@ type Account struct {
 	inbox        inboxMark
 	takesChecked bool // The board has shown a give for every token that this log's counters have taken.
 
-	live      bool   // Steer has run in this epoch, so this is the process that writes.
+	active    bool   // Steer has run in this view, so this is the process that writes.
 	steeredAt uint64 // In microseconds.
 	steeredOn Day
 	present   mesh.SiteSet
@@ -41,12 +41,12 @@ func NewAccount(shard mesh.Shard, site mesh.Site, limit int64) *Account {
 	return &Account{self: Address{shard, site}, applied: b, ahead: b.clone(), present: mesh.Everyone, passAt: map[string]mesh.Instant{}}
 }
 
-// Begin starts an epoch. Call it when the applied entries are exactly that
-// epoch's starting state. It may be called again on the same state, and the
-// last call wins. epoch is the ballot's number: it must grow from one epoch to the next.
-func (a *Account) Begin(epoch uint64, roster mesh.SiteSet) {
-	a.live = a.live && epoch == a.applied.epoch
-	a.applied.begin(epoch, roster)
+// Begin starts a view. Call it when the applied entries are exactly that
+// view's starting state. It may be called again on the same state, and the
+// last call wins. view is the ballot's number: it must grow from one view to the next.
+func (a *Account) Begin(view uint64, members mesh.SiteSet) {
+	a.active = a.active && view == a.applied.view
+	a.applied.begin(view, members)
 	a.rebuild()
 }
 
@@ -59,7 +59,7 @@ func (a *Account) Logged(op Op) {
 }
 
 // ForgetLogged forgets the ops that are logged and not applied. After a cut, a
-// void or a snapshot, call it, and then Logged for each that is still in the log.
+// no-op or a snapshot, call it, and then Logged for each that is still in the log.
 func (a *Account) ForgetLogged() {
 	a.tail = nil
 	a.rebuild()
@@ -94,7 +94,7 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 
 // Refund undoes an applied charge, from the given site's log, that has turned
 // out to be the losing copy of a duplicate. Call it as the later of the two
-// copies is applied. A copy from an earlier epoch needs no special care: the
+// copies is applied. A copy from an earlier view needs no special care: the
 // split at Begin left its tokens out, so they come back exactly once.
 func (a *Account) Refund(site mesh.Site, op Op) {
 	if op.IsCharge() {
@@ -103,9 +103,9 @@ func (a *Account) Refund(site mesh.Site, op Op) {
 	}
 }
 
-// Assured is what this account may spend today even if an epoch begins first: however that
+// Assured is what this account may spend today even if a view begins first: however that
 // splits the shard's quota, each member gets at least a third of what this one has alone.
-func (a *Account) Assured(v View) (Day, int64) {
+func (a *Account) Assured(v Inputs) (Day, int64) {
 	day := a.day(v)
 	return day, a.ahead.quota(a.self.Site, today, day) / mesh.Sites
 }
@@ -122,7 +122,7 @@ func (a *Account) Totals(day Day) Totals {
 }
 
 // day is the day to spend on: the newest that anyone is known to have opened.
-func (a *Account) day(v View) Day { return max(v.Today, a.ahead.day, v.Board.Day()) }
+func (a *Account) day(v Inputs) Day { return max(v.Today, a.ahead.day, v.Board.Day()) }
 
 // excepted is the dates that an op for later dates must leave alone, because their tokens may be spent.
 // It has all that this shard has opened, so a giver has the tokens that it gives. It also has all that any

@@ -56,7 +56,7 @@ const (
 )
 
 // Admit decides a request. The common edit is paid from this account's quota, and takes no lock.
-func (a *Account) Admit(v View, req Request) (Op, Verdict) {
+func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 	if !a.valid(req) {
 		return Op{}, Invalid
 	}
@@ -105,7 +105,7 @@ type price struct {
 	expired   bool // A reservation's ID is taken by a hold that has expired, and is not yet discarded.
 }
 
-func (a *Account) price(v View, day Day, req Request) (p price) {
+func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	b := a.ahead
 	switch req.Kind {
 	case Charge:
@@ -121,7 +121,7 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 			standing: req.Tokens - b.history.standingLimit(), except: a.excepted(v.Board, day),
 		}
 		p.needs = [spans]int64{today: max(-p.op.Tokens, 0), later: max(-p.op.standing, 0)}
-		p.elsewhere = !a.keeps(b.steward)
+		p.elsewhere = !a.keeps(b.limitOwner)
 		return p
 	}
 	if req.Hold != "" {
@@ -135,7 +135,7 @@ func (a *Account) price(v View, day Day, req Request) (p price) {
 	return p
 }
 
-func (a *Account) priceHold(v View, day Day, req Request) (p price) {
+func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {
 	c := a.ahead.findHold(req.Hold, day)
 	switch {
 	case c == nil:
@@ -151,7 +151,7 @@ func (a *Account) priceHold(v View, day Day, req Request) (p price) {
 
 // hopeless reports whether what this site has applied rules the request out.
 // Another site may have granted it all the same, from a raise or a release that is not here yet: see Exhausted.
-func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
+func (a *Account) hopeless(v Inputs, day Day, req Request, p price) bool {
 	t := a.known(v, day)
 	if req.Kind == SetLimit {
 		return p.needs[today] > 0 && req.Tokens < t.Spent+t.Held
@@ -160,7 +160,7 @@ func (a *Account) hopeless(v View, day Day, req Request, p price) bool {
 }
 
 // known is the whole pool's totals, as far as this site has applied them.
-func (a *Account) known(v View, day Day) Totals {
+func (a *Account) known(v Inputs, day Day) Totals {
 	t := v.Board.totalsWith(day, a.self.Shard, a.applied.history.totals(day.Date()))
 	if a.self.Shard == LimitShard {
 		t.Limit = max(t.Limit, a.applied.history.limit(day))
@@ -168,7 +168,7 @@ func (a *Account) known(v View, day Day) Totals {
 	return t
 }
 
-func (a *Account) outranked(v View, day Day) bool {
+func (a *Account) outranked(v Inputs, day Day) bool {
 	o := v.Board.look(day)
 	return o.totals.Limit-o.totals.Spent-o.totals.Held < o.totals.Limit/100 && o.starving() && o.first.compare(rank{a.ticket, a.self}) < 0
 }

@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Ask is one account's plea to another. The node delivers it to To's Asked, by
+// Ask is one account's request to another for a transfer. The node delivers it to To's Asked, by
 // way of the third site if need be. It may be lost or repeated. Asks compare with ==.
 type Ask struct {
 	From, To Address
@@ -124,7 +124,7 @@ func (a *Account) pass(t *turn, ask Ask) {
 // keeper is the site whose log may close a hold or, for no hold, change the limit.
 func (a *Account) keeper(hold string, day Day) (holdKey, mesh.Site, bool) {
 	if hold == "" {
-		return holdKey{}, a.ahead.agent(a.ahead.steward), true
+		return holdKey{}, a.ahead.agent(a.ahead.limitOwner), true
 	}
 	c := a.ahead.findHold(hold, day)
 	if c == nil {

@@ -10,15 +10,15 @@ import (
 // An audit counts every entry when the first replica applies it, without the
 // accounts' help, and fails the test as soon as a day is overspent.
 type audit struct {
-	w       *world
-	seen    [mesh.Shards]mesh.Vector
-	spent   map[Date]int64
-	held    map[Date]int64
-	holds   map[auditedHold]int64
-	limits  []dayLimit // As the administrators asked.
-	paid    map[int]entry
-	clashes map[int]bool // Edit IDs that were sent with different costs.
-	newest  Day
+	w         *world
+	seen      [mesh.Shards]mesh.Vector
+	spent     map[Date]int64
+	held      map[Date]int64
+	holds     map[auditedHold]int64
+	limits    []dayLimit // As the administrators asked.
+	paid      map[int]entry
+	conflicts map[int]bool // Edit IDs that were sent with different costs.
+	newest    Day
 }
 
 type dayLimit struct {
@@ -35,7 +35,7 @@ type auditedHold struct {
 func newAudit(w *world, limit int64) audit {
 	return audit{
 		w: w, spent: map[Date]int64{}, held: map[Date]int64{}, holds: map[auditedHold]int64{},
-		limits: []dayLimit{{limit: limit}}, paid: map[int]entry{}, clashes: map[int]bool{},
+		limits: []dayLimit{{limit: limit}}, paid: map[int]entry{}, conflicts: map[int]bool{},
 	}
 }
 
@@ -105,7 +105,7 @@ func (a *audit) count(e entry) {
 
 // refused fails the test if an edit was refused on the very day that another site's copy paid for it.
 func (a *audit) refused(c *call) {
-	if e, ok := a.paid[c.id]; ok && !a.clashes[c.id] && len(a.limits) == 1 && e.op.Day >= a.newest && len(a.held) == 0 {
+	if e, ok := a.paid[c.id]; ok && !a.conflicts[c.id] && len(a.limits) == 1 && e.op.Day >= a.newest && len(a.held) == 0 {
 		a.w.fatalf("edit %d was applied, and its retry refused", c.id)
 	}
 }
@@ -113,7 +113,7 @@ func (a *audit) refused(c *call) {
 // checkTotals requires every site's accounts and board to agree with the audit.
 func (w *world) checkTotals() {
 	for shard := range mesh.Shard(mesh.Shards) {
-		w.meet(shard, mesh.Everyone)
+		w.changeView(shard, mesh.Everyone)
 	}
 	w.run(1500 * ms)
 	for day := w.today() - 15; day <= w.today(); day++ {

@@ -4,7 +4,7 @@ import "testing"
 
 func BenchmarkEdit(b *testing.B) {
 	r := newWorld(b, 1, 1<<62, longDay).replica(0, 0)
-	v := r.view()
+	v := r.inputs()
 	for b.Loop() {
 		op, _ := r.account.Admit(v, charge(180))
 		r.account.Logged(op)
@@ -14,7 +14,7 @@ func BenchmarkEdit(b *testing.B) {
 
 func BenchmarkRefusal(b *testing.B) {
 	r := newWorld(b, 1, 100, longDay).replica(0, 0)
-	v := r.view()
+	v := r.inputs()
 	for b.Loop() {
 		r.account.Admit(v, charge(180))
 	}
@@ -22,7 +22,7 @@ func BenchmarkRefusal(b *testing.B) {
 
 func BenchmarkIdleTick(b *testing.B) {
 	r := newWorld(b, 1, 15_000_000, longDay).replica(0, 0)
-	v := r.view()
+	v := r.inputs()
 	for b.Loop() {
 		r.account.Steer(v, nil)
 		r.account.Report()

@@ -179,7 +179,7 @@ func (b *Board) counters(shard mesh.Shard, day Day) (totals [spans][accounts]int
 // reachable reports whether an account can be expected to answer an ask. This
 // site's replica of its shard is the judge, and the other two judge that one.
 func (b *Board) reachable(at Address) bool {
-	if !b.reports[at.index()].live {
+	if !b.reports[at.index()].active {
 		return false
 	}
 	if own := &b.reports[Address{at.Shard, b.site}.index()]; at.Site != b.site {

@@ -7,21 +7,21 @@ import (
 )
 
 // A book is one shard's part of the pool. It is a function of the ops applied
-// to it and of the epochs' starts, whatever causal order the ops came in.
+// to it and of the views' starts, whatever causal order the ops came in.
 //
 // Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
 // on an earlier day again. Quota belongs to a date, which a later day may open again.
 // Holds end with their day, and their tokens do not come back to its date.
 type book struct {
-	epoch    uint64
-	roster   mesh.SiteSet
-	day      Day
-	calendar calendar
-	moved    [spans]moved
-	ended    endedDays
-	holds    holds
-	steward  mesh.Site // Whose log may change the limit.
-	history  history
+	view       uint64
+	members    mesh.SiteSet
+	day        Day
+	calendar   calendar
+	moved      [spans]moved
+	ended      endedDays
+	holds      holds
+	limitOwner mesh.Site // Whose log may change the limit.
+	history    history
 }
 
 // moved counts the tokens of one span that have left or entered the shard's quota.
@@ -51,20 +51,20 @@ func (b *book) clone() *book {
 	return &c
 }
 
-// begin splits the shard's quota over a new roster. It changes nothing else,
+// begin splits the shard's quota over a new view's members. It changes nothing else,
 // so a second call on the same state leaves no trace of the first.
-func (b *book) begin(epoch uint64, roster mesh.SiteSet) {
-	b.epoch, b.roster = epoch, roster
-	b.calendar.split(roster)
+func (b *book) begin(view uint64, members mesh.SiteSet) {
+	b.view, b.members = view, members
+	b.calendar.split(members)
 }
 
-// agent is the one site that acts for the given one in this epoch: it takes
+// agent is the one site that acts for the given one in this view: it takes
 // its gives, closes its holds and gets its refunds.
 func (b *book) agent(site mesh.Site) mesh.Site {
-	if b.roster.Has(site) {
+	if b.members.Has(site) {
 		return site
 	}
-	return b.roster.First()
+	return b.members.First()
 }
 
 // quota is what a site has of a span, as of a day.
@@ -102,7 +102,7 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.debit(site, op.Day, 0, op.Tokens)
 	case opPass:
 		if op.hold == "" {
-			b.steward = op.peer.Site
+			b.limitOwner = op.peer.Site
 		} else if op.Day == b.day {
 			b.holds.pass(op)
 		}

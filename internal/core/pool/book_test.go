@@ -39,14 +39,14 @@ func TestLaterDaysTokensAreNotTakenEarly(t *testing.T) {
 	giver.Apply(0, Op{kind: opGive, Day: 6, Tokens: 10, span: later, peer: taker.self})
 	report, _ := giver.Report()
 	board.Merge(report)
-	if ops, _ := taker.Steer(View{Today: 5, Board: board}, nil); len(ops) != 1 || ops[0].Day != 6 {
+	if ops, _ := taker.Steer(Inputs{Today: 5, Board: board}, nil); len(ops) != 1 || ops[0].Day != 6 {
 		t.Errorf("got %+v, want one take on day 6", ops)
 	}
 }
 
 func TestAHoldIsPassedToOneSite(t *testing.T) {
 	a := NewAccount(0, 0, roundLimit)
-	v := View{Wall: time.UnixMilli(1), Today: 5, Board: NewBoard(0, roundLimit)}
+	v := Inputs{Wall: time.UnixMilli(1), Today: 5, Board: NewBoard(0, roundLimit)}
 	a.Apply(0, Op{kind: opHold, Day: 5, Tokens: 10, hold: "h", at: 1000})
 	for site := range mesh.SiteSetOf(1, 2).All() {
 		a.Asked(v.Now, Ask{From: Address{0, site}, To: a.self, day: 5, hold: "h"})
@@ -58,7 +58,7 @@ func TestAHoldIsPassedToOneSite(t *testing.T) {
 
 func TestARefundToADroppedSiteCanBeSpent(t *testing.T) {
 	a, old := NewAccount(0, 0, roundLimit), Op{kind: opCharge, Day: 5, Tokens: 1000}
-	v := View{Today: 5, Board: NewBoard(0, roundLimit)}
+	v := Inputs{Today: 5, Board: NewBoard(0, roundLimit)}
 	a.Apply(2, old)
 	a.Begin(2, mesh.SiteSetOf(0, 1))
 	a.Refund(2, old)
@@ -70,7 +70,7 @@ func TestARefundToADroppedSiteCanBeSpent(t *testing.T) {
 }
 
 func TestOnlyTheFirstInLineWaitsLongForTheLastTokens(t *testing.T) {
-	v := View{Today: 5, Board: NewBoard(0, roundLimit)}
+	v := Inputs{Today: 5, Board: NewBoard(0, roundLimit)}
 	spender, first, second := NewAccount(0, 0, roundLimit), NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit)
 	post := func(a *Account) {
 		report, _ := a.Report()

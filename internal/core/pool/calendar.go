@@ -105,14 +105,14 @@ func (c *calendar) addStanding(site mesh.Site, except dateSet, tokens int64) {
 	}
 }
 
-// split shares each date's quota evenly over a roster.
-func (c *calendar) split(roster mesh.SiteSet) {
+// split shares each date's quota evenly over a view's members.
+func (c *calendar) split(members mesh.SiteSet) {
 	for i := range c.runs {
 		r := &c.runs[i]
 		total, rank := sum(r.quota), 0
 		r.quota = [mesh.Sites]int64{}
-		for site := range roster.All() {
-			r.quota[site] = share(total, rank, roster.Len())
+		for site := range members.All() {
+			r.quota[site] = share(total, rank, members.Len())
 			rank++
 		}
 	}

@@ -176,7 +176,7 @@ func TestAForgottenDateHasNoTokens(t *testing.T) {
 	for day := Day(1); day <= 2*keptRuns; day++ {
 		a.Apply(0, Op{kind: opCharge, Day: day, Tokens: 1000})
 	}
-	if _, verdict := a.Admit(View{Today: dayOf(1, 5), Board: NewBoard(0, roundLimit)}, charge(1)); verdict == Paid {
+	if _, verdict := a.Admit(Inputs{Today: dayOf(1, 5), Board: NewBoard(0, roundLimit)}, charge(1)); verdict == Paid {
 		t.Error("a date whose quota was spent, and then forgotten, paid for an edit")
 	}
 }

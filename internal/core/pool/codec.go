@@ -7,14 +7,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Encode writes the applied book, with its epoch and roster, for a checkpoint
+// Encode writes the applied book, with its view and members, for a checkpoint
 // or a snapshot. Sites that have applied the same entries write the same bytes.
 func (a *Account) Encode(w *wire.Writer) {
 	b := a.applied
-	w.Uint(b.epoch)
-	w.Byte(byte(b.roster))
+	w.Uint(b.view)
+	w.Byte(byte(b.members))
 	w.Uint(uint64(b.day))
-	w.Byte(byte(b.steward))
+	w.Byte(byte(b.limitOwner))
 	b.calendar.encode(w)
 	for s := range b.moved {
 		b.moved[s].encode(w)
@@ -34,20 +34,20 @@ func (a *Account) Freeze() func(*wire.Writer) {
 // Decode replaces the applied book with one that any site's Encode wrote, and
 // forgets the logged ops. If it returns an error, the account is as it was.
 func (a *Account) Decode(r *wire.Reader) error {
-	b := &book{epoch: r.Uint(), roster: r.SiteSet(), day: Day(decodeAmount(r)), steward: r.Site()}
+	b := &book{view: r.Uint(), members: r.SiteSet(), day: Day(decodeAmount(r)), limitOwner: r.Site()}
 	b.calendar = decodeCalendar(r)
 	for s := range b.moved {
 		b.moved[s] = decodeMoved(r)
 	}
 	b.ended = decodeEndedDays(r)
 	b.holds, b.history = decodeHolds(r), decodeHistory(r)
-	if b.roster == 0 {
+	if b.members == 0 {
 		r.Fail()
 	}
 	if err := r.Err(); err != nil {
 		return err
 	}
-	a.live = a.live && b.epoch == a.applied.epoch
+	a.active = a.active && b.view == a.applied.view
 	a.applied = b
 	a.ForgetLogged()
 	return nil

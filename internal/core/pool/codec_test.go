@@ -48,7 +48,7 @@ func fuzz[T encoder](f *testing.F, decode func(*wire.Reader) T, use func(T), exa
 
 // exercise must not panic, whatever the account and the board have been told.
 func exercise(a *Account, b *Board, req Request) {
-	v := View{Today: 1, Board: b}
+	v := Inputs{Today: 1, Board: b}
 	report, _ := a.Report()
 	b.Merge(report)
 	op, _ := a.Admit(v, req)
@@ -132,8 +132,8 @@ func TestTheBookStaysSmall(t *testing.T) {
 }
 
 func TestTheNewestReportWins(t *testing.T) {
-	report := func(epoch uint64, live bool, seq uint64) Report {
-		return Report{figures: figures{epoch: epoch, live: live}, seq: seq}
+	report := func(view uint64, active bool, seq uint64) Report {
+		return Report{figures: figures{view: view, active: active}, seq: seq}
 	}
 	// A learner's, the writer's, and then those of the process that took over.
 	order := []Report{report(1, false, 900), report(1, true, 5), report(1, true, 6), report(2, false, 1), report(2, true, 2)}
@@ -148,7 +148,7 @@ func TestTheNewestReportWins(t *testing.T) {
 	}
 }
 
-// A snapshot gives a replica a new account, in the same epoch.
+// A snapshot gives a replica a new account, in the same view.
 func TestReportsGoOnAfterASnapshot(t *testing.T) {
 	r := usedReplica(t)
 	old := r.account

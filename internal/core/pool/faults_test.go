@@ -74,7 +74,7 @@ func (s *storm) fault() {
 		s.sites[1].skew = time.Duration(s.rand.IntN(180)-90) * time.Second
 	default: // Whoever is left out goes on writing, in vain, until it is added again.
 		for shard := range mesh.Shard(4) {
-			s.meet(shard, []mesh.SiteSet{mesh.Everyone, mesh.Everyone.Without(a)}[s.rand.IntN(2)])
+			s.changeView(shard, []mesh.SiteSet{mesh.Everyone, mesh.Everyone.Without(a)}[s.rand.IntN(2)])
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (s *storm) request() {
 			c.id = s.edits
 			if s.rand.IntN(20) == 0 {
 				c.Tokens++
-				s.audit.clashes[c.id] = true
+				s.audit.conflicts[c.id] = true
 			}
 		}
 		at := s.now.Add(step * time.Duration(1+s.rand.IntN(40)))

@@ -68,7 +68,7 @@ func TestADayDoesNotReopenAfterARestart(t *testing.T) {
 	if err := after.Decode(readerOf(before)); err != nil {
 		t.Fatal(err)
 	}
-	if op, verdict := after.Admit(View{Today: 6, Board: NewBoard(0, 192_000)}, charge(1)); verdict != Paid || op.Day != 7 {
+	if op, verdict := after.Admit(Inputs{Today: 6, Board: NewBoard(0, 192_000)}, charge(1)); verdict != Paid || op.Day != 7 {
 		t.Errorf("got %+v, verdict %d, want a charge to day 7", op, verdict)
 	}
 }
@@ -82,7 +82,7 @@ func TestABoardAndAGateAreShared(t *testing.T) {
 			a := NewAccount(shard, 0, roundLimit)
 			gate.Heard(0, 0, 1, time.Unix(5, 0))
 			for range 20 {
-				v := View{Today: gate.Today(0, time.Unix(5, 0)), Board: board}
+				v := Inputs{Today: gate.Today(0, time.Unix(5, 0)), Board: board}
 				op, _ := a.Admit(v, charge(1))
 				a.Apply(0, op)
 				a.Admit(v, charge(roundLimit))

@@ -61,7 +61,7 @@ func (h *history) totals(date Date) Totals {
 	return Totals{Spent: sum(d.bySite), Held: d.held, BySite: d.bySite}
 }
 
-// adjust relies on changes coming in one order, which the steward sees to.
+// adjust relies on changes coming in one order, which the limit's owner sees to.
 func (h *history) adjust(change limitChange) {
 	h.changes++
 	if len(h.limits) > 0 {

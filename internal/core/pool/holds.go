@@ -244,7 +244,7 @@ func (c *holdCopy) on(day Day) Hold {
 
 // Hold returns a reservation as the applied entries have it. It is false for
 // one that is unknown, settled, released or discarded, or whose day is over.
-func (a *Account) Hold(v View, id string) (Hold, bool) {
+func (a *Account) Hold(v Inputs, id string) (Hold, bool) {
 	c := a.applied.findHold(id, a.day(v))
 	if c == nil {
 		return Hold{}, false
@@ -259,7 +259,7 @@ type HoldList struct {
 }
 
 // Holds returns the open holds as the applied entries have them, in constant time.
-func (a *Account) Holds(v View) *HoldList {
+func (a *Account) Holds(v Inputs) *HoldList {
 	b := a.applied
 	if a.day(v) > b.day {
 		return &HoldList{holds: newHolds()}

@@ -11,9 +11,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// viewAt is a moment of day 5, at which both clocks show the same.
-func viewAt(t time.Duration) View {
-	return View{Now: mesh.Instant(t), Wall: time.Unix(0, int64(t)), Today: 5, Board: NewBoard(0, roundLimit)}
+// inputsAt is a moment of day 5, at which both clocks show the same.
+func inputsAt(t time.Duration) Inputs {
+	return Inputs{Now: mesh.Instant(t), Wall: time.Unix(0, int64(t)), Today: 5, Board: NewBoard(0, roundLimit)}
 }
 
 func holdOp(expires time.Duration) Op {
@@ -22,7 +22,7 @@ func holdOp(expires time.Duration) Op {
 
 // steered runs a turn, and returns its ops once they are applied.
 func steered(a *Account, at time.Duration, waiting ...Request) []Op {
-	ops, _ := a.Steer(viewAt(at), waiting)
+	ops, _ := a.Steer(inputsAt(at), waiting)
 	for _, op := range ops {
 		a.Apply(a.self.Site, op)
 	}
@@ -31,14 +31,14 @@ func steered(a *Account, at time.Duration, waiting ...Request) []Op {
 
 func expectHold(t *testing.T, a *Account, expires time.Duration) {
 	t.Helper()
-	if hold, ok := a.Hold(viewAt(0), "h"); !ok || hold.Expires.UnixNano() != int64(expires) {
+	if hold, ok := a.Hold(inputsAt(0), "h"); !ok || hold.Expires.UnixNano() != int64(expires) {
 		t.Errorf("the hold is %+v, %v; want it to stand until %v", hold, ok, expires)
 	}
 }
 
 // All clocks are right, but the farthest site hears the others 80 and 120 ms late.
 func TestAHoldLastsAsLongAsWasAsked(t *testing.T) {
-	v, gate := viewAt(time.Hour), NewGate(2, longDay)
+	v, gate := inputsAt(time.Hour), NewGate(2, longDay)
 	now := v.Wall
 	for site, delay := range delays[2][:2] {
 		gate.Heard(v.Now.Add(-2*delay), v.Now, mesh.Site(site), now.Add(-delay))
@@ -89,11 +89,11 @@ func TestAnEarlierCopyDoesNotCutAHoldShort(t *testing.T) {
 func TestAnExpiredHoldIsNotGivenToARepeat(t *testing.T) {
 	a, repeat := NewAccount(0, 0, roundLimit), reserve("h", 10, time.Second)
 	a.Apply(0, holdOp(time.Second))
-	if _, verdict := a.Admit(viewAt(time.Second), repeat); verdict != Pending {
+	if _, verdict := a.Admit(inputsAt(time.Second), repeat); verdict != Pending {
 		t.Errorf("verdict %d while the expired hold is kept", verdict)
 	}
 	steered(a, 2*time.Second, repeat)
-	op, _ := a.Admit(viewAt(2*time.Second), repeat)
+	op, _ := a.Admit(inputsAt(2*time.Second), repeat)
 	a.Apply(0, op)
 	expectHold(t, a, 3*time.Second)
 }
@@ -117,7 +117,7 @@ func TestHoldsThatExpireTogetherAreDiscardedInBatches(t *testing.T) {
 // The indexes and the tally are kept up change by change. Here they are compared with a count from scratch.
 func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
 	holders := []Holder{{Name: "a", Credential: "1"}, {Name: "a", Credential: "2", IssuedMS: 7}, {Name: "b"}}
-	random, a, v := rand.New(rand.NewPCG(1, 2)), NewAccount(0, 0, roundLimit), viewAt(0)
+	random, a, v := rand.New(rand.NewPCG(1, 2)), NewAccount(0, 0, roundLimit), inputsAt(0)
 	for step := range 5000 {
 		v.Today = Day(5 + step/1000)
 		site, now := mesh.Site(random.IntN(mesh.Sites)), int64(step)*500

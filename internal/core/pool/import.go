@@ -8,12 +8,12 @@ import (
 
 // Statement is one shard's part of the pool in plain figures, for a cluster whose clocks have never gone back.
 type Statement struct {
-	View    uint64
-	Members mesh.SiteSet
-	Steward mesh.Site // Whose log may change the limit.
+	View       uint64
+	Members    mesh.SiteSet
+	LimitOwner mesh.Site // Whose log may change the limit.
 
 	Day          Day // The newest that any op has named. The days before it get no tokens.
-	Today, Later Purse
+	Today, Later Balance
 
 	Holds       []OpenHold
 	ClosedHolds map[string]int64 // When each was closed, in Unix ms.
@@ -24,8 +24,8 @@ type Statement struct {
 	LimitChanges  uint64
 }
 
-// Purse is the tokens of one day, or of each day after it.
-type Purse struct {
+// Balance is the tokens of one day, or of each day after it.
+type Balance struct {
 	Quota        [mesh.Sites]int64
 	Given, Taken map[Address]int64
 }
@@ -53,7 +53,7 @@ type DayLimit struct {
 // Account returns an account that has applied what the statement says. It is only to be encoded.
 func (s *Statement) Account() *Account {
 	b := &book{
-		epoch: s.View, roster: s.Members, steward: s.Steward, day: s.Day, holds: s.holds(), history: s.history(),
+		view: s.View, members: s.Members, limitOwner: s.LimitOwner, day: s.Day, holds: s.holds(), history: s.history(),
 		moved: [spans]moved{today: s.Today.moved(), later: s.Later.moved()},
 		calendar: calendar{runs: []run{
 			{from: s.Day.Date(), opened: true, quota: s.Today.Quota},
@@ -63,7 +63,7 @@ func (s *Statement) Account() *Account {
 	return &Account{applied: b}
 }
 
-func (p *Purse) moved() (m moved) {
+func (p *Balance) moved() (m moved) {
 	for peer, total := range p.Given {
 		m.given[peer.index()] = total
 	}

@@ -98,7 +98,7 @@ type model struct {
 	rand   *rand.Rand
 	weaken weakening
 	now    mesh.Instant
-	epochs uint64
+	views  uint64
 
 	today   [mesh.Sites]Day
 	boards  [mesh.Sites]*Board
@@ -139,8 +139,8 @@ func (m *model) anyAccount() *Account {
 	return m.shards[m.rand.IntN(modelShards)].accounts[m.rand.IntN(mesh.Sites)]
 }
 
-func (m *model) view(a *Account) View {
-	return View{Now: m.now, Wall: time.UnixMilli(1).Add(m.now.Sub(0)), Today: m.today[a.self.Site], Board: m.boards[a.self.Site]}
+func (m *model) inputs(a *Account) Inputs {
+	return Inputs{Now: m.now, Wall: time.UnixMilli(1).Add(m.now.Sub(0)), Today: m.today[a.self.Site], Board: m.boards[a.self.Site]}
 }
 
 func (m *model) step() {
@@ -163,7 +163,7 @@ func (m *model) step() {
 		m.now = m.now.Add(noticeTime)
 		m.request(a, req)
 	case 4, 5:
-		ask := Ask{From: m.anyAccount().self, To: a.self, day: a.day(m.view(a)), span: span(m.rand.IntN(2)), tokens: tokens, ticket: 1}
+		ask := Ask{From: m.anyAccount().self, To: a.self, day: a.day(m.inputs(a)), span: span(m.rand.IntN(2)), tokens: tokens, ticket: 1}
 		a.Asked(m.now, ask)
 		m.steer(a)
 	case 6, 7:
@@ -176,14 +176,14 @@ func (m *model) step() {
 		m.boards[m.rand.IntN(mesh.Sites)].Merge(report)
 		m.boards[site].Merge(m.reports[m.rand.IntN(len(m.reports))])
 	case 12:
-		m.beginEpoch(a.self.Shard, []mesh.SiteSet{mesh.Everyone, mesh.Everyone.Without(site)}[m.rand.IntN(2)])
+		m.beginView(a.self.Shard, []mesh.SiteSet{mesh.Everyone, mesh.Everyone.Without(site)}[m.rand.IntN(2)])
 	case 13:
 		m.restart(a)
 	}
 }
 
 func (m *model) request(a *Account, req Request) {
-	op, verdict := a.Admit(m.view(a), req)
+	op, verdict := a.Admit(m.inputs(a), req)
 	if verdict != Paid {
 		return
 	}
@@ -199,7 +199,7 @@ func (m *model) request(a *Account, req Request) {
 }
 
 func (m *model) steer(a *Account, waiting ...Request) {
-	ops, _ := a.Steer(m.view(a), waiting)
+	ops, _ := a.Steer(m.inputs(a), waiting)
 	for _, op := range ops {
 		m.log(a, op)
 	}
@@ -232,14 +232,14 @@ func (s *modelShard) applyNext(at, of mesh.Site) {
 	}
 }
 
-func (m *model) beginEpoch(shard mesh.Shard, roster mesh.SiteSet) {
+func (m *model) beginView(shard mesh.Shard, members mesh.SiteSet) {
 	s := &m.shards[shard]
-	m.epochs++
+	m.views++
 	for site := range mesh.Everyone.All() {
 		for s.applied[site] != s.logs.vector() {
 			s.applyNext(site, mesh.Site(m.rand.IntN(mesh.Sites)))
 		}
-		s.accounts[site].Begin(m.epochs, roster)
+		s.accounts[site].Begin(m.views, members)
 		if m.weaken == nil && !bytes.Equal(bytesOf(s.accounts[0]), bytesOf(s.accounts[site])) {
 			m.t.Fatalf("shard %d: the books differ:\n%+v\n%+v", shard, *s.accounts[0].applied, *s.accounts[site].applied)
 		}
@@ -291,7 +291,7 @@ func (m *model) spendEverything() error {
 	if err := m.checkLimits(); err != nil {
 		return err
 	}
-	m.beginEpoch(LimitShard, mesh.Everyone)
+	m.beginView(LimitShard, mesh.Everyone)
 	for date := Date(1); date <= modelDates; date++ {
 		if said := m.shards[LimitShard].accounts[0].Totals(m.today[0].On(date)).Limit; said != m.limits[date] {
 			return fmt.Errorf("date %d: the limit is said to be %d, and was set to %d", date, said, m.limits[date])

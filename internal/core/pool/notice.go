@@ -38,7 +38,7 @@ func (a *Account) raising(day Day) bool {
 
 // Exhausted reports whether no site can have granted a request that is Empty here,
 // provided that there is [RecentNews] of them all. Held tokens may have been freed, so they count for nothing.
-func (a *Account) Exhausted(v View, req Request) bool {
+func (a *Account) Exhausted(v Inputs, req Request) bool {
 	day := a.day(v)
 	t := a.known(v, day)
 	return req.Tokens > t.Limit-t.Spent && !v.Board.look(day).raising

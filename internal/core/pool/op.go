@@ -53,9 +53,9 @@ func (op Op) IsCharge() bool { return op.kind == opCharge }
 
 func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.standing) > 0 }
 
-// Voided is what must remain of a charge whose edit is struck from the log. If it closed
+// ForNoOp is what must remain of a charge whose edit is struck from the log. If it closed
 // a hold, it still does: later ops may have spent the tokens that this freed.
-func (op Op) Voided() Op {
+func (op Op) ForNoOp() Op {
 	if op.frees == 0 {
 		return Op{}
 	}

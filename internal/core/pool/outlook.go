@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// horizon is the most seconds of its own spending that an account gathers or defends.
-	horizon = 20.0
+	// maxRunway is the most seconds of its own spending that an account gathers or defends.
+	maxRunway = 20.0
 	// margin is added to the runway. Reports are about this old, so at the very end it is
-	// better to keep tokens than to chase differences that have gone.
+	// better to keep tokens than to even out differences that have gone.
 	margin = 0.25
 	// lowWater is the part of its target at which an account asks for more.
 	lowWater = 0.7
@@ -66,7 +66,7 @@ func (b *Board) look(day Day) outlook {
 // Ample reports whether every account can hold all that it wants, with as much again to spare.
 func (b *Board) Ample() bool {
 	o := b.look(b.Day())
-	return !o.starving() && o.runway() > 2*horizon
+	return !o.starving() && o.runway() > 2*maxRunway
 }
 
 func (o *outlook) reaches(at Address) bool { return o.reachable[at.Shard].Has(at.Site) }
@@ -86,7 +86,7 @@ func (o *outlook) target(s span, rate float64) int64 {
 		return o.totals.Limit / accounts
 	}
 	reserve := o.reserve()
-	seconds := min((o.free-reserve*accounts)/max(o.rate, rate, 1e-9)+margin, horizon)
+	seconds := min((o.free-reserve*accounts)/max(o.rate, rate, 1e-9)+margin, maxRunway)
 	return whole(reserve + rate*seconds)
 }
 

@@ -6,8 +6,8 @@
 // charge, or a give that is not yet taken. An account spends only its own quota,
 // and says so in its own log, as an [Op]. Tokens move in one way: the giver logs
 // a give; applied gives add up in a counter; the counter's one taker hears of
-// the total and logs a take. An epoch starts by splitting the shard's quota
-// afresh over its roster, which takes back what an absent site had.
+// the total and logs a take. A view starts by splitting the shard's quota
+// afresh over its members, which takes back what an absent site had.
 //
 // Tokens belong to a [Date], and each account keeps its quota for every date. So if the
 // clocks go back and a date is opened again, as a new [Day], it has only what was left.
@@ -47,8 +47,8 @@ func (a Address) encode(w *wire.Writer) { w.Count(a.index()) }
 
 func decodeAddress(r *wire.Reader) Address { return addressAt(int(r.Below(accounts))) }
 
-// View is what a replica knows of its surroundings when it calls its account.
-type View struct {
+// Inputs is what a replica knows of its surroundings when it calls its account.
+type Inputs struct {
 	Now     mesh.Instant
 	Wall    time.Time     // Expires holds and orders rivals. Safety never rests on it.
 	WallLag time.Duration // The most by which Wall is behind, because other sites' clocks take time to be heard.

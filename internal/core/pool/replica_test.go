@@ -9,11 +9,11 @@ import (
 )
 
 type entry struct {
-	site  mesh.Site
-	epoch uint64
-	seen  mesh.Vector
-	op    Op
-	call  *call
+	site mesh.Site
+	view uint64
+	seen mesh.Vector
+	op   Op
+	call *call
 }
 
 type logs [mesh.Sites][]entry
@@ -47,8 +47,8 @@ type replica struct {
 	w       *world
 	at      Address
 	account *Account
-	epoch   uint64
-	roster  mesh.SiteSet
+	view    uint64
+	members mesh.SiteSet
 	logs    logs
 	applied mesh.Vector
 	told    [mesh.Sites]mesh.Vector // What each peer has said that it holds.
@@ -57,7 +57,7 @@ type replica struct {
 	waiting []*call
 	steered mesh.Instant
 	dirty   bool // Steer is due now.
-	stirred bool // The report may have changed.
+	dirty   bool // The report may have changed.
 }
 
 func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
@@ -69,10 +69,10 @@ func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
 	return c
 }
 
-func (r *replica) view() View {
+func (r *replica) inputs() Inputs {
 	w, s := r.w, r.at.Site
 	node := w.sites[s]
-	return View{w.now, w.wall(s), 0, node.today, node.dawning, w.hears(s, 1200*ms), node.board}
+	return Inputs{w.now, w.wall(s), 0, node.today, node.dawning, w.hears(s, 1200*ms), node.board}
 }
 
 func (r *replica) try(c *call) (done bool) {
@@ -81,7 +81,7 @@ func (r *replica) try(c *call) (done bool) {
 		c.outcome = acknowledged
 		return true
 	}
-	op, verdict := r.account.Admit(r.view(), c.Request)
+	op, verdict := r.account.Admit(r.inputs(), c.Request)
 	switch {
 	case verdict == Paid:
 		r.log(op, c)
@@ -103,9 +103,9 @@ func (r *replica) log(op Op, c *call) {
 		op = recode(r.w.t, op, DecodeOp)
 	}
 	s := r.at.Site
-	r.logs[s] = append(r.logs[s], entry{s, r.epoch, r.applied, op, c})
+	r.logs[s] = append(r.logs[s], entry{s, r.view, r.applied, op, c})
 	r.account.Logged(op)
-	r.stirred = true
+	r.dirty = true
 }
 
 func (r *replica) tick() {
@@ -114,21 +114,21 @@ func (r *replica) tick() {
 		gap = 20 * ms
 	}
 	if r.dirty || w.now.Sub(r.steered) >= gap {
-		r.considerMeeting()
+		r.considerViewChange()
 		r.steer()
 	}
 	if have := r.logs.vector(); have != r.sent {
 		r.sent = have
-		r.tell(r.roster)
+		r.tell(r.members)
 	} else if w.every(200 * ms) {
-		for peer := range r.roster.Without(r.at.Site).All() {
+		for peer := range r.members.Without(r.at.Site).All() {
 			if r.told[peer] != have {
 				r.tell(mesh.SiteSetOf(peer))
 			}
 		}
 	}
-	if r.stirred {
-		r.stirred = false
+	if r.dirty {
+		r.dirty = false
 		if report, changed := r.account.Report(); changed {
 			w.sites[r.at.Site].board.Merge(report)
 			w.sites[r.at.Site].changed[r.at] = report
@@ -138,12 +138,12 @@ func (r *replica) tick() {
 
 func (r *replica) steer() {
 	w := r.w
-	r.steered, r.dirty, r.stirred = w.now, false, true
+	r.steered, r.dirty, r.dirty = w.now, false, true
 	var requests []Request
 	for _, c := range r.waiting {
 		requests = append(requests, c.Request)
 	}
-	ops, asks := r.account.Steer(r.view(), requests)
+	ops, asks := r.account.Steer(r.inputs(), requests)
 	for _, op := range ops {
 		r.log(op, nil)
 	}
@@ -159,10 +159,10 @@ func (r *replica) steer() {
 	r.waiting = slices.DeleteFunc(r.waiting, r.try)
 }
 
-// considerMeeting adds a site that is back, and drops one whose tokens are wanted or that is long gone.
-func (r *replica) considerMeeting() {
-	w, present := r.w, r.view().Present
-	if present == r.roster || present.Len() < 2 || present.First() != r.at.Site {
+// considerViewChange adds a site that is back, and drops one whose tokens are wanted or that is long gone.
+func (r *replica) considerViewChange() {
+	w, present := r.w, r.inputs().Present
+	if present == r.members || present.Len() < 2 || present.First() != r.at.Site {
 		return
 	}
 	for s := range present.All() {
@@ -170,18 +170,18 @@ func (r *replica) considerMeeting() {
 			return
 		}
 	}
-	if present&^r.roster != 0 || r.account.Short(r.view()) || w.hears(r.at.Site, 10*time.Second) == present {
-		w.meet(r.at.Shard, present)
+	if present&^r.members != 0 || r.account.Short(r.inputs()) || w.hears(r.at.Site, 10*time.Second) == present {
+		w.changeView(r.at.Shard, present)
 	}
 }
 
 func (r *replica) tell(peers mesh.SiteSet) {
-	held, epoch := r.logs, r.epoch
+	held, view := r.logs, r.view
 	for s := range peers.Without(r.at.Site).All() {
 		peer := r.w.replica(r.at.Shard, s)
 		r.w.send(r.at.Site, s, func() {
-			if peer.epoch == epoch {
-				peer.witness(held)
+			if peer.view == view {
+				peer.receiveLogs(held)
 				if peer.told[r.at.Site] = held.vector(); r.told[s] != held.vector() && peer.sent == held.vector() {
 					peer.sent = mesh.Vector{} // Our answer was lost.
 				}
@@ -190,8 +190,8 @@ func (r *replica) tell(peers mesh.SiteSet) {
 	}
 }
 
-// witness takes another site's logs, and applies them in an order of its own.
-func (r *replica) witness(theirs logs) {
+// receiveLogs takes another site's logs, and applies them in an order of its own.
+func (r *replica) receiveLogs(theirs logs) {
 	for s, log := range theirs {
 		if len(log) > len(r.logs[s]) {
 			r.logs[s] = log
@@ -212,7 +212,7 @@ func (r *replica) apply(e entry) {
 	r.applied[e.site]++
 	r.account.Apply(e.site, e.op)
 	r.w.audit.applied(r, e)
-	r.stirred, r.dirty = true, r.dirty || !e.op.IsCharge()
+	r.dirty, r.dirty = true, r.dirty || !e.op.IsCharge()
 	c := e.call
 	if c == nil {
 		return
@@ -231,12 +231,12 @@ func (r *replica) apply(e entry) {
 	}
 }
 
-// beats says which of two copies of an edit pays: the dearer, and then the lowest epoch and site.
+// beats says which of two copies of an edit pays: the dearer, and then the lowest view and site.
 func (e entry) beats(o entry) bool {
 	if e.op.Tokens != o.op.Tokens {
 		return e.op.Tokens > o.op.Tokens
 	}
-	return e.epoch < o.epoch || e.epoch == o.epoch && e.site <= o.site
+	return e.view < o.view || e.view == o.view && e.site <= o.site
 }
 
 // restore is a snapshot's arrival, sometimes at a new process.

@@ -24,9 +24,9 @@ type figures struct {
 	Quota int64 // What it may still spend on that day.
 	Rate  int64 // The tokens a second that it has spent lately.
 
-	epoch         uint64
-	live          bool
-	present       mesh.SiteSet // The sites in the roster that it hears.
+	view          uint64
+	active        bool
+	present       mesh.SiteSet // The members that it hears.
 	later         int64        // Its quota for each date that is not yet opened.
 	ticket        int64        // Not 0 while requests wait.
 	spent         [mesh.Sites]int64
@@ -48,7 +48,7 @@ func (a *Account) Report() (r Report, changed bool) {
 	t := b.history.totals(day.Date())
 	f := figures{
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
-		epoch: b.epoch, live: a.live, present: a.present & b.roster,
+		view: b.view, active: a.active, present: a.present & b.members,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
 		standingLimit: b.history.standingLimit(), opened: b.opened(),
@@ -82,12 +82,12 @@ func (r Report) Routine(earlier Report) bool {
 }
 
 // newer orders the reports of one account. A process that restarts, or takes
-// over from another, writes only in a new epoch, and only one writes in each.
+// over from another, writes only in a new view, and only one writes in each.
 func (r *Report) newer(o *Report) bool {
-	if r.epoch == o.epoch && r.live != o.live {
-		return r.live
+	if r.view == o.view && r.active != o.active {
+		return r.active
 	}
-	return cmp.Or(cmp.Compare(r.epoch, o.epoch), cmp.Compare(r.seq, o.seq)) > 0
+	return cmp.Or(cmp.Compare(r.view, o.view), cmp.Compare(r.seq, o.seq)) > 0
 }
 
 // quota is what the account has of a span, as of a day.
@@ -104,7 +104,7 @@ func (r Report) Encode(w *wire.Writer) {
 	r.opened.encode(&opened)
 	m := &pb.PoolReport{
 		From: uint32(r.From.index()), Day: uint64(r.Day), Quota: r.Quota, Rate: uint64(r.Rate),
-		View: r.epoch, Active: r.live, Present: uint32(r.present), Later: r.later, Ticket: r.ticket, Spent: r.spent[:],
+		View: r.view, Active: r.active, Present: uint32(r.present), Later: r.later, Ticket: r.ticket, Spent: r.spent[:],
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
 	}
@@ -135,7 +135,7 @@ func DecodeReport(r *wire.Reader) Report {
 	opened := wire.NewReader(m.Opened)
 	report := Report{seq: m.Seq, figures: figures{
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
-		epoch: m.View, live: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
+		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
 		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)

@@ -28,7 +28,7 @@ func (w *world) must(want outcome, site mesh.Site, req Request) *call {
 	return c
 }
 
-// shows requires that every site in the roster soon reports these totals for today.
+// shows requires that every member soon reports these totals for today.
 func (w *world) shows(sites mesh.SiteSet, limit, spent, held int64) {
 	w.t.Helper()
 	w.run(700 * ms)
@@ -134,17 +134,17 @@ func TestAnOldTailIsNotCharged(t *testing.T) {
 	}
 }
 
-// Tomorrow: a meeting must re-split a day that only one site has begun.
-func TestAMeetingDoesNotRefillTomorrow(t *testing.T) {
+// Tomorrow: a view change must re-split a day that only one site has begun.
+func TestAViewChangeDoesNotRefillTomorrow(t *testing.T) {
 	w := newWorld(t, 1, 1000, 5*time.Second)
 	w.awaitMidnight()
 	w.must(acknowledged, 0, charge(5))
-	w.meet(LimitShard, mesh.SiteSetOf(1, 2))
+	w.changeView(LimitShard, mesh.SiteSetOf(1, 2))
 	w.must(acknowledged, 1, charge(995))
 	w.must(refused, 1, charge(1))
 }
 
-// Old credit: a refund counts once, on whichever side of a meeting it falls.
+// Old credit: a refund counts once, on whichever side of a view change it falls.
 func TestADuplicateIsChargedOnce(t *testing.T) {
 	for _, meetAfter := range []time.Duration{0, 50 * ms, 500 * ms} {
 		w := newWorld(t, 1, 192_000, longDay)
@@ -152,7 +152,7 @@ func TestADuplicateIsChargedOnce(t *testing.T) {
 			w.submit(LimitShard, site, &call{Request: charge(900), id: 1})
 		}
 		w.run(meetAfter)
-		w.meet(LimitShard, mesh.SiteSetOf(0, 1))
+		w.changeView(LimitShard, mesh.SiteSetOf(0, 1))
 		w.shows(mesh.Everyone, 192_000, 900, 0)
 		w.checkNothingStranded()
 	}
@@ -220,7 +220,7 @@ func TestAReservationSentToEverySiteHoldsOnce(t *testing.T) {
 		w.submit(LimitShard, site, &call{Request: reserve("h", 500, time.Minute)})
 	}
 	w.shows(mesh.Everyone, 192_000, 0, 500)
-	if hold, ok := w.replica(LimitShard, 2).account.Hold(View{Board: NewBoard(2, 0)}, "h"); !ok || hold.Tokens != 500 || hold.Day != w.today() {
+	if hold, ok := w.replica(LimitShard, 2).account.Hold(Inputs{Board: NewBoard(2, 0)}, "h"); !ok || hold.Tokens != 500 || hold.Day != w.today() {
 		t.Errorf("the hold is %+v, %v", hold, ok)
 	}
 	w.must(acknowledged, 2, Request{Kind: Release, Hold: "h"})

@@ -9,7 +9,7 @@ import (
 
 // A turn is one call of Steer. Its ops are not logged until it ends, so it keeps its own count of the quota.
 type turn struct {
-	View
+	Inputs
 	day     Day
 	outlook outlook
 	quota   [spans]int64
@@ -23,11 +23,11 @@ type turn struct {
 // starts to wait and after Asked, with all the requests that wait. Log the ops
 // as entries of their own, send the asks, and then try the requests again.
 // When nothing is spent it returns nothing.
-func (a *Account) Steer(v View, waiting []Request) ([]Op, []Ask) {
-	a.live, a.present = true, v.Present.With(a.self.Site)
+func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
+	a.active, a.present = true, v.Present.With(a.self.Site)
 	a.steeredAt = uint64(max(v.Now.Sub(0).Microseconds(), 0))
 	a.demand.update(v.Now)
-	t := turn{View: v, day: a.day(v)}
+	t := turn{Inputs: v, day: a.day(v)}
 	if t.day == 0 {
 		return nil, nil
 	}
@@ -86,7 +86,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 	maps.DeleteFunc(a.passAt, func(_ string, at mesh.Instant) bool { return t.Now.Sub(at) >= askLife })
 	raiseWaits := false
 	for _, req := range waiting {
-		p := a.price(t.View, t.day, req)
+		p := a.price(t.Inputs, t.day, req)
 		raiseWaits = raiseWaits || p.op.raises()
 		if p.elsewhere {
 			a.askToPass(t, p.op.hold)
@@ -123,9 +123,9 @@ func (a *Account) askToPass(t *turn, hold string) {
 
 // Short reports whether tokens are wanted soon, in this shard or any other. If
 // so, a replica should drop an absent site after a second rather than wait for it.
-func (a *Account) Short(v View) bool {
+func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || o.starving() || o.rate > 0 && o.runway() < horizon
+	return a.ticket != 0 || len(a.passAt) > 0 || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.

@@ -46,7 +46,7 @@ func (b *Board) hasHeard(shard mesh.Shard) bool {
 	defer b.mu.Unlock()
 	writing := 0
 	for site := range mesh.Everyone.All() {
-		if b.reports[Address{shard, site}.index()].live {
+		if b.reports[Address{shard, site}.index()].active {
 			writing++
 		}
 	}

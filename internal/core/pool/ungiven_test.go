@@ -24,7 +24,7 @@ func TestTokensWhoseGiveWasLostAreReturned(t *testing.T) {
 	apply(taker, Op{kind: opTake, Day: day, peer: Address{5, 0}, Tokens: 900})
 	apply(taker, Op{kind: opCharge, Day: day, Tokens: 1800})
 
-	v := View{Today: day, Wall: day.Start(24 * time.Hour), Present: mesh.Everyone, Board: board}
+	v := Inputs{Today: day, Wall: day.Start(24 * time.Hour), Present: mesh.Everyone, Board: board}
 	for range 20 {
 		v.Now = v.Now.Add(20 * time.Millisecond)
 		for _, a := range all {

@@ -36,7 +36,7 @@ type world struct {
 	loss         float64       // Of every message. As many again are repeated.
 	jitter       time.Duration // Reorders them.
 	twoClocksErr bool          // Otherwise a change of the limit must reach every later date.
-	epochs       uint64
+	views        uint64
 	audit        audit
 	asks         int
 	moves        int // Gives and takes.
@@ -63,7 +63,7 @@ func newWorld(t testing.TB, seed uint64, limit int64, period time.Duration) *wor
 		w.replicas[i] = &replica{w: w, at: at, account: NewAccount(at.Shard, at.Site, limit), paid: map[int]entry{}}
 	}
 	for shard := range mesh.Shard(mesh.Shards) {
-		w.meet(shard, mesh.Everyone)
+		w.changeView(shard, mesh.Everyone)
 	}
 	w.run(500 * ms)
 	return w
@@ -184,44 +184,44 @@ func recode[T interface{ Encode(*wire.Writer) }](t testing.TB, value T, decode f
 	return value
 }
 
-// meet starts an epoch from the longest logs among the participants of the
-// newest epoch. The others lose their tails, and get a snapshot.
-func (w *world) meet(shard mesh.Shard, roster mesh.SiteSet) {
+// changeView starts a view from the longest logs among the participants of the
+// newest view. The others lose their tails, and get a snapshot.
+func (w *world) changeView(shard mesh.Shard, members mesh.SiteSet) {
 	var newest *replica
-	for s := range roster.All() {
-		if r := w.replica(shard, s); newest == nil || r.epoch > newest.epoch {
+	for s := range members.All() {
+		if r := w.replica(shard, s); newest == nil || r.view > newest.view {
 			newest = r
 		}
 	}
-	for s := range roster.All() {
-		if r := w.replica(shard, s); r.epoch == newest.epoch {
-			newest.witness(r.logs)
+	for s := range members.All() {
+		if r := w.replica(shard, s); r.view == newest.view {
+			newest.receiveLogs(r.logs)
 		}
 	}
-	w.epochs++
-	logs, epoch := newest.logs, newest.epoch
+	w.views++
+	logs, view := newest.logs, newest.view
 	snapshot, paid := bytesOf(newest.account), maps.Clone(newest.paid)
-	for s := range roster.All() {
+	for s := range members.All() {
 		r := w.replica(shard, s)
-		if r.epoch == epoch {
-			r.witness(logs)
+		if r.view == view {
+			r.receiveLogs(logs)
 		} else {
 			r.restore(logs, snapshot, maps.Clone(paid))
 		}
-		if w.rand.IntN(4) == 0 { // A meeting that got no further.
-			r.account.Begin(w.epochs, mesh.Everyone.Without(mesh.Site(w.rand.IntN(mesh.Sites))))
+		if w.rand.IntN(4) == 0 { // A view change that got no further.
+			r.account.Begin(w.views, mesh.Everyone.Without(mesh.Site(w.rand.IntN(mesh.Sites))))
 		}
-		r.account.Begin(w.epochs, roster)
-		r.epoch, r.roster, r.dirty = w.epochs, roster, true
+		r.account.Begin(w.views, members)
+		r.view, r.members, r.dirty = w.views, members, true
 		r.logs[s] = slices.Clip(r.logs[s])
 	}
-	w.checkAlike(shard, roster)
+	w.checkAlike(shard, members)
 }
 
 // checkAlike requires replicas that have applied the same entries to have the same book.
-func (w *world) checkAlike(shard mesh.Shard, roster mesh.SiteSet) {
-	first := w.replica(shard, roster.First()).account
-	for s := range roster.All() {
+func (w *world) checkAlike(shard mesh.Shard, members mesh.SiteSet) {
+	first := w.replica(shard, members.First()).account
+	for s := range members.All() {
 		if other := w.replica(shard, s).account; !slices.Equal(bytesOf(first), bytesOf(other)) {
 			w.fatalf("shard %d: books differ:\n%+v\n%+v", shard, *first.applied, *other.applied)
 		}

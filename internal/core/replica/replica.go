@@ -146,7 +146,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
 		Site: site, Learner: r.config.Learner, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
-		QuotaShort:   func() bool { return r.state.Account.Short(r.service.PoolView()) },
+		QuotaShort:   func() bool { return r.state.Account.Short(r.service.PoolInputs()) },
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },
 		SendRefusal:  func(to mesh.SiteSet, ballot view.Ballot) { r.tell(to, &refusal{ballot}) },
 		Timeout:      tuning.ViewChangeTimeout, Retry: tuning.Retry, Silence: tuning.Silence, DropAfter: tuning.DropAfter, RetireAfter: tuning.RetireAfter,
@@ -232,7 +232,7 @@ func (r *Replica) begin(clock Clock) {
 	r.out = Ready{Err: r.out.Err, Wake: r.config.Tuning.IdleTick, Messages: r.out.Messages[:0], Lagging: r.out.Lagging[:0]}
 	r.health.SetTime(clock.Now)
 	r.state.Docs.SetTime(r.documentTime())
-	r.service.BeginTurn(pool.View{Now: clock.Now, Wall: clock.Wall, WallLag: clock.WallLag, Today: clock.Today, Dawning: clock.Dawning})
+	r.service.BeginTurn(pool.Inputs{Now: clock.Now, Wall: clock.Wall, WallLag: clock.WallLag, Today: clock.Today, Dawning: clock.Dawning})
 }
 
 func (r *Replica) documentTime() document.Time {

@@ -41,7 +41,7 @@ func (r *Replica) startSpeculation(p *view.Proposal, working bool) {
 	r.speculation = nil
 	if working {
 		s := &speculation{ballot: p.Ballot, base: r.view.Current().Ballot, after: r.logs.Held()[r.config.Site] + 1}
-		s.day, s.tokens = r.state.Account.Assured(r.service.PoolView())
+		s.day, s.tokens = r.state.Account.Assured(r.service.PoolInputs())
 		r.speculation = s
 	}
 }

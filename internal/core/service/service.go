@@ -84,7 +84,7 @@ type Service struct {
 	state   *state.Machine
 	signer  signer
 	watched func(doc string) bool
-	pool    pool.View // of this turn, with its clocks
+	pool    pool.Inputs // of this turn, with its clocks
 	out     Output
 
 	submitted  []*call
@@ -144,7 +144,7 @@ func (s *Service) Submit(request Request, tag any) {
 }
 
 // BeginTurn takes the clocks, as the pool sees them.
-func (s *Service) BeginTurn(clocks pool.View) {
+func (s *Service) BeginTurn(clocks pool.Inputs) {
 	s.pool = clocks
 	clear(s.out.Changes)
 	clear(s.out.Answers)

@@ -24,8 +24,8 @@ func (s *Service) Asked(ask pool.Ask) {
 	s.steerSoon = true
 }
 
-// PoolView is what the account must know of the world now.
-func (s *Service) PoolView() pool.View {
+// PoolInputs is what the account must know of the world now.
+func (s *Service) PoolInputs() pool.Inputs {
 	view := s.pool
 	view.Present, view.Board = s.config.Log.Heard().With(s.config.Site), s.config.Board
 	return view
@@ -33,7 +33,7 @@ func (s *Service) PoolView() pool.View {
 
 // pay logs an entry together with its debit, or has its call wait for tokens.
 func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Error {
-	op, verdict := s.state.Account.Admit(s.PoolView(), request)
+	op, verdict := s.state.Account.Admit(s.PoolInputs(), request)
 	if !s.config.Log.Writable() && (verdict != pool.Paid || !s.config.Log.SpeculationCovers(op)) {
 		return ErrRejoining
 	}
@@ -50,7 +50,7 @@ func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Er
 		return s.refuseOnceFresh(c, errHoldBound) // another site may just have granted this very hold
 	case verdict == pool.Empty && request.Kind == pool.SetLimit:
 		return s.refuse(c, errLimitTooLow)
-	case verdict == pool.Empty && s.config.Log.HasRecentNews() && s.state.Account.Exhausted(s.PoolView(), request):
+	case verdict == pool.Empty && s.config.Log.HasRecentNews() && s.state.Account.Exhausted(s.PoolInputs(), request):
 		return s.refuse(c, errEmpty)
 	case verdict == pool.Empty:
 		return s.refuseOnceFresh(c, errEmpty) // another site may just have applied this very edit, or granted its hold
@@ -78,7 +78,7 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 
 // steer moves quota towards demand, and reports whether it logged anything.
 func (s *Service) steer() bool {
-	ops, asks := s.state.Account.Steer(s.PoolView(), s.unpaid)
+	ops, asks := s.state.Account.Steer(s.PoolInputs(), s.unpaid)
 	for _, op := range ops {
 		s.config.Log.Append(&entry.Entry{Kind: entry.Note, Op: op})
 	}
@@ -114,7 +114,7 @@ func (s *Service) answerPool(e *entry.Entry) {
 	request := c.request.(*PoolRequest)
 	if request.Kind != pool.Reserve {
 		s.answer(c, Answer{})
-	} else if hold, ok := s.state.Account.Hold(s.PoolView(), request.Hold); ok {
+	} else if hold, ok := s.state.Account.Hold(s.PoolInputs(), request.Hold); ok {
 		s.answer(c, Answer{Hold: &hold})
 	} else {
 		s.Recall(e)
@@ -122,7 +122,7 @@ func (s *Service) answerPool(e *entry.Entry) {
 }
 
 func (*Holds) try(s *Service, c *call) *problem.Error {
-	return s.answer(c, Answer{Holds: s.state.Account.Holds(s.PoolView())})
+	return s.answer(c, Answer{Holds: s.state.Account.Holds(s.PoolInputs())})
 }
 
 func (t *Totals) try(s *Service, c *call) *problem.Error {

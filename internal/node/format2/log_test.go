@@ -44,7 +44,7 @@ func TestTheLogBeginsAfterAppliedTakesAndLaterOnesSayWhatTheyGain(t *testing.T) 
 	from.Commit(kv.Batch{{Key: s.table(tableLog).Key(1), Value: record}})
 
 	// The first is applied, and no other site has seen it.
-	account := pool.Statement{Day: someDay, Today: pool.Purse{Taken: map[pool.Address]int64{{}: 500}}}
+	account := pool.Statement{Day: someDay, Today: pool.Balance{Taken: map[pool.Address]int64{{}: 500}}}
 	floor, err := s.convertLog(&checkpoint{applied: mesh.Vector{1}, members: mesh.Everyone, account: account})
 	if err != nil || floor != (mesh.Vector{1}) {
 		t.Fatalf("the floor is %v: %v", floor, err)

@@ -66,7 +66,7 @@ func convertTakes(unapplied []*logged, account *pool.Statement) {
 }
 
 func readStatement(r *wire.Reader) pool.Statement {
-	s := pool.Statement{View: r.Uint(), Members: r.SiteSet(), Day: readDay(r), Steward: r.Site(), Today: readPurse(r), Later: readPurse(r)}
+	s := pool.Statement{View: r.Uint(), Members: r.SiteSet(), Day: readDay(r), LimitOwner: r.Site(), Today: readBalance(r), Later: readBalance(r)}
 	for range r.Count() {
 		s.Holds = append(s.Holds, pool.OpenHold{ID: r.Text(), Maker: r.Site(), Tokens: readAmount(r), ExpiresMS: r.Int(), Keeper: r.Site()})
 	}
@@ -89,8 +89,8 @@ func readStatement(r *wire.Reader) pool.Statement {
 	return s
 }
 
-func readPurse(r *wire.Reader) pool.Purse {
-	return pool.Purse{Quota: readBySite(r), Given: readCounters(r), Taken: readCounters(r)}
+func readBalance(r *wire.Reader) pool.Balance {
+	return pool.Balance{Quota: readBySite(r), Given: readCounters(r), Taken: readCounters(r)}
 }
 
 func readCounters(r *wire.Reader) map[pool.Address]int64 {
