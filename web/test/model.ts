@@ -37,7 +37,7 @@ export type Answer = { version: string } | { code: string };
 /** Version n is the text after n edits. */
 export class Cluster {
   /** Versions before this are too old. */
-  horizon = 0;
+  watermark = 0;
   /** Versions before this can still be read, but are refused as a base. */
   promised = 0;
   private items: Item[];
@@ -70,7 +70,7 @@ export class Cluster {
     const known = this.log.findIndex((other) => other.id === edit.id);
     if (known >= 0) return JSON.stringify(this.log[known]) === JSON.stringify(edit) ? this.ack(known + 1) : { code: "id_reused" };
     const base = Number(edit.base);
-    if (base < Math.max(this.horizon, this.promised) && !admitted) return { code: "version_too_old" };
+    if (base < Math.max(this.watermark, this.promised) && !admitted) return { code: "version_too_old" };
 
     const seen = this.at(base);
     const now = this.log.push(edit);

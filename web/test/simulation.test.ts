@@ -119,8 +119,8 @@ class Person {
     const missing = this.sync.missing();
     if (missing) {
       const since = Number(missing.since);
-      const to = between(Math.max(cluster.horizon, since, Number(missing.after ?? 0)));
-      if (since < cluster.horizon) {
+      const to = between(Math.max(cluster.watermark, since, Number(missing.after ?? 0)));
+      if (since < cluster.watermark) {
         this.world.count("started over");
         this.sync.startOver(cluster.read(to), true);
         return this.redraw();
@@ -132,7 +132,7 @@ class Person {
     }
     if (faults && random.oneIn(30)) return this.sync.interrupted();
     const version = Number(this.sync.version);
-    if (version < cluster.horizon || (faults && random.oneIn(30))) return this.sync.lose();
+    if (version < cluster.watermark || (faults && random.oneIn(30))) return this.sync.lose();
     const to = between(version);
     // An acknowledged edit that the stream has already passed is the session's timer's to notice.
     if (this.sync.awaited && version === cluster.newest) return this.sync.lose();
@@ -143,7 +143,7 @@ class Person {
     const { cluster } = this.world;
     const stored = JSON.stringify(this.sync.draft() ?? null);
     const draft: Draft | null = JSON.parse(stored);
-    const exact = draft && Number(draft.exactlyAt) >= cluster.horizon;
+    const exact = draft && Number(draft.exactlyAt) >= cluster.watermark;
     const { setAside } = this.sync;
     if (draft) {
       const snapshot = cluster.read(exact ? Number(draft.exactlyAt) : undefined);
@@ -195,7 +195,7 @@ function run(world: World): void {
     if (!faults) continue;
     if (random.oneIn(25)) person.reload();
     if (random.oneIn(30)) cluster.promised = cluster.newest;
-    if (random.oneIn(60)) cluster.horizon = cluster.promised;
+    if (random.oneIn(60)) cluster.watermark = cluster.promised;
     if (strays.length > 0 && random.oneIn(10)) cluster.post(strays.splice(random.below(strays.length), 1)[0], true);
   }
   for (let round = 0; !people.every((person) => person.idle) || strays.length > 0; round++) {

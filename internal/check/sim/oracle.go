@@ -247,7 +247,7 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	w.Reads++
 	view := answer.View
 	r := &reading{version: answer.Version, at: view.At, text: []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
-	if view.Text.Horizon() != (mesh.Vector{}) {
+	if view.Text.Watermark() != (mesh.Vector{}) {
 		w.Purged++
 	}
 	w.checkSpelling(request.Doc, r)

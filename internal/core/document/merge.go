@@ -71,7 +71,7 @@ func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
 // TextForBase is Text for an edit that is to be admitted. The text can also be measured at the base without delay.
 func (s *Set) TextForBase(d *Document, base mesh.Vector) (*text.Doc, error) {
 	t, err := s.Text(d, base)
-	if t == nil || !t.IsArchived(base) {
+	if t == nil || !t.IsCold(base) {
 		return t, err
 	}
 	d.wanted, d.oldBase = true, &base
@@ -84,7 +84,7 @@ func (s *Set) startDecoding(d *Document) {
 	t, base := d.text, *d.oldBase
 	d.text, d.inJob, d.oldBase = nil, true, nil
 	s.startJob(job.Compute, func() job.Result {
-		err := safely(func() { t.Len(base.Join(t.Horizon())) })
+		err := safely(func() { t.Len(base.Join(t.Watermark())) })
 		return job.Result{Then: func() {
 			d.inJob = false
 			if err != nil {
@@ -181,7 +181,7 @@ func (d *Document) nextBatch(limit time.Duration) (n int, expected time.Duration
 
 // needsDecoding reports whether any of the first n queued edits needs its payload read, or the text's old versions decoded.
 func (d *Document) needsDecoding(n int) bool {
-	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsArchived(q.Base) })
+	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsCold(q.Base) })
 }
 
 // StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,

@@ -58,7 +58,7 @@ func (im *Importer) AddDocument(name string, record *pb.Document, t *text.Doc) e
 	if err != nil || lastErr != nil {
 		return errors.Join(err, lastErr)
 	}
-	record.Version, record.Watermark, record.Weight = pb.Numbers(t.Version()), pb.Numbers(t.Horizon()), int64(t.Weight())
+	record.Version, record.Watermark, record.Weight = pb.Numbers(t.Version()), pb.Numbers(t.Watermark()), int64(t.Weight())
 	record.Manifest = document.Manifest{ImageVersion: t.Version(), Image: refs}.Proto()
 	return im.set(im.tables.Docs.Records.Named(name), pb.Encode(record))
 }

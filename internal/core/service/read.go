@@ -52,7 +52,7 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 		since = t.Version()
 	}
 	switch {
-	case !at.Meet(since).Includes(t.Horizon()):
+	case !at.Meet(since).Includes(t.Watermark()):
 		return s.refuse(c, errTooOld)
 	case !at.Includes(after):
 		return s.refuse(c, errAtAndAfter)

@@ -35,7 +35,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	if !fits {
 		e = &Edit{Site: e.Site, Base: d.version}
 	}
-	d.archiveEdit(e)
+	d.logColdEdit(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
@@ -273,9 +273,9 @@ func (m *merge) noteDeleted(a address) {
 	if l.newest > 0 || l.owner == borrowed {
 		return
 	}
-	horizon := versionSetOf(m.horizon)
+	watermark := versionSetOf(m.watermark)
 	for s, body := range l.all() {
-		if s.length() == 0 || horizon.has(l.dots[s.del]) {
+		if s.length() == 0 || watermark.has(l.dots[s.del]) {
 			continue
 		}
 		who := m.record(l.dots[s.del]).who

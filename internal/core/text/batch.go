@@ -36,8 +36,8 @@ func (d *Doc) ApplyAll(edits []*Edit, changes []Change) []Change {
 }
 
 // IsLong reports whether d is too large to stay in the cache, so that ApplyAll pays.
-// A document with an archive never counts as long, since only Apply logs its edits.
-func (d *Doc) IsLong() bool { return len(d.blocks) > d.limits.shortBlocks && d.archive == nil }
+// A document with a cold history never counts as long, since only Apply logs its edits.
+func (d *Doc) IsLong() bool { return len(d.blocks) > d.limits.shortBlocks && d.coldHistory == nil }
 
 // plainEdits counts the first edits that have one short patch, which is not empty, and a base that lacks all the others.
 func (d *Doc) plainEdits(edits []*Edit) (n int) {

@@ -35,7 +35,7 @@ func runBatches(t *testing.T, seed uint64) {
 	w := twins{world: newWorld(t, seed)}
 	w.limits.densePatches = defaultLimits.densePatches
 	w.narrow = w.limits
-	w.narrow.archive = archiveLimits{} // or it would never merge a batch together
+	w.narrow.coldHistory = coldLimits{} // or it would never merge a batch together
 	w.narrow.parallelEdits = w.pick(2, 2, 6, 1000)
 	w.twin = newDoc(w.start, &w.narrow)
 	w.log(0, Edit{Base: w.start, Patches: []Patch{{Insert: strings.Repeat("abcdéfg ", w.pick(0, 4, 100))}}})
@@ -50,13 +50,13 @@ func runBatches(t *testing.T, seed uint64) {
 
 // edit has a site log an edit or a copy, mostly on a base that the twin has, and take some of the others'.
 func (w *twins) edit(s mesh.Site) {
-	base := w.usable(s, w.horizon)
+	base := w.usable(s, w.watermark)
 	for try := 0; try < 3 && !w.twin.Version().Includes(base); try++ {
 		base = w.held[w.IntN(len(w.held))]
 	}
 	if w.IntN(60) < w.habits.retries {
 		w.log(s, *w.requests[max(0, len(w.requests)-1-w.IntN(20))])
-	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.horizon) {
+	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.watermark) {
 		e := Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)}
 		w.log(s, sometimesMalformed(e, d.Len(base)))
 	}
@@ -80,7 +80,7 @@ func randomPatch(r *rand.Rand, length int, h habits) []Patch {
 }
 
 func (w *twins) log(s mesh.Site, e Edit) {
-	if e.Site, e.Seen = s, w.sites[s].doc.Version(); e.Seen.Includes(e.Base) && e.Base.Includes(w.horizon) {
+	if e.Site, e.Seen = s, w.sites[s].doc.Version(); e.Seen.Includes(e.Base) && e.Base.Includes(w.watermark) {
 		w.logs[s], w.requests = append(w.logs[s], &e), append(w.requests, &e)
 		w.take(s, &e)
 	}
@@ -91,7 +91,7 @@ func (w *twins) take(s mesh.Site, e *Edit) {
 	if change := d.Apply(e); s == 0 {
 		w.waiting, w.want = append(w.waiting, e), append(w.want, change)
 	}
-	if d.Version().Includes(w.horizon) {
+	if d.Version().Includes(w.watermark) {
 		w.held = append(w.held, d.Version())
 	}
 }
@@ -118,7 +118,7 @@ func (w *twins) compare() {
 	}
 	got, want := w.twin.Freeze(), d.Freeze()
 	defer got.Release()
-	for _, v := range []mesh.Vector{d.Version(), w.usable(0, d.Horizon()), d.Horizon()} {
+	for _, v := range []mesh.Vector{d.Version(), w.usable(0, d.Watermark()), d.Watermark()} {
 		if w.twin.Slice(v, 0, 1<<30) != d.Slice(v, 0, 1<<30) || !slices.Equal(got.Passages(v, 0, 1<<30), want.Passages(v, 0, 1<<30)) {
 			w.Fatalf("the twins differ at %v", v)
 		}
@@ -130,9 +130,9 @@ func (w *twins) compare() {
 	}
 }
 
-// sweptLength is how much of the horizon's text lies behind the sweep.
+// sweptLength is how much of the watermark's text lies behind the sweep.
 func sweptLength(d *Doc) (n int) {
-	v := versionSetOf(d.horizon)
+	v := versionSetOf(d.watermark)
 	for a := (address{}); a.before(d.sweep.next); a = d.following(a) {
 		for s, body := range d.leafAt(a).all() {
 			n += d.lengthAt(&v, d.leafAt(a).dots, s, body)
@@ -144,10 +144,10 @@ func sweptLength(d *Doc) (n int) {
 // age leaves a sweep half done, as often as not.
 func (w *twins) age() {
 	if w.IntN(12) < w.habits.settling {
-		w.raiseHorizon()
+		w.raiseWatermark()
 	}
 	for _, d := range []*Doc{w.twin, w.sites[0].doc} {
-		for d.Settle(w.safeHorizon(0)); w.IntN(12) > 0 && d.Tidy(); {
+		for d.Settle(w.safeWatermark(0)); w.IntN(12) > 0 && d.Tidy(); {
 		}
 	}
 	if w.IntN(25) == 0 {

@@ -11,7 +11,7 @@ import (
 // changeSet is the part of a history that some leaves account for. Histories are
 // derived from segments or from each other through change sets, and never stored.
 type changeSet struct {
-	horizon    versionSet
+	watermark  versionSet
 	now        mesh.Vector
 	settled    []int32 // by child
 	changes    [mesh.Sites][]change
@@ -30,7 +30,7 @@ var changeSets = sync.Pool{New: func() any { return new(changeSet) }}
 // newChangeSet returns an empty change set, which the caller may put back in the pool.
 func (d *Doc) newChangeSet() *changeSet {
 	t := changeSets.Get().(*changeSet)
-	t.horizon, t.now = versionSetOf(d.horizon), d.version
+	t.watermark, t.now = versionSetOf(d.watermark), d.version
 	t.settled, t.exceptions = t.settled[:0], t.exceptions[:0]
 	for site := range t.changes {
 		t.changes[site] = t.changes[site][:0]
@@ -81,7 +81,7 @@ func (d *Doc) changesOfChildren(h *history, from, to int) *changeSet {
 				}
 			}
 			for _, x := range p.exceptions {
-				if c, ok := inPart(x.child); ok && !x.voidAt(&t.horizon) {
+				if c, ok := inPart(x.child); ok && !x.voidAt(&t.watermark) {
 					t.exceptions = append(t.exceptions, exception{x.dot, x.unless, c, x.delta})
 				}
 			}
@@ -92,7 +92,7 @@ func (d *Doc) changesOfChildren(h *history, from, to int) *changeSet {
 }
 
 func (t *changeSet) note(d dot, c child, delta int) {
-	if t.horizon.has(d) {
+	if t.watermark.has(d) {
 		t.settled[c] += int32(delta)
 		return
 	}
@@ -100,7 +100,7 @@ func (t *changeSet) note(d dot, c child, delta int) {
 }
 
 func (t *changeSet) noteAll(ds dots, c child, delta int) {
-	if t.horizon.hasAny(ds) {
+	if t.watermark.hasAny(ds) {
 		t.settled[c] += int32(delta)
 		return
 	}
@@ -159,7 +159,7 @@ func (t *changeSet) dot(site int, x change) dot {
 // sort puts the oldest changes first, and leaves one for each edit and child.
 func (t *changeSet) sort() {
 	for site := range t.changes {
-		sorted := t.oldestFirst(t.changes[site], t.now[site]-t.horizon.vector[site])
+		sorted := t.oldestFirst(t.changes[site], t.now[site]-t.watermark.vector[site])
 		merged := sorted[:0]
 		for _, x := range sorted {
 			if k := len(merged) - 1; k >= 0 && merged[k].age == x.age && merged[k].child == x.child {

@@ -20,7 +20,7 @@ const maxAge = 1 << 28
 // Decode reads what Encode wrote, in this release or an earlier one. It keeps no part of b.
 //
 // A damaged image gets an error. So does one that was forged with a valid checksum, unless it is a
-// working document or the forgery is in its archive, which is not read until it is needed.
+// working document or the forgery is in its cold history, which is not read until it is needed.
 func Decode(b []byte) (*Doc, error) { return DecodeFrom(bytes.NewReader(b)) }
 
 // DecodeFrom is Decode for an image that is all of a stream. It holds only a few parts of the
@@ -67,19 +67,19 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 
 // decodeHead returns a document that has only its versions, and how many of its leaves have been swept.
 func decodeHead(r *imageReader, limits *limits) (d *Doc, swept uint64, err error) {
-	version, horizon, target, done, previous := r.vector(), r.vector(), r.vector(), r.vector(), r.vector()
+	version, watermark, target, done, previous := r.vector(), r.vector(), r.vector(), r.vector(), r.vector()
 	swept, behind := r.uint(), r.uint()
 	if behind > math.MaxUint32 {
 		r.fail(wire.ErrMalformed)
 	}
 	for site := range version {
-		rising := []uint64{previous[site], done[site], target[site], horizon[site], version[site], math.MaxUint64 - maxAge}
+		rising := []uint64{previous[site], done[site], target[site], watermark[site], version[site], math.MaxUint64 - maxAge}
 		if !slices.IsSorted(rising) || version[site]-previous[site] >= maxAge {
 			r.fail(wire.ErrMalformed)
 		}
 	}
 	d = newDoc(previous, limits)
-	d.version, d.horizon = version, horizon
+	d.version, d.watermark = version, watermark
 	d.sweep = sweep{previous: previous, done: done, target: target, behind: dot(behind), ahead: never}
 	return d, swept, r.err
 }
@@ -98,7 +98,7 @@ func (d *Doc) decodeMetadata(r *imageReader, imageFormat byte) error {
 	nameParts := uint64(1)
 	if imageFormat > 1 {
 		if image := r.bytes(nil); len(image) > 0 {
-			decodePart(archiveColumns, func(p part) error { return d.decodeArchive(shrinkToFit(image), p) })
+			decodePart(coldColumns, func(p part) error { return d.decodeColdHistory(shrinkToFit(image), p) })
 		}
 		nameParts = r.uint()
 	}
@@ -124,7 +124,7 @@ func (d *Doc) decodeRecords(p part, site mesh.Site, from, to uint64) error {
 	for n := from + 1; n <= to && !p.failed(); n++ {
 		who := uint32(p[colWho:colKeys].gather(uint64(d.names.count+1) << recordFlags))
 		var key uint64
-		if who != 0 && n > d.horizon[site] {
+		if who != 0 && n > d.watermark[site] {
 			key = p[colKeys].Fixed64()
 		}
 		rec := recordOf(key, authorID(who>>recordFlags))

@@ -22,7 +22,7 @@ import (
 // compressed, so a changed byte reaches the checks behind the decompressor.
 func sample(t testing.TB, seed uint64) []byte {
 	w := newWorld(t, seed)
-	w.limits.archive = archiveLimits{}
+	w.limits.coldHistory = coldLimits{}
 	defer w.readers.Wait()
 	for range 20 {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -130,7 +130,7 @@ func checkForged(t *testing.T, b []byte) {
 		t.Fatalf("%q is not a text of length %d", text, length)
 	}
 	frozen.Passages(at, 0, length)
-	frozen.Diff(d.Horizon(), at)
+	frozen.Diff(d.Watermark(), at)
 	tidyAll(d)
 	patches := []Patch{{length / 2, length / 3, "new"}}
 	write(d, patches...)

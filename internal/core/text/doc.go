@@ -1,13 +1,13 @@
 // Package text merges concurrent edits of one document, and reads the document
-// at any version from its horizon on. It has no clock, file or lasting goroutine.
+// at any version from its watermark on. It has no clock, file or lasting goroutine.
 //
 // The document is a sequence of segments (segment.go), tombstones included, kept in
 // leaves (leaf.go, table.go) and blocks (tree.go). An edit names offsets in the text at its
 // base. Histories (history.go, layout.go) turn those into positions, and the merge rule
 // (rule.go) orders an insert among those that its author had not seen. Once the
-// horizon has passed an edit, Tidy (tidy.go, purge.go) removes what it deleted,
+// watermark has passed an edit, Tidy (tidy.go, purge.go) removes what it deleted,
 // and keeps only the text and the author of what it inserted. A document that is
-// mostly history keeps its older versions in encoded form until they are needed (archive.go).
+// mostly history keeps its older versions in encoded form until they are needed (cold.go).
 //
 // A Reader (reader.go) searches the text where it lies. It passes over most leaves by their
 // summaries (summary.go), which say what bytes can be adjacent in them (filter.go).
@@ -15,16 +15,16 @@
 // These terms are used throughout:
 //
 //	dot       the name of an edit: its site and its number there
-//	horizon   the oldest usable version
-//	window    the edits after the horizon
-//	settled   of an edit or its text: included in the horizon, and so in every usable version
+//	watermark   the oldest usable version
+//	window    the edits after the watermark
+//	settled   of an edit or its text: included in the watermark, and so in every usable version
 //	sweep     one pass of purging over all the leaves
 //	origins   the characters to the left and right of an insert when it was made
 //	siblings  concurrent inserts with the same origins
 //	copy      an edit that repeats a request that another site logged too
 //
 // Every version given to this package must be one that some site really held,
-// and must lie between the horizon and the newest version.
+// and must lie between the watermark and the newest version.
 package text
 
 import (
@@ -35,9 +35,9 @@ import (
 
 // Doc is one document. It is for one goroutine, even to read; see Freeze.
 type Doc struct {
-	version mesh.Vector
-	horizon mesh.Vector // the oldest version in memory, which is the true horizon unless there is an archive
-	archive *archive    // nil for most documents
+	version     mesh.Vector
+	watermark   mesh.Vector  // the oldest version in memory, which is the true watermark unless there is a cold history
+	coldHistory *coldHistory // nil for most documents
 	metadata
 	authors       authors
 	blocks        []*block
@@ -58,7 +58,7 @@ type Doc struct {
 func New() *Doc { return newDoc(mesh.Vector{}, &defaultLimits) }
 
 func newDoc(start mesh.Vector, limits *limits) *Doc {
-	d := &Doc{version: start, horizon: start, generations: generations{now: borrowed + 1}, limits: limits}
+	d := &Doc{version: start, watermark: start, generations: generations{now: borrowed + 1}, limits: limits}
 	d.sweep = sweep{previous: start, done: start, target: start}
 	d.names.first, d.weight.summarized = 1, new(atomic.Int64)
 	for site := range d.records {
@@ -73,15 +73,15 @@ func newDoc(start mesh.Vector, limits *limits) *Doc {
 // Version counts the edits applied from each site.
 func (d *Doc) Version() mesh.Vector { return d.version }
 
-// Horizon is the oldest usable version.
-func (d *Doc) Horizon() mesh.Vector {
-	if d.archive != nil {
-		return d.archive.horizon
+// Watermark is the oldest usable version.
+func (d *Doc) Watermark() mesh.Vector {
+	if d.coldHistory != nil {
+		return d.coldHistory.watermark
 	}
-	return d.horizon
+	return d.watermark
 }
 
-func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.Includes(d.Horizon()) }
+func (d *Doc) isUsable(v mesh.Vector) bool { return d.version.Includes(v) && v.Includes(d.Watermark()) }
 
 // Slice returns a range of the text at a version, clamped to its length.
 func (d *Doc) Slice(at mesh.Vector, from, to int) string {
@@ -106,5 +106,5 @@ func (d *Doc) Slice(at mesh.Vector, from, to int) string {
 
 // Size is a rough guess at the length of the document's encoding.
 func (d *Doc) Size() int {
-	return 100 + d.archive.size() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
+	return 100 + d.coldHistory.size() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
 }

@@ -248,7 +248,7 @@ func TestLoadIsTheSameWithAndWithoutPurging(t *testing.T) {
 			purged = must(Decode(purged.Freeze().Encode()))
 		}
 	}
-	if at := purged.Horizon(); purged.Slice(at, 0, 1<<30) != unpurged.Freeze().Text(at, 0, 1<<30) {
-		t.Error("the texts at the horizon differ")
+	if at := purged.Watermark(); purged.Slice(at, 0, 1<<30) != unpurged.Freeze().Text(at, 0, 1<<30) {
+		t.Error("the texts at the watermark differ")
 	}
 }

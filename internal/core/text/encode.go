@@ -16,16 +16,16 @@ import (
 // An encoded document is:
 //
 //	format       one byte
-//	vectors      version, horizon, and the sweep's target, done and previous
+//	vectors      version, watermark, and the sweep's target, done and previous
 //	sweep        leaves swept, and the dot behind them
-//	archive      the snapshot's image, which is empty if there is no archive; otherwise one part follows it
+//	cold history      the snapshot's image, which is empty if there is no cold history; otherwise one part follows it
 //	names        a count, and that many parts
 //	records      for each site, a part for every recordsInPart edits since previous
 //	leaves       a count, and that many parts
 //	checksum     CRC-32C of all the above
 //
 // A part is a set of compressed columns that can be written and read by itself. Its length comes
-// before it. Histories are not stored. Format 1 has no archive, and one part of names with no count.
+// before it. Histories are not stored. Format 1 has no cold history, and one part of names with no count.
 const (
 	format        = 2
 	namesInPart   = 1 << 13
@@ -96,7 +96,7 @@ func (f *Frozen) Encode() []byte {
 // One that is huge only by its rate of edits needs the other cores for those.
 func (f *Frozen) WriteTo(out io.Writer) (int64, error) {
 	parts := f.forEncoding().parts()
-	if len(parts) <= manyParts || f.version.Sum()-f.horizon.Sum() > longWindow {
+	if len(parts) <= manyParts || f.version.Sum()-f.watermark.Sum() > longWindow {
 		return writeParts(out, parts)
 	}
 	return writePartsInParallel(out, parts)
@@ -110,12 +110,12 @@ func (f *Frozen) parts() (parts []partEncoder) {
 	count := func(n int) { literal(binary.AppendUvarint(nil, uint64(n))) }
 
 	literal(f.head())
-	if f.archive == nil {
+	if f.coldHistory == nil {
 		count(0)
 	} else {
-		count(len(f.archive.snapshot.image))
-		literal(f.archive.snapshot.image)
-		parts = append(parts, f.archive.encode)
+		count(len(f.coldHistory.snapshot.image))
+		literal(f.coldHistory.snapshot.image)
+		parts = append(parts, f.coldHistory.encode)
 	}
 	count((f.names.count + namesInPart - 1) / namesInPart)
 	for n := 0; n < f.names.count; n += namesInPart {
@@ -204,7 +204,7 @@ func encodeInParallel(parts []partEncoder) int {
 
 func (f *Frozen) head() []byte {
 	w := wire.Writer{format}
-	for _, v := range []mesh.Vector{f.version, f.horizon, f.sweep.target, f.sweep.done, f.sweep.previous} {
+	for _, v := range []mesh.Vector{f.version, f.watermark, f.sweep.target, f.sweep.done, f.sweep.previous} {
 		w.Vector(v)
 	}
 	w.Count(f.sweptLeaves())
@@ -249,7 +249,7 @@ func (f *Frozen) encodeRecords(out *columnWriter, site mesh.Site, from, to uint6
 		d := dotOf(site, n)
 		rec := f.record(d)
 		spread(columns[colWho:colKeys], uint64(f.authorOf(d))<<recordFlags|uint64(rec.who&(overlapped|wasCopied)))
-		if rec.who != 0 && n > f.horizon[site] { // a settled insert has no more siblings to be ordered against
+		if rec.who != 0 && n > f.watermark[site] { // a settled insert has no more siblings to be ordered against
 			columns[colKeys].Fixed64(rec.key())
 		}
 		if rec.who&wasCopied != 0 {

@@ -9,10 +9,10 @@ import (
 // The random histories cover malformed patches. They never have an unusable version.
 func TestEditOnUnusableVersionIsRejected(t *testing.T) {
 	for name, e := range map[string]Edit{
-		"base below the horizon":  {Base: mesh.Vector{1}},
-		"base not yet applied":    {Base: mesh.Vector{2, 1}},
-		"base includes the edit":  {Base: mesh.Vector{2, 0, 1}},
-		"seen is not yet applied": {Base: mesh.Vector{2}, Seen: mesh.Vector{2, 1}},
+		"base below the watermark": {Base: mesh.Vector{1}},
+		"base not yet applied":     {Base: mesh.Vector{2, 1}},
+		"base includes the edit":   {Base: mesh.Vector{2, 0, 1}},
+		"seen is not yet applied":  {Base: mesh.Vector{2}, Seen: mesh.Vector{2, 1}},
 	} {
 		d := New()
 		write(d, Patch{Insert: "purged text"})

@@ -14,7 +14,7 @@ import (
 // It has no histories, only the blocks' lengths at one version. To read at
 // any other, even a short range, it looks into every leaf edited since.
 type Frozen struct {
-	version, horizon mesh.Vector // as in Doc
+	version, watermark mesh.Vector // as in Doc
 	metadata
 	sweep    sweep
 	blocks   []frozenBlock
@@ -22,12 +22,12 @@ type Frozen struct {
 	length   int
 	lease    *lease
 	limits   *limits
-	weight   int // without the archive
+	weight   int // without the cold history
 
 	summarized *atomic.Int64 // as in the Doc's weight
 
-	archive  *archive // a copy of the Doc's, or nil
-	restored func() *Frozen
+	coldHistory *coldHistory // a copy of the Doc's, or nil
+	restored    func() *Frozen
 }
 
 type frozenBlock struct {
@@ -40,17 +40,17 @@ func (d *Doc) Freeze() *Frozen { return d.FreezeFor(d.version) }
 
 // FreezeFor is Freeze for a reader of one version, whose ranges are then quick to find.
 func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
-	if d.IsArchived(at) {
+	if d.IsCold(at) {
 		at = d.version
 	}
 	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
-	f := &Frozen{version: d.version, horizon: d.horizon, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
+	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
 	f.summarized = d.weight.summarized
-	if d.archive != nil {
-		a := *d.archive
-		f.archive, f.restored = &a, sync.OnceValue(f.restore)
+	if d.coldHistory != nil {
+		a := *d.coldHistory
+		f.coldHistory, f.restored = &a, sync.OnceValue(f.restore)
 	}
 	f.blocks = make([]frozenBlock, len(d.blocks))
 	for i, b := range d.blocks {
@@ -75,12 +75,12 @@ func (f *Frozen) Version() mesh.Vector { return f.version }
 // Weight is that of the document, without the old versions that it keeps encoded.
 func (f *Frozen) Weight() int { return f.weight }
 
-// Horizon is the oldest usable version.
-func (f *Frozen) Horizon() mesh.Vector {
-	if f.archive != nil {
-		return f.archive.horizon
+// Watermark is the oldest usable version.
+func (f *Frozen) Watermark() mesh.Vector {
+	if f.coldHistory != nil {
+		return f.coldHistory.watermark
 	}
-	return f.horizon
+	return f.watermark
 }
 
 func (f *Frozen) leaves() iter.Seq[*leaf] {
@@ -216,10 +216,10 @@ func (w *patchWriter) finish() []Patch {
 }
 
 // Passages says who wrote a range of the text at a version. Overlaps are those
-// known when the document was frozen, and an edit's mark lapses when the horizon passes it.
+// known when the document was frozen, and an edit's mark lapses when the watermark passes it.
 func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 	f = f.holding(at)
-	v, horizon := versionSetOf(at), versionSetOf(f.horizon)
+	v, watermark := versionSetOf(at), versionSetOf(f.watermark)
 	for l, start := range f.between(&v, from, to) {
 		for s, body := range l.all() {
 			end := start + f.lengthAt(&v, l.dots, s, body)
@@ -229,11 +229,11 @@ func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 			}
 			in := l.dots.insertion(s)
 			p.Author = f.names.get(uint32(f.authorOf(in.dot)))
-			p.Overlap = !f.inserted(&horizon, in) && f.record(in.dot).who&overlapped != 0
+			p.Overlap = !f.inserted(&watermark, in) && f.record(in.dot).who&overlapped != 0
 			passages = appendPassage(passages, p)
 		}
 	}
-	if f.archive != nil && len(f.archive.marks) > 0 {
+	if f.coldHistory != nil && len(f.coldHistory.marks) > 0 {
 		return withMarks(passages, f.marksAt(at))
 	}
 	return passages

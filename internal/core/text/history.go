@@ -129,16 +129,16 @@ func (h *history) join(rank int, now mesh.Vector) {
 }
 
 // forget drops the events that every usable version includes, and frees the names that only they used.
-func (h *history) forget(horizon *versionSet) {
+func (h *history) forget(watermark *versionSet) {
 	h.revision++
 	wholly := true
 	for site := range h.logs {
-		if log, d := &h.logs[site], horizon.last[site]; len(log.pages) > 0 {
-			h.trim(log, horizon, d)
+		if log, d := &h.logs[site], watermark.last[site]; len(log.pages) > 0 {
+			h.trim(log, watermark, d)
 			wholly = wholly && log.find(d) == 0
 		}
 	}
-	for wholly && len(h.retired) > 0 && horizon.vector.Includes(h.retired[0].version) {
+	for wholly && len(h.retired) > 0 && watermark.vector.Includes(h.retired[0].version) {
 		h.free, h.retired = append(h.free, h.retired[0].child), h.retired[1:]
 	}
 	// Every page has room for all the names, so a history that was once much wider would stay large for ever.
@@ -181,11 +181,11 @@ func (h *history) repack() {
 const repackedAtOnce = 1 << 19
 
 // trim drops a log's events up to d, or up to an exception that still counts somewhere.
-func (h *history) trim(l *log, horizon *versionSet, d dot) {
+func (h *history) trim(l *log, watermark *versionSet, d dot) {
 	n := 0
 	for ; ; n++ {
 		p := &l.pages[n]
-		p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(horizon) })
+		p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(watermark) })
 		if l.reaches(n, d) || len(p.exceptions) > 0 {
 			break
 		}

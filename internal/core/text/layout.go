@@ -149,7 +149,7 @@ func (s *layout) seek(k int) (rank, rest int) {
 		}
 		k -= n
 	}
-	panic("text: offset past the end; the patch is out of range, or the version is forged or below the horizon")
+	panic("text: offset past the end; the patch is out of range, or the version is forged or below the watermark")
 }
 
 func (s *layout) stride(k int) {

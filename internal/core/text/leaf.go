@@ -158,7 +158,7 @@ func (r *metadata) seek(l *leaf, v *versionSet, k int) (p place, rest, newest in
 		newest += s.newest()
 		offset += int(s.size)
 	}
-	panic("text: offset past the end of a leaf; the version is forged or below the horizon")
+	panic("text: offset past the end of a leaf; the version is forged or below the watermark")
 }
 
 // appendText appends up to count code points of l's text at v, starting skip code

@@ -14,7 +14,7 @@ type load struct {
 	clauses   int // of the contract
 	perSecond int
 	writers   int
-	window    int // how far the horizon is behind
+	window    int // how far the watermark is behind
 	edits     int
 }
 

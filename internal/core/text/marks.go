@@ -7,18 +7,18 @@ import (
 
 // overlapMark is a range of some version's text that one of several concurrent rewrites inserted.
 //
-// An edit's record normally says so. But a document with an archive purges records that are inside its
+// An edit's record normally says so. But a document with a cold history purges records that are inside its
 // window, and editors ask for passages too often to restore them each time. So it keeps these marks instead.
 type overlapMark struct {
 	from, to int32
-	inserts  dots // the mark lapses when the true horizon has any of these
+	inserts  dots // the mark lapses when the true watermark has any of these
 }
 
-// marksAt lists the marks of the text at a version that is in memory, in order. f must have an archive.
+// marksAt lists the marks of the text at a version that is in memory, in order. f must have a cold history.
 func (f *Frozen) marksAt(at mesh.Vector) (marks []overlapMark) {
-	v, inMemory, horizon := versionSetOf(at), versionSetOf(f.horizon), versionSetOf(f.archive.horizon)
+	v, inMemory, watermark := versionSetOf(at), versionSetOf(f.watermark), versionSetOf(f.coldHistory.watermark)
 	add := func(from, to int32, inserts dots) {
-		if horizon.hasAny(inserts) {
+		if watermark.hasAny(inserts) {
 			return
 		}
 		if k := len(marks) - 1; k >= 0 && marks[k].to == from && marks[k].inserts == inserts {
@@ -27,8 +27,8 @@ func (f *Frozen) marksAt(at mesh.Vector) (marks []overlapMark) {
 		}
 		marks = append(marks, overlapMark{from, to, inserts})
 	}
-	old := f.archive.marks
-	var start, oldStart int32 // of the segment, in the texts at v and at f.horizon
+	old := f.coldHistory.marks
+	var start, oldStart int32 // of the segment, in the texts at v and at f.watermark
 	for l := range f.leaves() {
 		for s, body := range l.all() {
 			length, oldLength := int32(f.lengthAt(&v, l.dots, s, body)), int32(f.lengthAt(&inMemory, l.dots, s, body))

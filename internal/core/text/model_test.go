@@ -56,9 +56,9 @@ func (m *model) text(v mesh.Vector) string {
 	return text.String()
 }
 
-func (m *model) passages(v, horizon mesh.Vector, from, to int) (passages []Passage) {
+func (m *model) passages(v, watermark mesh.Vector, from, to int) (passages []Passage) {
 	for i, x := range m.visible(v) {
-		p := Passage{i, i + 1, x.edit.Author, m.overlapped[x.edit.Key] && !anyIn(x.ins, horizon)}
+		p := Passage{i, i + 1, x.edit.Author, m.overlapped[x.edit.Key] && !anyIn(x.ins, watermark)}
 		if i < from || i >= to {
 			continue
 		} else if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {

@@ -45,16 +45,16 @@ func TestPastesAgreeWithModel(t *testing.T) {
 type world struct {
 	testing.TB
 	*rand.Rand
-	limits   limits
-	habits   habits
-	start    mesh.Vector
-	sites    [mesh.Sites]site
-	logs     [mesh.Sites][]*Edit
-	held     []mesh.Vector // the versions that sites have held, and that include the horizon
-	requests []*Edit
-	horizon  mesh.Vector // no new edit has a base without it
-	readers  sync.WaitGroup
-	later    []func()
+	limits    limits
+	habits    habits
+	start     mesh.Vector
+	sites     [mesh.Sites]site
+	logs      [mesh.Sites][]*Edit
+	held      []mesh.Vector // the versions that sites have held, and that include the watermark
+	requests  []*Edit
+	watermark mesh.Vector // no new edit has a base without it
+	readers   sync.WaitGroup
+	later     []func()
 }
 
 type site struct {
@@ -85,12 +85,12 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19, 1 + int(seed%7), archiveLimits{}}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19, 1 + int(seed%7), coldLimits{}}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
 	}
 	if seed%5 >= 3 {
-		w.limits.archive = archiveLimits{minWindow: 2 << (seed / 5 % 4), charsPerEdit: 20, maxWeight: 1 << 20, maxLogWeight: 500 << (seed / 5 % 3 * 3)}
+		w.limits.coldHistory = coldLimits{minWindow: 2 << (seed / 5 % 4), charsPerEdit: 20, maxWeight: 1 << 20, maxLogWeight: 500 << (seed / 5 % 3 * 3)}
 	}
 	w.limits.leafDots = 8 + w.limits.leafSegments
 	w.habits = habits{w.pick(1, 3, 1000), w.pick(1, 3, 12), w.pick(0, 2, 6), w.pick(0, 1, 6),
@@ -101,7 +101,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	for s := range w.sites {
 		w.sites[s] = site{newDoc(w.start, &w.limits), newModel(w.start), ""}
 	}
-	w.held, w.horizon = []mesh.Vector{w.start}, w.start
+	w.held, w.watermark = []mesh.Vector{w.start}, w.start
 	return w
 }
 
@@ -118,10 +118,10 @@ func (w *world) step(s mesh.Site) {
 		w.deliver(mesh.Site(w.IntN(mesh.Sites)), mesh.Site(w.IntN(mesh.Sites)))
 	}
 	if w.IntN(30) < w.habits.settling {
-		w.raiseHorizon()
+		w.raiseWatermark()
 	}
 	if w.IntN(3) == 0 {
-		d.Settle(w.safeHorizon(s))
+		d.Settle(w.safeWatermark(s))
 	}
 	for w.IntN(4) > 0 && d.Tidy() {
 	}
@@ -146,7 +146,7 @@ func (w *world) usable(s mesh.Site, floor mesh.Vector) mesh.Vector {
 }
 
 func (w *world) request(s mesh.Site) Edit {
-	e := Edit{Base: w.usable(s, w.horizon), Key: w.Uint64(), Author: Author{fmt.Sprint("a", w.IntN(4)), w.IntN(5) == 0}}
+	e := Edit{Base: w.usable(s, w.watermark), Key: w.Uint64(), Author: Author{fmt.Sprint("a", w.IntN(4)), w.IntN(5) == 0}}
 	length := len(w.sites[s].model.visible(e.Base))
 	at := w.IntN(min(length+1, w.habits.spots))
 	if w.IntN(4) == 0 {
@@ -190,7 +190,7 @@ func sometimesMalformed(e Edit, length int) Edit {
 }
 
 func (w *world) admit(s mesh.Site, e Edit) {
-	if e.Site, e.Seen = s, w.sites[s].doc.Version(); !e.Seen.Includes(e.Base) || !e.Base.Includes(w.horizon) {
+	if e.Site, e.Seen = s, w.sites[s].doc.Version(); !e.Seen.Includes(e.Base) || !e.Base.Includes(w.watermark) {
 		return
 	}
 	w.logs[s], w.requests = append(w.logs[s], &e), append(w.requests, &e)
@@ -236,19 +236,19 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 	if got, ok := patched(before, change.Patches); !ok || got != want || change.Overlap != overlap {
 		w.Fatalf("%+v of %s\ngives %s\nwant  %s, overlap %v", change, before, got, want, overlap)
 	}
-	if d.Version().Includes(w.horizon) {
+	if d.Version().Includes(w.watermark) {
 		w.held = append(w.held, d.Version())
 	}
 }
 
-func (w *world) raiseHorizon() {
-	w.horizon = w.held[w.IntN(len(w.held))/w.pick(1, 3)]
-	w.held = slices.DeleteFunc(w.held, func(v mesh.Vector) bool { return !v.Includes(w.horizon) })
+func (w *world) raiseWatermark() {
+	w.watermark = w.held[w.IntN(len(w.held))/w.pick(1, 3)]
+	w.held = slices.DeleteFunc(w.held, func(v mesh.Vector) bool { return !v.Includes(w.watermark) })
 }
 
-// safeHorizon is the most that a site may settle, given the edits on their way to it.
-func (w *world) safeHorizon(s mesh.Site) mesh.Vector {
-	h := w.horizon.Meet(w.sites[s].doc.Version())
+// safeWatermark is the most that a site may settle, given the edits on their way to it.
+func (w *world) safeWatermark(s mesh.Site) mesh.Vector {
+	h := w.watermark.Meet(w.sites[s].doc.Version())
 	for from := range mesh.Everyone.All() {
 		for _, e := range w.pending(from, s) {
 			h = h.Meet(e.Base)
@@ -264,7 +264,7 @@ func (w *world) restart(s mesh.Site) {
 	if err != nil {
 		w.Fatal(err)
 	}
-	if d.Version() != f.Version() || d.Horizon() != f.Horizon() || !bytes.Equal(d.Freeze().Encode(), encoded) {
+	if d.Version() != f.Version() || d.Watermark() != f.Watermark() || !bytes.Equal(d.Freeze().Encode(), encoded) {
 		w.Fatal("a decoded document differs from its original")
 	}
 	w.sites[s].doc = d
@@ -274,15 +274,15 @@ func (w *world) restart(s mesh.Site) {
 // edits go on, for the race detector, and once more when they are over.
 func (w *world) read(s mesh.Site) {
 	d, m := w.sites[s].doc, w.sites[s].model
-	older := w.usable(s, d.Horizon())
+	older := w.usable(s, d.Watermark())
 	if w.IntN(4) == 0 {
-		older = d.Horizon()
+		older = d.Watermark()
 	}
 	newer := w.usable(s, older)
 	chars, newerText := []rune(m.text(older)), m.text(newer)
 	from := w.IntN(len(chars) + 1)
 	to := from + w.IntN(len(chars)-from+3)
-	want, passages := string(chars[from:min(to, len(chars))]), m.passages(older, d.Horizon(), from, to)
+	want, passages := string(chars[from:min(to, len(chars))]), m.passages(older, d.Watermark(), from, to)
 	if got := d.Slice(older, from, to); got != want {
 		w.Fatalf("Slice(%v, %d, %d) = %s, want %s", older, from, to, got, want)
 	}
@@ -325,7 +325,7 @@ func (w *world) read(s mesh.Site) {
 	w.later = append(w.later, recheck)
 }
 
-// converge delivers everything, and checks that nothing but text and authors outlives the horizon.
+// converge delivers everything, and checks that nothing but text and authors outlives the watermark.
 func (w *world) converge() {
 	for moved := true; moved; {
 		moved = false
@@ -366,8 +366,8 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 			stored[a] = true
 		}
 	}
-	if !maps.Equal(stored, names) || d.archive != nil {
-		t.Fatalf("the names are %v, want %v; the archive is %v", stored, names, d.archive)
+	if !maps.Equal(stored, names) || d.coldHistory != nil {
+		t.Fatalf("the names are %v, want %v; the cold history is %v", stored, names, d.coldHistory)
 	}
 	left := d.copies.count + d.authors.total - d.Len(d.version)
 	for site := range d.records {
@@ -384,6 +384,6 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	if left != 0 {
-		t.Fatalf("%d records, pages, dots, names or deleted characters outlived the horizon", left)
+		t.Fatalf("%d records, pages, dots, names or deleted characters outlived the watermark", left)
 	}
 }

@@ -60,7 +60,7 @@ func inASCII(e Edit) Edit {
 // search requires some words of a version to be in pieces that follow each other, and every piece to be where it says.
 func (w *world) search(s mesh.Site) error {
 	d := w.sites[s].doc
-	at := w.usable(s, d.Horizon())
+	at := w.usable(s, d.Watermark())
 	chars := []rune(w.sites[s].model.text(at))
 	f := d.FreezeFor([]mesh.Vector{at, d.Version()}[w.IntN(2)])
 	defer f.Release()

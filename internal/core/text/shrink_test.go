@@ -2,7 +2,7 @@ package text
 
 import "testing"
 
-// A burst leaves nothing behind once the horizon has passed it, though edits go on.
+// A burst leaves nothing behind once the watermark has passed it, though edits go on.
 func TestHistoryNarrowsAfterBurst(t *testing.T) {
 	narrow := defaultLimits
 	narrow.leafSegments, narrow.blockLeaves = 8, 4

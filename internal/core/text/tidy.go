@@ -25,18 +25,18 @@ func sweepShare(window uint64) uint64 {
 	return window / 16
 }
 
-// Settle raises the horizon. Every later base must include h, and so must Version.
+// Settle raises the watermark. Every later base must include h, and so must Version.
 func (d *Doc) Settle(h mesh.Vector) {
-	if d.archive != nil {
-		d.archive.horizon = d.archive.horizon.Join(h)
+	if d.coldHistory != nil {
+		d.coldHistory.watermark = d.coldHistory.watermark.Join(h)
 	}
-	d.raiseHorizon(h)
+	d.raiseWatermark(h)
 }
 
 // Tidy does a short step of purging, and reports whether there is more to do now.
 // Call it after edits, after Settle, and after a Frozen has been encoded, which may let it free more.
 func (d *Doc) Tidy() (more bool) {
-	d.tendArchive()
+	d.maintainColdHistory()
 	return d.sweepStep()
 }
 
@@ -46,7 +46,7 @@ func (d *Doc) sweepStep() (more bool) {
 		if !d.worthSweeping() {
 			return false
 		}
-		s.target, s.behind, s.ahead = d.horizon, near, never
+		s.target, s.behind, s.ahead = d.watermark, near, never
 		s.repacks = d.hasShrunk()
 	}
 	p := d.newPurge()
@@ -68,7 +68,7 @@ func (d *Doc) sweepStep() (more bool) {
 func (d *Doc) tidyBudget() int {
 	most, edits := uint64(d.limits.tidySegments), d.version.Sum()-d.tidiedAt
 	d.tidiedAt += edits
-	if d.version.Sum()-d.horizon.Sum() > longWindow {
+	if d.version.Sum()-d.watermark.Sum() > longWindow {
 		return int(min(most/24+1+10*edits, most)) // Its sweeps are rarer, and yield to a backlog.
 	}
 	return int(min(most/12+1+128*edits, most))
@@ -77,7 +77,7 @@ func (d *Doc) tidyBudget() int {
 // hasShrunk reports that the window is much shorter than it has been. What is left of the leaves is then
 // strewn thinly over memory that the collector can neither compact nor give back, so a sweep copies them.
 func (d *Doc) hasShrunk() bool {
-	window := d.version.Sum() - d.horizon.Sum()
+	window := d.version.Sum() - d.watermark.Sum()
 	if d.longestWindow = max(d.longestWindow, window); 5*window >= 4*d.longestWindow {
 		return false
 	}
@@ -87,11 +87,11 @@ func (d *Doc) hasShrunk() bool {
 
 func (d *Doc) worthSweeping() bool {
 	s := &d.sweep
-	if s.done == d.horizon {
+	if s.done == d.watermark {
 		// Records are dropped one sweep late. If they outnumber the window, they are worth a sweep of their own.
 		return s.done.Sum()-s.previous.Sum() > 2*(d.version.Sum()-s.done.Sum())
 	}
-	return d.horizon.Sum()-s.done.Sum() >= sweepShare(d.version.Sum()-s.done.Sum())
+	return d.watermark.Sum()-s.done.Sum() >= sweepShare(d.version.Sum()-s.done.Sum())
 }
 
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.

@@ -20,14 +20,14 @@ type limits struct {
 	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 
 	recentAuthors int // that can always be found by name
-	archive       archiveLimits
+	coldHistory   coldLimits
 }
 
 var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
 	recentAuthors: 8000,
-	archive:       archiveLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 32 << 20, maxLogWeight: 4 << 20},
+	coldHistory:   coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 32 << 20, maxLogWeight: 4 << 20},
 }
 
 // fill is how full a leaf of this size is, in percent.

@@ -27,9 +27,9 @@ const (
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
-// histories, authors' names, archive, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
+// histories, authors' names, cold history, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
 func (d *Doc) Weight() int {
-	return d.weight.total() + d.archive.weight() + d.weight.summaries + int(d.weight.summarized.Load())
+	return d.weight.total() + d.coldHistory.weight() + d.weight.summaries + int(d.weight.summarized.Load())
 }
 
 func (w *weight) total() int { return w.measured + w.estimated }
