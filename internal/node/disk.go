@@ -103,7 +103,7 @@ func (d *disk) read(config Config) (found contents, err error) {
 func (n *Node) CheckFullCopy() error {
 	incomplete := 0
 	for shard := range n.directory.Layout().Mine.Each() {
-		if h := n.replicas.Seated(shard); h == nil || !h.Condition().Serving || !h.Condition().Backfilled {
+		if h := n.replicas.Current(shard); h == nil || !h.Condition().Serving || !h.Condition().Backfilled {
 			incomplete++
 		}
 	}

@@ -74,7 +74,7 @@ func (n *Node) hearProcessEnded(reporter *directory.Peer, message []byte) {
 		slog.Warn("a node's process has ended, so its replicas are retired", "peer", exit.Peer.ID, "reported_by", reporter.ID)
 	}
 	for shard := range exit.Shards.Each() {
-		if h := n.replicas.Seated(shard); h != nil {
+		if h := n.replicas.Current(shard); h != nil {
 			h.Do(func(r *replica.Replica) { r.ProcessEnded(exit.Peer.Site) })
 		}
 	}

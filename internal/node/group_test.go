@@ -170,7 +170,7 @@ func TestAddDrainAndRollingRestart(t *testing.T) {
 }
 
 // The far site is lost for good before any successor's call can have reached it.
-func TestHandoverNeedsOnlyOneOtherSite(t *testing.T) {
+func TestHandoffNeedsOnlyOneOtherSite(t *testing.T) {
 	t.Parallel()
 	config := sized(t, 2, 1, 1)
 	config.Delays = new(lab.Triangle(4*time.Millisecond, 80*time.Millisecond, 120*time.Millisecond))

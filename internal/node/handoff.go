@@ -23,12 +23,12 @@ type handoffState []byte
 func (s *handoffState) write(w *wire.Writer, _ time.Time) { w.Bytes(*s) }
 func (s *handoffState) read(r *wire.Reader, _ time.Time)  { *s = r.Bytes() }
 
-// handOffHere waits for the replica that was last seated here to stop, which it does on seeing the table.
+// handOffHere waits for the replica that was last current here to stop, which it does on seeing the table.
 func (n *Node) handOffHere(ctx context.Context, to successor) (handoffState, error) {
 	if to.Shard >= mesh.Shards {
 		return nil, errGarbled
 	}
-	h := n.replicas.LastSeated(to.Shard)
+	h := n.replicas.LastCurrent(to.Shard)
 	if h == nil {
 		return nil, errNotHosted
 	}

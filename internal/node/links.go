@@ -101,7 +101,7 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 		n.quota.hearAsk(payload)
 	case topic == topicBroadcast:
 		n.listeners.hear(payload)
-	case topic == topicRevocations && c.Met(): // A node that has not been met may belong to another cluster.
+	case topic == topicRevocations && c.HasAnswered(): // A node that has never answered may belong to another cluster.
 		n.revocations.Hear(from, payload)
 	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)

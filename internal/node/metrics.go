@@ -79,18 +79,18 @@ func (c collector) collectShards(m meter) {
 
 // collectWork sums the running replicas' counters. A sum falls when one stops, which Prometheus takes for a restart.
 func (c collector) collectWork(m meter) {
-	var applied, meetings, checkpoints, sent, installed uint64
+	var applied, viewChanges, checkpoints, sent, installed uint64
 	var snapshotBytes, checkpointBytes int
 	for shard := range placement.All.Each() {
 		if h := c.replicas.Running(shard); h != nil {
 			s := h.Condition()
-			applied, meetings, checkpoints = applied+s.Applied.Sum(), meetings+s.ViewChanges, checkpoints+s.Checkpoints
+			applied, viewChanges, checkpoints = applied+s.Applied.Sum(), viewChanges+s.ViewChanges, checkpoints+s.Checkpoints
 			sent, installed = sent+s.SnapshotsSent, installed+s.SnapshotsInstalled
 			snapshotBytes, checkpointBytes = max(snapshotBytes, s.LastSnapshotBytes), max(checkpointBytes, s.LastCheckpointBytes)
 		}
 	}
 	m.counter("entries_applied_total", "Log entries that the replicas here reflect.", applied)
-	m.counter("meetings_total", "Meetings of the replicas here.", meetings)
+	m.counter("meetings_total", "View changes of the replicas here.", viewChanges)
 	m.counter("checkpoints_total", "Checkpoints written.", checkpoints)
 	m.counter("snapshots_sent_total", "Snapshots sent to other sites.", sent)
 	m.counter("snapshots_installed_total", "Snapshots installed from other sites.", installed)

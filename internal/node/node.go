@@ -122,7 +122,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.runner = loop.NewRunner(n.disk.Store, n.clock, n.budget.messages)
 	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
-	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, seated: n.replicas.Seated, links: n.links}
+	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.keepComparingClocks, n.keepMeasuringDisk,

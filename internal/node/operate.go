@@ -71,7 +71,7 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 		return none, nil
 	case c.Override:
 		for shard := range placement.All.Each() {
-			if h := n.replicas.Seated(shard); h != nil {
+			if h := n.replicas.Current(shard); h != nil {
 				h.Do((*replica.Replica).Override)
 			}
 		}

@@ -26,7 +26,7 @@ type quota struct {
 	board     *pool.Board
 	clock     *clock
 	directory *directory.Directory
-	seated    func(mesh.Shard) *loop.Host
+	current   func(mesh.Shard) *loop.Host
 	links     *peer.Mesh
 }
 
@@ -44,7 +44,7 @@ func (q *quota) keepReporting(ctx context.Context) {
 		for shard := range q.directory.Layout().Mine.Each() {
 			report, ok := q.board.Report(pool.Address{Shard: shard, Site: q.directory.Site()})
 			news := !report.Equal(told[shard]) && (routineToo || !report.Routine(told[shard]))
-			if ok && q.seated(shard) != nil && (repeat || news) {
+			if ok && q.current(shard) != nil && (repeat || news) {
 				told[shard] = report
 				report.Encode(&w)
 			}
@@ -95,7 +95,7 @@ func (q *quota) deliverAsk(ask pool.Ask) {
 	if ask.To.Shard >= mesh.Shards || ask.To.Site != q.directory.Site() {
 		return
 	}
-	if h := q.seated(ask.To.Shard); h != nil {
+	if h := q.current(ask.To.Shard); h != nil {
 		h.Do(func(r *replica.Replica) { r.Asked(ask) })
 	}
 }

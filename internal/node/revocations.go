@@ -33,9 +33,9 @@ func (n *Node) clusterForRevocations() (cluster revocation.Cluster) {
 		}
 	}
 	for shard := range layout.Mine.Each() {
-		h, roster := n.replicas.Seated(shard), n.directory.OwnStatus(shard).Members
-		if h != nil && h.Condition().Serving && roster.Len() == 2 && roster.Has(n.site) {
-			cluster.Partners |= roster.Without(n.site)
+		h, members := n.replicas.Current(shard), n.directory.OwnStatus(shard).Members
+		if h != nil && h.Condition().Serving && members.Len() == 2 && members.Has(n.site) {
+			cluster.Partners |= members.Without(n.site)
 		}
 	}
 	return cluster

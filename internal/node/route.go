@@ -167,7 +167,7 @@ func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Reques
 
 func (n *Node) host(shard mesh.Shard) (*loop.Host, error) {
 	if shard < mesh.Shards {
-		if h := n.replicas.Seated(shard); h != nil {
+		if h := n.replicas.Current(shard); h != nil {
 			return h, nil
 		}
 	}

@@ -97,8 +97,8 @@ func (n *Node) Status(ctx context.Context) Status {
 			}
 		}
 	}
-	if unmet := n.directory.Unmet(); len(unmet) > 0 && layout.Table.Founded != placement.All {
-		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have met: start %v, or check the addresses", unmet))
+	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
+		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have heard from each other: start %v, or check the addresses", silent))
 	}
 	s.Awaited = n.awaited(s.Shards, layout)
 	for _, node := range s.Awaited {
@@ -158,7 +158,7 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardS
 func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
 	layout := n.directory.Layout()
 	for shard := range placement.All.Each() {
-		h := n.replicas.Seated(shard)
+		h := n.replicas.Current(shard)
 		if h == nil {
 			continue
 		}

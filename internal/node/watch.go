@@ -59,15 +59,15 @@ type source struct {
 	node *Node
 	doc  string
 
-	tap    *loop.Subscription
-	at     feed.Mark // where the tap was last drawn
-	spare  []feed.Edit
-	beatAt time.Time
+	subscription *loop.Subscription
+	at           feed.Mark // where the subscription was last read
+	spare        []feed.Edit
+	beatAt       time.Time
 }
 
 func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) {
 	shard := mesh.ShardOf(s.doc)
-	if s.tap != nil && s.at == from {
+	if s.subscription != nil && s.at == from {
 		return s.draw(ctx)
 	}
 	s.Close()
@@ -79,28 +79,28 @@ func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) 
 	if err != nil {
 		return feed.Update{}, err
 	}
-	tap, start, err := h.Subscribe(ctx, s.doc)
+	subscription, start, err := h.Subscribe(ctx, s.doc)
 	if err != nil {
 		return feed.Update{}, err
 	}
-	s.tap, s.at, s.beatAt = tap, start.Head, time.Now().Add(feed.BeatEvery)
+	s.subscription, s.at, s.beatAt = subscription, start.Head, time.Now().Add(feed.BeatEvery)
 	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.clock.timeOf(start.FreshAt), Beat: true}, nil
 }
 
-var errTapBroke = errors.New("the replica has stopped, or jumped to a snapshot")
+var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
 
 func (s *source) draw(ctx context.Context) (feed.Update, error) {
 	select {
-	case <-s.tap.Wake():
+	case <-s.subscription.Wake():
 	case <-time.After(time.Until(s.beatAt)):
 	case <-ctx.Done():
 		return feed.Update{}, ctx.Err()
 	}
 	s.node.batching.awaitShowing()
-	drawn, ok := s.tap.Draw(s.spare)
+	drawn, ok := s.subscription.Draw(s.spare)
 	if !ok {
 		s.Close()
-		return feed.Update{}, errTapBroke
+		return feed.Update{}, errSubscriptionBroke
 	}
 	u := feed.Update{Head: drawn.Head, AsOf: s.node.clock.timeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
 	if drawn.Head != s.at {
@@ -114,10 +114,10 @@ func (s *source) draw(ctx context.Context) (feed.Update, error) {
 }
 
 func (s *source) Close() {
-	if s.tap != nil {
-		s.tap.Close()
+	if s.subscription != nil {
+		s.subscription.Close()
 	}
-	s.tap, s.spare = nil, nil
+	s.subscription, s.spare = nil, nil
 }
 
 func (s *source) Newest(ctx context.Context, after string) (feed.Mark, error) {

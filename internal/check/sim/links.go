@@ -130,7 +130,7 @@ func (l *link) reportExit(ended *directory.Peer) {
 		l.node.send(peer.ID, func(at *node, reporter *directory.Peer) {
 			exit := at.directory.HearExitReport(reporter, report)
 			for shard := range exit.Shards.Each() {
-				if m := at.replicas.Seated(shard); m != nil {
+				if m := at.replicas.Current(shard); m != nil {
 					m.Do(func(r *replica.Replica) { r.ProcessEnded(exit.Peer.Site) })
 				}
 			}

@@ -90,7 +90,7 @@ func (n *node) forward(shard mesh.Shard) *process {
 		}
 		host = n.groups.named(neighbour.ID).node
 	}
-	if host == nil || host.replicas.Seated(shard) == nil {
+	if host == nil || host.replicas.Current(shard) == nil {
 		return nil
 	}
 	return host.process
@@ -212,9 +212,9 @@ func (n *node) Promote(shard mesh.Shard, learner *member, committed mesh.Vector,
 	})
 }
 
-// handOff waits for the replica that was last serving here to stop.
+// handOff waits for the replica that was last current here to stop.
 func (n *node) handOff(shard mesh.Shard, committed mesh.Vector, answer func([]byte)) {
-	switch m := n.replicas.LastSeated(shard); {
+	switch m := n.replicas.LastCurrent(shard); {
 	case m == nil:
 		answer(nil)
 	case m.left == nil:

@@ -137,7 +137,7 @@ func (d *Directory) Admit(id string) *Peer {
 }
 
 // Unmet lists the configured nodes not yet heard from, at the sites where they are not a minority.
-func (d *Directory) Unmet() (unmet []cluster.Node) {
+func (d *Directory) Unmet() (silent []cluster.Node) {
 	for _, site := range d.sites {
 		var missing []cluster.Node
 		size := 0
@@ -146,15 +146,15 @@ func (d *Directory) Unmet() (unmet []cluster.Node) {
 				continue
 			}
 			size++
-			if p := d.Find(node.String()); p != nil && !p.Met() {
+			if p := d.Find(node.String()); p != nil && !p.HasAnswered() {
 				missing = append(missing, node)
 			}
 		}
 		if 2*len(missing) >= size {
-			unmet = append(unmet, missing...)
+			silent = append(silent, missing...)
 		}
 	}
-	return unmet
+	return silent
 }
 
 // AnyHadDisk reports whether some node has set a damaged disk aside. If so, there was a cluster before.

@@ -45,8 +45,8 @@ func (p *Peer) Down(now mesh.Instant) bool { return p.Grade(now) == liveness.Dow
 // HeardAt is when its last pong came, or zero.
 func (p *Peer) HeardAt() mesh.Instant { return p.detector.HeardAt() }
 
-// Met reports whether it has ever answered this process.
-func (p *Peer) Met() bool { return p.HeardAt() != 0 }
+// HasAnswered reports whether it has ever answered this process.
+func (p *Peer) HasAnswered() bool { return p.HeardAt() != 0 }
 
 // Configured reports whether this node was told of it at its start.
 func (p *Peer) Configured() bool { return p.configured }

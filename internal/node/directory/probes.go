@@ -26,14 +26,14 @@ func (d *Directory) ProbeAll() { d.probeAll(true) }
 func (d *Directory) probeAll(distantToo bool) {
 	layout, watching, now := d.Layout(), d.watching(), d.env.Now()
 	for _, p := range d.Peers() {
-		if !p.Met() && p.introduced.CompareAndSwap(false, true) {
+		if !p.HasAnswered() && p.introduced.CompareAndSwap(false, true) {
 			d.env.Introduce(p)
 		}
 		neighbour, want := p.Site == d.site, layout.wanted(p, watching)
 		if want != 0 || distantToo || neighbour {
 			d.ping(p, layout, want, want)
 		}
-		if neighbour && p.Met() && !p.Up(now) {
+		if neighbour && p.HasAnswered() && !p.Up(now) {
 			d.env.Lost(p)
 		}
 	}
@@ -54,7 +54,7 @@ func (d *Directory) ProbeFor(shards placement.Set) {
 func (d *Directory) Reconnected(p *Peer) placement.Set {
 	layout, grade := d.Layout(), p.Grade(d.env.Now())
 	want := layout.wanted(p, d.watching())
-	if want == 0 || p.Site == d.site || !p.Met() || grade == liveness.Up {
+	if want == 0 || p.Site == d.site || !p.HasAnswered() || grade == liveness.Up {
 		return 0
 	}
 	d.ping(p, layout, want, want)
@@ -96,7 +96,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	}
 	d.hearGossip(gossip)
 	layout := d.Layout()
-	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.Lineage, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build}
+	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build}
 	d.mu.Lock()
 	pong := d.statuses.Answer(ping)
 	news.Announcement = d.announcement
@@ -158,7 +158,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 		return
 	}
 	// A neighbour may restart, or the route to it change, between two rounds of probes.
-	interrupted := p.Met() && (p.run != pong.At.Run || !p.Up(now))
+	interrupted := p.HasAnswered() && (p.run != pong.At.Run || !p.Up(now))
 	if interrupted && p.Site == d.site {
 		d.env.Lost(p)
 	}

@@ -17,45 +17,45 @@ const (
 	learnAtOnce = 16
 )
 
-// Witness is the latest word from the node that hosts a shard at another site.
-type Witness struct {
+// RemoteHost is the latest word from the node that hosts a shard at another site.
+type RemoteHost struct {
 	Asked   mesh.Instant // it spoke after this; zero if it has said nothing lately
-	Sound   bool         // its replica has met the others since it started, and is a full copy
+	Sound   bool         // its replica has installed a view with the others since it started, and is a full copy
 	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged
 	Learned bool         // a learner on this node has that retirement on its disk
 	Leaving bool         // it is about to hand its replica to a neighbour
 	Misses  bool         // it does not hear this site's replica
-	Needs   bool         // it could not carry on with the third site alone: it is behind, in no epoch, or hears that site late
+	Needs   bool         // it could not carry on with the third site alone: it is behind, in no view, or hears that site late
 }
 
-// Scene is what a node knows when it thinks about moves.
-type Scene struct {
+// Inputs is what a node knows when it thinks about moves.
+type Inputs struct {
 	Now     mesh.Instant
 	Plan    [mesh.Shards]string
 	Settled mesh.Instant // when the list behind Plan last changed
 	// Informed means that the table has had its chance to hear of every claim.
 	Informed bool
 	// Forced is an operator's word that the other copies need not be waited for.
-	Forced    bool
-	Witnesses [mesh.Shards][mesh.Sites - 1]Witness // the other sites, in order
+	Forced      bool
+	RemoteHosts [mesh.Shards][mesh.Sites - 1]RemoteHost // the other sites, in order
 	// Learned holds the shards whose planned node has made its copy.
 	Learned Set
 }
 
 // calm reports whether a copy is worth starting. It could not take over before the other
 // sites are sound, and would meanwhile compete with whatever is recovering.
-func (s *Scene) calm(shard mesh.Shard) bool {
-	return s.Now.Sub(s.Settled) >= settleFor && s.Witnesses[shard][0].Sound && s.Witnesses[shard][1].Sound
+func (s *Inputs) calm(shard mesh.Shard) bool {
+	return s.Now.Sub(s.Settled) >= settleFor && s.RemoteHosts[shard][0].Sound && s.RemoteHosts[shard][1].Sound
 }
 
 // HeldElsewhere reports whether replicas that have kept running at the other sites hold all that was acknowledged.
-func (s *Scene) HeldElsewhere(shard mesh.Shard) bool {
-	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+func (s *Inputs) HeldElsewhere(shard mesh.Shard) bool {
+	a, b := s.RemoteHosts[shard][0], s.RemoteHosts[shard][1]
 	return a.Sound && b.Sound || s.covered(shard)
 }
 
-func (s *Scene) covered(shard mesh.Shard) bool {
-	return s.Witnesses[shard][0].Covers || s.Witnesses[shard][1].Covers
+func (s *Inputs) covered(shard mesh.Shard) bool {
+	return s.RemoteHosts[shard][0].Covers || s.RemoteHosts[shard][1].Covers
 }
 
 // Mover decides one node's part in moving shards.
@@ -78,7 +78,7 @@ type Mover struct {
 }
 
 // Step writes in the table the claims that are due.
-func (m *Mover) Step(t *Table, s *Scene) {
+func (m *Mover) Step(t *Table, s *Inputs) {
 	learning, leaving := Set(0), Set(0)
 	for shard := range All.Each() {
 		host, planned := t.Host(m.Site, shard), s.Plan[shard]
@@ -112,9 +112,9 @@ func (m *Mover) Announced(now mesh.Instant) {
 }
 
 // missedFor is how long every site that speaks has been missing this site's replica.
-// That they must agree is what stops two halves of a split site from unseating each other.
-func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
-	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+// That they must agree is what stops two halves of a split site from taking shards from each other.
+func (m *Mover) missedFor(shard mesh.Shard, s *Inputs) time.Duration {
+	a, b := s.RemoteHosts[shard][0], s.RemoteHosts[shard][1]
 	if !a.Misses && !b.Misses || a.Asked != 0 && !a.Misses || b.Asked != 0 && !b.Misses {
 		m.missedSince[shard] = 0
 		return 0
@@ -127,13 +127,15 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Scene) time.Duration {
 
 // mayTake wants the word of the other voters from after the wait. One that has failed meanwhile would leave
 // the new replica nobody to meet, while the old one, if it is only paused or cut off, could have carried on.
-func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Scene) bool {
+func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Inputs) bool {
 	if host == "" {
 		return s.Informed
 	}
-	agrees := func(w Witness) bool { return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter }
-	suffices := func(w Witness) bool { return agrees(w) && w.Covers && w.Learned }
-	a, b := s.Witnesses[shard][0], s.Witnesses[shard][1]
+	agrees := func(w RemoteHost) bool {
+		return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter
+	}
+	suffices := func(w RemoteHost) bool { return agrees(w) && w.Covers && w.Learned }
+	a, b := s.RemoteHosts[shard][0], s.RemoteHosts[shard][1]
 	return missed >= takeAfter && (s.Forced || agrees(a) && agrees(b) || suffices(a) || suffices(b))
 }
 
@@ -141,13 +143,13 @@ func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *
 // leaving, say that they are not. Of two that say so at once, the later site backs down.
 // It reports whether to go on saying so.
 //
-// The successor can do nothing until it has met both others, so it also waits until they can do without it.
-func (m *Mover) leave(t *Table, shard mesh.Shard, s *Scene) bool {
+// The successor can do nothing until it has installed a view with both others, so it also waits until they can do without it.
+func (m *Mover) leave(t *Table, shard mesh.Shard, s *Inputs) bool {
 	if !m.Leaving.Has(shard) {
 		m.leavingSince[shard] = unannounced
 	}
 	agreed := true
-	for i, w := range s.Witnesses[shard] {
+	for i, w := range s.RemoteHosts[shard] {
 		earlier := mesh.Site(i) < m.Site
 		if !w.Sound || w.Leaving && earlier {
 			return false

@@ -106,7 +106,7 @@ func TestALoadRisesSoonAndFallsLate(t *testing.T) {
 }
 
 func TestTablesAgreeWhicheverWayTheyMerge(t *testing.T) {
-	a, b := Table{Founded: 1, Lineage: 7}, Table{Founded: 2}
+	a, b := Table{Founded: 1, ClusterID: 7}, Table{Founded: 2}
 	a.Give(0, 0, "v1")
 	b.Give(0, 0, "v2")
 	b.Give(1, 5, "k1")
@@ -117,29 +117,29 @@ func TestTablesAgreeWhicheverWayTheyMerge(t *testing.T) {
 	if ab != ba || ab.Founded != 3 || ab.Host(1, 5) != "k1" {
 		t.Errorf("merged to %v and %v", ab, ba)
 	}
-	foreign := Table{Lineage: 9}
+	foreign := Table{ClusterID: 9}
 	foreign.Give(2, 0, "n1")
 	if ab.Merge(&foreign); ab != ba {
 		t.Error("took another cluster's claims")
 	}
 }
 
-// silentSince marks a witness that is never heard from again.
+// silentSince marks a remote host that is never heard from again.
 const silentSince = mesh.Instant(time.Hour - time.Millisecond)
 
 // takes says how long v2 waits before it takes shard 0 from v1.
-func takes(a, b Witness, forced bool) (after time.Duration) {
+func takes(a, b RemoteHost, forced bool) (after time.Duration) {
 	table, mover := &Table{}, &Mover{Self: "v2"}
 	table.Give(0, 0, "v1")
-	scene := &Scene{Plan: [mesh.Shards]string{"v2"}, Forced: forced, Witnesses: [mesh.Shards][2]Witness{{a, b}}}
+	inputs := &Inputs{Plan: [mesh.Shards]string{"v2"}, Forced: forced, RemoteHosts: [mesh.Shards][2]RemoteHost{{a, b}}}
 	for ; after < time.Minute && table.Host(0, 0) == "v1"; after += time.Second {
-		scene.Now = mesh.Instant(time.Hour + after)
+		inputs.Now = mesh.Instant(time.Hour + after)
 		for i := range 2 {
-			if w := &scene.Witnesses[0][i]; w.Asked != 0 && w.Asked != silentSince {
-				w.Asked = scene.Now
+			if w := &inputs.RemoteHosts[0][i]; w.Asked != 0 && w.Asked != silentSince {
+				w.Asked = inputs.Now
 			}
 		}
-		mover.Step(table, scene)
+		mover.Step(table, inputs)
 	}
 	return after - time.Second
 }
@@ -148,33 +148,33 @@ func takes(a, b Witness, forced bool) (after time.Duration) {
 func TestNothingIsCopiedUntilTheOtherSitesAreSound(t *testing.T) {
 	table, mover := &Table{}, &Mover{Self: "v2"}
 	table.Give(0, 0, "v1")
-	scene := &Scene{Now: mesh.Instant(time.Hour), Plan: [mesh.Shards]string{"v2"}}
+	inputs := &Inputs{Now: mesh.Instant(time.Hour), Plan: [mesh.Shards]string{"v2"}}
 	for i := range 2 {
-		if mover.Step(table, scene); mover.Learning != 0 {
+		if mover.Step(table, inputs); mover.Learning != 0 {
 			t.Fatalf("a copy began with %d other sites sound", i)
 		}
-		scene.Witnesses[0][i] = Witness{Asked: 1, Sound: true}
+		inputs.RemoteHosts[0][i] = RemoteHost{Asked: 1, Sound: true}
 	}
-	if mover.Step(table, scene); !mover.Learning.Has(0) {
+	if mover.Step(table, inputs); !mover.Learning.Has(0) {
 		t.Error("no copy began")
 	}
 }
 
 func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 	const never = 59 * time.Second
-	misses := Witness{Asked: 1, Sound: true, Misses: true}
+	misses := RemoteHost{Asked: 1, Sound: true, Misses: true}
 	for name, c := range map[string]struct {
-		other  Witness
+		other  RemoteHost
 		forced bool
 		want   time.Duration
 	}{
 		"both sites miss it":        {misses, false, takeAfter},
-		"one still hears it":        {Witness{Asked: 1, Sound: true}, true, never},
-		"one is down too":           {Witness{}, false, never},
-		"one is down for good":      {Witness{}, true, takeAfter},
-		"one has only just started": {Witness{Asked: 1, Misses: true}, false, never},
-		"one has just failed":       {Witness{Asked: silentSince, Sound: true, Misses: true}, false, never},
-		"one is moving":             {Witness{Asked: 1, Sound: true, Leaving: true, Misses: true}, false, never},
+		"one still hears it":        {RemoteHost{Asked: 1, Sound: true}, true, never},
+		"one is down too":           {RemoteHost{}, false, never},
+		"one is down for good":      {RemoteHost{}, true, takeAfter},
+		"one has only just started": {RemoteHost{Asked: 1, Misses: true}, false, never},
+		"one has just failed":       {RemoteHost{Asked: silentSince, Sound: true, Misses: true}, false, never},
+		"one is moving":             {RemoteHost{Asked: 1, Sound: true, Leaving: true, Misses: true}, false, never},
 	} {
 		if got := takes(misses, c.other, c.forced); got != c.want {
 			t.Errorf("%s: taken after %v, want %v", name, got, c.want)
@@ -184,30 +184,30 @@ func TestWhenADeadNodesShardIsTaken(t *testing.T) {
 
 func TestShardIsTakenOnOneSitesWordOnlyIfTheThirdIsRetired(t *testing.T) {
 	const never = 59 * time.Second
-	partner := Witness{Asked: 1, Sound: true, Misses: true, Covers: true}
-	if got := takes(partner, Witness{}, false); got != never {
+	partner := RemoteHost{Asked: 1, Sound: true, Misses: true, Covers: true}
+	if got := takes(partner, RemoteHost{}, false); got != never {
 		t.Errorf("it was taken after %v, before the retirement was on the new node's disk", got)
 	}
 	partner.Learned = true
-	for _, retired := range []Witness{{}, {Asked: 1, Misses: true}} {
+	for _, retired := range []RemoteHost{{}, {Asked: 1, Misses: true}} {
 		if got := takes(retired, partner, false); got != takeAfter {
 			t.Errorf("beside %+v it was taken after %v", retired, got)
 		}
 	}
 }
 
-// A site with a slow disk had been left out of the epoch. Its partner's replica then moved,
+// A site with a slow disk had been left out of the view. Its partner's replica then moved,
 // and the third site, alone, was stale until the disk was quick again.
-func TestNoHandoverWhileAnotherSiteNeedsTheReplica(t *testing.T) {
+func TestNoHandoffWhileAnotherSiteNeedsTheReplica(t *testing.T) {
 	table, mover := &Table{}, &Mover{Self: "old"}
 	table.Give(0, 0, "old")
-	scene := &Scene{Plan: [mesh.Shards]string{"new"}, Learned: 1}
+	inputs := &Inputs{Plan: [mesh.Shards]string{"new"}, Learned: 1}
 	hostAfterAWhile := func(needs bool) string {
 		for range 10 {
-			scene.Now++
-			scene.Witnesses[0] = [2]Witness{{Asked: scene.Now, Sound: true}, {Asked: scene.Now, Sound: true, Needs: needs}}
-			mover.Step(table, scene)
-			mover.Announced(scene.Now)
+			inputs.Now++
+			inputs.RemoteHosts[0] = [2]RemoteHost{{Asked: inputs.Now, Sound: true}, {Asked: inputs.Now, Sound: true, Needs: needs}}
+			mover.Step(table, inputs)
+			mover.Announced(inputs.Now)
 		}
 		return table.Host(0, 0)
 	}
@@ -221,35 +221,35 @@ func TestNoHandoverWhileAnotherSiteNeedsTheReplica(t *testing.T) {
 
 // All three sites want to hand over the same shard, and hear each other late.
 func TestOneSiteHandsOverAtATime(t *testing.T) {
-	const copying = 10 // steps from a handover until the new replica is a full copy
+	const copying = 10 // steps from a handoff until the new replica is a full copy
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		table := &Table{}
 		var movers [mesh.Sites]Mover
-		var scenes [mesh.Sites]Scene
+		var inputs [mesh.Sites]Inputs
 		var handed [mesh.Sites]mesh.Instant
 		for site := range mesh.Everyone.All() {
 			table.Give(site, 0, "old")
-			movers[site], scenes[site] = Mover{Site: site, Self: "old"}, Scene{Plan: [mesh.Shards]string{"new"}, Learned: 1}
+			movers[site], inputs[site] = Mover{Site: site, Self: "old"}, Inputs{Plan: [mesh.Shards]string{"new"}, Learned: 1}
 		}
 		for now := mesh.Instant(100); now < 2000 && slices.Contains(handed[:], 0); now++ {
 			full := func(site mesh.Site) bool { return now-handed[site] > copying }
 			site, i := mesh.Site(random.IntN(3)), random.IntN(3)
 			others := slices.Collect(mesh.Everyone.Without(site).All())
 			if i < 2 {
-				scenes[site].Witnesses[0][i] = Witness{Asked: now, Sound: full(others[i]), Leaving: movers[others[i]].Leaving.Has(0)}
+				inputs[site].RemoteHosts[0][i] = RemoteHost{Asked: now, Sound: full(others[i]), Leaving: movers[others[i]].Leaving.Has(0)}
 				continue
 			}
-			scenes[site].Now = now
-			movers[site].Step(table, &scenes[site])
+			inputs[site].Now = now
+			movers[site].Step(table, &inputs[site])
 			if movers[site].Announced(now); handed[site] == 0 && table.Host(site, 0) == "new" {
 				if handed[site] = now; !full(others[0]) || !full(others[1]) {
-					t.Fatalf("seed %d: handovers at %v", seed, handed)
+					t.Fatalf("seed %d: handoffs at %v", seed, handed)
 				}
 			}
 		}
 		if slices.Contains(handed[:], 0) {
-			t.Fatalf("seed %d: stuck, with handovers at %v", seed, handed)
+			t.Fatalf("seed %d: stuck, with handoffs at %v", seed, handed)
 		}
 	}
 }

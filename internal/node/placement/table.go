@@ -2,7 +2,7 @@
 //
 // There is no vote. A node takes a shard by writing a higher claim in a table
 // that every node gossips, and the highest claim wins. Safety never rests on
-// the table: if two nodes both run a replica, the meeting fences one of them.
+// the table: if two nodes both run a replica, the view change fences one of them.
 package placement
 
 import (
@@ -48,10 +48,10 @@ func (c Claim) beats(d Claim) bool { return c.Turn > d.Turn || c.Turn == d.Turn 
 type Table struct {
 	Claims [mesh.Sites][mesh.Shards]Claim
 	Loads  [mesh.Shards]Load
-	// Founded holds the shards that have ever had an epoch. Three blank replicas of such a shard must wait.
+	// Founded holds the shards that have ever had a view. Three blank replicas of such a shard must wait.
 	Founded Set
-	// Lineage tells this cluster from others with the same names. It is zero until the founding.
-	Lineage uint64
+	// ClusterID tells this cluster from others with the same names. It is zero until the founding.
+	ClusterID uint64
 }
 
 // Host names the node that hosts a site's replica, or nobody.
@@ -72,17 +72,17 @@ func (t *Table) Give(site mesh.Site, shard mesh.Shard, node string) {
 	t.Claims[site][shard] = Claim{t.Claims[site][shard].Turn + 1, node}
 }
 
-// Foreign reports whether a lineage is another cluster's.
-func (t *Table) Foreign(lineage uint64) bool {
-	return lineage != 0 && t.Lineage != 0 && lineage != t.Lineage
+// Foreign reports whether a cluster ID is another cluster's.
+func (t *Table) Foreign(clusterID uint64) bool {
+	return clusterID != 0 && t.ClusterID != 0 && clusterID != t.ClusterID
 }
 
 // Merge adds what another table knows, unless it is another cluster's.
 func (t *Table) Merge(other *Table) {
-	if t.Foreign(other.Lineage) {
+	if t.Foreign(other.ClusterID) {
 		return
 	}
-	t.Lineage |= other.Lineage
+	t.ClusterID |= other.ClusterID
 	t.Founded |= other.Founded
 	for shard, load := range other.Loads {
 		if load.beats(t.Loads[shard]) {
@@ -105,7 +105,7 @@ var digests = crc64.MakeTable(crc64.ECMA)
 func (t *Table) Digest() uint64 {
 	var w wire.Writer
 	w.Fixed64(uint64(t.Founded))
-	w.Fixed64(t.Lineage)
+	w.Fixed64(t.ClusterID)
 	for site := range t.Claims {
 		for _, claim := range t.Claims[site] {
 			w.Uint(claim.Turn)
@@ -121,7 +121,7 @@ func (t *Table) Digest() uint64 {
 
 // Encode is the table as it is saved and sent.
 func (t *Table) Encode() []byte {
-	m := &pb.PlacementTable{Founded: uint64(t.Founded), ClusterId: t.Lineage}
+	m := &pb.PlacementTable{Founded: uint64(t.Founded), ClusterId: t.ClusterID}
 	for site := range t.Claims {
 		for shard, claim := range t.Claims[site] {
 			if claim != (Claim{}) {
@@ -145,7 +145,7 @@ func Decode(b []byte) (*Table, error) {
 	}
 	const maxTurn = 1 << 62
 	var check pb.Checker
-	t := &Table{Founded: Set(m.Founded), Lineage: m.ClusterId}
+	t := &Table{Founded: Set(m.Founded), ClusterID: m.ClusterId}
 	for _, claim := range m.Claims {
 		site, shard := check.Site(claim.Site), check.Below(uint64(claim.Shard), mesh.Shards)
 		t.Claims[site][shard] = Claim{check.Below(claim.Turn, maxTurn), string(claim.Node)}

@@ -78,7 +78,7 @@ func (e *eventLog) flush(now mesh.Instant, conditionOf func(mesh.Shard) *replica
 	clear(e.pending)
 }
 
-// observe takes the condition of the replica that is seated here, or nil.
+// observe takes the condition of the replica that is current here, or nil.
 func (e *eventLog) observe(shard mesh.Shard, condition *replica.Condition, now mesh.Instant) {
 	was := &e.shards[shard]
 	tell := func(format string, args ...any) { e.note(slog.LevelInfo, fmt.Sprintf(format, args...), shard, nil) }

@@ -26,7 +26,7 @@ type planner struct {
 	learnersState func(mesh.Shard) view.HardState
 
 	mover    placement.Mover
-	scene    placement.Scene
+	inputs   placement.Inputs
 	willing  []string
 	claims   [mesh.Shards]placement.Claim // this site's, at the survey
 	claimsAt mesh.Instant                 // when they last changed
@@ -44,26 +44,26 @@ func (p *planner) learning() placement.Set { return p.mover.Learning }
 
 // survey gathers what the mover needs to know.
 func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool) {
-	layout, scene := p.directory.Layout(), &p.scene
+	layout, inputs := p.directory.Layout(), &p.inputs
 	slices.Sort(willing)
 	if !slices.Equal(willing, p.willing) {
-		p.willing, scene.Settled = willing, now
+		p.willing, inputs.Settled = willing, now
 	}
 	if p.claims != layout.Table.Claims[p.site] {
 		p.claims, p.claimsAt = layout.Table.Claims[p.site], now
 	}
-	scene.Now, scene.Plan = now, layout.Table.Plan(p.site, willing)
-	scene.Informed = p.informed(alive, now)
-	scene.Forced = forced || p.replacesSite()
-	scene.Learned = 0
+	inputs.Now, inputs.Plan = now, layout.Table.Plan(p.site, willing)
+	inputs.Informed = p.informed(alive, now)
+	inputs.Forced = forced || p.replacesSite()
+	inputs.Learned = 0
 	for shard := range placement.All.Each() {
-		scene.Witnesses[shard] = p.witnesses(shard, layout, now)
-		if !layout.Mine.Has(shard) || scene.Plan[shard] == p.directory.Name() {
+		inputs.RemoteHosts[shard] = p.remoteHosts(shard, layout, now)
+		if !layout.Mine.Has(shard) || inputs.Plan[shard] == p.directory.Name() {
 			continue
 		}
-		successor := p.directory.Neighbour(scene.Plan[shard])
+		successor := p.directory.Neighbour(inputs.Plan[shard])
 		if successor != nil && successor.Up(now) && successor.News().Learned.Has(shard) {
-			scene.Learned = scene.Learned.With(shard)
+			inputs.Learned = inputs.Learned.With(shard)
 		}
 	}
 }
@@ -71,14 +71,14 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool)
 // claim writes in the table the claims that are due, unless news of others has come since the survey.
 func (p *planner) claim(t *placement.Table) {
 	if t.Claims[p.site] == p.claims {
-		p.mover.Step(t, &p.scene)
+		p.mover.Step(t, &p.inputs)
 	}
 }
 
 // willingNeighbours also counts one that is up and not yet back in the gossip, so that it keeps its shards.
 func willingNeighbours(d *directory.Directory, alive []string, now mesh.Instant) (names []string) {
 	for _, peer := range d.Peers() {
-		if peer.Site != d.Site() || !peer.Met() || peer.News().Unwilling() {
+		if peer.Site != d.Site() || !peer.HasAnswered() || peer.News().Unwilling() {
 			continue
 		}
 		if peer.Up(now) || slices.Contains(alive, peer.Name) {
@@ -92,12 +92,12 @@ func willingNeighbours(d *directory.Directory, alive []string, now mesh.Instant)
 func (p *planner) informed(alive []string, now mesh.Instant) bool {
 	alone, gathered, heard := true, true, mesh.SiteSetOf(p.site)
 	for _, peer := range p.directory.Peers() {
-		if peer.Met() {
+		if peer.HasAnswered() {
 			heard = heard.With(peer.Site)
 		}
 		if peer.Site == p.site {
 			alone = false
-			gathered = gathered && peer.Met() && slices.Contains(alive, peer.Name)
+			gathered = gathered && peer.HasAnswered() && slices.Contains(alive, peer.Name)
 		}
 	}
 	waitedEnough := heard == mesh.Everyone && now.Sub(p.startedAt) > gatherFor
@@ -105,9 +105,11 @@ func (p *planner) informed(alive []string, now mesh.Instant) bool {
 }
 
 // replacesSite reports whether this is a new node for a site that has lost all of its own: it started
-// empty, was told of no neighbour and has met none. It then does what a lone node on an empty disk does.
+// empty, was told of no neighbour and has heard from none. It then does what a lone node on an empty disk does.
 func (p *planner) replacesSite() bool {
-	neighbour := func(peer *directory.Peer) bool { return peer.Site == p.site && (peer.Met() || peer.Configured()) }
+	neighbour := func(peer *directory.Peer) bool {
+		return peer.Site == p.site && (peer.HasAnswered() || peer.Configured())
+	}
 	return p.startedEmpty && !slices.ContainsFunc(p.directory.Peers(), neighbour)
 }
 
@@ -117,21 +119,21 @@ func (p *planner) mayFound(shard mesh.Shard, layout *directory.Layout) bool {
 	if layout.Table.Founded.Has(shard) || len(p.directory.Unmet()) > 0 || p.directory.AnyHadDisk() {
 		return false
 	}
-	return layout.Mine == placement.All || p.scene.Now.Sub(p.claimsAt) >= claimsSettle
+	return layout.Mine == placement.All || p.inputs.Now.Sub(p.claimsAt) >= claimsSettle
 }
 
 // heardElsewhere reports whether another site hears some replica of this site.
 func (p *planner) heardElsewhere(shard mesh.Shard) bool {
-	return slices.ContainsFunc(p.scene.Witnesses[shard][:], func(w placement.Witness) bool { return w.Asked != 0 && !w.Misses })
+	return slices.ContainsFunc(p.inputs.RemoteHosts[shard][:], func(w placement.RemoteHost) bool { return w.Asked != 0 && !w.Misses })
 }
 
-func (p *planner) witnesses(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (witnesses [mesh.Sites - 1]placement.Witness) {
+func (p *planner) remoteHosts(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (remoteHosts [mesh.Sites - 1]placement.RemoteHost) {
 	others, i := mesh.Everyone.Without(p.site), 0
 	for site := range others.All() {
 		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok {
 			third := others.Without(site).First()
 			independent := report.Active && report.CaughtUp && report.Members.Has(third) && report.Up.Has(third)
-			witnesses[i] = placement.Witness{
+			remoteHosts[i] = placement.RemoteHost{
 				Asked: report.Asked, Sound: report.Sound && !report.Failing,
 				Covers: report.CoversFor(p.site), Learned: p.learnersState(shard).Knows(&report.State.HardState),
 				Leaving: report.Leaving, Misses: !report.Hears.Has(p.site), Needs: !independent,
@@ -139,5 +141,5 @@ func (p *planner) witnesses(shard mesh.Shard, layout *directory.Layout, now mesh
 		}
 		i++
 	}
-	return witnesses
+	return remoteHosts
 }

@@ -17,7 +17,7 @@ func (r *Reconciler[R]) noteReadiness(layout *directory.Layout, now mesh.Instant
 		return
 	}
 	for shard := range layout.Mine.Each() {
-		if condition := r.seatedCondition(shard); condition == nil || !condition.Serving {
+		if condition := r.currentCondition(shard); condition == nil || !condition.Serving {
 			return
 		}
 	}

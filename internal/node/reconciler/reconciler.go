@@ -73,14 +73,14 @@ type Reconciler[R Replica] struct {
 	copies, outdated placement.Set
 	events           eventLog
 
-	// seated are the replicas that answer for this site, and learners those that are being copied here.
-	seated, learners [mesh.Shards]atomic.Pointer[run[R]]
-	lastSeated       [mesh.Shards]atomic.Pointer[run[R]] // though it may have stopped, for its successor
-	plan             atomic.Pointer[[mesh.Shards]string]
-	ready            atomic.Bool
-	draining         atomic.Bool
-	forcedUntil      atomic.Int64
-	failingUntil     atomic.Int64
+	// current are the replicas that answer for this site, and learners those that are being copied here.
+	current, learners [mesh.Shards]atomic.Pointer[run[R]]
+	lastCurrent       [mesh.Shards]atomic.Pointer[run[R]] // though it may have stopped, for its successor
+	plan              atomic.Pointer[[mesh.Shards]string]
+	ready             atomic.Bool
+	draining          atomic.Bool
+	forcedUntil       atomic.Int64
+	failingUntil      atomic.Int64
 }
 
 // New returns a reconciler that runs no replica yet.
@@ -104,7 +104,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 		r.planner.claim(t)
 		load = r.measureLoads(t, now)
 	})
-	r.plan.Store(new(r.planner.scene.Plan))
+	r.plan.Store(new(r.planner.inputs.Plan))
 
 	layout := r.directory.Layout()
 	r.markOutdated((layout.Mine | r.planner.learning()) &^ used)
@@ -121,7 +121,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	}
 	r.warmForHandoffs(layout)
 	r.noteReadiness(layout, now)
-	r.events.flush(now, r.seatedCondition)
+	r.events.flush(now, r.currentCondition)
 	return load
 }
 
@@ -139,19 +139,19 @@ func (r *Reconciler[R]) StopAll() {
 	}
 }
 
-// Seated is the replica that answers for this site, if it is here. Otherwise it is the zero R.
-func (r *Reconciler[R]) Seated(shard mesh.Shard) R { return r.seated[shard].Load().get() }
+// Current is the replica that answers for this site, if it is here. Otherwise it is the zero R.
+func (r *Reconciler[R]) Current(shard mesh.Shard) R { return r.current[shard].Load().get() }
 
-// Running is the shard's replica at this node, whether seated or learning.
+// Running is the shard's replica at this node, whether current or learning.
 func (r *Reconciler[R]) Running(shard mesh.Shard) R {
-	if seated := r.seated[shard].Load(); seated != nil {
-		return seated.replica
+	if current := r.current[shard].Load(); current != nil {
+		return current.replica
 	}
 	return r.learners[shard].Load().get()
 }
 
-// LastSeated is the replica that has, or will have, the shard's handoff state.
-func (r *Reconciler[R]) LastSeated(shard mesh.Shard) R { return r.lastSeated[shard].Load().get() }
+// LastCurrent is the replica that has, or will have, the shard's handoff state.
+func (r *Reconciler[R]) LastCurrent(shard mesh.Shard) R { return r.lastCurrent[shard].Load().get() }
 
 // Planned names the node of this site that ought to host a shard.
 func (r *Reconciler[R]) Planned(shard mesh.Shard) string { return r.plan.Load()[shard] }
@@ -191,8 +191,8 @@ func (r *Reconciler[R]) recordFoundings(t *placement.Table) {
 			continue
 		}
 		t.Founded = t.Founded.With(shard)
-		if shard == 0 && t.Lineage == 0 {
-			t.Lineage = status.ClusterID
+		if shard == 0 && t.ClusterID == 0 {
+			t.ClusterID = status.ClusterID
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (r *Reconciler[R]) recordFoundings(t *placement.Table) {
 // measureLoads corrects the table's loads of the shards that this node hosts, and returns their sum.
 func (r *Reconciler[R]) measureLoads(t *placement.Table, now mesh.Instant) (sum float64) {
 	for shard := range placement.All.Each() {
-		meter, condition := &r.slots[shard].meter, r.seatedCondition(shard)
+		meter, condition := &r.slots[shard].meter, r.currentCondition(shard)
 		if condition == nil || condition.Waiting != "" {
 			*meter = placement.Meter{}
 			continue
@@ -211,9 +211,9 @@ func (r *Reconciler[R]) measureLoads(t *placement.Table, now mesh.Instant) (sum 
 	return sum
 }
 
-func (r *Reconciler[R]) seatedCondition(shard mesh.Shard) *replica.Condition {
-	if seated := r.seated[shard].Load(); seated != nil {
-		return seated.replica.Condition()
+func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
+	if current := r.current[shard].Load(); current != nil {
+		return current.replica.Condition()
 	}
 	return nil
 }
@@ -222,7 +222,7 @@ func (r *Reconciler[R]) seatedCondition(shard mesh.Shard) *replica.Condition {
 // those blank, because a view change guards against a blank disk, and cannot tell an old one from a good one.
 func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set) {
 	for shard := range (r.copies & newlyUsed).Each() {
-		if r.planner.scene.HeldElsewhere(shard) {
+		if r.planner.inputs.HeldElsewhere(shard) {
 			r.outdated = r.outdated.With(shard)
 		}
 	}
@@ -235,7 +235,7 @@ func (r *Reconciler[R]) announce() {
 		a.Watching = placement.All
 	}
 	for shard := range placement.All.Each() {
-		if r.planner.scene.Plan[shard] == r.directory.Name() {
+		if r.planner.inputs.Plan[shard] == r.directory.Name() {
 			a.Watching = a.Watching.With(shard)
 		}
 		learner := r.learners[shard].Load()
@@ -270,7 +270,7 @@ func (r *Reconciler[R]) warmForOpened(layout *directory.Layout, opened placement
 func (r *Reconciler[R]) warmForHandoffs(layout *directory.Layout) {
 	var leaving placement.Set
 	for shard := range layout.Mine.Each() {
-		if others := r.planner.scene.Witnesses[shard]; others[0].Leaving || others[1].Leaving {
+		if others := r.planner.inputs.RemoteHosts[shard]; others[0].Leaving || others[1].Leaving {
 			leaving = leaving.With(shard)
 		}
 	}
@@ -290,10 +290,10 @@ type Role struct {
 	shard     mesh.Shard
 	learner   atomic.Bool
 
-	mu     sync.Mutex
-	seated bool
-	posted bool
-	status replica.Status
+	mu      sync.Mutex
+	current bool
+	posted  bool
+	status  replica.Status
 }
 
 // Learner reports whether the replica began as a learner, and has not been promoted.
@@ -304,7 +304,7 @@ func (r *Role) Post(status *replica.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.status, r.posted = *status, true
-	if r.seated {
+	if r.current {
 		r.directory.Post(r.shard, status)
 	}
 }
@@ -315,11 +315,11 @@ func (r *Role) lastStatus() (replica.Status, bool) {
 	return r.status, r.posted
 }
 
-func (r *Role) setSeated(seated bool) {
+func (r *Role) setCurrent(current bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.seated = seated
-	if !seated {
+	r.current = current
+	if !current {
 		r.directory.Withdraw(r.shard)
 	} else if r.posted {
 		r.directory.Post(r.shard, &r.status)

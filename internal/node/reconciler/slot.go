@@ -27,7 +27,7 @@ type slot[R Replica] struct {
 	erased <-chan error
 	meter  placement.Meter
 
-	seated      bool
+	current     bool
 	mayFound    bool
 	predecessor *directory.Peer // the node whose shard this learner is copying
 
@@ -61,7 +61,7 @@ func (s *slot[R]) status() (replica.Status, bool) {
 // learnersState is the hard state on the disk of this node's learner, if it runs one.
 func (r *Reconciler[R]) learnersState(shard mesh.Shard) view.HardState {
 	slot := &r.slots[shard]
-	if slot.seated {
+	if slot.current {
 		return view.HardState{}
 	}
 	status, _ := slot.status()
@@ -72,14 +72,14 @@ func (r *Reconciler[R]) learnersState(shard mesh.Shard) view.HardState {
 func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (opened bool) {
 	slot, mine := &r.slots[shard], layout.Mine.Has(shard)
 	wanted := mine || r.planner.learning().Has(shard)
-	slot.fenced = slot.fenced && mine // A learner unseats nobody.
+	slot.fenced = slot.fenced && mine // A learner replaces nobody.
 	if slot.erased != nil {
 		r.checkErasure(shard)
 		return false
 	}
 	if slot.run != nil {
-		unseated := slot.seated && !mine
-		if !wanted || unseated || slot.run.replica.Err() != nil {
+		replaced := slot.current && !mine
+		if !wanted || replaced || slot.run.replica.Err() != nil {
 			r.stop(shard)
 			r.reap(shard, now)
 		} else {
@@ -143,7 +143,7 @@ func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
 	slot.run = &run[R]{r.env.Open(shard, role), role}
 	slot.mayFound, slot.fenced, slot.damaged, slot.predecessor = false, false, false, nil
 	r.copies = r.copies.With(shard)
-	r.lastSeated[shard].Store(nil)
+	r.lastCurrent[shard].Store(nil)
 	r.learners[shard].Store(slot.run)
 }
 
@@ -152,28 +152,28 @@ func (r *Reconciler[R]) instruct(shard mesh.Shard, layout *directory.Layout) {
 	slot := &r.slots[shard]
 	if !layout.Mine.Has(shard) {
 		slot.predecessor = layout.Neighbour(shard)
-	} else if !slot.seated {
-		r.seat(shard)
+	} else if !slot.current {
+		r.makeCurrent(shard)
 	}
-	if mayFound := slot.seated && r.planner.mayFound(shard, layout); mayFound != slot.mayFound {
+	if mayFound := slot.current && r.planner.mayFound(shard, layout); mayFound != slot.mayFound {
 		slot.mayFound = mayFound
 		slot.run.replica.Do(func(r *replica.Replica) { r.MayFound(mayFound) })
 	}
 }
 
-// seat makes a replica the one that speaks for this site.
-func (r *Reconciler[R]) seat(shard mesh.Shard) {
+// makeCurrent makes a replica the one that speaks for this site.
+func (r *Reconciler[R]) makeCurrent(shard mesh.Shard) {
 	slot := &r.slots[shard]
 	run := slot.run
-	slot.seated = true
-	run.role.setSeated(true)
+	slot.current = true
+	run.role.setCurrent(true)
 	if run.role.Learner() {
 		run.role.learner.Store(false)
 		status, _ := run.role.lastStatus()
 		r.env.Promote(shard, run.replica, status.Committed, slot.predecessor)
 	}
-	r.lastSeated[shard].Store(run)
-	r.seated[shard].Store(run)
+	r.lastCurrent[shard].Store(run)
+	r.current[shard].Store(run)
 	r.learners[shard].Store(nil)
 }
 
@@ -183,10 +183,10 @@ func (r *Reconciler[R]) stop(shard mesh.Shard) {
 	if slot.run == nil {
 		return
 	}
-	r.seated[shard].Store(nil)
+	r.current[shard].Store(nil)
 	r.learners[shard].Store(nil)
-	slot.seated = false
-	slot.run.role.setSeated(false)
+	slot.current = false
+	slot.run.role.setCurrent(false)
 	slot.run.replica.Stop()
 }
 
@@ -225,7 +225,7 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 }
 
 func (r *Reconciler[R]) erase(shard mesh.Shard) {
-	r.lastSeated[shard].Store(nil)
+	r.lastCurrent[shard].Store(nil)
 	r.slots[shard].erased = r.env.Erase(shard)
 }
 

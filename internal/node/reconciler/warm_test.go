@@ -35,7 +35,7 @@ func TestLinksAreWarmedAheadOfAnotherSitesHandoff(t *testing.T) {
 		t.Fatalf("with no handoff, it warms %v", env.warmed)
 	}
 	for shard := range placement.All.Each() {
-		r.planner.scene.Witnesses[shard][0].Leaving = true
+		r.planner.inputs.RemoteHosts[shard][0].Leaving = true
 	}
 	r.warmForHandoffs(d.Layout())
 	if env.warmed["c/1"] != placement.All {
