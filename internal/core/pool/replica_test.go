@@ -44,20 +44,20 @@ type call struct {
 
 // A replica is the model of one: three logs, of which it applies what two sites hold.
 type replica struct {
-	w       *world
-	at      Address
-	account *Account
-	view    uint64
-	members mesh.SiteSet
-	logs    logs
-	applied mesh.Vector
-	told    [mesh.Sites]mesh.Vector // What each peer has said that it holds.
-	sent    mesh.Vector
-	paid    map[int]entry // The copy that pays for each edit ID.
-	waiting []*call
-	steered mesh.Instant
-	dirty   bool // Steer is due now.
-	dirty   bool // The report may have changed.
+	w         *world
+	at        Address
+	account   *Account
+	view      uint64
+	members   mesh.SiteSet
+	logs      logs
+	applied   mesh.Vector
+	told      [mesh.Sites]mesh.Vector // What each peer has said that it holds.
+	sent      mesh.Vector
+	paid      map[int]entry // The copy that pays for each edit ID.
+	waiting   []*call
+	steered   mesh.Instant
+	dirty     bool // Steer is due now.
+	reportDue bool // The report may have changed.
 }
 
 func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
@@ -105,7 +105,7 @@ func (r *replica) log(op Op, c *call) {
 	s := r.at.Site
 	r.logs[s] = append(r.logs[s], entry{s, r.view, r.applied, op, c})
 	r.account.Logged(op)
-	r.dirty = true
+	r.reportDue = true
 }
 
 func (r *replica) tick() {
@@ -127,8 +127,8 @@ func (r *replica) tick() {
 			}
 		}
 	}
-	if r.dirty {
-		r.dirty = false
+	if r.reportDue {
+		r.reportDue = false
 		if report, changed := r.account.Report(); changed {
 			w.sites[r.at.Site].board.Merge(report)
 			w.sites[r.at.Site].changed[r.at] = report
@@ -138,7 +138,7 @@ func (r *replica) tick() {
 
 func (r *replica) steer() {
 	w := r.w
-	r.steered, r.dirty, r.dirty = w.now, false, true
+	r.steered, r.dirty, r.reportDue = w.now, false, true
 	var requests []Request
 	for _, c := range r.waiting {
 		requests = append(requests, c.Request)
@@ -212,7 +212,7 @@ func (r *replica) apply(e entry) {
 	r.applied[e.site]++
 	r.account.Apply(e.site, e.op)
 	r.w.audit.applied(r, e)
-	r.dirty, r.dirty = true, r.dirty || !e.op.IsCharge()
+	r.reportDue, r.dirty = true, r.dirty || !e.op.IsCharge()
 	c := e.call
 	if c == nil {
 		return

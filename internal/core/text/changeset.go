@@ -81,7 +81,7 @@ func (d *Doc) changesOfChildren(h *history, from, to int) *changeSet {
 				}
 			}
 			for _, x := range p.exceptions {
-				if c, ok := inPart(x.child); ok && !x.voidAt(&t.watermark) {
+				if c, ok := inPart(x.child); ok && !x.lapsedAt(&t.watermark) {
 					t.exceptions = append(t.exceptions, exception{x.dot, x.unless, c, x.delta})
 				}
 			}

@@ -15,7 +15,7 @@
 // These terms are used throughout:
 //
 //	dot       the name of an edit: its site and its number there
-//	watermark   the oldest usable version
+//	watermark the oldest usable version
 //	window    the edits after the watermark
 //	settled   of an edit or its text: included in the watermark, and so in every usable version
 //	sweep     one pass of purging over all the leaves

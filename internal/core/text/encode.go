@@ -18,7 +18,7 @@ import (
 //	format       one byte
 //	vectors      version, watermark, and the sweep's target, done and previous
 //	sweep        leaves swept, and the dot behind them
-//	cold history      the snapshot's image, which is empty if there is no cold history; otherwise one part follows it
+//	cold history the snapshot's image, which is empty if there is no cold history; otherwise one part follows it
 //	names        a count, and that many parts
 //	records      for each site, a part for every recordsInPart edits since previous
 //	leaves       a count, and that many parts

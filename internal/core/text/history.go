@@ -185,7 +185,7 @@ func (h *history) trim(l *log, watermark *versionSet, d dot) {
 	n := 0
 	for ; ; n++ {
 		p := &l.pages[n]
-		p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.voidAt(watermark) })
+		p.exceptions = slices.DeleteFunc(p.exceptions, func(x exception) bool { return x.lapsedAt(watermark) })
 		if l.reaches(n, d) || len(p.exceptions) > 0 {
 			break
 		}

@@ -107,7 +107,7 @@ func (s *layout) replayExceptions(pages []page, v *versionSet) {
 			if !v.has(x.dot) {
 				break
 			}
-			if !x.voidAt(v) {
+			if !x.lapsedAt(v) {
 				s.replayed[s.of.ranks[x.child]] += x.delta
 				s.length += int(x.delta)
 			}

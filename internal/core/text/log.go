@@ -61,7 +61,7 @@ type exception struct {
 	delta  int32
 }
 
-func (x *exception) voidAt(v *versionSet) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
+func (x *exception) lapsedAt(v *versionSet) bool { return v.has(x.unless[0]) || v.has(x.unless[1]) }
 
 // cloneEnds copies p.before. Pages get unequal spare room, to the item, or thousands would outgrow it in one call.
 func (p *page) cloneEnds() ends {

@@ -78,8 +78,8 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 		return false
 	}
 	if slot.run != nil {
-		replaced := slot.current && !mine
-		if !wanted || replaced || slot.run.replica.Err() != nil {
+		displaced := slot.current && !mine
+		if !wanted || displaced || slot.run.replica.Err() != nil {
 			r.stop(shard)
 			r.reap(shard, now)
 		} else {
