@@ -21,7 +21,7 @@ func convertTable(from kv.Reader, to kv.Disk) error {
 }
 
 func readTable(r *wire.Reader, t *placement.Table) {
-	t.Founded, t.Lineage = placement.Set(r.Fixed64()), r.Fixed64()
+	t.Founded, t.ClusterID = placement.Set(r.Fixed64()), r.Fixed64()
 	for site := range t.Claims {
 		for shard := range t.Claims[site] {
 			t.Claims[site][shard] = placement.Claim{Turn: r.Below(1 << 62), Node: r.Text()}
