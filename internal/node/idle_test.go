@@ -14,7 +14,7 @@ func BenchmarkIdle(b *testing.B) {
 	for _, size := range []int{1, 4, 8} {
 		b.Run(fmt.Sprint(size, "-a-site"), func(b *testing.B) {
 			cluster := labtest.Start(b, lab.Config{Nodes: size})
-			time.Sleep(20 * time.Second) // until the bulk lanes of the start have closed
+			time.Sleep(20 * time.Second) // until the bulk connections of the start have closed
 			used := func() (cpu time.Duration, resident, sent int64) {
 				for _, n := range cluster.Nodes {
 					usage, err := n.Usage()

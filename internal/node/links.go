@@ -143,8 +143,8 @@ func (n *Node) linkChanged(link peer.Status) {
 	}
 }
 
-// warm opens lanes in proportion to the shards that may need them. Two sites then share one link's
-// worth however many nodes they have; a handshake for every lane of every link starved a start.
+// warm opens bulk connections in proportion to the shards that may need them. Two sites then share one link's
+// worth however many nodes they have; a handshake for every bulk connection of every link starved a start.
 func warm(links *peer.Mesh, c *directory.Peer, shards placement.Set) {
 	if shards != 0 {
 		links.Warm(c.ID, float64(shards.Len())/mesh.Shards)

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// maxArrivals is above the lanes of 48 nodes at once.
+	// maxArrivals is above the bulk connections of 48 nodes at once.
 	maxArrivals = 2048
 	// maxConns bounds the connections of one link.
-	maxConns = 8 * maxLanes
+	maxConns = 8 * maxBulkConns
 )
 
 // arrivals holds the connections that have not yet said who they are. When it is full the oldest
@@ -93,7 +93,7 @@ func (m *Mesh) identify(tcp net.Conn) (s socket, h hello, in *unframer, err erro
 	}
 	if err = m.agree(h); err != nil {
 		m.noteMismatch(h.from, err)
-		s.Write(m.hello(h.from, h.purpose, h.number).seal(new(framer)))
+		s.Write(m.hello(h.from, h.purpose, h.number).encode(new(framer)))
 		io.CopyN(io.Discard, s, maxQueued) // closing first could reset the connection, and lose the answer
 	}
 	return s, h, in, err
@@ -107,11 +107,11 @@ func (m *Mesh) noteMismatch(name string, err error) {
 	}
 }
 
-// acceptConn serves a trunk, a lane or a strand until it ends.
+// acceptConn serves a control, bulk or redundant connection until it ends.
 func (m *Mesh) acceptConn(s socket, h hello, in *unframer) error {
 	m.mu.Lock()
 	l := m.admit(h.from)
-	if l == nil || len(l.trunks())+len(l.lanes)+len(l.strands.theirs) >= maxConns {
+	if l == nil || len(l.controlConns())+len(l.bulkConns)+len(l.redundantConns.theirs) >= maxConns {
 		m.mu.Unlock()
 		return fmt.Errorf("%s is not a peer of this node, or has too many connections", h.from)
 	}

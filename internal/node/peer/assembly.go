@@ -6,19 +6,19 @@ import (
 )
 
 const (
-	// maxAssembling bounds the memory of all unfinished parcels.
+	// maxAssembling bounds the memory of all unfinished large messages.
 	maxAssembling = 2 * MaxBulk
-	// keepParcel is how long a parcel is remembered after its last chunk: unfinished, in case
+	// keepLargeMessage is how long a large message is remembered after its last chunk: unfinished, in case
 	// more come; finished, so that a late second copy of a chunk does not begin it anew.
-	keepParcel = stuckAfter
+	keepLargeMessage = stuckAfter
 )
 
-// assembly puts parcels together again.
+// assembly puts large messages together again.
 type assembly struct {
-	mu        sync.Mutex
-	parcels   map[parcel]*partial
-	bytes     int
-	nextSweep time.Duration
+	mu            sync.Mutex
+	largeMessages map[largeMessage]*partial
+	bytes         int
+	nextSweep     time.Duration
 }
 
 type partial struct {
@@ -32,9 +32,9 @@ type partial struct {
 func (a *assembly) add(k chunk, now time.Duration) []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	p := a.parcels[k.parcel]
+	p := a.largeMessages[k.largeMessage]
 	if p == nil {
-		p = a.begin(k.parcel)
+		p = a.begin(k.largeMessage)
 	}
 	if p.lastAt = now; p.payload == nil || p.have[k.index] {
 		return nil
@@ -49,20 +49,20 @@ func (a *assembly) add(k chunk, now time.Duration) []byte {
 	return payload
 }
 
-func (a *assembly) begin(what parcel) *partial {
+func (a *assembly) begin(what largeMessage) *partial {
 	p := &partial{}
 	if a.bytes+what.size <= maxAssembling {
 		p = &partial{payload: make([]byte, what.size), have: make([]bool, what.chunks()), missing: what.chunks()}
 		a.bytes += what.size
 	}
-	if a.parcels == nil {
-		a.parcels = map[parcel]*partial{}
+	if a.largeMessages == nil {
+		a.largeMessages = map[largeMessage]*partial{}
 	}
-	a.parcels[what] = p
+	a.largeMessages[what] = p
 	return p
 }
 
-// expire frees the parcels of senders that died.
+// expire frees the large messages of senders that died.
 func (a *assembly) expire(now time.Duration) {
 	if !a.mu.TryLock() { // heartbeats must not wait while a huge payload is allocated
 		return
@@ -72,10 +72,10 @@ func (a *assembly) expire(now time.Duration) {
 		return
 	}
 	a.nextSweep = now + time.Second
-	for what, p := range a.parcels {
-		if now-p.lastAt > keepParcel {
+	for what, p := range a.largeMessages {
+		if now-p.lastAt > keepLargeMessage {
 			a.bytes -= len(p.payload)
-			delete(a.parcels, what)
+			delete(a.largeMessages, what)
 		}
 	}
 }

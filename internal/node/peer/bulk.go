@@ -10,30 +10,30 @@ import (
 )
 
 const (
-	// minBulk is the size up to which a lane would be slower than the trunk, and help nobody.
+	// minBulk is the size up to which a bulk connection would be slower than the control connection, and help nobody.
 	minBulk = 8 << 10
 	// Chunks wait this long on a link that is down, and longer on one that is up but takes none.
 	abandonAfter = 6 * time.Second
 	stuckAfter   = 30 * time.Second
 )
 
-// bulk is a link's queue of chunks, and the lanes that carry them.
+// bulk is a link's queue of chunks, and the bulk connections that carry them.
 type bulk struct {
 	queue      chunkQueue
 	progressAt time.Duration // when a chunk was last taken, or none was waiting
 
-	lanes      []*conn
-	spell      uint64 // counts the link's recoveries, and numbers its lanes
-	dialling   int    // in this spell
-	dialsFail  bool   // our last lane got no answer
-	dialledAt  time.Duration
-	nextLaneAt time.Duration
-	nextAskAt  time.Duration
+	bulkConns      []*conn
+	dialGeneration uint64 // counts the link's recoveries, and numbers its bulk connections
+	dialling       int    // in this dial generation
+	dialsFail      bool   // our last bulk connection got no answer
+	dialledAt      time.Duration
+	nextBulkDialAt time.Duration
+	nextAskAt      time.Duration
 }
 
 // SendBulk queues a large message and never blocks. The payload must not change afterwards.
 // It travels beside the small messages, and in no order with them or with other large ones.
-// It survives broken lanes and a change of route, and is dropped after some seconds without one,
+// It survives broken bulk connections and a change of route, and is dropped after some seconds without one,
 // or if it would make more than Config.MaxWaiting bytes wait for one link.
 func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 	if len(payload) <= minBulk {
@@ -51,7 +51,7 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 		m.config.Log.Warn("dropped a large message: too much is waiting", "peer", to, "bytes", len(payload))
 		return
 	}
-	p := parcel{m.config.Self, to, rand.Uint64(), topic, len(payload)}
+	p := largeMessage{m.config.Self, to, rand.Uint64(), topic, len(payload)}
 	for i := range p.chunks() {
 		l.queue.push(chunk{p, i, payload[i*chunkSize : min((i+1)*chunkSize, p.size)]})
 	}
@@ -63,10 +63,10 @@ func (l *link) hasRoomFor(bytes int) bool {
 	return waiting <= MaxBulk && (l.queue.bytes == 0 || waiting <= cmp.Or(l.mesh.config.MaxWaiting, MaxBulk))
 }
 
-// Warm dials a share, up to 1, of a link's lanes ahead of need, which saves a large message one round
-// trip, or two with TLS. Lanes carry both ways, so either end may call it. Unused, they close in 15 s.
+// Warm dials a share, up to 1, of a link's bulk connections ahead of need, which saves a large message one round
+// trip, or two with TLS. Bulk connections carry both ways, so either end may call it. Unused, they close in 15 s.
 func (m *Mesh) Warm(to string, share float64) {
-	count := int(math.Ceil(share * maxLanes))
+	count := int(math.Ceil(share * maxBulkConns))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l, now := m.links[to], m.now()
@@ -74,10 +74,10 @@ func (m *Mesh) Warm(to string, share float64) {
 		return
 	}
 	if via := l.via(); via != nil {
-		via.askForLanes(to, count)
+		via.askForBulkConns(to, count)
 		l = via
 	}
-	for _, c := range l.lanes {
+	for _, c := range l.bulkConns {
 		if c.inFlight == 0 {
 			c.movedAt = now
 		}
@@ -85,9 +85,9 @@ func (m *Mesh) Warm(to string, share float64) {
 	l.provide(count, now)
 }
 
-// carrier is the link that takes this node's chunks for l. Lanes may come up before the trunk.
+// carrier is the link that takes this node's chunks for l. Bulk connections may come up before the control connection.
 func (l *link) carrier(now time.Duration) *link {
-	for _, c := range l.lanes {
+	for _, c := range l.bulkConns {
 		if c.Hearing(now) && !c.stalled {
 			return l
 		}
@@ -98,7 +98,7 @@ func (l *link) carrier(now time.Duration) *link {
 	return l
 }
 
-// handleChunk delivers a chunk, or relays it without waiting for the rest of its parcel.
+// handleChunk delivers a chunk, or relays it without waiting for the rest of its large message.
 func (c *conn) handleChunk(r *wire.Reader) {
 	m, k := c.link.mesh, readChunk(r)
 	if r.Err() != nil {
@@ -123,9 +123,9 @@ func (m *Mesh) relayChunk(from *link, k chunk) {
 	}
 }
 
-// tendBulk runs on each tick.
-func (l *link) tendBulk(now time.Duration) {
-	l.tendLanes(now)
+// maintainBulk runs on each tick.
+func (l *link) maintainBulk(now time.Duration) {
+	l.maintainBulkConns(now)
 	if l.queue.bytes == 0 {
 		if l.queue = (chunkQueue{}); l.inFlight() == 0 {
 			l.progressAt = now

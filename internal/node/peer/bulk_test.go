@@ -10,37 +10,37 @@ import (
 	"time"
 )
 
-func TestLargeMessageIsSpreadOverLanes(t *testing.T) {
+func TestLargeMessageIsSpreadOverBulkConnections(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 20*time.Millisecond, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
 	w.settle(t)
 	b.Warm(a.name, 1)
-	eventually(t, "the receiver's lanes reach the sender", func() bool { _, lanes := a.count(b); return lanes == maxLanes })
+	eventually(t, "the receiver's bulk connections reach the sender", func() bool { _, bulkConns := a.count(b); return bulkConns == maxBulkConns })
 	w.between(a, b, func(p *proxy) { p.delay.Store(int64(200 * time.Millisecond)) })
 	payload := noise(7<<20 + 1)
 	a.SendBulk(b.name, 1, payload)
 	a.mu.Lock()
 	l := a.links[b.name]
-	for _, c := range l.lanes {
+	for _, c := range l.bulkConns {
 		// A window begins at firstWindow and grows by what has been taken.
-		if given := c.window - firstWindow + c.inFlight; given < len(payload)/maxLanes/2 {
-			t.Errorf("a lane was given only %d bytes", given)
+		if given := c.window - firstWindow + c.inFlight; given < len(payload)/maxBulkConns/2 {
+			t.Errorf("a bulk connection was given only %d bytes", given)
 		}
 	}
-	if l.trunk().inFlight > 0 || l.dialling > 0 {
-		t.Errorf("the trunk carries %d bytes, and %d more lanes are being dialled", l.trunk().inFlight, l.dialling)
+	if l.controlConn().inFlight > 0 || l.dialling > 0 {
+		t.Errorf("the control connection carries %d bytes, and %d more bulk connections are being dialled", l.controlConn().inFlight, l.dialling)
 	}
 	a.mu.Unlock()
 	b.expect(t, a, 1, payload)
 
 	a.mu.Lock()
-	l.tendLanes(a.now() + 2*idleLane)
+	l.maintainBulkConns(a.now() + 2*bulkIdleTime)
 	a.mu.Unlock()
-	eventually(t, "idle lanes close", func() bool { _, lanes := b.count(a); return lanes == 0 })
+	eventually(t, "idle bulk connections close", func() bool { _, bulkConns := b.count(a); return bulkConns == 0 })
 }
 
-func TestTrunkIsTheLaneOfLastResort(t *testing.T) {
+func TestTheControlConnectionCarriesChunksAsALastResort(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
@@ -67,8 +67,8 @@ func TestLargeMessageSurvivesACutInItsMiddle(t *testing.T) {
 	}
 }
 
-// Short cuts in quick succession each leave a set of suspect lanes behind, which take seconds to close.
-func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
+// Short cuts in quick succession each leave a set of suspect bulk connections behind, which take seconds to close.
+func TestSuspectBulkConnectionsMakeWayForNewOnes(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, time.Millisecond, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
@@ -78,9 +78,9 @@ func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
 		defer a.mu.Unlock()
 		return is(a.links[b.name])
 	}
-	eventually(t, "the link has all the lanes that it may, and all are suspect", func() bool {
+	eventually(t, "the link has all the bulk connections that it may, and all are suspect", func() bool {
 		return holds(func(l *link) bool {
-			for _, c := range l.lanes {
+			for _, c := range l.bulkConns {
 				if c.Greeted() {
 					c.Heard(-suspectAfter)
 					c.recall()
@@ -89,14 +89,14 @@ func TestSuspectLanesMakeWayForNewOnes(t *testing.T) {
 			if l.dialling+l.openCount() > 0 {
 				return false
 			}
-			l.openLanes(min(maxLanes, mostLanes-len(l.lanes)), l.mesh.now())
-			return len(l.lanes) == mostLanes
+			l.openBulkConns(min(maxBulkConns, maxBulkWithSuspects-len(l.bulkConns)), l.mesh.now())
+			return len(l.bulkConns) == maxBulkWithSuspects
 		})
 	})
 	payload := noise(1 << 20)
 	a.SendBulk(b.name, 1, payload)
 	if holds(func(l *link) bool { return l.dialling+l.openCount() == 0 }) {
-		t.Error("a large message waits, and no lane is being opened for it")
+		t.Error("a large message waits, and no bulk connection is being opened for it")
 	}
 	b.expect(t, a, 1, payload)
 }
@@ -110,7 +110,7 @@ func (n *node) assembling() int {
 func TestAssemblyDeliversOnceAndForgetsDeadSenders(t *testing.T) {
 	var a assembly
 	payload := noise(chunkSize + 1)
-	p := parcel{id: 1, size: len(payload)}
+	p := largeMessage{id: 1, size: len(payload)}
 	first, second := chunk{p, 0, payload[:chunkSize]}, chunk{p, 1, payload[chunkSize:]}
 	for i, k := range []chunk{second, second, first, first, second} {
 		if got := a.add(k, 0); (i == 2) != (got != nil) || i == 2 && !bytes.Equal(got, payload) {
@@ -119,11 +119,11 @@ func TestAssemblyDeliversOnceAndForgetsDeadSenders(t *testing.T) {
 	}
 	first.id++
 	a.add(first, time.Second)
-	if a.expire(keepParcel); a.bytes != len(payload) {
-		t.Errorf("%d bytes are held for the unfinished parcel", a.bytes)
+	if a.expire(keepLargeMessage); a.bytes != len(payload) {
+		t.Errorf("%d bytes are held for the unfinished large message", a.bytes)
 	}
-	if a.expire(2 * keepParcel); a.bytes != 0 || len(a.parcels) != 0 {
-		t.Errorf("%d bytes of %d parcels are held for ever", a.bytes, len(a.parcels))
+	if a.expire(2 * keepLargeMessage); a.bytes != 0 || len(a.largeMessages) != 0 {
+		t.Errorf("%d bytes of %d large messages are held for ever", a.bytes, len(a.largeMessages))
 	}
 }
 
@@ -133,10 +133,10 @@ func TestChunksForADeadNodeAreDropped(t *testing.T) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l := a.links["b/1"]
-	if l.tendBulk(a.now()); l.queue.bytes != 1<<20 {
+	if l.maintainBulk(a.now()); l.queue.bytes != 1<<20 {
 		t.Errorf("%d bytes wait for a route", l.queue.bytes)
 	}
-	if l.tendBulk(a.now() + 2*abandonAfter); l.queue.bytes != 0 {
+	if l.maintainBulk(a.now() + 2*abandonAfter); l.queue.bytes != 0 {
 		t.Errorf("%d bytes wait for ever", l.queue.bytes)
 	}
 }

@@ -10,23 +10,23 @@ import (
 const (
 	// MaxBulk is the largest payload.
 	MaxBulk = 1 << 30
-	// chunkSize is about two round trips of slow start, so that 1 MB already spreads over every lane.
+	// chunkSize is about two round trips of slow start, so that 1 MB already spreads over every bulk connection.
 	chunkSize = 32 << 10
 )
 
-// parcel describes one large message. Its id is random.
-type parcel struct {
+// largeMessage describes one message that is sent in chunks. Its id is random.
+type largeMessage struct {
 	from, to string
 	id       uint64
 	topic    Topic
 	size     int
 }
 
-func (p parcel) chunks() int { return (p.size + chunkSize - 1) / chunkSize }
+func (p largeMessage) chunks() int { return (p.size + chunkSize - 1) / chunkSize }
 
-// chunk is a piece of a parcel. Each says all about its parcel, so it can take any lane or relay.
+// chunk is a piece of a large message. Each says all about its large message, so it can take any bulk connection or relay.
 type chunk struct {
-	parcel
+	largeMessage
 	index int
 	data  []byte
 }
@@ -43,7 +43,7 @@ func (k chunk) head() []byte {
 }
 
 func readChunk(r *wire.Reader) chunk {
-	k := chunk{parcel: parcel{r.Text(), r.Text(), r.Fixed64(), readTopic(r), int(r.Below(MaxBulk + 1))}}
+	k := chunk{largeMessage: largeMessage{r.Text(), r.Text(), r.Fixed64(), readTopic(r), int(r.Below(MaxBulk + 1))}}
 	k.index = int(r.Below(uint64(k.chunks())))
 	if k.data = r.Rest(); len(k.data) != min(chunkSize, k.size-k.index*chunkSize) {
 		r.Fail()
@@ -51,7 +51,7 @@ func readChunk(r *wire.Reader) chunk {
 	return k
 }
 
-// chunkQueue yields the smallest parcel first, so that a paste does not wait behind a snapshot.
+// chunkQueue yields the smallest large message first, so that a paste does not wait behind a snapshot.
 type chunkQueue struct {
 	chunks chunkHeap
 	bytes  int

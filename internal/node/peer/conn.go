@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxSmall is the largest payload that travels on a trunk.
+	// maxSmall is the largest payload that travels on a control connection.
 	maxSmall = 256 << 10
-	// maxRecord leaves room for a header, and for the advert of a thousand nodes.
+	// maxRecord leaves room for a header, and for the route advertisement of a thousand nodes.
 	maxRecord = maxSmall + 4<<10
 	// maxQueued bounds the bytes waiting for one connection.
 	maxQueued = 8 << 20
@@ -20,7 +20,7 @@ const (
 	maxWrite = 64 << 10
 )
 
-// conn is a trunk, a lane or a strand: a socket with a queue, one goroutine that writes, and one that reads.
+// conn is a control, bulk or redundant connection: a socket with a queue, one goroutine that writes, and one that reads.
 type conn struct {
 	*routes.Conn // its health
 	link         *link
@@ -28,7 +28,7 @@ type conn struct {
 	purpose      purpose
 
 	flight
-	strand
+	redundantConn
 	packets packets // at the last reading
 
 	wake    chan struct{}
@@ -74,7 +74,7 @@ func (c *conn) writeAll(h hello) {
 	var f framer
 	var batch []byte
 	var turn time.Time
-	for out := h.seal(&f); ; <-c.wake {
+	for out := h.encode(&f); ; <-c.wake {
 		if pause := c.pause(); pause > 0 {
 			alarm.SleepUntil(turn)
 			turn = time.Now().Add(pause)
@@ -85,7 +85,7 @@ func (c *conn) writeAll(h hello) {
 		c.mu.Unlock()
 		for rest := batch; len(rest) > 0 || len(out) > 0; out = out[:0] {
 			n := min(len(rest), maxWrite)
-			out, rest = f.seal(out, rest[:n]), rest[n:]
+			out, rest = f.encode(out, rest[:n]), rest[n:]
 			if _, err := c.socket.Write(out); err != nil {
 				return
 			}
@@ -99,9 +99,9 @@ func (c *conn) writeAll(h hello) {
 	}
 }
 
-// pause is the least time between two writes on a trunk. It is never more than a small share of the round trip.
+// pause is the least time between two writes on a control connection. It is never more than a small share of the round trip.
 func (c *conn) pause() time.Duration {
-	if c.purpose != forTrunk {
+	if c.purpose != forControl {
 		return 0
 	}
 	return time.Duration(min(c.link.mesh.gather.Load(), int64(c.RoundTrip()/16)))

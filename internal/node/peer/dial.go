@@ -58,15 +58,15 @@ func (m *Mesh) connect(ctx context.Context, name, addr string) (socket, error) {
 func (l *link) connected(s socket, p purpose, number uint64, began time.Duration, err error) *conn {
 	l.mesh.mu.Lock()
 	defer l.mesh.mu.Unlock()
-	writtenOff := p == forLane && number != l.spell
+	writtenOff := p == forBulk && number != l.dialGeneration
 	switch {
 	case writtenOff && err != nil:
 		return nil
-	case p == forLane && !writtenOff:
+	case p == forBulk && !writtenOff:
 		l.dialling--
-	case p == forStrand:
-		l.strands.dialling--
-		l.mesh.strandDials--
+	case p == forRedundant:
+		l.redundantConns.dialling--
+		l.mesh.redundantDials--
 	}
 	if err != nil {
 		if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad || errors.Is(err, errImpostor) {
@@ -75,11 +75,11 @@ func (l *link) connected(s socket, p purpose, number uint64, began time.Duration
 		l.dialFailed(p)
 		return nil
 	}
-	if l.removed || writtenOff && len(l.lanes) >= maxLanes {
+	if l.removed || writtenOff && len(l.bulkConns) >= maxBulkConns {
 		s.Close()
 		return nil
 	}
-	if p == forTrunk && l.mesh.config.TLS != nil {
+	if p == forControl && l.mesh.config.TLS != nil {
 		l.policy.Expect(began, l.mesh.now())
 	}
 	c := l.newConn(s, p, true, number)
@@ -97,9 +97,9 @@ func (l *link) answered(c *conn, h hello) bool {
 	}
 	c.greet(h)
 	switch c.purpose {
-	case forTrunk:
+	case forControl:
 		l.review()
-	case forLane:
+	case forBulk:
 		l.dialsFail, c.stalled = false, c.stalled && c.inFlight > 0
 		l.dispatch(l.mesh.now())
 	}
@@ -130,7 +130,7 @@ func (l *link) ended(c *conn, err error) {
 	defer m.mu.Unlock()
 	suspected := c.stalled // and counted as a failure then
 	l.drop(c)
-	if c.purpose == forTrunk {
+	if c.purpose == forControl {
 		l.review()
 	} else if !c.Greeted() && !suspected {
 		l.dialFailed(c.purpose)
@@ -139,9 +139,9 @@ func (l *link) ended(c *conn, err error) {
 
 func (l *link) dialFailed(p purpose) {
 	switch now := l.mesh.now(); p {
-	case forLane:
-		l.laneFailed(now)
-	case forStrand:
-		l.strands.nextDialAt = now + refusedPause
+	case forBulk:
+		l.bulkConnFailed(now)
+	case forRedundant:
+		l.redundantConns.nextDialAt = now + refusedPause
 	}
 }

@@ -29,8 +29,8 @@ var (
 // framer is the running checksum of what has been sent.
 type framer uint32
 
-// seal appends content to dst, as frames.
-func (f *framer) seal(dst, content []byte) []byte {
+// encode appends content to dst, as frames.
+func (f *framer) encode(dst, content []byte) []byte {
 	dst = slices.Grow(dst, len(content)+(len(content)/maxContent+1)*frameHeader)
 	for len(content) > 0 {
 		n := min(len(content), maxContent)

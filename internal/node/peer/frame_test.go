@@ -14,10 +14,10 @@ import (
 
 func TestDamagedStreamYieldsOnlyATruePrefix(t *testing.T) {
 	content := noise(3 * maxContent)
-	sealed := new(framer).seal(nil, content)
-	damaged := [][]byte{slices.Delete(bytes.Clone(sealed), maxFrame, 2*maxFrame), slices.Delete(bytes.Clone(sealed), 100, 200)}
-	for _, at := range []int{0, 1, 2, 6, maxFrame - 1, maxFrame + 1, len(sealed) - 1} {
-		flipped := bytes.Clone(sealed)
+	encoded := new(framer).encode(nil, content)
+	damaged := [][]byte{slices.Delete(bytes.Clone(encoded), maxFrame, 2*maxFrame), slices.Delete(bytes.Clone(encoded), 100, 200)}
+	for _, at := range []int{0, 1, 2, 6, maxFrame - 1, maxFrame + 1, len(encoded) - 1} {
+		flipped := bytes.Clone(encoded)
 		flipped[at] ^= 2
 		damaged = append(damaged, flipped)
 	}
@@ -33,7 +33,7 @@ func FuzzHello(f *testing.F) {
 	f.Add(opening("a/1", "b/1"))
 	f.Add(opening("a/1", "b/1")[len(magic)+frameHeader:])
 	f.Fuzz(func(t *testing.T, input []byte) {
-		for _, stream := range [][]byte{input, new(framer).seal([]byte(magic), input)} {
+		for _, stream := range [][]byte{input, new(framer).encode([]byte(magic), input)} {
 			if h, _, err := readHello(bytes.NewReader(stream)); err == nil && (!validName(h.from) || h.purpose >= purposes) {
 				t.Fatalf("accepted %+v", h)
 			}
@@ -43,7 +43,7 @@ func FuzzHello(f *testing.F) {
 
 // FuzzRecords plays a peer that has passed the handshake.
 func FuzzRecords(f *testing.F) {
-	k := chunk{parcel{"b/1", "a/1", 1, 2, 3}, 0, []byte("abc")}
+	k := chunk{largeMessage{"b/1", "a/1", 1, 2, 3}, 0, []byte("abc")}
 	relayed := k
 	relayed.to = "c/1"
 	for _, record := range [][]byte{
@@ -64,7 +64,7 @@ func FuzzRecords(f *testing.F) {
 		records.Bytes(second)
 		near, far := net.Pipe()
 		far.Close()
-		a.acceptConn(socket{near, near}, hello{from: "b/1"}, newUnframer(bytes.NewReader(new(framer).seal(nil, records))))
+		a.acceptConn(socket{near, near}, hello{from: "b/1"}, newUnframer(bytes.NewReader(new(framer).encode(nil, records))))
 		if a.assembly.bytes > maxAssembling {
 			t.Fatalf("%d bytes are held", a.assembly.bytes)
 		}

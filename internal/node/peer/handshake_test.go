@@ -89,7 +89,7 @@ func TestWrongNodeAtAnAddressGetsNothing(t *testing.T) {
 func opening(from, to string) []byte {
 	var f framer
 	h := hello{from: from, to: to, settings: map[string]string{"link protocol": protocol}}
-	return f.seal(h.seal(&f), []byte{4, kindMessage, 1, 'h', 'i'})
+	return f.encode(h.encode(&f), []byte{4, kindMessage, 1, 'h', 'i'})
 }
 
 // intrude returns what the node answers before it closes the connection.
@@ -126,7 +126,7 @@ func TestStrangersGetNothing(t *testing.T) {
 		"HTTP":                          {plain, nil, []byte("GET / HTTP/1.1\r\n\r\n")},
 		"noise":                         {plain, nil, noise(1 << 20)},
 		"noise after the magic":         {plain, nil, append([]byte(magic), noise(1<<20)...)},
-		"a huge hello":                  {plain, nil, new(framer).seal([]byte(magic), []byte{0xff, 0xff, 0xff, 0xff, 0x7f})},
+		"a huge hello":                  {plain, nil, new(framer).encode([]byte(magic), []byte{0xff, 0xff, 0xff, 0xff, 0x7f})},
 		"an unknown node":               {plain, nil, opening("x/1", "a/1")},
 		"the node's own name":           {plain, nil, opening("a/1", "a/1")},
 		"no TLS":                        {secure, nil, asB},

@@ -176,11 +176,11 @@ func (n *node) status(of *node) Status {
 
 func (n *node) direct(to *node) bool { s := n.status(to); return s.Reachable && s.Via == "" }
 
-// count returns how many trunks and lanes the link has.
-func (n *node) count(to *node) (trunks, lanes int) {
+// count returns how many control and bulk connections the link has.
+func (n *node) count(to *node) (controlConns, bulkConns int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(n.links[to.name].trunks()), len(n.links[to.name].lanes)
+	return len(n.links[to.name].controlConns()), len(n.links[to.name].bulkConns)
 }
 
 // network joins nodes through one proxy for each dialler and target.
@@ -226,12 +226,12 @@ func (w *network) between(a, b *node, do func(*proxy)) {
 	do(w.dialledBy(b, a))
 }
 
-// settle waits until every pair shares one trunk.
+// settle waits until every pair shares one control connection.
 func (w *network) settle(t testing.TB) {
 	w.eachPair(func(a, b *node) {
-		eventually(t, a.name+" shares one trunk with "+b.name, func() bool {
-			trunks, _ := a.count(b)
-			return trunks == 1 && a.direct(b)
+		eventually(t, a.name+" shares one control connection with "+b.name, func() bool {
+			controlConns, _ := a.count(b)
+			return controlConns == 1 && a.direct(b)
 		})
 	})
 }
@@ -283,11 +283,11 @@ func noise(size int) []byte {
 	return b
 }
 
-// lacks counts the chunks missing from the parcels that have begun to arrive.
+// lacks counts the chunks missing from the large messages that have begun to arrive.
 func (n *node) lacks() (chunks int) {
 	n.assembly.mu.Lock()
 	defer n.assembly.mu.Unlock()
-	for _, p := range n.assembly.parcels {
+	for _, p := range n.assembly.largeMessages {
 		chunks += p.missing
 	}
 	return chunks

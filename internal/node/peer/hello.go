@@ -23,10 +23,10 @@ const (
 type purpose uint8
 
 const (
-	forTrunk purpose = iota
-	forLane
+	forControl purpose = iota
+	forBulk
 	forStream
-	forStrand
+	forRedundant
 	purposes
 )
 
@@ -38,7 +38,7 @@ type hello struct {
 	from, to string
 	born     int64 // when the sender's process began: of two with one name, the later is preferred
 	purpose  purpose
-	number   uint64 // a trunk's place among its dialler's attempts, or a stream's topic
+	number   uint64 // a control connection's place among its dialler's attempts, or a stream's topic
 	settings map[string]string
 }
 
@@ -46,8 +46,8 @@ func (m *Mesh) hello(to string, p purpose, number uint64) hello {
 	return hello{m.config.Self, to, m.born.UnixNano(), p, number, m.config.Settings}
 }
 
-// seal returns the first bytes of a connection.
-func (h hello) seal(f *framer) []byte {
+// encode returns the first bytes of a connection.
+func (h hello) encode(f *framer) []byte {
 	var w, record wire.Writer
 	w.Text(h.from)
 	w.Text(h.to)
@@ -60,7 +60,7 @@ func (h hello) seal(f *framer) []byte {
 		w.Text(value)
 	}
 	record.Bytes(w)
-	return f.seal([]byte(magic), record)
+	return f.encode([]byte(magic), record)
 }
 
 var errStranger = errors.New("it does not speak the peer protocol")

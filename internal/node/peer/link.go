@@ -31,16 +31,16 @@ type link struct {
 	policy    *routes.Link
 	reachable atomic.Bool // as policy last said
 	bulk
-	losses  losses
-	strands strands
-	braid   braid
-	unbraid unbraid
+	losses         losses
+	redundantConns redundantConns
+	repeater       repeater
+	reassembler    reassembler
 
-	mu           sync.Mutex // guards the rest
-	route        *conn      // this link's trunk, a relay's, or nil
-	ownTrunk     *conn      // trunk again, for forward
-	waiting      []waitingMessage
-	waitingBytes int
+	mu             sync.Mutex // guards the rest
+	route          *conn      // this link's control connection, a relay's, or nil
+	ownControlConn *conn      // a copy of the control connection, for forward
+	waiting        []waitingMessage
+	waitingBytes   int
 }
 
 type waitingMessage struct {
@@ -50,7 +50,7 @@ type waitingMessage struct {
 }
 
 func (m *Mesh) newLink(name string) *link {
-	l := &link{mesh: m, name: name, braid: braid{lastID: rand.Uint64()}}
+	l := &link{mesh: m, name: name, repeater: repeater{lastID: rand.Uint64()}}
 	l.policy = m.router.Add(name, l, m.now())
 	m.links[name] = l
 	m.byName.Store(name, l)
@@ -87,7 +87,7 @@ func (l *link) remove() {
 	delete(l.mesh.links, l.name)
 	l.mesh.byName.Delete(l.name)
 	l.sendBatch(l.mesh.now())
-	for _, c := range slices.Concat(l.trunks(), l.lanes, l.strands.ours, l.strands.theirs) {
+	for _, c := range slices.Concat(l.controlConns(), l.bulkConns, l.redundantConns.ours, l.redundantConns.theirs) {
 		l.drop(c)
 	}
 }
@@ -96,15 +96,15 @@ func (l *link) remove() {
 func (l *link) attach(c *conn) {
 	m := l.mesh
 	switch {
-	case c.purpose == forTrunk:
+	case c.purpose == forControl:
 		l.policy.Attach(c.Conn, m.now())
-	case c.purpose == forLane:
-		l.lanes = append(l.lanes, c)
+	case c.purpose == forBulk:
+		l.bulkConns = append(l.bulkConns, c)
 		l.dispatch(m.now())
 	case c.Dialled():
-		l.strands.ours = append(l.strands.ours, c)
+		l.redundantConns.ours = append(l.redundantConns.ours, c)
 	default:
-		l.strands.theirs = append(l.strands.theirs, c)
+		l.redundantConns.theirs = append(l.redundantConns.theirs, c)
 	}
 	m.running.Go(func() { c.writeAll(m.hello(l.name, c.purpose, c.Number())) })
 }
@@ -112,7 +112,7 @@ func (l *link) attach(c *conn) {
 // drop stops using a connection, and closes it. The caller reviews the routes.
 func (l *link) drop(c *conn) {
 	l.policy.Detach(c.Conn)
-	for _, conns := range []*[]*conn{&l.lanes, &l.strands.ours, &l.strands.theirs} {
+	for _, conns := range []*[]*conn{&l.bulkConns, &l.redundantConns.ours, &l.redundantConns.theirs} {
 		*conns = slices.DeleteFunc(*conns, func(other *conn) bool { return other == c })
 	}
 	c.recall()
@@ -143,8 +143,8 @@ func (l *link) sendOnRoute(topic Topic, payload []byte) {
 func (l *link) forward(from string, topic Topic, payload []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.ownTrunk != nil {
-		l.ownTrunk.sendMessage(kindForwarded, from, topic, payload)
+	if l.ownControlConn != nil {
+		l.ownControlConn.sendMessage(kindForwarded, from, topic, payload)
 	}
 }
 
@@ -152,7 +152,7 @@ func (l *link) forward(from string, topic Topic, payload []byte) {
 func (l *link) setRoute(route *conn, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.route, l.ownTrunk = route, l.trunk()
+	l.route, l.ownControlConn = route, l.controlConn()
 	for len(l.waiting) > 0 && (route != nil || now-l.waiting[0].since > maxWait) {
 		first := l.waiting[0]
 		if route != nil {

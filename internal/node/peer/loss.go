@@ -31,7 +31,7 @@ type losses struct {
 
 func (s *losses) lossy(now time.Duration) bool { return now < s.lossyUntil }
 
-// oneShort is the time to dial strands: once the link is lossy, every round trip adds to what waits behind the trunk.
+// oneShort is the time to dial redundant connections: once the link is lossy, every round trip adds to what waits behind the control connection.
 func (s *losses) oneShort() bool { return s.streak == lossyStreak-1 }
 
 // note takes two readings of one connection.
@@ -50,13 +50,13 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 	}
 }
 
-// noteLosses reads the trunk and one strand. Within a site, a loss costs too little to matter.
+// noteLosses reads the control connection and one redundant connection. Within a site, a loss costs too little to matter.
 func (l *link) noteLosses(now time.Duration) {
-	if l.trunk() == nil || routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
+	if l.controlConn() == nil || routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
 		return
 	}
-	was, conns := l.losses.lossy(now), []*conn{l.trunk()}
-	if ours := l.strands.ours; len(ours) > 0 {
+	was, conns := l.losses.lossy(now), []*conn{l.controlConn()}
+	if ours := l.redundantConns.ours; len(ours) > 0 {
 		conns = append(conns, ours[rand.IntN(len(ours))])
 	}
 	for _, c := range conns {
@@ -68,6 +68,6 @@ func (l *link) noteLosses(now time.Duration) {
 		}
 	}
 	if !was && l.losses.lossy(now) {
-		l.mesh.config.Log.Warn("link loses packets, so it is braided", "peer", l.name)
+		l.mesh.config.Log.Warn("link loses packets, so its messages are repeated over several connections", "peer", l.name)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
-// When a slow spell ends, the old trunk speaks steadily, but what is sent on it waits behind its backlog.
-func TestSlowTrunkMakesWayForAQuickOne(t *testing.T) {
+// When a slow period ends, the old control connection speaks steadily, but what is sent on it waits behind its backlog.
+func TestSlowControlConnectionMakesWayForAQuickOne(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, routes.LaggingFrom*6/10, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
@@ -24,7 +24,7 @@ func TestSlowTrunkMakesWayForAQuickOne(t *testing.T) {
 	w.settle(t)
 }
 
-func TestLanesDialledIntoACutAreDialledAgain(t *testing.T) {
+func TestBulkConnectionsDialledIntoACutAreDialledAgain(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
@@ -33,29 +33,29 @@ func TestLanesDialledIntoACutAreDialledAgain(t *testing.T) {
 	eventually(t, "the link is down", func() bool { return !a.Reachable(b.name) })
 	a.mu.Lock()
 	l := a.links[b.name]
-	l.dialling = maxLanes // handshakes that never end
+	l.dialling = maxBulkConns // handshakes that never end
 	a.mu.Unlock()
 	cuts["refused"](w, a, b, false)
-	eventually(t, "a has lanes of its own", func() bool {
+	eventually(t, "a has bulk connections of its own", func() bool {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		return slices.ContainsFunc(l.lanes, func(c *conn) bool { return c.Dialled() && c.Greeted() })
+		return slices.ContainsFunc(l.bulkConns, func(c *conn) bool { return c.Dialled() && c.Greeted() })
 	})
 }
 
-// The other end's dials can take a link beyond mostLanes. One suspect used to go each tick, while a fetch waited.
-func TestAnyNumberOfSuspectLanesMakeWay(t *testing.T) {
+// The other end's dials can take a link beyond maxBulkWithSuspects. One suspect used to go each tick, while a fetch waited.
+func TestAnyNumberOfSuspectBulkConnectionsMakeWay(t *testing.T) {
 	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l := a.links["b/1"]
-	for range mostLanes + maxLanes {
+	for range maxBulkWithSuspects + maxBulkConns {
 		pipe, _ := net.Pipe()
-		c := l.newConn(socket{pipe, pipe}, forLane, false, 0)
+		c := l.newConn(socket{pipe, pipe}, forBulk, false, 0)
 		c.recall()
-		l.lanes = append(l.lanes, c)
+		l.bulkConns = append(l.bulkConns, c)
 	}
-	if !l.makeRoom() || len(l.lanes) != mostLanes-1 {
-		t.Errorf("%d lanes are left", len(l.lanes))
+	if !l.makeRoom() || len(l.bulkConns) != maxBulkWithSuspects-1 {
+		t.Errorf("%d bulk connections are left", len(l.bulkConns))
 	}
 }

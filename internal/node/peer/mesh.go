@@ -1,12 +1,12 @@
 // Package peer carries messages between nodes, as a full mesh on a best-effort basis.
 //
-// A link is this node's relation to one other. It has one trunk, a TCP connection for small
-// messages that either end may dial, and on demand some lanes, over which large messages are
-// striped. When a link has no working trunk, both kinds go through a node that reaches both ends.
-// While a link loses packets, its small messages are braided over many strands instead.
+// A link is this node's relation to one other. It has one control connection, a TCP connection for small
+// messages that either end may dial, and on demand some bulk connections, over which large messages are
+// striped. When a link has no working control connection, both kinds go through a node that reaches both ends.
+// While a link loses packets, its small messages are repeated over many redundant connections instead.
 //
 // Messages arrive whole and unaltered or not at all, and in order while the route stays the same
-// and is not braided.
+// and does not use repetition.
 package peer
 
 import (
@@ -72,12 +72,12 @@ type Mesh struct {
 	byName sync.Map // links again, so that Send need not take mu
 
 	// mu guards the fields below, and those of links and conns that name no other guard.
-	mu          sync.Mutex
-	links       map[string]*link
-	router      *routes.Router
-	listeners   map[Topic]*listener
-	strandDials int
-	closed      bool
+	mu             sync.Mutex
+	links          map[string]*link
+	router         *routes.Router
+	listeners      map[Topic]*listener
+	redundantDials int
+	closed         bool
 }
 
 // New starts to accept and to dial.
@@ -126,7 +126,7 @@ func validName(name string) bool {
 // now is never zero, so that zero can mean "never".
 func (m *Mesh) now() time.Duration { return time.Since(m.born) + time.Hour }
 
-// Gather has each trunk to a distant node write only so often, so that messages share packets. Zero ends that.
+// Gather has each control connection to a distant node write only so often, so that messages share packets. Zero ends that.
 func (m *Mesh) Gather(every time.Duration) { m.gather.Store(int64(every)) }
 
 // Add makes a node a peer, or changes its address. Without an address, that node must do the dialling.
@@ -191,8 +191,8 @@ func (m *Mesh) keepTime() {
 		m.mu.Lock()
 		m.review()
 		for _, l := range m.links {
-			l.tendBulk(m.now())
-			l.tendStrands(m.now())
+			l.maintainBulk(m.now())
+			l.maintainRedundantConns(m.now())
 		}
 		m.mu.Unlock()
 		m.assembly.expire(m.now())

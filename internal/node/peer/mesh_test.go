@@ -27,8 +27,8 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	for i := range uint64(20_000) {
 		b.expect(t, a, 1<<32-1, binary.BigEndian.AppendUint64(nil, i))
 	}
-	if _, lanes := a.count(b); lanes > 0 {
-		t.Errorf("small messages opened %d lanes", lanes)
+	if _, bulkConns := a.count(b); bulkConns > 0 {
+		t.Errorf("small messages opened %d bulk connections", bulkConns)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestCutLinkIsRelayedAndHeals(t *testing.T) {
 			w := newNetwork(t, 10*time.Millisecond, "a/1", "b/1", "c/1")
 			a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
 			w.settle(t)
-			exchange(t, a, b) // leaves lanes, which the cut then kills
+			exchange(t, a, b) // leaves bulk connections, which the cut then kills
 			cut(w, a, b, true)
 			eventually(t, "both ends relay", func() bool { return a.status(b).Via == c.name && b.status(a).Via == c.name })
 			exchange(t, a, b)
@@ -105,16 +105,16 @@ func TestOneSideThatCanDialIsEnough(t *testing.T) {
 			if p.refusing.Store(refusing); refusing {
 				p.dropAll()
 			}
-			eventually(t, "they share a trunk that b dialled", func() bool {
+			eventually(t, "they share a control connection that b dialled", func() bool {
 				a.mu.Lock()
 				l := a.links[b.name]
-				theirs := l.policy.Direct() && !l.trunk().Dialled()
+				theirs := l.policy.Direct() && !l.controlConn().Dialled()
 				a.mu.Unlock()
 				return theirs && b.direct(a)
 			})
 			exchange(t, a, b)
-			if _, lanes := a.count(b); lanes == 0 {
-				t.Error("the large messages took the trunk")
+			if _, bulkConns := a.count(b); bulkConns == 0 {
+				t.Error("the large messages took the control connection")
 			}
 		})
 	}
@@ -135,7 +135,7 @@ func TestRelayIsAtTheThirdSite(t *testing.T) {
 	exchange(t, a, b)
 }
 
-func TestSlowLinkKeepsItsTrunk(t *testing.T) {
+func TestSlowLinkKeepsItsControlConnection(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
@@ -169,7 +169,7 @@ func TestQueuesAreBounded(t *testing.T) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, c := range a.links["b/1"].trunks() {
+	for _, c := range a.links["b/1"].controlConns() {
 		c.mu.Lock()
 		if len(c.queue) > maxQueued+100 {
 			t.Errorf("%d bytes wait for a node that does not read", len(c.queue))
@@ -218,7 +218,7 @@ func TestCloseSendsWhatIsQueued(t *testing.T) {
 	b.expect(t, a, 1, []byte("last words"))
 }
 
-// A frozen machine once made a node close its only trunk, as a spare that nobody had chosen lately.
+// A frozen machine once made a node close its only control connection, as a spare that nobody had chosen lately.
 func TestFreezeClosesNothing(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0, "a/1", "b/1")
@@ -226,12 +226,12 @@ func TestFreezeClosesNothing(t *testing.T) {
 	w.settle(t)
 	a.mu.Lock()
 	b.mu.Lock()
-	trunk := a.links[b.name].trunk()
+	controlConn := a.links[b.name].controlConn()
 	time.Sleep(closeAfter + tick) // the freeze itself
 	a.review()
 	b.review()
-	if !slices.Contains(a.links[b.name].trunks(), trunk) || len(b.links[a.name].trunks()) == 0 {
-		t.Error("the trunk was closed")
+	if !slices.Contains(a.links[b.name].controlConns(), controlConn) || len(b.links[a.name].controlConns()) == 0 {
+		t.Error("the control connection was closed")
 	}
 	a.mu.Unlock()
 	b.mu.Unlock()
@@ -241,7 +241,7 @@ func TestFreezeClosesNothing(t *testing.T) {
 // A route that has only stalled delivers in the end. A message sent into a fresh attempt may not.
 func TestSuspectRouteIsKeptUntilAnotherWorks(t *testing.T) {
 	t.Parallel()
-	for name, stalls := range map[string][2]int{"the trunk": {0, 1}, "the relay's near leg": {0, 2}, "the relay's far leg": {2, 1}} {
+	for name, stalls := range map[string][2]int{"the control connection": {0, 1}, "the relay's near leg": {0, 2}, "the relay's far leg": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			relayed := stalls != [2]int{0, 1}
@@ -260,8 +260,8 @@ func TestSuspectRouteIsKeptUntilAnotherWorks(t *testing.T) {
 			w.eachPair(func(x, y *node) { x.Add(y.name, deaf) })
 			w.between(w.nodes[stalls[0]], w.nodes[stalls[1]], func(p *proxy) { p.delay.Store(int64(2 * time.Second)) })
 			eventually(t, "a suspects its route, and dials", func() bool {
-				trunks, _ := a.count(b)
-				return !a.Reachable(b.name) && trunks > 1
+				controlConns, _ := a.count(b)
+				return !a.Reachable(b.name) && controlConns > 1
 			})
 			a.Send(b.name, 1, []byte("late"))
 			b.expect(t, a, 1, []byte("late"))

@@ -8,9 +8,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Package routes decides which trunk or relay a link uses. Here a link is its Transport, and a trunk its Socket.
+// Package routes decides which control connection or relay a link uses. Here a link is its Transport, and a control connection its Socket.
 
-// Lanes and strands are given the same times as trunks.
+// Bulk and redundant connections are given the same times as control connections.
 const (
 	tick         = routes.Tick
 	suspectAfter = liveness.SlowAfter
@@ -40,14 +40,14 @@ func connOf(c *routes.Conn) *conn {
 	return c.Socket().(*conn)
 }
 
-// trunk is the link's best, which may not work.
-func (l *link) trunk() *conn { return connOf(l.policy.Best()) }
+// controlConn is the link's best, which may not work.
+func (l *link) controlConn() *conn { return connOf(l.policy.Best()) }
 
-func (l *link) trunks() (trunks []*conn) {
+func (l *link) controlConns() (controlConns []*conn) {
 	for _, c := range l.policy.Conns() {
-		trunks = append(trunks, connOf(c))
+		controlConns = append(controlConns, connOf(c))
 	}
-	return trunks
+	return controlConns
 }
 
 // via is the link to the relay, if one is in use.
@@ -62,11 +62,11 @@ func (l *link) CanDial() bool { return l.addr != "" }
 
 func (l *link) Dial(number uint64, limit time.Duration) {
 	addr := l.addr
-	l.mesh.running.Go(func() { l.dial(addr, forTrunk, number, limit) })
+	l.mesh.running.Go(func() { l.dial(addr, forControl, number, limit) })
 }
 
-func (l *link) Redundant(now time.Duration) bool { return l.braidWorks(now) }
-func (l *link) Mended(now time.Duration)         { l.renewLanes(now) }
+func (l *link) Redundant(now time.Duration) bool { return l.repetitionWorks(now) }
+func (l *link) Mended(now time.Duration)         { l.renewBulkConns(now) }
 func (l *link) Changed()                         { nudge(l.mesh.changed) }
 
 func (l *link) Route(route *routes.Conn, now time.Duration) {
@@ -87,7 +87,7 @@ func readHeartbeat(r *wire.Reader) routes.Heartbeat {
 }
 
 func (c *conn) SendAdvertisement(names []string) bool {
-	w := wire.Writer{kindAdvert}
+	w := wire.Writer{kindAdvertisement}
 	w.Count(len(names))
 	for _, name := range names {
 		w.Text(name)

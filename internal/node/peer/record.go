@@ -9,19 +9,19 @@ import (
 )
 
 // After the hello, every record begins with its kind. A node ignores a kind that it does not know,
-// and whatever follows the fields that it knows of a heartbeat, an advertisement or a request for lanes.
+// and whatever follows the fields that it knows of a heartbeat, an advertisement or a request for bulk connections.
 const (
-	kindMessage     byte = iota // topic, payload
-	kindForward                 // to, topic, payload: asks a relay
-	kindForwarded               // from, topic, payload: comes from a relay
-	kindBeat                    // see routes.Heartbeat
-	kindAdvert                  // the names that the sender reaches directly
-	kindGoodbye                 // the sender has given up on this connection
-	kindChunk                   // see chunk
-	kindChunkTaken              // answers each chunk, in order
-	kindOpenLanes               // to, count: asks the receiver to dial lanes
-	kindPieces                  // see braid
-	kindPiecesTaken             // answers each of those, in order
+	kindMessage       byte = iota // topic, payload
+	kindForward                   // to, topic, payload: asks a relay
+	kindForwarded                 // from, topic, payload: comes from a relay
+	kindBeat                      // see routes.Heartbeat
+	kindAdvertisement             // the names that the sender reaches directly
+	kindGoodbye                   // the sender has given up on this connection
+	kindChunk                     // see chunk
+	kindChunkTaken                // answers each chunk, in order
+	kindOpenBulk                  // to, count: asks the receiver to dial bulk connections
+	kindPieces                    // see repetition.go
+	kindPiecesTaken               // answers each of those, in order
 )
 
 var errGoodbye = errors.New("closed by the other end")
@@ -33,7 +33,7 @@ func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) 
 	if kind != kindMessage {
 		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
 	}
-	if head = binary.AppendUvarint(head, uint64(topic)); !c.link.braidMessage(head, payload) {
+	if head = binary.AppendUvarint(head, uint64(topic)); !c.link.repeatMessage(head, payload) {
 		c.enqueue(head, payload)
 	}
 }
@@ -82,15 +82,15 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 	switch kind {
 	case kindBeat:
 		c.link.policy.Heartbeat(c.Conn, readHeartbeat(r), m.now())
-	case kindAdvert:
+	case kindAdvertisement:
 		c.link.policy.Advertisement(c.Conn, readAdvertisement(r), m.now())
 	case kindChunkTaken:
 		c.chunkTaken(m.now())
 	case kindPiecesTaken:
 		c.piecesTaken(m.now())
-	case kindOpenLanes:
-		if l, count := m.links[r.Text()], int(r.Below(maxLanes+1)); l != nil {
-			l.openLanes(count, m.now())
+	case kindOpenBulk:
+		if l, count := m.links[r.Text()], int(r.Below(maxBulkConns+1)); l != nil {
+			l.openBulkConns(count, m.now())
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (m *Mesh) Dial(ctx context.Context, to string, topic Topic) (net.Conn, erro
 }
 
 func (m *Mesh) openStream(st *stream, topic Topic) (err error) {
-	if _, err := st.socket.Write(m.hello(string(st.remote), forStream, uint64(topic)).seal(&st.out)); err != nil {
+	if _, err := st.socket.Write(m.hello(string(st.remote), forStream, uint64(topic)).encode(&st.out)); err != nil {
 		return err
 	}
 	var answer hello
@@ -73,7 +73,7 @@ func (m *Mesh) acceptStream(s socket, h hello, in *unframer) error {
 		return fmt.Errorf("%s is not a peer, or nothing listens on topic %d", h.from, h.number)
 	}
 	st := &stream{socket: s, in: in, local: Addr(m.config.Self), remote: Addr(h.from)}
-	if _, err := s.Write(m.hello(h.from, forStream, h.number).seal(&st.out)); err != nil {
+	if _, err := s.Write(m.hello(h.from, forStream, h.number).encode(&st.out)); err != nil {
 		return err
 	}
 	select {
@@ -116,7 +116,7 @@ type stream struct {
 	in      *unframer
 	writing sync.Mutex
 	out     framer
-	sealed  []byte
+	encoded []byte
 }
 
 func (st *stream) LocalAddr() net.Addr  { return st.local }
@@ -132,8 +132,8 @@ func (st *stream) Write(p []byte) (written int, err error) {
 	st.writing.Lock()
 	defer st.writing.Unlock()
 	for part := range slices.Chunk(p, maxWrite) {
-		st.sealed = st.out.seal(st.sealed[:0], part)
-		if _, err := st.socket.Write(st.sealed); err != nil {
+		st.encoded = st.out.encode(st.encoded[:0], part)
+		if _, err := st.socket.Write(st.encoded); err != nil {
 			return written, err
 		}
 		written += len(part)

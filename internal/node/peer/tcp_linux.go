@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// useReno picks the plainest congestion control, which any process may have. A trunk has a hundred
+// useReno picks the plainest congestion control, which any process may have. A control connection has a hundred
 // small packets in flight. BBR lets only four fly for a while every ten seconds, and CUBIC
 // ends a new connection's slow start too soon; under either, acknowledgements wait.
 func useReno(socket syscall.RawConn) {

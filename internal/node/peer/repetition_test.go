@@ -24,30 +24,30 @@ func lossyNetwork(t *testing.T, names ...string) (w *network, losing *atomic.Boo
 	return w, losing
 }
 
-// braidedPair is two nodes, of which the first has braided its link.
-func braidedPair(t *testing.T) (w *network, a, b *node, losing *atomic.Bool) {
+// repeatingPair is two nodes, of which the first uses repetition on its link.
+func repeatingPair(t *testing.T) (w *network, a, b *node, losing *atomic.Bool) {
 	w, losing = lossyNetwork(t, "a/1", "b/1")
 	a, b = w.nodes[0], w.nodes[1]
 	losing.Store(true)
-	a.awaitBraid(t, b)
+	a.awaitRepetition(t, b)
 	return w, a, b, losing
 }
 
-// strands lists the connections that can take this node's batches.
-func (n *node) strands(to *node) []*conn {
+// redundantConns lists the connections that can take this node's batches.
+func (n *node) redundantConns(to *node) []*conn {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(n.links[to.name].strands.ours), func(c *conn) bool { return !c.Greeted() })
+	return slices.DeleteFunc(slices.Clone(n.links[to.name].redundantConns.ours), func(c *conn) bool { return !c.Greeted() })
 }
 
-func (n *node) awaitBraid(t *testing.T, to *node) {
+func (n *node) awaitRepetition(t *testing.T, to *node) {
 	t.Helper()
-	eventually(t, n.name+" braids its link to "+to.name, func() bool {
-		return n.find(to.name).braid.on.Load() && len(n.strands(to)) >= spareStrands
+	eventually(t, n.name+" uses repetition on its link to "+to.name, func() bool {
+		return n.find(to.name).repeater.on.Load() && len(n.redundantConns(to)) >= spareRedundantConns
 	})
 }
 
-// expectEachOnce sends numbered messages, slowly enough to go round every strand.
+// expectEachOnce sends numbered messages, slowly enough to go round every redundant connection.
 func expectEachOnce(t *testing.T, from, to *node, topic Topic) {
 	t.Helper()
 	const count = 300
@@ -67,15 +67,15 @@ func expectEachOnce(t *testing.T, from, to *node, topic Topic) {
 
 func TestStalledConnectionsHoldUpNoMessageOfALossyLink(t *testing.T) {
 	t.Parallel()
-	w, a, b, _ := braidedPair(t)
+	w, a, b, _ := repeatingPair(t)
 
 	resent := make(chan struct{})
 	resend := sync.OnceFunc(func() { close(resent) })
 	defer resend()
 	a.mu.Lock()
-	trunk := a.links[b.name].trunk()
+	controlConn := a.links[b.name].controlConn()
 	a.mu.Unlock()
-	for _, c := range append(a.strands(b)[:2], trunk) {
+	for _, c := range append(a.redundantConns(b)[:2], controlConn) {
 		w.between(a, b, func(p *proxy) { p.stalled.Store(c.socket.LocalAddr().String(), resent) })
 	}
 	expectEachOnce(t, a, b, 1)
@@ -85,37 +85,37 @@ func TestStalledConnectionsHoldUpNoMessageOfALossyLink(t *testing.T) {
 
 func TestALoneMessageIsRepeatedToo(t *testing.T) {
 	t.Parallel()
-	w, a, b, _ := braidedPair(t)
+	w, a, b, _ := repeatingPair(t)
 	never := make(chan struct{})
 	defer close(never)
-	for _, c := range a.strands(b)[:2] { // the first that will be tried
+	for _, c := range a.redundantConns(b)[:2] { // the first that will be tried
 		w.dialledBy(a, b).stalled.Store(c.socket.LocalAddr().String(), never)
 	}
 	a.Send(b.name, 1, []byte("alone"))
 	b.expect(t, a, 1, []byte("alone"))
 }
 
-func TestTheTrunkRehearsesOnceLossesStop(t *testing.T) {
+func TestTheControlConnectionIsWarmedOnceLossesStop(t *testing.T) {
 	t.Parallel()
-	_, a, b, losing := braidedPair(t)
+	_, a, b, losing := repeatingPair(t)
 	losing.Store(false)
-	eventually(t, "the trunk has carried a piece", func() bool {
+	eventually(t, "the control connection has carried a piece", func() bool {
 		a.Send(b.name, 1, []byte("once"))
 		b.expect(t, a, 1, []byte("once"))
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		trunk := a.links[b.name].trunk()
-		return trunk != nil && trunk.answeredIn > 0
+		controlConn := a.links[b.name].controlConn()
+		return controlConn != nil && controlConn.answeredIn > 0
 	})
 	expectEachOnce(t, a, b, 2)
 }
 
-func TestBraidsCarryEverySizeAndRelay(t *testing.T) {
+func TestRepetitionCarriesEverySizeAndRelays(t *testing.T) {
 	t.Parallel()
 	w, losing := lossyNetwork(t, "a/1", "b/1", "c/1")
 	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
 	losing.Store(true)
-	w.eachPair(func(from, to *node) { from.awaitBraid(t, to) })
+	w.eachPair(func(from, to *node) { from.awaitRepetition(t, to) })
 	sendEverySize := func() {
 		for _, size := range []int{0, pieceSize, maxPieces*pieceSize - 5, maxPieces * pieceSize, maxSmall} {
 			a.Send(b.name, 1, noise(size))
@@ -129,31 +129,31 @@ func TestBraidsCarryEverySizeAndRelay(t *testing.T) {
 	expectEachOnce(t, a, b, 2)
 }
 
-func TestOnlyALossyLinkBetweenSitesIsBraided(t *testing.T) {
+func TestOnlyALossyLinkBetweenSitesRepeatsItsMessages(t *testing.T) {
 	t.Parallel()
 	w, losing := lossyNetwork(t, "a/1", "a/2", "b/1")
 	a, neighbour, b := w.nodes[0], w.nodes[1], w.nodes[2]
 	expectEachOnce(t, a, b, 1)
-	if len(a.strands(b)) > 0 {
-		t.Fatal("a healthy link has strands")
+	if len(a.redundantConns(b)) > 0 {
+		t.Fatal("a healthy link has redundant connections")
 	}
 	losing.Store(true)
-	a.awaitBraid(t, b)
-	if len(a.strands(neighbour)) > 0 {
-		t.Fatal("a link within the site has strands")
+	a.awaitRepetition(t, b)
+	if len(a.redundantConns(neighbour)) > 0 {
+		t.Fatal("a link within the site has redundant connections")
 	}
 
 	losing.Store(false)
 	a.mu.Lock()
 	a.links[b.name].losses.lossyUntil = 0 // rather than wait
 	a.mu.Unlock()
-	eventually(t, "the braid ends", func() bool { return !a.find(b.name).braid.on.Load() })
+	eventually(t, "repetition ends", func() bool { return !a.find(b.name).repeater.on.Load() })
 	expectEachOnce(t, a, b, 2)
-	eventually(t, "its strands close", func() bool { return len(a.strands(b)) == 0 })
+	eventually(t, "its redundant connections close", func() bool { return len(a.redundantConns(b)) == 0 })
 }
 
 func TestAVeryLateCopyMakesNoBatchOfAFragment(t *testing.T) {
-	var u unbraid
+	var u reassembler
 	first, second := piece{remembered + 1, 0, 2, []byte("who")}, piece{remembered + 2, 1, 2, []byte("le")}
 	u.add(first)
 	if batch := u.add(second); string(batch) != "whole" {

@@ -11,9 +11,9 @@ import (
 )
 
 // On one connection a lost packet holds up all that follows it, and halves the rate. So a link that
-// loses packets is braided. Its small messages gather in batches, which are cut into pieces. Each piece
-// takes a strand that has nothing in flight, along with the two pieces before it, and the receiver uses
-// the first copy. A loss then costs the few milliseconds until the next write, and slows one strand of many.
+// loses packets uses repetition coding. Its small messages gather in batches, which are cut into pieces. Each piece
+// takes a redundant connection that has nothing in flight, along with the two pieces before it, and the receiver uses
+// the first copy. A loss then costs the few milliseconds until the next write, and slows one redundant connection of many.
 const (
 	batchEvery = 5 * time.Millisecond
 	maxBatch   = 4 << 20
@@ -22,12 +22,12 @@ const (
 	pieceSize = 1400
 	maxPieces = 32
 	// remembered pieces are some seconds' worth. A copy that is later still is delivered again.
-	remembered    = 4096
-	rehearseAfter = 2 * time.Second
+	remembered      = 4096
+	warmWindowAfter = 2 * time.Second
 )
 
-// braid is the sending side.
-type braid struct {
+// repeater is the sending side.
+type repeater struct {
 	on atomic.Bool
 
 	lastID  uint64   // starts at random, so as not to repeat the last process's
@@ -60,9 +60,9 @@ func readPiece(r *wire.Reader) piece {
 	return p
 }
 
-// braidMessage reports whether the braid takes a message, in place of the trunk.
-func (l *link) braidMessage(head, payload []byte) bool {
-	b := &l.braid
+// repeatMessage reports whether a message is sent by repetition, in place of the control connection.
+func (l *link) repeatMessage(head, payload []byte) bool {
+	b := &l.repeater
 	if !b.on.Load() {
 		return false
 	}
@@ -84,7 +84,7 @@ func (l *link) braidMessage(head, payload []byte) bool {
 }
 
 func (l *link) sendBatch(now time.Duration) {
-	b := &l.braid
+	b := &l.repeater
 	b.mu.Lock()
 	batch := b.batch
 	b.batch, b.sentAt = nil, now
@@ -94,14 +94,14 @@ func (l *link) sendBatch(now time.Duration) {
 		b.lastID++
 		p := piece{b.lastID, i, len(parts), data}
 		l.sendPiece(p, now)
-		l.rehearse(p, now)
+		l.warmWindow(p, now)
 	}
 }
 
-// rehearse copies pieces to the trunk once the losses have stopped, as many as it keeps up with. They have left it
-// a window of a few packets, which widens by one each round trip, and only in use. It would choke when the braid ends.
-func (l *link) rehearse(p piece, now time.Duration) {
-	if c := l.trunk(); c != nil && now-l.losses.lostAt > rehearseAfter && c.waited(now) < 2*l.strands.roundTrip {
+// warmWindow copies pieces to the control connection once the losses have stopped, as many as it keeps up with. The losses have left it
+// a window of a few packets, which widens by one each round trip, and only in use. It would choke when repetition ends.
+func (l *link) warmWindow(p piece, now time.Duration) {
+	if c := l.controlConn(); c != nil && now-l.losses.lostAt > warmWindowAfter && c.waited(now) < 2*l.redundantConns.roundTrip {
 		record := wire.Writer{kindPieces}
 		p.write(&record)
 		c.sendPieces(record, now)
@@ -110,7 +110,7 @@ func (l *link) rehearse(p piece, now time.Duration) {
 
 // repeatLast sends the copies that no new message has come to carry.
 func (l *link) repeatLast(now time.Duration) {
-	b := &l.braid
+	b := &l.repeater
 	b.mu.Lock()
 	idle := b.batch == nil && now-b.sentAt >= batchEvery
 	b.mu.Unlock()
@@ -119,14 +119,14 @@ func (l *link) repeatLast(now time.Duration) {
 	}
 }
 
-// sendPiece leaves out the copies if every strand is busy. The link is then full, and they would only crowd it.
+// sendPiece leaves out the copies if every redundant connection is busy. The link is then full, and they would only crowd it.
 func (l *link) sendPiece(next piece, now time.Duration) {
-	b := &l.braid
+	b := &l.repeater
 	earlier := b.earlier
 	if b.earlier = [2]piece{earlier[1], next}; len(next.data) > pieceSize {
 		b.earlier[1] = piece{}
 	}
-	c := l.bestStrand(now)
+	c := l.bestRedundantConn(now)
 	if c == nil {
 		return
 	}
@@ -136,20 +136,20 @@ func (l *link) sendPiece(next piece, now time.Duration) {
 		earlier[1].write(&record)
 	}
 	if next.write(&record); len(record) > 1 {
-		l.strands.writes++
-		c.lastWrite = l.strands.writes
+		l.redundantConns.writes++
+		c.lastWrite = l.redundantConns.writes
 		c.sendPieces(record, now)
 	}
 }
 
-// unbraid is the receiving side.
-type unbraid struct {
+// reassembler is the receiving side.
+type reassembler struct {
 	mu     sync.Mutex // held while delivering, so that batches which came in order stay so
 	pieces *[remembered]piece
 }
 
 // add returns the batch if this piece completes it.
-func (u *unbraid) add(p piece) (batch []byte) {
+func (u *reassembler) add(p piece) (batch []byte) {
 	if u.pieces == nil {
 		u.pieces = new([remembered]piece)
 	}
@@ -171,7 +171,7 @@ func (u *unbraid) add(p piece) (batch []byte) {
 
 func (c *conn) handlePieces(r *wire.Reader) {
 	c.enqueue([]byte{kindPiecesTaken}, nil)
-	u := &c.link.unbraid
+	u := &c.link.reassembler
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for len(r.Rest()) > 0 {

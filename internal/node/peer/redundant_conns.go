@@ -9,17 +9,17 @@ import (
 )
 
 const (
-	// maxStrands is twice the batches in flight at 240 ms.
-	maxStrands = 96
-	// spareStrands are kept beyond one for each write in flight, so a quiet link has fewer.
-	spareStrands = 16
-	// maxStrandDials is for all of a node's links together, since loss may strike them all at once.
-	maxStrandDials = 64
+	// maxRedundantConns is twice the batches in flight at 240 ms.
+	maxRedundantConns = 96
+	// spareRedundantConns are kept beyond one for each write in flight, so a quiet link has fewer.
+	spareRedundantConns = 16
+	// maxRedundantDials is for all of a node's links together, since loss may strike them all at once.
+	maxRedundantDials = 64
 )
 
-// strands is the connections that carry a link's braids. Each carries its dialler's pieces
+// redundantConns is the connections that carry a link's repeated pieces. Each carries its dialler's pieces
 // one way, and nothing but answers the other, so that a write waits for no other packet.
-type strands struct {
+type redundantConns struct {
 	ours, theirs []*conn
 	writes       int
 	dialling     int
@@ -28,28 +28,28 @@ type strands struct {
 	answeredAt   time.Duration
 }
 
-// strand is what a connection knows as one.
-type strand struct {
+// redundantConn is the extra state of a connection that carries pieces.
+type redundantConn struct {
 	unanswered []time.Duration // when each was written
 	lastWrite  int             // counts the link's
 	answeredIn time.Duration
 }
 
 // waited is the age of the oldest unanswered write.
-func (s *strand) waited(now time.Duration) time.Duration {
+func (s *redundantConn) waited(now time.Duration) time.Duration {
 	if len(s.unanswered) == 0 {
 		return 0
 	}
 	return now - s.unanswered[0]
 }
 
-// bestStrand is the one that is least likely to be waiting for a lost packet.
-func (l *link) bestStrand(now time.Duration) *conn {
-	s := &l.strands
+// bestRedundantConn is the one that is least likely to be waiting for a lost packet.
+func (l *link) bestRedundantConn(now time.Duration) *conn {
+	s := &l.redundantConns
 	if len(s.ours) == 0 {
 		return nil
 	}
-	hasNoCopy := func(c *conn) bool { return c.lastWrite == 0 || s.writes-c.lastWrite >= len(l.braid.earlier) }
+	hasNoCopy := func(c *conn) bool { return c.lastWrite == 0 || s.writes-c.lastWrite >= len(l.repeater.earlier) }
 	onTime := func(c *conn) bool { return c.waited(now) <= s.roundTrip*5/4 }
 	return slices.MaxFunc(s.ours, func(a, b *conn) int {
 		return cmp.Or(
@@ -71,21 +71,21 @@ func (c *conn) sendPieces(record []byte, now time.Duration) {
 func (c *conn) piecesTaken(now time.Duration) {
 	if len(c.unanswered) > 0 {
 		c.answeredIn, c.unanswered = c.waited(now), c.unanswered[1:]
-		c.link.strands.answeredAt = now
+		c.link.redundantConns.answeredAt = now
 	}
 }
 
-// braidWorks keeps a link from being taken for cut whenever its trunk loses a packet twice.
-func (l *link) braidWorks(now time.Duration) bool {
-	return l.braid.on.Load() && now-l.strands.answeredAt < suspectAfter
+// repetitionWorks keeps a link from being taken for cut whenever its control connection loses a packet twice.
+func (l *link) repetitionWorks(now time.Duration) bool {
+	return l.repeater.on.Load() && now-l.redundantConns.answeredAt < suspectAfter
 }
 
-// tendStrands runs on each tick.
-func (l *link) tendStrands(now time.Duration) {
-	s := &l.strands
+// maintainRedundantConns runs on each tick.
+func (l *link) maintainRedundantConns(now time.Duration) {
+	s := &l.redundantConns
 	for _, c := range slices.Concat(s.ours, s.theirs) {
 		restarted := c.Greeted() && l.policy.Direct() && c.PeerBorn() != l.policy.PeerBorn()
-		if restarted || c.waited(now) > closeAfter || now-c.LastSign() > idleLane {
+		if restarted || c.waited(now) > closeAfter || now-c.LastSign() > bulkIdleTime {
 			l.drop(c)
 		}
 	}
@@ -100,18 +100,18 @@ func (l *link) tendStrands(now time.Duration) {
 		s.roundTrip = quickest
 	}
 	lossy := l.losses.lossy(now)
-	l.braid.on.Store(lossy && working)
+	l.repeater.on.Store(lossy && working)
 	l.repeatLast(now)
 	if l.policy.Direct() && (lossy || l.losses.oneShort()) {
-		l.openStrands(min(busy+spareStrands, maxStrands), now)
+		l.openRedundantConns(min(busy+spareRedundantConns, maxRedundantConns), now)
 	}
 }
 
-func (l *link) openStrands(count int, now time.Duration) {
-	m, s, addr := l.mesh, &l.strands, l.addr
-	for addr != "" && now >= s.nextDialAt && len(s.ours)+s.dialling < count && m.strandDials < maxStrandDials {
+func (l *link) openRedundantConns(count int, now time.Duration) {
+	m, s, addr := l.mesh, &l.redundantConns, l.addr
+	for addr != "" && now >= s.nextDialAt && len(s.ours)+s.dialling < count && m.redundantDials < maxRedundantDials {
 		s.dialling++
-		m.strandDials++
-		m.running.Go(func() { l.dial(addr, forStrand, 0, closeAfter) })
+		m.redundantDials++
+		m.running.Go(func() { l.dial(addr, forRedundant, 0, closeAfter) })
 	}
 }
