@@ -17,22 +17,22 @@ const (
 	showEvery  = 10 * time.Millisecond
 )
 
-// hushRate is the entries a second from which a hush saves more than it costs.
-const hushRate = 200
+// damperRate is the entries a second from which a damper saves more than it costs.
+const damperRate = 200
 
 // batching has a busy node make fewer and larger packets and syncs, since its time goes to those more
 // than to edits. That adds a few milliseconds to every edit, and takes more off the slowest.
 type batching struct {
-	links *peer.Mesh
-	disk  *store.Store
-	since time.Time
-	hush  alarm.Hush
-	busy  atomic.Bool
+	links  *peer.Mesh
+	disk   *store.Store
+	since  time.Time
+	damper alarm.MonitorDamper
+	busy   atomic.Bool
 }
 
 // adjust takes the entries a second that the node's shards have kept up lately.
 func (b *batching) adjust(rate float64) {
-	b.hush.Keep(rate > hushRate)
+	b.damper.Keep(rate > damperRate)
 	wasBusy := b.busy.Load()
 	busy := rate > busyRate || wasBusy && rate > 0.75*busyRate
 	if busy == wasBusy {
@@ -48,7 +48,7 @@ func (b *batching) adjust(rate float64) {
 	heap.Busy(busy)
 }
 
-func (b *batching) stop() { b.hush.Keep(false) }
+func (b *batching) stop() { b.damper.Keep(false) }
 
 // awaitShowing has all of a busy node's feeds write at the same moments. Most of its packets are
 // for watchers, and a burst of them wakes each core along the way once, not once for each.

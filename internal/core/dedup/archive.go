@@ -53,12 +53,12 @@ type Config struct {
 
 // Archive moves final records from memory to the disk, and looks IDs up there.
 type Archive struct {
-	config   Config
-	recent   *Recent
-	archived mesh.Vector  // the disk has the records of all entries up to here
-	filedAt  mesh.Instant // when File last extended that
-	busy     bool         // a job is extending that
-	wanted   bool         // another site needs it to go further
+	config     Config
+	recent     *Recent
+	archived   mesh.Vector  // the disk has the records of all entries up to here
+	extendedAt mesh.Instant // when Advance last extended that
+	busy       bool         // a job is extending that
+	wanted     bool         // another site needs it to go further
 
 	backfill pending
 	lookups  lookups
@@ -89,37 +89,37 @@ func OpenArchive(config Config, recent *Recent) (*Archive, error) {
 func (a *Archive) Archived() mesh.Vector { return a.archived }
 
 // Backfilled is false from the install of a snapshot until the records behind it have been copied.
-func (a *Archive) Backfilled() bool { return a.archived.Includes(a.recent.filed) }
+func (a *Archive) Backfilled() bool { return a.archived.Includes(a.recent.evicted) }
 
 // Busy reports whether a job is writing to the archive.
 func (a *Archive) Busy() bool { return a.busy }
 
-// File archives the records of stable entries, when there are enough. It lets records leave memory once
+// Advance archives the records of stable entries, when there are enough. It lets records leave memory once
 // a second site has archived them too, which it has up to mirrored: whoever installs a snapshot gives
 // up its own copies of the records that the snapshot leaves out, so one archive would not be enough.
-func (a *Archive) File(stable, mirrored mesh.Vector) {
+func (a *Archive) Advance(stable, mirrored mesh.Vector) {
 	if a.busy || !a.Backfilled() {
 		return
 	}
-	if through := mirrored.Meet(a.archived).Meet(stable); !a.recent.filed.Includes(through) {
+	if through := mirrored.Meet(a.archived).Meet(stable); !a.recent.evicted.Includes(through) {
 		a.recent.drop(through, a.lookups.note)
 	}
-	if stable.Sum() < a.archived.Sum()+a.worthFiling() && !a.wanted {
+	if stable.Sum() < a.archived.Sum()+a.blockSize() && !a.wanted {
 		return
 	}
 	var blocks [mesh.Sites][]*Record
 	for site, records := range a.recent.applied {
 		blocks[site] = slices.Clone(between(records, a.archived[site], stable[site]))
 	}
-	a.wanted, a.filedAt = false, a.config.Now()
+	a.wanted, a.extendedAt = false, a.config.Now()
 	a.extend(job.Disk, a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
 }
 
-// worthFiling is how many entries make a block. A shard that would be slow to fill one writes
+// blockSize is how many entries make a block. A shard that would be slow to fill one writes
 // smaller ones, or a node with many such shards would keep a full block of each in memory.
-func (a *Archive) worthFiling() uint64 {
+func (a *Archive) blockSize() uint64 {
 	const slowToFill = 2 * time.Second
-	if a.config.Now().Sub(a.filedAt) >= slowToFill {
+	if a.config.Now().Sub(a.extendedAt) >= slowToFill {
 		return uint64(a.config.BlockRecords+15) / 16
 	}
 	return uint64(a.config.BlockRecords)
@@ -203,7 +203,7 @@ func (a *Archive) donors() mesh.SiteSet {
 	reachable := a.config.Peers.Reachable()
 	var able mesh.SiteSet
 	for site := range reachable.All() {
-		if a.config.Peers.Archived(site).Includes(a.recent.filed) {
+		if a.config.Peers.Archived(site).Includes(a.recent.evicted) {
 			able = able.With(site)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // Backfill asks for the next piece of the records that a snapshot skipped. Only the ledger waits for the last.
 func (a *Archive) Backfill() {
 	if !a.Backfilled() && !a.busy && !a.awaits(a.backfill, a.config.BulkRetry) {
-		a.backfill = a.ask(a.backfill, &pb.ArchiveRequest{After: pb.Numbers(a.archived), Until: pb.Numbers(a.recent.filed)})
+		a.backfill = a.ask(a.backfill, &pb.ArchiveRequest{After: pb.Numbers(a.archived), Until: pb.Numbers(a.recent.evicted)})
 	}
 }
 
@@ -60,7 +60,7 @@ func (t Tables) readBlocks(answer *pb.ArchiveReply, site mesh.Site, after, throu
 // ReceiveBackfill takes in a reply.
 func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply) {
 	after := pb.Vector(m.After)
-	through := pb.Vector(m.Through).Meet(a.recent.filed).Join(after)
+	through := pb.Vector(m.Through).Meet(a.recent.evicted).Join(after)
 	if a.busy || after != a.archived || through == after {
 		return
 	}

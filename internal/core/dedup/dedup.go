@@ -44,7 +44,7 @@ type Recent struct {
 	byKey   map[Key]*Record
 	largest int // the most keys since byKey was made
 
-	filed   mesh.Vector           // the entries whose records have left
+	evicted mesh.Vector           // the entries whose records have left
 	applied [mesh.Sites][]*Record // each site's beyond that, in order
 }
 
@@ -138,7 +138,7 @@ func (rs *Recent) drop(through mesh.Vector, visit func(*Record)) {
 		}
 		rs.applied[site] = slices.Clone(records[len(dropped):])
 	}
-	rs.filed = rs.filed.Join(through)
+	rs.evicted = rs.evicted.Join(through)
 
 	// A map never shrinks, and records pile up while a member of the view is silent.
 	if rs.largest > 1024+4*len(rs.byKey) {
@@ -157,7 +157,7 @@ func between(records []*Record, after, through uint64) []*Record {
 
 // Write encodes the applied records, for a checkpoint.
 func (rs *Recent) Write(w *wire.Writer) {
-	w.Vector(rs.filed)
+	w.Vector(rs.evicted)
 	for _, records := range rs.applied {
 		writeRecords(w, records)
 	}
@@ -165,7 +165,7 @@ func (rs *Recent) Write(w *wire.Writer) {
 
 // Read undoes Write, into an empty Recent.
 func (rs *Recent) Read(r *wire.Reader) {
-	rs.filed = r.Vector()
+	rs.evicted = r.Vector()
 	for site := range mesh.Everyone.All() {
 		rs.applied[site] = readRecords(r, site)
 		for _, record := range rs.applied[site] {

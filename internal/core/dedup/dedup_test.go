@@ -74,7 +74,7 @@ func (s *site) apply(ids ...string) {
 		s.recent.Add(r)
 		s.recent.Apply(r)
 		for range 2 {
-			s.File(s.applied, s.applied)
+			s.Advance(s.applied, s.applied)
 			s.jobs.Run(s.t)
 		}
 	}

@@ -13,9 +13,9 @@ func Imported(r Record, pays bool) *Record {
 	return &r
 }
 
-// ImportRecent holds each site's applied records beyond filed, in order. It is only to be written.
-func ImportRecent(filed mesh.Vector, applied [mesh.Sites][]*Record) *Recent {
-	return &Recent{filed: filed, applied: applied}
+// ImportRecent holds each site's applied records beyond evicted, in order. It is only to be written.
+func ImportRecent(evicted mesh.Vector, applied [mesh.Sites][]*Record) *Recent {
+	return &Recent{evicted: evicted, applied: applied}
 }
 
 // Import archives some of one site's records, in order, as one block.

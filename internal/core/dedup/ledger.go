@@ -17,10 +17,10 @@ type Charge struct {
 
 // Ledger is one shard's charges of one day, as of the moment that it was asked for. It may be used on any goroutine.
 type Ledger struct {
-	tables Tables
-	date   pool.Date
-	filed  mesh.Vector // the archive never changes below this
-	recent []Charge
+	tables  Tables
+	date    pool.Date
+	evicted mesh.Vector // the archive never changes below this
+	recent  []Charge
 }
 
 // Ledger returns a day's charges, or nil if the archive is still being backfilled.
@@ -28,7 +28,7 @@ func (a *Archive) Ledger(day pool.Day) *Ledger {
 	if !a.Backfilled() {
 		return nil
 	}
-	l := &Ledger{tables: a.config.Tables, date: day.Date(), filed: a.recent.filed}
+	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted}
 	for _, records := range a.recent.applied {
 		l.recent = appendCharges(l.recent, records, l.date)
 	}
@@ -74,5 +74,5 @@ func (l *Ledger) chargesOf(key []byte) ([]Charge, error) {
 	if err != nil {
 		return nil, kv.Damaged("ledger", err)
 	}
-	return appendCharges(nil, between(records, 0, l.filed[site]), l.date), nil
+	return appendCharges(nil, between(records, 0, l.evicted[site]), l.date), nil
 }

@@ -97,7 +97,7 @@ func (l *lookups) note(r *Record) {
 // Lookup reports whether an ID is among those that have left Recent, and whether with this content.
 // If it cannot tell yet, it starts to find out, and Changed will be called. It never reads the disk itself.
 func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, same, sure bool) {
-	if a.recent.filed == (mesh.Vector{}) {
+	if a.recent.evicted == (mesh.Vector{}) {
 		return false, false, true
 	}
 	l := &a.lookups
@@ -121,7 +121,7 @@ func (a *Archive) remember(key rowKey) *row {
 	l := &a.lookups
 	r := l.old[key]
 	if r == nil {
-		r = &row{key: key, since: a.recent.filed}
+		r = &row{key: key, since: a.recent.evicted}
 		l.unasked = append(l.unasked, r)
 	}
 	if l.young == nil || len(l.young) >= maxRows {
@@ -160,7 +160,7 @@ func (a *Archive) StartLookups() {
 }
 
 func (a *Archive) startLookup(rows []*row, last pending) {
-	m := &pb.IDRequest{Through: pb.Numbers(a.recent.filed)}
+	m := &pb.IDRequest{Through: pb.Numbers(a.recent.evicted)}
 	for _, r := range rows {
 		m.Rows = append(m.Rows, r.key.proto(nil))
 	}

@@ -44,7 +44,7 @@ type Entry struct {
 
 // Local is what one replica attaches to an entry. It is neither saved nor sent.
 type Local struct {
-	Record  *dedup.Record // an edit's claim on its ID, from when it is logged
+	Record  *dedup.Record // an edit's reservation of its ID, from when it is logged
 	Request any           // to be answered when the entry has been applied, if it came in here
 
 	// These are set when it is applied.

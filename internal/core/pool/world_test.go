@@ -22,7 +22,7 @@ const (
 var delays = [mesh.Sites][mesh.Sites]time.Duration{{0, 40 * ms, 120 * ms}, {40 * ms, 0, 80 * ms}, {120 * ms, 80 * ms, 0}}
 
 // A world runs all 192 accounts in virtual time, on one node a site. Its
-// replicas are models: they commit and apply as real ones do, but meet in an instant.
+// replicas are models: they commit and apply as real ones do, but change view in an instant.
 type world struct {
 	t      testing.TB
 	rand   *rand.Rand

@@ -81,7 +81,7 @@ func (r *Replica) housekeep() {
 			r.append(&entry.Entry{Kind: entry.Note})
 		}
 	}
-	r.state.Archive.File(r.state.Stable(), r.archivedElsewhere())
+	r.state.Archive.Advance(r.state.Stable(), r.archivedElsewhere())
 	// The ledger is in no hurry, and should not take bandwidth from the texts, of this shard or of any other.
 	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() {
 		r.state.Archive.Backfill()

@@ -42,17 +42,17 @@ func (r *Replica) admit(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bo
 	return e, !isLarge || r.transfer.Payloads.Require(id, site)
 }
 
-// hold appends an entry to a site's log. An edit claims its ID from this moment.
+// hold appends an entry to a site's log. An edit reserves its ID from this moment.
 func (r *Replica) hold(site mesh.Site, s slot) {
 	seq := r.logs.Append(site, s)
 	if s.Entry.Kind == entry.Edit {
-		r.claim(s.Entry, site, seq)
+		r.reserveID(s.Entry, site, seq)
 	}
 }
 
-// claim notices two contents under one ID, unless a view change has already kept both.
-func (r *Replica) claim(e *entry.Entry, site mesh.Site, seq uint64) {
-	r.state.Claim(e, site, seq)
+// reserveID notices two contents under one ID, unless a view change has already kept both.
+func (r *Replica) reserveID(e *entry.Entry, site mesh.Site, seq uint64) {
+	r.state.ReserveID(e, site, seq)
 	start := r.view.Current().Start
 	for rival := range r.state.Records.Rivals(e.Record) {
 		if seq > start[site] || rival.Seq > start[rival.Site] {
@@ -138,7 +138,7 @@ func (r *Replica) makeNoOp(dot shardlog.Dot) {
 
 // release undoes hold. A request that was waiting for the entry starts again.
 func (r *Replica) release(e *entry.Entry) {
-	r.state.Release(e)
+	r.state.ReleaseID(e)
 	r.service.Recall(e)
 }
 

@@ -106,7 +106,7 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 	if err != nil || e.Kind != entry.Edit {
 		return e, err
 	}
-	r.claim(e, dot.Site, dot.Seq)
+	r.reserveID(e, dot.Site, dot.Seq)
 	if id, isLarge := e.Payload(); isLarge {
 		has, err := r.tables.Docs.Chunks().Has(id)
 		r.fail(err)

@@ -85,7 +85,7 @@ func (r *Replica) speculate(slot slot) {
 	if s.logged {
 		r.hold(site, slot)
 	} else {
-		r.claim(slot.Entry, site, s.after+uint64(len(s.slots)))
+		r.reserveID(slot.Entry, site, s.after+uint64(len(s.slots)))
 	}
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) logSpeculation() {
 		return
 	}
 	for i, slot := range s.slots {
-		r.state.Release(slot.Entry)
+		r.state.ReleaseID(slot.Entry)
 		if s.after+uint64(i) == r.logs.Held()[site] {
 			r.hold(site, slot)
 		} else {

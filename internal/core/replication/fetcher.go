@@ -21,7 +21,7 @@ type Fetcher struct {
 	fetches    uint64 // so far
 	answered   uint64 // One answer ends all fetches sent before it, or each repeat would start a chain of its own.
 
-	chased   target      // what the peers had committed, until it is all here
+	awaited  target      // what the peers had committed, until it is all here
 	reached  mesh.Moment // when the peers had committed no more than is here now
 	caughtUp bool
 }
@@ -156,13 +156,13 @@ func (f *Fetcher) judgeLag(s *Situation, committed mesh.Vector, withinReach bool
 	now := f.config.Now()
 	here, newest := f.config.Logs.Durable().Meet(s.Applied), target{committed, mesh.At(now)}
 	if here.Includes(committed) {
-		f.chased = newest
+		f.awaited = newest
 	}
-	if here.Includes(f.chased.entries) {
-		f.reached, f.chased = f.chased.known, newest
+	if here.Includes(f.awaited.entries) {
+		f.reached, f.awaited = f.awaited.known, newest
 	}
 	if f.config.Health.Heard() == 0 {
-		f.reached, f.chased = mesh.Moment{}, target{}
+		f.reached, f.awaited = mesh.Moment{}, target{}
 	}
 	keepsUp := now.Since(f.reached) < f.config.MaxLag && !s.Installing
 	// During a view change the others may be a view ahead for a moment.

@@ -67,7 +67,7 @@ func newRig(t *testing.T, memory int) *rig {
 
 func (r *rig) apply(site mesh.Site, e *entry.Entry) {
 	if e.Kind == entry.Edit {
-		r.state.Claim(e, site, r.state.Applied()[site]+1)
+		r.state.ReserveID(e, site, r.state.Applied()[site]+1)
 	}
 	if err := r.state.Apply(site, e); err != nil {
 		r.t.Fatal(err)

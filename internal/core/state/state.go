@@ -95,16 +95,16 @@ func (m *Machine) Stable() mesh.Vector {
 	return stable
 }
 
-// Claim notes that an edit has been logged, at the given place. Its ID is in use from this moment.
-func (m *Machine) Claim(e *entry.Entry, site mesh.Site, seq uint64) {
+// ReserveID notes that an edit has been logged, at the given place. Its ID is in use from this moment.
+func (m *Machine) ReserveID(e *entry.Entry, site mesh.Site, seq uint64) {
 	e.Record = &dedup.Record{
 		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, e.Op.Tokens), Op: e.Op,
 	}
 	m.Records.Add(e.Record)
 }
 
-// Release undoes Claim, for an entry that has been cut from the log. It does nothing for other kinds than edits.
-func (m *Machine) Release(e *entry.Entry) {
+// ReleaseID undoes ReserveID, for an entry that has been cut from the log. It does nothing for other kinds than edits.
+func (m *Machine) ReleaseID(e *entry.Entry) {
 	if e.Record != nil {
 		m.Records.Remove(e.Record)
 	}

@@ -47,7 +47,7 @@ func (p *Proposal) workingIn(view Ballot) (sites mesh.SiteSet) {
 
 // Why a view change cannot be proposed. Each says what the operator can do.
 var (
-	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits to meet both other sites: " +
+	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits for both other sites: " +
 		"start the missing node, even on an empty disk, or run `quillmesh override` if it is gone for good")
 	ErrLostDisks = errors.New("two or more sites have lost their disks, so acknowledged edits may be missing: " +
 		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")

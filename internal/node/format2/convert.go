@@ -1,7 +1,7 @@
 // Package format2 converts a node's store from format 2, which version 0.1 wrote, to this build's.
 //
 // Each node's store is converted alone, into what this build would have on disk after the same events: the same view,
-// the same checkpoint, and the same entries beyond it, committed or not. The nodes then meet as after any restart,
+// the same checkpoint, and the same entries beyond it, committed or not. The nodes then change view as after any restart,
 // so whatever any of the copies holds is kept. The shard's secret is kept too, and with it old versions and IDs.
 //
 // The decoders here are frozen: they follow version 0.1, and must not call the engine's own. All that is written

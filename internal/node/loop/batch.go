@@ -13,7 +13,7 @@ type batch struct {
 	done       chan struct{}
 }
 
-// CallAll submits requests in order, with one handover to the loop, and waits for all their answers.
+// CallAll submits requests in order, in one message to the loop, and waits for all their answers.
 // Each is admitted or refused alone, as if by Call. A refusal is in its answer's Err.
 func (h *Host) CallAll(requests []replica.Request) []Answer {
 	b := &batch{done: make(chan struct{}, 1)}

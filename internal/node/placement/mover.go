@@ -126,7 +126,7 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Inputs) time.Duration {
 }
 
 // mayTake wants the word of the other voters from after the wait. One that has failed meanwhile would leave
-// the new replica nobody to meet, while the old one, if it is only paused or cut off, could have carried on.
+// the new replica nobody to form a view with, while the old one, if it is only paused or cut off, could have carried on.
 func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Inputs) bool {
 	if host == "" {
 		return s.Informed

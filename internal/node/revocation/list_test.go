@@ -64,7 +64,7 @@ type network struct {
 	partners mesh.SiteSet
 }
 
-func run(t *testing.T, names []string, story func(*network)) {
+func run(t *testing.T, names []string, scenario func(*network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{T: t, disks: map[string]*disk{}, lists: map[string]*List{}, stops: map[string]func(){}, cut: map[string]bool{}}
 		for _, name := range names {
@@ -72,7 +72,7 @@ func run(t *testing.T, names []string, story func(*network)) {
 		}
 		n.start(names...)
 		n.wantComplete(true, names...)
-		story(n)
+		scenario(n)
 		n.stop(slices.Collect(maps.Keys(n.lists))...)
 		time.Sleep(time.Second)
 	})

@@ -41,13 +41,13 @@ func (r *fileRef) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// claim says that a key referred to a file when it was committed. No other key ever does.
-type claim struct {
+// fileOwner says that a key referred to a file when it was committed. No other key ever does.
+type fileOwner struct {
 	key string
 	id  fileID
 }
 
-func (c claim) compareKey(key string) int { return strings.Compare(c.key, key) }
+func (c fileOwner) compareKey(key string) int { return strings.Compare(c.key, key) }
 
 // files holds the large values, and notices which of them a commit may have orphaned.
 type files struct {
@@ -55,43 +55,43 @@ type files struct {
 	dir string
 
 	mu       sync.Mutex
-	claims   []claim // sorted by key
-	suspects map[claim]bool
+	owners   []fileOwner // sorted by key
+	suspects map[fileOwner]bool
 }
 
 func newFiles(fs vfs.FS, dir string) *files {
-	return &files{fs: fs, dir: dir, suspects: map[claim]bool{}}
+	return &files{fs: fs, dir: dir, suspects: map[fileOwner]bool{}}
 }
 
 func (f *files) path(id fileID) string { return filepath.Join(f.dir, id.name()) }
 
-// load reads the claims, and removes the files of commits that a crash cut short.
+// load reads the files' owners, and removes the files of commits that a crash cut short.
 func (f *files) load(db *pebble.DB) error {
 	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{fileSpace}, UpperBound: []byte{fileSpace + 1}})
 	if err != nil {
 		return err
 	}
-	claimed := map[string]bool{}
+	owned := map[string]bool{}
 	for it.First(); it.Valid(); it.Next() {
 		if len(it.Key()) != len(fileID(0).key()) {
 			return errors.Join(fmt.Errorf("%w: a file's key is malformed", ErrDamaged), it.Close())
 		}
-		c := claim{string(it.Value()), fileID(binary.BigEndian.Uint64(it.Key()[1:]))}
-		f.claims, f.suspects[c], claimed[c.id.name()] = append(f.claims, c), true, true
+		c := fileOwner{string(it.Value()), fileID(binary.BigEndian.Uint64(it.Key()[1:]))}
+		f.owners, f.suspects[c], owned[c.id.name()] = append(f.owners, c), true, true
 	}
 	if err := it.Close(); err != nil {
 		return err
 	}
-	slices.SortFunc(f.claims, func(a, b claim) int { return a.compareKey(b.key) })
+	slices.SortFunc(f.owners, func(a, b fileOwner) int { return a.compareKey(b.key) })
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
-		if !claimed[name] {
+		if !owned[name] {
 			err = errors.Join(err, f.fs.Remove(filepath.Join(f.dir, name)))
 		}
-		delete(claimed, name)
+		delete(owned, name)
 	}
-	if err == nil && len(claimed) > 0 {
-		return fmt.Errorf("%w: %d files are missing from %s", ErrDamaged, len(claimed), f.dir)
+	if err == nil && len(owned) > 0 {
+		return fmt.Errorf("%w: %d files are missing from %s", ErrDamaged, len(owned), f.dir)
 	}
 	return err
 }
@@ -153,17 +153,17 @@ func (f *files) read(dst []byte, ref fileRef) ([]byte, error) {
 	return dst, nil
 }
 
-// committed records a batch's claims, and suspects those whose keys it set or deleted.
+// committed records the owners of a batch's files, and suspects those whose keys it set or deleted.
 func (f *files) committed(batch kv.Batch, refs map[int]fileRef) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i, ref := range refs {
-		c := claim{string(batch[i].Key), ref.id}
-		f.claims = slices.Insert(f.claims, f.search(c.key), c)
+		c := fileOwner{string(batch[i].Key), ref.id}
+		f.owners = slices.Insert(f.owners, f.search(c.key), c)
 		f.suspects[c] = true // a concurrent commit may have replaced it already
 	}
 	for _, op := range batch {
-		for _, c := range f.claims[f.search(string(op.Key)):] {
+		for _, c := range f.owners[f.search(string(op.Key)):] {
 			if c.key != string(op.Key) && (op.Verb != kv.DeleteRange || c.key >= string(op.Value)) {
 				break
 			}
@@ -173,20 +173,20 @@ func (f *files) committed(batch kv.Batch, refs map[int]fileRef) {
 }
 
 func (f *files) search(key string) int {
-	i, _ := slices.BinarySearchFunc(f.claims, key, claim.compareKey)
+	i, _ := slices.BinarySearchFunc(f.owners, key, fileOwner.compareKey)
 	return i
 }
 
-func (f *files) takeSuspects() map[claim]bool {
+func (f *files) takeSuspects() map[fileOwner]bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	suspects := f.suspects
-	f.suspects = map[claim]bool{}
+	f.suspects = map[fileOwner]bool{}
 	return suspects
 }
 
-func (f *files) forget(unused map[claim]bool) {
+func (f *files) forget(unused map[fileOwner]bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.claims = slices.DeleteFunc(f.claims, func(c claim) bool { return unused[c] })
+	f.owners = slices.DeleteFunc(f.owners, func(c fileOwner) bool { return unused[c] })
 }

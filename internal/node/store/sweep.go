@@ -42,7 +42,7 @@ func (s *Store) sweep() {
 	}
 }
 
-// findUnused durably drops the claims that their keys no longer bear out.
+// findUnused durably drops the owners whose keys no longer refer to their files.
 func (s *Store) findUnused() (found []unusedFile, err error) {
 	defer s.health.catch(&err)
 	unused := s.files.takeSuspects()
@@ -71,7 +71,7 @@ func (s *Store) findUnused() (found []unusedFile, err error) {
 	return found, b.Close()
 }
 
-func (s *Store) holds(c claim) (holds bool, err error) {
+func (s *Store) holds(c fileOwner) (holds bool, err error) {
 	stored, closer, err := s.db.Get(dataKey([]byte(c.key)))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil

@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// A Hush keeps Go's monitor thread quiet in a process that is often woken and seldom busy.
+// A MonitorDamper keeps Go's monitor thread quiet in a process that is often woken and seldom busy.
 //
 // Whenever every processor has been idle, the next system call sets the monitor polling every
 // 20 µs. At thousands of wake-ups a second that is a sixth of a node's time. While some processor
-// is held, it backs off to 10 ms, as in any busy program. So a hush holds one, asleep in the kernel.
-type Hush struct{ kept atomic.Pointer[atomic.Bool] }
+// is held, it backs off to 10 ms, as in any busy program. So a damper holds one, asleep in the kernel.
+type MonitorDamper struct{ kept atomic.Pointer[atomic.Bool] }
 
 const (
 	// dozeFor is less than the 10 ms after which the monitor would take the processor back.
@@ -22,8 +22,8 @@ const (
 	minProcessors = 4
 )
 
-// Keep begins or ends the hush.
-func (v *Hush) Keep(keep bool) {
+// Keep turns the damper on or off.
+func (v *MonitorDamper) Keep(keep bool) {
 	if !keep || !canDoze || runtime.GOMAXPROCS(0) < minProcessors {
 		if ended := v.kept.Swap(nil); ended != nil {
 			ended.Store(true)

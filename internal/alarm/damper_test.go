@@ -9,14 +9,14 @@ import (
 
 func TestHushIsKeptOnceAndEnds(t *testing.T) {
 	if !canDoze {
-		t.Skip("there is no hush on this system")
+		t.Skip("there is no damper on this system")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minProcessors))
 	keepers := func() int {
 		stacks := make([]byte, 1<<20)
-		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "created by quillmesh.dev/quillmesh/internal/alarm.(*Hush)")
+		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "created by quillmesh.dev/quillmesh/internal/alarm.(*MonitorDamper)")
 	}
-	var v Hush
+	var v MonitorDamper
 	v.Keep(true)
 	v.Keep(true)
 	if n := keepers(); n != 1 {
