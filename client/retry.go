@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// shun is how long a node that failed is passed over, if another works.
-const shun = 10 * time.Second
+// avoidFor is how long a node that failed is passed over, if another works.
+const avoidFor = 10 * time.Second
 
 type node struct {
 	url    string
@@ -28,7 +28,7 @@ func (c *Client) pick() string {
 	defer c.mu.Unlock()
 	best := c.nodes[0]
 	for _, n := range c.nodes {
-		if time.Since(n.failed) > shun {
+		if time.Since(n.failed) > avoidFor {
 			return n.url
 		}
 		if n.failed.Before(best.failed) {

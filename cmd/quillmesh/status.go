@@ -91,7 +91,7 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		if everyShard {
 			shards = fmt.Sprint("#", r.Shard)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%d\n", cmp.Or(r.Node, "-"), shards, r.State, r.roster, r.entries, r.lag, staleness(r.StalenessMS), r.Quota)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%d\n", cmp.Or(r.Node, "-"), shards, r.State, r.members, r.entries, r.lag, staleness(r.StalenessMS), r.Quota)
 	}
 	table.Flush()
 }
@@ -120,7 +120,7 @@ func staleness(ms int64) string {
 // shardRow sums the shards of one node that are in the same state.
 type shardRow struct {
 	node.ShardStatus
-	roster  string
+	members string
 	count   int
 	entries uint64
 	lag     int64
@@ -128,16 +128,16 @@ type shardRow struct {
 
 func shardRows(shards []node.ShardStatus, apart bool) (rows []shardRow) {
 	for _, s := range shards {
-		roster := cmp.Or(strings.Join(s.Roster, " "), "-")
+		members := cmp.Or(strings.Join(s.Roster, " "), "-")
 		if s.Retired != "" {
-			roster += " (" + s.Retired + " retired)"
+			members += " (" + s.Retired + " retired)"
 		}
 		if s.MovingTo != "" {
 			s.State += ", moving to " + s.MovingTo
 		}
-		i := slices.IndexFunc(rows, func(r shardRow) bool { return !apart && r.Node == s.Node && r.State == s.State && r.roster == roster })
+		i := slices.IndexFunc(rows, func(r shardRow) bool { return !apart && r.Node == s.Node && r.State == s.State && r.members == members })
 		if i < 0 {
-			i, rows = len(rows), append(rows, shardRow{ShardStatus: s, roster: roster})
+			i, rows = len(rows), append(rows, shardRow{ShardStatus: s, members: members})
 			rows[i].Quota = 0
 		}
 		r := &rows[i]

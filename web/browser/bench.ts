@@ -117,7 +117,7 @@ async function wholeText(page: Page): Promise<string> {
 }
 
 const [browser, cluster] = await Promise.all([launch(), startCluster("--size=1000", "--pool-limit=1000000000000")]);
-const [site, witness] = cluster.sites;
+const [site, observer] = cluster.sites;
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
@@ -127,7 +127,7 @@ try {
   await eventually(async () => assert.ok((await site.client.read(doc, { to: 0 })).length > 2_900_000));
   void moveCursors(done.signal);
   await pause(10_000);
-  await report("open, with nothing cached", witness, async () => {
+  await report("open, with nothing cached", observer, async () => {
     const times: number[] = [];
     while (times.length < opens) {
       const [person, ms] = await open(site);
@@ -142,20 +142,20 @@ try {
   await typist.page.click(`.outline button:text-matches("^${article}[.] ")`);
   await typist.page.keyboard.press("ArrowDown");
   await typist.page.keyboard.press("End");
-  await report("keystroke to paint", witness, () => typeKeys(typist.page));
+  await report("keystroke to paint", observer, () => typeKeys(typist.page));
   await typist.page.click("text=Authors");
   await typist.page.focus(".cm-content");
-  await report("keystroke to paint, authors shown", witness, () => typeKeys(typist.page));
+  await report("keystroke to paint, authors shown", observer, () => typeKeys(typist.page));
   if (process.env.SCREENSHOT) await typist.page.screenshot({ path: process.env.SCREENSHOT });
   await typist.page.click("text=Authors");
   await typist.page.focus(".cm-content");
   void pause(3000).then(() => cluster.order("kill", site));
-  await report("keystroke to paint, as its site is killed", witness, () => typeKeys(typist.page));
+  await report("keystroke to paint, as its site is killed", observer, () => typeKeys(typist.page));
 
   load.kill();
   await typist.indicates("saved");
   await eventually(async () =>
-    assert.ok((await wholeText(typist.page)) === (await witness.client.read(doc, { fresh: true })).text, "the texts differ"),
+    assert.ok((await wholeText(typist.page)) === (await observer.client.read(doc, { fresh: true })).text, "the texts differ"),
   );
   assert.deepEqual(typist.troubles, []);
   console.log(`The editor ended with the cluster's text. Load average: ${loadavg()[0].toFixed(0)}.`);

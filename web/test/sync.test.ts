@@ -1,4 +1,4 @@
-// The cases that shaped the core, as stories. The simulation looks for the rest.
+// The cases that shaped the core, as scenarios. The simulation looks for the rest.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

@@ -80,7 +80,7 @@ func (r *run) again(e *edit, why string) {
 		return
 	}
 	attempts := int(e.attempts.Load())
-	send := func() { e.doc.lane(e.doc.route(e.home, attempts, r.now())).submit(e) }
+	send := func() { e.doc.sender(e.doc.route(e.home, attempts, r.now())).submit(e) }
 	if attempts%3 != 0 {
 		send()
 		return

@@ -10,8 +10,8 @@ import (
 
 const maxBatch = 1000
 
-// gather holds an edit for the lane's next batch, which leaves Options.Batch after its first edit came.
-func (l *lane) gather(e *edit) {
+// gather holds an edit for the sender's next batch, which leaves Options.Batch after its first edit came.
+func (l *sender) gather(e *edit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.gathered = append(l.gathered, e)
@@ -27,8 +27,8 @@ func (l *lane) gather(e *edit) {
 	}
 }
 
-// sendGathered is called with the lane's lock.
-func (l *lane) sendGathered() {
+// sendGathered is called with the sender's lock.
+func (l *sender) sendGathered() {
 	if len(l.gathered) > 0 {
 		l.dispatch(&edit{batch: l.gathered})
 		l.gathered = nil
@@ -37,7 +37,7 @@ func (l *lane) sendGathered() {
 
 // postBatch sends edits in one request, and treats each result as that edit's own answer.
 func (w *worker) postBatch(batch []*edit) {
-	r := w.lane.run
+	r := w.sender.run
 	var edits []*edit
 	body := append(make([]byte, 0, 256*len(batch)), `{"edits":[`...)
 	for _, e := range batch {
@@ -58,7 +58,7 @@ func (w *worker) postBatch(batch []*edit) {
 	})
 	var parsed struct{ Results []json.RawMessage }
 	if err != nil {
-		w.lane.failed.Store(int64(r.now()))
+		w.sender.failed.Store(int64(r.now()))
 	} else if status == http.StatusOK && (json.Unmarshal(answer, &parsed) != nil || len(parsed.Results) != len(edits)) {
 		r.fail("a batch's answer is malformed", "%d edits got %.300s", len(edits), answer)
 		err = errors.New("a malformed answer")

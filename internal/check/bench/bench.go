@@ -1,7 +1,7 @@
 // Package bench drives a cluster with the loads of docs/bench.md, through the public API alone, and checks every answer.
 //
 // The engine is open loop. For each site a driver (pace.go) draws arrival times and makes up edits (mix.go)
-// on versions that a watcher has shown (mirror.go). Lanes (lane.go) carry them, retrying until each is
+// on versions that a watcher has shown (mirror.go). Senders (sender.go) carry them, retrying until each is
 // answered (answer.go), and all that happens to an edit goes into its record (record.go).
 // A scenario (scenario_*.go) only sets the pace, causes faults and marks windows of time.
 // At the end the records are checked (check.go) and the windows measured (measure.go).
@@ -159,7 +159,7 @@ func (r *run) findCluster(ctx context.Context) (err error) {
 	}
 	if r.Credential != "" {
 		var me struct{ Name string }
-		if err := r.getJSON(ctx, r.homes[0].lanes[0].url+"/v1/me", &me); err != nil {
+		if err := r.getJSON(ctx, r.homes[0].senders[0].url+"/v1/me", &me); err != nil {
 			return err
 		}
 		r.prefix = me.Name + "/"
@@ -206,7 +206,7 @@ func (r *run) close() {
 	r.watchers.Wait()
 	for _, s := range r.sites {
 		s.client.Close()
-		for _, l := range s.lanes {
+		for _, l := range s.senders {
 			l.close()
 		}
 	}

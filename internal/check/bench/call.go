@@ -82,7 +82,7 @@ func (r *run) call(doc *document, home *site, line string, body []byte, into any
 		if attempt > 0 && attempt%3 == 0 {
 			time.Sleep(retryPause(attempt))
 		}
-		status, refusal, err := doc.lane(doc.route(home, attempt, r.now())).call(line, body, into)
+		status, refusal, err := doc.sender(doc.route(home, attempt, r.now())).call(line, body, into)
 		why := refusal.Code
 		switch {
 		case err != nil:
@@ -104,8 +104,8 @@ func (r *run) call(doc *document, home *site, line string, body []byte, into any
 type refusal struct{ Code, Detail string }
 
 // call makes one attempt, on a connection that is kept for the next.
-func (l *lane) call(line string, body []byte, into any) (status int, why refusal, err error) {
-	w := worker{lane: l, conn: l.takeSpare()}
+func (l *sender) call(line string, body []byte, into any) (status int, why refusal, err error) {
+	w := worker{sender: l, conn: l.takeSpare()}
 	status, answer, _, err := w.exchange(line, body, func() {})
 	switch {
 	case err != nil:
@@ -121,7 +121,7 @@ func (l *lane) call(line string, body []byte, into any) (status int, why refusal
 	return status, why, err
 }
 
-func (l *lane) takeSpare() (c *conn) {
+func (l *sender) takeSpare() (c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if last := len(l.spare) - 1; last >= 0 {
@@ -130,7 +130,7 @@ func (l *lane) takeSpare() (c *conn) {
 	return c
 }
 
-func (l *lane) keepSpare(c *conn) {
+func (l *sender) keepSpare(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed {

@@ -39,8 +39,8 @@ func (r *run) addWatchers(ctx context.Context, s *site, n int, from beginning) {
 	if n <= 0 || !r.plays(0) {
 		return
 	}
-	m, opened := r.docs[0].mirrors[s.index], make(chan tap)
-	open := func(wait time.Duration) { r.watchers.Go(func() { m.openTap(ctx, wait, from, opened) }) }
+	m, opened := r.docs[0].mirrors[s.index], make(chan watchSocket)
+	open := func(wait time.Duration) { r.watchers.Go(func() { m.openWatchSocket(ctx, wait, from, opened) }) }
 	r.watchers.Go(func() {
 		sweep(ctx, opened, func() {
 			r.retries.count(reconnected)
@@ -58,11 +58,11 @@ func (r *run) addWatchers(ctx context.Context, s *site, n int, from beginning) {
 
 const reconnected = "a draining watcher connected again"
 
-// A tap is the socket of a watch, taken out of Go's hands so that no arrival wakes anything.
-type tap int
+// A watchSocket is the socket of a watch, taken out of Go's hands so that no arrival wakes anything.
+type watchSocket int
 
-// openTap tries to open a watch until it can hand one over, or ctx ends.
-func (m *mirror) openTap(ctx context.Context, wait time.Duration, from beginning, opened chan<- tap) {
+// openWatchSocket tries to open a watch until it can hand one over, or ctx ends.
+func (m *mirror) openWatchSocket(ctx context.Context, wait time.Duration, from beginning, opened chan<- watchSocket) {
 	for ; sleep(ctx, wait) == nil; wait = time.Second {
 		fd, err := m.openWatch(from)
 		if err != nil {
@@ -70,7 +70,7 @@ func (m *mirror) openTap(ctx context.Context, wait time.Duration, from beginning
 			continue
 		}
 		select {
-		case opened <- tap(fd):
+		case opened <- watchSocket(fd):
 		case <-ctx.Done():
 			syscall.Close(fd)
 		}
@@ -79,7 +79,7 @@ func (m *mirror) openTap(ctx context.Context, wait time.Duration, from beginning
 }
 
 func (m *mirror) openWatch(from beginning) (fd int, err error) {
-	c, err := m.doc.lane(m.site).dial()
+	c, err := m.doc.sender(m.site).dial()
 	if err != nil {
 		return 0, err
 	}
@@ -116,25 +116,25 @@ func (m *mirror) openWatch(from beginning) (fd int, err error) {
 	return fd, errors.Join(err, dupErr)
 }
 
-// sweep empties every tap in turn, many times a second, until ctx ends. It calls lost for each whose stream ends.
-func sweep(ctx context.Context, opened <-chan tap, lost func()) {
-	var taps []tap
+// sweep empties every socket in turn, many times a second, until ctx ends. It calls lost for each whose stream ends.
+func sweep(ctx context.Context, opened <-chan watchSocket, lost func()) {
+	var watchSockets []watchSocket
 	scratch := make([]byte, 1<<20)
 	for next := time.After(0); ; {
 		select {
 		case t := <-opened:
-			taps = append(taps, t)
+			watchSockets = append(watchSockets, t)
 		case <-next:
-			taps = slices.DeleteFunc(taps, func(t tap) bool {
+			watchSockets = slices.DeleteFunc(watchSockets, func(t watchSocket) bool {
 				ended := !t.empty(scratch)
 				if ended {
 					lost()
 				}
 				return ended
 			})
-			next = time.After(20*time.Millisecond + time.Duration(len(taps))*10*time.Microsecond)
+			next = time.After(20*time.Millisecond + time.Duration(len(watchSockets))*10*time.Microsecond)
 		case <-ctx.Done():
-			for _, t := range taps {
+			for _, t := range watchSockets {
 				syscall.Close(int(t))
 			}
 			return
@@ -143,7 +143,7 @@ func sweep(ctx context.Context, opened <-chan tap, lost func()) {
 }
 
 // empty throws away what has arrived, which Linux does without copying it. It reports whether the stream goes on.
-func (t tap) empty(scratch []byte) bool {
+func (t watchSocket) empty(scratch []byte) bool {
 	for {
 		n, _, err := unix.Recvfrom(int(t), scratch, unix.MSG_TRUNC|unix.MSG_DONTWAIT)
 		switch {

@@ -32,7 +32,7 @@ type document struct {
 	name, post      string
 	agents, editors [3][]*writer
 	mirrors         [3]*mirror // nil where it is not followed
-	owners          [3]*lane   // nil where any node will do
+	owners          [3]*sender // nil where any node will do
 	turn            atomic.Uint32
 }
 
@@ -57,11 +57,11 @@ func (d *document) source(s *site, now time.Duration) *mirror {
 	return best
 }
 
-// lane returns the document's owner at a site, or else takes turns among the nodes that have not just failed.
-func (d *document) lane(s *site) *lane {
+// sender returns the document's owner at a site, or else takes turns among the nodes that have not just failed.
+func (d *document) sender(s *site) *sender {
 	l := d.owners[s.index]
-	for tries := 0; tries < len(s.lanes) && (l == nil || l.shunned()); tries++ {
-		l = s.lanes[int(d.turn.Add(1))%len(s.lanes)]
+	for tries := 0; tries < len(s.senders) && (l == nil || l.failedLately()); tries++ {
+		l = s.senders[int(d.turn.Add(1))%len(s.senders)]
 	}
 	return l
 }
@@ -153,7 +153,7 @@ func (r *run) seedAll(ctx context.Context, sizes []int) error {
 func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	c, err := r.clientOf(s.lanes[i/r.Parts/3%len(s.lanes)])
+	c, err := r.clientOf(s.senders[i/r.Parts/3%len(s.senders)])
 	if err != nil {
 		return err
 	}
@@ -173,9 +173,9 @@ func (r *run) seed(ctx context.Context, s *site, i, size int) error {
 func firstDraft(doc, size int) string { return prose.New(uint64(doc + 1)).Contract(size) }
 
 // clientOf returns a client that prefers one node, and stays at its site.
-func (r *run) clientOf(l *lane) (*client.Client, error) {
+func (r *run) clientOf(l *sender) (*client.Client, error) {
 	urls := []string{l.url}
-	for _, other := range l.site.lanes {
+	for _, other := range l.site.senders {
 		if other != l {
 			urls = append(urls, other.url)
 		}
@@ -194,7 +194,7 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 		if !r.AnyNode {
 			doc.owners[m.site.index] = r.ownerOf(ctx, doc, m.site)
 		}
-		c, err := r.clientOf(doc.lane(m.site))
+		c, err := r.clientOf(doc.sender(m.site))
 		if err != nil {
 			return err
 		}
@@ -217,13 +217,13 @@ func (r *run) hasText(ctx context.Context, m *mirror) error {
 }
 
 // ownerOf returns the node that hosts a document at a site, or nil if the site does not say.
-func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *lane {
+func (r *run) ownerOf(ctx context.Context, doc *document, s *site) *sender {
 	var owner struct{ URL string }
-	if len(s.lanes) == 1 || r.getJSON(ctx, doc.lane(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
+	if len(s.senders) == 1 || r.getJSON(ctx, doc.sender(s).url+"/v1/docs/"+doc.name+"/owner", &owner) != nil {
 		return nil
 	}
-	if i := slices.IndexFunc(s.lanes, func(l *lane) bool { return l.url == owner.URL }); i >= 0 {
-		return s.lanes[i]
+	if i := slices.IndexFunc(s.senders, func(l *sender) bool { return l.url == owner.URL }); i >= 0 {
+		return s.senders[i]
 	}
 	return nil
 }

@@ -119,7 +119,7 @@ func (o outage) signOfLife(ctx context.Context) (time.Duration, error) {
 	alive := func() error {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		_, err := o.run.request(ctx, http.MethodGet, o.site.lanes[0].url+"/healthz", "")
+		_, err := o.run.request(ctx, http.MethodGet, o.site.senders[0].url+"/healthz", "")
 		return err
 	}
 	if alive() == nil {
@@ -131,7 +131,7 @@ func (o outage) signOfLife(ctx context.Context) (time.Duration, error) {
 
 // glance reads the start of the text at the failed site, once.
 func (o outage) glance(ctx context.Context, length int) (doc client.Document, err error) {
-	err = o.run.getJSON(ctx, fmt.Sprintf("%s/v1/docs/%s?to=%d", o.site.lanes[0].url, o.run.Doc, length), &doc)
+	err = o.run.getJSON(ctx, fmt.Sprintf("%s/v1/docs/%s?to=%d", o.site.senders[0].url, o.run.Doc, length), &doc)
 	return doc, err
 }
 
@@ -140,7 +140,7 @@ func (o outage) retire(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var errs []error
-	for _, l := range o.site.nearest[1].lanes {
+	for _, l := range o.site.nearest[1].senders {
 		errs = append(errs, until(ctx, time.Second, func() error {
 			_, err := o.run.request(ctx, http.MethodPost, l.url+"/v1/admin/retire", fmt.Sprintf(`{"site":%q}`, o.site.name))
 			return err

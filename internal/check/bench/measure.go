@@ -40,8 +40,8 @@ func (r *run) setPace(p pace) {
 	}
 	for _, s := range r.homes {
 		rate, _ := p.at(s.index)
-		for _, l := range s.lanes {
-			l.warm(8 + int(1.25*rate*r.floor(s, nil).Seconds())/len(s.lanes)/r.Parts)
+		for _, l := range s.senders {
+			l.warm(8 + int(1.25*rate*r.floor(s, nil).Seconds())/len(s.senders)/r.Parts)
 		}
 	}
 	r.pace.Store(&p)

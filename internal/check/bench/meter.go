@@ -23,13 +23,13 @@ type reading struct {
 
 // readMeters reads every node, and last this process, whose cost includes a local cluster's proxies.
 func (r *run) readMeters(ctx context.Context) []reading {
-	var lanes []*lane
+	var senders []*sender
 	for _, s := range r.sites {
-		lanes = append(lanes, s.lanes...)
+		senders = append(senders, s.senders...)
 	}
-	readings := make([]reading, len(lanes))
+	readings := make([]reading, len(senders))
 	var all sync.WaitGroup
-	for i, l := range lanes {
+	for i, l := range senders {
 		all.Go(func() { readings[i] = r.readNode(ctx, l) })
 	}
 	all.Wait()
@@ -40,7 +40,7 @@ func (r *run) readMeters(ctx context.Context) []reading {
 const loadProcess = "load"
 
 // readNode asks the kernel about a local node, and believes the metrics of any other.
-func (r *run) readNode(ctx context.Context, l *lane) reading {
+func (r *run) readNode(ctx context.Context, l *sender) reading {
 	var metrics map[string]float64
 	if l.node == nil || l.node.State() == lab.Running {
 		metrics = r.scrape(ctx, l)
@@ -62,7 +62,7 @@ func (r *run) readNode(ctx context.Context, l *lane) reading {
 }
 
 // scrape returns a node's metrics that have no labels.
-func (r *run) scrape(ctx context.Context, l *lane) map[string]float64 {
+func (r *run) scrape(ctx context.Context, l *sender) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	page, _ := r.request(ctx, http.MethodGet, l.url+"/metrics", "")

@@ -83,5 +83,5 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at, shed: shed}
 	e.body, e.id = a.encode(d, r.ids, d.writer.number(index))
 	home.inFlight.Add(1)
-	doc.lane(to).submit(e)
+	doc.sender(to).submit(e)
 }

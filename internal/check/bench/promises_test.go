@@ -14,14 +14,14 @@ import (
 // These tests run real processes behind the standard links. They use a short text, so that they fit a
 // small machine under the race detector, and assert no speeds: the scenarios measure those at full size.
 
-// A story is a run that a test directs.
-type story struct {
+// A directedRun is a run that a test directs.
+type directedRun struct {
 	*run
 	t   *testing.T
 	ctx context.Context
 }
 
-func newStory(t *testing.T, poolLimit int64) story {
+func newDirectedRun(t *testing.T, poolLimit int64) directedRun {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
@@ -39,12 +39,12 @@ func newStory(t *testing.T, poolLimit int64) story {
 		}
 		r.close()
 	})
-	s := story{r, t, ctx}
+	s := directedRun{r, t, ctx}
 	s.must(r.prepare(ctx, r.peakCast(), pace{}))
 	return s
 }
 
-func (s story) must(err error) {
+func (s directedRun) must(err error) {
 	s.t.Helper()
 	if err != nil {
 		s.t.Fatal(err)
@@ -52,7 +52,7 @@ func (s story) must(err error) {
 }
 
 // goOn waits until so many more edits from a site have been acknowledged.
-func (s story) goOn(home *site, edits int) {
+func (s directedRun) goOn(home *site, edits int) {
 	s.t.Helper()
 	for from, acks := s.now(), 0; acks < edits; {
 		s.must(sleep(s.ctx, 50*time.Millisecond))
@@ -66,7 +66,7 @@ func (s story) goOn(home *site, edits int) {
 }
 
 // finish makes all the checks that follow any scenario.
-func (s story) finish() {
+func (s directedRun) finish() {
 	s.t.Helper()
 	s.must(s.check(s.ctx))
 	for _, failure := range s.failures.lines() {
@@ -74,7 +74,7 @@ func (s story) finish() {
 	}
 }
 
-func (s story) requireSpent(at *site) {
+func (s directedRun) requireSpent(at *site) {
 	s.t.Helper()
 	pool, err := at.client.Pool(s.ctx, "")
 	s.must(err)
@@ -90,7 +90,7 @@ const (
 )
 
 func TestASiteKilledAndWipedAtPeakLosesNothing(t *testing.T) {
-	s := newStory(t, amplePool)
+	s := newDirectedRun(t, amplePool)
 	s.setPace(pace{rate: peakRate})
 	victim := s.sites[0]
 	s.goOn(victim, 1000)
@@ -118,7 +118,7 @@ func TestNoSplitNearTheLimitOverspends(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, smallPool)
+			s := newDirectedRun(t, smallPool)
 			s.setPace(pace{rate: testRate})
 			s.goOn(s.sites[0], 500) // About half of the pool is gone, and the split is asked for four times the rest.
 			split(s.lab, s.lab.Site(lab.Varnholm), s.lab.Site(lab.KestrelBay), s.lab.Site(lab.Northmoor))
@@ -133,7 +133,7 @@ func TestNoSplitNearTheLimitOverspends(t *testing.T) {
 func TestOneSiteCanSpendTheWholePool(t *testing.T) {
 	for i, name := range lab.Sites {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(t, smallPool)
+			s := newDirectedRun(t, smallPool)
 			p := pace{rate: testRate}
 			p.agents[i] = 1
 			s.setPace(p)
@@ -145,7 +145,7 @@ func TestOneSiteCanSpendTheWholePool(t *testing.T) {
 }
 
 func TestTwoSitesCanSpendWhatACutOffOneHadNot(t *testing.T) {
-	s := newStory(t, smallPool)
+	s := newDirectedRun(t, smallPool)
 	s.setPace(pace{rate: testRate})
 	s.goOn(s.sites[2], 100)
 	s.lab.Isolate(s.lab.Site(lab.Northmoor), lab.Blackhole)
@@ -157,7 +157,7 @@ func TestTwoSitesCanSpendWhatACutOffOneHadNot(t *testing.T) {
 
 // The checks are only worth having if they fail when the cluster's word and its state differ.
 func TestTheChecksCatchLies(t *testing.T) {
-	s := newStory(t, amplePool)
+	s := newDirectedRun(t, amplePool)
 	s.setPace(pace{rate: testRate})
 	home := s.sites[0]
 	s.goOn(home, 100)

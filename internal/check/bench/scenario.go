@@ -11,13 +11,13 @@ import (
 	"quillmesh.dev/quillmesh/client"
 )
 
-// Scenario is one story to play against a cluster.
+// Scenario is one sequence of load and faults to play against a cluster.
 type Scenario struct {
 	Name, Summary string
 	// Flags holds its own settings, if it has any.
 	Flags *pflag.FlagSet
 
-	poolLimit int64 // of a local cluster, if the story is about the limit
+	poolLimit int64 // of a local cluster, if the scenario is about the limit
 	nodes     int   // a site, likewise
 	secure    bool  // a local cluster has TLS and credentials, whatever the options say
 	play      func(context.Context, *run) error
@@ -53,7 +53,7 @@ func (r *run) steady(rate float64) pace { return pace{rate: cmp.Or(r.Rate, rate)
 
 func (r *run) lasting(d time.Duration) time.Duration { return cmp.Or(r.Duration, d) }
 
-// prepare is how most stories begin: documents written and aged, watchers watching, and the load under way.
+// prepare is how most scenarios begin: documents written and aged, watchers watching, and the load under way.
 func (r *run) prepare(ctx context.Context, c cast, p pace) error {
 	if err := r.open(ctx, c); err != nil {
 		return err

@@ -18,7 +18,7 @@ func catchUp() *Scenario {
 		if err != nil {
 			return err
 		}
-		idle := r.readNode(ctx, o.site.nearest[1].lanes[0])
+		idle := r.readNode(ctx, o.site.nearest[1].senders[0])
 		p := r.steady(peakRate)
 		if err := r.prepare(ctx, r.peakCast(), p); err != nil {
 			return err
@@ -46,7 +46,7 @@ func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {
 	away.away = o.site
 	var heap, resident int64
 	for _, s := range o.site.nearest[1:] {
-		aged := r.readNode(ctx, r.docs[0].lane(s))
+		aged := r.readNode(ctx, r.docs[0].sender(s))
 		heap, resident = max(heap, aged.heap), max(resident, aged.resident)
 	}
 	r.figure("live_heap_mb", megabytes(heap))
@@ -56,7 +56,7 @@ func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {
 		return err
 	}
 	after, err := r.hold(ctx, "after", p, r.lasting(10*time.Second))
-	r.figure("snapshot_mb", megabytes(r.readNode(ctx, r.docs[0].lane(o.site)).snapshot))
+	r.figure("snapshot_mb", megabytes(r.readNode(ctx, r.docs[0].sender(o.site)).snapshot))
 	r.show(back, away, after)
 	return err
 }

@@ -100,9 +100,9 @@ func nodeFailure() *Scenario {
 }
 
 // findVictim returns the node that hosts the hottest document at the first site, and which documents it hosts.
-func (r *run) findVictim(ctx context.Context) (victim *lane, hosted []bool) {
+func (r *run) findVictim(ctx context.Context) (victim *sender, hosted []bool) {
 	s := r.sites[0]
-	victim, hosted = cmp.Or(r.ownerOf(ctx, r.docs[0], s), s.lanes[0]), make([]bool, len(r.docs))
+	victim, hosted = cmp.Or(r.ownerOf(ctx, r.docs[0], s), s.senders[0]), make([]bool, len(r.docs))
 	each(ctx, len(r.docs), func(ctx context.Context, i int) error {
 		hosted[i] = r.plays(i) && cmp.Or(r.ownerOf(ctx, r.docs[i], s), victim) == victim
 		return nil

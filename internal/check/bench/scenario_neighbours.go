@@ -137,7 +137,7 @@ func oneSentence(ctx context.Context, m *mirror) error {
 func fullReads(ctx context.Context, m *mirror) error {
 	end := m.run.now() + time.Second
 	return each(ctx, 4, func(context.Context, int) error {
-		c, err := m.doc.lane(m.site).dial()
+		c, err := m.doc.sender(m.site).dial()
 		if err != nil {
 			return err
 		}

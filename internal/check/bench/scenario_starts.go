@@ -178,7 +178,7 @@ func (r *run) insist(ctx context.Context, doc *document, s *site, edit client.Ed
 		return ack, err
 	}
 	err = until(ctx, 20*time.Millisecond, func() error {
-		answer, err := r.request(ctx, http.MethodPost, doc.lane(s).url+"/v1/docs/"+doc.name+"/edits", string(body))
+		answer, err := r.request(ctx, http.MethodPost, doc.sender(s).url+"/v1/docs/"+doc.name+"/edits", string(body))
 		return cmp.Or(err, json.Unmarshal(answer, &ack))
 	})
 	return ack, err
@@ -192,7 +192,7 @@ func (r *run) awaitFullCopy(ctx context.Context, s *site) (took time.Duration, e
 	began := r.now()
 	err = until(ctx, 200*time.Millisecond, func() error {
 		var status struct{ Ready, Backfilled bool }
-		if err := r.getJSON(ctx, s.lanes[0].url+"/v1/cluster", &status); err != nil {
+		if err := r.getJSON(ctx, s.senders[0].url+"/v1/cluster", &status); err != nil {
 			return err
 		}
 		if !status.Ready || !status.Backfilled {
@@ -206,7 +206,7 @@ func (r *run) awaitFullCopy(ctx context.Context, s *site) (took time.Duration, e
 // largestMemory is the most memory that any node of the sites has, and has had.
 func (r *run) largestMemory(ctx context.Context, sites []*site) (largest reading) {
 	for _, s := range sites {
-		for _, l := range s.lanes {
+		for _, l := range s.senders {
 			node := r.readNode(ctx, l)
 			largest.resident, largest.peak = max(largest.resident, node.resident), max(largest.peak, node.peak)
 		}

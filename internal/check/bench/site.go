@@ -23,14 +23,14 @@ import (
 type site struct {
 	index   int
 	name    string
-	lanes   []*lane
+	senders []*sender
 	client  *client.Client // stays at this site
 	nearest []*site        // all three, itself first
 
 	records   records
 	timings   timings
 	inFlight  atomic.Int64
-	allowance atomic.Int64 // how many more connections its lanes may open
+	allowance atomic.Int64 // how many more connections its senders may open
 }
 
 // connect prepares to talk to three sites. It sends nothing yet.
@@ -78,9 +78,9 @@ func (r *run) newSite(index int, target Site, config *tls.Config) (s *site, err 
 		if err != nil {
 			return nil, err
 		}
-		s.lanes = append(s.lanes, &lane{endpoint: e, url: strings.TrimRight(url, "/"), run: r, site: s})
+		s.senders = append(s.senders, &sender{endpoint: e, url: strings.TrimRight(url, "/"), run: r, site: s})
 		if r.lab != nil {
-			s.lanes[i].node = r.lab.Site(s.name)[i]
+			s.senders[i].node = r.lab.Site(s.name)[i]
 		}
 	}
 	return s, nil

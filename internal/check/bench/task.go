@@ -228,7 +228,7 @@ func (t *task) replace() {
 	t.tasks.sent.Store(id, rewrite{t.old, t.new})
 	t.home.inFlight.Add(1)
 	e := &edit{record: rec, doc: t.doc, home: t.home, line: "POST /v1/docs/" + t.doc.name + "/replace", body: body, id: []byte(id), baseAge: t.due - t.readAt}
-	t.doc.lane(t.doc.route(t.home, 0, r.now())).submit(e)
+	t.doc.sender(t.doc.route(t.home, 0, r.now())).submit(e)
 }
 
 func (ts *tasks) wait(t *task) {

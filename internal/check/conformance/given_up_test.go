@@ -20,10 +20,10 @@ import (
 
 func TestVersionsThatAnOverrideGaveUp(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, 1)
+	s := newScenario(t, 1)
 	lost, survivor := s.Nodes[:2], s.Nodes[2]
 	s.Isolate(lab.Group{survivor}, lab.Reset)
-	s.writeDoomed(lost)
+	s.writeWhatIsGivenUp(lost)
 	must(t, lost.Wipe())
 	s.Heal()
 	must(t, lost[0].Start())
@@ -39,11 +39,11 @@ func TestVersionsThatAnOverrideGaveUp(t *testing.T) {
 
 func TestVersionsThatARestoreGaveUp(t *testing.T) {
 	t.Parallel()
-	s, archives := newStory(t, 1), t.TempDir()
+	s, archives := newScenario(t, 1), t.TempDir()
 	for _, n := range s.Nodes {
 		run(t, n, "disk", "save", filepath.Join(archives, n.Name+".tar.zst"), "--url", n.URL)
 	}
-	s.writeDoomed(s.Nodes)
+	s.writeWhatIsGivenUp(s.Nodes)
 	must(t, s.Nodes.Stop())
 	for _, n := range s.Nodes {
 		must(t, os.RemoveAll(filepath.Join(n.Data, "store")))
@@ -57,20 +57,20 @@ func TestVersionsThatARestoreGaveUp(t *testing.T) {
 // Nothing tells these nodes that their disks went back, and they go back to the same copies twice.
 func TestVersionsThatOldDisksGaveUp(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, 2)
+	s := newScenario(t, 2)
 	for _, n := range s.Nodes {
 		must(t, n.SaveDisk("old"))
 	}
 	for range 2 {
-		s.writeDoomed(s.Nodes)
+		s.writeWhatIsGivenUp(s.Nodes)
 		must(t, s.Nodes.RestoreDisk("old"))
 		must(t, s.Nodes.Start())
 		s.outgrow(s.Nodes)
 	}
 }
 
-// A story is a cluster, and what its clients remember. Document "d" is older than the history that is given up, and "e" begins in it.
-type story struct {
+// A scenario is a cluster, and what its clients remember. Document "d" is older than the history that is given up, and "e" begins in it.
+type scenario struct {
 	*lab.Cluster
 	t      *testing.T
 	kept   issued   // from before that history
@@ -82,8 +82,8 @@ type story struct {
 
 type issued struct{ doc, version, text string }
 
-func newStory(t *testing.T, nodes int) *story {
-	s := &story{t: t}
+func newScenario(t *testing.T, nodes int) *scenario {
+	s := &scenario{t: t}
 	s.Cluster, _, _ = start(t, lab.Config{Nodes: nodes, Delays: &lab.Delays{}})
 	for _, n := range s.Nodes {
 		s.kept = s.write(n, "d", "kept ")
@@ -96,7 +96,7 @@ func newStory(t *testing.T, nodes int) *story {
 }
 
 // write adds to the end of a document, which it creates if need be.
-func (s *story) write(n *lab.Node, doc, words string) issued {
+func (s *scenario) write(n *lab.Node, doc, words string) issued {
 	create(s.t, n, doc)
 	path := "/v1/docs/" + doc
 	base := want(s.t, n, "GET "+path+"?fresh=true", "", "200")
@@ -109,8 +109,8 @@ func (s *story) write(n *lab.Node, doc, words string) issued {
 	return issued{doc, version, base.Text + words}
 }
 
-// writeDoomed writes more than the new history will, so that its offsets reach past the end of that one's texts.
-func (s *story) writeDoomed(nodes lab.Group) {
+// writeWhatIsGivenUp writes more than the new history will, so that its offsets reach past the end of that one's texts.
+func (s *scenario) writeWhatIsGivenUp(nodes lab.Group) {
 	for i := range 3 {
 		for _, doc := range []string{"d", "e"} {
 			s.doomed = append(s.doomed, s.write(nodes[i%len(nodes)], doc, strings.Repeat("doomed ", 50)))
@@ -119,7 +119,7 @@ func (s *story) writeDoomed(nodes lab.Group) {
 }
 
 // outgrow writes the new history while clients use the old one's versions, and has them try again afterwards.
-func (s *story) outgrow(nodes lab.Group) {
+func (s *scenario) outgrow(nodes lab.Group) {
 	labtest.WaitReady(s.t, nodes)
 	create(s.t, nodes[0], "e")
 	var clients sync.WaitGroup
@@ -137,7 +137,7 @@ func (s *story) outgrow(nodes lab.Group) {
 }
 
 // refill has a node that never saw either history learn the difference from the others.
-func (s *story) refill() {
+func (s *scenario) refill() {
 	s.awaitBackfill()
 	n := s.Nodes[:1]
 	must(s.t, n.Wipe())
@@ -145,14 +145,14 @@ func (s *story) refill() {
 	s.outgrow(n)
 }
 
-func (s *story) awaitBackfill() {
+func (s *scenario) awaitBackfill() {
 	for _, n := range s.Nodes {
 		eventually(s.t, "a full copy", func() bool { return strings.Contains(ask(s.t, n, "GET /v1/cluster", "").body, `"backfilled":true`) })
 	}
 }
 
 // useOld sends every request that takes a version, with every version that was given up, to every node.
-func (s *story) useOld(clients *sync.WaitGroup, nodes lab.Group) {
+func (s *scenario) useOld(clients *sync.WaitGroup, nodes lab.Group) {
 	for _, n := range nodes {
 		for _, old := range s.doomed {
 			s.sent++
@@ -177,14 +177,14 @@ func (s *story) useOld(clients *sync.WaitGroup, nodes lab.Group) {
 	}
 }
 
-func (s *story) mustRefuse(n *lab.Node, request string, a answer) {
+func (s *scenario) mustRefuse(n *lab.Node, request string, a answer) {
 	if a.status != 0 && a.status != 503 && a.outcome() != "410 version_too_old" && a.outcome() != "400 bad_request" {
 		s.taken(n, request, fmt.Sprintf("%d %.200s", a.status, a.body))
 	}
 }
 
 // watchOld lets a stream be refused, or start over.
-func (s *story) watchOld(n *lab.Node, path string) {
+func (s *scenario) watchOld(n *lab.Node, path string) {
 	response, err := patient.Get(n.URL + path)
 	if err != nil {
 		s.t.Errorf("%s at %s: %v", path, n, err)
@@ -200,7 +200,7 @@ func (s *story) watchOld(n *lab.Node, path string) {
 }
 
 // taken reports the first few of what may be thousands.
-func (s *story) taken(n *lab.Node, request, got string) {
+func (s *scenario) taken(n *lab.Node, request, got string) {
 	if s.takings.Add(1) <= 10 {
 		s.t.Errorf("%s at %s took a version that was given up: %s", request, n, got)
 	}
@@ -208,7 +208,7 @@ func (s *story) taken(n *lab.Node, request, got string) {
 
 // checkTexts wants no trace of the old history, nor of an edit on it, and that its clients are told to read again.
 // A version from before both has its own text, if any.
-func (s *story) checkTexts(nodes lab.Group) {
+func (s *scenario) checkTexts(nodes lab.Group) {
 	for _, n := range nodes {
 		for _, doc := range []string{"d", "e"} {
 			text := want(s.t, n, "GET /v1/docs/"+doc+"?fresh=true", "", "200").Text

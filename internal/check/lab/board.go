@@ -71,8 +71,8 @@ func (b *board) obey(o order) (r reading) {
 	return r
 }
 
-// takePulse sleeps as the proxies do, for as long as the process lives, to learn how late they wake.
-func (b *board) takePulse() {
+// measureWakeups sleeps as the proxies do, for as long as the process lives, to learn how late they wake.
+func (b *board) measureWakeups() {
 	for {
 		due := time.Now().Add(20 * time.Millisecond)
 		alarm.SleepUntil(due)
@@ -94,7 +94,7 @@ func (b *board) Close() error {
 func CarryLinks(orders io.Reader, readings io.Writer) error {
 	b, in, out := &board{wires: map[pair]*wire{}}, json.NewDecoder(orders), json.NewEncoder(readings)
 	defer b.Close()
-	go b.takePulse()
+	go b.measureWakeups()
 	for {
 		var o order
 		if err := in.Decode(&o); err == io.EOF {

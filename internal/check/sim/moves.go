@@ -70,11 +70,11 @@ func (w *World) register(learner *process) {
 	s := learner.site
 	s.process, s.learner, s.disk, s.bad = learner, nil, learner.disk, true
 	for _, h := range learner.hosted {
-		var bequest []byte
+		var handoffState []byte
 		if predecessor := s.predecessors[h.shard]; predecessor != nil {
-			bequest = predecessor.HandOff(h.status.Committed)
+			handoffState = predecessor.HandOff(h.status.Committed)
 		}
-		h.Promote(bequest)
+		h.Promote(handoffState)
 		learner.after(0, func() { learner.step(h) })
 	}
 }

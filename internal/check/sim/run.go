@@ -104,7 +104,7 @@ func drawSetup(seed uint64) Setup {
 	return setup
 }
 
-// found waits for the three sites to meet, and creates the first document.
+// found waits for the three sites to form a view, and creates the first document.
 func (w *World) found() {
 	w.converge(10 * time.Second)
 	w.call(w.sites[0].process, w.setup.Docs[0], &pendingRequest{request: &replica.Create{Doc: w.setup.Docs[0]}})

@@ -160,16 +160,16 @@ func (c Check) round(ctx context.Context, driver *drive.Driver, storms *storm.Ma
 	} else {
 		healed <- 0
 	}
-	var pulses errgroup.Group
-	pulses.Go(func() error { return noteHiccups(stormy, round, dir) })
-	pulses.Go(func() error { noteLateLinks(stormy, round, storms.Cluster); return nil })
+	var monitors errgroup.Group
+	monitors.Go(func() error { return noteHiccups(stormy, round, dir) })
+	monitors.Go(func() error { noteLateLinks(stormy, round, storms.Cluster); return nil })
 	err = round.Load(ctx)
 	quiet := round.Now()
 	quiet = max(quiet, <-healed)
 	for _, n := range storms.Cluster.Nodes.Crashed() {
 		storms.Record(&record.Fault{Kind: "crash", What: n.Name + " crashed", From: quiet, To: quiet, Over: quiet, Failure: n.LogTail(60)})
 	}
-	err = errors.Join(err, pulses.Wait(), round.Finish(ctx, quiet))
+	err = errors.Join(err, monitors.Wait(), round.Finish(ctx, quiet))
 	if round.Number < c.Rounds {
 		// A day that was opened early keeps its own limit. The next round is judged alone, and could not know that.
 		select {

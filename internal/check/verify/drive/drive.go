@@ -37,7 +37,7 @@ type Config struct {
 	Docs          int // The first has Size characters and most of the edits; the rest are small, and always read whole.
 	Size          int
 	Rate          float64 // Edits a second, open loop.
-	Clashes       float64 // Pairs of contents under one ID, a second. Each may cost a meeting.
+	Clashes       float64 // Pairs of contents under one ID, a second. Each may cost a view change.
 	Duration      time.Duration
 	Clients       int // The most edits under way at once; without limit if zero.
 	Watchers      int

@@ -17,7 +17,7 @@ const longHoldTTL = 12 * time.Second
 
 // TryHolds has an agent reserve across midnight. It then follows holds that are released by an administrator,
 // by the agent itself and, with security on, by the agent's revocation. It needs the nodes' clock.
-func (r *Round) TryHolds(ctx context.Context, seed uint64, agent, doomed Caller) {
+func (r *Round) TryHolds(ctx context.Context, seed uint64, agent, revoked Caller) {
 	var wg sync.WaitGroup
 	midnight := r.Period - time.Duration(time.Now().UnixNano())%r.Period
 	if midnight < 15*time.Second {
@@ -28,8 +28,8 @@ func (r *Round) TryHolds(ctx context.Context, seed uint64, agent, doomed Caller)
 		sleep(ctx, time.Second)
 	}
 	holders := map[string]Caller{record.ByAdministrator: agent, record.ByHolder: agent}
-	if doomed.Credential != "" {
-		holders[record.ByRevocation] = doomed
+	if revoked.Credential != "" {
+		holders[record.ByRevocation] = revoked
 	}
 	for how, holder := range holders {
 		random := rand.New(rand.NewPCG(seed, uint64(len(how))))

@@ -56,7 +56,7 @@ func newSlots() slots {
 	return slots{make(chan struct{}, maxInFlight), make(chan struct{}, maxInFlight)}
 }
 
-// take takes a slot at the given node or, if that is swamped, at the next that is not.
+// take takes a slot at the given node or, if that is overloaded, at the next that is not.
 func (r *Round) take(node, kind int) (at int, release func()) {
 	release = func() { <-r.slots[at][kind] }
 	for i := range r.Nodes {

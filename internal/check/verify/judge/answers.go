@@ -102,7 +102,7 @@ func (e *edit) knownAt(a record.Attempt) bool {
 
 // checkOnce checks an edit's fate against its answers, its rivals and the ledger, once every text has been seen.
 func (t *trial) checkOnce(e *edit) {
-	if e.void && e.shown.Load() {
+	if e.neverApplied && e.shown.Load() {
 		t.report(refusedTrace, e.sent.at, "a client saw %v", e)
 	}
 	if e.applied() && e.Request.Tokens > 0 && !e.charged {

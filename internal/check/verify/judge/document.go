@@ -43,19 +43,19 @@ type wordFacts struct {
 // edit is one content that a client sent, and its fate.
 type edit struct {
 	*record.Edit
-	doc      *document
-	number   int // In doc.edits.
-	recorder int
-	node     func(int) record.Node
-	first    word // It inserts first, first+1, ...
-	inserts  int32
-	deleted  []word
-	causes   []*edit
-	sent     moment
-	ack      *record.Attempt // The earliest acknowledgement.
-	void     bool            // Certainly never applied.
-	charged  bool
-	shown    atomic.Bool
+	doc          *document
+	number       int // In doc.edits.
+	recorder     int
+	node         func(int) record.Node
+	first        word // It inserts first, first+1, ...
+	inserts      int32
+	deleted      []word
+	causes       []*edit
+	sent         moment
+	ack          *record.Attempt // The earliest acknowledgement.
+	neverApplied bool            // Certainly never applied.
+	charged      bool
+	shown        atomic.Bool
 }
 
 func (e *edit) acked() moment { return moment{e.recorder, e.ack.Done} }

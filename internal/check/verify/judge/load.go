@@ -153,13 +153,13 @@ func (t *trial) take(event record.Event, recorder int) {
 }
 
 func (t *trial) newEdit(sent *record.Edit, recorder int) *edit {
-	e := &edit{Edit: sent, recorder: recorder, sent: moment{recorder, never}, void: true}
+	e := &edit{Edit: sent, recorder: recorder, sent: moment{recorder, never}, neverApplied: true}
 	e.node = func(i int) record.Node { return t.headers[recorder].Nodes[i] }
 	for i := range e.Attempts {
 		a := &e.Attempts[i]
 		t.calls = append(t.calls, call{a.Call, recorder, "edit"})
 		e.sent.at = min(e.sent.at, a.Sent)
-		e.void = e.void && a.Refused()
+		e.neverApplied = e.neverApplied && a.Refused()
 		if a.OK() && (e.ack == nil || a.Done < e.ack.Done) {
 			e.ack = a
 		}
@@ -198,7 +198,7 @@ func (t *trial) indexEdits() {
 		d.link(e)
 		if e.ack != nil {
 			d.acked.add(e.acked(), e)
-		} else if !e.void {
+		} else if !e.neverApplied {
 			d.unanswered++
 		}
 		for _, a := range e.Attempts {

@@ -60,7 +60,7 @@ func (t *trial) checkLedgers() days {
 	for _, e := range t.edits {
 		// An edit that only deletes leaves no word to know it by, so the ledger decides whether it can explain a missing one.
 		if e.inserts == 0 && e.Request.Tokens > 0 && !e.charged && !e.applied() && !t.mayShareCharge(e) {
-			e.void = true
+			e.neverApplied = true
 		}
 	}
 	return all
@@ -99,7 +99,7 @@ func (t *trial) checkCharge(d *day, row record.Charge) {
 	case paid == nil:
 		t.report(wrongCharge, contents[0].sent.at, "charged %d for %v", row.Tokens, contents)
 		return
-	case paid.void:
+	case paid.neverApplied:
 		t.report(refusedTrace, paid.sent.at, "charged %v", paid)
 	case len(contents) == 1 && len(paid.Attempts) == 1 && paid.ack != nil && dayKey(paid.ack.Day) != d.start.UnixNano():
 		t.report(wrongCharge, paid.sent.at, "%v was told day %s, and charged on %s", paid, paid.ack.Day, d.ledger.Day)

@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 )
 
-// versionFacts is what the first witness of a version saw.
+// versionFacts is what the first reader of a version saw.
 type versionFacts struct {
 	length int
 	digest uint64 // 0 until someone sees the whole text.
@@ -97,7 +97,7 @@ func (t *trial) checkShown(v *view, e *edit, who fmt.Stringer) {
 	if !e.shown.Load() {
 		e.shown.Store(true)
 	}
-	if !e.void && v.lacks(e) {
+	if !e.neverApplied && v.lacks(e) {
 		t.report(partEdit, v.seen.at, "%v has only part of %v", who, why{v, e})
 	}
 	for _, cause := range e.causes {
@@ -143,7 +143,7 @@ func (t *trial) checkFinalTexts() {
 
 func (t *trial) checkFate(e *edit, v *view, final *read) {
 	switch {
-	case e.void || !e.applied() && !e.charged || !v.lacks(e):
+	case e.neverApplied || !e.applied() && !e.charged || !v.lacks(e):
 	case e.ack != nil:
 		t.report(lostEdit, e.ack.Done, "the final %v lacks %v", final, why{v, e})
 	case e.shown.Load():

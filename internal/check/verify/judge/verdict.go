@@ -128,7 +128,7 @@ func (t *trial) counts() []Count {
 		{"hiccups of the machine or its links", int64(len(t.hiccups))},
 		{"edits sent", int64(len(t.edits))},
 		{"edits acknowledged", edits(func(e *edit) bool { return e.ack != nil })},
-		{"edits refused", edits(func(e *edit) bool { return e.void })},
+		{"edits refused", edits(func(e *edit) bool { return e.neverApplied })},
 		{"edits acknowledged on a base over a minute old", edits(func(e *edit) bool { return e.ack != nil && e.sent.at-e.BaseNewest > time.Minute })},
 		{"edits refused for too old a base", edits(func(e *edit) bool { return e.Attempts[0].Status == http.StatusGone })},
 		{"edits applied without an answer", edits(func(e *edit) bool { return e.ack == nil && e.applied() })},

@@ -56,7 +56,7 @@ func (v *view) lacksWithin(e *edit, depth int32) bool {
 	m := &v.memo[e.number]
 	if m.stamp != v.stamp || !m.lacks && m.depth < depth {
 		*m = memo{stamp: v.stamp, depth: depth}
-		m.lacks = e.void || v.clocks.before(v.seen, e.sent) || v.evidence(e, depth) >= 0
+		m.lacks = e.neverApplied || v.clocks.before(v.seen, e.sent) || v.evidence(e, depth) >= 0
 	}
 	return m.lacks
 }

@@ -10,9 +10,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 )
 
-// A lane carries edits to one node, each on a persistent connection of its own while it is in flight.
+// A sender carries edits to one node, each on a persistent connection of its own while it is in flight.
 // It opens more as it needs them, up to its site's allowance, and only then do edits queue.
-type lane struct {
+type sender struct {
 	endpoint
 	url    string
 	run    *run
@@ -38,12 +38,12 @@ type idler struct {
 // idleLimit ends the connections that a burst left behind, which would count as the node's memory.
 const idleLimit = 5 * time.Second
 
-func (l *lane) shunned() bool {
+func (l *sender) failedLately() bool {
 	failed := time.Duration(l.failed.Load())
 	return failed != 0 && l.run.now()-failed < time.Second
 }
 
-func (l *lane) submit(e *edit) {
+func (l *sender) submit(e *edit) {
 	if l.run.Batch > 0 && e.line == e.doc.post {
 		l.gather(e)
 		return
@@ -53,8 +53,8 @@ func (l *lane) submit(e *edit) {
 	l.dispatch(e)
 }
 
-// dispatch finds an edit or a batch its connection. It is called with the lane's lock.
-func (l *lane) dispatch(e *edit) {
+// dispatch finds an edit or a batch its connection. It is called with the sender's lock.
+func (l *sender) dispatch(e *edit) {
 	switch last := len(l.idle) - 1; {
 	case l.closed:
 	case last >= 0:
@@ -68,7 +68,7 @@ func (l *lane) dispatch(e *edit) {
 }
 
 // warm opens connections ahead of need, so that no edit waits for a handshake.
-func (l *lane) warm(workers int) {
+func (l *sender) warm(workers int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.keep = workers
@@ -77,14 +77,14 @@ func (l *lane) warm(workers int) {
 	}
 }
 
-func (l *lane) hire(first *edit) {
+func (l *sender) hire(first *edit) {
 	l.workers++
 	l.site.allowance.Add(-1)
 	go l.work(first)
 }
 
-func (l *lane) work(e *edit) {
-	w := worker{lane: l}
+func (l *sender) work(e *edit) {
+	w := worker{sender: l}
 	defer w.hangUp()
 	inbox := make(chan *edit, 1)
 	if e == nil {
@@ -105,7 +105,7 @@ func (l *lane) work(e *edit) {
 }
 
 // next waits for a worker's next edit. It returns nil once the worker is not needed.
-func (l *lane) next(inbox chan *edit) *edit {
+func (l *sender) next(inbox chan *edit) *edit {
 	l.mu.Lock()
 	switch {
 	case l.closed:
@@ -126,7 +126,7 @@ func (l *lane) next(inbox chan *edit) *edit {
 	return <-inbox
 }
 
-func (l *lane) close() {
+func (l *sender) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
@@ -140,12 +140,12 @@ func (l *lane) close() {
 }
 
 type worker struct {
-	lane *lane
-	conn *conn
+	sender *sender
+	conn   *conn
 }
 
 func (w *worker) post(e *edit) (status int, answer []byte, err error) {
-	status, answer, inDoubt, err := w.exchange(e.line, e.body, func() { e.sent.set(w.lane.run.now() - e.due) })
+	status, answer, inDoubt, err := w.exchange(e.line, e.body, func() { e.sent.set(w.sender.run.now() - e.due) })
 	e.inDoubt = e.inDoubt || inDoubt
 	return status, answer, err
 }
@@ -154,7 +154,7 @@ func (w *worker) post(e *edit) (status int, answer []byte, err error) {
 func (w *worker) exchange(line string, body []byte, sending func()) (status int, answer []byte, inDoubt bool, err error) {
 	reused := w.conn != nil
 	if !reused {
-		if w.conn, err = w.lane.dial(); err != nil {
+		if w.conn, err = w.sender.dial(); err != nil {
 			return 0, nil, false, err
 		}
 	}
