@@ -5,6 +5,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 
 *The contract* is the [promises](../docs/promises.md) and the [API](../docs/api.md). *Peak*, *Hot*, *Firm* and *the floor* are [defined with the benchmarks](../docs/bench.md).
 *The design*, with its *model*, *studies* and *prototype*, is the work that came before this code. It is not in the repository, and its figures are marked as its own.
+Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *card* and *heir*. [This table](words.md) gives today's word for each.
 
 ## The protocol
 

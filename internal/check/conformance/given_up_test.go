@@ -72,10 +72,10 @@ func TestVersionsThatOldDisksGaveUp(t *testing.T) {
 // A scenario is a cluster, and what its clients remember. Document "d" is older than the history that is given up, and "e" begins in it.
 type scenario struct {
 	*lab.Cluster
-	t      *testing.T
-	kept   issued   // from before that history
-	doomed []issued // from within it
-	sent   int
+	t       *testing.T
+	kept    issued   // from before that history
+	givenUp []issued // from within it
+	sent    int
 
 	takings atomic.Int32
 }
@@ -103,7 +103,7 @@ func (s *scenario) write(n *lab.Node, doc, words string) issued {
 	s.sent++
 	patch := fmt.Sprintf(`{"at":%d,"insert":%q}`, base.Length, words)
 	version := want(s.t, n, "POST "+path+"/edits", edit(fmt.Sprint("w:", s.sent), base.Version, 1, patch), "200").Version
-	if slices.ContainsFunc(s.doomed, func(old issued) bool { return old.version == version }) {
+	if slices.ContainsFunc(s.givenUp, func(old issued) bool { return old.version == version }) {
 		s.t.Errorf("%s gave version %s of %s to a second text", n, version, doc)
 	}
 	return issued{doc, version, base.Text + words}
@@ -113,7 +113,7 @@ func (s *scenario) write(n *lab.Node, doc, words string) issued {
 func (s *scenario) writeWhatIsGivenUp(nodes lab.Group) {
 	for i := range 3 {
 		for _, doc := range []string{"d", "e"} {
-			s.doomed = append(s.doomed, s.write(nodes[i%len(nodes)], doc, strings.Repeat("doomed ", 50)))
+			s.givenUp = append(s.givenUp, s.write(nodes[i%len(nodes)], doc, strings.Repeat("doomed ", 50)))
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (s *scenario) awaitBackfill() {
 // useOld sends every request that takes a version, with every version that was given up, to every node.
 func (s *scenario) useOld(clients *sync.WaitGroup, nodes lab.Group) {
 	for _, n := range nodes {
-		for _, old := range s.doomed {
+		for _, old := range s.givenUp {
 			s.sent++
 			path, v, id := "/v1/docs/"+old.doc, old.version, fmt.Sprint(s.sent)
 			for request, body := range map[string]string{
@@ -219,7 +219,7 @@ func (s *scenario) checkTexts(nodes lab.Group) {
 				s.t.Errorf("the new history of %s at %s is %q", doc, n, text)
 			}
 		}
-		for _, old := range s.doomed {
+		for _, old := range s.givenUp {
 			want(s.t, n, "GET /v1/docs/"+old.doc+"?at="+old.version, "", "410 version_too_old")
 		}
 		request := "GET /v1/docs/d?at=" + s.kept.version

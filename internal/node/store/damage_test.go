@@ -152,8 +152,8 @@ func TestRestoreRefusesWhatNoNodeWrote(t *testing.T) {
 		must(0, errors.Join(archive.WriteHeader(&tar.Header{Name: name}), archive.Close(), packed.Close()))
 	}
 	s := must(Open(t.TempDir()))
-	archives["a short claim"] = new(bytes.Buffer)
-	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Backup(archives["a short claim"]), s.Close()))
+	archives["a short owner record"] = new(bytes.Buffer)
+	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Backup(archives["a short owner record"]), s.Close()))
 	for name, archive := range archives {
 		if dir := t.TempDir(); Restore(dir, archive) == nil || len(must(os.ReadDir(dir))) > 0 {
 			t.Errorf("an archive with %s was restored, or left files", name)
