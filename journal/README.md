@@ -39,6 +39,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 ## Disks, links and nodes
 
+- [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
