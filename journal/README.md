@@ -28,6 +28,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
+- [Starts at any age, and refills](starts-and-refills.md): the new engine measured after 3,600,000 and 36,000,000 edits and with a 5 GB shard, six causes of wasted memory, and the targets that are still missed.
 
 ## The pool
 
