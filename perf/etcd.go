@@ -23,7 +23,7 @@ const leaderSite = 1
 
 // An etcdCluster has one member a site, with etcd's default timers, behind the lab's links.
 type etcdCluster [3]struct {
-	door    net.Listener // where the other members think that it listens
+	proxy   net.Listener // where the other members think that it listens
 	peerURL string
 	process *exec.Cmd
 	client  *clientv3.Client
@@ -33,11 +33,11 @@ func startEtcd(dir, cores string) (*etcdCluster, error) {
 	c := &etcdCluster{}
 	var members []string
 	for i := range c {
-		door, err := net.Listen("tcp", "127.0.0.1:0")
+		proxy, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return c, err
 		}
-		c[i].door, c[i].peerURL = door, "http://"+door.Addr().String()
+		c[i].proxy, c[i].peerURL = proxy, "http://"+proxy.Addr().String()
 		members = append(members, lab.Sites[i]+"="+c[i].peerURL)
 	}
 	for i := range c {
@@ -58,7 +58,7 @@ func (c *etcdCluster) startMember(site int, dir, cores, members string) (err err
 		"--listen-client-urls", client, "--advertise-client-urls", client)
 	go func() {
 		for {
-			conn, err := m.door.Accept()
+			conn, err := m.proxy.Accept()
 			if err != nil {
 				return
 			}
@@ -114,8 +114,8 @@ func (c *etcdCluster) close() {
 			m.process.Process.Kill()
 			m.process.Wait()
 		}
-		if m.door != nil {
-			m.door.Close()
+		if m.proxy != nil {
+			m.proxy.Close()
 		}
 	}
 }
