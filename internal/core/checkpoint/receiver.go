@@ -101,7 +101,8 @@ type Situation struct {
 	View view.Ballot
 	// MayEnter reports whether the replica may take its log from another view, which is not earlier than its own.
 	MayEnter func(*view.View) bool
-	// Quiet means that none of the replica's writes is under way.
+	// Quiet means that none of the replica's writes is under way, and that it has put none off.
+	// A record of the old log that reached the disk after the snapshot would be replayed on top of the snapshot's log.
 	Quiet bool
 }
 

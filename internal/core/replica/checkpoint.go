@@ -73,7 +73,9 @@ func (r *Replica) installSnapshot() {
 	}
 	own := r.view.Current().Ballot
 	mayEnter := func(next *view.View) bool { return !r.isForeign(next) && r.mayAdopt(next) }
-	if in := r.snapshots.Advance(checkpoint.Situation{View: own, MayEnter: mayEnter, Quiet: len(r.unsynced) == 0}); in != nil {
+	quiet := len(r.unsynced) == 0 && r.logs.Written() == r.logs.Held()
+	in := r.snapshots.Advance(checkpoint.Situation{View: own, MayEnter: mayEnter, Quiet: quiet})
+	if in != nil {
 		r.lastWrite++
 		r.snapshots.Install(in, own, r.lastWrite, func() { r.resume(in) })
 	}
