@@ -236,11 +236,14 @@ func (p *process) Commit(batch kv.Batch, done func(error)) {
 	p.after(p.w.upTo(p.site.syncTime), sync)
 }
 
-// Background takes a moment for a quick job, and up to 200 ms for any other.
+// Background takes a moment for a quick job, and up to 200 ms for any other, unless the run has slow texts.
 func (p *process) Background(class job.Class, work, done func()) {
 	before, after := 100*time.Millisecond+p.site.syncTime, 100*time.Millisecond
 	if class == job.Quick {
 		before, after = p.w.setup.QuickJobs, p.w.setup.QuickJobs
+	}
+	if class == job.Compute && p.w.setup.SlowTexts && p.w.now < p.w.chaosEnds {
+		before += p.w.upTo(3 * time.Second)
 	}
 	p.after(p.w.spread(before), func() {
 		work()

@@ -72,6 +72,9 @@ const drySeeds = payloadSeeds / 2
 // exitSeeds is the first of the seeds, up to drySeeds, in which processes are reported to have ended.
 const exitSeeds = drySeeds / 2
 
+// slowTextSeeds is the first of the seeds, up to exitSeeds, in which loading or merging a text can take seconds, as it does for a large one.
+const slowTextSeeds = exitSeeds / 2
+
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
@@ -91,6 +94,8 @@ func drawSetup(seed uint64) Setup {
 		Period: pick(w, 3*time.Second, 24*time.Hour),
 		Tuning: t,
 		Exits:  exitSeeds <= seed && seed < drySeeds,
+
+		SlowTexts: slowTextSeeds <= seed && seed < exitSeeds,
 	}
 	if drySeeds <= seed && seed < payloadSeeds {
 		setup.Dry, setup.Limit, setup.Period = true, 40*mesh.Shards, 24*time.Hour

@@ -99,6 +99,24 @@ func TestSeedsWithReportedExits(t *testing.T) {
 	someSeeds(t, exitSeeds)
 }
 
+func TestSeedsWithSlowTexts(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, slowTextSeeds)
+}
+
+// TestSeedsThatOnceFailed runs rare seeds, each of which found a bug. A mutant puts that bug back,
+// so make mutants tells when the code has changed so much that a seed no longer reaches it.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{
+		payloadSeeds + 567, // bug-write-after-install
+	} {
+		if _, err := Run(seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestReportedExitCostsNoAvailability(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/4, LivenessOverExits)
