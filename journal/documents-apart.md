@@ -57,6 +57,10 @@ The same measurement is charged to the edit's author, beyond a free 200 µs. An 
 
 ## Purging idle documents
 
-0.1 counted a version's seven days only while its document was in memory, so in practice deleted text was never purged. A candidate for the watermark now also carries a wall time, and a sweep reads the records every few hours.
-It is stamped by the *fastest* clock within hearing and judged by the *slowest*, of at least two. The pool's agreed clock would not do: two fast clocks move that.
-The two minutes are still measured by the process's own monotonic clock.
+0.1 counted a version's seven days only while its document was in memory, so in practice deleted text was never purged. A sweep now reads the records every few hours.
+
+Our first design stamped each candidate for the watermark with the *fastest* wall clock within hearing, and judged it by the *slowest*, of at least two.
+The simulator refuted it in 6 of 2,000 seeds with two wrong clocks (9000000500308 is one): two sites whose clocks jump by a year, while one of them cannot hear the third, give up versions that are seconds old.
+Asking all three clocks would only have made that rarer. So no wall clock is asked at all. A record says which run of a replica wrote it, and when by that run's monotonic clock.
+A record from any other run is at least as old as this run. The sweep writes ageing records again, so a restart loses at most the 2.6 hours since the last one.
+The price is that a node's downtime does not count, and that a node which never runs for 2.6 hours at a time never purges an idle document.

@@ -51,8 +51,7 @@ var testTuning = Tuning{
 }
 
 func newRig(t *testing.T, memory int) *rig {
-	wall := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
-	r := &rig{t: t, clock: Time{Instant: mesh.Instant(time.Hour), Slowest: wall, Fastest: wall}}
+	r := &rig{t: t, clock: Time{Instant: mesh.Instant(time.Hour)}}
 	r.open(kvtest.NewDisk(), memory)
 	return r
 }
@@ -94,12 +93,9 @@ func (r *rig) save() {
 	saving.Finish()
 }
 
-// pass lets time go by, on this process's clock and on the wall, and applies the promises of all sites that fall due.
-func (r *rig) pass(monotonic, wall time.Duration) {
-	r.clock.Instant, r.clock.Fastest = r.clock.Instant.Add(monotonic), r.clock.Fastest.Add(wall)
-	if !r.clock.Slowest.IsZero() {
-		r.clock.Slowest = r.clock.Slowest.Add(wall)
-	}
+// pass lets time go by, and applies the promises of all sites that fall due.
+func (r *rig) pass(d time.Duration) {
+	r.clock.Instant = r.clock.Instant.Add(d)
 	r.SetTime(r.clock)
 	for _, promise := range r.DuePromises(r) {
 		for site := range mesh.Everyone.All() {
@@ -165,7 +161,7 @@ func TestATextIsTheSameThroughSavesEvictionsAndRestarts(t *testing.T) {
 				r.restart()
 				want = saved
 			case n < 94:
-				r.pass(2*time.Minute, 2*time.Minute)
+				r.pass(2 * time.Minute)
 				saved = want
 			case want != "" && r.read("lease") != want:
 				t.Fatalf("seed %d, step %d: the text is %q, not %q", seed, i, r.read("lease"), want)
@@ -245,7 +241,7 @@ func TestTextsStayWithinTheBudgetAndSmallOnesComeFirst(t *testing.T) {
 	for i := range 8 {
 		doc := fmt.Sprint("large-", i)
 		r.apply(doc, "w:1", text.Patch{Insert: strings.Repeat("x", large)})
-		r.pass(2*time.Second, 2*time.Second)
+		r.pass(2 * time.Second)
 		if got := r.read(doc); len(got) != large || r.node.Used() > budget {
 			t.Fatalf("%s has %d characters, and %d bytes are used", doc, len(got), r.node.Used())
 		}
@@ -275,43 +271,47 @@ func TestDeletedTextCountsTowardsTheWeight(t *testing.T) {
 }
 
 // Nobody touches the document after its two edits, so it is on the disk for nearly all of the time.
-func TestAnIdleDocumentIsPurgedAfterAWeekByEveryClock(t *testing.T) {
-	week := func(r *rig) (weight int, admitted bool) {
+func TestAnIdleDocumentIsPurgedAfterAWeek(t *testing.T) {
+	for _, restartEvery := range []int{1000, 24} {
+		r := newRig(t, 1<<30)
 		r.apply("lease", "w:1", text.Patch{Insert: strings.Repeat("privileged ", 10_000)})
 		pasted := r.Get("lease").version
 		r.apply("lease", "w:2", text.Patch{Delete: 110_000, Insert: "redacted"})
-		for hour := range 8 * 24 {
-			r.pass(time.Hour, time.Hour)
-			if hour == 6*24 && !r.Get("lease").Admits(pasted) {
-				t.Error("a version is given up after six days")
+		for hour := 1; hour <= 9*24; hour++ {
+			r.pass(time.Hour)
+			if hour == 7*24-1 && !r.Get("lease").Admits(pasted) {
+				t.Errorf("with a restart every %d hours, a version is given up in under seven days", restartEvery)
+			}
+			if hour%restartEvery == 0 {
+				r.restart()
 			}
 		}
 		r.restart()
 		if got := r.read("lease"); got != "redacted" {
 			t.Errorf("it reads %q", got)
 		}
-		return r.Get("lease").Weight(), r.Get("lease").Admits(pasted)
-	}
-	if weight, admitted := week(newRig(t, 1<<30)); weight > 50_000 || admitted {
-		t.Errorf("after eight days it weighs %d, and the old version is admitted: %v", weight, admitted)
-	}
-	alone := newRig(t, 1<<30)
-	alone.clock.Slowest = time.Time{}
-	if _, admitted := week(alone); !admitted {
-		t.Error("it was purged on one clock's word")
+		if d := r.Get("lease"); d.Weight() > 50_000 || d.Admits(pasted) {
+			t.Errorf("with a restart every %d hours, it weighs %d after nine days, and the old version is admitted: %v", restartEvery, d.Weight(), d.Admits(pasted))
+		}
 	}
 }
 
-func TestAJumpOfEveryClockStillLeavesTwoMinutes(t *testing.T) {
+// The clock of the next process may stand anywhere.
+func TestTheTimeBetweenTwoSessionsDoesNotAgeAVersion(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.apply("lease", "w:1", text.Patch{Insert: "a"})
 	first := r.Get("lease").version
-	for i := range 10 {
-		r.pass(10*time.Second, 365*24*time.Hour)
-		r.apply("lease", fmt.Sprint("w:", 2+i), text.Patch{Insert: "b"})
+	r.apply("lease", "w:2", text.Patch{Insert: "b"})
+	for range 24 {
+		r.pass(time.Hour)
+	}
+	r.clock.Instant = r.clock.Instant.Add(365 * 24 * time.Hour)
+	r.restart()
+	for range 24 {
+		r.pass(time.Hour)
 	}
 	if !r.Get("lease").Admits(first) {
-		t.Error("a version was given up 100 s after it was superseded")
+		t.Error("a version was given up after two days")
 	}
 }
 
@@ -391,10 +391,10 @@ func TestRecordsLeaveEarlyWhenThereAreTooMany(t *testing.T) {
 		for i := range 60 {
 			r.apply(fmt.Sprint(round, "-", i), "id", text.Patch{Insert: "x"})
 		}
-		r.pass(2*time.Second, 0)
-		r.pass(2*time.Second, 0)
+		r.pass(2 * time.Second)
+		r.pass(2 * time.Second)
 		r.settle()
-		r.pass(2*time.Second, 0)
+		r.pass(2 * time.Second)
 		if len(r.Set.open) != want || r.node.records.Used() != want*recordBytes {
 			t.Errorf("after round %d, %d records are in memory and %d bytes counted; want %d records", round, len(r.Set.open), r.node.records.Used(), want)
 		}

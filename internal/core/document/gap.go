@@ -181,7 +181,7 @@ func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
 		if doc.Document == nil {
 			doc.Document = new(pb.Document)
 		}
-		adopt(recordFrom(own, 0), doc.Document)
+		adopt(recordFrom(own, session{}), doc.Document)
 	}
 	return &Adoption{t, docs}, nil
 }

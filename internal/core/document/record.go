@@ -138,21 +138,21 @@ func ManifestFrom(m *pb.Manifest) Manifest {
 	}
 }
 
-func (r *record) proto(now mesh.Instant) *pb.Document {
+func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 	m := &pb.Document{
 		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
 	}
-	r.window.writeTo(m, now)
+	r.window.writeTo(m, s, now)
 	if r.gap != nil {
 		m.Gap = &pb.Document_Gap{After: pb.Numbers(r.gap.After), Through: pb.Numbers(r.gap.Through), Text: r.gap.Text}
 	}
 	return m
 }
 
-func recordFrom(m *pb.Document, now mesh.Instant) record {
+func recordFrom(m *pb.Document, s session) record {
 	r := record{
-		version: pb.Vector(m.GetVersion()), touched: pb.Vector(m.GetTouched()), window: windowFrom(m, now),
+		version: pb.Vector(m.GetVersion()), touched: pb.Vector(m.GetTouched()), window: windowFrom(m, s),
 		forks: mapped(m.GetForks(), forkFrom), manifest: ManifestFrom(m.GetManifest()), weight: int(m.GetWeight()),
 	}
 	if gap := m.GetGap(); gap != nil {

@@ -39,7 +39,7 @@ func (s *Set) BeginSave(dropImages bool) *Saving {
 	s.dirty, s.saveWanted = nil, false
 	for i, d := range dirty {
 		sv.docs[i] = saving{
-			doc: d, name: d.name, record: d.proto(s.now.Instant), manifest: d.manifest,
+			doc: d, name: d.name, record: d.proto(s.session, s.now.Instant), manifest: d.manifest,
 			segments: slices.Clone(d.unsaved), unindexed: d.unindexed,
 			closesGap: d.gap == nil && s.gaps.has(d.name), dropsImages: dropImages && d.oldImages && !d.imaging,
 		}

@@ -60,8 +60,8 @@ type Listener interface {
 // Time is one reading of the clocks.
 type Time struct {
 	Instant mesh.Instant
-	// Slowest and Fastest are the extremes of the wall clocks within hearing. Slowest is zero if only this site's is.
-	Slowest, Fastest time.Time
+	// Wall only tells one session from another. Nothing is measured by it.
+	Wall time.Time
 	// FreshAt is when the applied entries were last known to hold every acknowledged edit.
 	FreshAt mesh.Instant
 }
@@ -84,6 +84,7 @@ type Set struct {
 	fail     func(error)
 	listener Listener
 	now      Time
+	session  session
 	closed   bool
 
 	byName map[string]*Document
@@ -158,7 +159,8 @@ func (s *Set) countJob(bytes int) {
 
 // SetTime is called at the start of each turn.
 func (s *Set) SetTime(now Time) {
-	if s.sweeping.next == 0 && now.Instant != 0 {
+	if s.session.id == 0 && now.Instant != 0 {
+		s.beginSession(now)
 		s.sweeping.next = now.Instant.Add(s.tuning.WindowTime) // A start has enough to do.
 	}
 	s.now = now
@@ -175,7 +177,7 @@ func (s *Set) Get(name string) *Document {
 		if m == nil {
 			return nil
 		}
-		d = s.keep(name, recordFrom(m, s.now.Instant))
+		d = s.keep(name, recordFrom(m, s.session))
 	}
 	d.usedAt = s.now.Instant
 	return d

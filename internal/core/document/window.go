@@ -1,6 +1,8 @@
 package document
 
 import (
+	"fmt"
+	"hash/fnv"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -23,7 +25,6 @@ type window struct {
 type candidate struct {
 	version mesh.Vector
 	at      mesh.Instant
-	wall    time.Time // by the fastest clock
 }
 
 func (w *window) anyPromise() mesh.Vector {
@@ -66,24 +67,18 @@ func (s *Set) noteCandidate(d *Document, at Position) {
 	if n := len(w.candidates); n > 0 {
 		last := w.candidates[n-1]
 		age, edits := s.now.Instant.Sub(last.at), d.version.Sum()-last.version.Sum()
-		due := edits >= tuning.CandidateEdits && age >= tuning.WindowTime/120 || s.oldByTheWall(last, s.sweepEvery())
+		due := edits >= tuning.CandidateEdits && age >= tuning.WindowTime/120 || age >= s.sweepEvery()
 		if !due || !at.Stable().Includes(w.notedAt) && age < s.sweepEvery() {
 			return
 		}
 	}
-	w.candidates, w.notedAt = append(w.candidates, candidate{d.version, s.now.Instant, s.now.Fastest}), at.Applied()
-}
-
-// oldByTheWall reports whether every clock within hearing, and at least two, say that a candidate has the given age.
-func (s *Set) oldByTheWall(c candidate, age time.Duration) bool {
-	return !s.now.Slowest.IsZero() && s.now.Slowest.Sub(c.wall) >= age
+	w.candidates, w.notedAt = append(w.candidates, candidate{d.version, s.now.Instant}), at.Applied()
 }
 
 // expired reports whether the versions that a candidate includes need no longer be usable.
-// The shortest time for which they must be is measured by this process's own monotonic clock.
 func (s *Set) expired(d *Document, c candidate) bool {
 	age, behind := s.now.Instant.Sub(c.at), d.version.Sum()-c.version.Sum()
-	return age >= s.tuning.WindowTime && (behind >= s.tuning.WindowEdits || s.oldByTheWall(c, s.tuning.WindowLimit))
+	return age >= s.tuning.WindowTime && (behind >= s.tuning.WindowEdits || age >= s.tuning.WindowLimit)
 }
 
 // Promise is a version of a document, before which this site will admit no base.
@@ -134,21 +129,26 @@ func (r *record) lacksCandidate(site mesh.Site) bool {
 
 // awaitsPromise reports whether a record should stay in memory, for a promise that is logged or soon will be.
 func (s *Set) awaitsPromise(w *window) bool {
-	return !w.anyPromise().Includes(w.logged) || len(w.candidates) > 1 && s.oldByTheWall(w.candidates[1], s.tuning.WindowLimit)
+	dueSoon := w.isAgeing() && s.now.Instant.Sub(w.candidates[1].at) >= s.tuning.WindowLimit
+	return dueSoon || !w.anyPromise().Includes(w.logged)
 }
 
+// isAgeing reports whether time alone will bring another promise.
+func (w *window) isAgeing() bool { return len(w.candidates) > 1 }
+
 // sweep brings into memory, a page at a time, the records whose windows need attention. Their texts stay on the disk.
+// It has them written again, so that the age which they have gained in this session outlasts a restart.
 func (s *Set) sweep(at Position) {
 	if s.sweeping.busy || s.now.Instant < s.sweeping.next {
 		return
 	}
 	s.sweeping.busy = true
-	clock, tables, from := &Set{site: s.site, tuning: s.tuning, now: s.now}, s.tables, s.sweeping.from
+	site, session, tables, from := s.site, s.session, s.tables, s.sweeping.from
 	s.startJob(job.Compute, func() job.Result {
 		var names []string
 		err := tables.eachRecord(from, func(name string, m *pb.Document) bool {
-			r := recordFrom(m, clock.now.Instant)
-			if r.lacksCandidate(clock.site) || clock.awaitsPromise(&r.window) {
+			r := recordFrom(m, session)
+			if r.lacksCandidate(site) || r.window.isAgeing() {
 				names = append(names, name)
 			}
 			return len(names) < sweepPage
@@ -169,31 +169,61 @@ func (s *Set) finishSweep(names []string, at Position) {
 		if d.lacksCandidate(s.site) {
 			s.noteCandidate(d, at)
 			s.markDirty(d)
+		} else if d.window.isAgeing() {
+			s.markDirty(d)
 		}
 	}
 }
 
-// writeTo keeps the candidates' ages. Time spent on a disk does not count towards those, which errs towards a longer window.
-func (w *window) writeTo(m *pb.Document, now mesh.Instant) {
+// session is the life of one Set, throughout which one monotonic clock runs. A candidate's age is the time that has passed
+// in sessions, and no wall clock is asked. So a node's downtime does not count, which errs towards a longer window.
+type session struct {
+	id     uint64
+	opened mesh.Instant
+}
+
+// beginSession is called at the first reading of the clock. Two sessions have the same ID only if they
+// begin at one site, and in the same nanosecond by both clocks.
+func (s *Set) beginSession(now Time) {
+	h := fnv.New64a()
+	fmt.Fprint(h, s.site, now.Instant, now.Wall.UnixNano())
+	s.session = session{id: max(1, h.Sum64()), opened: now.Instant}
+	for _, d := range s.open { // These were read while the clock stood at zero.
+		for i := range d.window.candidates {
+			d.window.candidates[i].at += now.Instant
+		}
+	}
+}
+
+// writtenBy is a time by which a record had been written.
+func (s session) writtenBy(m *pb.Document) mesh.Instant {
+	if m.GetSession() == s.id {
+		return s.opened.Add(time.Duration(m.GetSessionNanoseconds()))
+	}
+	return s.opened
+}
+
+func (w *window) writeTo(m *pb.Document, s session, now mesh.Instant) {
+	m.Session, m.SessionNanoseconds = s.id, int64(now.Sub(s.opened))
 	m.Watermark = pb.Numbers(w.watermark)
 	for _, promise := range w.promised {
 		m.Promises = append(m.Promises, &pb.Document_Promise{Version: pb.Numbers(promise)})
 	}
 	for _, c := range w.candidates {
 		m.Candidates = append(m.Candidates, &pb.Document_Candidate{
-			Version: pb.Numbers(c.version), AgeMilliseconds: now.Sub(c.at).Milliseconds(), UnixMilliseconds: c.wall.UnixMilli(),
+			Version: pb.Numbers(c.version), AgeMilliseconds: now.Sub(c.at).Milliseconds(),
 		})
 	}
 }
 
-func windowFrom(m *pb.Document, now mesh.Instant) window {
+func windowFrom(m *pb.Document, s session) window {
 	w := window{watermark: pb.Vector(m.GetWatermark()), notedAt: pb.Vector(m.GetTouched())}
 	for site, promise := range m.GetPromises()[:min(mesh.Sites, len(m.GetPromises()))] {
 		w.promised[site] = pb.Vector(promise.GetVersion())
 	}
 	for _, c := range m.GetCandidates() {
 		age := time.Duration(c.GetAgeMilliseconds()) * time.Millisecond
-		w.candidates = append(w.candidates, candidate{pb.Vector(c.GetVersion()), now.Add(-age), time.UnixMilli(c.GetUnixMilliseconds())})
+		w.candidates = append(w.candidates, candidate{pb.Vector(c.GetVersion()), s.writtenBy(m).Add(-age)})
 	}
 	return w
 }

@@ -229,16 +229,19 @@ type Document struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version []uint64               `protobuf:"varint,1,rep,packed,name=version,proto3" json:"version,omitempty"`
 	// The shard's applied entries when the document last changed.
-	Touched       []uint64              `protobuf:"varint,2,rep,packed,name=touched,proto3" json:"touched,omitempty"`
-	Watermark     []uint64              `protobuf:"varint,3,rep,packed,name=watermark,proto3" json:"watermark,omitempty"`
-	Promises      []*Document_Promise   `protobuf:"bytes,4,rep,name=promises,proto3" json:"promises,omitempty"`
-	Candidates    []*Document_Candidate `protobuf:"bytes,5,rep,name=candidates,proto3" json:"candidates,omitempty"`
-	Forks         []*Document_Fork      `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
-	Manifest      *Manifest             `protobuf:"bytes,7,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Weight        int64                 `protobuf:"varint,8,opt,name=weight,proto3" json:"weight,omitempty"`
-	Gap           *Document_Gap         `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Touched    []uint64              `protobuf:"varint,2,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	Watermark  []uint64              `protobuf:"varint,3,rep,packed,name=watermark,proto3" json:"watermark,omitempty"`
+	Promises   []*Document_Promise   `protobuf:"bytes,4,rep,name=promises,proto3" json:"promises,omitempty"`
+	Candidates []*Document_Candidate `protobuf:"bytes,5,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	Forks      []*Document_Fork      `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
+	Manifest   *Manifest             `protobuf:"bytes,7,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Weight     int64                 `protobuf:"varint,8,opt,name=weight,proto3" json:"weight,omitempty"`
+	Gap        *Document_Gap         `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The run of a replica that wrote the record, and how long that had lasted by then.
+	Session            uint64 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
+	SessionNanoseconds int64  `protobuf:"varint,11,opt,name=session_nanoseconds,json=sessionNanoseconds,proto3" json:"session_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -332,6 +335,20 @@ func (x *Document) GetGap() *Document_Gap {
 		return x.Gap
 	}
 	return nil
+}
+
+func (x *Document) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Document) GetSessionNanoseconds() int64 {
+	if x != nil {
+		return x.SessionNanoseconds
+	}
+	return 0
 }
 
 // Checkpoint is what a shard's applied entries add up to, apart from its documents.
@@ -1440,12 +1457,12 @@ func (x *Document_Promise) GetVersion() []uint64 {
 }
 
 type Document_Candidate struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Version          []uint64               `protobuf:"varint,1,rep,packed,name=version,proto3" json:"version,omitempty"`
-	AgeMilliseconds  int64                  `protobuf:"varint,2,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	UnixMilliseconds int64                  `protobuf:"varint,3,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version []uint64               `protobuf:"varint,1,rep,packed,name=version,proto3" json:"version,omitempty"`
+	// When the record was written.
+	AgeMilliseconds int64 `protobuf:"varint,2,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Document_Candidate) Reset() {
@@ -1488,13 +1505,6 @@ func (x *Document_Candidate) GetVersion() []uint64 {
 func (x *Document_Candidate) GetAgeMilliseconds() int64 {
 	if x != nil {
 		return x.AgeMilliseconds
-	}
-	return 0
-}
-
-func (x *Document_Candidate) GetUnixMilliseconds() int64 {
-	if x != nil {
-		return x.UnixMilliseconds
 	}
 	return 0
 }
@@ -1727,7 +1737,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xa1\x05\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xc5\x05\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -1739,13 +1749,15 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05forks\x18\x06 \x03(\v2\x18.quillmesh.Document.ForkR\x05forks\x12/\n" +
 	"\bmanifest\x18\a \x01(\v2\x13.quillmesh.ManifestR\bmanifest\x12\x16\n" +
 	"\x06weight\x18\b \x01(\x03R\x06weight\x12)\n" +
-	"\x03gap\x18\t \x01(\v2\x17.quillmesh.Document.GapR\x03gap\x1a#\n" +
+	"\x03gap\x18\t \x01(\v2\x17.quillmesh.Document.GapR\x03gap\x12\x18\n" +
+	"\asession\x18\n" +
+	" \x01(\x06R\asession\x12/\n" +
+	"\x13session_nanoseconds\x18\v \x01(\x03R\x12sessionNanoseconds\x1a#\n" +
 	"\aPromise\x12\x18\n" +
-	"\aversion\x18\x01 \x03(\x04R\aversion\x1a}\n" +
+	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12)\n" +
-	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\x1a8\n" +
+	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMillisecondsJ\x04\b\x03\x10\x04\x1a8\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\rR\btimeline\x12\x14\n" +
 	"\x05after\x18\x02 \x03(\x04R\x05after\x1aI\n" +

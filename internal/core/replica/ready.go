@@ -16,8 +16,6 @@ type Clock struct {
 	WallLag time.Duration // the most by which it is behind
 	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
-	// Slowest and Fastest are the extremes of the wall clocks within hearing. Slowest is zero if no other site's is.
-	Slowest, Fastest time.Time
 }
 
 // ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.
@@ -25,7 +23,6 @@ func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
 	c := Clock{Now: now, Today: gate.Today(now, wall)}
 	c.Wall, c.WallLag = gate.Wall(now, wall)
 	c.Dawning = gate.Dawning(now, wall, c.Today)
-	c.Slowest, c.Fastest = gate.Extremes(now, wall)
 	return c
 }
 

@@ -51,7 +51,7 @@ func readDocument(r *wire.Reader) *pb.Document {
 	for range r.Count() {
 		// Format 2 has no time of day for these. Taking the present one keeps old versions usable for longer, never for less.
 		m.Candidates = append(m.Candidates, &pb.Document_Candidate{
-			Version: pb.Numbers(r.Vector()), AgeMilliseconds: int64(r.Below(1 << 42)), UnixMilliseconds: time.Now().UnixMilli(),
+			Version: pb.Numbers(r.Vector()), AgeMilliseconds: int64(r.Below(1 << 42)),
 		})
 	}
 	skipWriters(r)
