@@ -186,7 +186,7 @@ class Person {
   }
 }
 
-function run(world: World): void {
+function run(world: World, abrupt: boolean): void {
   const { random, cluster, strays, faults } = world;
   const people = [1, 2, 3].map(() => new Person(world));
   for (let step = 0; step < 150; step++) {
@@ -195,7 +195,7 @@ function run(world: World): void {
     if (!faults) continue;
     if (random.oneIn(25)) person.reload();
     if (random.oneIn(30)) cluster.promised = cluster.newest;
-    if (random.oneIn(60)) cluster.watermark = cluster.promised;
+    if (abrupt || random.oneIn(60)) cluster.watermark = cluster.promised;
     if (strays.length > 0 && random.oneIn(10)) cluster.post(strays.splice(random.below(strays.length), 1)[0], true);
   }
   for (let round = 0; !people.every((person) => person.idle) || strays.length > 0; round++) {
@@ -215,13 +215,13 @@ function run(world: World): void {
   }
 }
 
-function runSeeds(faults: boolean, gated = false): Record<string, number> {
+function runSeeds(faults: boolean, gated = false, abrupt = false): Record<string, number> {
   const tally = {};
   const first = Number(process.env.SEED ?? 1);
   const count = process.env.SEED ? 1 : Number(process.env.SEEDS ?? 1500);
   for (let seed = first; seed < first + count; seed++) {
     try {
-      run(new World(seed, faults, gated, tally));
+      run(new World(seed, faults, gated, tally), abrupt);
     } catch (error) {
       throw new Error(`seed ${seed}: ${error}`, { cause: error });
     }
@@ -251,3 +251,7 @@ test("through losses, catch-ups, resets, reloads and long absences every keystro
 });
 
 test("the same when typing has to wait for the stream", () => void runSeeds(true, true));
+
+test("the same when versions are forgotten as soon as they are refused as a base", () => {
+  for (const gated of [false, true]) runSeeds(true, gated, true);
+});
