@@ -118,7 +118,7 @@ func (w *World) watchLiveness(healthy *mesh.SiteSet) {
 		for s := range mesh.Everyone.All() {
 			if !healthy.Has(s) {
 				acked[s] = w.now
-			} else if age := w.now - w.sites[s].process.hosted[0].freshAt; age > staleAfter {
+			} else if age := w.now - w.sites[s].process.hosted[0].textsAt; age > staleAfter {
 				w.failf("stale: %s is healthy, and only as fresh as %v ago%s", siteName(s), age.Round(time.Millisecond), w.describe())
 			} else if w.now-acked[s] > stallLimit {
 				w.failf("stalled: %s is healthy, and has acknowledged nothing for %v%s", siteName(s), stallLimit, w.describe())

@@ -26,7 +26,7 @@ type oracle struct {
 
 	reservations map[string]*reservation
 	slowed       bool                      // a clock has been set back
-	wrongClocks  mesh.SiteSet              // the sites whose clocks have ever been wrong
+	twoWereWrong bool                      // two clocks have been wrong at the same time
 	fastest      [mesh.Sites]time.Duration // the most that each has been ahead
 	rewinds      int64                     // the most that any process has counted
 
@@ -104,7 +104,7 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	}
 }
 
-// opened checks the day gate: no day opens early unless two clocks have been fast, and none goes back unless two have been wrong.
+// opened checks the day gate: no day opens early unless two clocks have been fast, and none goes back unless two have been wrong together.
 func (w *World) opened(day pool.Day) {
 	if w.days[day] {
 		return
@@ -116,8 +116,8 @@ func (w *World) opened(day pool.Day) {
 	if day.Rewinds() > w.rewinds {
 		w.rewinds = day.Rewinds()
 		w.Rewinds++
-		if w.wrongClocks.Len() < 2 {
-			w.failf("rewound: the day has gone back to date %d, though no two clocks were ever wrong", day.Date())
+		if !w.twoWereWrong {
+			w.failf("rewound: the day has gone back to date %d, though no two clocks were ever wrong together", day.Date())
 		}
 	}
 }
@@ -126,8 +126,10 @@ func (w *World) opened(day pool.Day) {
 func (w *World) setClock(s *site, skew time.Duration) {
 	s.skew = skew
 	w.fastest[s.id] = max(w.fastest[s.id], skew)
-	if skew != 0 {
-		w.wrongClocks = w.wrongClocks.With(s.id)
+	for _, other := range w.sites {
+		if other != s && other.skew != 0 && skew != 0 {
+			w.twoWereWrong = true
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ type hosted struct {
 	shard     mesh.Shard
 	status    replica.Status
 	freshAt   time.Duration
+	textsAt   time.Duration          // the freshness of its most stale text, which is what readers are told
 	shown     map[string]mesh.Vector // the newest version of each document that it has shown
 	unchecked int                    // steps taken while a write was under way
 	watchers  map[string]*watcher
@@ -293,6 +294,10 @@ func (h *hosted) Publish(ready *replica.Ready) {
 func (h *hosted) show(ready *replica.Ready) {
 	p := h.process
 	h.freshAt = p.started + time.Duration(ready.FreshAt)
+	h.textsAt = h.freshAt
+	for _, lag := range ready.Lagging {
+		h.textsAt = min(h.textsAt, p.started+time.Duration(lag.FreshAt))
+	}
 	p.watch(h, ready)
 	for _, answer := range ready.Answers {
 		p.w.answered(p, h, answer, p.started+time.Duration(answer.FreshAt))
