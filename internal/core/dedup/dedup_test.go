@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -190,5 +191,24 @@ func TestASlowShardFilesSmallerBlocks(t *testing.T) {
 	s.apply("w:5")
 	if s.Archived().Sum() != 5 || len(s.recent.byKey) != 0 {
 		t.Errorf("after a minute %d records are archived, and %d still in memory", s.Archived().Sum(), len(s.recent.byKey))
+	}
+}
+
+// The numbers lie at the edges of rows and of their words. The second site reads them from the first one's disk.
+func TestNoUsedNumberIsNewAfterASnapshot(t *testing.T) {
+	for _, highest := range []uint64{71, 127, 128, 255, 256, 1 << 40, math.MaxUint64} {
+		s := newSite(t, new(jobtest.Queue))
+		ids := []string{"w:0", fmt.Sprint("w:", highest), fmt.Sprint("w:", highest-1), "w:69"}
+		s.apply(ids...)
+		for _, at := range []*site{s, s.afterSnapshot()} {
+			for _, id := range ids {
+				if got := at.lookup(id, 7); got != "retry" {
+					t.Errorf("%s is %s, with %d the highest", id, got, highest)
+				}
+			}
+			if got := at.lookup("w:68", 7); got != "new" {
+				t.Errorf("an unused number is %s, with %d the highest", got, highest)
+			}
+		}
 	}
 }

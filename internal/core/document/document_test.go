@@ -400,3 +400,28 @@ func TestRecordsLeaveEarlyWhenThereAreTooMany(t *testing.T) {
 		}
 	}
 }
+
+// Every shard's document falls idle at the same moment, and each then wants a checkpoint.
+func TestShardsTakeTurnsToEvict(t *testing.T) {
+	const tick = 20 * time.Millisecond
+	wantedAt := map[mesh.Instant]mesh.Shard{}
+	for shard := range mesh.Shard(mesh.Shards) {
+		r := newRig(t, 1<<30)
+		r.shard = shard
+		r.apply("contract", "w:1", text.Patch{Insert: "words"})
+		r.settle()
+		start := r.clock.Instant
+		for !r.WantsSave() {
+			r.clock.Instant = r.clock.Instant.Add(tick)
+			if r.clock.Instant.Sub(start) > 2*testTuning.IdleAfter {
+				t.Fatalf("shard %d never lets its document go", shard)
+			}
+			r.SetTime(r.clock)
+			r.Evict()
+		}
+		if other, taken := wantedAt[r.clock.Instant]; taken {
+			t.Fatalf("shards %d and %d want a checkpoint at the same tick", other, shard)
+		}
+		wantedAt[r.clock.Instant] = shard
+	}
+}

@@ -37,6 +37,7 @@ type Tuning struct {
 // Config is what a Set is opened with.
 type Config struct {
 	Site   mesh.Site
+	Shard  mesh.Shard
 	Tables Tables
 	Tuning Tuning
 	Node   *Resources
@@ -77,6 +78,7 @@ type Position interface {
 // Set is one shard's documents. It is for one goroutine.
 type Set struct {
 	site     mesh.Site
+	shard    mesh.Shard
 	tables   Tables
 	tuning   Tuning
 	node     *Resources
@@ -121,7 +123,7 @@ type Document struct {
 // Open starts from what the disk holds. It reads no document.
 func Open(config Config) (*Set, error) {
 	s := &Set{
-		site: config.Site, tables: config.Tables, tuning: config.Tuning, node: config.Node,
+		site: config.Site, shard: config.Shard, tables: config.Tables, tuning: config.Tuning, node: config.Node,
 		start: config.Start, fail: config.Fail, listener: config.Listener, byName: map[string]*Document{},
 	}
 	return s, s.gaps.load(s.tables)
@@ -273,13 +275,17 @@ func (s *Set) List(prefix, after string, limit int, filter func(name string) boo
 }
 
 // Evict lets go of the documents that nobody has used for a while. It may be called as often as the caller likes.
+// Shards take turns, so that documents which fall idle together do not have all their checkpoints written at once.
 func (s *Set) Evict() {
 	// Small documents are quick to read again, so they go early when there are too many records.
 	smallIdleAfter := s.tuning.IdleAfter
 	if s.node.records.Full() {
 		smallIdleAfter = min(smallIdleAfter, inUseFor)
 	}
-	if s.now.Instant.Sub(s.evictedAt) < smallIdleAfter/4 {
+	every := max(smallIdleAfter/4, 1)
+	offset := every * time.Duration(s.shard) / mesh.Shards
+	turn := func(at mesh.Instant) int64 { return int64((at.Sub(0) + offset) / every) }
+	if turn(s.now.Instant) == turn(s.evictedAt) {
 		return
 	}
 	s.evictedAt = s.now.Instant

@@ -44,7 +44,7 @@ func (r *Replica) loadState() error {
 	loaded, err := state.Open(state.Config{
 		Checkpoint: saved, Account: pool.NewAccount(r.config.Shard, r.config.Site, r.config.Limit),
 		Docs: document.Config{
-			Site: r.config.Site, Tables: r.tables.Docs, Tuning: tuning.Tuning, Node: r.config.Shared.documents,
+			Site: r.config.Site, Shard: r.config.Shard, Tables: r.tables.Docs, Tuning: tuning.Tuning, Node: r.config.Shared.documents,
 			Start: r.startJob, Fail: r.fail, Listener: r.service.Listener(),
 		},
 		Archive: dedup.Config{
