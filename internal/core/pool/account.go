@@ -25,7 +25,8 @@ type Account struct {
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
 	notice       notice
 	inbox        inboxMark
-	takesChecked bool // The board has shown a give for every token that this log's counters have taken.
+	takesChecked bool   // The board has shown a give for every token that this log's counters have taken.
+	lossesSeen   uint64 // The board's count of losses at that time.
 
 	active    bool   // Steer has run in this view, so this is the process that writes.
 	steeredAt uint64 // In microseconds.

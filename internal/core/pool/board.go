@@ -18,10 +18,12 @@ type Board struct {
 	founding int64
 	day      atomic.Int64
 	arrivals [mesh.Shards]atomic.Uint64 // Counts the changes to each shard's part of inbox.
+	losses   atomic.Uint64              // Counts the times that a counter in inbox has gone down.
 
 	mu      sync.Mutex
 	reports [accounts]Report
 	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
+	views   [mesh.Shards]uint64                 // The newest view that each shard's reports have named.
 	opened  dateSet                             // Has every date that any report has named as opened.
 	ended   [mesh.Shards]endedInbox             // The same, for earlier days that had the board's date.
 	outlook outlook
@@ -41,10 +43,16 @@ func (b *Board) Merge(r Report) bool {
 		b.inbox[today] = [mesh.Shards][accounts]int64{}
 		clear(b.ended[:])
 	}
-	b.count(later, r)
-	if r.Day == b.Day() {
-		b.count(today, r)
-		b.countEnded(r)
+	if r.view > b.views[r.From.Shard] {
+		b.views[r.From.Shard] = r.view
+		b.forgetLostGives(r)
+	}
+	if r.view == b.views[r.From.Shard] {
+		b.count(later, r)
+		if r.Day == b.Day() {
+			b.count(today, r)
+			b.countEnded(r)
+		}
 	}
 	old := &b.reports[r.From.index()]
 	if r.opened != old.opened {
@@ -57,7 +65,7 @@ func (b *Board) Merge(r Report) bool {
 	return true
 }
 
-// count believes any site's report, however old: applied gives never vanish.
+// count believes any site's report, however old: within a view, applied gives never vanish.
 func (b *Board) count(s span, r Report) {
 	for _, c := range r.given[s] {
 		total := &b.inbox[s][c.peer.Shard][Address{r.From.Shard, c.peer.Site}.index()]

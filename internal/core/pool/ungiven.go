@@ -8,14 +8,15 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // The giver then has those tokens again, so they exist twice. If they are already spent here, they are gathered
 // from other accounts, as for a waiting request. To put back too much is safe, since it is taken again once the board shows it.
 func (a *Account) returnUngiven(t *turn) {
-	if a.takesChecked {
+	losses := t.Board.losses.Load()
+	if a.takesChecked && a.lossesSeen == losses {
 		return
 	}
 	given, ok := t.Board.counters(a.self.Shard, t.day)
 	if !ok {
 		return
 	}
-	a.takesChecked = true
+	a.takesChecked, a.lossesSeen = true, losses
 	for s := range spans {
 		for i, total := range given[s] {
 			from := addressAt(i)
@@ -51,4 +52,25 @@ func (b *Board) hasHeard(shard mesh.Shard) bool {
 		}
 	}
 	return writing >= 2
+}
+
+// forgetLostGives lowers a shard's counters to those in the first report of a new view. It needs the lock.
+// A view starts with every give that was ever committed, so this changes nothing unless an override has given some up.
+func (b *Board) forgetLostGives(r Report) {
+	for s := range spans {
+		var remembered [accounts]int64
+		if s == later || r.Day == b.Day() {
+			for _, c := range r.given[s] {
+				remembered[c.peer.index()] = c.total
+			}
+		}
+		for i, total := range remembered {
+			to := addressAt(i)
+			counter := &b.inbox[s][to.Shard][Address{r.From.Shard, to.Site}.index()]
+			if *counter > total {
+				*counter = total
+				b.losses.Add(1)
+			}
+		}
+	}
 }

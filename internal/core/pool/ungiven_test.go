@@ -8,7 +8,12 @@ import (
 )
 
 // A restore has wound shard 5 back to before it gave 900 tokens, which shard 1 has taken, and mostly spent.
-func TestTokensWhoseGiveWasLostAreReturned(t *testing.T) {
+func TestTokensWhoseGiveWasLostAreReturned(t *testing.T) { loseAGive(t, false) }
+
+// After an override the node still runs, and its board has heard of the give from a site that is now lost.
+func TestTokensWhoseGiveWasOverriddenAreReturned(t *testing.T) { loseAGive(t, true) }
+
+func loseAGive(t *testing.T, overridden bool) {
 	const limit, day = 1000 * accounts, Day(20_000)
 	board := NewBoard(0, limit)
 	var all [accounts]*Account
@@ -25,7 +30,18 @@ func TestTokensWhoseGiveWasLostAreReturned(t *testing.T) {
 	apply(taker, Op{kind: opCharge, Day: day, Tokens: 1800})
 
 	v := Inputs{Today: day, Wall: day.Start(24 * time.Hour), Present: mesh.Everyone, Board: board}
-	for range 20 {
+	lost := NewAccount(5, 1, limit)
+	lost.Apply(1, Op{kind: opGive, Day: day, peer: taker, Tokens: 900})
+	lostReport, _ := lost.Report()
+	for round := range 20 {
+		if overridden {
+			board.Merge(lostReport) // Neighbours go on passing it round.
+		}
+		if overridden && round == 3 {
+			for site := range mesh.Everyone.All() {
+				all[Address{5, site}.index()].Begin(1, mesh.Everyone)
+			}
+		}
 		v.Now = v.Now.Add(20 * time.Millisecond)
 		for _, a := range all {
 			ops, asks := a.Steer(v, nil)
