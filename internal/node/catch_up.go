@@ -38,7 +38,7 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 	if err != nil {
 		return CaughtUp{}, err
 	}
-	view := a.View
+	view := a.Reading
 	defer view.Text.Release()
 	var keys []uint64
 	for i := range q.Own {
@@ -57,7 +57,7 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 }
 
 // differenceBytes is a guess, since most differences are tiny. One that turns out larger is still counted in full.
-func differenceBytes(view *replica.View) int { return view.Text.Len(view.At) }
+func differenceBytes(view *replica.Reading) int { return view.Text.Len(view.At) }
 
 func (c *CaughtUp) pieces() []memory.Piece {
 	return []memory.Piece{patchesPiece(c.Others), patchesPiece(c.Own), patchesPiece(c.OwnDeleted)}

@@ -17,7 +17,8 @@ import (
 // wayCheck is how often a waiting request looks at the grade.
 const wayCheck = 10 * time.Millisecond
 
-// byAnyWay is on, for a question that may be put twice. If it was, the first copy may have arrived, or may yet.
+// byAnyWay is like the method on, but it may send the question a second time, by another way.
+// Twice reports whether it did. The first copy may then have arrived, or may yet.
 func (m method[Q, A]) byAnyWay(ctx context.Context, n *Node, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
 	return m.atByAnyWay(ctx, n, n.directory.Layout().Neighbour(shard), question)
 }

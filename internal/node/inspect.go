@@ -56,8 +56,8 @@ func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error)
 	if err != nil {
 		return Inspected{}, inTime(err)
 	}
-	defer a.View.Text.Release()
-	reader := a.View.Text.Reader(a.View.At)
+	defer a.Reading.Text.Release()
+	reader := a.Reading.Text.Reader(a.Reading.At)
 	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}}
 	endTurn := func() {}
 	defer func() { endTurn() }()

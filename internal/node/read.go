@@ -66,8 +66,8 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 	if err != nil {
 		return Text{}, inTime(err)
 	}
-	defer a.View.Text.Release()
-	length := a.View.Text.Len(a.View.At)
+	defer a.Reading.Text.Release()
+	length := a.Reading.Text.Len(a.Reading.At)
 	from, to := 0, length
 	if read.Range != nil {
 		to = max(0, min(read.Range.To, length))
@@ -83,7 +83,7 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 
 // render turns a view into text, on the caller's goroutine.
 func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, passages bool) (Text, error) {
-	view := a.View
+	view := a.Reading
 	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 	if from == to {
 		return t, nil

@@ -65,9 +65,9 @@ func (n *Node) changesHere(ctx context.Context, q newest) (changes, error) {
 	if err != nil {
 		return changes{}, err
 	}
-	defer a.View.Text.Release()
+	defer a.Reading.Text.Release()
 	to, err := n.render(ctx, a, 0, 0, false)
-	return changes{a.View.Text.Diff(a.View.Since, a.View.At), to}, err
+	return changes{a.Reading.Text.Diff(a.Reading.Since, a.Reading.At), to}, err
 }
 
 func patched(text string, patches []Patch) (string, error) {

@@ -137,7 +137,7 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	select {
 	case r.turn <- struct{}{}:
 	default:
-		wanted, freshAt := a.View.At, a.FreshAt
+		wanted, freshAt := a.Reading.At, a.FreshAt
 		select {
 		case r.turn <- struct{}{}:
 		case <-ctx.Done():
@@ -147,7 +147,7 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 			// Others wait too, and only the newest version is sure to suit them all.
 			a, err = n.ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version})
 			if a.FreshAt = max(a.FreshAt, freshAt); err == nil {
-				defer a.View.Text.Release()
+				defer a.Reading.Text.Release()
 			}
 		}
 	}
@@ -155,11 +155,11 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	if err != nil {
 		return Text{}, err
 	}
-	if !r.includes(a.View.At) {
-		if t, err = n.render(ctx, a, 0, a.View.Text.Len(a.View.At), false); err != nil {
+	if !r.includes(a.Reading.At) {
+		if t, err = n.render(ctx, a, 0, a.Reading.Text.Len(a.Reading.At), false); err != nil {
 			return Text{}, err
 		}
-		r.vector, r.text = a.View.At, t
+		r.vector, r.text = a.Reading.At, t
 	}
 	if asOf := n.clock.timeOf(a.FreshAt); asOf.After(r.text.asOf) {
 		r.text.asOf = asOf

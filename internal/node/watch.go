@@ -163,7 +163,7 @@ func (n *Node) newestHere(ctx context.Context, q newest) (mark, error) {
 	if err != nil {
 		return mark{}, err
 	}
-	return mark{Vector: a.View.At, Version: a.Version}, nil
+	return mark{Vector: a.Reading.At, Version: a.Version}, nil
 }
 
 // bridgeHere makes a difference, or a reset if there is no since or it is too old.
@@ -174,7 +174,7 @@ func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	view := a.View
+	view := a.Reading
 	defer view.Text.Release()
 	length := view.Text.Len(view.At)
 	err = n.rendering(ctx, length, textBytes(view.Text, length), func() []memory.Piece {
@@ -193,7 +193,7 @@ func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, er
 	if err != nil {
 		return e, err
 	}
-	view := a.View
+	view := a.Reading
 	defer view.Text.Release()
 	walked := 0
 	if view.Since != view.At {

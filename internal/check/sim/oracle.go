@@ -247,7 +247,7 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 		w.failf("dishonest: a version of %s was given up, and is still read", request.Doc)
 	}
 	w.Reads++
-	view := answer.View
+	view := answer.Reading
 	r := &reading{version: answer.Version, at: view.At, text: []rune(view.Text.Text(view.At, 0, view.Text.Len(view.At)))}
 	if view.Text.Watermark() != (mesh.Vector{}) {
 		w.Purged++

@@ -89,8 +89,8 @@ func (p *process) rejoin(h *hosted, doc string, watcher *watcher) {
 			delete(h.watchers, doc)
 			return
 		}
-		watcher.patch(a.View.Text.Diff(a.View.Since, a.View.At))
-		watcher.version, watcher.at, watcher.adrift = a.Version, a.View.At, false
+		watcher.patch(a.Reading.Text.Diff(a.Reading.Since, a.Reading.At))
+		watcher.version, watcher.at, watcher.adrift = a.Version, a.Reading.At, false
 		p.w.Jumps++
 		p.w.checkSpelling(doc, &watcher.reading)
 	}})

@@ -16,11 +16,11 @@ import (
 type Kind uint8
 
 const (
-	Note    Kind = iota // only Seen, and perhaps an Op
-	Create              // of Doc
-	Edit                // of Doc, with its ID and its charge: one fact
-	Promise             // to admit no edit of Doc with a base older than Edit.Base
-	Begin               // a view: each member's log opens with one, which has seen all that the view starts with
+	Note       Kind = iota // only Seen, and perhaps an Op
+	Create                 // of Doc
+	Edit                   // of Doc, with its ID and its charge: one fact
+	OldestBase             // a promise to admit no edit of Doc with a base older than Edit.Base
+	Begin                  // a view: each member's log opens with one, which has seen all that the view starts with
 	// largeEdit is how an Edit with a payload is encoded, so that it can be told by its first byte.
 	largeEdit
 	kinds
@@ -109,7 +109,7 @@ func (e *Entry) Encode() []byte {
 		w.Uint(e.View)
 		w.Byte(byte(e.Members))
 		w.Uint(uint64(e.Timeline))
-	case Create, Promise:
+	case Create, OldestBase:
 		w.Text(e.Doc)
 		w.Vector(e.Edit.Base)
 	case Edit:
@@ -129,7 +129,7 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	switch e.Kind {
 	case Begin:
 		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(r.Below(1<<32))
-	case Create, Promise:
+	case Create, OldestBase:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case Edit:
 		e.Doc, e.Edit.Site = r.Text(), site

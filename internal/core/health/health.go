@@ -1,7 +1,8 @@
 // Package health is a replica's one failure detector. It grades the other two sites by their answers to probes.
 // Replication, catch-up and view changes all read these grades, and keep no notion of a slow site of their own.
 //
-// Only progress depends on a grade. A wrong one can cost time, but can never lose an edit.
+// A wrong grade can cost time, but can never lose an edit. Its one other effect is on an ID conflict:
+// a view change that takes a working site for Down keeps both contents, as if that site were lost.
 package health
 
 import (

@@ -72,7 +72,7 @@ func (r *Replica) housekeep() {
 	}
 	if r.writable() {
 		for _, promise := range r.state.Docs.DuePromises(r.state) {
-			e := &entry.Entry{Kind: entry.Promise, Doc: promise.Doc.Name()}
+			e := &entry.Entry{Kind: entry.OldestBase, Doc: promise.Doc.Name()}
 			e.Edit.Base = promise.Version
 			r.append(e)
 		}

@@ -26,13 +26,13 @@ func (r *Replica) follow() {
 
 func (r *Replica) drainInbox() {
 	for site, s := range r.logs.Drain() {
-		r.hold(site, s)
+		r.appendTo(site, s)
 	}
 }
 
-// admit decodes a received entry, and reports whether it may join the log here, and so be voted for. A large edit may once its payload is on this disk.
+// decodeReceived decodes a received entry, and reports whether it may join the log here, and so be voted for. A large edit may once its payload is on this disk.
 // An entry that this build cannot read never may, and holds up only its own site's log.
-func (r *Replica) admit(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bool) {
+func (r *Replica) decodeReceived(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bool) {
 	e, err := entry.Decode(site, data)
 	if err != nil {
 		r.counters.Unreadable = r.counters.Unreadable.With(site)
@@ -42,8 +42,8 @@ func (r *Replica) admit(site mesh.Site, data []byte) (e *entry.Entry, mayJoin bo
 	return e, !isLarge || r.transfer.Payloads.Require(id, site)
 }
 
-// hold appends an entry to a site's log. An edit reserves its ID from this moment.
-func (r *Replica) hold(site mesh.Site, s slot) {
+// appendTo appends an entry to a site's log. An edit reserves its ID from this moment.
+func (r *Replica) appendTo(site mesh.Site, s slot) {
 	seq := r.logs.Append(site, s)
 	if s.Entry.Kind == entry.Edit {
 		r.reserveID(s.Entry, site, seq)

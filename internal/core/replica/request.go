@@ -22,10 +22,10 @@ type (
 	Holds       = service.Holds
 	PoolRequest = service.PoolRequest
 
-	Answer = service.Answer
-	View   = service.View
-	Change = service.Change
-	Charge = dedup.Charge
+	Answer  = service.Answer
+	Reading = service.Reading
+	Change  = service.Change
+	Charge  = dedup.Charge
 )
 
 // Submit hands over a request, which the replica keeps. Its Answer will carry tag.
@@ -54,8 +54,8 @@ func (l serviceLog) SureAfter(at mesh.Instant) bool     { return l.r.fresh.SureA
 func (l serviceLog) FreshAt() mesh.Instant              { return l.r.fresh.FreshAt() }
 func (l serviceLog) MayChangeView() bool                { return !l.r.logs.Open() || l.r.view.PromisedLater() }
 
-// MayAcknowledge holds only in a view that this incarnation has installed. Any successor starts
-// from all of that view's committed entries, but knows nothing of what a zombie has caught up with.
+// MayAcknowledge holds only in a view that this incarnation has installed. A later incarnation starts from all of that view's
+// committed entries. But it knows nothing of later views, which this process may go on following after it has been replaced.
 func (l serviceLog) MayAcknowledge(site mesh.Site, seq uint64) bool {
 	return l.r.view.Installed() && l.r.fresh.MayAcknowledge(shardlog.Dot{Site: site, Seq: seq})
 }

@@ -83,7 +83,7 @@ func (r *Replica) speculate(slot slot) {
 	s, site := r.speculation, r.config.Site
 	s.slots = append(s.slots, slot)
 	if s.logged {
-		r.hold(site, slot)
+		r.appendTo(site, slot)
 	} else {
 		r.reserveID(slot.Entry, site, s.after+uint64(len(s.slots)))
 	}
@@ -104,7 +104,7 @@ func (r *Replica) logSpeculation() {
 	for i, slot := range s.slots {
 		r.state.ReleaseID(slot.Entry)
 		if s.after+uint64(i) == r.logs.Held()[site] {
-			r.hold(site, slot)
+			r.appendTo(site, slot)
 		} else {
 			r.service.Recall(slot.Entry) // It came back from a peer.
 		}

@@ -68,7 +68,7 @@ var errAlone = problem.New(problem.Recovering, "this node has started and hears 
 func (r *Replica) append(e *entry.Entry) {
 	e.Seen = r.state.Applied()
 	if s := (slot{Data: e.Encode(), Entry: e}); r.writable() {
-		r.hold(r.config.Site, s)
+		r.appendTo(r.config.Site, s)
 	} else {
 		r.speculate(s)
 	}
@@ -82,7 +82,7 @@ func (r *Replica) relog() {
 	for _, slot := range r.unapplied(r.config.Site) {
 		e := slot.Entry
 		r.state.Account.Logged(e.Op)
-		if e.Kind == entry.Promise && r.view.LastInstalled() == r.view.Current().Ballot {
+		if e.Kind == entry.OldestBase && r.view.LastInstalled() == r.view.Current().Ballot {
 			if d := r.state.Docs.Get(e.Doc); d != nil {
 				d.PromiseLogged(e.Edit.Base)
 			}

@@ -83,6 +83,8 @@ func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.
 	s.out.Changes = append(s.out.Changes, change)
 }
 
+// Skipped acknowledges edits without their having been merged. That happens when a text leaves memory, or is replaced by another site's,
+// while they wait in its queue. They are committed, and Show makes every later read wait for them.
 func (s listener) Skipped(d *document.Document, edits []document.Queued) {
 	version := s.versionOf(d, d.Show())
 	for _, edit := range edits {

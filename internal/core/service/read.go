@@ -57,11 +57,11 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	case !at.Includes(after):
 		return s.refuse(c, errAtAndAfter)
 	}
-	view := &View{At: at, Since: since, secret: s.signer.secret}
+	reading := &Reading{At: at, Since: since, secret: s.signer.secret}
 	if !read.Bare {
-		view.Text = t.FreezeFor(at)
+		reading.Text = t.FreezeFor(at)
 	}
-	return s.answer(c, Answer{Version: s.versionOf(d, at), View: view, FreshAt: d.FreshAt(s.config.Log.FreshAt())})
+	return s.answer(c, Answer{Version: s.versionOf(d, at), Reading: reading, FreshAt: d.FreshAt(s.config.Log.FreshAt())})
 }
 
 // parseInto leaves v as it is if there is no version.

@@ -29,13 +29,13 @@ type Edit struct {
 // Create makes an empty document, unless it exists.
 type Create struct{ Doc string }
 
-// Read asks for a View of a document. A watcher that starts at a version sets Since.
+// Read asks for a Reading of a document. A watcher that starts at a version sets Since.
 type Read struct {
 	Doc              string
 	After, At, Since string
 	Fresh            bool
 	Brief            bool // wait for other sites for only half the usual time
-	Bare             bool // only the version is wanted, so the View has no Text
+	Bare             bool // only the version is wanted, so the Reading has no Text
 }
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
@@ -71,7 +71,7 @@ type Answer struct {
 	Duplicate bool // an edit's ID was known, or a document existed
 	Overlap   bool
 
-	View    *View
+	Reading *Reading
 	Docs    []string
 	Charges *dedup.Ledger
 	Totals  pool.Totals
@@ -79,9 +79,9 @@ type Answer struct {
 	Holds   *pool.HoldList
 }
 
-// View is a document at one moment. It may be used on any goroutine.
+// Reading is a document at one moment. It may be used on any goroutine.
 // Edits are cheaper once its Text has been released.
-type View struct {
+type Reading struct {
 	Text  *text.Frozen
 	At    mesh.Vector // the version to show, which Answer.Version names
 	Since mesh.Vector // of Read.Since
@@ -90,7 +90,7 @@ type View struct {
 }
 
 // KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
-func (v *View) KeyOf(edit *Edit) (uint64, error) {
+func (v *Reading) KeyOf(edit *Edit) (uint64, error) {
 	s := signer{secret: v.secret}
 	base, ok := s.parse(edit.Doc, edit.Base)
 	if !ok {

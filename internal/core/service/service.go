@@ -19,7 +19,7 @@ import (
 
 // Log is the replicated log, as a Service sees it.
 type Log interface {
-	// Serving reports whether the replica has caught up since it started, and so may answer.
+	// Serving reports whether the replica has been writable and proved fresh since it started, and so may answer.
 	Serving() bool
 	// Writable reports whether this site may add to its log.
 	Writable() bool
@@ -70,7 +70,7 @@ type Config struct {
 
 // Output is what the Service's caller must pass on at the end of a turn. Its slices are valid until the next.
 type Output struct {
-	// Changes come before Answers: a View reflects all of them.
+	// Changes come before Answers: a Reading reflects all of them.
 	Changes []Change
 	Answers []Answer
 	Asks    []pool.Ask
@@ -200,7 +200,7 @@ func (s *Service) Serve(tick bool) {
 	}
 }
 
-// noteServing finds the moment at which the replica has caught up. Its site may already have shown or acknowledged all that is applied by then,
+// noteServing finds the moment at which the replica begins to serve. Its site may already have shown or acknowledged all that is applied by then,
 // through an earlier replica and a node that is still running. So no read may give less.
 func (s *Service) noteServing() {
 	serving := s.config.Log.Serving()
@@ -281,7 +281,7 @@ func (s *Service) Recall(e *entry.Entry) {
 func (s *Service) answer(c *call, a Answer) *problem.Error {
 	if c != nil && !c.done {
 		c.done, a.Tag = true, c.tag
-		if a.View == nil {
+		if a.Reading == nil {
 			a.FreshAt = s.config.Log.FreshAt()
 		}
 		s.out.Answers = append(s.out.Answers, a)

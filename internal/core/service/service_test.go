@@ -117,7 +117,9 @@ func (r *rig) insert(id, words string) Answer {
 	return r.ask(&Edit{Doc: "lease", ID: id, Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Insert: words}}})
 }
 
-func textOf(a Answer) string { return a.View.Text.Text(a.View.At, 0, a.View.Text.Len(a.View.At)) }
+func textOf(a Answer) string {
+	return a.Reading.Text.Text(a.Reading.At, 0, a.Reading.Text.Len(a.Reading.At))
+}
 
 func codeOf(a Answer) string {
 	if a.Err == nil {

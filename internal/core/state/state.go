@@ -127,7 +127,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Docs.Create(e.Doc, m)
 			m.documents++
 		}
-	case entry.Edit, entry.Promise:
+	case entry.Edit, entry.OldestBase:
 		return m.applyToDocument(site, e)
 	}
 	return nil
@@ -151,7 +151,7 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	switch {
 	case d == nil || !d.Version().Includes(e.Edit.Base.Join(e.Edit.Seen)):
 		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
-	case e.Kind == entry.Promise:
+	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
 	case !e.Edit.Base.Includes(d.Watermark()):
 		return fmt.Errorf("%w: entry %d of site %d has a base that has been purged", ErrBadEntry, m.applied[site], site)

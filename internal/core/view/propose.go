@@ -8,13 +8,18 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// This file decides when to propose a view change, and with whom. There is one rule:
+// This file decides when to propose a view change, and with whom.
+//
+// A replica that has caught up proposes one when it needs a new view (needsNewView), or to drop an absent member (shouldDrop).
+// Working members never invite a site that they have dropped. It proposes its own return, as soon as it has caught up.
+//
+// Whom it invites follows one rule:
 //
 //   - Invite the sites that are up. Do not wait for any other, if the remaining two are a quorum.
 //   - A site that keeps the others waiting for a whole timeout is excluded for a while, even if it seems to be up.
 //   - After a refusal, back off for a random time.
 //
-// The method welcome says who is worth waiting for. The same answer decides whom to invite (invitees),
+// The method welcome says who is worth waiting for. That is where invitees starts from, and it also decides
 // which invitations to refuse (leavesOutWelcomeMember), and when to stop waiting for a promise (givenUp).
 //
 // No committed entry depends on any of this. One promise to clients does: see needed.
@@ -66,7 +71,7 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 // welcome is the other sites that a view change should wait for.
 func (m *Machine) welcome() mesh.SiteSet {
 	needed := m.needed()
-	behind := m.config.Health.Heard() &^ m.caughtUp() &^ needed
+	behind := m.config.Health.Heard() &^ m.caughtUpPeers() &^ needed
 	sites := m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
 	if m.since(m.proposer.neededSince) < m.config.Timeout {
 		sites |= needed // However slow it is, it gets one whole timeout.
@@ -88,8 +93,8 @@ func (m *Machine) needed() mesh.SiteSet {
 	return 0
 }
 
-// caughtUp is the other sites that are heard, and could install a view without first fetching much.
-func (m *Machine) caughtUp() (sites mesh.SiteSet) {
+// caughtUpPeers is the other sites that are heard, and could install a view without first fetching much.
+func (m *Machine) caughtUpPeers() (sites mesh.SiteSet) {
 	for s := range m.config.Health.Heard().All() {
 		if m.config.Peers.Of(s).CaughtUp {
 			sites = sites.With(s)
@@ -98,15 +103,21 @@ func (m *Machine) caughtUp() (sites mesh.SiteSet) {
 	return sites
 }
 
+// needsNewView reports whether this replica cannot go on in its present view: it has restarted, moved or been dropped,
+// its view never opened, it holds an ID conflict, or an operator has ordered an override.
+func (m *Machine) needsNewView() bool {
+	return !m.state.working() || !m.config.Logs.Open() || m.conflict || m.overriding()
+}
+
 // invitees is the members of the view that this replica wants, itself included, or none if it wants no change.
 func (m *Machine) invitees() mesh.SiteSet {
-	working := m.state.working() && m.config.Logs.Open() && !m.conflict
-	if working && !m.overriding() {
+	if !m.needsNewView() {
 		return m.withoutAbsentMember()
 	}
 	others := m.welcome()
 	if others.Len() != 1 || !m.mayPairWith(others.First()) {
-		others |= m.caughtUp() // It cannot choose, so it takes whoever can come.
+		// Unless exactly one site is welcome, and is a quorum with this one, every site that has caught up is invited too.
+		others |= m.caughtUpPeers()
 	}
 	if others == 0 {
 		return 0
@@ -126,7 +137,7 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 	}
 	for s := range m.otherSites().All() {
 		partner := mesh.Third(m.config.Site, s)
-		partnerWorks := m.Absence(partner) < m.config.Silence && m.caughtUp().Has(partner)
+		partnerWorks := m.Absence(partner) < m.config.Silence && m.caughtUpPeers().Has(partner)
 		if partnerWorks && m.shouldDrop(s, partner) {
 			return mesh.Everyone.Without(s)
 		}
@@ -242,7 +253,7 @@ func (m *Machine) leavesOutWelcomeMember(p *Proposal) bool {
 	if p.Override {
 		return false
 	}
-	working := m.welcome() & m.config.Health.Up() & m.caughtUp() & m.current.Members
+	working := m.welcome() & m.config.Health.Up() & m.caughtUpPeers() & m.current.Members
 	for s := range (working &^ p.Members).All() {
 		restarted := m.others[s].state.Installed.IsZero()
 		if !restarted {

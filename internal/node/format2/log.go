@@ -154,7 +154,7 @@ func (s *shard) decodeEntry(site mesh.Site, data []byte) (*logged, error) {
 }
 
 // kinds is indexed by an entry's first byte.
-var kinds = []entry.Kind{entry.Note, entry.Create, entry.Edit, entry.Promise, entry.Begin}
+var kinds = []entry.Kind{entry.Note, entry.Create, entry.Edit, entry.OldestBase, entry.Begin}
 
 func (l *logged) read(r *wire.Reader, site mesh.Site) {
 	e := &l.entry
@@ -162,7 +162,7 @@ func (l *logged) read(r *wire.Reader, site mesh.Site) {
 	switch e.Kind {
 	case entry.Begin:
 		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(readTimeline(r))
-	case entry.Create, entry.Promise:
+	case entry.Create, entry.OldestBase:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case entry.Edit:
 		e.Doc, e.Edit = r.Text(), readEdit(r, site)

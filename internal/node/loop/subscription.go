@@ -42,7 +42,7 @@ func (h *Host) Subscribe(ctx context.Context, doc string) (*Subscription, Drawn,
 		s.Close()
 		return nil, Drawn{}, err
 	}
-	return s, Drawn{Head: feed.Mark{Vector: a.View.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
+	return s, Drawn{Head: feed.Mark{Vector: a.Reading.At, Version: a.Version}, FreshAt: a.FreshAt}, nil
 }
 
 // Wake is signalled when there may be something to draw.
@@ -89,7 +89,7 @@ func (o *owner) attach(s *Subscription, a *replica.Answer) {
 	if earlier := o.subscriptions[s.doc]; earlier != nil {
 		earlier.interrupt()
 	}
-	s.head, o.subscriptions[s.doc] = feed.Mark{Vector: a.View.At, Version: a.Version}, s
+	s.head, o.subscriptions[s.doc] = feed.Mark{Vector: a.Reading.At, Version: a.Version}, s
 	s.lags, s.freshAt, o.lagging = true, a.FreshAt, append(o.lagging, s) // until the next step says otherwise
 }
 
