@@ -94,7 +94,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 ## How we know
 
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
-- [The simulator](simulator.md): seeds, stories and mutants, and the bugs that they found.
+- [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
 - [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
 - [The independent check](independent-check.md): a judge that sees only what clients see.
 - [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.

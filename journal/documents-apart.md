@@ -41,7 +41,8 @@ The same measurement is charged to the edit's author, beyond a free 200 µs. An 
 ## What it costs
 
 - A document can now lag behind its shard, so freshness is reported for each document. Each queued edit carries the shard's freshness from before it was applied.
-- A site where nobody reads a document does not merge its edits. The first read there replays them, for up to a tenth of a second or twice the time to decode it.
+- A site where nobody reads a document does not merge its edits. The first read there replays them, for up to about 0.4 s, or a little over twice the time to decode it if that is more.
+  The bound began at a tenth of a second, and writing images then took 6% of the CPU at Peak and 17% at Hot.
 - History is kept on disk, which 0.1 did not do.
 
 ## What went wrong on the way

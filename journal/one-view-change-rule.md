@@ -56,7 +56,10 @@ nor on the last state of a site that is Down. The drafts were switches in a scra
 | --- | --- | --- |
 | 834a5a7 | 7 (five pauses, two stale) | 0 |
 | the new rule, before documents were applied apart | **0** | 0 |
-| the new rule, with documents apart, as it landed | **1** (seed 15313 is stale; not traced) | not run |
+| the new rule, with documents apart, as it landed | **1** (seed 15313 is stale by 959 ms) | not run |
+
+In seed 15313 a slow site crashes in the middle of a view change that an ID conflict began. The other two wait out their timeout for its promise, since only it can say which copy it voted for,
+and then need two more round trips of 240 ms to install and open a view of their own. The check allows 950 ms of the promised second.
 
 After 834a5a7 the simulator also began to run the node's loop, so a seed is not the same run in each row.
 
