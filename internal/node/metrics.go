@@ -79,14 +79,15 @@ func (c collector) collectShards(m meter) {
 
 // collectWork sums the running replicas' counters. A sum falls when one stops, which Prometheus takes for a restart.
 func (c collector) collectWork(m meter) {
-	var applied, viewChanges, checkpoints, sent, installed uint64
+	var applied, viewChanges, checkpoints, sent, installed, pulled uint64
 	var snapshotBytes, checkpointBytes int
 	for shard := range placement.All.Each() {
 		if h := c.replicas.Running(shard); h != nil {
 			s := h.Condition()
 			applied, viewChanges, checkpoints = applied+s.Applied.Sum(), viewChanges+s.ViewChanges, checkpoints+s.Checkpoints
 			sent, installed = sent+s.SnapshotsSent, installed+s.SnapshotsInstalled
-			snapshotBytes, checkpointBytes = max(snapshotBytes, s.LastSnapshotBytes), max(checkpointBytes, s.LastCheckpointBytes)
+			pulled += uint64(s.PulledChunkBytes)
+			snapshotBytes, checkpointBytes = max(snapshotBytes, s.LastSnapshotBytes, s.InstalledSnapshotBytes), max(checkpointBytes, s.LastCheckpointBytes)
 		}
 	}
 	m.counter("entries_applied_total", "Log entries that the replicas here reflect.", applied)
@@ -94,7 +95,8 @@ func (c collector) collectWork(m meter) {
 	m.counter("checkpoints_total", "Checkpoints written.", checkpoints)
 	m.counter("snapshots_sent_total", "Snapshots sent to other sites.", sent)
 	m.counter("snapshots_installed_total", "Snapshots installed from other sites.", installed)
-	m.gauge("snapshot_bytes", "The largest of the replicas' latest snapshots, on the wire.", float64(snapshotBytes))
+	m.counter("chunk_bytes_pulled_total", "Bytes of texts, history and large edits fetched from other sites.", pulled)
+	m.gauge("snapshot_bytes", "The largest of the replicas' latest snapshots, sent or installed, without the chunks that it lists.", float64(snapshotBytes))
 	m.gauge("checkpoint_bytes", "The largest of the replicas' latest checkpoints.", float64(checkpointBytes))
 }
 

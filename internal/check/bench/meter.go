@@ -14,11 +14,12 @@ import (
 
 // A reading is one process's meters at one moment. What could not be read is zero.
 type reading struct {
-	name                     string
-	at                       time.Time
-	cpu                      time.Duration
-	resident, heap, snapshot int64
-	peak                     int64 // of resident, since the process started. For a node that is not local, only its present value is known.
+	name           string
+	at             time.Time
+	cpu            time.Duration
+	resident, heap int64
+	snapshot       int64 // its latest snapshot, and all the chunks that it has pulled
+	peak           int64 // of resident, since the process started. For a node that is not local, only its present value is known.
 }
 
 // readMeters reads every node, and last this process, whose cost includes a local cluster's proxies.
@@ -49,7 +50,7 @@ func (r *run) readNode(ctx context.Context, l *sender) reading {
 		cpu:      time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second)),
 		resident: int64(metrics["process_resident_memory_bytes"]),
 		heap:     int64(metrics["go_gc_heap_live_bytes"]),
-		snapshot: int64(metrics["quillmesh_snapshot_bytes"]),
+		snapshot: int64(metrics["quillmesh_snapshot_bytes"] + metrics["quillmesh_chunk_bytes_pulled_total"]),
 	}
 	m.peak = m.resident
 	if l.node != nil {

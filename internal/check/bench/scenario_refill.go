@@ -71,6 +71,7 @@ func (o outage) playRefill(ctx context.Context, breakAfter int64) error {
 	r.show(copying, back)
 	r.figure("refilled_ms", millis(copying.to-back.from))
 	r.figure("sent_mb", megabytes(sent()-sentBefore))
+	r.figure("snapshot_mb", megabytes(r.readNode(ctx, r.docs[0].sender(o.site)).snapshot))
 	r.figure("refilled_node_peak_mb", megabytes(r.largestMemory(ctx, o.site.nearest[:1]).peak))
 	r.figure("donor_peak_mb", megabytes(r.largestMemory(ctx, o.site.nearest[1:]).peak))
 	disk, err := diskBytes(victim)

@@ -44,6 +44,11 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 			if encoded, err := json.Marshal(report); err != nil || !report.OK || report.Windows[0].rate() == 0 {
 				t.Fatalf("%s %v", encoded, err)
 			}
+			for _, f := range report.Figures {
+				if s.Name == "refill" && f.Name == "snapshot_mb" && f.Value < 1 {
+					t.Errorf("a site was refilled with 6 MB of random text, and counted %v", f.Value)
+				}
+			}
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -44,6 +46,9 @@ type Incoming struct {
 	installing      bool
 	writing         bool
 }
+
+// Size is the bytes of the snapshot's message, without the chunks that it lists.
+func (in *Incoming) Size() int { return proto.Size(in.message) }
 
 // needed is chunks that may have to be on the disk before a snapshot is installed.
 type needed struct {

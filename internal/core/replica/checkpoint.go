@@ -94,6 +94,7 @@ func (r *Replica) resume(in *checkpoint.Incoming) {
 	}
 	r.out.Jumped = true
 	r.counters.SnapshotsInstalled++
+	r.counters.InstalledSnapshotBytes = in.Size()
 	r.fail(r.load(in.Donor, in.InUse()))
 	if r.out.Err == nil {
 		r.settleIn()

@@ -69,6 +69,8 @@ func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(d
 type Counters struct {
 	ViewChanges, SnapshotsInstalled uint64
 	Unreadable                      mesh.SiteSet // the sites that have sent an entry which this build cannot read
+	InstalledSnapshotBytes          int          // of the latest, without its chunks
+	PulledChunkBytes                int
 	checkpoint.Counters
 }
 
@@ -78,6 +80,7 @@ func (r *Replica) Condition() Condition {
 		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
 	}
 	c.Counters.Counters = r.checkpoints.Counters
+	c.PulledChunkBytes = r.transfer.Puller.Pulled
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail
 	}
