@@ -50,8 +50,24 @@ Only the chosen design was built. These were rejected by reasoning:
   The rule that a hold covers its edit now ends at a rewind, as it does at midnight, and is not applied once two clocks have been fast. It is applied again to holds made after a rewind.
 - Closed holds' IDs are remembered by the wall clock, so after a year's jump none would have been remembered for a year. A rewind now starts that memory afresh.
 
+## Tokens for later dates that were in transit
+
+We knew that these were lost for a date that opened between their give and their take, and took that for negligible too. Seed 9000000300574 showed that it is not.
+A site gave 335,947,195 tokens towards a lower limit, for every date but 20823. The clocks then went back to 20822, so the take left both dates alone, and 20822 lost those tokens, a ninth of its limit.
+The lost site in that seed had nothing to do with it, and an ordinary midnight does the same. We found this by printing every op of the seed with the calendar after it.
+
+Each run of dates in the calendar now also counts what was given and taken *in advance* for those dates. A report has the gives for its date. If they are more than the taker has counted for that date,
+it logs a *claim* for the difference, which is good for that date alone. Both counts are sums of ops, so they commute, and a taker's never passes its giver's.
+A report shows only committed gives, and a claim opens its date, so no later take brings the same tokens to it again. The new op and the counts changed the format.
+
+| option, rejected by reasoning | why not |
+| --- | --- |
+| A take leaves alone only the dates that its giver's gives did | One counter sums the gives of three logs, which may fall on both sides of midnight. The loss would be rarer, and not gone. |
+| A counter for each set of dates | Old counters must be forgotten, and the tokens in a forgotten one would be lost for every date. |
+
+The model catches two more weakened rules, and the mutant `bug-unclaimed-advance` puts the bug back.
+
 ## What is left
 
 - Holds that are open when the clocks jump lapse, and their tokens stay held on that date.
 - With two clocks wrong alike, `status` names the right one as the odd one out. Nothing inside the cluster can know better, so the warning says to check every site.
-- Tokens for later dates that are in transit when a date opens are lost for that date, as they always were at midnight. They move only around a change of the limit.

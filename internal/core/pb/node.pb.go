@@ -707,8 +707,10 @@ type PoolReport struct {
 	GivenBefore *PoolReport_Counters `protobuf:"bytes,20,opt,name=given_before,json=givenBefore,proto3" json:"given_before,omitempty"`
 	// The day of each counter in given_before.
 	GivenBeforeDays []uint64 `protobuf:"varint,21,rep,packed,name=given_before_days,json=givenBeforeDays,proto3" json:"given_before_days,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of given_later that is good for the date of this report's day.
+	GivenInAdvance *PoolReport_Counters `protobuf:"bytes,22,opt,name=given_in_advance,json=givenInAdvance,proto3" json:"given_in_advance,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PoolReport) Reset() {
@@ -884,6 +886,13 @@ func (x *PoolReport) GetGivenBefore() *PoolReport_Counters {
 func (x *PoolReport) GetGivenBeforeDays() []uint64 {
 	if x != nil {
 		return x.GivenBeforeDays
+	}
+	return nil
+}
+
+func (x *PoolReport) GetGivenInAdvance() *PoolReport_Counters {
+	if x != nil {
+		return x.GivenInAdvance
 	}
 	return nil
 }
@@ -1471,7 +1480,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\rR\x04span\x12\x16\n" +
 	"\x06tokens\x18\x05 \x01(\x04R\x06tokens\x12\x16\n" +
 	"\x06ticket\x18\x06 \x01(\x03R\x06ticket\x12\x12\n" +
-	"\x04hold\x18\a \x01(\fR\x04hold\"\xc6\x05\n" +
+	"\x04hold\x18\a \x01(\fR\x04hold\"\x90\x06\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +
@@ -1497,7 +1506,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\vgiven_later\x18\x13 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\n" +
 	"givenLater\x12A\n" +
 	"\fgiven_before\x18\x14 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\vgivenBefore\x12*\n" +
-	"\x11given_before_days\x18\x15 \x03(\x04R\x0fgivenBeforeDays\x1a>\n" +
+	"\x11given_before_days\x18\x15 \x03(\x04R\x0fgivenBeforeDays\x12H\n" +
+	"\x10given_in_advance\x18\x16 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\x0egivenInAdvance\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
 	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x9f\x04\n" +
@@ -1571,15 +1581,16 @@ var file_internal_core_pb_node_proto_depIdxs = []int32{
 	13, // 9: quillmesh.PoolReport.given_today:type_name -> quillmesh.PoolReport.Counters
 	13, // 10: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
 	13, // 11: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
-	14, // 12: quillmesh.RevocationMessage.compare:type_name -> quillmesh.RevocationMessage.Compare
-	15, // 13: quillmesh.RevocationMessage.difference:type_name -> quillmesh.RevocationMessage.Difference
-	16, // 14: quillmesh.RevocationMessage.offer:type_name -> quillmesh.RevocationMessage.Offer
-	17, // 15: quillmesh.RevocationMessage.saved:type_name -> quillmesh.RevocationMessage.Saved
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
+	14, // 13: quillmesh.RevocationMessage.compare:type_name -> quillmesh.RevocationMessage.Compare
+	15, // 14: quillmesh.RevocationMessage.difference:type_name -> quillmesh.RevocationMessage.Difference
+	16, // 15: quillmesh.RevocationMessage.offer:type_name -> quillmesh.RevocationMessage.Offer
+	17, // 16: quillmesh.RevocationMessage.saved:type_name -> quillmesh.RevocationMessage.Saved
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_node_proto_init() }

@@ -61,6 +61,7 @@ func (b *Board) Merge(r Report) bool {
 	if !r.newer(old) {
 		return false
 	}
+	b.announceAdvance(old, &r)
 	*old, b.fresh = r, false
 	return true
 }

@@ -112,6 +112,9 @@ func (b *book) apply(site mesh.Site, op Op) {
 	case opTake:
 		b.counters(op).taken[op.peer.index()] += op.Tokens
 		b.move(site, op, op.Tokens)
+	case opClaim:
+		b.calendar.add(site, op.Day.Date(), op.Tokens)
+		b.calendar.countAdvance(op)
 	case opAdjust:
 		b.history.adjust(limitChange{op.Day, op.Tokens, op.standing, op.except})
 		b.calendar.add(site, op.Day.Date(), op.Tokens)
@@ -154,6 +157,7 @@ func (b *book) counters(op Op) *moved {
 func (b *book) move(site mesh.Site, op Op, gain int64) {
 	if op.span == later {
 		b.calendar.addStanding(site, op.except, gain)
+		b.calendar.countAdvance(op)
 	} else {
 		b.calendar.add(site, op.Day.Date(), gain)
 	}

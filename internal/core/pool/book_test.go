@@ -36,7 +36,7 @@ func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
 // The giver has had its tokens for day 6, so the taker must not get them for day 6 too.
 func TestLaterDaysTokensAreNotTakenEarly(t *testing.T) {
 	giver, taker, board := NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit), NewBoard(0, roundLimit)
-	giver.Apply(0, Op{kind: opGive, Day: 6, Tokens: 10, span: later, peer: taker.self})
+	giver.Apply(0, Op{kind: opGive, Day: 6, Tokens: 10, span: later, peer: taker.self, except: pack(only(6))})
 	report, _ := giver.Report()
 	board.Merge(report)
 	if ops, _ := taker.Steer(Inputs{Today: 5, Board: board}, nil); len(ops) != 1 || ops[0].Day != 6 {

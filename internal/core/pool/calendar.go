@@ -23,13 +23,14 @@ type calendar struct {
 
 // A run is some consecutive dates that have the same quotas.
 type run struct {
-	from   Date
-	opened bool
-	quota  [mesh.Sites]int64
+	from    Date
+	opened  bool
+	quota   [mesh.Sites]int64
+	advance *advance // Never changed once it is set, because runs and copies of the calendar share it.
 }
 
 func newCalendar(standing [mesh.Sites]int64) calendar {
-	return calendar{runs: []run{{quota: standing}}}
+	return calendar{runs: []run{{quota: standing, advance: noAdvance}}}
 }
 
 func (c calendar) clone() calendar {
@@ -139,19 +140,20 @@ func (c *calendar) opened(today Date) dateSet {
 // encode writes each run as its difference from the one before.
 func (c *calendar) encode(w *wire.Writer) {
 	w.Count(len(c.runs))
-	var previous run
+	previous := run{advance: noAdvance}
 	for _, r := range c.runs {
 		w.Uint(uint64(r.from - previous.from))
 		w.Bool(r.opened)
 		for site, quota := range r.quota {
 			w.Int(quota - previous.quota[site])
 		}
+		r.advance.encode(w, previous.advance)
 		previous = r
 	}
 }
 
 func decodeCalendar(r *wire.Reader) (c calendar) {
-	var last run
+	last := run{advance: noAdvance}
 	for i := range r.Below(keptRuns + 1) {
 		length := decodeDates(r)
 		last.from += length
@@ -159,6 +161,7 @@ func decodeCalendar(r *wire.Reader) (c calendar) {
 		for site := range last.quota {
 			last.quota[site] += r.Int()
 		}
+		last.advance = decodeAdvance(r, last.advance)
 		if last.from > endOfDates || (i > 0 && length == 0) {
 			r.Fail()
 		}

@@ -63,6 +63,47 @@ func TestTokensInTransitWhenTheClocksJumpAreNotLost(t *testing.T) {
 	w.hasExactly(10_000)
 }
 
+// Tokens are given for every date after the first, and a second date opens before they are taken.
+func TestTokensForLaterDatesInTransitWhenADateOpensAreNotLost(t *testing.T) {
+	const first Day = 20_000
+	seconds := map[string]Day{"midnight": first + 1, "a jump": first + 365, "a rewind": dayOf(1, first.Date()-1)}
+	for name, second := range seconds {
+		for _, giverFollows := range []bool{false, true} {
+			giver, taker := NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit)
+			before := taker.ahead.quota(0, later, first)
+			in := Inputs{Today: first, Board: NewBoard(0, roundLimit)}
+			steer := func(a *Account) {
+				ops, _ := a.Steer(in, nil)
+				for _, op := range ops {
+					a.Logged(op)
+					a.Apply(0, op)
+				}
+				report, _ := a.Report()
+				in.Board.Merge(recode(t, report, DecodeReport))
+			}
+			give := func(tokens int64) {
+				giver.Asked(0, Ask{From: taker.self, To: giver.self, day: in.Today, span: later, tokens: tokens, ticket: 1})
+				steer(giver)
+			}
+			give(100)
+			in.Today = second
+			standing := int64(100)
+			if giverFollows {
+				give(7) // These are not good for the second date.
+				standing += 7
+			}
+			steer(taker)
+			steer(giver)
+			steer(taker)
+			for day, want := range map[Day]int64{first: 0, second: 100, first + 1000: standing} {
+				if got := taker.ahead.quota(0, today, day) - before; got != want {
+					t.Errorf("%s, giver follows %v: the taker gained %d on date %d, want %d", name, giverFollows, got, day.Date(), want)
+				}
+			}
+		}
+	}
+}
+
 func TestALimitChangeSkipsADayThatWasOpenedEarly(t *testing.T) {
 	w := newWorld(t, 1, 10_000, longDay)
 	w.setClocks(year)

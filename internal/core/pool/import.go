@@ -52,12 +52,14 @@ type DayLimit struct {
 
 // Account returns an account that has applied what the statement says. It is only to be encoded.
 func (s *Statement) Account() *Account {
+	// The statement does not say which moves for later dates were good for its own, so nothing can be claimed on that.
+	standing := s.Later.moved()
 	b := &book{
 		view: s.View, members: s.Members, limitOwner: s.LimitOwner, day: s.Day, holds: s.holds(), history: s.history(),
-		moved: [spans]moved{today: s.Today.moved(), later: s.Later.moved()},
+		moved: [spans]moved{today: s.Today.moved(), later: standing},
 		calendar: calendar{runs: []run{
-			{from: s.Day.Date(), opened: true, quota: s.Today.Quota},
-			{from: s.Day.Date() + 1, quota: s.Later.Quota},
+			{from: s.Day.Date(), opened: true, quota: s.Today.Quota, advance: &advance{taken: standing.taken}},
+			{from: s.Day.Date() + 1, quota: s.Later.Quota, advance: &advance{given: standing.given, taken: standing.taken}},
 		}},
 	}
 	return &Account{applied: b}

@@ -45,6 +45,20 @@ var weakenings = map[string]weakening{
 		a.applied.ended = nil
 		return op
 	},
+	"a claim is not counted": func(_ *Account, op Op) Op {
+		if op.kind == opClaim {
+			op.peer.Shard = modelShards
+		}
+		return op
+	},
+	"what was given for later dates is claimed for every date": func(a *Account, op Op) Op {
+		standing := a.applied.moved[later]
+		for i := range a.applied.calendar.runs {
+			run := &a.applied.calendar.runs[i]
+			run.advance = &advance{given: standing.given, taken: run.advance.taken}
+		}
+		return op
+	},
 	"a take is good for another day than its give": func(a *Account, op Op) Op {
 		if op.kind == opTake && op.span == today {
 			op.Day++

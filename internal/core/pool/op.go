@@ -12,7 +12,7 @@ type Op struct {
 
 	kind  opKind
 	span  span      // give, take
-	peer  Address   // give: the beneficiary. take: the giving shard, and the site it named. pass: the new keeper.
+	peer  Address   // give: the beneficiary. take, claim: the giving shard, and the site it named. pass: the new keeper.
 	hold  string    // The hold's ID. A pass without one passes the right to change the limit.
 	copy  mesh.Site // The site that made the copy of the hold that is meant.
 	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
@@ -36,6 +36,7 @@ const (
 	opDiscard        // Undo an expired or second copy of a hold, leaving its ID open.
 	opPass           // Let another site's log close a hold, or change the limit.
 	opAdjust         // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
+	opClaim          // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one.
 	opKinds
 )
 
@@ -52,6 +53,10 @@ const (
 func (op Op) IsCharge() bool { return op.kind == opCharge }
 
 func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.standing) > 0 }
+
+func (op Op) hasPeer() bool {
+	return op.kind == opGive || op.kind == opTake || op.kind == opPass || op.kind == opClaim
+}
 
 // ForNoOp is what must remain of a charge whose edit is struck from the log. If it closed
 // a hold, it still does: later ops may have spent the tokens that this freed.
@@ -71,7 +76,7 @@ func (op Op) Encode(w *wire.Writer) {
 	}
 	w.Uint(uint64(op.Day))
 	w.Int(op.Tokens)
-	if op.kind == opGive || op.kind == opTake || op.kind == opPass {
+	if op.hasPeer() {
 		w.Byte(byte(op.span))
 		op.peer.encode(w)
 	}
@@ -99,7 +104,7 @@ func DecodeOp(r *wire.Reader) (op Op) {
 		return op
 	}
 	op.Day, op.Tokens = Day(decodeAmount(r)), r.Int()
-	if op.kind == opGive || op.kind == opTake || op.kind == opPass {
+	if op.hasPeer() {
 		op.span, op.peer = span(r.Below(uint64(spans))), decodeAddress(r)
 	}
 	if op.kind == opAdjust {

@@ -12,6 +12,7 @@
 // Tokens belong to a [Date], and each account keeps its quota for every date. So if the
 // clocks go back and a date is opened again, as a new [Day], it has only what was left.
 // Changes of the limit, and the moves that go with them, skip the dates that were already opened.
+// If a date opens between such a give and its take, the taker claims that date's tokens apart (advance.go).
 //
 // Safety rests on those rules alone (book.go). The [Board], on which accounts
 // post [Report]s, and the [Ask]s that they send each other, only steer quota

@@ -15,7 +15,8 @@ type Report struct {
 	seq   uint64           // Follows the process's clock, so that it goes on rising when a snapshot replaces the account.
 	given [spans][]counter // Applied gives, and so committed.
 
-	givenBefore []endedCounter // The same, on earlier days that had the report's date.
+	givenBefore    []endedCounter // The same, on earlier days that had the report's date.
+	givenInAdvance []counter      // The part of given[later] that is good for the report's date.
 }
 
 type figures struct {
@@ -56,10 +57,11 @@ func (a *Account) Report() (r Report, changed bool) {
 	if a.report.seq > 0 && f == a.report.figures && !a.gave {
 		return a.report, false
 	}
-	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given, givenBefore: a.report.givenBefore}
+	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given, givenBefore: a.report.givenBefore, givenInAdvance: a.report.givenInAdvance}
 	if a.gave || day != a.report.Day {
 		r.given = [spans][]counter{later: listCounters(&b.moved[later].given)}
 		r.givenBefore = b.givenBefore(day)
+		r.givenInAdvance = b.calendar.givenInAdvance(day.Date())
 		if b.day == day {
 			r.given[today] = listCounters(&b.moved[today].given)
 		}
@@ -70,7 +72,7 @@ func (a *Account) Report() (r Report, changed bool) {
 
 // Equal reports whether two reports are the same.
 func (r Report) Equal(o Report) bool {
-	return r.figures == o.figures && r.seq == o.seq && slices.Equal(r.givenBefore, o.givenBefore) &&
+	return r.figures == o.figures && r.seq == o.seq && slices.Equal(r.givenBefore, o.givenBefore) && slices.Equal(r.givenInAdvance, o.givenInAdvance) &&
 		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later])
 }
 
@@ -107,6 +109,7 @@ func (r Report) Encode(w *wire.Writer) {
 		View: r.view, Active: r.active, Present: uint32(r.present), Later: r.later, Ticket: r.ticket, Spent: r.spent[:],
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
+		GivenInAdvance: countersProto(r.givenInAdvance),
 	}
 	var before []counter
 	for _, c := range r.givenBefore {
@@ -140,6 +143,7 @@ func DecodeReport(r *wire.Reader) Report {
 	}}
 	copy(report.spent[:], m.Spent)
 	report.given[today], report.given[later] = check.counters(m.GivenToday, accounts), check.counters(m.GivenLater, accounts)
+	report.givenInAdvance = check.counters(m.GivenInAdvance, accounts)
 	before := check.counters(m.GivenBefore, (keptEndedDays+1)*accounts)
 	if check.Err() != nil || opened.End() != nil || len(before) != len(m.GivenBeforeDays) {
 		r.Fail()

@@ -65,6 +65,7 @@ func (a *Account) take(t *turn) {
 	}
 	a.inbox = mark
 	a.takeEnded(t)
+	a.claimAdvance(t)
 	for s := range spans {
 		if s == later || a.applied.day == t.day { // The shard's own gives need not wait for a report.
 			own := Address{Shard: a.self.Shard}.index()
