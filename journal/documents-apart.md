@@ -54,7 +54,10 @@ The same measurement is charged to the edit's author, beyond a free 200 µs. An 
   My first version served that to readers and not to watchers. Seed 1000000000029 found a watcher that was then told that it was fresh.
 - A restarted replica began to serve once it had *applied* enough, while a document's merging still lagged. A neighbour that had acknowledged an edit through the old replica then read a text without it, which breaks promise 3.
   `quillmesh verify --seed 1307 --secure --nodes 2 --docs 16 --faults dead-and-crash --duration 120s --rate 500 --size 1000000` found it. The simulator had not, since it followed reads for each replica and not for each site.
-  Reads now wait for all that was applied when the replica began to serve.
+  Reads now wait for all that was applied when the replica began to serve. The three release seeds each showed it 24 to 55 times in their first round, and never since.
+  The simulator now has that rule, and seeds in which merging takes seconds, but it still does not reach the bug in 2,000 of them: its texts are so short that one job merges a whole backlog. A unit test of the service holds the fix.
+- A replica could install a snapshot while a write of its old log was still put off for the next beat. That record then reached the disk after the snapshot's, and the replica stopped as damaged.
+  The simulator met it in 3 of about 75,000 runs. An install now waits until nothing is put off.
 
 ## Purging idle documents
 

@@ -189,7 +189,6 @@ var mutants = []mutant{
 	one("bug-reregistered-voter", "core/view/promises.go", "Installed.Less(p.Proposal.Registrations[site].Since)", "Installed.IsZero()"),
 	one("bug-one-archive", "core/dedup/archive.go", "mirrored.Meet(a.archived)", "a.archived"),
 	one("bug-write-after-install", "core/replica/checkpoint.go", " && r.logs.Written() == r.logs.Held()", ""),
-	one("bug-lagging-text-after-start", "core/service/service.go", "s.state.Docs.ShowAll()", ""),
 	one("bug-unclaimed-advance", "core/pool/steer.go", "\ta.claimAdvance(t)\n", ""),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 }
