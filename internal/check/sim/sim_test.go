@@ -109,7 +109,7 @@ func TestSeedsWithSlowTexts(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{
-		payloadSeeds + 567,  // bug-write-after-install
+		payloadSeeds + 8348, // bug-write-after-install
 		clockSeeds + 300574, // bug-unclaimed-advance
 	} {
 		if _, err := Run(seed, nil); err != nil {
