@@ -125,12 +125,13 @@ func (f *firm) besiege(n *lab.Node) {
 	stolen := must(auth.LoadKeys(filepath.Join(f.dir, "nodes", lab.KestrelBay, "k1"), "kestrel-bay/k1")).Peers
 	must(0, must(auth.LoadAuthority(f.dir)).Enrol(home, name))
 	genuine := must(auth.LoadKeys(home, name)).Peers
-	// The intruder has no settings, so a node that believed its name would answer with its own.
+	// The intruder has a setting that no node has, so it gets a mismatch from any node that believes its name and answers.
 	for papers, config := range map[string]*tls.Config{"none": nil, "forged": forged, "another node's": stolen, "genuine": genuine} {
 		intruder := must(peer.New(peer.Config{
 			Self: name, TLS: config, Listener: must(net.Listen("tcp", "127.0.0.1:0")), Peers: map[string]string{n.String(): n.PeerListen},
-			Receive: func(string, peer.Topic, []byte) { t.Errorf("%s talks to an intruder with papers: %s", n, papers) },
-			Log:     slog.New(slog.DiscardHandler),
+			Settings: map[string]string{"intruder": "yes"},
+			Receive:  func(string, peer.Topic, []byte) { t.Errorf("%s talks to an intruder with papers: %s", n, papers) },
+			Log:      slog.New(slog.DiscardHandler),
 		}))
 		_, err := intruder.Dial(t.Context(), n.String(), 0)
 		if _, answered := errors.AsType[*peer.MismatchError](err); err == nil || answered != (papers == "genuine") {
