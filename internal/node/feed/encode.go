@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/flate"
 )
@@ -78,15 +79,42 @@ var (
 	emptyBlock = []byte{0, 0, 0, 0xff, 0xff}
 	lastBlock  = []byte{1, 0, 0, 0xff, 0xff}
 
-	joinBuffers = sync.Pool{New: func() any { return new([longestJoin]byte) }}
-	deflaters   = sync.Pool{New: func() any {
+	joinBuffers = spares[[longestJoin]byte]{make: func() *[longestJoin]byte { return new([longestJoin]byte) }}
+	deflaters   = spares[flate.Writer]{make: func() *flate.Writer {
 		w, _ := flate.NewWriter(nil, flate.BestSpeed) // It fails only for an unknown level.
 		return w
 	}}
 )
 
+// spares keeps large objects for use again. A sync.Pool alone keeps one for each core until the second collection,
+// so a goroutine that moves between many cores keeps making new ones, which brings on the next collection.
+// Here the first spare is kept for good, and any core finds it.
+type spares[T any] struct {
+	make  func() *T
+	first atomic.Pointer[T]
+	more  sync.Pool
+}
+
+func (s *spares[T]) Get() *T {
+	spare := s.first.Swap(nil)
+	if spare == nil {
+		spare, _ = s.more.Get().(*T)
+	}
+	if spare == nil {
+		spare = s.make()
+	}
+	return spare
+}
+
+func (s *spares[T]) Put(spare *T) {
+	kept := s.first.CompareAndSwap(nil, spare)
+	if !kept {
+		s.more.Put(spare)
+	}
+}
+
 func (e *gzipEncoder) Write(chunks ...Chunk) error {
-	buffer := joinBuffers.Get().(*[longestJoin]byte)
+	buffer := joinBuffers.Get()
 	defer joinBuffers.Put(buffer)
 	joined := buffer[:0]
 	if !e.begun {
@@ -129,7 +157,7 @@ func appendDeflated(b, plain []byte) []byte {
 		return append(append(b, plain...), emptyBlock...)
 	}
 	out := bytes.NewBuffer(b)
-	w := deflaters.Get().(*flate.Writer)
+	w := deflaters.Get()
 	w.Reset(out)
 	w.Write(plain) // A bytes.Buffer cannot fail.
 	w.Flush()
