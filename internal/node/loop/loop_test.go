@@ -46,6 +46,8 @@ func (b *bench) Background(_ job.Class, work, done func()) {
 	b.jobs = append(b.jobs, func() { work(); done() })
 }
 
+func (b *bench) Parallel(_ int, work func()) { work() }
+
 func (b *bench) note(format string, args ...any) {
 	b.record = append(b.record, fmt.Sprintf(format, args...))
 }

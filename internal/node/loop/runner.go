@@ -159,6 +159,18 @@ func (e *environment) Background(class job.Class, work, done func()) {
 	}()
 }
 
+// mostStepping bounds the cores that step replicas at once. The rest of a turn is on one core, so more would gain little.
+const mostStepping = 4
+
+func (e *environment) Parallel(n int, work func()) {
+	var others sync.WaitGroup
+	for range min(n, mostStepping, runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}
+
 // coresForJobs bounds how many jobs of each class run at once, so that the loop itself always finds a core soon.
 func coresForJobs() map[job.Class]chan struct{} {
 	cores := runtime.GOMAXPROCS(0)
