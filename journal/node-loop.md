@@ -52,6 +52,7 @@ Our guess that the pause between syncs caused the longer wait was wrong, and the
 **The loop is one core, and all of a node's shards share it.** Under the 20,000 a second, its profile (taken on a busy machine) is flat: 24% merging, 16% admitting edits, 14% taking other sites' entries, 14% applying them, and 17% page faults throughout.
 Stepping replicas in parallel would undo what makes the loop simple, since they now share budgets without locks. The ways out are to merge in jobs while the loop is behind, or to add nodes to the site.
 `quillmesh_loop_turn_seconds` shows when that is due.
+We later [stepped replicas in parallel](node-loop-parallel.md) after all.
 
 An idle node still steps all 64 replicas for each answer to a probe, twenty times a second. Shards that sleep would end that.
 
