@@ -43,14 +43,13 @@ Shares that are checked before they are counted (pulls, pushes and the transfer 
 | one core | 8.7\*, 8.2, 8.2 | 23, 16, 14 | 72, 40, 42 |
 | **four cores** | 10.2\*, 9.6, 9.5 | 16, 11, 11 | 132, 30, 32 |
 
-MORE
 So the wait is a quarter shorter, for a sixth more CPU, and **it is still longer than 0.1's**. At 12,000 edits a second the loop's own goroutine was at work for 73% of the time, and an acknowledgement takes four turns.
 A second series had only starred runs, with p99 of 55 to 214 for 0.1, 99 to 184 for four cores, and 74 to 146 for eight cores after 0.03 ms. It decides nothing.
 
 **What failed.** The first version started goroutines for each turn, and waited for all of them. On a machine with a load average of 180, `verify` under the race detector (seed 297789668) then found two nodes not ready after a minute.
 We cannot say how much of that was the machine's. But a turn should not wait for a goroutine that has had no core and has taken no work, and now it does not.
 With that seed, at a load average of 40, the new version gave no wrong answer and no data race. One site's contract was stale for 2.4 s, 3 s after its disk had been refilled, where a build without parallel steps kept every limit. We did not trace that.
-PLAIN
+Without the race detector, the same seed kept every promise and limit.
 
 `bench hot --rate 15000`, with single edits, has p99 29\*, 12.5 and 12.1 on 5.1, 4.8 and 4.9 cores, against 0.1's 13.3\*, 12.7\* and 10.5 on 4.6, 4.6 and 4.3. That is about a tenth more CPU.
 

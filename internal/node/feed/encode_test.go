@@ -16,7 +16,8 @@ func TestOneSpareOutlivesCollections(t *testing.T) {
 	if made != 1 {
 		t.Errorf("one user at a time needed %d objects", made)
 	}
-	if s.Get() == s.Get() {
+	first, second := s.Get(), s.Get()
+	if first == second {
 		t.Error("two users at once got the same object")
 	}
 }
