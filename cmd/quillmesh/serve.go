@@ -20,7 +20,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/api"
 	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/front/eager"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -123,7 +122,7 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	listener = api.Limit(server, eager.Listen(listener), config != nil)
+	listener = api.Limit(server, listener, config != nil)
 	if config == nil {
 		return server.Serve(listener)
 	}

@@ -63,7 +63,6 @@ type Node interface {
 // Watcher is what the API needs of a *node.Watcher.
 type Watcher interface {
 	Next(ctx context.Context) ([]feed.Chunk, error)
-	Lend(ctx context.Context, offer func([]feed.Chunk) bool)
 	Close()
 }
 

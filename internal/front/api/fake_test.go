@@ -217,8 +217,7 @@ func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
 	return []feed.Chunk{{Bytes: fmt.Appendf(nil, "event: reset\ndata: %s\n\n", data)}}, err
 }
 
-func (w *fakeWatcher) Lend(context.Context, func([]feed.Chunk) bool) {}
-func (w *fakeWatcher) Close()                                        {}
+func (w *fakeWatcher) Close() {}
 
 func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []node.Listed, err error) {
 	n.mu.Lock()

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/eager"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 )
@@ -68,16 +67,9 @@ func (s *server) watch(c *call) error {
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
-	socket := eager.Under(c.r)
-	offer := func(events []feed.Chunk) bool {
-		return !c.who.lapsed() && out.send(events...) == nil && socket.KeepsUp()
-	}
 	for !c.who.lapsed() {
 		events, err := watcher.Next(ctx)
 		if err != nil || out.send(events...) != nil {
-			break
-		}
-		if socket != nil && socket.Hurry(func() { watcher.Lend(ctx, offer) }) != nil {
 			break
 		}
 	}

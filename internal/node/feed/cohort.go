@@ -20,17 +20,14 @@ const (
 // A crowd is the watchers of one kind: the first few, and the cohorts of the rest.
 type crowd struct {
 	crowded chan struct{} // closed with the first cohort
-	round   round         // of the watchers in none
 
 	// The rest is guarded by the feed's lock.
 	front   int // watchers in no cohort
 	cohorts []*cohort
 }
 
+// A cohort's fields are guarded by the feed's lock.
 type cohort struct {
-	round round
-
-	// The rest is guarded by the feed's lock.
 	members int
 	woken   chan struct{} // closed and replaced at its turn
 }
@@ -94,7 +91,6 @@ func (f *Feed) wake(c *cohort) {
 		return
 	}
 	time.Sleep(cohortGap)
-	go c.round.make()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	close(c.woken)

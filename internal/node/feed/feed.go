@@ -128,7 +128,6 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 			continue
 		}
 		next := asked.Add(pace(f.publish(update)))
-		f.writeToFronts()
 		if len(update.Events) > 0 {
 			time.Sleep(time.Until(next))
 		}
@@ -137,12 +136,6 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 		}
 	}
 	f.publish(Update{Head: f.head, AsOf: f.asOf, Beat: true})
-	f.writeToFronts()
-}
-
-func (f *Feed) writeToFronts() {
-	f.whole.round.make()
-	f.ranges.round.make()
 }
 
 func (f *Feed) publish(u Update) (audience int) {
@@ -295,4 +288,11 @@ func (f *Feed) deserted() bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	return f.audience == 0 && time.Since(f.lastSeen) > linger
+}
+
+func size(batches []*batch) (bytes int) {
+	for _, b := range batches {
+		bytes += len(b.events.Bytes)
+	}
+	return bytes
 }

@@ -155,7 +155,7 @@ type rangeReader struct {
 	silence            time.Duration // the longest between two statuses
 }
 
-func (r *rangeReader) apply(chunks []Chunk) bool {
+func (r *rangeReader) apply(chunks []Chunk) {
 	var stream bytes.Buffer
 	NewEncoder(&stream, false).Write(chunks...)
 	r.source.mu.Lock()
@@ -194,7 +194,6 @@ func (r *rangeReader) apply(chunks []Chunk) bool {
 			r.t.Fatalf("%q left %q, not %q from %d", event, string(r.text), want, r.want.From)
 		}
 	}
-	return true
 }
 
 func TestARangeAlwaysEqualsTheOracles(t *testing.T) {
@@ -225,7 +224,7 @@ func watchRangesAtRandom(t *testing.T, random *rand.Rand, length int) {
 		from := random.IntN(length + 5)
 		r := &rangeReader{t: t, source: s, want: Range{from, from + random.IntN(2)*random.IntN(30)}, version: random.IntN(n + 1), statusAt: time.Now()}
 		r.every = []time.Duration{0, 100 * time.Millisecond, 7 * time.Second}[n%3]
-		hub, lends, sleeps := []*Hub{near, near, far}[random.IntN(3)], n%2 == 0, n%10 == 1
+		hub, sleeps := []*Hub{near, near, far}[random.IntN(3)], n%10 == 1
 		all.Go(func() {
 			w, err := hub.WatchRange(ctx, "doc", RangeWatch{r.want, strconv.Itoa(r.version), r.every})
 			if err != nil {
@@ -239,8 +238,6 @@ func watchRangesAtRandom(t *testing.T, random *rand.Rand, length int) {
 				if sleeps && !slept {
 					slept = true
 					time.Sleep(keepFor + time.Second)
-				} else if lends {
-					w.Lend(ctx, r.apply)
 				}
 			}
 			if r.version != edits || sleeps && r.resets != 3 || !sleeps && (r.silence > time.Second || r.resets != 2) {
