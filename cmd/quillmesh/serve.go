@@ -126,7 +126,7 @@ func serveOn(server *http.Server, listener net.Listener, config *tls.Config) err
 	if config == nil {
 		return server.Serve(listener)
 	}
-	listener, server.TLSConfig = api.TakeTurns(listener, config)
+	listener, server.TLSConfig = api.LimitHandshakes(listener, config)
 	return server.ServeTLS(listener, "", "")
 }
 

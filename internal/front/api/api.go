@@ -104,10 +104,10 @@ type server struct {
 	largestBody int // that one caller can find room for
 	members     *recent[[]member]
 	agents      *agentTotals
-	redlines    *turns
+	redlines    *fairQueue
 	cursors     *rooms
-	huge        *spacing
-	shed        *spacing
+	huge        *pacer
+	shed        *pacer
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -122,12 +122,12 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 		life:    ctx,
 		bodies:  n.Bodies(),
 		agents:  &agentTotals{},
-		huge:    newHugeSpacing(),
-		shed:    newShedSpacing(),
+		huge:    newHugePacer(),
+		shed:    newShedPacer(),
 		cursors: &rooms{byDoc: map[string]*room{}},
 	}
 	s.largestBody = s.bodies.Limit()/2 - 1
-	s.redlines = newRedlineTurns()
+	s.redlines = newRedlineQueue()
 	s.revocations = n.Revocations()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
@@ -163,8 +163,8 @@ func Server(handler http.Handler) *express.Server {
 		ErrorLog:          log.New(newSparingLog(), "", 0),
 	}
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
-		strangers := &lobby{size: min(lobbyPlaces, fileLimit()/4), grace: lobbyGrace}
-		plain.ConnContext, plain.Handler = strangers.arrive, strangers.serve(s, s.isGenuine)
+		strangers := &anonymousLimiter{size: min(anonymousSlots, fileLimit()/4), grace: anonymousGrace}
+		plain.ConnContext, plain.Handler = strangers.admit, strangers.serve(s, s.isGenuine)
 	}
 	return express.New(plain, isEdit)
 }

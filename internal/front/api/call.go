@@ -20,7 +20,7 @@ type call struct {
 	who caller
 	doc string // checked, if the route has one
 
-	carried int // bytes counted against the credential
+	charged int // bytes counted against the credential
 }
 
 // deadline bounds a handler that calls the node more than once.
@@ -28,14 +28,14 @@ func (c *call) deadline() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), answerWithin)
 }
 
-// carry counts the text of an answer against the caller, who might never read it.
-func (c *call) carry(bytes int) error {
+// chargeAnswer counts the text of an answer against the caller, who might never read it.
+func (c *call) chargeAnswer(bytes int) error {
 	if c.who.credential == nil {
 		return nil
 	}
-	err := c.who.credential.Carry(bytes)
+	err := c.who.credential.ChargeAnswer(bytes)
 	if err == nil {
-		c.carried += bytes
+		c.charged += bytes
 	}
 	return err
 }
@@ -43,7 +43,7 @@ func (c *call) carry(bytes int) error {
 // leave ends a call that enter admitted.
 func (c *call) leave() {
 	if credential := c.who.credential; credential != nil {
-		credential.Drop(c.carried)
+		credential.ReleaseAnswer(c.charged)
 		credential.Leave()
 	}
 }

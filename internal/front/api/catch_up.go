@@ -64,7 +64,7 @@ func (s *server) catchUp(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.carry(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
+	if err := c.chargeAnswer(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
 		return err
 	}
 	return c.reply(catchUpAnswer{answer.Version, answer.Others, answer.Own, answer.OwnDeleted})

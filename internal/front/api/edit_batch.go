@@ -15,8 +15,8 @@ import (
 
 const (
 	maxBatch = 1000
-	// shedPerTurn refused edits of a batch cost a node about as much as one refused request.
-	shedPerTurn = 8
+	// shedPerRequest refused edits of a batch cost a node about as much as one refused request.
+	shedPerRequest = 8
 )
 
 type batchRequest struct {
@@ -93,7 +93,7 @@ func (s *server) editBatch(c *call) error {
 		next++
 	}
 	if results.overloaded == len(invalid) { // An acknowledgement is never held back.
-		s.shed.waitFor((results.overloaded + shedPerTurn - 1) / shedPerTurn)
+		s.shed.waitFor((results.overloaded + shedPerRequest - 1) / shedPerRequest)
 	}
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(results.finish())

@@ -9,48 +9,48 @@ import (
 	"sync/atomic"
 )
 
-// maxHello is four times a browser's. A hello stays in memory, parsed, while it waits for its turn.
+// maxHello is four times a browser's. A hello stays in memory, parsed, while it waits for a slot.
 const maxHello = 8 << 10
 
 var errLongHello = errors.New("the TLS hello is too long")
 
-// TakeTurns keeps clients' TLS handshakes to a quarter of the cores. When a site fails or returns, thousands
+// LimitHandshakes keeps clients' TLS handshakes to a quarter of the cores. When a site fails or returns, thousands
 // of clients dial at once, and the replicas and links that they are waiting for would queue behind them.
 //
-// A turn lasts from the client's hello to the node's answer. That is all computing, so a slow client cannot hold one.
-func TakeTurns(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
+// A slot is held from the client's hello to the node's answer. That is all computing, so a slow client cannot hold one.
+func LimitHandshakes(listener net.Listener, config *tls.Config) (net.Listener, *tls.Config) {
 	config = config.Clone()
 	// The larger curves cost a node milliseconds, and a stranger who replays one hello nothing.
 	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if c, ok := hello.Conn.(*turnTaker); ok {
+		if c, ok := hello.Conn.(*handshakeConn); ok {
 			return nil, c.await()
 		}
 		return nil, nil
 	}
-	return &turnstile{listener, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}, config
+	return &handshakeLimiter{listener, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}, config
 }
 
-type turnstile struct {
+type handshakeLimiter struct {
 	net.Listener
-	turns chan struct{}
+	slots chan struct{}
 }
 
-func (t *turnstile) Accept() (net.Conn, error) {
-	conn, err := t.Listener.Accept()
+func (l *handshakeLimiter) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &turnTaker{Conn: conn, turns: t.turns}
+	c := &handshakeConn{Conn: conn, slots: l.slots}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
 
-// turnTaker gives up its turn at anything that could block, and when it is closed.
-type turnTaker struct {
+// handshakeConn gives up its slot at anything that could block, and when it is closed.
+type handshakeConn struct {
 	net.Conn
-	turns   chan struct{}
-	hasTurn atomic.Bool
+	slots   chan struct{}
+	hasSlot atomic.Bool
 	hello   int // the bytes read until greeted
 	greeted bool
 	life    context.Context
@@ -58,11 +58,11 @@ type turnTaker struct {
 }
 
 // await ends when the connection is closed, so the bound on connections also bounds the queue.
-func (c *turnTaker) await() error {
+func (c *handshakeConn) await() error {
 	c.greeted = true
 	select {
-	case c.turns <- struct{}{}:
-		c.hasTurn.Store(true)
+	case c.slots <- struct{}{}:
+		c.hasSlot.Store(true)
 	case <-c.life.Done():
 	}
 	if c.life.Err() != nil {
@@ -72,13 +72,13 @@ func (c *turnTaker) await() error {
 	return nil
 }
 
-func (c *turnTaker) yield() {
-	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
-		<-c.turns
+func (c *handshakeConn) yield() {
+	if c.hasSlot.Load() && c.hasSlot.Swap(false) {
+		<-c.slots
 	}
 }
 
-func (c *turnTaker) Read(b []byte) (int, error) {
+func (c *handshakeConn) Read(b []byte) (int, error) {
 	c.yield()
 	n, err := c.Conn.Read(b)
 	if !c.greeted {
@@ -89,5 +89,5 @@ func (c *turnTaker) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *turnTaker) Write(b []byte) (int, error) { c.yield(); return c.Conn.Write(b) }
-func (c *turnTaker) Close() error                { c.end(); c.yield(); return c.Conn.Close() }
+func (c *handshakeConn) Write(b []byte) (int, error) { c.yield(); return c.Conn.Write(b) }
+func (c *handshakeConn) Close() error                { c.end(); c.yield(); return c.Conn.Close() }

@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// turnstileFor serves handshakes in turns, calling during in the middle of each.
-func turnstileFor(t *testing.T, during func() error) (address string, turns int) {
+// serveHandshakes serves a limited number of handshakes at once, calling during in the middle of each.
+func serveHandshakes(t *testing.T, during func() error) (address string, slots int) {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
@@ -23,7 +23,7 @@ func turnstileFor(t *testing.T, during func() error) (address string, turns int)
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { plain.Close() })
-	listener, config := TakeTurns(plain, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	listener, config := LimitHandshakes(plain, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return &donor.TLS.Certificates[0], during()
 	}})
 	go func() {
@@ -31,7 +31,7 @@ func turnstileFor(t *testing.T, during func() error) (address string, turns int)
 			go func() { io.Copy(io.Discard, tls.Server(conn, config)); conn.Close() }()
 		}
 	}()
-	return plain.Addr().String(), cap(listener.(*turnstile).turns)
+	return plain.Addr().String(), cap(listener.(*handshakeLimiter).slots)
 }
 
 func shakeHands(address string) error {
@@ -44,7 +44,7 @@ func shakeHands(address string) error {
 
 func TestHandshakesTakeTurns(t *testing.T) {
 	var inside, most atomic.Int64
-	address, turns := turnstileFor(t, func() error {
+	address, slots := serveHandshakes(t, func() error {
 		defer inside.Add(-1)
 		if now := inside.Add(1); now > most.Load() {
 			most.Store(now)
@@ -53,15 +53,15 @@ func TestHandshakesTakeTurns(t *testing.T) {
 		return nil
 	})
 	var clients sync.WaitGroup
-	for range 8 * turns {
+	for range 8 * slots {
 		clients.Go(func() {
 			if err := shakeHands(address); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	if clients.Wait(); most.Load() > int64(turns) {
-		t.Errorf("%d handshakes ran at once, with %d turns", most.Load(), turns)
+	if clients.Wait(); most.Load() > int64(slots) {
+		t.Errorf("%d handshakes ran at once, with %d slots", most.Load(), slots)
 	}
 }
 
@@ -71,9 +71,9 @@ func TestAClosedConnectionLeavesTheQueue(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer plain.Close()
-	listener, config := TakeTurns(plain, &tls.Config{})
-	for turns := listener.(*turnstile).turns; len(turns) < cap(turns); {
-		turns <- struct{}{}
+	listener, config := LimitHandshakes(plain, &tls.Config{})
+	for slots := listener.(*handshakeLimiter).slots; len(slots) < cap(slots); {
+		slots <- struct{}{}
 	}
 	go shakeHands(plain.Addr().String())
 	conn, err := listener.Accept()
@@ -89,12 +89,12 @@ func TestAClosedConnectionLeavesTheQueue(t *testing.T) {
 	select {
 	case <-ended:
 	case <-time.After(30 * time.Second):
-		t.Error("its handshake still waits for a turn")
+		t.Error("its handshake still waits for a slot")
 	}
 }
 
 func TestCostlyCurvesAreRefused(t *testing.T) {
-	address, _ := turnstileFor(t, func() error { return nil })
+	address, _ := serveHandshakes(t, func() error { return nil })
 	conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.CurveP521}})
 	if err == nil {
 		conn.Close()
@@ -103,7 +103,7 @@ func TestCostlyCurvesAreRefused(t *testing.T) {
 }
 
 func TestALongHelloIsRefused(t *testing.T) {
-	address, _ := turnstileFor(t, func() error { return nil })
+	address, _ := serveHandshakes(t, func() error { return nil })
 	conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, NextProtos: slices.Repeat([]string{"x"}, maxHello)})
 	if err == nil {
 		conn.Close()
@@ -116,15 +116,15 @@ type deaf struct{ net.Conn }
 
 func (deaf) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
-func TestStalledAndFailedHandshakesKeepNoTurn(t *testing.T) {
+func TestStalledAndFailedHandshakesKeepNoSlot(t *testing.T) {
 	var failing atomic.Bool
-	address, turns := turnstileFor(t, func() error {
+	address, slots := serveHandshakes(t, func() error {
 		if failing.Load() {
 			return errors.New("no certificate")
 		}
 		return nil
 	})
-	for range 2 * turns {
+	for range 2 * slots {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
 			t.Fatal(err)
@@ -133,7 +133,7 @@ func TestStalledAndFailedHandshakesKeepNoTurn(t *testing.T) {
 		tls.Client(deaf{conn}, &tls.Config{InsecureSkipVerify: true}).Handshake()
 	}
 	failing.Store(true)
-	for range 2 * turns {
+	for range 2 * slots {
 		if err := shakeHands(address); err == nil || errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("a handshake with no certificate got %v", err)
 		}

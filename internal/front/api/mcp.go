@@ -27,7 +27,7 @@ func (s *server) serveMCP() func(*call) error {
 		if !bytes.HasPrefix(bytes.TrimSpace(b.bytes), []byte("{")) {
 			return problem.New(problem.BadRequest, "send one JSON-RPC message in each request, not a batch")
 		}
-		if err := c.carry(mcpGrowth * len(b.bytes)); err != nil {
+		if err := c.chargeAnswer(mcpGrowth * len(b.bytes)); err != nil {
 			return err
 		}
 		request := *c.r

@@ -27,19 +27,19 @@ type metricsPage struct {
 // metricsPages collects one page at a time, and shares it among all who were waiting.
 type metricsPages struct {
 	source prometheus.Gatherer
-	turn   chan struct{} // held to read or replace latest
+	lock   chan struct{} // held to read or replace latest
 	latest metricsPage
 }
 
 func newMetricsPages(source prometheus.Gatherer) *metricsPages {
-	return &metricsPages{source: source, turn: make(chan struct{}, 1)}
+	return &metricsPages{source: source, lock: make(chan struct{}, 1)}
 }
 
 // since returns a page whose collection began after the given time.
 func (m *metricsPages) since(ctx context.Context, oldest time.Time) (metricsPage, error) {
 	select {
-	case m.turn <- struct{}{}:
-		defer func() { <-m.turn }()
+	case m.lock <- struct{}{}:
+		defer func() { <-m.lock }()
 	case <-ctx.Done():
 		return metricsPage{}, ctx.Err()
 	}

@@ -56,7 +56,7 @@ func (s *server) read(c *call) error {
 	}
 	text, err := s.node.Read(c.r.Context(), read)
 	if err == nil {
-		err = c.carry(len(text.Text))
+		err = c.chargeAnswer(len(text.Text))
 	}
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (s *server) passages(c *call) error {
 	read.Passages = true
 	text, err := s.node.Read(c.r.Context(), read)
 	if err == nil {
-		err = c.carry(len(text.Passages) * passageBytes)
+		err = c.chargeAnswer(len(text.Passages) * passageBytes)
 	}
 	if err != nil {
 		return err

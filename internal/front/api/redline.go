@@ -23,8 +23,8 @@ const (
 	changeBytes = 80
 )
 
-// newRedlineTurns are few even on a large machine, since each holds two whole texts, and may work for over a second.
-func newRedlineTurns() *turns { return newTurns(min(max(1, runtime.GOMAXPROCS(0)/4), 2)) }
+// newRedlineQueue runs few redlines at once, even on a large machine, since each holds two whole texts, and may work for over a second.
+func newRedlineQueue() *fairQueue { return newFairQueue(min(max(1, runtime.GOMAXPROCS(0)/4), 2)) }
 
 type redlineAnswer struct {
 	From    string           `json:"from"`
@@ -52,7 +52,7 @@ func (s *server) redline(c *call) error {
 		return err
 	}
 	answer := redlineAnswer{From: old.version, To: new.version}
-	err = s.redlines.take(ctx, c.who, func() (err error) {
+	err = s.redlines.run(ctx, c.who, func() (err error) {
 		answer.Changes, err = s.compare(ctx, c, old, new, around)
 		return err
 	})
@@ -116,7 +116,7 @@ func (s *server) compare(ctx context.Context, c *call, old, new side, around int
 	if contextBytes > maxRedlineContext {
 		return nil, problem.New(problem.TooLarge, "these texts differ in %d places: ask for less context", len(changes))
 	}
-	return changes, c.carry(len(oldText) + len(newText) + len(changes)*changeBytes)
+	return changes, c.chargeAnswer(len(oldText) + len(newText) + len(changes)*changeBytes)
 }
 
 // stream writes the answer in pieces, since a JSON encoder would first copy each long string whole.

@@ -43,7 +43,7 @@ func (s *server) outline(c *call) error {
 	}
 	seen, answer, err := s.inspect(c, read, clause.Question{Outline: &query})
 	if err == nil {
-		err = c.carry(len(answer.Outline.Headings) * headingBytes)
+		err = c.chargeAnswer(len(answer.Outline.Headings) * headingBytes)
 	}
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (s *server) search(c *call) error {
 	}
 	seen, answer, err := s.inspect(c, read, clause.Question{Search: &query})
 	if err == nil {
-		err = c.carry(len(answer.Found.Matches) * (2*query.Context + len(query.Words)))
+		err = c.chargeAnswer(len(answer.Found.Matches) * (2*query.Context + len(query.Words)))
 	}
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func (s *server) version(c *call) error {
 	defer cancel()
 	version, err := s.readVersion(ctx, c.doc, c.r.PathValue("name"), true)
 	if err == nil {
-		err = c.carry(len(version.Text))
+		err = c.chargeAnswer(len(version.Text))
 	}
 	if err != nil {
 		return err

@@ -114,9 +114,9 @@ type stream struct {
 	encoder feed.Encoder
 }
 
-func newStream(w http.ResponseWriter, huge *spacing, gzip bool) *stream {
+func newStream(w http.ResponseWriter, huge *pacer, gzip bool) *stream {
 	s := &stream{out: patientWriter{w: w}}
-	s.encoder = feed.NewEncoder(spacedWriter{&s.out, huge}, gzip)
+	s.encoder = feed.NewEncoder(pacedWriter{&s.out, huge}, gzip)
 	return s
 }
 
@@ -130,13 +130,13 @@ func (s *stream) send(chunks ...feed.Chunk) error {
 	return http.NewResponseController(s.out.w).Flush()
 }
 
-// spacedWriter writes a huge event in pieces, each in its turn.
-type spacedWriter struct {
+// pacedWriter writes a huge event in pieces, at the rate that all huge events share.
+type pacedWriter struct {
 	out  io.Writer
-	huge *spacing
+	huge *pacer
 }
 
-func (w spacedWriter) Write(b []byte) (written int, err error) {
+func (w pacedWriter) Write(b []byte) (written int, err error) {
 	if len(b) < hugeEvent {
 		return w.out.Write(b)
 	}

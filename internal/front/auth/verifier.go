@@ -101,10 +101,10 @@ type Credential struct {
 
 	lowerID, lowerName string // as revocations are keyed
 
-	verifier *Verifier
-	requests *rate.Limiter
-	open     atomic.Int64
-	carried  atomic.Int64
+	verifier    *Verifier
+	requests    *rate.Limiter
+	open        atomic.Int64
+	answerBytes atomic.Int64
 }
 
 // Valid says whether the credential has since expired or been revoked. A stream asks now and then.
@@ -145,15 +145,15 @@ func (c *Credential) Leave() { c.open.Add(-1) }
 // bytesPerRequest is the text that a credential may be owed, for each request that it may have open.
 const bytesPerRequest = 256 << 10
 
-// Carry counts text that a node must keep until the client has read it. One answer may be
-// of any size. Unless it fails, call Drop with as much when the request ends.
-func (c *Credential) Carry(bytes int) error {
-	if before := c.carried.Add(int64(bytes)) - int64(bytes); bytes > bytesPerRequest && before/bytesPerRequest >= int64(c.Connections) {
-		c.Drop(bytes)
+// ChargeAnswer counts text that a node must keep until the client has read it. One answer may be
+// of any size. Unless it fails, call ReleaseAnswer with as much when the request ends.
+func (c *Credential) ChargeAnswer(bytes int) error {
+	if before := c.answerBytes.Add(int64(bytes)) - int64(bytes); bytes > bytesPerRequest && before/bytesPerRequest >= int64(c.Connections) {
+		c.ReleaseAnswer(bytes)
 		return problem.New(problem.Overloaded, "this credential has too many large answers on their way: read those first, or ask for a range")
 	}
 	return nil
 }
 
-// Drop ends what Carry counted.
-func (c *Credential) Drop(bytes int) { c.carried.Add(-int64(bytes)) }
+// ReleaseAnswer ends what ChargeAnswer counted.
+func (c *Credential) ReleaseAnswer(bytes int) { c.answerBytes.Add(-int64(bytes)) }

@@ -78,8 +78,8 @@ type Feed struct {
 	memory   *memory.Pool
 	excerpts chan struct{} // holds a token for each question that a watcher of a range has put to the source
 
-	// Thousands of watchers of ranges must not lengthen the round of those who watch everything.
-	whole, ranges crowd
+	// Thousands of watchers of ranges must not delay those who watch everything.
+	whole, ranges watcherSet
 
 	mu       sync.RWMutex
 	backlog  []*batch
@@ -96,7 +96,7 @@ type Feed struct {
 
 func newFeed(doc string, source Source, backlogs *memory.Pool) *Feed {
 	f := &Feed{doc: doc, source: source, memory: backlogs, excerpts: make(chan struct{}, excerptsAtOnce), changed: make(chan struct{}), bridges: map[string]*shared{}}
-	f.whole.crowded, f.ranges.crowded = make(chan struct{}), make(chan struct{})
+	f.whole.hasGroups, f.ranges.hasGroups = make(chan struct{}), make(chan struct{})
 	return f
 }
 
@@ -110,8 +110,8 @@ func (f *Feed) pump(ctx context.Context, wanted func() bool) {
 	defer f.source.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go f.cry(ctx, &f.whole)
-	go f.cry(ctx, &f.ranges)
+	go f.wakeGroups(ctx, &f.whole)
+	go f.wakeGroups(ctx, &f.ranges)
 	for ctx.Err() == nil && wanted() {
 		beat, cancel := context.WithTimeout(ctx, beatBy)
 		f.pumpUntilBeat(beat)
@@ -208,13 +208,13 @@ type glance struct {
 	changed <-chan struct{}
 }
 
-// look appends to batches whatever leads from a mark to the head. The reader's cohort may be nil.
-func (f *Feed) look(from Mark, c *cohort, batches []*batch) glance {
+// look appends to batches whatever leads from a mark to the head. The reader's group may be nil.
+func (f *Feed) look(from Mark, group *wakeGroup, batches []*batch) glance {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	g := glance{batches: batches, head: f.head, asOf: f.asOf, beats: f.beats, changed: f.changed}
-	if c != nil {
-		g.changed = c.woken
+	if group != nil {
+		g.changed = group.woken
 	}
 	if from == f.head {
 		return g

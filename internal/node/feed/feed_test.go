@@ -277,7 +277,7 @@ func TestCrowdIsWokenAFewAtATime(t *testing.T) {
 		s.add("x")
 		crowd.Wait()
 		for at, count := range wokenAt {
-			if count > cohortSize || at.Sub(typed) > 30*time.Millisecond {
+			if count > groupSize || at.Sub(typed) > 30*time.Millisecond {
 				t.Errorf("%d watchers were woken after %v", count, at.Sub(typed))
 			}
 		}

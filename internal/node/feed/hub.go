@@ -11,7 +11,7 @@ import (
 type Hub struct {
 	ctx    context.Context
 	open   func(doc string) Source
-	turns  turns
+	slots  catchUpSlots
 	memory *memory.Pool
 
 	mu    sync.Mutex
@@ -20,7 +20,7 @@ type Hub struct {
 
 // NewHub returns a hub whose feeds and watchers end with ctx. Their backlogs are counted in a pool. Open must not block.
 func NewHub(ctx context.Context, backlogs *memory.Pool, open func(doc string) Source) *Hub {
-	return &Hub{ctx: ctx, open: open, memory: backlogs, turns: make(turns, turnsAtOnce), feeds: map[string]*Feed{}}
+	return &Hub{ctx: ctx, open: open, memory: backlogs, slots: make(catchUpSlots, catchUpsAtOnce), feeds: map[string]*Feed{}}
 }
 
 // Watch returns a watcher whose first event leads from since, or from nothing, to a
@@ -37,8 +37,8 @@ func (h *Hub) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
 	return w, nil
 }
 
-func (h *Hub) newWatcher(ctx context.Context, f *Feed, all *crowd) *Watcher {
-	w := &Watcher{feed: f, crowd: all, cohort: f.enlist(all), turns: h.turns, statusDue: true}
+func (h *Hub) newWatcher(ctx context.Context, f *Feed, all *watcherSet) *Watcher {
+	w := &Watcher{feed: f, set: all, group: f.joinGroup(all), slots: h.slots, statusDue: true}
 	w.life, w.end = context.WithCancel(memory.WithOwner(h.ctx, memory.Owner(ctx)))
 	return w
 }

@@ -16,20 +16,20 @@ var errStopping = problem.New(problem.Recovering, "this node is stopping: watch 
 
 // Watcher is one client's place in a feed. It is for one goroutine.
 type Watcher struct {
-	feed   *Feed
-	crowd  *crowd
-	cohort *cohort
-	view   *view // nil unless it watches a range
-	turns  turns
-	life   context.Context
-	end    context.CancelFunc
+	feed  *Feed
+	set   *watcherSet
+	group *wakeGroup
+	view  *view // nil unless it watches a range
+	slots catchUpSlots
+	life  context.Context
+	end   context.CancelFunc
 
 	at        Mark      // where the events returned so far lead
 	asOf      time.Time // every edit acknowledged before this is in at
 	beats     uint64
 	statusDue bool
 	catching  chan bridge // set while a catch-up is being made
-	endTurn   func()      // set while a large one is being written
+	freeSlot  func()      // set while a large one is being written
 	batches   []*batch
 	chunks    []Chunk
 	own       []byte // for the events that are this watcher's alone
@@ -37,21 +37,21 @@ type Watcher struct {
 
 // bridge is the outcome of a catch-up.
 type bridge struct {
-	event   Chunk
-	to      Mark
-	moved   Range // where a watched range lies at to
-	err     error
-	endTurn func()
+	event    Chunk
+	to       Mark
+	moved    Range // where a watched range lies at to
+	err      error
+	freeSlot func()
 }
 
-// begin has the watcher's first catch-up delivered: at once, or in its turn if it is large.
+// begin has the watcher's first catch-up delivered: at once, or when it has a slot if it is large.
 func (w *Watcher) begin(first bridge, since string) {
 	if len(first.event.Bytes) < largeCatchUp {
 		w.catching = make(chan bridge, 1)
 		w.catching <- first
 		return
 	}
-	w.at.Version = since // for statuses, while it waits its turn
+	w.at.Version = since // for statuses, while it waits for a slot
 	w.await(func() bridge { return first })
 }
 
@@ -61,9 +61,9 @@ func (w *Watcher) begin(first bridge, since string) {
 // It returns within a second, and after an error the stream should end.
 func (w *Watcher) Next(ctx context.Context) ([]Chunk, error) {
 	w.forget()
-	if w.endTurn != nil {
-		w.endTurn()
-		w.endTurn = nil
+	if w.freeSlot != nil {
+		w.freeSlot()
+		w.freeSlot = nil
 	}
 	for {
 		g := w.look()
@@ -102,7 +102,7 @@ func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 	if b.err != nil {
 		return nil, nil
 	}
-	w.at, w.endTurn = b.to, b.endTurn
+	w.at, w.freeSlot = b.to, b.freeSlot
 	if w.view != nil {
 		w.view.Range, w.view.pending = b.moved, nil
 		w.view.delivered = place{b.to.Version, b.moved.From, w.asOf}
@@ -114,7 +114,7 @@ func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 }
 
 func (w *Watcher) look() glance {
-	g := w.feed.look(w.at, w.cohort, w.batches[:0])
+	g := w.feed.look(w.at, w.group, w.batches[:0])
 	w.batches = g.batches
 	return g
 }
@@ -157,7 +157,7 @@ func (w *Watcher) take(g *glance) []Chunk {
 // Close leaves the feed.
 func (w *Watcher) Close() {
 	w.end()
-	w.feed.disband(w.crowd, w.cohort)
+	w.feed.leaveGroup(w.set, w.group)
 	w.feed.count(-1)
 }
 
@@ -184,7 +184,7 @@ func (w *Watcher) startCatchUp() {
 	})
 }
 
-// await works in the background, so that statuses go on while the source is away or others have the turns.
+// await works in the background, so that statuses go on while the source is away or others have the slots.
 func (w *Watcher) await(catchUp func() bridge) {
 	done, patience := make(chan bridge, 1), longestQueue
 	if w.catching = done; w.at.Version == "" {
@@ -193,7 +193,7 @@ func (w *Watcher) await(catchUp func() bridge) {
 	go func() {
 		b := catchUp()
 		if len(b.event.Bytes) >= largeCatchUp {
-			b.endTurn = w.turns.take(patience, w.life.Done())
+			b.freeSlot = w.slots.take(patience, w.life.Done())
 		}
 		done <- b
 	}()

@@ -12,15 +12,15 @@ import (
 	"time"
 )
 
-func newLobbyServer(t *testing.T, l *lobby, handler http.HandlerFunc) *httptest.Server {
+func newLimitedServer(t *testing.T, l *anonymousLimiter, handler http.HandlerFunc) *httptest.Server {
 	server := httptest.NewUnstartedServer(l.serve(handler, func(r *http.Request) bool { return r.URL.Path == "/genuine" }))
-	server.Config.ConnContext = l.arrive
+	server.Config.ConnContext = l.admit
 	t.Cleanup(server.Close)
 	return server
 }
 
 func TestStrangersPushOutOnlyStrangers(t *testing.T) {
-	server := newLobbyServer(t, &lobby{size: 8}, func(http.ResponseWriter, *http.Request) {})
+	server := newLimitedServer(t, &anonymousLimiter{size: 8}, func(http.ResponseWriter, *http.Request) {})
 	server.Start()
 	ask := func(conn net.Conn, path string) error {
 		conn.SetDeadline(time.Now().Add(time.Minute))
@@ -54,7 +54,7 @@ func TestStrangersPushOutOnlyStrangers(t *testing.T) {
 }
 
 func TestACrowdOfSlowClientsDoesNotPushItselfOut(t *testing.T) {
-	server := newLobbyServer(t, &lobby{size: 8, grace: time.Minute}, func(http.ResponseWriter, *http.Request) {})
+	server := newLimitedServer(t, &anonymousLimiter{size: 8, grace: time.Minute}, func(http.ResponseWriter, *http.Request) {})
 	server.Start()
 	var dialled, clients sync.WaitGroup
 	dialled.Add(50)
@@ -79,7 +79,7 @@ func TestACrowdOfSlowClientsDoesNotPushItselfOut(t *testing.T) {
 }
 
 func TestStrangerCannotHoldManyRequestsOnOneConnection(t *testing.T) {
-	server := newLobbyServer(t, &lobby{size: lobbyPlaces}, func(_ http.ResponseWriter, r *http.Request) {
+	server := newLimitedServer(t, &anonymousLimiter{size: anonymousSlots}, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/stall" {
 			<-r.Context().Done()
 		}
@@ -92,7 +92,7 @@ func TestStrangerCannotHoldManyRequestsOnOneConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	var asking sync.WaitGroup
-	for range placesEach + 1 {
+	for range slotsPerConn + 1 {
 		asking.Go(func() {
 			_, err := client.Post(server.URL+"/stall", "", nil)
 			if failure, ok := err.(net.Error); !ok || failure.Timeout() {

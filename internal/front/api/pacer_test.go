@@ -10,8 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/feed"
 )
 
-func TestSpacingSavesUpNoTurns(t *testing.T) {
-	s := newHugeSpacing()
+func TestAnIdlePacerAllowsNoBurst(t *testing.T) {
+	s := newHugePacer()
 	for _, now := range []time.Time{time.Unix(1, 0), time.Unix(60, 0)} {
 		for n := range time.Duration(3) {
 			if wait := s.take(now); wait != n*hugePieceEvery {
@@ -22,7 +22,7 @@ func TestSpacingSavesUpNoTurns(t *testing.T) {
 }
 
 func TestRefusalsWaitOnlySoLong(t *testing.T) {
-	s, now := newShedSpacing(), time.Unix(1, 0)
+	s, now := newShedPacer(), time.Unix(1, 0)
 	for range 10 * shedWithin / s.every {
 		s.take(now)
 	}
@@ -37,7 +37,7 @@ func TestRefusalsWaitOnlySoLong(t *testing.T) {
 func TestAHugeEventArrivesWhole(t *testing.T) {
 	event, got := make([]byte, 2*hugeEvent+1), httptest.NewRecorder()
 	rand.NewChaCha8([32]byte{}).Read(event)
-	out := newStream(got, newHugeSpacing(), false)
+	out := newStream(got, newHugePacer(), false)
 	if err := out.send(feed.Chunk{Bytes: event}); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
 		t.Errorf("%d of %d bytes arrived, or others: %v", got.Body.Len(), len(event), err)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Each client takes a tenth of a second over its catch-up, and hears from its stream all the while that it waits.
-func TestLargeCatchUpsTakeTurns(t *testing.T) {
+func TestOnlyAFewLargeCatchUpsAreSentAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, hub := newHub(t)
 		s.add(strings.Repeat("x", largeCatchUp))
@@ -39,7 +39,7 @@ func TestLargeCatchUpsTakeTurns(t *testing.T) {
 				r.next()
 			})
 		}
-		if clients.Wait(); most != turnsAtOnce {
+		if clients.Wait(); most != catchUpsAtOnce {
 			t.Errorf("%d were sent at once", most)
 		}
 	})

@@ -22,15 +22,15 @@ const (
 	shedWithin   = 500 * time.Millisecond
 )
 
-func newHugeSpacing() *spacing { return &spacing{every: hugePieceEvery, most: time.Hour} }
+func newHugePacer() *pacer { return &pacer{every: hugePieceEvery, most: time.Hour} }
 
-func newShedSpacing() *spacing {
-	return &spacing{every: time.Second / time.Duration(shedEachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: shedWithin}
+func newShedPacer() *pacer {
+	return &pacer{every: time.Second / time.Duration(shedEachCore*min(runtime.GOMAXPROCS(0), shedCores)), most: shedWithin}
 }
 
-// spacing hands out moments that are so far apart, unless the wait would be too long.
+// pacer hands out moments that are so far apart, unless the wait would be too long.
 // Nothing is held meanwhile, so a slow client delays nobody.
-type spacing struct {
+type pacer struct {
 	every, most time.Duration
 
 	mu   sync.Mutex
@@ -38,22 +38,22 @@ type spacing struct {
 }
 
 // take returns how long to wait for the next free moment.
-func (s *spacing) take(now time.Time) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	wait := min(max(0, s.next.Sub(now)), s.most)
-	s.next = now.Add(wait + s.every)
+func (p *pacer) take(now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	wait := min(max(0, p.next.Sub(now)), p.most)
+	p.next = now.Add(wait + p.every)
 	return wait
 }
 
-func (s *spacing) wait() { s.waitFor(1) }
+func (p *pacer) wait() { p.waitFor(1) }
 
 // waitFor takes several moments, and waits for the last of them.
-func (s *spacing) waitFor(moments int) {
+func (p *pacer) waitFor(moments int) {
 	var wait time.Duration
 	now := time.Now()
 	for range moments {
-		wait = s.take(now)
+		wait = p.take(now)
 	}
 	if wait > time.Millisecond { // A shorter sleep would be that long anyway.
 		time.Sleep(wait)

@@ -10,20 +10,20 @@ import (
 	"time"
 )
 
-// echoBehind serves echoes through a door, and returns a way to visit it.
-func echoBehind(t *testing.T, places int, idleAfter time.Duration) (d *door, dial func() net.Conn) {
+// echoBehind serves echoes through a connLimiter, and returns a way to dial it.
+func echoBehind(t *testing.T, slots int, idleAfter time.Duration) (l *connLimiter, dial func() net.Conn) {
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	d = newDoor(plain, places, idleAfter)
-	t.Cleanup(func() { d.Close() })
+	l = newConnLimiter(plain, slots, idleAfter)
+	t.Cleanup(func() { l.Close() })
 	go func() {
-		for conn, err := d.Accept(); err == nil; conn, err = d.Accept() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() { io.Copy(conn, conn); conn.Close() }()
 		}
 	}()
-	return d, func() net.Conn {
+	return l, func() net.Conn {
 		conn, err := net.Dial("tcp", plain.Addr().String())
 		if err != nil {
 			t.Fatal(err)
@@ -41,22 +41,22 @@ func echo(conn net.Conn, within time.Duration) error {
 }
 
 func TestAnIdleConnectionMakesWayForANewOne(t *testing.T) {
-	d, dial := echoBehind(t, 2, time.Hour)
+	l, dial := echoBehind(t, 2, time.Hour)
 	idle, busy := dial(), dial()
 	if echo(idle, time.Minute) != nil || echo(busy, time.Minute) != nil {
-		t.Fatal("no echo while there were places")
+		t.Fatal("no echo while there were slots")
 	}
 	late := dial()
 	if echo(late, 4*lookEvery) == nil {
-		t.Fatal("a third connection had a place while two were in use")
+		t.Fatal("a third connection had a slot while two were in use")
 	}
-	d.mu.Lock()
-	for tenant := range d.tenants {
-		if tenant.RemoteAddr().String() == idle.LocalAddr().String() {
-			tenant.used.Add(int64(-2 * time.Hour))
+	l.mu.Lock()
+	for conn := range l.conns {
+		if conn.RemoteAddr().String() == idle.LocalAddr().String() {
+			conn.used.Add(int64(-2 * time.Hour))
 		}
 	}
-	d.mu.Unlock()
+	l.mu.Unlock()
 	if err := echo(late, time.Minute); err != nil {
 		t.Errorf("the new connection: %v", err)
 	}
@@ -68,7 +68,7 @@ func TestAnIdleConnectionMakesWayForANewOne(t *testing.T) {
 	}
 }
 
-func TestAClosedConnectionFreesItsPlace(t *testing.T) {
+func TestAClosedConnectionFreesItsSlot(t *testing.T) {
 	_, dial := echoBehind(t, 1, time.Hour)
 	for range 3 {
 		conn := dial()
@@ -79,15 +79,15 @@ func TestAClosedConnectionFreesItsPlace(t *testing.T) {
 	}
 }
 
-func TestNewcomersAreAnsweredWhileOthersKeepTheirPlaces(t *testing.T) {
+func TestNewcomersAreAnsweredWhileOthersKeepTheirSlots(t *testing.T) {
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok") }))
-	d := newDoor(plain, 16, time.Hour)
-	d.keep(server.Server)
-	go server.Serve(d)
+	l := newConnLimiter(plain, 16, time.Hour)
+	l.attach(server.Server)
+	go server.Serve(l)
 	defer server.Close()
 	edit := func(conn net.Conn) (closes bool) {
 		conn.SetDeadline(time.Now().Add(time.Minute))
@@ -109,7 +109,7 @@ func TestNewcomersAreAnsweredWhileOthersKeepTheirPlaces(t *testing.T) {
 			t.Errorf("connection %d of 16: closed is %v", i+1, i < 14)
 		}
 		if edit(first) {
-			t.Fatal("a connection at work lost its place")
+			t.Fatal("a connection at work lost its slot")
 		}
 	}
 }
@@ -119,15 +119,15 @@ func TestAConnectionThatAwaitsItsAnswerIsNotIdle(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := newDoor(plain, 1, time.Nanosecond)
+	l := newConnLimiter(plain, 1, time.Nanosecond)
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		if conn, err := net.Dial("tcp", plain.Addr().String()); err == nil {
 			defer conn.Close()
 		}
 		time.Sleep(4 * lookEvery)
 	})}
-	d.keep(server)
-	go server.Serve(d)
+	l.attach(server)
+	go server.Serve(l)
 	defer server.Close()
 	answer, err := http.Get("http://" + plain.Addr().String())
 	if err != nil {

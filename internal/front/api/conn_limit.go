@@ -1,0 +1,157 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	manyFiles = 1 << 20
+	// ownFiles is enough for a node's disk and its links, and again for the strangers at a secure peer port.
+	ownFiles = 2048
+	// lookEvery is how often a full node looks for connections to close.
+	lookEvery = 50 * time.Millisecond
+)
+
+// Limit keeps a server's clients from taking the file descriptors that a node needs for itself.
+//
+// Nor can connected clients keep others out. The last eighth of the slots is for short connections: while
+// any of it is taken, idle connections are closed, and new ones end with their first answer.
+func Limit(server *http.Server, listener net.Listener, secure bool) net.Listener {
+	files := fileLimit()
+	own := min(ownFiles, files/4)
+	if secure {
+		own *= 2
+	}
+	l := newConnLimiter(listener, files-own, answerWithin) // An edit in the express lane is answered sooner.
+	l.attach(server)
+	return l
+}
+
+// connLimiter is a listener that bounds its open connections.
+type connLimiter struct {
+	net.Listener
+	slots     int
+	idleAfter time.Duration
+	opened    time.Time
+	looked    time.Time // belongs to Accept
+	closed    atomic.Bool
+
+	mu    sync.Mutex
+	conns map[*trackedConn]struct{}
+}
+
+func newConnLimiter(listener net.Listener, slots int, idleAfter time.Duration) *connLimiter {
+	return &connLimiter{Listener: listener, slots: slots, idleAfter: idleAfter, opened: time.Now(), conns: map[*trackedConn]struct{}{}}
+}
+
+// attach sees every request but those in the express lane, where a connection that is at work stays.
+func (l *connLimiter) attach(server *http.Server) {
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if l.isNearlyFull() {
+			r.Close = true
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if from, ok := conn.RemoteAddr().(address); ok {
+			from.conn.waiting.Store(state == http.StateActive)
+		}
+	}
+}
+
+func (l *connLimiter) isNearlyFull() bool { return l.free() < l.slots/8 }
+
+func (l *connLimiter) free() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slots - len(l.conns)
+}
+
+// Accept makes room only once somebody wants it.
+func (l *connLimiter) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	for l.closeIdle(); l.free() == 0; l.closeIdle() {
+		time.Sleep(time.Millisecond)
+		if l.closed.Load() {
+			conn.Close()
+			return nil, net.ErrClosed
+		}
+	}
+	c := &trackedConn{Conn: conn, limiter: l}
+	c.touch()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns[c] = struct{}{}
+	return c, nil
+}
+
+func (l *connLimiter) Close() error {
+	l.closed.Store(true)
+	return l.Listener.Close()
+}
+
+// closeIdle frees many slots at a time, since finding any may take a look at all.
+func (l *connLimiter) closeIdle() {
+	if l.free() > l.slots/8 || time.Since(l.looked) < lookEvery {
+		return
+	}
+	l.looked = time.Now()
+	var idle []*trackedConn
+	since := int64(time.Since(l.opened) - l.idleAfter)
+	l.mu.Lock()
+	for c := range l.conns {
+		if c.used.Load() < since && !c.waiting.Load() && len(idle) <= l.slots/16 {
+			idle = append(idle, c)
+		}
+	}
+	l.mu.Unlock()
+	for _, c := range idle {
+		c.Close()
+	}
+}
+
+// trackedConn is a connection that knows when it was last read or written.
+type trackedConn struct {
+	net.Conn
+	limiter *connLimiter
+	used    atomic.Int64 // since the limiter was made
+	waiting atomic.Bool  // for net/http's answer, which an operator's request may take long to get
+}
+
+// address passes a trackedConn up through the layers that wrap it.
+type address struct {
+	net.Addr
+	conn *trackedConn
+}
+
+func (c *trackedConn) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr(), c} }
+
+func (c *trackedConn) touch() { c.used.Store(int64(time.Since(c.limiter.opened))) }
+
+func (c *trackedConn) Read(b []byte) (int, error)  { defer c.touch(); return c.Conn.Read(b) }
+func (c *trackedConn) Write(b []byte) (int, error) { c.touch(); return c.Conn.Write(b) }
+
+// CloseWrite lets net/http see a refusal delivered before it hangs up.
+func (c *trackedConn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+func (c *trackedConn) Close() error {
+	err := c.Conn.Close()
+	c.limiter.mu.Lock()
+	defer c.limiter.mu.Unlock()
+	delete(c.limiter.conns, c)
+	return err
+}
