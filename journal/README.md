@@ -84,6 +84,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
 - [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind, and why reservations wait for a view change.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
+- [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
 - [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
 - [Merging one document on several cores](speed-lanes.md): scouts and lanes; huge pages lose again; Hot holds for a minute, and then collapses.
