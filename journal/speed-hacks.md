@@ -58,7 +58,7 @@ The host was busy during the second run of both Hot loads. With 20,000 watchers 
   The price is with thousands of watchers: about 0.1 cores in the mean of the nodes, and with 10,000 ranges a p99 that was 0.2 to 0.9 ms longer in each pair, which is less than the runs differ among themselves.
 - **`express` stays.** It saves 14% of the CPU for clients that do not batch, and without it 40,000 edits/s missed 25 ms in every run. It can go once such clients no longer matter at that rate.
   Whoever deletes it must have the connection limiter remember which connections it has let stay. Today a connection at work escapes being closed at a nearly full port only because `express` serves it.
-- **`Hush` stays.** Its 46 lines save a fifth of Peak's CPU. It may cost some waiting: p99 was higher with it in seven of nine pairs, by 0.35 ms on average. We could not tell that from noise, and longer runs should look again.
+- **`Hush` stays.** Its 46 lines save a fifth of Peak's CPU. It may cost some waiting: p99 was higher with it in six of nine pairs, and by 0.3 ms on average. We could not tell that from noise, and longer runs should look again.
 - **The merge on several cores stays.** It costs a quarter of a core at 50,000 edits/s, and is what brings p99 to about 25 ms there.
 - **Prefetching stays.** It saves only 3 to 5% at Hot on a new document, but searches use it too. On a busy machine, `BenchmarkAgedContract` took 0.54 to 0.76 ms of CPU for a search with it and 0.78 to 2.3 without,
   and 1.0 to 1.3 ms for a quotation with it and 1.4 to 2.0 without. The target is 1 ms.
