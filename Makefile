@@ -1,4 +1,4 @@
-.PHONY: generate performance build test lint soak attacks sim liveness mutants model
+.PHONY: generate performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -6,12 +6,22 @@ build:
 # These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
 CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/node ./internal/node/peer ./internal/check/verify)
 
-test: lint test-web test-browser internal/front/mcp/testdata/node_modules/.package-lock.json
+# First the tests that only compute, side by side. Then those that wait for real processes.
+test: lint
+	$(MAKE) -j3 --output-sync test-web test-race test-random
+	$(MAKE) -j2 --output-sync test-browser test-clustered
+
+test-race:
 	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
-	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
-	go test ./internal/core/pool ./internal/check/sim ./internal/check/model # their loads and random faults are too slow under the race detector
 	go test -tags faults -run Faults ./internal/node/store
-	go test ./internal/core/text -run "Model|Forgery" -seeds 160 # likewise; the run above has 60
+
+# These loads and random faults are too slow under the race detector, which runs fewer of them.
+test-random:
+	go test ./internal/core/pool ./internal/check/sim ./internal/check/model
+	go test ./internal/core/text -run "Model|Forgery" -seeds 160
+
+test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json
+	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
