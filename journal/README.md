@@ -82,7 +82,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
-- [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind, and why reservations wait for a view change.
+- [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.

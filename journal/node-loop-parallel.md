@@ -28,9 +28,9 @@ Locking the loop to one thread, to keep its caches warm, took 2.91 cores against
 The next thing to try is fewer steps. Every answer to a probe steps all 64 replicas, which is 1,280 steps a second with cold caches, and at Peak 63 of them have nothing to do.
 Those steps also drive an idle replica's timers and its failure detector, so this changes the protocol's timing, and needs the liveness check.
 
-## Steps in parallel
+## Steps in parallel, built and removed
 
-A turn steps replicas one by one for 0.2 ms. If more are due after that, the loop is behind, and it calls their `Ready` on up to four cores. Inputs, the commit, messages and answers stay on the loop's goroutine.
+This is 5e3d000 with f9904e5. A turn steps replicas one by one for 0.2 ms. If more are due after that, the loop is behind, and it calls their `Ready` on up to four cores. Inputs, the commit, messages and answers stay on the loop's goroutine.
 The simulator uses one goroutine for those calls, so a seed still decides everything.
 
 The replicas share little. The counters became atomic, and the documents' memory got a lock. The one hard case is that a replica which needs memory unloads other shards' texts.
@@ -41,7 +41,7 @@ Shares that are checked before they are counted (pulls, pushes and the transfer 
 | --- | --- | --- | --- |
 | 834a5a7 | 11.2\*, 10.3\*, 9.8 | 9.2, 11.9, 6.6 | 59, 118, 13 |
 | one core | 8.7\*, 8.2, 8.2 | 23, 16, 14 | 72, 40, 42 |
-| **four cores** | 10.2\*, 9.6, 9.5 | 16, 11, 11 | 132, 30, 32 |
+| four cores | 10.2\*, 9.6, 9.5 | 16, 11, 11 | 132, 30, 32 |
 
 So the wait is a quarter shorter, for a sixth more CPU, and **it is still longer than 0.1's**. At 12,000 edits a second the loop's own goroutine was at work for 73% of the time, and an acknowledgement takes four turns.
 A second series had only starred runs, with p99 of 55 to 214 for 0.1, 99 to 184 for four cores, and 74 to 146 for eight cores after 0.03 ms. It decides nothing.
@@ -50,6 +50,9 @@ A second series had only starred runs, with p99 of 55 to 214 for 0.1, 99 to 184 
 We cannot say how much of that was the machine's. But a turn should not wait for a goroutine that has had no core and has taken no work, and now it does not.
 With that seed, at a load average of 40, the new version gave no wrong answer and no data race. One site's contract was stale for 2.4 s, 3 s after its disk had been refilled, where a build without parallel steps kept every limit. We did not trace that.
 Without the race detector, the same seed kept every promise and limit.
+
+**We removed it.** It bought 10 ms at ten times the firm's load on a single node, where adding a node does more. It cost a sixth more CPU there, a lock round the documents' memory,
+the one kind of interleaving that the simulator does not run, and two failures under the checker that we could not explain.
 
 `bench hot --rate 15000`, with single edits, has p99 29\*, 12.5 and 12.1 on 5.1, 4.8 and 4.9 cores, against 0.1's 13.3\*, 12.7\* and 10.5 on 4.6, 4.6 and 4.3. That is about a tenth more CPU.
 

@@ -52,7 +52,6 @@ Our guess that the pause between syncs caused the longer wait was wrong, and the
 **The loop is one core, and all of a node's shards share it.** Under the 20,000 a second, its profile (taken on a busy machine) is flat: 24% merging, 16% admitting edits, 14% taking other sites' entries, 14% applying them, and 17% page faults throughout.
 Stepping replicas in parallel would undo what makes the loop simple, since they now share budgets without locks. The ways out are to merge in jobs while the loop is behind, or to add nodes to the site.
 `quillmesh_loop_turn_seconds` shows when that is due.
-We later [stepped replicas in parallel](node-loop-parallel.md) after all.
 
 An idle node still steps all 64 replicas for each answer to a probe, twenty times a second. Shards that sleep would end that.
 
@@ -63,3 +62,4 @@ They do depend on the random draws, though: at 834a5a7, one to six of them fail 
 
 With the real loop (4b62d2e), 2 of the liveness check's seeds 1 to 20,000 fail (1255 and 12082), where 6 did at 834a5a7. A change of timing redraws which seeds fail, so that is no worse, and not proof of better.
 Its 5,000 seeds with a handoff pass, as before. Of the 124 mutants, 113 were settled by the scenarios and one seed, as killed or as known to be redundant; seeds killed the other 11.
+We later tried [stepping replicas in parallel](node-loop-parallel.md), and removed it.

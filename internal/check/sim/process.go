@@ -322,6 +322,3 @@ func (h *hosted) Released() {}
 func (p *process) sound() bool {
 	return p != nil && !slices.ContainsFunc(p.hosted, func(h *hosted) bool { return !h.status.Sound })
 }
-
-// Parallel uses one goroutine, so that a seed decides everything.
-func (p *process) Parallel(_ int, work func()) { work() }

@@ -19,20 +19,6 @@ func (s *Share) Add(bytes int) {
 	}
 }
 
-// Take counts bytes if they fit, and reports whether they did.
-func (s *Share) Take(bytes int) bool {
-	for s != nil {
-		used := s.used.Load()
-		if int(used)+bytes > s.limit {
-			return false
-		}
-		if s.used.CompareAndSwap(used, used+int64(bytes)) {
-			break
-		}
-	}
-	return true
-}
-
 // Fits reports whether so many more bytes would be within the limit.
 func (s *Share) Fits(bytes int) bool { return s == nil || s.Used()+bytes <= s.limit }
 

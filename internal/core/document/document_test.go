@@ -425,26 +425,3 @@ func TestShardsTakeTurnsToEvict(t *testing.T) {
 		wantedAt[r.clock.Instant] = shard
 	}
 }
-
-func TestAReplicaKeepsItsTextsWhileItSteps(t *testing.T) {
-	const budget, large = 1 << 20, 400 << 10
-	first, second := newRig(t, budget), newRig(t, budget)
-	node := first.node
-	second.node, first.stepper, second.stepper = node, new(Stepper), new(Stepper)
-	for _, doc := range []string{"a", "b"} {
-		first.apply(doc, "w:1", text.Patch{Insert: strings.Repeat("x", large)})
-		first.read(doc)
-	}
-	second.pass(time.Minute)
-	second.apply("c", "w:1", text.Patch{Insert: strings.Repeat("y", large)})
-	c := second.Get("c")
-
-	node.BeginStep(first.stepper)
-	if node.reserve(c, true, second.clock.Instant) || first.InMemory() != 2 {
-		t.Fatalf("a replica was left with %d of its 2 texts in the middle of its step", first.InMemory())
-	}
-	node.EndStep(first.stepper)
-	if got := second.read("c"); len(got) != large || first.InMemory() != 1 {
-		t.Errorf("after the step, the other replica read %d characters, and %d idle texts stayed", len(got), first.InMemory())
-	}
-}

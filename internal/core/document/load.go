@@ -49,31 +49,13 @@ func (s *Set) loadIfNeeded(d *Document) bool {
 		return true
 	case !wanted && !s.imageIsDue(d):
 		return false
-	case !wanted && s.loadingFor != nil:
-		return true
-	}
-	reserved := s.reserveLoad(d, wanted)
-	if !reserved {
+	case !wanted && s.loadingFor != nil, !s.node.jobs.Fits(s.loadBytes(d)), !s.node.reserve(d, wanted, s.now.Instant):
 		return wanted || s.loadingFor != nil
-	}
-	if !wanted {
+	case !wanted:
 		s.loadingFor = d
 	}
 	s.startLoad(d)
 	return len(d.queue) > 0
-}
-
-// reserveLoad sets aside the memory for a text and for the job that loads it, and reports whether there is enough.
-func (s *Set) reserveLoad(d *Document, wanted bool) bool {
-	admitted := s.admitJob(s.loadBytes(d))
-	if !admitted {
-		return false
-	}
-	reserved := s.node.reserve(d, wanted, s.now.Instant)
-	if !reserved {
-		s.countJob(-s.loadBytes(d))
-	}
-	return reserved
 }
 
 // loadBytes is what a load needs besides the text: at worst the largest edit, packed and unpacked.
@@ -99,6 +81,7 @@ func (s *Set) startLoad(d *Document) {
 		d.oldImages = true // A crash may have left an image that no checkpoint came to name.
 	}
 	bytes := s.loadBytes(d)
+	s.countJob(bytes)
 	s.startJob(class, func() job.Result {
 		t, err := l.run()
 		return job.Result{Err: diskError(err), Then: func() {

@@ -258,17 +258,16 @@ func (s *Set) startMerge(d *Document) {
 		growth += q.size().Weight()
 	}
 	bytes := s.node.jobShare(3 * growth) // A large edit is read, unpacked and parsed.
-	admitted := s.admitJob(bytes)
-	if !admitted {
+	if !s.node.jobs.Fits(bytes) {
 		return
 	}
 	if bytes > 0 && !s.node.grow(d, growth, s.now.Instant) {
-		s.countJob(-bytes)
 		if !d.imaging {
 			s.unload(d)
 		}
 		return
 	}
+	s.countJob(bytes)
 	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128}, job.Quick
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones

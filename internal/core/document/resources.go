@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
@@ -12,7 +11,7 @@ import (
 )
 
 // Resources is the memory and the time that all of one node's documents share.
-// Several replicas may use it at once, each between its own BeginStep and EndStep.
+// It belongs to the goroutine that runs the node's replicas.
 type Resources struct {
 	// Stopwatch reads a monotonic clock. Jobs call it too.
 	Stopwatch func() time.Duration
@@ -22,27 +21,11 @@ type Resources struct {
 
 	limit                int
 	texts, records, jobs *capacity.Share
+	residents            map[*Document]resident
+	serial               uint64
 
-	mu        sync.Mutex // guards the rest, and every Stepper
-	residents map[*Document]resident
-	serial    uint64
 	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
 	prunedAt  mesh.Instant
-}
-
-// A Stepper stands for one replica. While it takes a step, no other replica unloads its texts to make room.
-type Stepper struct{ stepping bool }
-
-// BeginStep must come before a replica uses its documents, if another replica may be using its own at the same time.
-func (r *Resources) BeginStep(s *Stepper) { r.setStepping(s, true) }
-
-// EndStep lets other replicas unload this one's texts again.
-func (r *Resources) EndStep(s *Stepper) { r.setStepping(s, false) }
-
-func (r *Resources) setStepping(s *Stepper, stepping bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s.stepping = stepping
 }
 
 // resident is a document whose text takes memory.
@@ -100,12 +83,6 @@ func (r *Resources) MaxDocuments() int { return min(r.limit/2048, 250_000) }
 
 // hold notes what a document's text weighs now, and makes room if it has outgrown the limit.
 func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.holdLocked(d, weight, now)
-}
-
-func (r *Resources) holdLocked(d *Document, weight int, now mesh.Instant) {
 	held, known := r.residents[d]
 	if !known {
 		r.serial++
@@ -120,8 +97,6 @@ func (r *Resources) holdLocked(d *Document, weight int, now mesh.Instant) {
 // reserve sets aside the memory for a load, and reports whether there is enough.
 // A load that nobody waits for pushes out only idle texts.
 func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	larger := r.limit
 	if wanted {
 		larger = d.weight
@@ -131,20 +106,18 @@ func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 	if !r.makeRoom(d.weight, d, larger, now) && len(r.residents) > 0 && !squeezesIn {
 		return false
 	}
-	r.holdLocked(d, d.weight, now)
+	r.hold(d, d.weight, now)
 	return true
 }
 
 // grow sets aside the memory for a large merge, and reports whether there is enough.
 func (r *Resources) grow(d *Document, bytes int, now mesh.Instant) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	weight := d.text.Weight() + bytes
 	more := weight - r.residents[d].weight
 	if !r.makeRoom(more, d, min(weight, r.limit/16), now) && weight > r.limit/64 {
 		return false
 	}
-	r.holdLocked(d, weight, now)
+	r.hold(d, weight, now)
 	return true
 }
 
@@ -153,16 +126,13 @@ const inUseFor = time.Second
 
 // makeRoom unloads texts until there is room for so many more bytes, and reports whether there is.
 // The longest idle go first. Then go those that are in use and weigh more than larger, so that
-// a few huge documents cannot keep out everybody else's. The caller holds the lock.
+// a few huge documents cannot keep out everybody else's.
 func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Instant) bool {
 	if r.Used()+bytes <= r.limit {
 		return true
 	}
 	var victims []*Document
 	for d, held := range r.residents {
-		if d.stepper != keep.stepper && d.stepper.stepping {
-			continue
-		}
 		unloadable := d != keep && d.text != nil && !d.imaging && len(d.queue) == 0
 		if unloadable && (now.Sub(d.usedAt) >= inUseFor || held.weight > larger) {
 			victims = append(victims, d)
@@ -176,19 +146,13 @@ func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Ins
 		if r.Used()+bytes <= r.limit-r.limit/16 || r.Used()+bytes <= r.limit && now.Sub(d.usedAt) < inUseFor {
 			break
 		}
-		r.releaseLocked(d)
+		r.release(d)
 	}
 	return r.Used()+bytes <= r.limit
 }
 
 // release drops a document's text, if it has one.
 func (r *Resources) release(d *Document) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.releaseLocked(d)
-}
-
-func (r *Resources) releaseLocked(d *Document) {
 	r.texts.Add(-r.residents[d].weight)
 	delete(r.residents, d)
 	d.text, d.untidy = nil, false
@@ -217,8 +181,6 @@ func (r *Resources) Charge(payer string, took time.Duration, now mesh.Instant) {
 	if took <= freeTime {
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.paidUntil[strings.Clone(payer)] = max(r.paidUntil[payer], now).Add(timeShare * (took - freeTime))
 	if now.Sub(r.prunedAt) > time.Minute {
 		r.prunedAt = now
@@ -232,7 +194,5 @@ func (r *Resources) Charge(payer string, took time.Duration, now mesh.Instant) {
 
 // Overdrawn reports whether a payer's edits have had more than their share of this node's time.
 func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	return r.paidUntil[payer].Sub(now) > timeShare*maxDebt
 }

@@ -36,14 +36,13 @@ type Tuning struct {
 
 // Config is what a Set is opened with.
 type Config struct {
-	Site    mesh.Site
-	Shard   mesh.Shard
-	Tables  Tables
-	Tuning  Tuning
-	Node    *Resources
-	Stepper *Stepper // of the replica; it may be nil if no other Set shares Node
-	Start   job.Starter
-	Fail    func(error) // is told of a disk that cannot be read
+	Site   mesh.Site
+	Shard  mesh.Shard
+	Tables Tables
+	Tuning Tuning
+	Node   *Resources
+	Start  job.Starter
+	Fail   func(error) // is told of a disk that cannot be read
 	Listener
 }
 
@@ -83,7 +82,6 @@ type Set struct {
 	tables   Tables
 	tuning   Tuning
 	node     *Resources
-	stepper  *Stepper
 	start    job.Starter
 	fail     func(error)
 	listener Listener
@@ -109,8 +107,7 @@ type Set struct {
 
 // Document is one document of a Set. The pointer may be used until the Set's next call of Evict.
 type Document struct {
-	name    string
-	stepper *Stepper
+	name string
 	record
 	residence
 
@@ -126,7 +123,7 @@ type Document struct {
 // Open starts from what the disk holds. It reads no document.
 func Open(config Config) (*Set, error) {
 	s := &Set{
-		site: config.Site, shard: config.Shard, tables: config.Tables, tuning: config.Tuning, node: config.Node, stepper: config.Stepper,
+		site: config.Site, shard: config.Shard, tables: config.Tables, tuning: config.Tuning, node: config.Node,
 		start: config.Start, fail: config.Fail, listener: config.Listener, byName: map[string]*Document{},
 	}
 	return s, s.gaps.load(s.tables)
@@ -154,15 +151,6 @@ func (s *Set) startJob(class job.Class, run func() job.Result) {
 			}
 		}}
 	})
-}
-
-// admitJob counts a job's memory, if the node's share for jobs has room for it.
-func (s *Set) admitJob(bytes int) bool {
-	fits := s.node.jobs.Take(bytes)
-	if fits {
-		s.jobBytes += bytes
-	}
-	return fits
 }
 
 // countJob changes what the Set's jobs have of the node's share.
@@ -206,7 +194,7 @@ func (s *Set) Peek(name string) mesh.Vector {
 }
 
 func (s *Set) keep(name string, r record) *Document {
-	d := &Document{name: strings.Clone(name), stepper: s.stepper, record: r, usedAt: s.now.Instant}
+	d := &Document{name: strings.Clone(name), record: r, usedAt: s.now.Instant}
 	s.byName[d.name], s.open = d, append(s.open, d)
 	s.node.records.Add(recordBytes)
 	return d

@@ -56,13 +56,12 @@ type Config struct {
 
 // Replica is one incarnation, in the sense of package view.
 type Replica struct {
-	config  Config
-	tables  tables
-	clock   Clock
-	inputs  []func()
-	out     Ready
-	tickAt  mesh.Instant
-	stepper document.Stepper
+	config Config
+	tables tables
+	clock  Clock
+	inputs []func()
+	out    Ready
+	tickAt mesh.Instant
 
 	// The parts that agree on the logs.
 	view    *view.Machine
@@ -203,9 +202,6 @@ func (r *Replica) MayFound(may bool) { r.view.SetMayFound(may) }
 
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {
-	r.config.Shared.documents.BeginStep(&r.stepper)
-	defer r.config.Shared.documents.EndStep(&r.stepper)
-
 	r.begin(clock)
 	for i := 0; i < len(r.inputs) && r.out.Err == nil; i++ {
 		r.inputs[i]()

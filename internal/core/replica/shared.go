@@ -13,8 +13,7 @@ type Capacity struct {
 	Disk                         *capacity.Disk
 }
 
-// Shared is what all of one node's replicas share. Several of them may be in Ready at once.
-// No replica's other methods may be called meanwhile, because a replica in Ready may unload the texts of those that are not.
+// Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.
 type Shared struct {
 	Capacity
 	documents *document.Resources

@@ -6,7 +6,6 @@
 package transfer
 
 import (
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,8 +49,8 @@ type Config struct {
 
 // Window counts the bytes that all of one node's replicas have asked for and not yet written. It bounds the memory
 // that transfers take at both ends, and how much can be in front of a document that a client is waiting for.
-// It is safe for concurrent use. Replicas that step at the same moment may each go one request beyond it.
-type Window struct{ urgent, background atomic.Int64 }
+// It belongs to the goroutine that runs the node's replicas.
+type Window struct{ urgent, background int }
 
 const (
 	// windowRequests fill a link of 100 MB/s with a round trip of 160 ms.
@@ -62,24 +61,24 @@ const (
 
 func (w *Window) add(urgent bool, bytes int) {
 	if urgent {
-		w.urgent.Add(int64(bytes))
+		w.urgent += bytes
 	} else {
-		w.background.Add(int64(bytes))
+		w.background += bytes
 	}
 }
 
 func (w *Window) hasRoom(urgent bool, size int) bool {
 	if urgent {
-		return int(w.urgent.Load()) < urgentWindows*size
+		return w.urgent < urgentWindows*size
 	}
-	return !w.Urgent() && int(w.background.Load()) < size
+	return w.urgent == 0 && w.background < size
 }
 
 // Urgent reports whether any of the node's replicas is copying something that is waited for.
-func (w *Window) Urgent() bool { return w.urgent.Load() > 0 }
+func (w *Window) Urgent() bool { return w.urgent > 0 }
 
 // travelTime is a pessimistic guess at how long everything in the window takes to arrive.
 func (w *Window) travelTime() time.Duration {
 	const bytesPerSecond = 4 << 20
-	return time.Duration(w.urgent.Load()+w.background.Load()) * time.Second / bytesPerSecond
+	return time.Duration(w.urgent+w.background) * time.Second / bytesPerSecond
 }

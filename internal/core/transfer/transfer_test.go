@@ -131,8 +131,8 @@ func (r *rig) snapshot(doc string, chunks int) {
 func (r *rig) step() {
 	r.now = r.now.Add(50 * time.Millisecond)
 	r.sites[0].Advance()
-	if r.window.background.Load() > windowRequests*chunkBytes {
-		r.t.Fatalf("%d bytes have been asked for at once", r.window.background.Load())
+	if r.window.background > windowRequests*chunkBytes {
+		r.t.Fatalf("%d bytes have been asked for at once", r.window.background)
 	}
 	arriving := r.network
 	r.network = nil
@@ -163,8 +163,8 @@ func (r *rig) finish() {
 			}
 		}
 	}
-	if r.window.urgent.Load() != 0 || r.window.background.Load() != 0 {
-		r.t.Errorf("the window is left at %d urgent and %d other bytes", r.window.urgent.Load(), r.window.background.Load())
+	if r.window != (Window{}) {
+		r.t.Errorf("the window is left at %+v", r.window)
 	}
 }
 

@@ -1,9 +1,8 @@
-// Package loop runs all of a node's replicas in turns.
+// Package loop runs all of a node's replicas in turns, on one goroutine.
 //
 // In a turn, each replica that has input or a due timer takes one step. What the steps wrote
 // then goes to the disk in one commit, and what they sent leaves in one burst. There is no fixed
 // tick: a turn begins as soon as there is work, and work gathers only while the loop or the disk is busy.
-// Everything happens on one goroutine, except that a turn with much to do calls several replicas' Ready in parallel.
 //
 // Loop is that logic. It has no goroutine, clock, disk or socket, so the simulator runs it too.
 // Runner and Host give it those on a real node.
@@ -14,7 +13,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -26,8 +24,6 @@ import (
 const (
 	// inputsPerStep keeps a flooded replica from holding back the others, or its own timers.
 	inputsPerStep = 512
-	// soloLength is how long a turn steps replicas one by one. A loop that needs more is behind, and other cores are worth waking.
-	soloLength = 200 * time.Microsecond
 	// turnLength ends a turn early, so that the first replicas' output does not wait for the last ones' steps.
 	turnLength = time.Millisecond
 	// largeWrite is the size from which a replica's writes get a commit of their own, which delays nobody else.
@@ -47,8 +43,6 @@ type Environment interface {
 	Commit(batch kv.Batch, done func(error))
 	// Background starts slow work, away from the loop.
 	Background(class job.Class, work, done func())
-	// Parallel calls work from one to n times, all at once, and returns when every call has. Work calls Now and Clock.
-	Parallel(n int, work func())
 }
 
 // Replica is what the loop needs of a *replica.Replica.
@@ -79,7 +73,6 @@ type Loop struct {
 	slots []*Slot
 	next  int     // the index in slots at which the next turn begins
 	steps []*Slot // those that have stepped in this turn
-	rest  []*Slot // those that were still due after soloLength
 
 	sharing bool     // the shared commit is under way
 	shared  kv.Batch // its memory is used again
@@ -89,15 +82,10 @@ type Loop struct {
 type Slot struct {
 	replica Replica
 	owner   Owner
-	woken   bool         // it has input
-	timerAt mesh.Instant // the earliest step that it has asked for, and not yet had
-	fed     bool         // it has been handed inputs, and has not stepped since
+	woken   bool           // it has input
+	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
+	ready   *replica.Ready // of this turn
 	stopped bool
-
-	// The result of its last step.
-	ready     *replica.Ready
-	steppedAt mesh.Instant
-	panicked  error
 
 	unwritten      kv.Batch // waits for a commit
 	unwrittenBytes int
@@ -121,7 +109,7 @@ func (s *Slot) Wake() { s.woken = true }
 
 // dueAt is when the replica's next step is due.
 func (s *Slot) dueAt() mesh.Instant {
-	if s.woken || s.fed {
+	if s.woken {
 		return 0
 	}
 	return s.timerAt
@@ -170,84 +158,29 @@ func (l *Loop) stepThoseDue() mesh.Instant {
 	for range len(l.slots) {
 		l.next %= len(l.slots)
 		s := l.slots[l.next]
+		if s.stopped || s.dueAt() > now {
+			l.next++
+			continue
+		}
+		if now.Sub(began) >= turnLength {
+			break
+		}
 		l.next++
-		switch {
-		case s.stopped || s.dueAt() > now:
-		case now.Sub(began) >= soloLength:
-			l.rest = append(l.rest, s)
-		default:
-			s.feed()
-			l.step(s)
-			l.collect(s)
-			now = l.env.Now()
-		}
+		s.protect(func() { l.step(s) })
+		now = l.env.Now()
 	}
-	if len(l.rest) == 0 {
-		return now
-	}
-	l.stepTheRest(began.Add(turnLength))
-	return l.env.Now()
+	return now
 }
 
-// stepTheRest steps replicas on several cores. Those that have not begun by the deadline go first in the next turn.
-func (l *Loop) stepTheRest(deadline mesh.Instant) {
-	for _, s := range l.rest {
-		s.feed()
-	}
-	var taken atomic.Int64
-	l.env.Parallel(len(l.rest), func() {
-		for l.env.Now() < deadline {
-			i := int(taken.Add(1)) - 1
-			if i >= len(l.rest) {
-				return
-			}
-			l.step(l.rest[i])
-		}
-	})
-	stepped := min(int(taken.Load()), len(l.rest))
-	for _, s := range l.rest[:stepped] {
-		l.collect(s)
-	}
-	if stepped < len(l.rest) {
-		l.next = slices.Index(l.slots, l.rest[stepped])
-	}
-	clear(l.rest)
-	l.rest = l.rest[:0]
-}
-
-// feed hands a replica the inputs for its next step, unless it has them from a turn that ended before that step.
-func (s *Slot) feed() {
-	if !s.fed {
-		s.protect(func() { s.woken = s.owner.Feed(inputsPerStep) })
-		s.fed = true
-	}
-}
-
-// step touches only its own slot and replica, so steps may run in parallel. The result waits there for collect.
 func (l *Loop) step(s *Slot) {
-	if s.stopped {
-		return
-	}
+	s.woken = s.owner.Feed(inputsPerStep)
 	clock := l.env.Clock() // after the inputs, as replica.Clock requires
-	s.steppedAt = clock.Now
-	s.panicked = catch(func() { s.ready = s.replica.Ready(clock) })
-}
-
-// collect takes in the result of a step.
-func (l *Loop) collect(s *Slot) {
-	s.fed = false
-	if s.panicked != nil {
-		s.Stop(s.panicked)
-	}
-	s.protect(func() { l.accept(s, s.ready) })
-}
-
-func (l *Loop) accept(s *Slot, ready *replica.Ready) {
+	ready := s.replica.Ready(clock)
 	if ready.Err != nil {
 		s.Stop(ready.Err)
 		return
 	}
-	if wanted := s.steppedAt.Add(ready.Wake); s.timerAt <= s.steppedAt || wanted < s.timerAt {
+	if wanted := clock.Now.Add(ready.Wake); s.timerAt <= clock.Now || wanted < s.timerAt {
 		s.timerAt = wanted
 	}
 	if len(ready.Write.Batch) > 0 {
@@ -256,6 +189,7 @@ func (l *Loop) accept(s *Slot, ready *replica.Ready) {
 		s.lastWrite = ready.Write.N
 	}
 	s.owner.Post(&ready.Status)
+	s.ready = ready
 	l.steps = append(l.steps, s)
 }
 

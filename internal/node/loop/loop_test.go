@@ -16,13 +16,12 @@ import (
 
 // bench is a loop's environment, in which nothing ends until the test says so. It records what the loop does.
 type bench struct {
-	t        *testing.T
-	loop     *Loop
-	now      mesh.Instant
-	record   []string
-	commits  []func(error)
-	jobs     []func()
-	parallel []int // how many replicas each call of Parallel was for
+	t       *testing.T
+	loop    *Loop
+	now     mesh.Instant
+	record  []string
+	commits []func(error)
+	jobs    []func()
 }
 
 func newBench(t *testing.T) *bench {
@@ -47,11 +46,6 @@ func (b *bench) Background(_ job.Class, work, done func()) {
 	b.jobs = append(b.jobs, func() { work(); done() })
 }
 
-func (b *bench) Parallel(n int, work func()) {
-	b.parallel = append(b.parallel, n)
-	work()
-}
-
 func (b *bench) note(format string, args ...any) {
 	b.record = append(b.record, fmt.Sprintf(format, args...))
 }
@@ -69,14 +63,13 @@ func (b *bench) turn(want string) time.Duration {
 
 // puppet is a replica and its owner. Each input fills in the replica's next Ready.
 type puppet struct {
-	bench   *bench
-	name    string
-	slot    *Slot
-	inputs  []func(*replica.Ready)
-	ready   replica.Ready
-	writes  uint64
-	why     error
-	inReady func()
+	bench  *bench
+	name   string
+	slot   *Slot
+	inputs []func(*replica.Ready)
+	ready  replica.Ready
+	writes uint64
+	why    error
 }
 
 // add starts replicas, and gives them their first step.
@@ -114,18 +107,12 @@ func (p *puppet) Feed(limit int) bool {
 	return len(p.inputs) > 0
 }
 
-func (p *puppet) Ready(replica.Clock) *replica.Ready {
-	if p.inReady != nil {
-		p.inReady()
-	}
-	return &p.ready
-}
-
-func (p *puppet) Synced(n uint64)       { p.bench.note("synced %s%d", p.name, n) }
-func (p *puppet) Finish(job.Result)     { p.bench.note("finish %s", p.name) }
-func (p *puppet) Post(*replica.Status)  { p.bench.note("step %s", p.name) }
-func (p *puppet) Send(replica.Envelope) { p.bench.note("send %s", p.name) }
-func (p *puppet) Released()             { p.bench.note("released %s", p.name) }
+func (p *puppet) Ready(replica.Clock) *replica.Ready { return &p.ready }
+func (p *puppet) Synced(n uint64)                    { p.bench.note("synced %s%d", p.name, n) }
+func (p *puppet) Finish(job.Result)                  { p.bench.note("finish %s", p.name) }
+func (p *puppet) Post(*replica.Status)               { p.bench.note("step %s", p.name) }
+func (p *puppet) Send(replica.Envelope)              { p.bench.note("send %s", p.name) }
+func (p *puppet) Released()                          { p.bench.note("released %s", p.name) }
 
 func (p *puppet) Publish(r *replica.Ready) {
 	if len(r.Answers) > 0 {
@@ -214,38 +201,6 @@ func TestSlowAndFloodedReplicasTakeTurnsWithTheRest(t *testing.T) {
 	b.turn("step flooded, step quiet, step slow, send quiet, answer quiet")
 	b.turn("step flooded")
 	b.turn("")
-}
-
-func TestOnlyALoopThatIsBehindStepsInParallel(t *testing.T) {
-	b := newBench(t)
-	p := b.add("a", "b", "c", "d")
-	wakeAll := func() {
-		for _, one := range p {
-			one.give(sendAndAnswer)
-		}
-	}
-	const everything = "step a, step b, step c, step d, send a, send b, send c, send d, answer a, answer b, answer c, answer d"
-	wakeAll()
-	b.turn(everything)
-	p[0].inReady = func() { b.now = b.now.Add(soloLength) }
-	wakeAll()
-	b.turn(everything)
-	if !slices.Equal(b.parallel, []int{3}) {
-		t.Errorf("it stepped %v replicas in parallel", b.parallel)
-	}
-
-	// Those that miss the turn's deadline keep their inputs, and go first in the next.
-	p[1].inReady = func() { b.now = b.now.Add(turnLength) }
-	wakeAll()
-	if sleep := b.turn("step a, step b, send a, send b, answer a, answer b"); sleep != 0 {
-		t.Fatalf("it sleeps for %v with work left", sleep)
-	}
-	p[0].give(sendAndAnswer)
-	b.turn("step c, step d, step a, send c, send d, send a, answer c, answer d, answer a")
-
-	p[2].inReady, p[3].inReady, p[0].inReady, p[1].inReady = p[0].inReady, func() { panic("a bug") }, nil, nil
-	wakeAll()
-	b.turn("step c, stopped d, step a, step b, send c, send a, send b, answer c, answer a, answer b, released d")
 }
 
 func TestAFailureStopsOnlyItsReplica(t *testing.T) {

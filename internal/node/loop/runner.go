@@ -52,11 +52,7 @@ type Runner struct {
 // NewRunner starts a loop with no replicas. The messages that wait for them are counted in a share.
 func NewRunner(disk kv.Disk, clock Clock, messages *capacity.Share) *Runner {
 	r := &Runner{messages: messages, wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
-	env := &environment{clock, r, disk, make(chan func()), make(chan *parallelWork), coresForJobs()}
-	for range min(mostStepping, runtime.GOMAXPROCS(0)) - 1 {
-		go env.keepStepping()
-	}
-	r.loop = New(env)
+	r.loop = New(&environment{clock, r, disk, make(chan func()), coresForJobs()})
 	go r.run()
 	return r
 }
@@ -116,12 +112,11 @@ func (r *Runner) run() {
 
 // environment is a Runner as its loop sees it.
 type environment struct {
-	clock    Clock
-	runner   *Runner
-	disk     kv.Disk
-	commits  chan func()        // to a goroutine that has made one commit, and waits for the next
-	steppers chan *parallelWork // to the idle goroutines that step replicas beside the loop's own
-	cores    map[job.Class]chan struct{}
+	clock   Clock
+	runner  *Runner
+	disk    kv.Disk
+	commits chan func() // to a goroutine that has made one commit, and waits for the next
+	cores   map[job.Class]chan struct{}
 }
 
 func (e *environment) Now() mesh.Instant    { return e.clock.Now() }
@@ -162,45 +157,6 @@ func (e *environment) Background(class job.Class, work, done func()) {
 		work()
 		e.runner.post(done)
 	}()
-}
-
-// mostStepping bounds the cores that step replicas at once. The rest of a turn is on one core, so more would gain little.
-const mostStepping = 4
-
-// parallelWork is one call of Parallel. A goroutine holds the read lock while it takes part.
-type parallelWork struct {
-	mu   sync.RWMutex
-	work func() // nil once the call is over
-}
-
-// Parallel waits only for the goroutines that have begun, because on a busy machine one may take long to get a core.
-func (e *environment) Parallel(n int, work func()) {
-	shared := &parallelWork{work: work}
-	for range n - 1 {
-		select {
-		case e.steppers <- shared:
-		default:
-		}
-	}
-	work()
-	shared.mu.Lock()
-	defer shared.mu.Unlock()
-	shared.work = nil
-}
-
-func (e *environment) keepStepping() {
-	for {
-		select {
-		case shared := <-e.steppers:
-			shared.mu.RLock()
-			if shared.work != nil {
-				shared.work()
-			}
-			shared.mu.RUnlock()
-		case <-e.runner.closing:
-			return
-		}
-	}
 }
 
 // coresForJobs bounds how many jobs of each class run at once, so that the loop itself always finds a core soon.
