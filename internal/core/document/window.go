@@ -39,6 +39,13 @@ func (d *Document) Admits(base mesh.Vector) bool {
 // Watermark is the version behind which the text may have been purged.
 func (d *Document) Watermark() mesh.Vector { return d.window.watermark }
 
+// WindowWillShrink reports whether most of a document's usable versions are kept only because they are recent.
+// They will expire within about WindowTime, and their deleted text will then be purged.
+func (s *Set) WindowWillShrink(d *Document) bool {
+	usable := d.version.Sum() - d.window.watermark.Sum()
+	return usable > 2*s.tuning.WindowEdits
+}
+
 // PromiseLogged notes a promise of this site's that is in its log. It binds from that moment.
 func (d *Document) PromiseLogged(version mesh.Vector) {
 	d.window.logged = d.window.logged.Join(version)

@@ -53,7 +53,7 @@ func newRig(t *testing.T, memory int) *rig {
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
 			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k")},
-			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100}, // No time is allowed inline, so every merge is a job.
+			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
 			Node:   resources, Start: r.jobs.Start, Listener: r.Listener(),
 		},
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
@@ -176,6 +176,18 @@ func TestPastesStopShortOfTheWeightAtWhichTypingDoes(t *testing.T) {
 	}
 	if typed := codeOf(r.insert("typist:1", "a")); refused != "too_large" || typed != "ok" {
 		t.Errorf("the last paste got %s, and a keystroke then got %s", refused, typed)
+	}
+}
+
+// The weight of a flood goes when its versions expire, so the client must be told to try again, and not to give up.
+func TestAFloodThatFillsADocumentIsShedAndNotRefusedForGood(t *testing.T) {
+	r := newRig(t, 1<<20)
+	refused, edits := "ok", 0
+	for ; refused == "ok" && edits < 100_000; edits++ {
+		refused = codeOf(r.insert(fmt.Sprint("flood:", edits+1), "twenty more letters "))
+	}
+	if refused != "overloaded" {
+		t.Errorf("edit %d got %s", edits, refused)
 	}
 }
 
