@@ -204,6 +204,11 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 		t.Fatalf("%d slow edits were merged on the loop, and one is enough to know", len(r.merged))
 	}
 	r.StartJobs()
+	r.jobs.Run(t)
+	if len(r.merged) != 2 {
+		t.Fatalf("%d slow edits were merged outside the heavy jobs, and two are enough to know", len(r.merged))
+	}
+	r.StartJobs()
 	if !slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) || !r.Backlogged(r.Get("attacked")) {
 		t.Fatalf("the rest went to %+v, and the document still takes edits", r.jobs.Jobs)
 	}
@@ -211,13 +216,33 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 	r.perLook = 0
 	r.apply("bystander", "alice:1", text.Patch{Insert: "more "})
 	r.MergeInline()
-	if got := strings.Join(r.merged, " "); got != "mallory:0 alice:1" {
+	if got := strings.Join(r.merged, " "); got != "mallory:0 mallory:1 alice:1" {
 		t.Errorf("while that job runs, the merged edits are %s", got)
 	}
 	r.perLook = 100 * time.Millisecond
 	r.settle()
 	if now := r.clock.Instant; !r.node.Overdrawn("mallory", now) || r.node.Overdrawn("alice", now) || r.node.Overdrawn("mallory", now.Add(time.Minute)) {
 		t.Error("it is not just mallory who must wait, and just for a while")
+	}
+}
+
+// Heavy jobs wait behind other documents' images and pastes, for a second or more.
+func TestOneInterruptedMergeDoesNotMakeADocumentHeavy(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:0", text.Patch{Insert: "words"})
+	r.read("lease")
+	for i := range 60 {
+		r.perLook = 0
+		if i%30 == 0 {
+			r.perLook = 100 * time.Millisecond
+		}
+		r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
+		r.MergeInline()
+		r.StartJobs()
+		if slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) {
+			t.Fatalf("edit %d waits among the heavy jobs", i)
+		}
+		r.settle()
 	}
 }
 

@@ -27,6 +27,7 @@ type residence struct {
 	queue  []Queued
 	merged mesh.Vector   // the version before the queue, if there is one
 	pace   time.Duration // the time that an edit has lately taken beyond what was expected
+	slow   bool          // a second merge has borne out a pace above jobTime
 	shown  mesh.Vector   // named to a client, though perhaps not yet merged
 
 	earlier *earlier // while the text is being copied after a snapshot
@@ -275,7 +276,7 @@ func (s *Set) startMerge(d *Document) {
 	if expected > 10*jobTime || d.needsDecoding(n) {
 		class = job.Compute
 	}
-	if d.pace > jobTime {
+	if d.slow {
 		class = job.Heavy
 	}
 	t, chunks, name, stopwatch := d.text, s.tables.Chunks(), d.name, s.node.Stopwatch
@@ -354,12 +355,16 @@ func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
 	}
 	done := d.queue[:len(b.changes)]
 	d.queue = d.queue[len(done):]
+	suspected := d.pace > jobTime
 	for i, q := range done {
 		surprise := max(0, b.times[i]-q.size().Time())
+		// One slow merge proves nothing, because the stopwatch also counts the time that its goroutine was kept from running.
+		d.slow = d.slow || suspected && surprise > jobTime
 		d.pace = max(surprise/2, d.pace+(surprise-d.pace)/4)
 		d.manifest.Replay += max(0, b.times[i]-q.expected-freeTime)
 		s.node.Charge(q.Payer(), surprise, s.now.Instant)
 	}
+	d.slow = d.slow && d.pace > jobTime
 	d.merged = t.Version()
 	s.settleIn(d, t)
 	s.listener.Merged(d, d.merged, done, b.changes)
