@@ -192,7 +192,7 @@ func TestApplyingAndSavingLoadNoText(t *testing.T) {
 func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 	r := newRig(t, 1<<30)
 	for _, doc := range []string{"attacked", "bystander"} {
-		r.apply(doc, "w:1", text.Patch{Insert: "words"})
+		r.apply(doc, "w:1", text.Patch{Insert: strings.Repeat("words ", 200_000)})
 		r.read(doc)
 	}
 	r.merged, r.perLook = nil, 100*time.Millisecond
@@ -227,22 +227,26 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 }
 
 // Heavy jobs wait behind other documents' images and pastes, for a second or more.
-func TestOneInterruptedMergeDoesNotMakeADocumentHeavy(t *testing.T) {
-	r := newRig(t, 1<<30)
-	r.apply("lease", "w:0", text.Patch{Insert: "words"})
-	r.read("lease")
-	for i := range 60 {
-		r.perLook = 0
-		if i%30 == 0 {
-			r.perLook = 100 * time.Millisecond
+func TestInterruptedMergesDoNotMakeADocumentHeavy(t *testing.T) {
+	cases := map[string]struct{ words, interruptEvery int }{"light, and always interrupted": {1, 1}, "large, and seldom interrupted": {200_000, 30}}
+	for name, c := range cases {
+		r := newRig(t, 1<<30)
+		r.apply("lease", "w:0", text.Patch{Insert: strings.Repeat("words ", c.words)})
+		r.read("lease")
+		for i := range 60 {
+			r.perLook = 0
+			if i%c.interruptEvery == 0 {
+				r.perLook = 20 * time.Millisecond
+			}
+			r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
+			r.MergeInline()
+			r.StartJobs()
+			merging := r.Get("lease").inJob
+			if merging && r.jobs.Jobs[len(r.jobs.Jobs)-1].Class == job.Heavy {
+				t.Fatalf("%s: edit %d waits among the heavy jobs", name, i)
+			}
+			r.settle()
 		}
-		r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
-		r.MergeInline()
-		r.StartJobs()
-		if slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) {
-			t.Fatalf("edit %d waits among the heavy jobs", i)
-		}
-		r.settle()
 	}
 }
 

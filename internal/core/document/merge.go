@@ -276,7 +276,8 @@ func (s *Set) startMerge(d *Document) {
 	if expected > 10*jobTime || d.needsDecoding(n) {
 		class = job.Compute
 	}
-	if d.slow {
+	// A document that could be loaded whole within jobTime is too light to be the cause of its slow merges.
+	if d.slow && d.imageTime() > jobTime {
 		class = job.Heavy
 	}
 	t, chunks, name, stopwatch := d.text, s.tables.Chunks(), d.name, s.node.Stopwatch
