@@ -78,10 +78,56 @@ A second run had the disks on the shared drive, and the load rose to 112 during 
 but **15 of the 36 gaps were over 500 ms**. The longest were under `many-patches` (1.7 and 3.3 s), `paste-and-delete` (1.4 and 1.9 s) and `unread-changes` (0.8 and 1.3 s).
 In one run at a load that fell to 9, with disks in memory and 512 MB, `tombstones`, `restart` and `heavy-restart` gave 144, 102 and 187 ms.
 
+### On a quiet machine
+
+`make attacks` at a429cbd, on a machine of 8 cores that ran nothing else, with real disks and 20 s for each attack. One run each; a third run of `tiny-refill` gave 187 MB and 421 ms.
+
+| attack | `--memory 512MB` | `--memory 1GB` |
+| --- | --- | --- |
+| none | 74 MB, 20 ms | 73 MB, 23 ms |
+| tombstones | 123 MB, 210 ms | 130 MB, 198 ms |
+| restart | 183 MB, 198 ms | 179 MB, 226 ms |
+| inspections | 206 MB, 99 ms | 316 MB, 47 ms |
+| named-versions | 439 MB, 210 ms | 532 MB, 327 ms |
+| holds | 79 MB, 31 ms | 77 MB, 41 ms |
+| refused-edits | 236 MB, 95 ms | 347 MB, 67 ms |
+| half-sent | 136 MB, 311 ms | 150 MB, 306 ms |
+| paste-and-delete | 449 MB, 176 ms | 795 MB, 461 ms |
+| refill | 446 MB, 103 ms | 897 MB, **1,356** ms |
+| heavy-documents | 445 MB, 77 ms | 679 MB, 79 ms |
+| heavy-restart | 446 MB, 92 ms | 802 MB, 162 ms |
+| many-patches | 443 MB, 52 ms | 577 MB, 191 ms |
+| old-bases | 91 MB, 35 ms | 91 MB, 26 ms |
+| tiny-documents | 165 MB, 97 ms | 147 MB, 35 ms |
+| tiny-refill | 194 MB, 335 ms | 315 MB, 334 ms |
+| full-logs | 439 MB, 406 ms | 548 MB, 422 ms |
+| unread-answers | 196 MB, 95 ms | 299 MB, 105 ms |
+| unread-changes | 449 MB, 152 ms | 752 MB, 201 ms |
+
+## The gap of 1,356 ms
+
+We suspected large writes that delayed the log's syncs, the collector near its limit, and a copy on the loop. It was none of those, and it was not the refill.
+Seven more runs gave 229, 316, 342, 405, 440, 769 and 1,707 ms. In the last of these, a build that printed what was slow showed the gap three seconds into the attack, long before the wipe.
+No sync of the log took over 80 ms, no turn over 120 ms, and no push was dropped.
+
+**The bystander's document had been taken for a slow one.** A merge is timed by the clock, which also counts the time that its goroutine was kept from running. With every core busy, one typed character
+in a document of 15 KB was timed at 8 to 26 ms. One such reading sent the next merges to the heavy jobs, which have two of eight cores. The attacker's work had filled that queue, and jobs waited up to 870 ms in it.
+The gaps that we traced ended in the millisecond in which a heavy job got its turn.
+
+| a document's merges are heavy jobs | gaps in ms, `paste-and-delete` for 5 s at 1 GB |
+| --- | --- |
+| after one slow merge | 181, 190, 198, 206, 215, 219, 242, 425, **723**, **801** |
+| after a second slow merge soon after the first | 176, 238, 258, 260, 266, 271, 292, 306, 329, **504** |
+| **after two, and only if the document weighs over about 670 KB** | not measured on the quiet machine |
+
+The second rule alone was not enough, because interruptions come in bursts. A lighter document can be loaded whole in the 4 ms that a job may take, so it is not the cause of a slow merge.
+Its edits still leave the loop, and their author is still charged.
+On eight cores of a machine with a load of 130, the chosen rule gave 385 to 623 ms in six runs, four of them over the bound. Each had 13 to 17 turns over 100 ms; we did not trace those gaps.
+
 ## What is left
 
-- **The bound of 500 ms has not been shown on a quiet machine with real disks.** We have not told apart how much of the longer gaps is the load, and how much is an attacker's large writes delaying the bystander's syncs.
-- `tiny-refill` has not passed: the refill of a full shard had not ended within the minute that the check allows, and the one run after the last change was stopped before it had an answer.
+- **`make attacks` has not been run on a quiet machine since that change.** `full-logs`, at 406 and 422 ms, is the nearest to the bound of the attacks that it does not touch.
+- A bystander's document of over 670 KB can still be sent to the heavy jobs by two interruptions close together. No attack has such a bystander.
 - Nothing bounds how much of the disk one credential takes, and nothing can be deleted.
 - A snapshot lists all of a shard's documents in one message, and no share counts it.
 - Compressed watches, watches of ranges, cursors and several nodes to a site were not attacked.
