@@ -71,8 +71,12 @@ func (b *Board) Answer(ping Ping) Pong {
 	pong := Pong{Ping: ping, At: b.at, Hosted: b.hosted}
 	for shard := range (ping.Want & b.hosted).Each() {
 		if b.changed[shard] > ping.Since.Changes {
-			pong.Changed, pong.Statuses = pong.Changed.With(shard), append(pong.Statuses, b.statuses[shard])
+			pong.Changed = pong.Changed.With(shard)
 		}
+	}
+	pong.Statuses = slices.Grow(pong.Statuses, pong.Changed.Len())
+	for shard := range pong.Changed.Each() {
+		pong.Statuses = append(pong.Statuses, b.statuses[shard])
 	}
 	return pong
 }
