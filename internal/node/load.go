@@ -17,6 +17,14 @@ const (
 	showEvery  = 10 * time.Millisecond
 )
 
+// A starved node's pauses are about as long as it waits for a core anyway.
+const (
+	starvedWriteEvery = 5 * time.Millisecond
+	starvedSyncEvery  = 4 * time.Millisecond
+	// starvedRate is the entries a second below which a node has too little to batch, however late it runs.
+	starvedRate = 50
+)
+
 // damperRate is the entries a second from which a damper saves more than it costs.
 const damperRate = 200
 
@@ -28,24 +36,27 @@ type batching struct {
 	since  time.Time
 	damper alarm.MonitorDamper
 	busy   atomic.Bool
+
+	starvation starvation
 }
 
-// adjust takes the entries a second that the node's shards have kept up lately.
-func (b *batching) adjust(rate float64) {
+// adjust takes the entries a second that the node's shards have kept up lately, and how late this call is.
+func (b *batching) adjust(rate float64, late time.Duration) {
 	b.damper.Keep(rate > damperRate)
-	wasBusy := b.busy.Load()
-	busy := rate > busyRate || wasBusy && rate > 0.75*busyRate
-	if busy == wasBusy {
-		return
-	}
+	busy := rate > busyRate || b.busy.Load() && rate > 0.75*busyRate
+	starved := b.starvation.observe(late) && rate > starvedRate
 	b.busy.Store(busy)
 	var writes, syncs time.Duration
-	if busy {
+	switch {
+	case starved:
+		writes, syncs = starvedWriteEvery, starvedSyncEvery
+	case busy:
 		writes, syncs = writeEvery, syncEvery
 	}
 	b.links.Gather(writes)
 	b.disk.Gather(syncs)
 	heap.Busy(busy)
+	heap.Starved(starved)
 }
 
 func (b *batching) stop() { b.damper.Keep(false) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -16,7 +17,15 @@ import (
 
 // reconcile runs the node's replicas until the node ends, and then stops them.
 func (n *Node) reconcile(ctx context.Context) {
-	every(ctx, reconciler.StepEvery, func() { n.batching.adjust(n.replicas.Step()) })
+	var late time.Duration
+	for ticks := time.Tick(reconciler.StepEvery); ctx.Err() == nil; {
+		n.batching.adjust(n.replicas.Step(), late)
+		select {
+		case due := <-ticks:
+			late = time.Since(due)
+		case <-ctx.Done():
+		}
+	}
 	n.replicas.StopAll()
 	n.batching.stop()
 }

@@ -22,12 +22,17 @@ const (
 	leastPercent = 25
 	// A busy node gets more: each collection is a tenth of a second of late edits.
 	busyRoom = 512 << 20
+	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
+	starvedPercent = 300
 )
 
-var busy atomic.Bool
+var busy, starved atomic.Bool
 
 // Busy says whether the process has so much to do that rare collections are worth more memory.
 func Busy(is bool) { busy.Store(is) }
+
+// Starved says whether the process is short of CPU, which makes memory the cheaper of the two.
+func Starved(is bool) { starved.Store(is) }
 
 // Limit has the collector work as hard as it must to keep the runtime within so many bytes. It leaves an operator's GOMEMLIMIT alone.
 func Limit(bytes int) {
@@ -70,5 +75,9 @@ func percent(live, perSecond uint64) int {
 	if busy.Load() {
 		room = busyRoom
 	}
-	return int(min(max(100*room/max(live, 1), leastPercent), 800))
+	least := uint64(leastPercent)
+	if starved.Load() {
+		least = starvedPercent
+	}
+	return int(min(max(100*room/max(live, 1), least), 800))
 }
