@@ -106,3 +106,4 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
 - [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.
 - [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice.
+- [A starved node starved itself further](starved-nodes.md): a check that collapsed on a slow machine, and a collector that was paced by the wrong signal.
