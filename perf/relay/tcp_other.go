@@ -1,0 +1,7 @@
+//go:build !linux
+
+package main
+
+import "crypto/tls"
+
+func useReno(*tls.Conn) {}
