@@ -85,3 +85,12 @@ A crash within 15 s of a site's falling silent; within about 0.75 s of a node's 
 
 One idea was not built. A counter in memory that outlives the process, but not the machine, would prove after a mere crash that the disk is current, and end most of these waits.
 It would make a restarted process a continuation of the last one, as a [planned move](handover.md) does, and needs a model of its own.
+
+## An override that never ended
+
+An independent check paused one site under load, wiped the other two, and gave the override. In about half of the runs, and in 0.1 too, up to 30 of the 64 shards stayed down whatever the operator did.
+The surviving disk held committed entries of one site whose causes, in another site's log, had never reached it. They could never be applied, so no replica ever counted as caught up, and none proposed a view.
+
+We could have let such a replica propose, and had the override take back commits. But a commit is on disk, in every vote and in every report, and the logs refuse to cut one for good reason.
+So a replica now counts an entry as committed only once it holds its causes too (`Logs.Closed`). It could not have applied it sooner, so nothing waits longer. An override starts its view from those entries alone.
+The scenario `override-lost-cause` stalls without either half. The protocol's model has no causes, so it could not have found this.

@@ -141,7 +141,7 @@ func (r *Replica) assembleState() (err error) {
 // assemble makes the parts of the protocol.
 func (r *Replica) assemble(hard view.HardState) {
 	site, tuning := r.config.Site, &r.config.Tuning
-	r.logs = shardlog.New(site, entry.Size, r.decodeReceived)
+	r.logs = shardlog.New(site, entry.Size, r.decodeReceived, func(e *entry.Entry) mesh.Vector { return e.Seen })
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{

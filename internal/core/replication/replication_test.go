@@ -22,7 +22,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, func(data []byte) int { return len(data) }, nil)}
+	r := &rig{now: mesh.Instant(time.Hour), logs: shardlog.New[struct{}](0, func(data []byte) int { return len(data) }, nil, func(struct{}) mesh.Vector { return mesh.Vector{} })}
 	detector := health.New(time.Second)
 	detector.SetTime(r.now)
 	detector.Answered(1, health.Answer{SentAt: r.now.Add(-80 * time.Millisecond)})

@@ -7,7 +7,7 @@
 //	written    it has been handed to the disk (disk.go)
 //	durable    the disk has synced it
 //	voted      this site has said so, while it had the right to vote (votes.go)
-//	committed  two sites have voted for it in the same view
+//	committed  two sites have voted for it in the same view, and its causes are held here
 //
 // Every stage from held onwards is a prefix of each log, so a mesh.Vector describes it.
 // The package never looks inside an entry. docs/protocol.md explains why the commit rule is safe.
@@ -30,19 +30,21 @@ type Logs[E any] struct {
 	site  mesh.Site
 	admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)
 
-	logs  [mesh.Sites]log[E]
-	inbox inbox
-	disk  disk
-	votes votes
+	causes func(E) mesh.Vector
+	logs   [mesh.Sites]log[E]
+	closed mesh.Vector // as much of Closed as has been found
+	inbox  inbox
+	disk   disk
+	votes  votes
 }
 
 // New returns the empty logs of a replica at the given site.
 //
 // Size says how many bytes an entry stands for, which may be more than its length.
 // Admit decodes a received entry. That stays in the inbox until admit allows it to join its log, and so do the entries behind it.
-// Until then it is neither held nor voted for.
-func New[E any](site mesh.Site, size func(data []byte) int, admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)) *Logs[E] {
-	l := &Logs[E]{site: site, admit: admit}
+// Until then it is neither held nor voted for. Causes gives the entries that must be applied before one.
+func New[E any](site mesh.Site, size func(data []byte) int, admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool), causes func(E) mesh.Vector) *Logs[E] {
+	l := &Logs[E]{site: site, admit: admit, causes: causes}
 	for s := range l.logs {
 		l.logs[s].size = size
 	}
@@ -52,6 +54,22 @@ func New[E any](site mesh.Site, size func(data []byte) int, admit func(site mesh
 // Held is where the logs end.
 func (l *Logs[E]) Held() mesh.Vector {
 	return mesh.Vector{l.logs[0].held(), l.logs[1].held(), l.logs[2].held()}
+}
+
+// Closed is the held entries whose causes are all held too, and so are theirs. Only those could ever be applied from these logs alone.
+func (l *Logs[E]) Closed() mesh.Vector {
+	l.closed = l.closed.Join(l.votes.committed)
+	for grew := true; grew; {
+		grew = false
+		for s := range l.logs {
+			log := &l.logs[s]
+			for l.closed[s] < log.held() && l.closed.Includes(l.causes(log.at(l.closed[s]+1).Entry)) {
+				l.closed[s]++
+				grew = true
+			}
+		}
+	}
+	return l.closed
 }
 
 // Trimmed counts the entries that have been dropped from the front of each log.
@@ -96,6 +114,7 @@ func (l *Logs[E]) Cut(keep mesh.Vector) {
 	for s := range l.logs {
 		l.logs[s].cut(keep[s])
 	}
+	l.closed = mesh.Vector{}
 	l.disk.forgetBeyond(keep)
 }
 

@@ -13,7 +13,7 @@ var first, second = Ballot{Round: 1}, Ballot{Round: 2}
 func newLogs(mayJoin func(mesh.Site, []byte) bool) *Logs[string] {
 	l := New(0, func(data []byte) int { return len(data) }, func(site mesh.Site, data []byte) (string, bool) {
 		return string(data), mayJoin == nil || mayJoin(site, data)
-	})
+	}, func(string) mesh.Vector { return mesh.Vector{} })
 	l.Enter(first, Ballot{}, false)
 	return l
 }

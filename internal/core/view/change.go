@@ -52,6 +52,9 @@ func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vecto
 	}
 	own := Promise{View: m.current.Ballot, Held: m.config.Logs.Held(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
 	own.Votes.Continues = continues
+	if p.Override {
+		own.Held = m.config.Logs.Closed() // The causes of the rest may have been only on the lost disks.
+	}
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{

@@ -55,6 +55,7 @@ type testSite struct {
 }
 
 func (s *testSite) Held() mesh.Vector      { return s.held }
+func (s *testSite) Closed() mesh.Vector    { return s.held }
 func (s *testSite) Voted() mesh.Vector     { return s.voted }
 func (s *testSite) Committed() mesh.Vector { return s.Current().Start }
 func (s *testSite) Open() bool             { return s.open }
