@@ -62,7 +62,7 @@ model:
 	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
 
 # Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
-BASELINE ?= a0fbfdc
+BASELINE ?= 834a5a7
 RUNS ?= 3
 performance:
 	perf/run.sh $(BASELINE) $(RUNS)
