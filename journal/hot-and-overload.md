@@ -47,6 +47,7 @@ So batches can reach the target for each core, but not with the target's wait. T
 
 **The 10-minute run with single edits, at 20,000, failed.** It fell behind in its first half minute and never caught up. It acknowledged 12,036 a second, while its clients retried 25,600,000 refusals and gave up 4,200,000 edits.
 Another 116,715 got 410 after their long waits. The nodes and the load were then using 7.8 of the 8 cores. The checks of the text and the ledger passed.
+On a quicker machine the same rate held for three minutes, with a p99 of 41.
 
 ### What limits one document
 
@@ -75,7 +76,10 @@ Every answer in those runs was right. In the two marked "never", all of the 25,0
 **Twenty seconds hid a bug.** Held for three minutes, the batched overload met 413 `too_large` after 70 s: 4,893,738 times, for keystrokes too. So did single edits, and a budget of 512 MB.
 The versions of the last two minutes must stay usable, so about 2,000,000 edits in that time bring the document to the most that it may weigh with 1 GB. Refusing was right, and kept the nodes under 900 MB.
 But 413 tells a client to give up, and this weight goes by itself. Since `e22ed9b` the answer is 503 while more than half of the document's usable versions are kept only for being recent.
-The document still takes no edits until those versions expire, which was 78 s in that run. A shorter window would avoid that, and break the promise that it exists for. The default budget on these machines, 8 GiB, has room for ten times as many.
+With that change, three runs of three minutes met no 413 and stayed within 865 MB. The p99 was back after 0.2, 6.3 and 0.4 s. The first failed its check, because 60,307 edits were refused until their clients gave up.
+At 512 MB, one run of 100 s passed its checks in 445 MB, but was not back to normal in the 10 s that followed.
+
+**So a long overload on a small budget misses the 5 s.** The document takes no edits until those versions expire, whether or not the load has ended: 72 to 89 s in those three runs. A shorter window would avoid that, and break the promise that it exists for. The default budget on these machines, 8 GiB, allows about nine times the weight.
 
 ## Watchers of ranges: missed
 
@@ -98,6 +102,7 @@ A kill and a silent cut of 12 s did not show it. It has not been traced further.
 ## `make performance`
 
 We ran its steps on 8-core machines, with `834a5a7` as the baseline. Ageing takes 3.5 minutes for each build and run, a round 7, the other systems and our engine 6, and the sustained runs must take 10.
-That adds up to about 37 minutes with `RUNS=1`, and 90 with the usual three. There was no time for that, so **the tables in [performance.md](../docs/performance.md) are still those of 0.1**.
+That adds up to about 37 minutes with `RUNS=1`, and 90 with the usual three. Every step has run to its end on the new engine, some on a document aged by only 100,000 edits, and etcd's on another machine. One whole run in one place was not made, so **the tables in [performance.md](../docs/performance.md) are still those of 0.1**.
+Those single runs also suggest that two things have become worse. 16 MiB pastes added 268 and 224 ms to Peak's p99 on two machines, where 0.1's added 121 and 147. After 3,600,000 edits the live heap was 62 MB, for 53.
 
 `bench catch-up` had printed `snapshot_mb=0`, because only the sender counted a snapshot, and a snapshot no longer holds its chunks. Since `c157319` the site that returns counts both.
