@@ -42,6 +42,9 @@ We kept the last. The collector's room does most of the work; the evidence for t
 A node is **starved** when its 50 ms timer is over 3 ms late on average, until that is under 1.5 ms, and it has over 50 entries a second. Lateness measures the shortage itself, wherever it comes from.
 It then lets its heap grow to four times what is live, within `--memory`, and batches as above. That doubled the nodes' resident memory in these runs, from about 110 to about 220 MB, which is why it is not the rule at all times.
 
+**The seed again, on the machine where it had collapsed:** round 1 had 59 faults, 604,785 edits acknowledged, nothing wrong, and 735 answers over 5 s, with no other lateness. Steal was up to 19%.
+That is one run on a machine whose speed varies, so by itself it does not show that the change was the cause.
+
 On five cores of a crowded machine, which other work also used, the final build still had 57,713 late answers (106) in 60 s. The earlier build, on five other cores at the same time, had 81,102 (8,406).
 
 ## What remains
