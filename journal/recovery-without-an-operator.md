@@ -94,3 +94,8 @@ The surviving disk held committed entries of one site whose causes, in another s
 We could have let such a replica propose, and had the override take back commits. But a commit is on disk, in every vote and in every report, and the logs refuse to cut one for good reason.
 So a replica now counts an entry as committed only once it holds its causes too (`Logs.Closed`). It could not have applied it sooner, so nothing waits longer. An override starts its view from those entries alone.
 The scenario `override-lost-cause` stalls without either half. The protocol's model has no causes, so it could not have found this.
+
+## A restart that fenced itself for ever
+
+One of about 300,000 simulated runs (seed 9000001403274) never recovered. A retired site, with a clock two days ahead, had promised a view change that nobody finished, and that registered an incarnation of C under a very high ballot.
+Each later incarnation of C formed a view with its partner under a lower ballot, then saw that registration, and stopped as if it had been replaced. A proposal for two sites now outbids what the third shows.

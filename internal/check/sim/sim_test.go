@@ -109,8 +109,9 @@ func TestSeedsWithSlowTexts(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{
-		payloadSeeds + 8348, // bug-write-after-install
-		clockSeeds + 300574, // bug-unclaimed-advance
+		clockSeeds + 1403274, // bug-fenced-by-a-failed-view-change
+		payloadSeeds + 8348,  // bug-write-after-install
+		clockSeeds + 300574,  // bug-unclaimed-advance
 	} {
 		if _, err := Run(seed, nil); err != nil {
 			t.Error(err)

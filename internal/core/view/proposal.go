@@ -65,6 +65,8 @@ type request struct {
 	states   [mesh.Sites]State // the others' were read after the proposer's own last changed (rule 3)
 	secret   Secret            // used if the shard is being founded
 	override bool
+	// outsider is the registrations last shown by a site that is not invited.
+	outsider [mesh.Sites]Registration
 }
 
 // era is more rounds than a clock has milliseconds. An override begins a new one,
@@ -99,6 +101,14 @@ func plan(r *request) (*Proposal, error) {
 
 	if p.Founding {
 		p.Secret = r.secret
+	}
+	for s := range p.Members.All() {
+		// A view change that only the outsider promised may have registered an earlier incarnation under a higher ballot.
+		// The new one must outbid that, or it would take itself for replaced. Only an override may begin an era.
+		theirs := r.outsider[s].Since.Round
+		if p.Registrations[s].Incarnation != r.states[s].Incarnation && theirs/era == round/era {
+			round = max(round, theirs+1)
+		}
 	}
 	// The clock keeps a ballot above those that restarted replicas have forgotten, so that it need not be outbid first.
 	p.Ballot = Ballot{Round: max(round, round-round%era+born%era), Mark: p.digest()}

@@ -235,13 +235,16 @@ func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
 	for s := range sites.Without(r.proposer).All() {
 		r.states[s] = m.others[s].state
 	}
+	for s := range (mesh.Everyone &^ sites).All() {
+		r.outsider = m.others[s].state.Registrations
+	}
 	if m.current.Ballot.IsZero() {
 		r.secret = Secret{m.config.Random(), m.config.Random()}
 	}
 	proposal, err := plan(&r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
 		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
-		r.members = mesh.SiteSetOf(r.proposer, partner)
+		r.members, r.outsider = mesh.SiteSetOf(r.proposer, partner), m.others[mesh.Third(r.proposer, partner)].state.Registrations
 		return plan(&r)
 	}
 	return proposal, err
