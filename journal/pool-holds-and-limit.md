@@ -94,6 +94,11 @@ At 2efa8fe, 20,000 dry seeds granted 984,488 holds and refused 526,531 edits, no
 It now first requires every site to hear another within 340 ms; a second reader found that as strict.
 At 0b3f4c6, on a quiet machine, the check's two seeds (564804931 for 7 rounds of 30 s; 471445578 for 2 of 90 s, so with other faults) settled 29,052 holds with nothing wrong or late. A run of the second on eight overloaded cores had nothing wrong, and much late.
 
+**A seventh way: one fast clock, heard alone.** At 91595df, three of about 25,000 dry seeds refused a covered edit: 500001103271, 500001100665 and 500001401289. The oracle was right, and the cause was the same in all three.
+The keeper's clock was hours fast, and the keeper had been paused. Its readings of the other sites' clocks were then over 2 s old, so "the middle clock" was its own, and it discarded a hold that had not expired.
+Now no hold is freed for its expiry until a second site's clock has been heard (`TestOneFastClockDoesNotFreeAHoldAfterAPause`). That only keeps tokens held for longer, so it cannot overspend, and a site that hears nobody could not commit the discard anyway.
+With this change alone, the three seeds pass on 91595df. By reading, a hold that is *made* in such a moment still takes its expiry from the one clock, and so may last too long or too short a time.
+
 **What is left**, by reading; no run has shown any of it.
 
 - The notice is a report, not an entry. In a node group it comes from another node than the probe's answer may, so if it is lost, and the raise's own report too, a retry in the next second can still get 429.

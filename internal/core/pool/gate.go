@@ -132,7 +132,9 @@ func (g *Gate) mayRewind(now mesh.Instant) bool {
 //
 // Readings are old when they come, so it is behind, by at most lag, which differs from site to site.
 // A hold is made by the later end of that span and expires by the earlier, and so is never cut short.
-func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration) {
+//
+// If no other site's clock has been heard lately, as just after a pause, it is this node's own, and unconfirmed.
+func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration, unconfirmed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	earliest, latest, n := [mesh.Sites]time.Time{own}, [mesh.Sites]time.Time{own}, 1
@@ -144,7 +146,7 @@ func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.D
 		}
 	}
 	wall = middle(earliest[:n])
-	return wall, middle(latest[:n]).Sub(wall)
+	return wall, middle(latest[:n]).Sub(wall), n == 1
 }
 
 func middle(times []time.Time) time.Time {

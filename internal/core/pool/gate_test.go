@@ -103,11 +103,11 @@ func TestOneFastClockDoesNotSetTheTimeOfHolds(t *testing.T) {
 	fast := right.Add(72 * time.Hour)
 	g := NewGate(0, 24*time.Hour)
 	g.Heard(0, 0, 1, right)
-	if got, _ := g.Wall(0, fast); !got.Equal(right) {
+	if got, _, _ := g.Wall(0, fast); !got.Equal(right) {
 		t.Errorf("with two clocks: %v", got)
 	}
 	g.Heard(0, 0, 2, right.Add(-time.Hour))
-	if got, _ := g.Wall(0, fast); !got.Equal(right) {
+	if got, _, _ := g.Wall(0, fast); !got.Equal(right) {
 		t.Errorf("with three clocks: %v", got)
 	}
 }

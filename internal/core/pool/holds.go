@@ -294,6 +294,9 @@ func (a *Account) discardHolds(t *turn) {
 		return
 	}
 	expiredBy, discards := t.Wall.Add(-graceTime).UnixMilli(), 0
+	if t.WallUnconfirmed {
+		expiredBy = atOnce // Only the copies that do not count are due.
+	}
 	for keeper := range mesh.Everyone.All() {
 		if !a.keeps(keeper) {
 			continue

@@ -43,10 +43,37 @@ func TestAHoldLastsAsLongAsWasAsked(t *testing.T) {
 	for site, delay := range delays[2][:2] {
 		gate.Heard(v.Now.Add(-2*delay), v.Now, mesh.Site(site), now.Add(-delay))
 	}
-	v.Wall, v.WallLag = gate.Wall(v.Now, now)
+	v.Wall, v.WallLag, v.WallUnconfirmed = gate.Wall(v.Now, now)
 	op, _ := NewAccount(0, 2, roundLimit).Admit(v, reserve("h", 10, 3*time.Second))
 	if lasts := time.UnixMilli(op.at).Sub(now); v.Wall.After(now) || lasts < 3*time.Second || lasts > 3100*ms {
 		t.Errorf("a hold of 3 s lasts %v, by a clock that is %v behind", lasts, now.Sub(v.Wall))
+	}
+}
+
+// The keeper's clock is an hour fast, and after a pause its readings of the other clocks are too old to count.
+func TestOneFastClockDoesNotFreeAHoldAfterAPause(t *testing.T) {
+	a, gate := NewAccount(0, 0, roundLimit), NewGate(0, longDay)
+	a.Apply(0, holdOp(10*time.Second))
+	hear := func(at time.Duration) {
+		v := inputsAt(at)
+		gate.Heard(v.Now, v.Now, 1, v.Wall)
+	}
+	heldAfterTurn := func(at time.Duration) int64 {
+		v := inputsAt(at)
+		v.Wall, v.WallLag, v.WallUnconfirmed = gate.Wall(v.Now, v.Wall.Add(time.Hour))
+		ops, _ := a.Steer(v, nil)
+		for _, op := range ops {
+			a.Apply(0, op)
+		}
+		return a.Totals(5).Held
+	}
+	hear(time.Second)
+	if heldAfterTurn(5*time.Second) != 10 {
+		t.Error("the hold was freed 5 s early")
+	}
+	hear(11 * time.Second)
+	if heldAfterTurn(11*time.Second) != 0 {
+		t.Error("the hold stands, though two clocks say that it has expired")
 	}
 }
 

@@ -57,6 +57,8 @@ type Inputs struct {
 	Dawning bool          // From the Gate too. Requests then wait for the new day rather than be refused.
 	Present mesh.SiteSet  // This site, and those whose replicas it has heard from in the last second or so.
 	Board   *Board
+
+	WallUnconfirmed bool // Wall is this node's clock alone, which may be fast, so no hold is freed by it.
 }
 
 // Totals is what is known of one day, in one shard or in all.

@@ -232,7 +232,10 @@ func (r *Replica) begin(clock Clock) {
 	r.out = Ready{Err: r.out.Err, Wake: r.config.Tuning.IdleTick, Messages: r.out.Messages[:0], Lagging: r.out.Lagging[:0]}
 	r.health.SetTime(clock.Now)
 	r.state.Docs.SetTime(r.documentTime())
-	r.service.BeginTurn(pool.Inputs{Now: clock.Now, Wall: clock.Wall, WallLag: clock.WallLag, Today: clock.Today, Dawning: clock.Dawning})
+	r.service.BeginTurn(pool.Inputs{
+		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning,
+		Wall: clock.Wall, WallLag: clock.WallLag, WallUnconfirmed: clock.WallUnconfirmed,
+	})
 }
 
 func (r *Replica) documentTime() document.Time {
