@@ -46,6 +46,29 @@ We also ran every mutant against the scenarios, and compared with 0.1. That foun
 - No forged image has an archive.
 - In scenarios and the liveness check, quick jobs take no time. With all of them as slow as other jobs, which is harsher than 0.1, seed 295 of 1,500 stalled two healthy sites for 2.8 s.
 
+## Changed after that reading
+
+A second reader, who wrote none of the changes, read 91595df and everything from 564a74f to 789671e. No existing scenario changed.
+
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| `TestSecureCluster`'s intruder | It has a setting of its own. | A node ignores settings that it does not know. | As strict. The same four kinds of papers, and only the genuine ones may get an answer. |
+| `TestLaterDaysTokensAreNotTakenEarly` | The give excepts its own date. | Every real give does. The old one, made by hand, now rightly draws a claim too. | As strict. The assertion is the same. |
+| `TestASlowDocumentLeavesTheLoopAndItsAuthorPays` | The documents have 1.2 MB, not five letters. Two slow merges, not one, come before the heavy jobs. | One slow merge may only have been interrupted, and a light document is never heavy. | Looser, as the rule is. Still only one slow merge runs on the loop, and the author still pays. Nothing tests a light document whose merges really are slow. |
+| `TestARangeAlwaysEqualsTheOracles` | No watcher lends itself to a round. | Rounds are gone. | As strict. The same random draws and oracle. |
+| The tests of `eager` and of rounds | Removed. | Each watcher's own goroutine writes to it. | Their mechanisms are gone. |
+| The purge of an idle document | It may take nine days, not eight. The case of one clock is gone. | [No wall clock is asked](documents-apart.md#purging-idle-documents). | Stricter about a purge that is early (seven days less an hour, not six), and it adds daily restarts. A day looser about one that is late, even without restarts. |
+| `TestAJumpOfEveryClockStillLeavesTwoMinutes` | Replaced by `TestTheTimeBetweenTwoSessionsDoesNotAgeAVersion`. | The same. | Its mechanism is gone. The successor covers the one jump that is left. |
+| 413 and 503 | No expected 413 became a 503. The service's tests set `WindowEdits`. | A flood's weight passes. | As strict. Pastes must still get 413. |
+| `TestSeedsThatOnceFailed` | Payload seed 567 gave way to 8348. | The simulator's timing changed. | Stricter. We ran both: both pass, and only 8348 fails with `bug-write-after-install`. |
+| The mutant `bug-lagging-text-after-start` | Removed. | The simulator never killed it. | We applied it by hand, and `TestAReplicaThatBeginsToServeShowsAllThatItHasApplied` failed. The simulator still cannot reach that bug. |
+| The tests of the API's limiters and of the feed's slots | Renamed. | Ordinary words. | No limit or workload changed. |
+
+The same reader tried two variants of the scenario `override-lost-cause` at 789671e.
+
+- **An override with two survivors lost an acknowledged edit.** One held the edit and the other its cause, and their fetches were delayed. Each promised only what it could apply alone, so the new view left the edit out. Before 0302143 it was kept.
+- **Two old disks stall the shard**, as they did before, if the third holds an edit whose cause they forgot. They form an ordinary view that starts with that edit, and an override does not help.
+
 ## Tokens that their giver forgot
 
 We also read [putting tokens back](backups.md) for promise 4. It cannot make tokens: it takes them from the account's own quota, and they are taken again only up to the giver's counter.
