@@ -58,6 +58,9 @@ Images are the new cost. One is due when replaying the history would take a quar
 Each holds two minutes' deleted text, and all three sites write their own. Without them the collapse above did not happen, and one pair of runs at 50,000 batched went from 1.91 cores and a p99 of 84 to 1.57 and 32.
 The next two pairs fell behind with or without images. Fewer images mean a longer replay at a start, so it is a trade-off.
 
+We tried one cure on `e22ed9b`, and did not keep it: soon after an image, the next needs four times as much replay. At 30,000 batched it saved 0.1 to 0.2 cores, and p99 was 382, 175 and 190 for 630, 6,031 and 318.
+But single edits at 20,000 still collapsed in all four runs on two slow machines, as did the unchanged build, while 0.1 held in its three. So images are at most part of that cause.
+
 What would break first at 100 and 1,000 nodes a site is in [scale.md](scale.md), and was not measured again.
 
 ## Overload: one wrong answer, mended
@@ -89,6 +92,7 @@ At 512 MB, one run of 100 s passed its checks in 445 MB, but was not back to nor
 | --- | --- | --- |
 | none | 4.2; 4.2; 3.4 | 0.76; 0.79; 0.73 |
 | 5,000 | 6.8; 6.3; 7.7 | 1.06; 1.00; 1.22 |
+| 12,000, at `e22ed9b` on another machine, where none gave 7.5 | 17.0; 17.5 | 2.00; 2.01 |
 
 A process could open only 20,000 files, so the benchmark refused 20,000 watchers. One run with 17,000 failed: the load took 5.3 of the 8 cores, and its final reads at the watchers' node timed out, so the text and the ledger could not be checked.
 That node did not serve its metrics either. Our guess, which we did not confirm, is that the watchers held every connection that it allows.
@@ -96,13 +100,14 @@ That node did not serve its metrics either. Our guess, which we did not confirm,
 ## A site that wakes after ten seconds
 
 `bench site-failure --fault pause --duration 12s` gave the other two sites a p99 of 252 and 261 ms on two machines, and a longest gap of 374 and 402 ms. 0.1 had 6.4 and 5.4, and 173. The target for the p99 is 10.
+Two more pairs, with `e22ed9b`, gave 272 and 167 against 7.8 and 13.
 The delay comes when the site wakes, and not while it is away. It was also there after a pause of 20 s, but not after one of 8 s, which ends before the others drop the site from their view at 10 s.
 A kill and a silent cut of 12 s did not show it. It has not been traced further.
 
 ## `make performance`
 
 We ran its steps on 8-core machines, with `834a5a7` as the baseline. Ageing takes 3.5 minutes for each build and run, a round 7, the other systems and our engine 6, and the sustained runs must take 10.
-That adds up to about 37 minutes with `RUNS=1`, and 90 with the usual three. Every step has run to its end on the new engine, some on a document aged by only 100,000 edits, and etcd's on another machine. One whole run in one place was not made, so **the tables in [performance.md](../docs/performance.md) are still those of 0.1**.
+That adds up to about 37 minutes with `RUNS=1`, and 90 with the usual three. Every step has run to its end on the new engine, some on a document aged by only 100,000 edits, and etcd's on another machine. (On the 8-core ones etcd did not start, probably because we had copied its program to the path of its data folder.) One whole run in one place was not made, so **the tables in [performance.md](../docs/performance.md) are still those of 0.1**.
 Those single runs also suggest that two things have become worse. 16 MiB pastes added 268 and 224 ms to Peak's p99 on two machines, where 0.1's added 121 and 147. After 3,600,000 edits the live heap was 62 MB, for 53.
 
 `bench catch-up` had printed `snapshot_mb=0`, because only the sender counted a snapshot, and a snapshot no longer holds its chunks. Since `c157319` the site that returns counts both.
