@@ -58,6 +58,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
+- [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes.
 
 ## What clients meet
 
