@@ -148,6 +148,7 @@ func (m *Machine) Enter(next View) {
 	for s := range m.others {
 		m.others[s].present = m.now()
 	}
+	m.proposer.enteredAt = m.now()
 }
 
 // Probed takes in another site's answer to a probe that left at sentAt.

@@ -28,6 +28,7 @@ import (
 type proposer struct {
 	wantedSince mesh.Moment   // zero unless a view change is wanted, and none is under way
 	backoff     time.Duration // from wantedSince
+	enteredAt   mesh.Moment   // when this replica entered its current view
 	obstacle    error         // why the last proposal could not be made
 
 	excluded    mesh.SiteSet
@@ -217,6 +218,8 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 		switch {
 		case !m.changedAt.IsZero() && other.askedAt.Instant() <= m.changedAt.Instant():
 			return false // Rule 3: it must be asked for after this replica's own last changed.
+		case m.current.Members.Has(s) && other.state.Promised.Less(m.current.Ballot) && other.askedAt.Instant() < m.proposer.enteredAt.Instant():
+			return false // It has promised the current view since it answered, as when this replica has been paused meanwhile.
 		case other.state.Disk == 0:
 			return false // A registration must name a disk that will still be known after a crash.
 		case other.saving || m.config.Health.Grade(s) == health.Down:
