@@ -92,7 +92,8 @@ An independent check paused one site under load, wiped the other two, and gave t
 The surviving disk held committed entries of one site whose causes, in another site's log, had never reached it. They could never be applied, so no replica ever counted as caught up, and none proposed a view.
 
 We could have let such a replica propose, and had the override take back commits. But a commit is on disk, in every vote and in every report, and the logs refuse to cut one for good reason.
-So a replica now counts an entry as committed only once it holds its causes too (`Logs.Closed`). It could not have applied it sooner, so nothing waits longer. An override starts its view from those entries alone.
+So a replica now counts an entry as committed only once it holds its causes too. It could not have applied it sooner, so nothing waits longer. And a view leaves out of its start any entry whose causes are not in it.
+Our first version had each participant of an override promise only the entries whose causes it held itself. An independent reading showed that this lost an edit which one survivor held, when only the other held its cause (`override-two-survivors`).
 The scenario `override-lost-cause` stalls without either half. The protocol's model has no causes, so it could not have found this.
 
 ## A restart that fenced itself for ever

@@ -190,8 +190,8 @@ var mutants = []mutant{
 	one("bug-one-archive", "core/dedup/archive.go", "mirrored.Meet(a.archived)", "a.archived"),
 	one("bug-write-after-install", "core/replica/checkpoint.go", " && r.logs.Written() == r.logs.Held()", ""),
 	one("bug-unclaimed-advance", "core/pool/steer.go", "\ta.claimAdvance(t)\n", ""),
-	one("bug-committed-without-causes", "core/shardlog/votes.go", "committed.Meet(l.Closed())", "committed.Meet(l.Held())"),
-	one("bug-override-without-causes", "core/view/change.go", "\tif p.Override {\n\t\town.Held", "\tif false {\n\t\town.Held"),
+	one("bug-committed-without-causes", "core/shardlog/votes.go", "committed.Meet(l.heldWithCauses())", "committed.Meet(l.Held())"),
+	one("bug-start-without-causes", "core/view/change.go", "start = m.config.Logs.WithCauses(start)", ""),
 	one("bug-fenced-by-a-failed-view-change", "core/view/proposal.go", "round = max(round, theirs+1)", ""),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 }

@@ -30,12 +30,12 @@ type Logs[E any] struct {
 	site  mesh.Site
 	admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)
 
-	causes func(E) mesh.Vector
-	logs   [mesh.Sites]log[E]
-	closed mesh.Vector // as much of Closed as has been found
-	inbox  inbox
-	disk   disk
-	votes  votes
+	causes     func(E) mesh.Vector
+	logs       [mesh.Sites]log[E]
+	withCauses mesh.Vector // the last result of heldWithCauses
+	inbox      inbox
+	disk       disk
+	votes      votes
 }
 
 // New returns the empty logs of a replica at the given site.
@@ -56,20 +56,29 @@ func (l *Logs[E]) Held() mesh.Vector {
 	return mesh.Vector{l.logs[0].held(), l.logs[1].held(), l.logs[2].held()}
 }
 
-// Closed is the held entries whose causes are all held too, and so are theirs. Only those could ever be applied from these logs alone.
-func (l *Logs[E]) Closed() mesh.Vector {
-	l.closed = l.closed.Join(l.votes.committed)
+// WithCauses is the largest part of some held entries that includes all its own causes, and so can be applied with no other site's help.
+func (l *Logs[E]) WithCauses(entries mesh.Vector) mesh.Vector {
+	return l.extend(l.votes.committed.Meet(entries), entries)
+}
+
+// heldWithCauses is WithCauses for all that is held. It goes on from its last result.
+func (l *Logs[E]) heldWithCauses() mesh.Vector {
+	l.withCauses = l.extend(l.withCauses.Join(l.votes.committed), l.Held())
+	return l.withCauses
+}
+
+// extend adds entries, up to limit, for as long as their causes are among those found. The first to be added must not be committed.
+func (l *Logs[E]) extend(found, limit mesh.Vector) mesh.Vector {
 	for grew := true; grew; {
 		grew = false
 		for s := range l.logs {
-			log := &l.logs[s]
-			for l.closed[s] < log.held() && l.closed.Includes(l.causes(log.at(l.closed[s]+1).Entry)) {
-				l.closed[s]++
+			for found[s] < limit[s] && found.Includes(l.causes(l.logs[s].at(found[s]+1).Entry)) {
+				found[s]++
 				grew = true
 			}
 		}
 	}
-	return l.closed
+	return found
 }
 
 // Trimmed counts the entries that have been dropped from the front of each log.
@@ -114,7 +123,7 @@ func (l *Logs[E]) Cut(keep mesh.Vector) {
 	for s := range l.logs {
 		l.logs[s].cut(keep[s])
 	}
-	l.closed = mesh.Vector{}
+	l.withCauses = mesh.Vector{}
 	l.disk.forgetBeyond(keep)
 }
 

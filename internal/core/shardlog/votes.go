@@ -103,10 +103,10 @@ func (l *Logs[E]) Commit(installed bool) {
 	l.Learn(byTwo.Join(v.reported))
 }
 
-// Learn takes in entries that are known to be committed, as far as they are closed, and reports whether any was news.
+// Learn takes in entries that are known to be committed, as far as they and their causes are held, and reports whether any was news.
 // So what counts as committed here can be applied even if both other sites are lost.
 func (l *Logs[E]) Learn(committed mesh.Vector) bool {
 	before := l.votes.committed
-	l.votes.committed = before.Join(committed.Meet(l.Closed()))
+	l.votes.committed = before.Join(committed.Meet(l.heldWithCauses()))
 	return l.votes.committed != before
 }

@@ -52,9 +52,6 @@ func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vecto
 	}
 	own := Promise{View: m.current.Ballot, Held: m.config.Logs.Held(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
 	own.Votes.Continues = continues
-	if p.Override {
-		own.Held = m.config.Logs.Closed() // The causes of the rest may have been only on the lost disks.
-	}
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{
@@ -171,7 +168,9 @@ func (m *Machine) Decided() (View, bool) {
 	if base != m.current.Ballot || !m.config.Logs.Held().Includes(start) {
 		return View{}, false
 	}
-	return m.change.promises.next(&m.current), true
+	// This leaves out nothing, unless two disks were lost and took with them the causes of some entries.
+	start = m.config.Logs.WithCauses(start)
+	return m.change.promises.next(&m.current, start), true
 }
 
 // Install makes this incarnation a member of the view that it has just entered, if that is the one that it is promised to.

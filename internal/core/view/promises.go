@@ -86,10 +86,10 @@ func (p *Promises) start() (base Ballot, start mesh.Vector) {
 }
 
 // next is the view that follows base, but for its NoOps.
-func (p *Promises) next(base *View) View {
+func (p *Promises) next(base *View, start mesh.Vector) View {
 	proposal, next := p.Proposal, *base
 	next.Ballot, next.Number, next.Members, next.NoOps = proposal.Ballot, base.Number+1, proposal.Members, nil
-	next.Base, next.Start = p.start()
+	next.Base, next.Start = base.Ballot, start
 	if base.Ballot.IsZero() {
 		next.Secret = proposal.Secret
 	}
