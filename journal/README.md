@@ -109,3 +109,4 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.
 - [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice.
 - [A starved node starved itself further](starved-nodes.md): a check that collapsed on a slow machine, and a collector that was paced by the wrong signal.
+- [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended.
