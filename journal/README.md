@@ -97,6 +97,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 ## How we know
 
+- [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong.
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
 - [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.

@@ -102,7 +102,7 @@ That node did not serve its metrics either. Our guess, which we did not confirm,
 `bench site-failure --fault pause --duration 12s` gave the other two sites a p99 of 252 and 261 ms on two machines, and a longest gap of 374 and 402 ms. 0.1 had 6.4 and 5.4, and 173. The target for the p99 is 10.
 Two more pairs, with `e22ed9b`, gave 272 and 167 against 7.8 and 13.
 The delay comes when the site wakes, and not while it is away. It was also there after a pause of 20 s, but not after one of 8 s, which ends before the others drop the site from their view at 10 s.
-A kill and a silent cut of 12 s did not show it. It has not been traced further.
+A kill and a silent cut of 12 s did not show it. It was [traced and mended](rebuild.md#speed) afterwards.
 
 ## `make performance`
 
