@@ -21,6 +21,8 @@ type call struct {
 	doc string // checked, if the route has one
 
 	charged int // bytes counted against the credential
+	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
+	detail string
 }
 
 // deadline bounds a handler that calls the node more than once.

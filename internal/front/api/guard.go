@@ -95,10 +95,14 @@ func (who caller) permit(needs right, doc string) error {
 	return nil
 }
 
-func (who caller) covers(doc string) bool { return who.credential == nil || who.credential.Covers(doc) }
+// sees reports whether the caller may know of a document. The router asks for a route with {doc}.
+// A handler must ask for every other document that its answer names or counts.
+func (who caller) sees(doc string) bool { return who.permit(toRead, doc) == nil }
 
-// lapsed reports whether the credential has expired or been revoked since its request began.
-func (who caller) lapsed() bool { return who.credential != nil && who.credential.Valid() != nil }
+// lapsed reports whether the caller has lost its credential, or the document, since the request began. A stream asks before each write.
+func (c *call) lapsed() bool {
+	return c.who.credential != nil && (c.who.credential.Valid() != nil || !c.who.sees(c.doc))
+}
 
 // name is empty without security.
 func (who caller) name() string {

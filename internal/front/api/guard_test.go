@@ -171,6 +171,9 @@ func TestEveryEndpointAgainstEveryCredential(t *testing.T) {
 		if !tried && !slices.Contains(web.Patterns, route.pattern) {
 			t.Errorf("%s is missing from this test", route.pattern)
 		}
+		if route.audit == "" {
+			t.Errorf("%s does not say what the audit log calls it", route.pattern)
+		}
 	}
 }
 

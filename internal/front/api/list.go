@@ -30,7 +30,7 @@ func (s *server) list(c *call) error {
 			switch {
 			case err != nil:
 				return err
-			case !c.who.covers(doc):
+			case !c.who.sees(doc):
 			case len(answer.Docs) == limit:
 				answer.Next = answer.Docs[limit-1].Name
 				return c.reply(answer)

@@ -11,10 +11,11 @@ import (
 	"quillmesh.dev/quillmesh/web"
 )
 
-// A route is served, guarded and described from this one record, so the three cannot drift apart.
+// A route is served, guarded, audited and described from this one record, so the four cannot drift apart.
 type route struct {
 	pattern string // as for http.ServeMux
 	needs   right
+	audit   action
 	serve   func(*call) error
 	id      string // in OpenAPI
 	summary string
@@ -28,67 +29,67 @@ type media string
 
 func (s *server) routes() []route {
 	return []route{
-		{"GET /v1/docs", toRead, s.list, "listDocuments", "List documents, in pages", listParameters, nil, listAnswer{}},
-		{"PUT /v1/docs/{doc}", toCreate, s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
-		{"GET /v1/docs/{doc}", toRead, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
-		{"POST /v1/docs/{doc}/edits", toEdit, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
-		{"POST /v1/edits", toEdit, s.editBatch, "editBatch", "Make many edits, each exactly once and each by itself", nil, batchRequest{}, batchAnswer{}},
-		{"GET /v1/docs/{doc}/watch", toWatch, s.watch, "watch", "Follow a document, or a range of it; compressed if the request accepts gzip", watchParameters, nil, media("text/event-stream")},
-		{"POST /v1/docs/{doc}/catch-up", toRead, s.catchUp, "catchUp", "Say what changed since a version, and which of it is yours", nil, catchUpRequest{}, catchUpAnswer{}},
-		{"POST /v1/docs/{doc}/cursors", toRead, s.showCursor, "showCursor", "Show watchers where you are", nil, cursorRequest{}, nil},
-		{"GET /v1/docs/{doc}/passages", toRead, s.passages, "passages", "Say who wrote each passage", readParameters, nil, passagesAnswer{}},
-		{"GET /v1/docs/{doc}/owner", toRead, s.owner, "owner", "Name the node of this site that hosts a document", nil, nil, member{}},
+		{"GET /v1/docs", toRead, unaudited, s.list, "listDocuments", "List documents, in pages", listParameters, nil, listAnswer{}},
+		{"PUT /v1/docs/{doc}", toCreate, "create", s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
+		{"GET /v1/docs/{doc}", toRead, opens, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
+		{"POST /v1/docs/{doc}/edits", toEdit, unaudited, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
+		{"POST /v1/edits", toEdit, unaudited, s.editBatch, "editBatch", "Make many edits, each exactly once and each by itself", nil, batchRequest{}, batchAnswer{}},
+		{"GET /v1/docs/{doc}/watch", toWatch, opens, s.watch, "watch", "Follow a document, or a range of it; compressed if the request accepts gzip", watchParameters, nil, media("text/event-stream")},
+		{"POST /v1/docs/{doc}/catch-up", toRead, opens, s.catchUp, "catchUp", "Say what changed since a version, and which of it is yours", nil, catchUpRequest{}, catchUpAnswer{}},
+		{"POST /v1/docs/{doc}/cursors", toRead, unaudited, s.showCursor, "showCursor", "Show watchers where you are", nil, cursorRequest{}, nil},
+		{"GET /v1/docs/{doc}/passages", toRead, opens, s.passages, "passages", "Say who wrote each passage", readParameters, nil, passagesAnswer{}},
+		{"GET /v1/docs/{doc}/owner", toRead, unaudited, s.owner, "owner", "Name the node of this site that hosts a document", nil, nil, member{}},
 
-		{"GET /v1/docs/{doc}/outline", toRead, s.outline, "outline", "List headings", outlineParameters, nil, outlineAnswer{}},
-		{"GET /v1/docs/{doc}/search", toRead, s.search, "search", "Find words", searchParameters, nil, searchAnswer{}},
-		{"POST /v1/docs/{doc}/replace", toEdit, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
-		{"POST /v1/docs/{doc}/reservations", toReserve, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
-		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
+		{"GET /v1/docs/{doc}/outline", toRead, opens, s.outline, "outline", "List headings", outlineParameters, nil, outlineAnswer{}},
+		{"GET /v1/docs/{doc}/search", toRead, opens, s.search, "search", "Find words", searchParameters, nil, searchAnswer{}},
+		{"POST /v1/docs/{doc}/replace", toEdit, unaudited, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
+		{"POST /v1/docs/{doc}/reservations", toReserve, unaudited, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
+		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, unaudited, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
 
-		{"GET /v1/docs/{doc}/versions", toRead, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
-		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
-		{"GET /v1/docs/{doc}/versions/{name}", toRead, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},
-		{"GET /v1/docs/{doc}/redline", toRead, s.redline, "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
+		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
+		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
+		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},
+		{"GET /v1/docs/{doc}/redline", toRead, opens, s.redline, "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
 
-		{"GET /v1/pool", toRead, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
-		{"GET /v1/pool/charges", toReadAll, s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
-		{"GET /v1/pool/holds", toRead, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},
-		{"GET /v1/pool/usage", toReadAll, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
-		{"PUT /v1/pool/limit", toAdminister, s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
+		{"GET /v1/pool", toRead, unaudited, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
+		{"GET /v1/pool/charges", toReadAll, "export_ledger", s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
+		{"GET /v1/pool/holds", toRead, unaudited, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},
+		{"GET /v1/pool/usage", toReadAll, unaudited, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
+		{"PUT /v1/pool/limit", toAdminister, "set_limit", s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
 
-		{"GET /v1/me", toRead, s.me, "me", "Say whom the node takes the caller for", nil, nil, meAnswer{}},
-		{"GET /v1/nodes", toRead, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
-		{"GET /v1/cluster", toObserve, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
-		{"GET /v1/status", toObserve, s.status, "status", "Show every node and shard", nil, nil, node.Status{}},
+		{"GET /v1/me", toRead, unaudited, s.me, "me", "Say whom the node takes the caller for", nil, nil, meAnswer{}},
+		{"GET /v1/nodes", toRead, unaudited, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
+		{"GET /v1/cluster", toObserve, unaudited, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
+		{"GET /v1/status", toObserve, unaudited, s.status, "status", "Show every node and shard", nil, nil, node.Status{}},
 
-		{"POST /v1/admin/retire", toRepair, s.aboutSite(s.node.Retire), "retire", "Retire an absent site now", nil, siteRequest{}, nil},
-		{"POST /v1/admin/override", toRepair, s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
-		{"POST /v1/admin/drain", toAdminister, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
-		{"GET /v1/admin/backup", toAdminister, s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
-		{"POST /v1/admin/restore/{doc}/edits", toRestore, s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
-		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
-		{"GET /v1/admin/disk", toAdminister, s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
-		{"POST /v1/admin/revocations", toAdminister, s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
-		{"GET /v1/admin/revocations", toAdminister, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
+		{"POST /v1/admin/retire", toRepair, "retire", s.aboutSite(s.node.Retire), "retire", "Retire an absent site now", nil, siteRequest{}, nil},
+		{"POST /v1/admin/override", toRepair, "override", s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
+		{"POST /v1/admin/drain", toAdminister, "drain", s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
+		{"GET /v1/admin/backup", toAdminister, "backup", s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
+		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
+		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
+		{"GET /v1/admin/disk", toAdminister, "full_backup", s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
+		{"POST /v1/admin/revocations", toAdminister, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
+		{"GET /v1/admin/revocations", toAdminister, unaudited, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 
-		{"GET /healthz", toNothing, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
-		{"GET /readyz", toNothing, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
-		{"GET /metrics", toNothing, s.metrics, "metrics", "Metrics for Prometheus; the pool's need a credential", nil, nil, media("text/plain")},
-		{"GET /openapi.json", toNothing, s.openAPI, "openapi", "This description", nil, nil, media("application/json")},
+		{"GET /healthz", toNothing, unaudited, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
+		{"GET /readyz", toNothing, unaudited, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
+		{"GET /metrics", toNothing, unaudited, s.metrics, "metrics", "Metrics for Prometheus; the pool's need a credential", nil, nil, media("text/plain")},
+		{"GET /openapi.json", toNothing, unaudited, s.openAPI, "openapi", "This description", nil, nil, media("application/json")},
 	}
 }
 
 // mounts are other packages' handlers, which OpenAPI leaves out.
 func (s *server) mounts() []route {
 	mounts := []route{
-		{pattern: "POST /mcp", needs: toRead, serve: s.serveMCP()},
-		{pattern: "GET /debug/pprof/", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Index))},
-		{pattern: "GET /debug/pprof/profile", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Profile))},
-		{pattern: "GET /debug/pprof/trace", needs: toAdminister, serve: plain(http.HandlerFunc(pprof.Trace))},
+		{pattern: "POST /mcp", needs: toRead, audit: unaudited, serve: s.serveMCP()},
+		{pattern: "GET /debug/pprof/", needs: toAdminister, audit: "profile", serve: plain(http.HandlerFunc(pprof.Index))},
+		{pattern: "GET /debug/pprof/profile", needs: toAdminister, audit: "profile", serve: plain(http.HandlerFunc(pprof.Profile))},
+		{pattern: "GET /debug/pprof/trace", needs: toAdminister, audit: "profile", serve: plain(http.HandlerFunc(pprof.Trace))},
 	}
 	pages := plain(web.Handler(s.origins))
 	for _, pattern := range web.Patterns {
-		mounts = append(mounts, route{pattern: pattern, needs: toNothing, serve: pages})
+		mounts = append(mounts, route{pattern: pattern, needs: toNothing, audit: unaudited, serve: pages})
 	}
 	return mounts
 }
@@ -121,7 +122,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		if name := c.who.name(); name != "" && !isEdit(c.r.URL.Path) { // An edit renders nothing, and is spared the copy.
 			c.r = c.r.WithContext(memory.WithOwner(c.r.Context(), name))
 		}
-		return route.serve(c)
+		return s.serveAudited(route, c)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := serve(&call{w: w, r: r}); err != nil {

@@ -67,7 +67,7 @@ func (s *server) watch(c *call) error {
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
-	for !c.who.lapsed() {
+	for !c.lapsed() {
 		events, err := watcher.Next(ctx)
 		if err != nil || out.send(events...) != nil {
 			break
