@@ -29,6 +29,9 @@ type Edit struct {
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
+	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
+	Pins   []Pin
+	Unpins []Unpin
 }
 
 // Change is what an edit did to the newest text.
@@ -39,6 +42,8 @@ type Change struct {
 	Overlap bool
 	// Rejected means that the edit did not fit (see Doc.Fits). It took its dot, and changed no text.
 	Rejected bool
+	// PinKinds are the kinds of the pins that the edit added or removed.
+	PinKinds PinKinds
 }
 
 // Passage is a range of code points with one author.
