@@ -74,6 +74,8 @@ type record struct {
 	touched mesh.Vector // the shard's applied entries when it last changed
 	window  window
 	forks   forks
+	// legalHold has, for each site, the number of its entry that placed a hold which is still in force, or 0.
+	legalHold mesh.Vector
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
 	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
@@ -144,6 +146,9 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
 	}
 	r.window.writeTo(m, s, now)
+	if r.OnLegalHold() {
+		m.LegalHold = pb.Numbers(r.legalHold)
+	}
 	if r.gap != nil {
 		m.Gap = &pb.Document_Gap{After: pb.Numbers(r.gap.After), Through: pb.Numbers(r.gap.Through), Text: r.gap.Text}
 	}
@@ -155,6 +160,7 @@ func recordFrom(m *pb.Document, s session) record {
 		version: pb.Vector(m.GetVersion()), touched: pb.Vector(m.GetTouched()), window: windowFrom(m, s),
 		forks: mapped(m.GetForks(), forkFrom), manifest: ManifestFrom(m.GetManifest()), weight: int(m.GetWeight()),
 	}
+	r.legalHold = pb.Vector(m.GetLegalHold())
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text}
 	}

@@ -240,8 +240,10 @@ type Document struct {
 	// The run of a replica that wrote the record, and how long that had lasted by then.
 	Session            uint64 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
 	SessionNanoseconds int64  `protobuf:"varint,11,opt,name=session_nanoseconds,json=sessionNanoseconds,proto3" json:"session_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For each site, the number of its entry that placed a legal hold which is still in force, or 0.
+	LegalHold     []uint64 `protobuf:"varint,20,rep,packed,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -349,6 +351,13 @@ func (x *Document) GetSessionNanoseconds() int64 {
 		return x.SessionNanoseconds
 	}
 	return 0
+}
+
+func (x *Document) GetLegalHold() []uint64 {
+	if x != nil {
+		return x.LegalHold
+	}
+	return nil
 }
 
 // Checkpoint is what a shard's applied entries add up to, apart from its documents.
@@ -1737,7 +1746,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xc5\x05\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe4\x05\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -1752,7 +1761,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03gap\x18\t \x01(\v2\x17.quillmesh.Document.GapR\x03gap\x12\x18\n" +
 	"\asession\x18\n" +
 	" \x01(\x06R\asession\x12/\n" +
-	"\x13session_nanoseconds\x18\v \x01(\x03R\x12sessionNanoseconds\x1a#\n" +
+	"\x13session_nanoseconds\x18\v \x01(\x03R\x12sessionNanoseconds\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
