@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -20,6 +22,8 @@ type Edit struct {
 	Hold    string // the reservation that this edit settles, if any
 	Author  Author
 	Patches []Patch // kept by the node: the caller must not reuse them
+	Pins    []text.Pin
+	Unpins  []text.Unpin
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -89,12 +93,16 @@ func (e *Edit) write(w *wire.Writer, _ time.Time) {
 	}
 	w.Int(e.Tokens)
 	writeAuthor(w, e.Author)
-	writePatches(w, e.Patches)
+	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins}
+	w.Bool(document.HasPins(&body))
+	document.WriteBody(w, &body)
 }
 
 func (e *Edit) read(r *wire.Reader, _ time.Time) {
 	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
-	e.Patches = readPatches(r)
+	var body text.Edit
+	document.ReadBody(r, &body, r.Bool())
+	e.Patches, e.Pins, e.Unpins = body.Patches, body.Pins, body.Unpins
 }
 
 func writePatches(w *wire.Writer, patches []Patch) {

@@ -348,8 +348,8 @@ func TestALargeEditIsMergedFromItsChunk(t *testing.T) {
 	r := newRig(t, 1<<30)
 	e := r.edit("lease", "w:1", text.Patch{Insert: "a long paste"})
 	var encoded wire.Writer
-	WritePatches(&encoded, e.Patches)
-	payload, data := PackPayload(encoded, SizeOf(e.Patches), 7)
+	WriteBody(&encoded, &e.Edit)
+	payload, data := PackPayload(encoded, SizeOf(&e.Edit), 7)
 	e.Patches, e.Payload = nil, payload
 	id := chunk.ID{Doc: "lease", Ref: payload.Ref}
 	var batch kv.Batch

@@ -96,7 +96,7 @@ func Content(key uint64, tokens int64) uint32 {
 }
 
 func (e *Entry) Encode() []byte {
-	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(e.Edit.Patches).Bytes())
+	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes())
 	if e.Edit.Payload != nil {
 		w.Byte(byte(largeEdit))
 	} else {

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"slices"
 	"time"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
@@ -64,7 +66,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return s.refuse(c, errForged)
 	}
 	if c.key == 0 {
-		c.size = document.SizeOf(edit.Patches)
+		c.size = document.SizeOf(edit.body())
 		if why := s.tooDearToHash(edit, c.size); why != nil {
 			return s.refuse(c, why)
 		}
@@ -171,7 +173,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	if t == nil {
 		return false, s.awaitText(c, err)
 	}
-	if why := checkRange(t.Len(base.Vector), edit.Patches); why != nil {
+	if why := checkRange(t.Len(base.Vector), edit); why != nil {
 		return false, s.refuse(c, why)
 	}
 	if c.size.Inserted > 0 && t.Len(t.Version())+c.size.Inserted > maxDocument {
@@ -194,12 +196,26 @@ func (s *Service) awaitText(c *call, err error) *problem.Error {
 	return errLoading
 }
 
-func checkRange(length int, patches []text.Patch) *problem.Error {
-	for _, p := range patches {
+func checkRange(length int, edit *Edit) *problem.Error {
+	outOfRange := func(what string) *problem.Error {
+		return problem.New(problem.OutOfRange, "%s reaches past the end of the base text, which has %d characters: "+
+			"count offsets in code points of that version", what, length)
+	}
+	for _, p := range edit.Patches {
 		if p.At > length || p.Delete > length-p.At {
-			return problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: "+
-				"count offsets in code points of that version", length)
+			return outOfRange("a patch")
 		}
+	}
+	if len(edit.Pins) == 0 && len(edit.Unpins) == 0 {
+		return nil
+	}
+	lengthAfter := length
+	for _, p := range edit.Patches {
+		lengthAfter += utf8.RuneCountInString(p.Insert) - p.Delete
+	}
+	if slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return p.At > lengthAfter }) ||
+		slices.ContainsFunc(edit.Unpins, func(u text.Unpin) bool { return u.At > length }) {
+		return outOfRange("a range")
 	}
 	return nil
 }
@@ -208,11 +224,13 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 
 func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: text.Edit{Site: s.config.Site, Base: base, Seen: d.Version(), Key: c.key, Author: edit.Author, Patches: edit.Patches},
+		Edit: text.Edit{Site: s.config.Site, Base: base, Seen: d.Version(), Key: c.key, Author: edit.Author},
 		ID:   edit.ID, UnixMS: s.pool.Wall.UnixMilli(),
 	}}
-	if c.large != nil {
-		e.Edit.Patches, e.Edit.Payload = nil, c.large.payload
+	if c.large == nil {
+		e.Edit.Patches, e.Edit.Pins, e.Edit.Unpins = edit.Patches, edit.Pins, edit.Unpins
+	} else {
+		e.Edit.Payload = c.large.payload
 	}
 	if edit.Tokens == 0 && edit.Hold == "" {
 		s.log(c, e)

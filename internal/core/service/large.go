@@ -31,7 +31,7 @@ func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	s.config.Start(job.Compute, func() job.Result {
 		began := resources.Stopwatch()
 		encoded := make(wire.Writer, 0, size.Bytes()+32)
-		document.WritePatches(&encoded, edit.Patches)
+		document.WriteBody(&encoded, edit.body())
 		key := own.keyOfEncoded(edit, base, encoded)
 		payload, data := document.PackPayload(encoded, size, nonce)
 		took := resources.Stopwatch() - began

@@ -24,6 +24,13 @@ type Edit struct {
 	Hold    string // the ID of the pool.Hold that it settles, if any
 	Author  text.Author
 	Patches []text.Patch
+	Pins    []text.Pin
+	Unpins  []text.Unpin
+}
+
+// body is what the edit changes.
+func (edit *Edit) body() *text.Edit {
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins}
 }
 
 // Create makes an empty document, unless it exists.

@@ -90,7 +90,7 @@ func (s *signer) parse(doc, spelt string) (v document.Version, ok bool) {
 
 // key is the same for every copy of a request, wherever it was logged.
 func (s *signer) key(e *Edit, base mesh.Vector) uint64 {
-	document.WritePatches(s.beginKey(e, base), e.Patches)
+	document.WriteBody(s.beginKey(e, base), e.body())
 	return s.sum()
 }
 

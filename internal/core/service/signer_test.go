@@ -29,7 +29,7 @@ func TestALargeEditHasTheUsualKey(t *testing.T) {
 	s := signer{secret: Secret{1, 2}}
 	edit, base := &Edit{ID: "a:1", Patches: []text.Patch{{At: 3, Insert: strings.Repeat("shall ", wire.Piece)}}}, mesh.Vector{1, 2, 3}
 	var patches wire.Writer
-	document.WritePatches(&patches, edit.Patches)
+	document.WriteBody(&patches, edit.body())
 	if got, want := s.keyOfEncoded(edit, base, patches), s.key(edit, base); got != want {
 		t.Errorf("its key is %x, not %x", got, want)
 	}

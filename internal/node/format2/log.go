@@ -87,7 +87,7 @@ func (s *shard) convertUnapplied(unapplied []*logged, saved *checkpoint) error {
 // isTooLarge leaves room for the other edits of a segment of history, which is one chunk.
 // A client's edit is far smaller, so only the copy of a huge text for a named version can be.
 func (l *logged) isTooLarge() bool {
-	return document.SizeOf(l.entry.Edit.Patches).Bytes() > chunk.MaxSize*15/16
+	return document.SizeOf(&l.entry.Edit.Edit).Bytes() > chunk.MaxSize*15/16
 }
 
 func (s *shard) writeLog(floor, committed mesh.Vector, kept [mesh.Sites][]*logged) error {

@@ -1,0 +1,30 @@
+package document
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+func TestAnEditKeepsItsPinsAndSpellsEqualDataOnce(t *testing.T) {
+	bold := strings.Repeat("bold", 100)
+	edit := Edit{Edit: text.Edit{
+		Patches: []text.Patch{{At: 1, Insert: "x"}},
+		Pins:    []text.Pin{{At: 3, Side: text.Right, Kind: 31, Data: bold}, {At: 1, Kind: 4}, {At: 2, Kind: 16, Data: bold}},
+		Unpins:  []text.Unpin{{ID: 1 << 63, At: 7}},
+	}}
+	var w wire.Writer
+	edit.Write(&w)
+	var got Edit
+	r := wire.NewReader(w)
+	got.Read(r)
+	if r.End() != nil || !reflect.DeepEqual(got, edit) {
+		t.Errorf("read %+v, with error %v", got, r.End())
+	}
+	if len(w) >= 2*len(bold) || edit.size().PinBytes != len(bold) {
+		t.Errorf("encoded in %d bytes, and measured as %+v", len(w), edit.size())
+	}
+}
