@@ -84,9 +84,13 @@ func (c *Client) CopyDisk(ctx context.Context, to io.Writer) error {
 }
 
 func (c *Client) download(ctx context.Context, path string, to io.Writer) error {
+	return c.downloadWith(ctx, request{method: http.MethodGet, path: path}, to)
+}
+
+func (c *Client) downloadWith(ctx context.Context, r request, to io.Writer) error {
 	var archive *body
 	err := c.retry(ctx, func(node string) (err error) {
-		archive, err = c.open(ctx, node, request{method: http.MethodGet, path: path})
+		archive, err = c.open(ctx, node, r)
 		return err
 	})
 	if err != nil {
@@ -95,4 +99,9 @@ func (c *Client) download(ctx context.Context, path string, to io.Writer) error 
 	defer archive.Close()
 	_, err = io.Copy(to, archive)
 	return err
+}
+
+// Audit writes the audit log of every site, one JSON record a line. The filter may have who, doc, action and since.
+func (c *Client) Audit(ctx context.Context, filter url.Values, to io.Writer) error {
+	return c.downloadWith(ctx, request{method: http.MethodGet, path: "/v1/admin/audit", query: filter}, to)
 }

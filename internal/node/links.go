@@ -26,6 +26,7 @@ const (
 	topicBroadcast
 	topicRevocations
 	topicProcessEnded
+	topicAudit
 
 	// The replicas' messages: add the shard's number.
 	topicFromHost    peer.Topic = 1 << 8
@@ -103,6 +104,8 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 		n.listeners.hear(payload)
 	case topic == topicRevocations && c.HasAnswered(): // A node that has never answered may belong to another cluster.
 		n.revocations.Hear(from, payload)
+	case topic == topicAudit && c.HasAnswered():
+		n.audit.Hear(from, payload)
 	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)
 	case topic == topicCall && c.Site == n.site:

@@ -23,6 +23,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/feed"
@@ -79,6 +80,7 @@ type Node struct {
 	// What it keeps for its clients.
 	feeds       *feed.Hub
 	revocations *revocation.List
+	audit       *audit.Log
 	texts       texts
 	heavyWork   ownTurns
 	ledgers     ledgers
@@ -106,7 +108,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	var found contents
-	n.disk, found, err = openDisk(config, n.openRevocations)
+	n.disk, found, err = openDisk(config, n.openOwnRecords)
 	if err != nil {
 		listener.Close()
 		return nil, err
@@ -125,7 +127,7 @@ func Start(config Config) (*Node, error) {
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
 	close(n.wired)
 	for _, work := range []func(context.Context){
-		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.keepComparingClocks, n.keepMeasuringDisk,
+		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

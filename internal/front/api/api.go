@@ -58,6 +58,7 @@ type Node interface {
 	CopyDisk(w io.Writer) error
 
 	Revocations() Revocations
+	Audit() AuditLog
 }
 
 // Watcher is what the API needs of a *node.Watcher.
@@ -77,6 +78,8 @@ func (n realNode) WatchRange(ctx context.Context, doc string, watch node.RangeWa
 }
 
 func (n realNode) Revocations() Revocations { return n.Node.Revocations() }
+
+func (n realNode) Audit() AuditLog { return n.Node.Audit() }
 
 // Options configure the API.
 type Options struct {
@@ -98,6 +101,7 @@ type server struct {
 	description func() ([]byte, error)
 
 	revocations  Revocations
+	audit        AuditLog
 	metricsPages *metricsPages
 
 	bodies      *memory.Pool
@@ -129,6 +133,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
 	s.revocations = n.Revocations()
+	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
 	s.description = sync.OnceValues(s.encodeDescription)

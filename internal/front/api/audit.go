@@ -1,19 +1,45 @@
 package api
 
 import (
-	"log/slog"
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
 	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node/audit"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
+
+// AuditLog is what the API needs of an *audit.Log.
+type AuditLog interface {
+	Add(audit.Record)
+	Flush(context.Context)
+	AwaitCaughtUp(context.Context) error
+	Lines(after string, limit int) ([]audit.Line, error)
+	Credentials(after string, limit int) (found []audit.Credential, next string, err error)
+}
 
 // action is what the audit log calls a use of a route: a verb in snake_case, such as "set_limit".
 type action string
 
 const (
 	// opens is for a route that shows any of a document's words.
-	opens action = "open"
+	opens action = audit.Opened
 	// unaudited is for a route that shows no words, and either changes nothing or leaves its own trace in the document's history.
 	unaudited action = "-"
 )
+
+// anonymous is who did what was done with no credential, or with one that this cluster did not sign.
+const anonymous = "(anonymous)"
+
+// flushWithin is how long an administrator's act waits for its record to reach the disk.
+const flushWithin = 500 * time.Millisecond
 
 // serveAudited records a stream as it begins, since a reader may keep what it got of one that was broken off.
 // It records any other call once it has succeeded, and a change whose outcome is unknown.
@@ -21,18 +47,170 @@ func (s *server) serveAudited(route route, c *call) error {
 	if route.audit == unaudited {
 		return route.serve(c)
 	}
-	reads := c.r.Method == http.MethodGet || route.audit == opens
+	record := func() {
+		s.audit.Add(c.record(route.audit))
+		if slices.Equal(route.needs.roles, administrators) {
+			ctx, cancel := context.WithTimeout(s.life, flushWithin)
+			defer cancel()
+			s.audit.Flush(ctx)
+		}
+	}
+	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
 	if _, streams := route.answer.(media); streams && reads {
-		s.record(c, route.audit)
-		return route.serve(c)
+		w := &announcingWriter{ResponseWriter: c.w, announce: record}
+		c.w = w
+		err := route.serve(c)
+		if err == nil {
+			w.begin() // It may have been empty.
+		}
+		return err
 	}
 	err := route.serve(c)
-	if err == nil || !reads && answerFor(err).Status >= 500 {
-		s.record(c, route.audit)
+	switch {
+	case err == nil:
+		record()
+	case !reads && answerFor(err).Status >= 500:
+		c.detail += " (outcome unknown)"
+		record()
 	}
 	return err
 }
 
-func (s *server) record(c *call, what action) {
-	slog.Debug("audit", "who", c.who.name(), "action", what, "doc", c.doc, "detail", c.detail)
+// announcingWriter calls announce before the first byte of an answer.
+type announcingWriter struct {
+	http.ResponseWriter
+	announce func()
+}
+
+func (w *announcingWriter) begin() {
+	if w.announce != nil {
+		w.announce()
+		w.announce = nil
+	}
+}
+
+func (w *announcingWriter) Write(b []byte) (int, error) {
+	w.begin()
+	return w.ResponseWriter.Write(b)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *announcingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (c *call) record(what action) audit.Record {
+	return audit.Record{Who: cmp.Or(c.who.name(), anonymous), Action: string(what), Doc: c.doc, From: c.r.RemoteAddr, Detail: c.detail}
+}
+
+// recordRefusal ignores an error that is not about who the caller is. It copies nothing that a stranger chose but a document's name.
+func (s *server) recordRefusal(c *call, err error) {
+	p, ok := errors.AsType[*problem.Error](err)
+	if !ok || p.Code != problem.Unauthenticated && p.Code != problem.Forbidden {
+		return
+	}
+	r := c.record(audit.Refused)
+	r.Detail = string(p.Code) + ": " + cmp.Or(c.r.Pattern, "a page of another origin")
+	if denied, ok := errors.AsType[*documentDenied](err); ok {
+		r.Doc = denied.doc
+	}
+	if c.who.credential == nil && s.Verifier != nil {
+		r.Who = cmp.Or(s.Verifier.NameOf(tokenOf(c.r, true)), anonymous)
+	}
+	s.audit.Add(r)
+}
+
+// recordCredential puts a credential on the list of those that were issued.
+func (s *server) recordCredential(r *http.Request, what action, c *auth.Credential) {
+	s.audit.Add(audit.Record{Who: c.Name, Action: string(what), From: r.RemoteAddr, Credential: &audit.Credential{
+		ID: c.ID, Name: c.Name, Role: string(c.Role), Docs: c.Docs, Issued: c.Issued.UTC(), Expires: c.Expires.UTC(),
+	}})
+}
+
+// auditMedia is ledgerMedia with other lines.
+const auditMedia media = "audit"
+
+var auditParameters = []parameter{
+	{"since", "string", "only what was done from this time on, in RFC 3339"},
+	{"after", "string", "the next of the last line that was read"},
+	{"limit", "integer", "at most so many lines; all if absent"},
+	{"who", "string", "only this name's"},
+	{"doc", "string", "only about this document"},
+	{"action", "string", "only this action"},
+}
+
+func (s *server) awaitAudit(c *call) error {
+	ctx, cancel := c.deadline()
+	defer cancel()
+	return s.audit.AwaitCaughtUp(ctx)
+}
+
+func (s *server) readAudit(c *call) error {
+	q := c.query()
+	limit, after := q.number("limit", maxOffset, 1, maxOffset), q.Get("after")
+	if q.Has("since") {
+		since, err := time.Parse(time.RFC3339, q.Get("since"))
+		if err != nil {
+			q.refuse("since must be a time in RFC 3339")
+		}
+		after = cmp.Or(after, audit.PlaceAt(since))
+	}
+	if q.err != nil {
+		return q.err
+	}
+	if err := s.awaitAudit(c); err != nil {
+		return err
+	}
+	lines, err := s.audit.Lines(after, usualPage)
+	if err != nil {
+		return err
+	}
+	wanted := func(key, value string) bool { return !q.Has(key) || q.Get(key) == value }
+	c.w.Header().Set("Content-Type", string(ledgerMedia))
+	c.w.Header().Set("Cache-Control", "no-store")
+	out := bufio.NewWriterSize(&patientWriter{w: c.w}, textPiece)
+	for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
+		for _, line := range lines {
+			if limit > 0 && wanted("who", line.Who) && wanted("doc", line.Doc) && wanted("action", line.Action) {
+				limit--
+				json.MarshalWrite(out, line)
+				out.WriteByte('\n')
+			}
+		}
+		lines, err = s.audit.Lines(lines[len(lines)-1].Next, usualPage)
+		if err != nil {
+			breakOff("the audit log", err)
+		}
+	}
+	out.Flush() // It fails only if the client has gone.
+	return nil
+}
+
+type credentialsAnswer struct {
+	Credentials []listedCredential `json:"credentials"`
+	Next        string             `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+}
+
+type listedCredential struct {
+	audit.Credential
+	Revoked bool `json:"revoked"`
+}
+
+func (s *server) listCredentials(c *call) error {
+	q := c.query()
+	limit := q.number("limit", 100, 1, 1000)
+	if q.err != nil {
+		return q.err
+	}
+	if err := s.awaitAudit(c); err != nil {
+		return err
+	}
+	found, next, err := s.audit.Credentials(q.Get("after"), limit)
+	if err != nil {
+		return err
+	}
+	answer := credentialsAnswer{Next: next}
+	for _, credential := range found {
+		revoked := s.Verifier != nil && s.Verifier.Revoked(credential.ID, credential.Name, credential.Issued)
+		answer.Credentials = append(answer.Credentials, listedCredential{credential, revoked})
+	}
+	return c.reply(answer)
 }

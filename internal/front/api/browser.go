@@ -21,15 +21,19 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Add("Vary", "Origin")
 
+	refusePage := func(err error) {
+		s.recordRefusal(&call{r: r}, err)
+		refuse(w, err)
+	}
 	switch {
 	case s.Verifier == nil && !s.isOurHost(r.Host):
-		refuse(w, problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, or by its advertised name"))
+		refusePage(problem.New(problem.Forbidden, "without credentials a browser must call this node by its IP address, as localhost, or by its advertised name"))
 	case origin == "" && (site == "cross-site" || site == "same-site") && !isVisit(r):
-		refuse(w, errOtherPage)
+		refusePage(errOtherPage)
 	case origin == "" || origin == "http://"+r.Host && r.TLS == nil || origin == "https://"+r.Host:
 		return true
 	case !s.isOurOrigin(origin):
-		refuse(w, errOtherPage)
+		refusePage(errOtherPage)
 	case r.Method == http.MethodOptions:
 		h.Set("Access-Control-Allow-Origin", origin)
 		h.Set("Access-Control-Allow-Methods", "GET, PUT, POST, DELETE")

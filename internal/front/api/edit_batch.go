@@ -70,6 +70,7 @@ func (s *server) editBatch(c *call) error {
 		}
 		edit, err := c.who.batchedEdit(item)
 		if err != nil {
+			s.recordRefusal(c, err)
 			invalid[i] = err
 		} else {
 			edits = append(edits, edit)

@@ -40,6 +40,7 @@ type fakeNode struct {
 	fault      error           // for reads, edits and the end of the ledger
 	listeners  []func([]byte)
 
+	audit       fakeAudit
 	revocations []auth.Revocation
 	enforcers   []revocation.Enforcer
 }

@@ -65,6 +65,9 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
 		return caller{}, errNotNew
 	}
+	if credential.FirstUse() {
+		s.recordCredential(r, "first_use", credential)
+	}
 	return caller{credential}, credential.Enter()
 }
 
@@ -90,9 +93,18 @@ func (who caller) permit(needs right, doc string) error {
 	case needs.everyDoc && !c.CoversAll():
 		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
 	case doc != "" && !c.Covers(doc):
-		return problem.New(problem.Forbidden, "%s is not among this credential's documents: ask an administrator", doc)
+		return &documentDenied{doc}
 	}
 	return nil
+}
+
+// documentDenied is a refusal that tells the audit log its document.
+type documentDenied struct{ doc string }
+
+func (d *documentDenied) Error() string { return d.Unwrap().Error() }
+
+func (d *documentDenied) Unwrap() error {
+	return problem.New(problem.Forbidden, "%s is not among this credential's documents: ask an administrator", d.doc)
 }
 
 // sees reports whether the caller may know of a document. The router asks for a route with {doc}.

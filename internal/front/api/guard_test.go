@@ -97,6 +97,8 @@ var endpoints = []struct{ pattern, query, body, may string }{
 	{"GET /v1/admin/disk", "", "", "m"},
 	{"POST /v1/admin/revocations", "", `{"name":"nobody"}`, "m"},
 	{"GET /v1/admin/revocations", "", "", "m"},
+	{"GET /v1/admin/credentials", "", "", "m"},
+	{"GET /v1/admin/audit", "?limit=1", "", "m"},
 	{"POST /mcp", "", `{"jsonrpc":"2.0","id":1,"method":"tools/list"}`, "ream"},
 	{"GET /debug/pprof/", "heap", "", "m"},
 	{"GET /debug/pprof/profile", "?seconds=1", "", "m"},

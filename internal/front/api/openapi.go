@@ -9,6 +9,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/google/jsonschema-go/jsonschema"
+
+	"quillmesh.dev/quillmesh/internal/node/audit"
 )
 
 // parameter is one key of a query.
@@ -135,6 +137,8 @@ func contentOf(example any) object {
 	switch m, isMedia := example.(media); {
 	case m == ledgerMedia:
 		return object{string(m): object{"schema": schemaOf(chargeAnswer{})}} // of each line
+	case m == auditMedia:
+		return object{string(ledgerMedia): object{"schema": schemaOf(audit.Line{})}}
 	case isMedia:
 		return object{string(m): object{}}
 	}

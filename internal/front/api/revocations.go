@@ -41,6 +41,7 @@ func (s *server) revoke(c *call) error {
 	if err := revoked.Check(); err != nil {
 		return problem.New(problem.BadRequest, "%v", err)
 	}
+	c.detail = revoked.ID + revoked.Name
 	ctx, cancel := c.deadline()
 	defer cancel()
 	seen, err := s.revocations.Revoke(ctx, revoked)

@@ -71,6 +71,8 @@ func (s *server) routes() []route {
 		{"GET /v1/admin/disk", toAdminister, "full_backup", s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
 		{"POST /v1/admin/revocations", toAdminister, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, unaudited, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
+		{"GET /v1/admin/credentials", toAdminister, unaudited, s.listCredentials, "listCredentials", "List the credentials that nodes have issued or been shown, in pages", listParameters, nil, credentialsAnswer{}},
+		{"GET /v1/admin/audit", toAdminister, "read_audit", s.readAudit, "audit", "Stream the audit log of every site, oldest first", auditParameters, nil, auditMedia},
 
 		{"GET /healthz", toNothing, unaudited, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
 		{"GET /readyz", toNothing, unaudited, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
@@ -125,7 +127,9 @@ func (s *server) handler(route route) http.HandlerFunc {
 		return s.serveAudited(route, c)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := serve(&call{w: w, r: r}); err != nil {
+		c := &call{w: w, r: r}
+		if err := serve(c); err != nil {
+			s.recordRefusal(c, err)
 			refuse(w, err)
 		}
 	}

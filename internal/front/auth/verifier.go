@@ -88,6 +88,14 @@ func (v *Verifier) forgetExpired() {
 	}
 }
 
+// NameOf says whose a token is that Verify has refused, if it is genuine and has not long expired.
+func (v *Verifier) NameOf(token string) string {
+	if c, ok := v.known.Load(token); ok {
+		return c.(*Credential).Name
+	}
+	return ""
+}
+
 // Revoked reports whether the credential with an ID, which was issued to a name at some time, has been revoked.
 func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
 	return v.revoked.Load().has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), Issued: issued})
@@ -103,9 +111,13 @@ type Credential struct {
 
 	verifier    *Verifier
 	requests    *rate.Limiter
+	used        atomic.Bool
 	open        atomic.Int64
 	answerBytes atomic.Int64
 }
+
+// FirstUse is true once for each credential, in each process.
+func (c *Credential) FirstUse() bool { return !c.used.Load() && !c.used.Swap(true) }
 
 // Valid says whether the credential has since expired or been revoked. A stream asks now and then.
 func (c *Credential) Valid() error {

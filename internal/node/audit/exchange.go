@@ -1,0 +1,110 @@
+package audit
+
+import (
+	"log/slog"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
+)
+
+type received struct {
+	from    string
+	message *Message
+}
+
+// Hear takes a message from another node. It does not block: a message that it drops is asked for again.
+func (l *Log) Hear(from string, message []byte) {
+	m := new(Message)
+	if proto.Unmarshal(message, m) != nil {
+		return
+	}
+	select {
+	case l.inbox <- received{from, m}:
+	default:
+	}
+}
+
+func (l *Log) hear(m received) {
+	var err error
+	switch kind := m.message.Kind.(type) {
+	case *Message_Ask_:
+		err = l.answer(m.from, kind.Ask)
+	case *Message_Records_:
+		err = l.take(m.from, kind.Records)
+	}
+	if err != nil {
+		slog.Error("cannot exchange audit records", "peer", m.from, "error", err)
+	}
+}
+
+func encodeRecords(records *Message_Records) []byte {
+	return pb.Encode(&Message{Kind: &Message_Records_{Records: records}})
+}
+
+func (l *Log) offer(run *Message_Run) {
+	message := encodeRecords(&Message_Records{Runs: []*Message_Run{run}})
+	for _, peer := range l.config.Peers() {
+		l.config.Send(peer.Name, message)
+	}
+}
+
+// askNext asks one node at a time, so that an empty disk is not sent the log by all of them. Those not yet heard come first.
+func (l *Log) askNext() {
+	peers := l.config.Peers()
+	if len(peers) == 0 {
+		return
+	}
+	unheard := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return l.drained[p.Name] })
+	hasRemote := slices.ContainsFunc(peers, func(p Peer) bool { return p.Remote })
+	if len(unheard) > 0 {
+		peers = unheard
+	} else if hasRemote && !l.isCaughtUp() {
+		close(l.caughtUp)
+	}
+	l.asks++
+	l.ask(peers[l.asks%len(peers)].Name)
+}
+
+func (l *Log) isCaughtUp() bool {
+	select {
+	case <-l.caughtUp:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *Log) ask(peer string) {
+	l.config.Send(peer, pb.Encode(&Message{Kind: &Message_Ask_{Ask: &Message_Ask{Stream: l.stream, Heads: l.store.heads}}}))
+}
+
+func (l *Log) answer(peer string, ask *Message_Ask) error {
+	records, err := l.store.beyond(ask.Heads)
+	if err != nil {
+		return err
+	}
+	records.Asker = ask.Stream
+	l.config.Send(peer, encodeRecords(records))
+	return nil
+}
+
+func (l *Log) take(peer string, records *Message_Records) error {
+	before := l.store.count()
+	if err := l.store.append(records.Runs...); err != nil {
+		return err
+	}
+	switch {
+	case records.Asker != l.stream:
+	case records.More:
+		// An answer that brought nothing new was overtaken by another, which has already asked for more.
+		if l.store.count() > before {
+			l.ask(peer)
+		}
+	case !l.drained[peer]:
+		l.drained[peer] = true
+		l.askNext()
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+// Package audit keeps, at every node, the log of who did what at any site.
+//
+// Each process writes its own stream of numbered records, under a random ID, so a node that comes back on an old
+// or empty disk never uses a number twice, and nodes need no agreement. A node offers its new records to the others,
+// and regularly asks one of them for whatever it lacks of any stream. Records are never changed or removed.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+// Record is one line of the log. It never holds text of a document.
+type Record struct {
+	Time       time.Time   `json:"time"`
+	Who        string      `json:"who"`
+	Action     string      `json:"action"`
+	Doc        string      `json:"doc" jsonschema:"empty if the act was not about one document"`
+	Site       string      `json:"site"`
+	From       string      `json:"from,omitempty" jsonschema:"the client's address, as the node saw it"`
+	Detail     string      `json:"detail,omitempty"`
+	Count      int         `json:"count,omitempty" jsonschema:"this record stands for so many, which came too fast to be kept one by one"`
+	Credential *Credential `json:"credential,omitempty" jsonschema:"that was issued, or used for the first time"`
+}
+
+// Credential describes one that was issued. It cannot be used in its place.
+type Credential struct {
+	ID       string    `json:"id"`
+	Name     string    `json:"name"`
+	RealName string    `json:"real_name,omitempty"`
+	Role     string    `json:"role"`
+	Docs     []string  `json:"docs,omitempty"`
+	Groups   []string  `json:"groups,omitempty"`
+	SignOn   bool      `json:"sign_on,omitempty" jsonschema:"issued by a node, through single sign-on"`
+	Issued   time.Time `json:"issued"`
+	Expires  time.Time `json:"expires"`
+}
+
+// Two actions have bounds of their own.
+const (
+	Opened  = "open"
+	Refused = "refused"
+)
+
+const (
+	// gatherFor spaces out the writes of records that nobody waits for.
+	gatherFor = 100 * time.Millisecond
+	askEvery  = 500 * time.Millisecond
+	// maxUnsaved bounds what waits for a disk that is slow or full.
+	maxUnsaved = 4096
+)
+
+// Config connects a log to its node. Send must not block, and may lose a message.
+type Config struct {
+	Site string
+	Disk kv.Disk
+	Send func(to string, message []byte)
+	// Peers lists the other nodes that answer.
+	Peers func() []Peer
+}
+
+// Peer is another node.
+type Peer struct {
+	Name   string
+	Remote bool // at another site
+}
+
+// Log is one node's copy. It is safe for concurrent use.
+type Log struct {
+	config   Config
+	stream   uint64
+	added    chan struct{}
+	flushes  chan chan struct{}
+	inbox    chan received
+	caughtUp chan struct{} // closed once another site, and every node that answers, has sent all that it has
+
+	mu      sync.Mutex
+	limiter *limiter
+	unsaved []Record
+
+	// Only Run uses these.
+	store   *store
+	drained map[string]bool // the peers that have sent all that they have
+	asks    int
+}
+
+// Open reads how far each stream goes on this disk. Call Run next.
+func Open(config Config) (*Log, error) {
+	s, err := openStore(config.Disk)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{
+		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(), drained: map[string]bool{},
+		added: make(chan struct{}, 1), flushes: make(chan chan struct{}), inbox: make(chan received, 32), caughtUp: make(chan struct{}),
+	}, nil
+}
+
+// Add gives a record its time and site, and has it saved soon. It never waits for a disk or another node.
+func (l *Log) Add(r Record) {
+	r.Time, r.Site = time.Now().UTC(), l.config.Site
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.limiter.admit(r, len(l.unsaved) < maxUnsaved) {
+		return
+	}
+	l.unsaved = append(l.unsaved, r)
+	select {
+	case l.added <- struct{}{}:
+	default:
+	}
+}
+
+// Flush waits until what was added has been written to this node's disk and sent to the others, or ctx ends.
+func (l *Log) Flush(ctx context.Context) {
+	done := make(chan struct{})
+	select {
+	case l.flushes <- done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+// Run saves records and exchanges them with the other nodes, until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	asking, summing := time.Tick(askEvery), time.Tick(summariseEvery)
+	var gathered <-chan time.Time
+	for {
+		select {
+		case <-l.added:
+			if gathered == nil {
+				gathered = time.After(gatherFor)
+			}
+		case <-gathered:
+			gathered = nil
+			l.save()
+		case done := <-l.flushes:
+			l.save()
+			close(done)
+		case m := <-l.inbox:
+			l.hear(m)
+		case <-asking:
+			l.askNext()
+		case <-summing:
+			l.summarise()
+		case <-ctx.Done():
+			l.summarise()
+			return
+		}
+	}
+}
+
+func (l *Log) summarise() {
+	l.mu.Lock()
+	if len(l.unsaved) <= maxUnsaved {
+		l.unsaved = append(l.unsaved, l.limiter.summaries(time.Now().UTC(), l.config.Site)...)
+	}
+	l.mu.Unlock()
+	l.save()
+}
+
+// save keeps the records if the disk fails. They are tried again with the next record or summary, under the same numbers.
+func (l *Log) save() {
+	l.mu.Lock()
+	records := l.unsaved
+	l.mu.Unlock()
+	if len(records) == 0 {
+		return
+	}
+	run := &Message_Run{Stream: l.stream, First: l.store.heads[l.stream]}
+	for _, r := range records {
+		encoded, _ := json.Marshal(r)
+		run.Records = append(run.Records, encoded)
+	}
+	if err := l.store.append(run); err != nil {
+		slog.Error("cannot save the audit log", "error", err, "waiting", len(records))
+		return
+	}
+	l.mu.Lock()
+	l.unsaved = append([]Record(nil), l.unsaved[len(records):]...)
+	l.mu.Unlock()
+	l.offer(run)
+}

@@ -1,0 +1,257 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+)
+
+// disk is read by a test only while its log is idle.
+type disk struct {
+	*kvtest.Disk
+	mu     sync.Mutex
+	broken bool
+	bytes  int
+}
+
+func (d *disk) Commit(batch kv.Batch) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.broken {
+		return errors.New("no space left")
+	}
+	for _, op := range batch {
+		d.bytes += len(op.Key) + len(op.Value)
+	}
+	return d.Disk.Commit(batch)
+}
+
+func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.Disk.Scan(from, to, visit)
+}
+
+func (d *disk) setBroken(broken bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.broken = broken
+}
+
+// network runs a log at each of the sites a, b and c, on virtual time.
+type network struct {
+	*testing.T
+	disks map[string]*disk
+	stops map[string]func()
+
+	mu   sync.Mutex
+	logs map[string]*Log
+	cut  string
+}
+
+func run(t *testing.T, scenario func(*network)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{T: t, disks: map[string]*disk{}, stops: map[string]func(){}, logs: map[string]*Log{}}
+		for _, site := range []string{"a", "b", "c"} {
+			n.start(site, kvtest.NewDisk())
+		}
+		scenario(n)
+		for _, stop := range n.stops {
+			stop()
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func (n *network) start(site string, contents *kvtest.Disk) {
+	if stop := n.stops[site]; stop != nil {
+		stop()
+	}
+	n.disks[site] = &disk{Disk: contents}
+	send := func(to string, message []byte) {
+		time.AfterFunc(40*time.Millisecond, func() {
+			if l := n.reach(site)[to]; l != nil {
+				l.Hear(site, message)
+			}
+		})
+	}
+	peers := func() (peers []Peer) {
+		for _, name := range slices.Sorted(maps.Keys(n.reach(site))) {
+			peers = append(peers, Peer{name, true})
+		}
+		return peers
+	}
+	l, err := Open(Config{Site: site, Disk: n.disks[site], Send: send, Peers: peers})
+	if err != nil {
+		n.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(n.Context())
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(ctx) })
+	n.stops[site] = func() { cancel(); running.Wait() }
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.logs[site] = l
+}
+
+func (n *network) reach(from string) map[string]*Log {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	logs := maps.Clone(n.logs)
+	maps.DeleteFunc(logs, func(to string, _ *Log) bool { return to == from || to == n.cut || from == n.cut })
+	return logs
+}
+
+func (n *network) cutOff(site string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut = site
+}
+
+func (n *network) act(site string, count int) {
+	for i := range count {
+		n.logs[site].Add(Record{Who: "ann", Action: "export", Doc: fmt.Sprint("doc-", i)})
+	}
+	n.logs[site].Flush(n.Context())
+}
+
+func (n *network) lines(site string) (all []Line) {
+	for after := ""; ; after = all[len(all)-1].Next {
+		lines, err := n.logs[site].Lines(after, 700)
+		if err != nil {
+			n.Fatal(err)
+		}
+		if len(lines) == 0 {
+			return all
+		}
+		all = append(all, lines...)
+	}
+}
+
+func (n *network) wantEverywhere(count int) {
+	n.Helper()
+	time.Sleep(3 * time.Second)
+	for _, site := range []string{"a", "b", "c"} {
+		if got := n.lines(site); len(got) != count || !slices.Equal(got, n.lines("a")) {
+			n.Fatalf("%s has %d lines, want the same %d at every site", site, len(got), count)
+		}
+	}
+}
+
+func TestSiteThatWasCutOffSendsItsRecordsLater(t *testing.T) {
+	run(t, func(n *network) {
+		n.cutOff("c")
+		n.act("a", 3000)
+		n.act("c", 5)
+		time.Sleep(time.Second)
+		if b, c := len(n.lines("b")), len(n.lines("c")); b != 3000 || c != 5 {
+			n.Fatalf("while c is cut off, b has %d lines and c has %d", b, c)
+		}
+		n.cutOff("")
+		n.wantEverywhere(3005)
+	})
+}
+
+func TestOldDiskLosesNothingAndReusesNoNumber(t *testing.T) {
+	run(t, func(n *network) {
+		n.act("a", 1)
+		old := n.disks["a"].Clone()
+		n.act("a", 2)
+		n.wantEverywhere(3)
+		n.start("a", old)
+		n.act("a", 4)
+		n.wantEverywhere(7)
+	})
+}
+
+func TestEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	run(t, func(n *network) {
+		n.act("a", 4000)
+		n.wantEverywhere(4000)
+		n.cutOff("a")
+		n.start("a", kvtest.NewDisk())
+		brief, cancel := context.WithTimeout(n.Context(), 4*time.Second)
+		defer cancel()
+		if n.logs["a"].AwaitCaughtUp(brief) == nil {
+			n.Fatal("it answers without having heard from anyone")
+		}
+		n.cutOff("")
+		n.logs["a"].AwaitCaughtUp(n.Context())
+		if got := len(n.lines("a")); got != 4000 {
+			n.Fatalf("it answers with %d lines", got)
+		}
+	})
+}
+
+func TestRecordsOutlastAFullDisk(t *testing.T) {
+	run(t, func(n *network) {
+		n.disks["a"].setBroken(true)
+		n.act("a", maxUnsaved+50)
+		n.disks["a"].setBroken(false)
+		time.Sleep(summariseEvery)
+		n.wantEverywhere(maxUnsaved + 1)
+		if last := n.lines("b")[maxUnsaved]; last.Count != 50 {
+			n.Fatalf("the last line is %+v", last)
+		}
+	})
+}
+
+func TestFloodOfRefusalsIsCountedAndHidesNothingElse(t *testing.T) {
+	run(t, func(n *network) {
+		const perMinute, minutes = 20_000, 60
+		for range minutes {
+			for range perMinute {
+				n.logs["a"].Add(Record{Who: "(anonymous)", Action: Refused, From: "203.0.113.77:50000", Detail: "unauthenticated: GET /v1/docs/{doc}"})
+			}
+			n.logs["a"].Add(Record{Who: "ann", Action: Refused})
+			time.Sleep(time.Minute)
+		}
+		time.Sleep(time.Second)
+		counted, lines := map[string]int{}, n.lines("b")
+		for _, l := range lines {
+			counted[l.Who] += max(l.Count, 1)
+		}
+		if counted["(anonymous)"] != perMinute*minutes || counted["ann"] != minutes || len(lines) > refusalBurst+3*minutes {
+			n.Fatalf("%d lines count %v", len(lines), counted)
+		}
+		n.Logf("%d refusals made %d lines, and %d bytes of keys and values", perMinute*minutes, len(lines), n.disks["b"].bytes)
+	})
+}
+
+func TestOpeningsAreRecordedOnceAnHour(t *testing.T) {
+	run(t, func(n *network) {
+		for range 90 {
+			for _, r := range []Record{{Who: "ann", Doc: "x"}, {Who: "ann", Doc: "y"}, {Who: "bob", Doc: "x"}} {
+				r.Action = Opened
+				n.logs["a"].Add(r)
+			}
+			time.Sleep(time.Minute)
+		}
+		n.wantEverywhere(6)
+	})
+}
+
+func TestCredentialsAreListedOnceEach(t *testing.T) {
+	run(t, func(n *network) {
+		for _, l := range n.logs {
+			for _, name := range []string{"cy", "ann", "bob"} {
+				l.Add(Record{Who: name, Action: "first_use", Credential: &Credential{ID: "ID", Name: name}})
+			}
+		}
+		time.Sleep(time.Second)
+		first, next, _ := n.logs["a"].Credentials("", 2)
+		rest, end, _ := n.logs["b"].Credentials(next, 2)
+		if len(first) != 2 || first[0].Name != "ann" || len(rest) != 1 || rest[0].Name != "cy" || end != "" {
+			n.Fatalf("got %v, then %v, then %q", first, rest, end)
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node/audit"
+)
+
+// Audit is this node's copy of the audit log.
+func (n *Node) Audit() *audit.Log { return n.audit }
+
+// openOwnRecords reads what every node keeps apart from the shards.
+func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
+	n.audit, err = audit.Open(audit.Config{
+		Site:  n.Site(),
+		Disk:  disk,
+		Send:  func(to string, message []byte) { n.links.Send(to, topicAudit, message) },
+		Peers: n.peersForAudit,
+	})
+	if err != nil {
+		return err
+	}
+	return n.openRevocations(disk)
+}
+
+func (n *Node) peersForAudit() (peers []audit.Peer) {
+	now := n.clock.Now()
+	for _, c := range n.directory.Peers() {
+		if c.Up(now) && !c.Foreign() {
+			peers = append(peers, audit.Peer{Name: c.ID, Remote: c.Site != n.site})
+		}
+	}
+	return peers
+}
