@@ -38,6 +38,9 @@ func (w *World) audit(bothMayBeKept bool) {
 	type charge struct {
 		doc, id string
 	}
+	if w.setup.Calls {
+		w.auditAllSpend()
+	}
 	owed := map[charge]int64{}
 	for _, doc := range w.setup.Docs {
 		w.auditHistory(doc)
@@ -55,6 +58,9 @@ func (w *World) audit(bothMayBeKept bool) {
 		charged := map[charge]int64{}
 		for _, day := range w.dates() {
 			for _, row := range w.auditDay(s.process, day) {
+				if row.Debt != "" {
+					continue // auditSpend has checked it.
+				}
 				if charged[charge{row.Doc, row.ID}] != 0 {
 					w.failf("%s charged %s twice", siteName(s.id), row.ID)
 				}

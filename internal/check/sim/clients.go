@@ -21,7 +21,7 @@ type edit struct {
 	right   rune
 
 	attempts, refusals int // refusals are 4xx
-	acked              time.Duration
+	composed, acked    time.Duration
 	shown              bool
 }
 
@@ -93,7 +93,7 @@ func (w *World) composeOn(base *reading, doc, id string, tokens int64) *edit {
 
 // newEdit completes a request so that it replaces a range of base.
 func (w *World) newEdit(base *reading, at, end int, inserts []rune, request replica.Edit) *edit {
-	e := &edit{request: request, base: base, inserts: inserts, deletes: base.text[at:end]}
+	e := &edit{request: request, base: base, inserts: inserts, deletes: base.text[at:end], composed: w.now}
 	for _, c := range e.deletes {
 		w.deleted[c] = true
 	}
@@ -145,6 +145,8 @@ func (w *World) act() {
 			read.After = d.acks[len(d.acks)-1].version
 		}
 		w.submit(w.anyProcess(), doc, &pendingRequest{request: read})
+	case w.setup.Calls && n >= 60 && n < 85:
+		w.spend(doc)
 	case w.setup.Dry && n < 40:
 		w.drip()
 	case w.setup.Dry && n < 70:

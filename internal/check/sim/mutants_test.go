@@ -173,6 +173,16 @@ var mutants = []mutant{
 	one("first-copy-of-a-hold-counts", "core/pool/holds.go", "last == nil || c.expires > last.expires", "last == nil"),
 	one("expiry-closes-every-copy", "core/pool/holds.go", "Op{kind: opDiscard, Day", "Op{kind: map[bool]opKind{false: opDiscard, true: opRelease}[c.expires <= t.Wall.UnixMilli()], at: t.Wall.UnixMilli(), Day"),
 
+	// Model calls and budgets.
+	one("expired-debt-is-forgiven", "core/pool/debts.go", "append(t.ops, d.about(opPay))", "append(t.ops, Op{kind: opReport, Day: d.day, hold: d.id, frees: d.tokens})"),
+	one("debts-lapse-at-midnight", "core/pool/book.go", "\t\tb.holds.lapse()\n", "\t\tb.holds.lapse()\nb.debts = newDebts()\n"),
+	one("any-site-pays-a-debt", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""),
+	one("no-op-forgives-its-debt", "core/pool/op.go", "if op.PaysDebt() {\n\t\treturn op", "if false {\n\t\treturn op"),
+	one("overrun-is-not-recorded", "core/pool/debts.go", "if op.overrun > 0 {", "if false {"),
+	one("budget-spent-from-any-room", "core/pool/budget_steer.go", "if p.needs[today] > c.spendable(a.self.Site) {", "if false {"),
+	one("budget-ignores-overdrawn-sites", "core/pool/budgets.go", "tokens += min(c.room[other], 0)", "_ = other"),
+	one("budget-is-not-adopted", "core/pool/budgets.go", "if b.adopted[site] < b.version {", "if b.adopted[site] < 0 {"),
+
 	// The bugs that the simulator found, put back.
 	one("bug-seen-not-committed", "core/replica/apply.go", "if r.logs.Learn(e.Seen) {", "if false {"),
 	one("bug-unsound-donor", "core/dedup/archive.go", "if able == 0 {", "if true {"),

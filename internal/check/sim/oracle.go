@@ -33,6 +33,7 @@ type oracle struct {
 	committed [mesh.Shards]mesh.Vector // by anybody
 	newest    [mesh.Shards]view.Ballot // of the views that have opened
 	Coverage
+	spending
 }
 
 // history is what clients have sent to and seen of one document.
@@ -61,6 +62,7 @@ func (o *oracle) init(setup Setup) {
 	o.byRune, o.limits = map[rune]*edit{}, []int64{setup.Limit}
 	o.docs, o.deleted, o.dearest = map[string]*history{}, map[rune]bool{}, 1
 	o.days, o.reservations = map[pool.Day]bool{}, map[string]*reservation{}
+	o.calls, o.budgets = map[string]*modelCall{}, map[string][]*budgetChange{}
 	for _, doc := range setup.Docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
 	}
@@ -162,7 +164,7 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 	case *replica.Edit:
 		w.edited(e, answer)
 	case *replica.PoolRequest:
-		if answer.Hold != nil {
+		if answer.Hold != nil && !answer.Hold.Owed {
 			w.granted(request.Hold, *answer.Hold)
 		} else if request.Kind == pool.Reserve && answer.Err == nil {
 			w.failf("hold: reservation %s succeeds with nothing held", request.Hold)

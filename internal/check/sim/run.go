@@ -16,8 +16,11 @@ import (
 )
 
 // Run is one seed: faults under load, then a heal and a check of progress, then the audit.
-func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	w := NewWorld(seed, drawSetup(seed), trace)
+func Run(seed uint64, trace io.Writer) (Coverage, error) {
+	return NewWorld(seed, drawSetup(seed), trace).runSeed(seed)
+}
+
+func (w *World) runSeed(seed uint64) (coverage Coverage, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			w.failf("panic: %v\n%s", p, debug.Stack())
@@ -35,13 +38,14 @@ func Run(seed uint64, trace io.Writer) (coverage Coverage, err error) {
 	if w.setup.AllShards {
 		w.dearest = w.setup.Limit / 4
 	}
-	if seed >= clockSeeds {
+	twoClocksJump := seed >= clockSeeds || w.setup.Calls && seed%7 == 0
+	if twoClocksJump {
 		for at := time.Second; at < 12*time.Second; at += time.Second + w.upTo(3*time.Second) {
 			w.after(at, w.skewTwoClocks)
 		}
 	}
 	w.chaos(12*time.Second, calm)
-	if seed >= clockSeeds && w.failure == nil {
+	if twoClocksJump && w.failure == nil {
 		w.putClocksRight()
 	}
 	for _, phase := range []func(){w.heal, w.loseOne, w.heal, func() { w.audit(!calm) }} {
@@ -95,6 +99,7 @@ func drawSetup(seed uint64) Setup {
 		Tuning: t,
 		Exits:  exitSeeds <= seed && seed < drySeeds,
 
+		Calls:     callSeeds <= seed && seed < callSeeds+1e9,
 		SlowTexts: slowTextSeeds <= seed && seed < exitSeeds,
 	}
 	if drySeeds <= seed && seed < payloadSeeds {

@@ -56,16 +56,12 @@ func TestSeeds(t *testing.T) {
 		coverage, err := Run(seed, trace)
 		mu.Lock()
 		defer mu.Unlock()
-		for i := range sums.NumField() {
-			sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(coverage).Field(i).Int())
-		}
+		addCounts(sums, coverage)
 		return err
 	})
 	t.Logf("%+v", total)
-	for i := range sums.NumField() {
-		if count >= allShardsEvery && sums.Field(i).IsZero() {
-			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
-		}
+	if count >= allShardsEvery {
+		expectAllReached(t, sums)
 	}
 }
 
@@ -87,6 +83,43 @@ func TestLargeEditsUnderFaults(t *testing.T) {
 func TestHoldsInADryPool(t *testing.T) {
 	t.Parallel()
 	someSeeds(t, drySeeds)
+}
+
+func TestModelCallsAndBudgets(t *testing.T) {
+	t.Parallel()
+	var (
+		mu      sync.Mutex
+		reached SpendCoverage
+	)
+	sums := reflect.ValueOf(&reached).Elem()
+	count := eachSeed(t, *seeds/5, func(n uint64, trace io.Writer) error {
+		seed := callSeeds + n%callSeeds
+		w := NewWorld(seed, drawSetup(seed), trace)
+		_, err := w.runSeed(seed)
+		mu.Lock()
+		defer mu.Unlock()
+		addCounts(sums, w.SpendCoverage)
+		return err
+	})
+	t.Logf("%+v", reached)
+	if count >= 40 {
+		expectAllReached(t, sums)
+	}
+}
+
+// addCounts adds a struct of counts to another of its type.
+func addCounts(sums reflect.Value, counts any) {
+	for i := range sums.NumField() {
+		sums.Field(i).SetInt(sums.Field(i).Int() + reflect.ValueOf(counts).Field(i).Int())
+	}
+}
+
+func expectAllReached(t *testing.T, sums reflect.Value) {
+	for i := range sums.NumField() {
+		if sums.Field(i).IsZero() {
+			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
+		}
+	}
 }
 
 func TestTwoWrongClocks(t *testing.T) {

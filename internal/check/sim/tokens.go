@@ -46,7 +46,7 @@ func (w *World) usePool(doc string) {
 	}
 	hold := w.newID()
 	for range 1 + w.rand.IntN(2) {
-		w.askPool(doc, pool.Request{Kind: pool.Reserve, Hold: hold, Tokens: w.dearest, TTL: time.Millisecond + w.upTo(4*time.Second)}, new(int))
+		w.askPool(doc, pool.Request{Kind: pool.Reserve, Hold: hold, Tokens: w.dearest, TTL: time.Millisecond + w.upTo(4*time.Second), Spender: pool.SpenderOf(doc, "w")}, new(int))
 	}
 	for range w.rand.IntN(3) {
 		w.afterInChaos(w.upTo(time.Second), func() {
@@ -77,7 +77,7 @@ func (w *World) askPool(doc string, request pool.Request, granted *int) {
 
 // expectToSpendAll sends one edit that costs all that is left today, wherever that lies.
 func (w *World) expectToSpendAll(p *process) {
-	if w.failure != nil {
+	if w.failure != nil || w.setup.Calls { // A budget may forbid it.
 		return
 	}
 	t, doc := w.totals(p, p.Clock().Today), pick(w, w.setup.Docs...)

@@ -44,6 +44,7 @@ type Setup struct {
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits     bool     // processes are reported to have ended, truly or not
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
+	Calls     bool     // agents call models, and documents have budgets
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

@@ -169,6 +169,9 @@ func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
 			dates = append(dates, r.Op.Day.Date())
 			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(last.Site), last.Seq), []byte{1})
 		}
+		if !r.isEdit() {
+			continue
+		}
 		key, low := rowOf(r.Key)
 		place, ok := places[key]
 		if !ok {

@@ -36,7 +36,13 @@ type Record struct {
 
 func (r *Record) Applied() bool { return r.applied }
 
-func (r *Record) isCharged() bool { return r.pays && r.Op.IsCharge() && r.Op.Tokens > 0 }
+// isCharged is also true of a losing copy that paid a debt, since that is never refunded.
+func (r *Record) isCharged() bool {
+	return (r.pays || r.Op.PaysDebt()) && r.Op.IsCharge() && r.Op.Tokens > 0
+}
+
+// isEdit is false for the record of a debt that was paid in an entry of its own. That is only a row of the ledger.
+func (r *Record) isEdit() bool { return r.ID != "" }
 
 // Recent holds the records of the edits that are logged or applied, and not yet in two sites' archives.
 // The zero value is empty.
@@ -57,6 +63,11 @@ func (rs *Recent) Add(r *Record) {
 	if r.next != nil {
 		r.copied, r.next.copied = true, true
 	}
+}
+
+// AddPayment takes in an applied entry that pays a debt and holds no edit.
+func (rs *Recent) AddPayment(site mesh.Site, seq uint64, op pool.Op) {
+	rs.applied[site] = append(rs.applied[site], &Record{Site: site, Seq: seq, Op: op, applied: true})
 }
 
 // Remove undoes Add.
@@ -169,7 +180,9 @@ func (rs *Recent) Read(r *wire.Reader) {
 	for site := range mesh.Everyone.All() {
 		rs.applied[site] = readRecords(r, site)
 		for _, record := range rs.applied[site] {
-			rs.Add(record)
+			if record.isEdit() {
+				rs.Add(record)
+			}
 		}
 	}
 }

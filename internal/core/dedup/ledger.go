@@ -11,8 +11,9 @@ import (
 
 // Charge is one row of the ledger.
 type Charge struct {
-	Doc, ID string
-	Tokens  int64
+	Doc, ID     string // of the edit; both are empty for a model call that was charged without one
+	Tokens      int64
+	Debt, Model string // of the model call that it pays for, if any
 }
 
 // Ledger is one shard's charges of one day, as of the moment that it was asked for. It may be used on any goroutine.
@@ -38,10 +39,21 @@ func (a *Archive) Ledger(day pool.Day) *Ledger {
 func appendCharges(charges []Charge, records []*Record, date pool.Date) []Charge {
 	for _, r := range records {
 		if r.isCharged() && r.Op.Day.Date() == date {
-			charges = append(charges, Charge{r.Doc, r.ID, r.Op.Tokens})
+			charges = append(charges, r.row())
 		}
 	}
 	return charges
+}
+
+func (r *Record) row() Charge {
+	row := Charge{Tokens: r.Op.Tokens}
+	if r.pays {
+		row.Doc, row.ID = r.Doc, r.ID
+	}
+	if r.Op.PaysDebt() {
+		row.Debt, row.Model = r.Op.Debt()
+	}
+	return row
 }
 
 // Each visits every row, and stops at the first error.

@@ -590,16 +590,18 @@ func (x *ExitReport) GetRun() uint64 {
 
 // PoolAsk is pool.Ask. An account is named by its place among all the accounts.
 type PoolAsk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Day           uint64                 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
-	Span          uint32                 `protobuf:"varint,4,opt,name=span,proto3" json:"span,omitempty"`
-	Tokens        uint64                 `protobuf:"varint,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	Ticket        int64                  `protobuf:"varint,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Hold          []byte                 `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	From           uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To             uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Day            uint64                 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
+	Span           uint32                 `protobuf:"varint,4,opt,name=span,proto3" json:"span,omitempty"`
+	Tokens         uint64                 `protobuf:"varint,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	Ticket         int64                  `protobuf:"varint,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Hold           []byte                 `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	BudgetDocument uint64                 `protobuf:"fixed64,8,opt,name=budget_document,json=budgetDocument,proto3" json:"budget_document,omitempty"`
+	BudgetAgent    uint64                 `protobuf:"fixed64,9,opt,name=budget_agent,json=budgetAgent,proto3" json:"budget_agent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PoolAsk) Reset() {
@@ -679,6 +681,20 @@ func (x *PoolAsk) GetHold() []byte {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *PoolAsk) GetBudgetDocument() uint64 {
+	if x != nil {
+		return x.BudgetDocument
+	}
+	return 0
+}
+
+func (x *PoolAsk) GetBudgetAgent() uint64 {
+	if x != nil {
+		return x.BudgetAgent
+	}
+	return 0
 }
 
 // PoolReport is pool.Report.
@@ -1472,7 +1488,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
 	"ExitReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\x97\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe3\x01\n" +
 	"\aPoolAsk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x10\n" +
@@ -1480,7 +1496,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\rR\x04span\x12\x16\n" +
 	"\x06tokens\x18\x05 \x01(\x04R\x06tokens\x12\x16\n" +
 	"\x06ticket\x18\x06 \x01(\x03R\x06ticket\x12\x12\n" +
-	"\x04hold\x18\a \x01(\fR\x04hold\"\x90\x06\n" +
+	"\x04hold\x18\a \x01(\fR\x04hold\x12'\n" +
+	"\x0fbudget_document\x18\b \x01(\x06R\x0ebudgetDocument\x12!\n" +
+	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\"\x90\x06\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +

@@ -24,6 +24,7 @@ type Account struct {
 	passAt       map[string]mesh.Instant // When each hold was last asked for.
 	pressedUntil mesh.Instant            // Another account's requests may wait until then for what this one gave.
 	notice       notice
+	budgetWait   budgetWait
 	inbox        inboxMark
 	takesChecked bool   // The board has shown a give for every token that this log's counters have taken.
 	lossesSeen   uint64 // The board's count of losses at that time.
@@ -96,9 +97,9 @@ func (a *Account) Apply(site mesh.Site, op Op) {
 // Refund undoes an applied charge, from the given site's log, that has turned
 // out to be the losing copy of a duplicate. Call it as the later of the two
 // copies is applied. A copy from an earlier view needs no special care: the
-// split at Begin left its tokens out, so they come back exactly once.
+// split at Begin left its tokens out, so they come back exactly once. The payment of a debt is never undone.
 func (a *Account) Refund(site mesh.Site, op Op) {
-	if op.IsCharge() {
+	if op.kind == opCharge {
 		a.applied.refund(site, op)
 		a.ahead.refund(site, op)
 	}
@@ -116,6 +117,7 @@ func (a *Account) Assured(v Inputs) (Day, int64) {
 func (a *Account) Totals(day Day) Totals {
 	day = max(day, a.applied.day.On(day.Date())) // The caller may not have heard of the last rewind.
 	t := a.applied.history.totals(day.Date())
+	t.Unrecovered = sum(a.applied.overrun)
 	if a.self.Shard == LimitShard {
 		t.Limit = a.applied.history.limit(day)
 	}

@@ -11,6 +11,10 @@ type Request struct {
 	Holder Holder        // Reserve: who asks.
 	// RepeatOnly marks a Reserve whose holder may have no more on hold. It succeeds only if its hold exists already.
 	RepeatOnly bool
+
+	Spender Spender // Whose budgets it counts against. SetBudget, AwaitBudget: the document.
+	Model   string  // Owe: the model that is to be called.
+	Limits  Limits  // SetBudget.
 }
 
 // RequestKind says what a Request wants.
@@ -28,6 +32,21 @@ const (
 	Release
 	// SetLimit sets the limit for today and every date that is not yet opened. Only LimitShard's accounts take it.
 	SetLimit
+
+	// Owe makes a debt for a model call, as Reserve makes a hold. Its ID must be new, and be sent to one site only.
+	// A Release of a debt charges it.
+	Owe
+	// Renew puts off the expiry of a debt whose call is still running, unless its day is over.
+	Renew
+	// ReportUsage gives the Tokens that a debt's call cost, and the TTL within which an edit may settle it. A repeat does nothing.
+	ReportUsage
+	// Settle pays a debt for an edit. It costs nothing if the debt is not open, so the caller must be sure that this site has heard of it.
+	Settle
+
+	// SetBudget sets a document's budget. It binds every site once an AwaitBudget has succeeded after it.
+	SetBudget
+	// AwaitBudget succeeds once every member has adopted the document's budget.
+	AwaitBudget
 )
 
 // Verdict is an account's answer to a Request.
@@ -41,7 +60,7 @@ const (
 	// Outranked: as Wait, but only the pool's last hundredth is left, and another account has waited longer for it.
 	Outranked
 	// Pending: as Wait, but it is not for tokens, so to give up says nothing about the pool. Another
-	// site must pass a hold or the right to change the limit, or hear that it is to be raised;
+	// site must pass a hold or the right to change the limit, hear that it is to be raised, or adopt a budget;
 	// or an expired hold must be discarded before its ID can hold anew.
 	Pending
 	// Empty: the charges and holds applied at this site prove that the pool cannot
@@ -51,6 +70,10 @@ const (
 	Closed
 	// OverBound: a Reserve that is RepeatOnly would make a new hold.
 	OverBound
+	// OverBudget: what this site knows to be drawn leaves too little of the document's budget, or of the agent's.
+	OverBudget
+	// Running: a Settle names a debt whose call has not been reported yet. Try again later.
+	Running
 	// Invalid: the request makes no sense, and never will.
 	Invalid
 )
@@ -62,14 +85,19 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 	}
 	day := a.day(v)
 	p, dawning := a.price(v, day, req), v.Dawning && day == v.Today
+	budget := a.budgetVerdict(day, req, p)
 	switch {
+	case p.running:
+		return Op{}, Running
 	case day == 0, p.op.raises() && !a.notice.served(v.Now), p.expired:
 		return Op{}, Pending
 	case req.Kind == Reserve && a.ahead.holds.isClosed(req.Hold):
 		return Op{}, Closed
 	case req.RepeatOnly && p.op.kind == opHold:
 		return Op{}, OverBound
-	case !p.elsewhere && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
+	case !dawning && budget == OverBudget:
+		return Op{}, OverBudget
+	case !p.elsewhere && budget == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
 			a.demand.count(p.needs[today])
@@ -77,7 +105,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return p.op, Paid
 	case !dawning && a.hopeless(v, day, req, p):
 		return Op{}, Empty
-	case p.elsewhere:
+	case p.elsewhere, budget == Pending:
 		return Op{}, Pending
 	case !dawning && req.Kind == Charge && a.outranked(v, day):
 		return Op{}, Outranked
@@ -89,10 +117,14 @@ func (a *Account) valid(req Request) bool {
 	switch req.Kind {
 	case Charge:
 		return req.Tokens >= 0
-	case Reserve:
+	case Reserve, Owe:
 		return req.Hold != "" && req.Tokens > 0 && req.TTL > 0
-	case Release:
+	case Renew, ReportUsage:
+		return req.Hold != "" && req.Tokens >= 0 && req.Tokens <= MaxLimit && req.TTL > 0
+	case Release, Settle:
 		return req.Hold != ""
+	case SetBudget, AwaitBudget:
+		return req.Spender.doc != 0 && min(req.Limits.Doc, req.Limits.Agent) >= NoLimit && max(req.Limits.Doc, req.Limits.Agent) <= MaxLimit
 	}
 	return req.Kind == SetLimit && a.self.Shard == LimitShard && req.Tokens >= 0 && req.Tokens <= MaxLimit
 }
@@ -103,15 +135,26 @@ type price struct {
 	needs     [spans]int64
 	elsewhere bool // Another site's log must first pass the hold, or the right to change the limit.
 	expired   bool // A reservation's ID is taken by a hold that has expired, and is not yet discarded.
+	running   bool // The debt that is to be settled awaits its report.
 }
 
 func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	b := a.ahead
+	req.Spender = b.budgets.counted(req.Spender)
 	switch req.Kind {
 	case Charge:
-		p.op = Op{kind: opCharge, Day: day, Tokens: req.Tokens}
+		p.op = Op{kind: opCharge, Day: day, Tokens: req.Tokens, spender: req.Spender}
 		p.needs[today] = req.Tokens
+	case Owe, Renew, ReportUsage, Settle:
+		return a.priceDebt(v, day, req, b.debts.find(req.Hold))
+	case SetBudget:
+		return a.priceBudget(day, req)
+	case AwaitBudget:
+		return p
 	case Release:
+		if d := b.debts.find(req.Hold); d != nil {
+			return a.priceDebt(v, day, req, d)
+		}
 		p.op = Op{kind: opRelease, Day: day}
 	case Reserve:
 		return a.priceHold(v, day, req)
@@ -140,7 +183,7 @@ func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {
 	switch {
 	case c == nil:
 		expires := v.Wall.Add(v.WallLag + req.TTL).UnixMilli()
-		p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder)}
+		p.op = Op{kind: opHold, Day: day, Tokens: req.Tokens, hold: req.Hold, at: expires, holder: refTo(req.Holder), spender: req.Spender}
 		p.needs[today] = req.Tokens
 	case c.expires <= v.Wall.UnixMilli():
 		// Its keeper may be lost, so ask for it as a release would.

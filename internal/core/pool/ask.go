@@ -21,13 +21,14 @@ type Ask struct {
 	tokens int64 // 0 asks for the hold to be passed, or without one, the right to change the limit.
 	ticket int64 // If requests wait for these tokens: since when, in Unix ms.
 	hold   string
+	budget Spender // If set, the tokens are room under this cap, and not quota.
 }
 
 // Encode appends the ask.
 func (k Ask) Encode(w *wire.Writer) {
 	pb.Write(w, &pb.PoolAsk{
 		From: uint32(k.From.index()), To: uint32(k.To.index()), Day: uint64(k.day), Span: uint32(k.span),
-		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold),
+		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent,
 	})
 }
 
@@ -38,7 +39,7 @@ func DecodeAsk(r *wire.Reader) Ask {
 	var check checker
 	ask := Ask{
 		From: check.address(m.From), To: check.address(m.To), day: Day(check.amount(m.Day)), span: span(check.Below(uint64(m.Span), uint64(spans))),
-		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold),
+		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), budget: Spender{m.BudgetDocument, m.BudgetAgent},
 	}
 	if check.Err() != nil {
 		r.Fail()
@@ -76,6 +77,8 @@ func (a *Account) answer(t *turn) {
 		case p.until <= t.Now || p.day < t.day:
 		case p.day > t.day: // This node's gate is about to open too.
 			kept = append(kept, p)
+		case p.budget.doc != 0:
+			a.shiftRoom(t, p.Ask)
 		case p.tokens == 0:
 			a.pass(t, p.Ask)
 		default:
@@ -125,6 +128,9 @@ func (a *Account) pass(t *turn, ask Ask) {
 func (a *Account) keeper(hold string, day Day) (holdKey, mesh.Site, bool) {
 	if hold == "" {
 		return holdKey{}, a.ahead.agent(a.ahead.limitOwner), true
+	}
+	if d := a.ahead.debts.find(hold); d != nil {
+		return holdKey{id: hold}, a.ahead.agent(d.keeper), true
 	}
 	c := a.ahead.findHold(hold, day)
 	if c == nil {

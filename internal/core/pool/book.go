@@ -11,7 +11,7 @@ import (
 //
 // Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
 // on an earlier day again. Quota belongs to a date, which a later day may open again.
-// Holds end with their day, and their tokens do not come back to its date.
+// Holds end with their day, and their tokens do not come back to its date. Debts stay until they are paid.
 type book struct {
 	view       uint64
 	members    mesh.SiteSet
@@ -20,6 +20,9 @@ type book struct {
 	moved      [spans]moved
 	ended      endedDays
 	holds      holds
+	debts      debts
+	overrun    [mesh.Sites]int64 // What each site has recorded, and is not yet withheld.
+	budgets    budgets
 	limitOwner mesh.Site // Whose log may change the limit.
 	history    history
 }
@@ -35,6 +38,8 @@ func newBook(shard mesh.Shard, limit int64) *book {
 	b := &book{
 		calendar: newCalendar([mesh.Sites]int64{share(limit, int(shard), mesh.Shards)}),
 		holds:    newHolds(),
+		debts:    newDebts(),
+		budgets:  newBudgets(),
 		history:  history{founding: limit},
 	}
 	b.begin(0, mesh.Everyone)
@@ -45,7 +50,7 @@ func (b *book) clone() *book {
 	c := *b
 	c.calendar = b.calendar.clone()
 	c.ended = slices.Clone(b.ended)
-	c.holds = b.holds.clone()
+	c.holds, c.debts, c.budgets = b.holds.clone(), b.debts.clone(), b.budgets.clone()
 	c.history.days = slices.Clone(b.history.days)
 	c.history.limits = slices.Clone(b.history.limits)
 	return &c
@@ -91,21 +96,26 @@ func (b *book) apply(site mesh.Site, op Op) {
 	switch op.kind {
 	case opCharge:
 		b.closeHold(op)
-		b.debit(site, op.Day, op.Tokens, -op.frees)
+		b.debit(site, op, op.Tokens, -op.frees)
 	case opRelease, opDiscard:
 		b.closeHold(op)
-		b.debit(site, op.Day, 0, -op.frees)
+		b.debit(site, op, 0, -op.frees)
 	case opHold:
 		if op.Day == b.day {
 			b.holds.add(site, op)
 		}
-		b.debit(site, op.Day, 0, op.Tokens)
+		b.debit(site, op, 0, op.Tokens)
+	case opOwe, opRenew, opReport, opPay:
+		b.applyToDebt(site, op)
+	case opWithhold:
+		b.overrun[op.peer.Site] -= op.Tokens
+		b.debit(site, op, 0, op.Tokens)
+	case opBudget:
+		b.budgets.adopt(site, op)
+	case opShift:
+		b.shift(site, op)
 	case opPass:
-		if op.hold == "" {
-			b.limitOwner = op.peer.Site
-		} else if op.Day == b.day {
-			b.holds.pass(op)
-		}
+		b.pass(op)
 	case opGive:
 		b.counters(op).given[op.peer.index()] += op.Tokens
 		b.move(site, op, -op.Tokens)
@@ -122,6 +132,19 @@ func (b *book) apply(site mesh.Site, op Op) {
 	}
 }
 
+func (b *book) pass(op Op) {
+	if op.hold == "" {
+		b.limitOwner = op.peer.Site
+		return
+	}
+	if d, open := b.takeDebt(op.hold); open {
+		d.keeper = op.peer.Site
+		b.addDebt(d)
+	} else if op.Day == b.day {
+		b.holds.pass(op)
+	}
+}
+
 func (b *book) open(day Day) {
 	b.calendar.open(only(day.Date()))
 	if day.Rewinds() > b.day.Rewinds() {
@@ -134,6 +157,7 @@ func (b *book) open(day Day) {
 		b.day = day
 		b.moved[today] = moved{}
 		b.holds.lapse()
+		b.budgets.drawn = map[Spender][mesh.Sites]int64{}
 	}
 }
 
@@ -163,12 +187,14 @@ func (b *book) move(site mesh.Site, op Op, gain int64) {
 	}
 }
 
-func (b *book) debit(site mesh.Site, day Day, spent, held int64) {
-	b.history.add(day.Date(), site, spent, held)
-	b.calendar.add(site, day.Date(), -spent-held)
+func (b *book) debit(site mesh.Site, op Op, spent, held int64) {
+	b.history.add(op.Day.Date(), site, spent, held)
+	b.calendar.add(site, op.Day.Date(), -spent-held)
+	b.draw(site, op, spent+held)
 }
 
 func (b *book) refund(site mesh.Site, op Op) {
 	b.history.add(op.Day.Date(), site, -op.Tokens, 0)
 	b.calendar.add(b.agent(site), op.Day.Date(), op.Tokens)
+	b.draw(site, op, -op.Tokens)
 }

@@ -22,6 +22,9 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.ended.encode(w)
 	b.holds.encode(w)
 	b.history.encode(w)
+	b.debts.encode(w)
+	encodeBySite(w, b.overrun)
+	b.budgets.encode(w)
 }
 
 // Freeze returns a function that writes what Encode would write now. It may run on any
@@ -41,6 +44,8 @@ func (a *Account) Decode(r *wire.Reader) error {
 	}
 	b.ended = decodeEndedDays(r)
 	b.holds, b.history = decodeHolds(r), decodeHistory(r)
+	b.decodeDebts(r)
+	b.overrun, b.budgets = decodeBySite(r), decodeBudgets(r)
 	if b.members == 0 {
 		r.Fail()
 	}
@@ -128,6 +133,7 @@ func (h *holds) encode(w *wire.Writer) {
 		w.Int(c.expires)
 		w.Byte(byte(c.keeper))
 		c.holder.encode(w)
+		c.spender.encode(w)
 		return true
 	})
 }
@@ -141,7 +147,7 @@ func decodeHolds(r *wire.Reader) holds {
 		}
 	}
 	for range r.Count() {
-		c := holdCopy{holdKey: holdKey{r.Text(), r.Site()}, tokens: decodeAmount(r), expires: r.Int(), keeper: r.Site(), holder: decodeHolder(r)}
+		c := holdCopy{holdKey: holdKey{r.Text(), r.Site()}, tokens: decodeAmount(r), expires: r.Int(), keeper: r.Site(), holder: decodeHolder(r), spender: decodeSpender(r)}
 		c.discardAt = c.expires
 		h.put(c)
 		h.reschedule(c.id)
@@ -178,6 +184,15 @@ func (h *history) encode(w *wire.Writer) {
 		w.Int(d.held)
 		previous = d.date
 	}
+	// Few days have debts or an overrun.
+	for i, d := range h.days {
+		if d.owed != 0 || d.overrun != 0 {
+			w.Count(i + 1)
+			w.Int(d.owed)
+			w.Int(d.overrun)
+		}
+	}
+	w.Count(0)
 }
 
 func decodeHistory(r *wire.Reader) history {
@@ -188,7 +203,10 @@ func decodeHistory(r *wire.Reader) history {
 	var date Date
 	for range r.Below(keptDays + 1) {
 		date += Date(r.Int())
-		h.days = append(h.days, dayTotals{date, decodeBySite(r), r.Int()})
+		h.days = append(h.days, dayTotals{date: date, bySite: decodeBySite(r), held: r.Int()})
+	}
+	for place := r.Below(uint64(len(h.days)) + 1); place > 0; place = r.Below(uint64(len(h.days)) + 1) {
+		h.days[place-1].owed, h.days[place-1].overrun = r.Int(), r.Int()
 	}
 	return h
 }

@@ -21,9 +21,11 @@ type history struct {
 }
 
 type dayTotals struct {
-	date   Date
-	bySite [mesh.Sites]int64
-	held   int64
+	date    Date
+	bySite  [mesh.Sites]int64
+	held    int64
+	owed    int64 // The part of held that is debts.
+	overrun int64
 }
 
 // A limitChange is what an adjust op did.
@@ -40,16 +42,23 @@ func (h *history) find(date Date) (int, bool) {
 	return slices.BinarySearchFunc(h.days, date, func(d dayTotals, date Date) int { return cmp.Compare(d.date, date) })
 }
 
-func (h *history) add(date Date, site mesh.Site, spent, held int64) {
+// day returns a date's totals, to be added to at once.
+func (h *history) day(date Date) *dayTotals {
 	i, found := h.find(date)
 	if !found {
 		h.days = slices.Insert(h.days, i, dayTotals{date: date})
 	}
-	h.days[i].bySite[site] += spent
-	h.days[i].held += held
+	d := &h.days[i]
 	if len(h.days) > keptDays {
 		h.days = h.days[1:]
 	}
+	return d
+}
+
+func (h *history) add(date Date, site mesh.Site, spent, held int64) {
+	d := h.day(date)
+	d.bySite[site] += spent
+	d.held += held
 }
 
 func (h *history) totals(date Date) Totals {
@@ -58,7 +67,7 @@ func (h *history) totals(date Date) Totals {
 		return Totals{}
 	}
 	d := h.days[i]
-	return Totals{Spent: sum(d.bySite), Held: d.held, BySite: d.bySite}
+	return Totals{Spent: sum(d.bySite), Held: d.held, Owed: d.owed, Overrun: d.overrun, BySite: d.bySite}
 }
 
 // adjust relies on changes coming in one order, which the limit's owner sees to.

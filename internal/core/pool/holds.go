@@ -19,6 +19,8 @@ type Hold struct {
 	Day     Day
 	Tokens  int64
 	Expires time.Time
+	Owed    bool   // It is a debt.
+	Model   string // Of a debt.
 }
 
 // Holder says who made a hold. Without security it has only a name.
@@ -79,6 +81,7 @@ func (k holdKey) less(o holdKey) bool {
 type holdCopy struct {
 	holdKey
 	holder  holderRef
+	spender Spender
 	tokens  int64
 	expires int64     // Unix ms.
 	keeper  mesh.Site // Only its agent's log may close or pass this copy.
@@ -124,7 +127,7 @@ func (h *holds) lapse() {
 
 // add records the copy that a site's op makes.
 func (h *holds) add(site mesh.Site, op Op) {
-	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at})
+	h.put(holdCopy{holdKey: holdKey{op.hold, site}, holder: op.holder, spender: op.spender, tokens: op.Tokens, expires: op.at, keeper: site, discardAt: op.at})
 	h.reschedule(op.hold)
 }
 
@@ -153,7 +156,7 @@ func (h *holds) close(op Op, dayIsOpen bool) {
 // ending returns the op, made to end a copy of a hold and return its tokens to this log's quota.
 // Every end of a hold within its day comes through here: a charge, a release or a discard.
 func (op Op) ending(c *holdCopy) Op {
-	op.hold, op.copy, op.frees = c.id, c.maker, c.tokens
+	op.hold, op.copy, op.frees, op.spender = c.id, c.maker, c.tokens, c.spender
 	return op
 }
 
@@ -242,9 +245,12 @@ func (c *holdCopy) on(day Day) Hold {
 	return Hold{ID: c.id, Holder: c.holder.holder(), Day: day, Tokens: c.tokens, Expires: time.UnixMilli(c.expires).UTC()}
 }
 
-// Hold returns a reservation as the applied entries have it. It is false for
+// Hold returns a reservation or a debt as the applied entries have it. It is false for
 // one that is unknown, settled, released or discarded, or whose day is over.
 func (a *Account) Hold(v Inputs, id string) (Hold, bool) {
+	if d := a.applied.debts.find(id); d != nil {
+		return d.asHold(), true
+	}
 	c := a.applied.findHold(id, a.day(v))
 	if c == nil {
 		return Hold{}, false
@@ -256,19 +262,41 @@ func (a *Account) Hold(v Inputs, id string) (Hold, bool) {
 type HoldList struct {
 	day   Day
 	holds holds
+	debts *btree.BTreeG[*debt]
 }
 
 // Holds returns the open holds as the applied entries have them, in constant time.
 func (a *Account) Holds(v Inputs) *HoldList {
 	b := a.applied
 	if a.day(v) > b.day {
-		return &HoldList{holds: newHolds()}
+		return &HoldList{holds: newHolds(), debts: b.debts.byID.Clone()}
 	}
-	return &HoldList{b.day, holds{open: b.holds.open.Clone(), closed: b.holds.closed.Clone(), closedBefore: b.holds.closedBefore.Clone()}}
+	return &HoldList{b.day, holds{open: b.holds.open.Clone(), closed: b.holds.closed.Clone(), closedBefore: b.holds.closedBefore.Clone()}, b.debts.byID.Clone()}
 }
 
-// After yields each hold whose ID sorts beyond the given one, once and in that order.
+// After yields each hold and debt whose ID sorts beyond the given one, once and in that order.
 func (l *HoldList) After(id string) iter.Seq[Hold] {
+	return func(yield func(Hold) bool) {
+		nextHold, stop := iter.Pull(l.reservationsAfter(id))
+		defer stop()
+		hold, more := nextHold()
+		wanted := true
+		l.debts.AscendGreaterOrEqual(&debt{id: id + "\x00"}, func(d *debt) bool {
+			for wanted && more && hold.ID < d.id {
+				wanted = yield(hold)
+				hold, more = nextHold()
+			}
+			wanted = wanted && yield(d.asHold())
+			return wanted
+		})
+		for wanted && more {
+			wanted = yield(hold)
+			hold, more = nextHold()
+		}
+	}
+}
+
+func (l *HoldList) reservationsAfter(id string) iter.Seq[Hold] {
 	return func(yield func(Hold) bool) {
 		l.holds.open.AscendGreaterOrEqual(&holdCopy{holdKey: holdKey{id, mesh.Sites}}, func(c *holdCopy) bool {
 			if c.discardAt == atOnce && l.holds.find(c.id) != c {

@@ -56,6 +56,7 @@ func (s *Statement) Account() *Account {
 	standing := s.Later.moved()
 	b := &book{
 		view: s.View, members: s.Members, limitOwner: s.LimitOwner, day: s.Day, holds: s.holds(), history: s.history(),
+		debts: newDebts(), budgets: newBudgets(),
 		moved: [spans]moved{today: s.Today.moved(), later: standing},
 		calendar: calendar{runs: []run{
 			{from: s.Day.Date(), opened: true, quota: s.Today.Quota, advance: &advance{taken: standing.taken}},
@@ -91,7 +92,7 @@ func (s *Statement) holds() holds {
 func (s *Statement) history() history {
 	h := history{founding: s.FoundingLimit, changes: s.LimitChanges}
 	for _, d := range s.Days {
-		h.days = append(h.days, dayTotals{d.Day.Date(), d.BySite, d.Held})
+		h.days = append(h.days, dayTotals{date: d.Day.Date(), bySite: d.BySite, held: d.Held})
 	}
 	before := s.FoundingLimit
 	for _, l := range s.Limits {

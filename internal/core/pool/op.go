@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"unique"
+
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -18,7 +20,10 @@ type Op struct {
 	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
 	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
 
-	holder holderRef // hold: who asked for it.
+	holder  holderRef // hold, owe: who asked for it.
+	spender Spender   // Whose budgets the tokens count against. budget, shift: the cap that is meant.
+	model   modelRef  // An op on a debt: the model that was called.
+	overrun int64     // report: what the call cost beyond Tokens, because nothing covered it.
 
 	standing int64   // adjust: what is added to the limit of the dates that are not excepted.
 	except   dateSet // adjust, and a give or take for later: the dates that it leaves alone. They include its own.
@@ -27,16 +32,23 @@ type Op struct {
 type opKind uint8
 
 const (
-	opNone    opKind = iota
-	opCharge         // Spend Tokens, closing the hold if one is named.
-	opGive           // Move Tokens from this site's quota into a counter.
-	opTake           // Take the Tokens that a counter has gained since the last take, or if they are negative put some back.
-	opHold           // Set Tokens aside.
-	opRelease        // Close a hold unspent.
-	opDiscard        // Undo an expired or second copy of a hold, leaving its ID open.
-	opPass           // Let another site's log close a hold, or change the limit.
-	opAdjust         // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
-	opClaim          // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one.
+	opNone     opKind = iota
+	opCharge          // Spend Tokens, closing the hold if one is named.
+	opGive            // Move Tokens from this site's quota into a counter.
+	opTake            // Take the Tokens that a counter has gained since the last take, or if they are negative put some back.
+	opHold            // Set Tokens aside.
+	opRelease         // Close a hold unspent.
+	opDiscard         // Undo an expired or second copy of a hold, leaving its ID open.
+	opPass            // Let another site's log close a hold, or change the limit.
+	opAdjust          // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
+	opClaim           // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one.
+	opOwe             // Set Tokens aside as a debt.
+	opRenew           // Put off the expiry of a debt whose call is still running.
+	opReport          // Replace a debt's tokens, which are frees, with the Tokens that its call cost. None ends it.
+	opPay             // Turn a debt into a charge.
+	opWithhold        // Set Tokens aside for good, to make up for the overrun that peer's site recorded.
+	opBudget          // Set or adopt a budget. Tokens is the document's limit, standing is each agent's, and at is its version.
+	opShift           // Give peer's site some of this site's room under one cap of a budget.
 	opKinds
 )
 
@@ -50,17 +62,57 @@ const (
 )
 
 // IsCharge reports whether the op belongs in the ledger.
-func (op Op) IsCharge() bool { return op.kind == opCharge }
+func (op Op) IsCharge() bool { return op.kind == opCharge || op.kind == opPay }
+
+// PaysDebt reports whether the op is the charge for a model call. That stands whatever becomes of the edit in its entry.
+func (op Op) PaysDebt() bool { return op.kind == opPay }
+
+// Debt returns the ID of the debt that the op pays, and the model that was called.
+func (op Op) Debt() (id, model string) { return op.hold, op.model.name() }
+
+// Declared is the cost that the op's edit gave for itself. Copies of an edit agree on that, whichever of them paid a debt.
+func (op Op) Declared() int64 {
+	if op.PaysDebt() {
+		return 0
+	}
+	return op.Tokens
+}
+
+func (op Op) isAboutDebt() bool { return opOwe <= op.kind && op.kind <= opPay }
+
+// modelRef is a model's name in one word, since every op has room for one.
+type modelRef struct{ handle unique.Handle[string] }
+
+func modelNamed(name string) modelRef {
+	if name == "" {
+		return modelRef{}
+	}
+	return modelRef{unique.Make(name)}
+}
+
+func (ref modelRef) name() string {
+	if ref == (modelRef{}) {
+		return ""
+	}
+	return ref.handle.Value()
+}
 
 func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.standing) > 0 }
 
 func (op Op) hasPeer() bool {
-	return op.kind == opGive || op.kind == opTake || op.kind == opPass || op.kind == opClaim
+	switch op.kind {
+	case opGive, opTake, opPass, opClaim, opWithhold, opShift:
+		return true
+	}
+	return false
 }
 
 // ForNoOp is what must remain of a charge whose edit is struck from the log. If it closed
-// a hold, it still does: later ops may have spent the tokens that this freed.
+// a hold, it still does: later ops may have spent the tokens that this freed. A debt is paid all the same.
 func (op Op) ForNoOp() Op {
+	if op.PaysDebt() {
+		return op
+	}
 	if op.frees == 0 {
 		return Op{}
 	}
@@ -68,7 +120,7 @@ func (op Op) ForNoOp() Op {
 	return op
 }
 
-// Encode takes one byte for the zero Op, and about eight for a charge.
+// Encode takes one byte for the zero Op, and about 25 for a charge.
 func (op Op) Encode(w *wire.Writer) {
 	w.Byte(byte(op.kind))
 	if op.kind == opNone {
@@ -92,8 +144,17 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Uint(uint64(op.frees))
 		w.Int(op.at)
 	}
-	if op.kind == opHold {
+	if op.kind == opHold || op.kind == opOwe {
 		op.holder.encode(w)
+	}
+	op.spender.encode(w)
+	if op.isAboutDebt() {
+		w.Text(op.model.name())
+		w.Uint(uint64(op.overrun))
+	}
+	if op.kind == opBudget {
+		w.Int(op.standing)
+		w.Int(op.at)
 	}
 }
 
@@ -116,10 +177,17 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.hold = r.Text(); op.hold != "" {
 		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()
 	}
-	if op.kind == opHold {
+	if op.kind == opHold || op.kind == opOwe {
 		op.holder = decodeHolder(r)
 	}
-	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake {
+	op.spender = decodeSpender(r)
+	if op.isAboutDebt() {
+		op.model, op.overrun = modelNamed(r.Text()), decodeAmount(r)
+	}
+	if op.kind == opBudget {
+		op.standing, op.at = r.Int(), r.Int()
+	}
+	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake && op.kind != opBudget {
 		r.Fail()
 	}
 	return op

@@ -14,6 +14,9 @@
 // Changes of the limit, and the moves that go with them, skip the dates that were already opened.
 // If a date opens between such a give and its take, the taker claims that date's tokens apart (advance.go).
 //
+// A model call's hold is a debt, which can only become a charge (debts.go). A document
+// may have a budget, which binds beside the pool (budgets.go).
+//
 // Safety rests on those rules alone (book.go). The [Board], on which accounts
 // post [Report]s, and the [Ask]s that they send each other, only steer quota
 // towards demand, and may be late, lost or repeated.
@@ -67,6 +70,10 @@ type Totals struct {
 	Spent  int64             // The sum of BySite.
 	Held   int64             // Includes what was still held when a day of this date ended.
 	BySite [mesh.Sites]int64 // Spent, by the site that took the edit.
+
+	Owed        int64 // The part of Held that is debts, which will be charged to this day.
+	Overrun     int64 // What this day's model calls cost beyond their charges. It is in no ledger.
+	Unrecovered int64 // The overruns of all days, less what has been withheld to make up for them.
 }
 
 // Add sums another shard's totals into t.
@@ -74,6 +81,9 @@ func (t *Totals) Add(u Totals) {
 	t.Limit += u.Limit
 	t.Spent += u.Spent
 	t.Held += u.Held
+	t.Owed += u.Owed
+	t.Overrun += u.Overrun
+	t.Unrecovered += u.Unrecovered
 	for s, n := range u.BySite {
 		t.BySite[s] += n
 	}

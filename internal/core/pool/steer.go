@@ -17,6 +17,9 @@ type turn struct {
 	closing []holdKey    // What this log is closing or passing. The zero key is the right to change the limit.
 	ops     []Op
 	asks    []Ask
+
+	demands      map[Spender]*capDemand
+	awaitsBudget bool
 }
 
 // Steer moves quota towards demand. Call it on every tick, when a request
@@ -38,8 +41,12 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	}
 	a.take(&t)
 	a.returnUngiven(&t)
+	a.withhold(&t)
+	a.adoptBudgets(&t)
 	a.weigh(&t, waiting)
+	a.askForRoom(&t)
 	a.discardHolds(&t)
+	a.payDueDebts(&t)
 	a.answer(&t)
 	for s := range spans {
 		a.gather(&t, s)
@@ -96,6 +103,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.frees > 0 || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
 			t.closing = append(t.closing, key)
 		}
+		a.weighBudget(t, req, p)
 		// What can be paid now is not sent on, even to an older rival: that only delays both.
 		payable := p.needs[today] <= t.quota[today] && p.needs[later] <= t.quota[later]
 		for s, tokens := range p.needs {
@@ -126,7 +134,7 @@ func (a *Account) askToPass(t *turn, hold string) {
 // so, a replica should drop an absent site after a second rather than wait for it.
 func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || o.starving() || o.rate > 0 && o.runway() < maxRunway
+	return a.ticket != 0 || len(a.passAt) > 0 || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.

@@ -20,6 +20,7 @@ type (
 	Ledger      = service.Ledger
 	Totals      = service.Totals
 	Holds       = service.Holds
+	Budget      = service.Budget
 	PoolRequest = service.PoolRequest
 
 	Answer  = service.Answer

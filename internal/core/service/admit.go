@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
-	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -64,6 +63,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	base, ok := s.signer.parse(edit.Doc, edit.Base)
 	if !ok {
 		return s.refuse(c, errForged)
+	}
+	if why := s.checkCall(edit); why != nil {
+		return s.refuse(c, why)
 	}
 	if c.key == 0 {
 		c.size = document.SizeOf(edit.body())
@@ -135,7 +137,7 @@ func (s *Service) recognise(c *call, d *document.Document, edit *Edit) (known bo
 		applied, same = applied || inArchive, sameInArchive
 	}
 	switch {
-	case same && c.recalled && records.Payer(key) == nil && edit.Tokens > 0:
+	case same && c.recalled && records.Payer(key) == nil && (edit.Tokens > 0 || edit.Hold != ""):
 		return true, s.refuse(c, ErrRejoining) // It is no duplicate, but a snapshot has overtaken its record.
 	case same:
 		ack := acknowledgement(records.Payer(key), !c.recalled)
@@ -235,7 +237,7 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 	if edit.Tokens == 0 && edit.Hold == "" {
 		s.log(c, e)
 	} else {
-		why = s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold})
+		why = s.payForEdit(c, e, edit)
 	}
 	if c.logged && c.large == nil {
 		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes())*timePerLoggedByte, s.now())

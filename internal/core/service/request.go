@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds and *PoolRequest.
+// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget and *PoolRequest.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -21,7 +21,7 @@ type Edit struct {
 	Doc, ID string
 	Base    string
 	Tokens  int64
-	Hold    string // the ID of the pool.Hold that it settles, if any
+	Hold    string // the ID of the pool.Hold that it settles, or a model call's Receipt, if any
 	Author  text.Author
 	Patches []text.Patch
 	Pins    []text.Pin
@@ -61,8 +61,15 @@ type Totals struct{ Day pool.Day }
 // Holds asks for this shard's open holds.
 type Holds struct{}
 
-// PoolRequest reserves or releases tokens, or changes the limit.
-type PoolRequest struct{ pool.Request }
+// Budget asks for a document's budget.
+type Budget struct{ Doc string }
+
+// PoolRequest reserves or releases tokens, makes or reports a debt, or changes the limit or a budget.
+type PoolRequest struct {
+	pool.Request
+	Doc    string // if set, the request is refused unless this document exists
+	OfCall bool   // a Release names a model call, so a site that knows of no such debt must make sure
+}
 
 // Answer ends a request. Which fields are set depends on the request.
 type Answer struct {
@@ -83,7 +90,9 @@ type Answer struct {
 	Charges *dedup.Ledger
 	Totals  pool.Totals
 	Hold    *pool.Hold // after a reservation
+	Receipt string     // if that is a debt: what an edit gives as its Hold
 	Holds   *pool.HoldList
+	Budget  *pool.BudgetUse
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

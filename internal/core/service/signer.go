@@ -27,6 +27,7 @@ const (
 	hashesCluster byte = iota
 	signsVersion
 	hashesEdit
+	signsReceipt
 )
 
 var versionEncoding = base64.RawURLEncoding.Strict()

@@ -10,12 +10,14 @@ var (
 	errEmpty = problem.New(problem.NoHeadroom, "today's pool does not cover this: "+
 		"spend fewer tokens, wait for the next day, or have an administrator raise the limit")
 	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
-	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of this change of the limit: "+
+	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of a change of the limit or the budget: "+
 		"send the same request again, to any site")
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
 	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
 	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
-	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
+	errOverBudget  = problem.New(problem.NoHeadroom, "today's budget for this document, or for this agent in it, does not cover this: "+
+		"spend fewer tokens, wait for the next day, or have an administrator raise the budget")
+	errInvalid = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
 )
 
 // Asked hands over another account's request for tokens.
@@ -31,10 +33,18 @@ func (s *Service) PoolInputs() pool.Inputs {
 	return view
 }
 
+// payForEdit pays what the edit declares, or else for the model call that it names.
+func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error {
+	if debt, _, isCall := SplitReceipt(edit.Hold); isCall {
+		return s.settle(c, e, debt)
+	}
+	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, edit.Author.Name)})
+}
+
 // pay logs an entry together with its debit, or has its call wait for tokens.
 func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Error {
 	op, verdict := s.state.Account.Admit(s.PoolInputs(), request)
-	if !s.config.Log.Writable() && (verdict != pool.Paid || !s.config.Log.SpeculationCovers(op)) {
+	if !s.config.Log.Writable() && (verdict != pool.Paid || s.state.Account.Budgeted(request.Spender) || !s.config.Log.SpeculationCovers(op)) {
 		return ErrRejoining
 	}
 	switch {
@@ -44,6 +54,10 @@ func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Er
 		return nil
 	case verdict == pool.Invalid:
 		return s.refuse(c, errInvalid)
+	case verdict == pool.Running:
+		return errCallRunning
+	case verdict == pool.OverBudget:
+		return s.refuseOnceFresh(c, errOverBudget) // another site may just have applied this very edit, or freed some of the budget
 	case verdict == pool.Closed:
 		return s.refuse(c, errHoldClosed)
 	case verdict == pool.OverBound:
@@ -101,6 +115,12 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if why, wait := s.config.Log.Unwritable(); why != nil {
 		return s.awaitWritable(c, why, wait)
 	}
+	if request.Doc != "" && s.state.Docs.Get(request.Doc) == nil {
+		return s.refuseOnceFresh(c, errNoDocument)
+	}
+	if request.Kind == pool.Release && request.OfCall && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
+		return s.awaitNews(c, errUnsure)
+	}
 	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Request)
 }
 
@@ -112,10 +132,10 @@ func (s *Service) answerPool(e *entry.Entry) {
 		return
 	}
 	request := c.request.(*PoolRequest)
-	if request.Kind != pool.Reserve {
+	if request.Kind != pool.Reserve && request.Kind != pool.Owe {
 		s.answer(c, Answer{})
 	} else if hold, ok := s.state.Account.Hold(s.PoolInputs(), request.Hold); ok {
-		s.answer(c, Answer{Hold: &hold})
+		s.answer(c, Answer{Hold: &hold, Receipt: s.receipt(hold)})
 	} else {
 		s.Recall(e)
 	}
@@ -123,6 +143,14 @@ func (s *Service) answerPool(e *entry.Entry) {
 
 func (*Holds) try(s *Service, c *call) *problem.Error {
 	return s.answer(c, Answer{Holds: s.state.Account.Holds(s.PoolInputs())})
+}
+
+func (b *Budget) try(s *Service, c *call) *problem.Error {
+	if s.state.Docs.Get(b.Doc) == nil {
+		return s.refuseOnceFresh(c, errNoDocument)
+	}
+	use := s.state.Account.Budget(s.PoolInputs(), pool.SpenderOf(b.Doc, ""))
+	return s.answer(c, Answer{Budget: &use})
 }
 
 func (t *Totals) try(s *Service, c *call) *problem.Error {

@@ -98,7 +98,7 @@ func (m *Machine) Stable() mesh.Vector {
 // ReserveID notes that an edit has been logged, at the given place. Its ID is in use from this moment.
 func (m *Machine) ReserveID(e *entry.Entry, site mesh.Site, seq uint64) {
 	e.Record = &dedup.Record{
-		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, e.Op.Tokens), Op: e.Op,
+		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, e.Op.Declared()), Op: e.Op,
 	}
 	m.Records.Add(e.Record)
 }
@@ -121,6 +121,10 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 	m.seen[site] = m.seen[site].Join(e.Seen)
 	m.Account.Apply(site, e.Op)
 	switch e.Kind {
+	case entry.Note:
+		if e.Op.PaysDebt() {
+			m.Records.AddPayment(site, m.applied[site], e.Op)
+		}
 	case entry.Create:
 		e.Duplicate = m.Docs.Get(e.Doc) != nil
 		if !e.Duplicate {

@@ -1,0 +1,251 @@
+package pool
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A budget caps a day's tokens for one document, and for each agent in it. It is escrow again, within one shard.
+//
+// Each site may draw on a third of each cap, and shifts part of its room to another site that asks. Ops only add
+// to what each site has drawn, so they commute. A site's room is its third less what it has drawn.
+//
+// A budget can be set below what a site has already drawn, and the others may not know that yet. So each member
+// adopts a new budget in its log, and nobody spends on the document until it has applied every member's adoption.
+// From then on no site's room falls below zero, every site knows the rooms that are below zero already, and it
+// keeps as much of its own room unspent. So the rooms' sum, which is the cap less all that is drawn, stays at or above zero.
+
+// NoLimit is the limit of a cap that is not set.
+const NoLimit = -1
+
+// Limits are the caps of a budget.
+type Limits struct{ Doc, Agent int64 }
+
+// Spender names a document, and an agent in it, by hashes: every charge carries one.
+// With no agent it stands for the document as a whole. The zero Spender is under no budget.
+type Spender struct{ doc, agent uint64 }
+
+// SpenderOf returns the Spender for an agent in a document.
+func SpenderOf(doc, agent string) Spender { return Spender{hashName(doc), hashName(agent)} }
+
+func hashName(name string) uint64 { return siphash.Hash(0, 0, []byte(name)) | 1 }
+
+func (s Spender) whole() Spender { return Spender{doc: s.doc} }
+
+func (s Spender) compare(o Spender) int {
+	return cmp.Or(cmp.Compare(s.doc, o.doc), cmp.Compare(s.agent, o.agent))
+}
+
+func (s Spender) encode(w *wire.Writer) {
+	w.Bool(s.doc != 0)
+	if s.doc != 0 {
+		w.Fixed64(s.doc)
+		w.Fixed64(s.agent)
+	}
+}
+
+func decodeSpender(r *wire.Reader) Spender {
+	if !r.Bool() {
+		return Spender{}
+	}
+	return Spender{r.Fixed64(), r.Fixed64()}
+}
+
+type budget struct {
+	Limits
+	version int64             // Of two that race, the higher counts. No two sites choose the same.
+	adopted [mesh.Sites]int64 // The highest version that each site's log has adopted.
+}
+
+// budgets are a book's budgets, and what has been drawn on its open day.
+type budgets struct {
+	of        map[uint64]budget
+	unadopted map[uint64]bool // The documents whose budget some site has yet to adopt.
+	// drawn is kept for every document, so that a budget that is set at noon counts the morning too.
+	drawn map[Spender][mesh.Sites]int64
+}
+
+// maxCounted bounds drawn. Beyond it, a shard counts further agents only in documents that have a budget.
+const maxCounted = 4096
+
+func newBudgets() budgets {
+	return budgets{map[uint64]budget{}, map[uint64]bool{}, map[Spender][mesh.Sites]int64{}}
+}
+
+func (bs budgets) clone() budgets {
+	return budgets{maps.Clone(bs.of), maps.Clone(bs.unadopted), maps.Clone(bs.drawn)}
+}
+
+// adopt applies an op that sets a budget or adopts it. Both carry all of it.
+func (bs budgets) adopt(site mesh.Site, op Op) {
+	b := bs.of[op.spender.doc]
+	if op.at > b.version {
+		b.Limits, b.version = Limits{op.Tokens, op.standing}, op.at
+	}
+	b.adopted[site] = max(b.adopted[site], op.at)
+	bs.put(op.spender.doc, b)
+}
+
+func (bs budgets) put(doc uint64, b budget) {
+	bs.of[doc] = b
+	delete(bs.unadopted, doc)
+	if !b.adoptedBy(mesh.Everyone) {
+		bs.unadopted[doc] = true
+	}
+}
+
+func (b budget) adoptedBy(sites mesh.SiteSet) bool {
+	for site := range sites.All() {
+		if b.adopted[site] < b.version {
+			return false
+		}
+	}
+	return true
+}
+
+func (b budget) op(doc uint64, day Day) Op {
+	return Op{kind: opBudget, Day: day, Tokens: b.Doc, standing: b.Agent, at: b.version, spender: Spender{doc: doc}}
+}
+
+func (bs budgets) add(s Spender, site mesh.Site, tokens int64) {
+	drawn := bs.drawn[s]
+	drawn[site] += tokens
+	bs.drawn[s] = drawn
+}
+
+// draw counts an op's tokens against its document and its agent.
+func (b *book) draw(site mesh.Site, op Op, tokens int64) {
+	if op.Day != b.day || op.spender.doc == 0 || tokens == 0 {
+		return
+	}
+	b.budgets.add(op.spender.whole(), site, tokens)
+	if op.spender.agent != 0 {
+		b.budgets.add(op.spender, site, tokens)
+	}
+}
+
+func (b *book) shift(site mesh.Site, op Op) {
+	if op.Day == b.day {
+		b.budgets.add(op.spender, site, op.Tokens)
+		b.budgets.add(op.spender, op.peer.Site, -op.Tokens)
+	}
+}
+
+// counted leaves out the agent if there is no need and no room to count it.
+func (bs budgets) counted(s Spender) Spender {
+	if len(bs.drawn) < maxCounted {
+		return s
+	}
+	_, known := bs.drawn[s]
+	if _, budgeted := bs.of[s.doc]; known || budgeted {
+		return s
+	}
+	return s.whole()
+}
+
+// A capRoom is the room that each member has under one cap. A member also has the room of the sites that it acts for.
+type capRoom struct {
+	on   Spender
+	room [mesh.Sites]int64
+}
+
+func (c capRoom) left() int64 { return sum(c.room) }
+
+// spendable is a site's room, less what the others have overdrawn.
+func (c capRoom) spendable(site mesh.Site) int64 {
+	tokens := c.room[site]
+	for other := range mesh.Everyone.Without(site).All() {
+		tokens += min(c.room[other], 0)
+	}
+	return tokens
+}
+
+// capsOn yields the caps that bind a spender, as of a day that is not before the book's.
+func (b *book) capsOn(s Spender, day Day) iter.Seq[capRoom] {
+	return func(yield func(capRoom) bool) {
+		budget, budgeted := b.budgets.of[s.doc]
+		if !budgeted {
+			return
+		}
+		if budget.Doc != NoLimit && !yield(b.roomUnder(s.whole(), budget.Doc, day)) {
+			return
+		}
+		if budget.Agent != NoLimit && s.agent != 0 {
+			yield(b.roomUnder(s, budget.Agent, day))
+		}
+	}
+}
+
+func (b *book) roomUnder(on Spender, limit int64, day Day) capRoom {
+	c, drawn := capRoom{on: on}, b.drawnOn(on, day)
+	for site := range mesh.Everyone.All() {
+		c.room[b.agent(site)] += share(limit, int(site), mesh.Sites) - drawn[site]
+	}
+	return c
+}
+
+func (b *book) drawnOn(s Spender, day Day) [mesh.Sites]int64 {
+	if day > b.day {
+		return [mesh.Sites]int64{}
+	}
+	return b.budgets.drawn[s]
+}
+
+// BudgetUse is a document's budget, and how much of it is spent or held today.
+type BudgetUse struct {
+	Limits
+	Day  Day
+	Used int64
+}
+
+// Budget returns a document's budget as the applied entries have it.
+func (a *Account) Budget(v Inputs, of Spender) BudgetUse {
+	use := BudgetUse{Limits: Limits{NoLimit, NoLimit}, Day: a.day(v)}
+	if b, budgeted := a.applied.budgets.of[of.doc]; budgeted {
+		use.Limits = b.Limits
+	}
+	use.Used = sum(a.applied.drawnOn(of.whole(), use.Day))
+	return use
+}
+
+// Budgeted reports whether a spender's document has ever had a budget. A site's room is then known only while it may write.
+func (a *Account) Budgeted(s Spender) bool {
+	_, budgeted := a.ahead.budgets.of[s.doc]
+	return budgeted
+}
+
+func (bs budgets) encode(w *wire.Writer) {
+	w.Count(len(bs.of))
+	for _, doc := range slices.Sorted(maps.Keys(bs.of)) {
+		b := bs.of[doc]
+		w.Fixed64(doc)
+		w.Int(b.Doc)
+		w.Int(b.Agent)
+		w.Int(b.version)
+		encodeBySite(w, b.adopted)
+	}
+	w.Count(len(bs.drawn))
+	for _, s := range slices.SortedFunc(maps.Keys(bs.drawn), Spender.compare) {
+		s.encode(w)
+		encodeBySite(w, bs.drawn[s])
+	}
+}
+
+func decodeBudgets(r *wire.Reader) budgets {
+	bs := newBudgets()
+	for range r.Count() {
+		bs.put(r.Fixed64(), budget{Limits{r.Int(), r.Int()}, r.Int(), decodeBySite(r)})
+	}
+	for range r.Count() {
+		s := decodeSpender(r)
+		bs.drawn[s] = decodeBySite(r)
+	}
+	return bs
+}
