@@ -105,7 +105,9 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return p.op, Paid
 	case !dawning && a.hopeless(v, day, req, p):
 		return Op{}, Empty
-	case p.elsewhere, budget == Pending:
+	case p.elsewhere:
+		return Op{}, Pending
+	case budget == Pending:
 		return Op{}, Pending
 	case !dawning && req.Kind == Charge && a.outranked(v, day):
 		return Op{}, Outranked
