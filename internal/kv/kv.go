@@ -49,6 +49,7 @@ const (
 	Append           // adds Value to the end of the key's value; never mixed with Set on one key
 	Delete           // removes one key
 	DeleteRange      // removes the keys in [Key, Value)
+	Scrub            // changes no key. The values that have been deleted or replaced in [Key, Value) soon leave the disk's files, also after a crash.
 )
 
 // Op is one step of a batch. Its bytes must not change afterwards.
@@ -64,6 +65,7 @@ func (b *Batch) Set(key, value []byte)       { *b = append(*b, Op{Set, key, valu
 func (b *Batch) Append(key, value []byte)    { *b = append(*b, Op{Append, key, value}) }
 func (b *Batch) Delete(key []byte)           { *b = append(*b, Op{Delete, key, nil}) }
 func (b *Batch) DeleteRange(from, to []byte) { *b = append(*b, Op{DeleteRange, from, to}) }
+func (b *Batch) Scrub(from, to []byte)       { *b = append(*b, Op{Scrub, from, to}) }
 
 // After returns the first key beyond all those that begin with prefix,
 // which must hold a byte below 0xff.

@@ -207,6 +207,7 @@ func (d *disk) erase(shard mesh.Shard) <-chan error {
 	go func() {
 		var batch kv.Batch
 		batch.DeleteRange(replica.Prefix(shard), kv.After(replica.Prefix(shard)))
+		batch.Scrub(replica.Prefix(shard), kv.After(replica.Prefix(shard))) // This node will not hear of the shard's later erasures.
 		erased <- d.Commit(batch)
 	}()
 	return erased

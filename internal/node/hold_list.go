@@ -118,26 +118,27 @@ func (n *Node) ReleaseHoldsOf(ctx context.Context, chosen func(Holder) bool) {
 	var shards sync.WaitGroup
 	for shard := range n.directory.Layout().Mine.Each() {
 		if slices.ContainsFunc(n.board.Tally.Holders(day, shard), chosen) {
-			shards.Go(func() { n.releaseInShard(ctx, shard, chosen) })
+			// What fails is still in the tally, for the next call.
+			shards.Go(func() { _ = n.releaseInShard(ctx, shard, func(hold pool.Hold) bool { return chosen(hold.Holder) }) })
 		}
 	}
 	shards.Wait()
 }
 
-func (n *Node) releaseInShard(ctx context.Context, shard mesh.Shard, chosen func(Holder) bool) {
+func (n *Node) releaseInShard(ctx context.Context, shard mesh.Shard, chosen func(pool.Hold) bool) error {
 	answer, err := n.ask(ctx, shard, &replica.Holds{})
 	if err != nil {
-		return
+		return err
 	}
 	releases, ctx := errgroup.WithContext(ctx)
 	releases.SetLimit(releasesAtOnce)
 	for hold := range answer.Holds.After("") {
-		if ctx.Err() == nil && chosen(hold.Holder) {
+		if ctx.Err() == nil && chosen(hold) {
 			releases.Go(func() error {
 				_, err := n.poolHere(ctx, poolRequest{shard, pool.Request{Kind: pool.Release, Hold: hold.ID}})
 				return err
 			})
 		}
 	}
-	_ = releases.Wait() // What failed is still in the tally, for the next call.
+	return releases.Wait()
 }

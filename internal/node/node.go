@@ -128,6 +128,7 @@ func Start(config Config) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
+		n.emptyLeftovers,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

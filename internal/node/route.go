@@ -48,6 +48,10 @@ var (
 	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
+
+	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
+	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
+	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
 )
 
 type servable interface {
@@ -60,6 +64,7 @@ var methods = []servable{
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodReserve, methodUsage, methodHolds,
+	methodErase, methodLegalHold, methodReleaseAll,
 }
 
 var (

@@ -59,6 +59,7 @@ type ShardStatus struct {
 	StalenessMS int64            `json:"staleness_ms"`
 	Quota       int64            `json:"quota"` // today's tokens that this replica may spend
 	Backfilled  bool             `json:"backfilled"`
+	Erasures    bool             `json:"erasures,omitempty"` // some document of the shard has been erased
 	MovingTo    string           `json:"moving_to,omitempty"`
 	Docs        int              `json:"docs"` // in memory
 }
@@ -168,7 +169,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			Shard: int(shard), Node: n.Name(), State: stateOf(condition), Waiting: condition.Waiting,
 			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
-			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs,
+			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs, Erasures: condition.Erasures,
 		}
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]

@@ -30,6 +30,7 @@ const (
 	NameTaken        Code = "name_taken"
 	LimitTooLow      Code = "limit_too_low"
 	HoldLimit        Code = "hold_limit"
+	LegalHold        Code = "legal_hold"
 	NoMatch          Code = "no_match"
 	Ambiguous        Code = "ambiguous"
 	Internal         Code = "internal"

@@ -33,11 +33,11 @@ func (w *World) converge(limit time.Duration) {
 	}
 }
 
+// charge names a row of the ledger.
+type charge struct{ doc, id string }
+
 // audit checks the converged text and the ledgers against everything that clients were told.
 func (w *World) audit(bothMayBeKept bool) {
-	type charge struct {
-		doc, id string
-	}
 	if w.setup.Calls {
 		w.auditAllSpend()
 	}
@@ -66,6 +66,9 @@ func (w *World) audit(bothMayBeKept bool) {
 				}
 				charged[charge{row.Doc, row.ID}] = row.Tokens
 			}
+		}
+		if s.id == 0 {
+			w.owedByMatters(owed, charged)
 		}
 		if !maps.Equal(charged, owed) {
 			w.failf("%s's ledger has %d charges, which are not the %d of the applied edits", siteName(s.id), len(charged), len(owed))

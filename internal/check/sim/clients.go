@@ -38,6 +38,7 @@ type pendingRequest struct {
 	request replica.Request
 	edit    *edit
 	forged  bool // it names a version that no site issued
+	apart   bool // it is about a document that the oracle does not follow
 	sent    time.Duration
 	then    func(replica.Answer)
 }

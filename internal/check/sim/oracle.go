@@ -160,6 +160,10 @@ func (w *World) allSound() bool {
 // answered judges one answer. freshAt is the moment up to which its site claims to have every acknowledged edit.
 func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt time.Duration) {
 	e := answer.Tag.(*pendingRequest)
+	if e.apart {
+		e.then(answer)
+		return
+	}
 	switch request := e.request.(type) {
 	case *replica.Edit:
 		w.edited(e, answer)

@@ -20,6 +20,15 @@ func Run(seed uint64, trace io.Writer) (Coverage, error) {
 	return NewWorld(seed, drawSetup(seed), trace).runSeed(seed)
 }
 
+// RunWithErasures is Run with clients that also erase documents, and place legal holds. In odd seeds every edit is a large one.
+func RunWithErasures(seed uint64, trace io.Writer) (ErasingCoverage, error) {
+	setup := drawSetup(seed%2*payloadSeeds + seed)
+	setup.Erases, setup.AllShards = true, false
+	w := NewWorld(seed, setup, trace)
+	_, err := w.runSeed(seed)
+	return w.Erased, err
+}
+
 func (w *World) runSeed(seed uint64) (coverage Coverage, err error) {
 	defer func() {
 		if p := recover(); p != nil {
@@ -48,7 +57,11 @@ func (w *World) runSeed(seed uint64) (coverage Coverage, err error) {
 	if twoClocksJump && w.failure == nil {
 		w.putClocksRight()
 	}
-	for _, phase := range []func(){w.heal, w.loseOne, w.heal, func() { w.audit(!calm) }} {
+	phases := []func(){w.heal, w.loseOne, w.heal}
+	if w.setup.Erases {
+		phases = append(phases, w.eraseAlone, w.heal, w.auditErasures)
+	}
+	for _, phase := range append(phases, func() { w.audit(!calm) }) {
 		if w.failure == nil {
 			phase()
 		}
@@ -132,6 +145,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 		})
 	}
 	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
+	if w.setup.Erases {
+		every(20*time.Millisecond, w.actOnMatter)
+	}
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
 	if w.setup.Exits {
 		chosen = append(chosen, exitFaults...)

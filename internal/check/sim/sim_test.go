@@ -47,20 +47,30 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64, trace io.Writer)
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
+	eachSeedWithCoverage(t, *seeds, allShardsEvery, Run)
+}
+
+func TestErasingUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/5, 20, RunWithErasures)
+}
+
+// eachSeedWithCoverage also fails if there were enough seeds to reach all that the runs count, and they did not.
+func eachSeedWithCoverage[Counts any](t *testing.T, count, enough uint64, run func(uint64, io.Writer) (Counts, error)) {
 	var (
 		mu    sync.Mutex
-		total Coverage
+		total Counts
 	)
 	sums := reflect.ValueOf(&total).Elem()
-	count := eachSeed(t, *seeds, func(seed uint64, trace io.Writer) error {
-		coverage, err := Run(seed, trace)
+	count = eachSeed(t, count, func(seed uint64, trace io.Writer) error {
+		coverage, err := run(seed, trace)
 		mu.Lock()
 		defer mu.Unlock()
 		addCounts(sums, coverage)
 		return err
 	})
 	t.Logf("%+v", total)
-	if count >= allShardsEvery {
+	if count >= enough {
 		expectAllReached(t, sums)
 	}
 }

@@ -32,6 +32,7 @@ type World struct {
 	tamper    func([]byte) []byte   // lets a test change what replicas send each other
 	network
 	oracle
+	erasing
 
 	trace   io.Writer
 	failure error
@@ -43,6 +44,7 @@ type Setup struct {
 	AllShards bool     // unless all are
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits     bool     // processes are reported to have ended, truly or not
+	Erases    bool     // clients also make, hold and erase documents of their own
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
 	Limit     int64
@@ -65,6 +67,7 @@ func NewWorld(seed uint64, setup Setup, trace io.Writer) *World {
 	w := &World{setup: setup, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	w.onStop = w.restartIfFenced
 	w.oracle.init(setup)
+	w.charges = map[charge]*sentCharge{}
 	for shard := range mesh.Shard(mesh.Shards) {
 		if setup.AllShards || slices.ContainsFunc(setup.Docs, func(doc string) bool { return mesh.ShardOf(doc) == shard }) {
 			w.shards = append(w.shards, shard)

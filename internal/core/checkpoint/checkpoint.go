@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/erasure"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -163,6 +164,8 @@ type Surroundings struct {
 	Receiving bool
 	// Refers reports whether an entry that is still to be applied has the given payload.
 	Refers func(chunk.ID) bool
+	// Cleaning is what the checkpoint does for erased documents.
+	Cleaning *erasure.Cleaning
 	// View and Tail are needed only if a site is waiting. The tail is encoded, and holds the entries beyond Forgettable.
 	View *pb.View
 	Tail []byte
@@ -193,9 +196,10 @@ func (w *Writer) Begin(around Surroundings) func() job.Result {
 	return func() job.Result {
 		encoded := encodeState()
 		batch.Set(c.Tables.State, encoded)
-		err := errors.Join(docs.AddTo(&batch), payloads.AddTo(&batch))
+		erasures, err := around.Cleaning.Batch() // It comes first, since it may rewrite records of the log that are to be dropped.
+		err = errors.Join(err, docs.AddTo(&batch), payloads.AddTo(&batch))
 		if err == nil {
-			err = c.Tables.Docs.Disk.Commit(batch)
+			err = c.Tables.Docs.Disk.Commit(append(erasures, batch...))
 		}
 		if err == nil {
 			err = snapshots.fill(c.Tables.Docs, encoded)
@@ -203,6 +207,7 @@ func (w *Writer) Begin(around Surroundings) func() job.Result {
 		return job.Result{Err: err, Then: func() {
 			docs.Finish()
 			payloads.Finish()
+			around.Cleaning.Finish()
 			w.saved, w.busy = applied, false
 			w.Checkpoints, w.LastCheckpointBytes = w.Checkpoints+1, len(encoded)+docs.Bytes
 			w.send(snapshots)

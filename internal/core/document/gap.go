@@ -2,6 +2,8 @@ package document
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -88,6 +90,9 @@ type earlier struct {
 // Inherit closes the Set that was in use before a snapshot, and keeps those of its texts that this one cannot load yet.
 // If the site is cut off before it has copied them, it can then still serve what it served before.
 func (s *Set) Inherit(old *Set) {
+	for _, name := range slices.Sorted(maps.Keys(old.erasures.pending)) {
+		s.bury(name, old.erasures.pending[name].Join(s.erasures.pending[name]))
+	}
 	for _, was := range old.open {
 		kept := was.earlier
 		if was.text != nil {
@@ -167,23 +172,33 @@ func (s *Set) noteFilled(d *Document) {
 
 // Adoption is a snapshot's records as they are to be on this disk.
 type Adoption struct {
-	tables Tables
-	docs   []*pb.NamedDocument
+	tables       Tables
+	docs, erased []*pb.NamedDocument
 }
 
 // Adopt works out what to keep of this disk's documents beside a snapshot's. It changes the records that it is given. It is for a job.
 func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
+	a := &Adoption{tables: t}
 	for _, doc := range docs {
+		if doc.GetTombstone() != nil {
+			a.erased = append(a.erased, doc)
+			continue
+		}
 		own, err := t.Record(doc.GetName())
-		if err != nil {
-			return nil, err
+		erasedHere, lastErr := t.HasTombstone(doc.GetName())
+		if err != nil || lastErr != nil {
+			return nil, errors.Join(err, lastErr)
+		}
+		if erasedHere {
+			continue // The donor has yet to hear of that.
 		}
 		if doc.Document == nil {
 			doc.Document = new(pb.Document)
 		}
 		adopt(recordFrom(own, session{}), doc.Document)
+		a.docs = append(a.docs, doc)
 	}
-	return &Adoption{t, docs}, nil
+	return a, nil
 }
 
 // adopt gives the donor's record this disk's manifest and gap.
@@ -223,5 +238,8 @@ func (a *Adoption) InUse() []string {
 func (a *Adoption) AddTo(batch *kv.Batch) {
 	for _, doc := range a.docs {
 		a.tables.putRecord(batch, doc.Name, doc.Document)
+	}
+	for _, doc := range a.erased {
+		a.tables.putTombstone(batch, doc.Name, doc.Tombstone)
 	}
 }

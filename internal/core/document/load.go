@@ -111,7 +111,7 @@ func diskError(err error) error {
 // Anything else would happen again, so the document's requests get an error until its record next leaves memory.
 func (s *Set) giveUp(d *Document, err error) {
 	s.unload(d)
-	if errors.Is(err, chunk.ErrMissing) {
+	if errors.Is(err, chunk.ErrMissing) && !d.erased {
 		s.reopenGap(d)
 	} else {
 		d.failure = err

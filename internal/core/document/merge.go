@@ -350,6 +350,9 @@ func safely(use func()) (err error) {
 
 func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
 	defer b.reset()
+	if d.erased {
+		return
+	}
 	if b.err != nil {
 		s.giveUp(d, b.err)
 		return
@@ -383,6 +386,9 @@ func (b *batch) reset() {
 
 // settleIn takes a text back from whatever made or changed it.
 func (s *Set) settleIn(d *Document, t *text.Doc) {
+	if d.erased {
+		return
+	}
 	d.text, d.weight, d.untidy = t, t.Weight(), true
 	for _, q := range d.queue[:min(len(d.queue), 64)] {
 		d.weight += q.size().Weight() // A large edit is among the first, or its document is backlogged anyway.

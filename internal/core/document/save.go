@@ -1,6 +1,7 @@
 package document
 
 import (
+	"errors"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -99,6 +100,9 @@ func (sv *Saving) Payloads(visit func(chunk.ID)) {
 func (sv *Saving) Finish() {
 	for _, saved := range sv.docs {
 		d := saved.doc
+		if d.erased {
+			continue
+		}
 		d.manifest = d.manifest.extended(saved.saved())
 		d.unsaved = slices.Clone(d.unsaved[d.beingSaved:])
 		d.beingSaved, d.busy = 0, false
@@ -107,7 +111,7 @@ func (sv *Saving) Finish() {
 	}
 }
 
-// ChangedSince reads the saved records of the documents that have changed since the given entries, for a snapshot.
+// ChangedSince reads the saved records and tombstones of the documents that have changed since the given entries, for a snapshot.
 func (t Tables) ChangedSince(since mesh.Vector, inUse map[string]bool) (docs []*pb.NamedDocument, err error) {
 	err = t.eachRecord("", func(name string, m *pb.Document) bool {
 		if !since.Includes(pb.Vector(m.Touched)) {
@@ -115,6 +119,11 @@ func (t Tables) ChangedSince(since mesh.Vector, inUse map[string]bool) (docs []*
 		}
 		return true
 	})
+	err = errors.Join(err, t.eachTombstone(t.Tombstones, func(name string, touched mesh.Vector) {
+		if !since.Includes(touched) {
+			docs = append(docs, &pb.NamedDocument{Name: name, Tombstone: &pb.Tombstone{Touched: pb.Numbers(touched)}})
+		}
+	}))
 	return docs, err
 }
 

@@ -95,6 +95,8 @@ type Set struct {
 	dirty  []*Document // those whose records have changed since the last checkpoint began
 	gaps   gaps
 
+	erasures erasures
+
 	jobBytes   int // of the node's share for jobs
 	newWork    bool
 	saveWanted bool
@@ -118,6 +120,7 @@ type Document struct {
 
 	usedAt                  mesh.Instant
 	isActive, isDirty, busy bool // busy: a checkpoint is writing its record
+	erased                  bool // it has left its Set, and only jobs that were under way still refer to it
 }
 
 // Open starts from what the disk holds. It reads no document.
@@ -126,7 +129,10 @@ func Open(config Config) (*Set, error) {
 		site: config.Site, shard: config.Shard, tables: config.Tables, tuning: config.Tuning, node: config.Node,
 		start: config.Start, fail: config.Fail, listener: config.Listener, byName: map[string]*Document{},
 	}
-	return s, s.gaps.load(s.tables)
+	if err := s.gaps.load(s.tables); err != nil {
+		return nil, err
+	}
+	return s, s.loadErasures()
 }
 
 // Close gives back the Set's memory. The results of its jobs are ignored from now on.
@@ -172,6 +178,9 @@ func (s *Set) SetTime(now Time) {
 func (s *Set) Get(name string) *Document {
 	d := s.byName[name]
 	if d == nil {
+		if s.isBeingErased(name) {
+			return nil
+		}
 		m, err := s.tables.Record(name)
 		if err != nil {
 			s.fail(err)
@@ -233,14 +242,14 @@ func (s *Set) touch(d *Document, at Position) {
 }
 
 func (s *Set) markDirty(d *Document) {
-	if !d.isDirty {
+	if !d.isDirty && !d.erased {
 		d.isDirty, s.dirty = true, append(s.dirty, d)
 	}
 }
 
 func (s *Set) activate(d *Document) {
 	s.newWork = true
-	if !d.isActive {
+	if !d.isActive && !d.erased {
 		d.isActive, s.active = true, append(s.active, d)
 	}
 }
@@ -255,7 +264,9 @@ func (d *Document) Weight() int { return d.weight }
 
 // List returns, in order, up to limit of the names that begin with prefix, sort beyond after, and pass the filter.
 func (s *Set) List(prefix, after string, limit int, filter func(name string) bool) ([]string, error) {
-	listed := func(name string) bool { return strings.HasPrefix(name, prefix) && name > after && filter(name) }
+	listed := func(name string) bool {
+		return strings.HasPrefix(name, prefix) && name > after && !s.isBeingErased(name) && filter(name)
+	}
 	var names []string
 	records := s.tables.Records
 	err := s.tables.Disk.Keys(records.Named(max(prefix, after)), kv.After(records.Named(prefix)), func(key []byte) bool {

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -23,6 +24,11 @@ const (
 	Begin                  // a view: each member's log opens with one, which has seen all that the view starts with
 	// largeEdit is how an Edit with a payload is encoded, so that it can be told by its first byte.
 	largeEdit
+	Erase          // Doc, with its companions
+	PlaceLegalHold // on Doc
+	LiftLegalHold  // the holds on Doc that the entry has seen
+	// redactedEdit is how an Edit is encoded once it is Redacted.
+	redactedEdit
 	kinds
 )
 
@@ -33,6 +39,8 @@ type Entry struct {
 	Op   pool.Op
 	Doc  string
 	Edit document.Edit
+	// Redacted means that the edit has lost its words, because an erasure of Doc is committed.
+	Redacted bool
 
 	// Of the view that it begins.
 	View     uint64
@@ -50,10 +58,20 @@ type Local struct {
 	// These are set when it is applied.
 	Payer     *dedup.Record // the copy of the edit that is charged
 	Duplicate bool          // another copy of the edit was applied first, or the document existed
+	Erased    bool          // its document is gone, through this entry or another
 }
 
 // NoOp is what remains of an edit that lost an ID conflict: its place in the log, and the end of its hold.
 func (e *Entry) NoOp() *Entry { return &Entry{Seen: e.Seen, Op: e.Op.ForNoOp()} }
+
+// HasWords reports whether the entry holds anything that must go when its document is erased.
+func (e *Entry) HasWords() bool { return e.Kind == Edit && !e.Redacted }
+
+// Redact leaves only what the shard needs of an edit of an erased document: its place, its ID and its charge.
+func (e *Entry) Redact() {
+	kept := document.Edit{Edit: text.Edit{Site: e.Edit.Site, Key: e.Edit.Key}, ID: e.Edit.ID}
+	*e = Entry{Kind: Edit, Seen: e.Seen, Op: e.Op, Doc: e.Doc, Edit: kept, Redacted: true, Local: e.Local}
+}
 
 // Payload names the chunk that holds a large edit's patches.
 func (e *Entry) Payload() (id chunk.ID, isLarge bool) {
@@ -97,9 +115,12 @@ func Content(key uint64, tokens int64) uint32 {
 
 func (e *Entry) Encode() []byte {
 	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes())
-	if e.Edit.Payload != nil {
+	switch {
+	case e.Redacted:
+		w.Byte(byte(redactedEdit))
+	case e.Edit.Payload != nil:
 		w.Byte(byte(largeEdit))
-	} else {
+	default:
 		w.Byte(byte(e.Kind))
 	}
 	w.Vector(e.Seen)
@@ -109,6 +130,8 @@ func (e *Entry) Encode() []byte {
 		w.Uint(e.View)
 		w.Byte(byte(e.Members))
 		w.Uint(uint64(e.Timeline))
+	case Erase, PlaceLegalHold, LiftLegalHold:
+		w.Text(e.Doc)
 	case Create, OldestBase:
 		w.Text(e.Doc)
 		w.Vector(e.Edit.Base)
@@ -123,12 +146,14 @@ func (e *Entry) Encode() []byte {
 func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	r := wire.NewReader(data)
 	e := &Entry{Kind: Kind(r.Below(uint64(kinds))), Seen: r.Vector(), Op: pool.DecodeOp(r)}
-	if e.Kind == largeEdit {
-		e.Kind = Edit
+	if e.Kind == largeEdit || e.Kind == redactedEdit {
+		e.Kind, e.Redacted = Edit, e.Kind == redactedEdit
 	}
 	switch e.Kind {
 	case Begin:
 		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(r.Below(1<<32))
+	case Erase, PlaceLegalHold, LiftLegalHold:
+		e.Doc = r.Text()
 	case Create, OldestBase:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case Edit:

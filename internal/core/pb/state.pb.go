@@ -360,6 +360,52 @@ func (x *Document) GetLegalHold() []uint64 {
 	return nil
 }
 
+// Tombstone is all that is left of an erased document.
+type Tombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's applied entries when it was erased.
+	Touched       []uint64 `protobuf:"varint,1,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tombstone) GetTouched() []uint64 {
+	if x != nil {
+		return x.Touched
+	}
+	return nil
+}
+
 // Checkpoint is what a shard's applied entries add up to, apart from its documents.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +425,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +437,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +450,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetApplied() []uint64 {
@@ -476,14 +522,16 @@ type NamedDocument struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Document *Document              `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
 	// The donor has its text in memory, so clients will probably want it at once.
-	InUse         bool `protobuf:"varint,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	InUse bool `protobuf:"varint,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// In place of the document, if that is erased.
+	Tombstone     *Tombstone `protobuf:"bytes,4,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +543,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +556,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -532,6 +580,13 @@ func (x *NamedDocument) GetInUse() bool {
 	return false
 }
 
+func (x *NamedDocument) GetTombstone() *Tombstone {
+	if x != nil {
+		return x.Tombstone
+	}
+	return nil
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same in each repeat of one request, so that a donor answers only once.
@@ -545,7 +600,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +612,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +625,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -611,7 +666,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +678,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +691,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetView() *View {
@@ -693,14 +748,16 @@ type Chunk struct {
 	Document string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
 	Ref      *ChunkRef              `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
 	// Empty in a request, and in a reply if the donor does not have the chunk.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The donor lacks it because its document is erased.
+	Erased        bool `protobuf:"varint,4,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +769,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +782,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -749,6 +806,13 @@ func (x *Chunk) GetData() []byte {
 	return nil
 }
 
+func (x *Chunk) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 type ChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -759,7 +823,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +835,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +848,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -811,7 +875,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +887,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +900,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -869,7 +933,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +945,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +958,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -955,7 +1019,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1031,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1044,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1028,7 +1092,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1104,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1117,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1074,7 +1138,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1150,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1163,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1127,7 +1191,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1203,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1216,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1181,7 +1245,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1257,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1270,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1244,7 +1308,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1320,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1333,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1318,7 +1382,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1394,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1407,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1372,7 +1436,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1448,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1461,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -1430,7 +1494,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1506,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1540,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1552,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1592,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1604,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1646,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1658,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1705,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1717,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1730,7 @@ func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Seen.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Seen) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Checkpoint_Seen) GetEntries() []uint64 {
@@ -1686,7 +1750,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1762,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1775,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -1775,7 +1839,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\bR\x04text\"\xb5\x02\n" +
+	"\x04text\x18\x03 \x01(\bR\x04text\"%\n" +
+	"\tTombstone\x12\x18\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xb5\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -1788,11 +1854,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\aaccount\x18\b \x01(\fR\aaccount\x12#\n" +
 	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x1a \n" +
 	"\x04Seen\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"k\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\x9f\x01\n" +
 	"\rNamedDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bdocument\x18\x02 \x01(\v2\x13.quillmesh.DocumentR\bdocument\x12\x15\n" +
-	"\x06in_use\x18\x03 \x01(\bR\x05inUse\"W\n" +
+	"\x06in_use\x18\x03 \x01(\bR\x05inUse\x122\n" +
+	"\ttombstone\x18\x04 \x01(\v2\x14.quillmesh.TombstoneR\ttombstone\"W\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
@@ -1804,11 +1871,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x03(\x04R\x05floor\x12\x12\n" +
 	"\x04tail\x18\x05 \x01(\fR\x04tail\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x126\n" +
-	"\tdocuments\x18\a \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\"^\n" +
+	"\tdocuments\x18\a \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\"v\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
+	"\x06erased\x18\x04 \x01(\bR\x06erased\"P\n" +
 	"\fChunkRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x10.quillmesh.ChunkR\x06chunks\"N\n" +
@@ -1870,65 +1938,67 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
 	(*Manifest)(nil),           // 2: quillmesh.Manifest
 	(*Document)(nil),           // 3: quillmesh.Document
-	(*Checkpoint)(nil),         // 4: quillmesh.Checkpoint
-	(*NamedDocument)(nil),      // 5: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 6: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 7: quillmesh.Snapshot
-	(*Chunk)(nil),              // 8: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 9: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 10: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 11: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 12: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 13: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 14: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 15: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 16: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 17: quillmesh.IDRow
-	(*IDRequest)(nil),          // 18: quillmesh.IDRequest
-	(*IDReply)(nil),            // 19: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 20: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 21: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 22: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 23: quillmesh.Document.Gap
-	(*Checkpoint_Seen)(nil),    // 24: quillmesh.Checkpoint.Seen
-	(*ArchiveReply_Block)(nil), // 25: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 26: quillmesh.View
+	(*Tombstone)(nil),          // 4: quillmesh.Tombstone
+	(*Checkpoint)(nil),         // 5: quillmesh.Checkpoint
+	(*NamedDocument)(nil),      // 6: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 7: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 8: quillmesh.Snapshot
+	(*Chunk)(nil),              // 9: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 10: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 11: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 12: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 13: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 14: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 15: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 16: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 17: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 18: quillmesh.IDRow
+	(*IDRequest)(nil),          // 19: quillmesh.IDRequest
+	(*IDReply)(nil),            // 20: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 21: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 22: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 23: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 24: quillmesh.Document.Gap
+	(*Checkpoint_Seen)(nil),    // 25: quillmesh.Checkpoint.Seen
+	(*ArchiveReply_Block)(nil), // 26: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 27: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	20, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	21, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	22, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	21, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	22, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	23, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	23, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	24, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	24, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	25, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
 	3,  // 10: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	26, // 11: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	5,  // 12: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 13: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	8,  // 14: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	8,  // 15: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 16: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 17: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	8,  // 18: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 19: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	25, // 20: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	17, // 21: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	17, // 22: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 11: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	27, // 12: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	6,  // 13: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 14: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	9,  // 15: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	9,  // 16: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 17: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 18: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	9,  // 19: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 20: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	26, // 21: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	18, // 22: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	18, // 23: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -1943,7 +2013,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,11 +18,12 @@ func (r *Replica) installing() bool { return r.snapshots.Installing() }
 // checkpoint begins one when it is due, or at once if another site is waiting for a snapshot.
 func (r *Replica) checkpoint(tick bool) {
 	ordered := r.checkpoints.Ordered()
-	due := tick && r.checkpoints.Due()
+	due := tick && (r.checkpoints.Due() || r.cleaner.Due(r.snapshots.Receiving()))
 	if r.checkpoints.Busy() || r.installing() || ordered == 0 && !due {
 		return
 	}
 	around := checkpoint.Surroundings{Receiving: r.snapshots.Receiving(), Refers: r.refersTo}
+	around.Cleaning = r.cleaner.Begin(r.state.Docs, around.Receiving)
 	if ordered != 0 {
 		around.View, around.Tail = r.view.Current().Proto(), r.tailFor(ordered)
 	}

@@ -39,12 +39,12 @@ func (r *Replica) decodeReceived(site mesh.Site, data []byte) (e *entry.Entry, m
 		return nil, false
 	}
 	id, isLarge := e.Payload()
-	return e, !isLarge || r.transfer.Payloads.Require(id, site)
+	return e, !isLarge || r.state.Docs.Erased(id.Doc) || r.transfer.Payloads.Require(id, site)
 }
 
 // appendTo appends an entry to a site's log. An edit reserves its ID from this moment.
 func (r *Replica) appendTo(site mesh.Site, s slot) {
-	seq := r.logs.Append(site, s)
+	seq := r.logs.Append(site, r.redactIfErased(s))
 	if s.Entry.Kind == entry.Edit {
 		r.reserveID(s.Entry, site, seq)
 	}

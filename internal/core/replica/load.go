@@ -108,9 +108,9 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 	}
 	r.reserveID(e, dot.Site, dot.Seq)
 	if id, isLarge := e.Payload(); isLarge {
-		has, err := r.tables.Docs.Chunks().Has(id)
+		lacks, err := r.tables.Docs.Lacks(id)
 		r.fail(err)
-		if !has && err == nil {
+		if lacks && err == nil {
 			return nil, errors.New("a large edit's patches are missing")
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/erasure"
 	"quillmesh.dev/quillmesh/internal/core/freshness"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -78,6 +79,7 @@ type Replica struct {
 	checkpoints *checkpoint.Writer
 	snapshots   *checkpoint.Receiver
 	transfer    *transfer.Endpoint
+	cleaner     *erasure.Cleaner
 
 	speculation *speculation
 	received    []*speculative // the other sites', for a view not yet entered
@@ -119,8 +121,9 @@ func (r *Replica) Close() {
 // assembleState makes the parts around the state, which load then opens.
 func (r *Replica) assembleState() (err error) {
 	config, tuning := &r.config, &r.config.Tuning
+	r.cleaner = erasure.NewCleaner(erasure.Config{Logs: r.logs, Disk: config.Disk, Log: r.tables.Log, Shard: Prefix(config.Shard)})
 	r.transfer, err = transfer.Open(transfer.Config{
-		Tables: r.tables.Docs, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
+		Tables: r.tables.Docs, Peers: otherSites{r}, Erasures: erasures{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
 		Pulls: config.Shared.Pulls, Pushes: config.Shared.Pushes, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
 	}, r.tables.payloads, r.random())
 	shared := &checkpoint.Config{
@@ -194,7 +197,7 @@ func (r *Replica) Finish(result job.Result) {
 }
 
 func (r *Replica) startJob(class job.Class, run func() job.Result) {
-	r.out.Jobs = append(r.out.Jobs, job.Job{Class: class, Run: run})
+	r.out.Jobs = append(r.out.Jobs, job.Job{Class: class, Run: r.cleaner.Track(run)})
 }
 
 // MayFound says whether the node is sure that this shard has never existed (rule 10).
@@ -254,6 +257,7 @@ func (r *Replica) advance(tick bool) {
 	// Commit and apply before serving, so that requests see the newest state.
 	r.commit()
 	r.apply()
+	r.cleaner.Advance(r.state.Docs)
 	r.freshen(tick)
 	r.noteServing()
 	r.service.Serve(tick)

@@ -22,6 +22,8 @@ type (
 	Holds       = service.Holds
 	Budget      = service.Budget
 	PoolRequest = service.PoolRequest
+	Erase       = service.Erase
+	LegalHold   = service.LegalHold
 
 	Answer  = service.Answer
 	Reading = service.Reading

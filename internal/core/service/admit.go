@@ -57,11 +57,14 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return errTravelling
 	}
 	d := s.state.Docs.Get(edit.Doc)
-	if d == nil {
-		return s.refuseOnceFresh(c, errNoDocument)
-	}
 	base, ok := s.signer.parse(edit.Doc, edit.Base)
-	if !ok {
+	erased := d == nil && ok && s.state.Docs.Erased(edit.Doc)
+	switch {
+	case erased:
+		d = document.Blank(edit.Doc) // The retry of an edit that was charged must not be told that it was not.
+	case d == nil:
+		return s.refuseMissing(c, edit.Doc)
+	case !ok:
 		return s.refuse(c, errForged)
 	}
 	if why := s.checkCall(edit); why != nil {
@@ -79,6 +82,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	}
 	if known, why := s.recognise(c, d, edit); known {
 		return why
+	}
+	if erased {
+		return s.refuseOnceFresh(c, errErased)
 	}
 	speculates := edit.Hold == "" && d.Admits(base.Vector) && log.MaySpeculate()
 	if why, wait := log.Unwritable(); why != nil && !speculates {
@@ -248,6 +254,9 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 func (create *Create) try(s *Service, c *call) *problem.Error {
 	if d := s.state.Docs.Get(create.Doc); d != nil {
 		return s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: true})
+	}
+	if s.state.Docs.Erased(create.Doc) {
+		return s.refuse(c, errErased)
 	}
 	if why, wait := s.config.Log.Unwritable(); why != nil {
 		return s.awaitWritable(c, why, wait)

@@ -31,6 +31,12 @@ type Edited struct {
 func (s *Service) Applied(e *entry.Entry) {
 	s.changed = true
 	switch c := callOf(e); {
+	case e.Erased:
+		s.appliedToErased(e)
+	case e.Kind == entry.PlaceLegalHold:
+		s.Recall(e) // It must now wait until it is stable.
+	case e.Kind == entry.LiftLegalHold:
+		s.answer(c, Answer{})
 	case e.Kind == entry.Note:
 		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // What it gives may be this site's to take.
 		s.answerPool(e)

@@ -17,7 +17,7 @@ var (
 func (read *Read) try(s *Service, c *call) *problem.Error {
 	d := s.state.Docs.Get(read.Doc)
 	if d == nil {
-		return s.refuseOnceFresh(c, errNoDocument)
+		return s.refuseMissing(c, read.Doc)
 	}
 	var after, at, since mesh.Vector
 	switch cmp.Or(s.parseInto(&after, d, read.After), s.parseInto(&at, d, read.At), s.parseInto(&since, d, read.Since)) {

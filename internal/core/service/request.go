@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget and *PoolRequest.
+// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -84,6 +84,8 @@ type Answer struct {
 	DayKnown  bool
 	Duplicate bool // an edit's ID was known, or a document existed
 	Overlap   bool
+
+	OnLegalHold bool
 
 	Reading *Reading
 	Docs    []string

@@ -31,6 +31,8 @@ type Log interface {
 	SpeculationCovers(pool.Op) bool
 	// Append adds an entry to this site's log, and debits it in the same step.
 	Append(*entry.Entry)
+	// AwaitsOwn reports whether this site has logged an entry of that kind, and not yet applied it.
+	AwaitsOwn(entry.Kind) bool
 	// Overloaded reports whether committed entries arrive faster than they can be applied.
 	Overloaded() bool
 	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.

@@ -37,6 +37,7 @@ func (r *rig) MaySpeculate() bool                    { return false }
 func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
 func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.appended, e) }
 func (r *rig) Overloaded() bool                      { return false }
+func (r *rig) AwaitsOwn(entry.Kind) bool             { return false }
 func (r *rig) Crowded() bool                         { return false }
 func (r *rig) Heard() mesh.SiteSet                   { return mesh.SiteSetOf(1, 2) }
 func (r *rig) HasRecentNews() bool                   { return true }
@@ -52,7 +53,7 @@ func newRig(t *testing.T, memory int) *rig {
 	machine, err := state.Open(state.Config{
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
-			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k")},
+			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
 			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
 			Node:   resources, Start: r.jobs.Start, Listener: r.Listener(),
 		},

@@ -142,6 +142,20 @@ func (l *Logs[E]) Replace(dot Dot, slot Slot[E]) {
 	l.disk.forgetBeyond(unchanged)
 }
 
+// Rewrite gives new bytes to the entries for which rewrite returns any. They must mean the same, and are not written again.
+func (l *Logs[E]) Rewrite(rewrite func(Slot[E]) []byte) {
+	for s := range l.logs {
+		log := &l.logs[s]
+		for i, old := range log.slots {
+			if data := rewrite(old); data != nil {
+				log.bytes += log.size(data) - log.size(old.Data)
+				log.memory += len(data) - len(old.Data)
+				log.slots[i].Data = data
+			}
+		}
+	}
+}
+
 // Trim frees the memory of a site's entries up to seq. They must be committed and written.
 func (l *Logs[E]) Trim(site mesh.Site, seq uint64) {
 	if seq > min(l.votes.committed[site], l.disk.written[site]) {

@@ -120,6 +120,9 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 	m.applied[site]++
 	m.seen[site] = m.seen[site].Join(e.Seen)
 	m.Account.Apply(site, e.Op)
+	if m.applyErasure(e) {
+		return nil
+	}
 	switch e.Kind {
 	case entry.Note:
 		if e.Op.PaysDebt() {
@@ -131,7 +134,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Docs.Create(e.Doc, m)
 			m.documents++
 		}
-	case entry.Edit, entry.OldestBase:
+	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold:
 		return m.applyToDocument(site, e)
 	}
 	return nil
@@ -157,6 +160,10 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
 	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
+	case e.Kind == entry.PlaceLegalHold:
+		m.Docs.PlaceLegalHold(d, site, m)
+	case e.Kind == entry.LiftLegalHold:
+		m.Docs.LiftLegalHold(d, e.Seen, m)
 	case !e.Edit.Base.Includes(d.Watermark()):
 		return fmt.Errorf("%w: entry %d of site %d has a base that has been purged", ErrBadEntry, m.applied[site], site)
 	default:
@@ -165,13 +172,35 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	return nil
 }
 
-// applyEdit tags the edit with its entry if the document's Listener will need that: to answer a request, or to hide a duplicate.
-func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
+// applyErasure reports whether the entry's document is erased, by this entry or before it. Only an edit's charge then remains to be applied.
+// A redacted edit erases too. Its erasure may come later in the logs, and no reader may see the text with that edit left out.
+func (m *Machine) applyErasure(e *entry.Entry) bool {
+	if e.Doc == "" {
+		return false
+	}
+	e.Erased = m.Docs.Erased(e.Doc)
+	if e.Kind == entry.Erase || e.Redacted && !e.Erased {
+		m.Docs.Erase(e.Doc, m)
+		e.Erased = true
+	}
+	if e.Erased && e.Record != nil {
+		m.chargeOnce(e)
+	}
+	return e.Erased
+}
+
+// chargeOnce refunds whichever copy of an edit is not to pay.
+func (m *Machine) chargeOnce(e *entry.Entry) {
 	payer, loser := m.Records.Apply(e.Record)
 	if loser != nil && loser.Op.IsCharge() {
 		m.Account.Refund(loser.Site, loser.Op)
 	}
 	e.Payer, e.Duplicate, e.Edit.Tokens = payer, loser != nil, e.Op.Tokens
+}
+
+// applyEdit tags the edit with its entry if the document's Listener will need that: to answer a request, or to hide a duplicate.
+func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
+	m.chargeOnce(e)
 	var tag any
 	if e.Request != nil || e.Duplicate {
 		tag = e

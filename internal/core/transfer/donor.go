@@ -47,10 +47,14 @@ func (d *Donor) ServeChunks(m *pb.ChunkRequest, reply Reply) {
 		for _, wanted := range m.Chunks {
 			id := chunk.IDFrom(wanted)
 			data, err := chunks.Get(id)
-			if err != nil && !errors.Is(err, chunk.ErrMissing) {
+			served := id.Proto(data)
+			if errors.Is(err, chunk.ErrMissing) {
+				served.Erased, err = d.config.Tables.HasTombstone(id.Doc)
+			}
+			if err != nil {
 				return job.Result{Err: err}
 			}
-			answer.Chunks = append(answer.Chunks, id.Proto(data))
+			answer.Chunks = append(answer.Chunks, served)
 		}
 		return job.Result{Then: func() { reply(answer) }}
 	})

@@ -84,6 +84,9 @@ func (ps *Payloads) Receive(m *pb.PayloadPush, reply Reply) {
 	if ps.config.Pushes.Full() || !ps.config.Disk.HasRoomToFollow(len(m.Chunk.GetData())) {
 		return
 	}
+	if ps.config.Erasures.Erased(m.Chunk.GetDocument()) {
+		return
+	}
 	p := ps.findOrAdd(chunk.IDFrom(m.Chunk))
 	if !p.saved && !p.busy {
 		ps.save(p, m.Chunk.GetData(), func() { reply(&pb.PayloadSaved{Document: p.id.Doc, Ref: p.id.Ref.Proto()}) })

@@ -133,9 +133,9 @@ func (p *Puller) nextNumber() uint64 {
 
 func (p *Puller) windowBytes() int { return windowRequests * p.config.RequestBytes }
 
-// checkDisk leaves out of the new fetches the chunks that are here already.
+// checkDisk leaves out of the new fetches the chunks that are here already, or are erased.
 func (p *Puller) checkDisk() {
-	fetches, chunks := p.unchecked, p.config.Tables.Chunks()
+	fetches, tables := p.unchecked, p.config.Tables
 	if len(fetches) == 0 {
 		return
 	}
@@ -148,10 +148,10 @@ func (p *Puller) checkDisk() {
 		missing := make([][]chunk.ID, len(wanted))
 		for i, ids := range wanted {
 			for _, id := range ids {
-				has, err := chunks.Has(id)
+				lacks, err := tables.Lacks(id)
 				if err != nil {
 					return job.Result{Err: err}
-				} else if !has {
+				} else if lacks {
 					missing[i] = append(missing[i], id)
 				}
 			}
@@ -234,6 +234,7 @@ func (p *Puller) Receive(m *pb.ChunkReply) {
 	}
 	r, chunks := p.requests[i], p.config.Tables.Chunks()
 	r.writing = true
+	p.dropErased(m)
 	p.config.Start(job.Disk, func() job.Result {
 		var batch kv.Batch
 		good := make([]bool, len(r.chunks))
@@ -246,6 +247,18 @@ func (p *Puller) Receive(m *pb.ChunkReply) {
 		}
 		return job.Result{Err: chunks.Disk.Commit(batch), Then: func() { p.written(r, good) }}
 	})
+}
+
+// dropErased takes the data of erased documents out of a reply, so that their fetches fail.
+// A donor's word is enough, since the entry that erases a document may be waiting behind one that needs this very chunk.
+func (p *Puller) dropErased(m *pb.ChunkReply) {
+	for _, c := range m.Chunks {
+		if c.GetErased() {
+			p.config.Erasures.HeardErased(c.Document)
+		} else if c != nil && p.config.Erasures.Erased(c.Document) {
+			c.Data = nil
+		}
+	}
 }
 
 func (p *Puller) written(r *request, good []bool) {

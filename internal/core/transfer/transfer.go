@@ -28,16 +28,24 @@ type Peers interface {
 	Broadcast(m proto.Message)
 }
 
+// Erasures is what the replica knows of erased documents, whose chunks must not be written again.
+type Erasures interface {
+	Erased(doc string) bool
+	// HeardErased passes on a donor's word that an erasure is committed.
+	HeardErased(doc string)
+}
+
 // Reply sends a message back to the replica that a request came from.
 type Reply func(proto.Message)
 
 // Config is what the parts of this package are made with.
 type Config struct {
-	Tables document.Tables
-	Peers  Peers
-	Start  job.Starter
-	Now    func() mesh.Instant
-	Window *Window
+	Tables   document.Tables
+	Peers    Peers
+	Erasures Erasures
+	Start    job.Starter
+	Now      func() mesh.Instant
+	Window   *Window
 	// Pulls and Pushes count the chunks that have been asked for, or pushed, and are not yet written. They and Disk may be nil.
 	Pulls, Pushes *capacity.Share
 	Disk          *capacity.Disk

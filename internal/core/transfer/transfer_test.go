@@ -92,7 +92,7 @@ func (r *rig) HistoryArrived(name string, _ []document.Segment, last bool) {
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, reachable: mesh.SiteSetOf(1, 2), gaps: map[string]*document.Gap{}, manifests: map[string]document.Manifest{}}
 	for site := range mesh.Everyone.All() {
-		r.tables[site] = document.Tables{Disk: kvtest.NewDisk(), Records: kv.Table("d"), Segments: kv.Table("h"), Data: kv.Table("k")}
+		r.tables[site] = document.Tables{Disk: kvtest.NewDisk(), Records: kv.Table("d"), Segments: kv.Table("h"), Data: kv.Table("k"), Tombstones: kv.Table("x")}
 		r.start(site)
 	}
 	return r
@@ -100,7 +100,8 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) start(site mesh.Site) {
 	config := Config{
-		Tables: r.tables[site], Peers: r, Start: r.jobs.Start, Now: func() mesh.Instant { return r.now }, Window: &r.window,
+		Erasures: nothingErased{},
+		Tables:   r.tables[site], Peers: r, Start: r.jobs.Start, Now: func() mesh.Instant { return r.now }, Window: &r.window,
 		Retry: time.Second, RequestBytes: chunkBytes,
 	}
 	r.sites[site], _ = Open(config, kv.Table("p"), uint64(r.now)<<20)
@@ -266,3 +267,8 @@ func TestOnlyAPayloadThatNothingRefersToIsDeleted(t *testing.T) {
 		}
 	}
 }
+
+type nothingErased struct{}
+
+func (nothingErased) Erased(string) bool { return false }
+func (nothingErased) HeardErased(string) {}

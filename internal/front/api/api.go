@@ -35,6 +35,8 @@ type Node interface {
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
 	WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error)
 	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
+	Erase(ctx context.Context, doc string) error
+	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
 
 	Pool(ctx context.Context, day time.Time) (node.Pool, error)

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 const ledgerDays = 400
@@ -69,7 +70,7 @@ func (b *backupWriter) write(ctx context.Context, today time.Time) error {
 		if err == nil {
 			err = b.addDoc(ctx, doc)
 		}
-		if err != nil {
+		if err != nil && !hasCode(err, problem.NoSuchDocument) { // It may have been erased since it was listed.
 			return err
 		}
 	}

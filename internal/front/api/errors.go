@@ -24,6 +24,7 @@ var statusOf = map[problem.Code]int{
 	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
 	problem.IDReused:         http.StatusConflict,
 	problem.NameTaken:        http.StatusConflict,
+	problem.LegalHold:        http.StatusConflict,
 	problem.LimitTooLow:      http.StatusConflict,
 	problem.VersionTooOld:    http.StatusGone,
 	problem.TooLarge:         http.StatusRequestEntityTooLarge,

@@ -367,3 +367,10 @@ func (n *fakeNode) CopyDisk(io.Writer) error               { return nil }
 func (n *fakeNode) Drain(context.Context, bool) error      { return nil }
 
 func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }
+
+// Erasing is tested on real nodes. Here only its guard is.
+func (f *fakeNode) Erase(context.Context, string) error { return nil }
+
+func (f *fakeNode) LegalHold(_ context.Context, _ string, change node.LegalHoldChange) (bool, error) {
+	return change == node.PlaceLegalHold, nil
+}

@@ -33,6 +33,7 @@ var (
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
 	toRestore    = right{roles: administrators}
+	toErase      = right{roles: administrators}
 	toAdminister = right{roles: administrators, everyDoc: true}
 	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
 )

@@ -51,6 +51,12 @@ func (s *server) routes() []route {
 		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},
 		{"GET /v1/docs/{doc}/redline", toRead, opens, s.redline, "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
 
+		{"DELETE /v1/docs/{doc}", toErase, "erase", s.erase, "erase", "Erase a document for good, with its versions and history", nil, nil, nil},
+		{"DELETE /v1/docs/{doc}/versions/{name}", toErase, "delete_version", s.deleteVersion, "deleteVersion", "Erase a named version for good", nil, nil, nil},
+		{"GET /v1/docs/{doc}/legal-hold", toErase, unaudited, s.legalHold(node.KeepLegalHold), "legalHold", "Say whether a document is on legal hold", nil, nil, legalHoldAnswer{}},
+		{"PUT /v1/docs/{doc}/legal-hold", toErase, "legal_hold", s.legalHold(node.PlaceLegalHold), "placeLegalHold", "Keep a document from being erased, and its history from expiring", nil, nil, legalHoldAnswer{}},
+		{"DELETE /v1/docs/{doc}/legal-hold", toErase, "lift_legal_hold", s.legalHold(node.LiftLegalHold), "liftLegalHold", "Lift a legal hold", nil, nil, legalHoldAnswer{}},
+
 		{"GET /v1/pool", toRead, unaudited, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
 		{"GET /v1/pool/charges", toReadAll, "export_ledger", s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
 		{"GET /v1/pool/holds", toRead, unaudited, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},

@@ -46,6 +46,10 @@ type versionCopy struct {
 	Text string `json:"text"`
 }
 
+func noSuchVersion(doc, name string) error {
+	return problem.New(problem.NoSuchVersion, "%s has no version named %s: list its versions", doc, name)
+}
+
 // readVersion gives the text only if whole.
 func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) (versionAnswer, error) {
 	if err := checkName("version", name); err != nil {
@@ -61,7 +65,7 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 		stored, err = s.node.Read(ctx, read)
 	}
 	if hasCode(err, problem.NoSuchDocument) || err == nil && stored.Length == 0 {
-		return versionAnswer{}, problem.New(problem.NoSuchVersion, "%s has no version named %s: list its versions", doc, name)
+		return versionAnswer{}, noSuchVersion(doc, name)
 	} else if err != nil {
 		return versionAnswer{}, err
 	}
@@ -175,6 +179,9 @@ func (s *server) writeVersion(ctx context.Context, who caller, doc string, l lab
 	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+original.Text)
 	if hasCode(err, problem.IDReused) {
 		return nil
+	}
+	if hasCode(err, problem.NoSuchDocument) {
+		return problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
 	}
 	if err == nil {
 		// Without this line, a listing only has to load the copy.

@@ -10,12 +10,14 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Mark is a version of the document, both as the replica and as clients know it.
@@ -88,6 +90,7 @@ type Feed struct {
 	head     Mark
 	asOf     time.Time
 	beats    uint64
+	gone     error              // why the document is no more, if the source has said so
 	changed  chan struct{}      // closed and replaced with every update
 	bridges  map[string]*shared // being made, by where they lead from
 	audience int
@@ -123,6 +126,7 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 	for ctx.Err() == nil {
 		asked := time.Now()
 		update, err := f.source.Pull(ctx, f.head)
+		f.noteGone(err)
 		if err != nil {
 			time.Sleep(retryAfter)
 			continue
@@ -138,12 +142,22 @@ func (f *Feed) pumpUntilBeat(ctx context.Context) {
 	f.publish(Update{Head: f.head, AsOf: f.asOf, Beat: true})
 }
 
+// noteGone has the readers end, by the next beat, if the source says that there is no such document any more.
+func (f *Feed) noteGone(err error) {
+	p, refused := errors.AsType[*problem.Error](err)
+	if refused && p.Code == problem.NoSuchDocument {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.gone, f.backlog, f.bytes = err, nil, 0
+	}
+}
+
 func (f *Feed) publish(u Update) (audience int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
 	if u.Gap {
-		f.backlog, f.bytes = nil, 0
+		f.backlog, f.bytes, f.gone = nil, 0, nil
 	}
 	for len(f.backlog) > 0 && (f.bytes > keepBytes || now.Sub(f.backlog[0].made) > keepFor) {
 		f.bytes -= len(f.backlog[0].events.Bytes)
@@ -205,6 +219,7 @@ type glance struct {
 	head    Mark
 	asOf    time.Time
 	beats   uint64
+	gone    error
 	changed <-chan struct{}
 }
 
@@ -212,7 +227,7 @@ type glance struct {
 func (f *Feed) look(from Mark, group *wakeGroup, batches []*batch) glance {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	g := glance{batches: batches, head: f.head, asOf: f.asOf, beats: f.beats, changed: f.changed}
+	g := glance{batches: batches, head: f.head, asOf: f.asOf, beats: f.beats, gone: f.gone, changed: f.changed}
 	if group != nil {
 		g.changed = group.woken
 	}
@@ -269,6 +284,9 @@ func (f *Feed) pull(ctx context.Context, from Mark) (Update, error) {
 		case <-ctx.Done():
 			return Update{}, ctx.Err()
 		}
+	}
+	if g.gone != nil {
+		return Update{}, g.gone
 	}
 	events := make([]byte, 0, size(g.batches))
 	for _, b := range g.batches {

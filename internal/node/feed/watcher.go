@@ -67,6 +67,9 @@ func (w *Watcher) Next(ctx context.Context) ([]Chunk, error) {
 	}
 	for {
 		g := w.look()
+		if g.gone != nil {
+			return nil, g.gone
+		}
 		if chunks := w.take(&g); chunks != nil {
 			return chunks, nil
 		}

@@ -22,7 +22,10 @@ func (s *Store) Backup(w io.Writer) error {
 	defer s.users.leave(era)
 	checkpoint := filepath.Join(s.scratch(), rand.Text())
 	defer s.fs.RemoveAll(checkpoint)
-	if err := s.db.Checkpoint(checkpoint, pebble.WithFlushedWAL()); err != nil {
+	s.copyingLogs.RLock()
+	err = s.db.Checkpoint(checkpoint, pebble.WithFlushedWAL())
+	s.copyingLogs.RUnlock()
+	if err != nil {
 		return s.health.judge(err)
 	}
 	packed, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest))

@@ -56,6 +56,9 @@ func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 			if string(op.Key) < string(op.Value) {
 				b.DeleteRange(key, dataKey(op.Value), nil)
 			}
+		case kv.Scrub:
+			addScrub(b, op)
+			defer s.scrubWanted.Store(true)
 		default:
 			return fmt.Errorf("unknown verb %d", op.Verb)
 		}

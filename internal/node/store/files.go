@@ -99,7 +99,7 @@ func (f *files) load(db *pebble.DB) error {
 // writeLarge makes a batch's large values durable, and returns their files by the op's index.
 func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 	for i, op := range batch {
-		if op.Verb == kv.DeleteRange || len(op.Value) <= largeValue {
+		if op.Verb == kv.DeleteRange || op.Verb == kv.Scrub || len(op.Value) <= largeValue {
 			continue
 		}
 		if refs == nil {

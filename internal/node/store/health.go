@@ -39,6 +39,29 @@ func WasSetAside(dir string) bool {
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), "damaged-") })
 }
 
+// Leftovers lists what dir holds of stores that were set aside, or whose restore was cut short.
+func Leftovers(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), "damaged-") && !strings.HasPrefix(e.Name(), "restoring-") {
+			continue
+		}
+		parts, _ := os.ReadDir(filepath.Join(dir, e.Name()))
+		for _, part := range parts {
+			paths = append(paths, filepath.Join(dir, e.Name(), part.Name()))
+		}
+	}
+	return paths
+}
+
+// RemoveLeftovers keeps the folders themselves, so that WasSetAside stays true.
+func RemoveLeftovers(dir string) (err error) {
+	for _, path := range Leftovers(dir) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
 // health turns Pebble's many ways to fail into an error, ErrDamaged or a clear exit.
 type health struct {
 	fs     vfs.FS

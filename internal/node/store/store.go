@@ -1,13 +1,14 @@
 // Package store is a node's disk: a [kv.Disk] on Pebble that keeps large values
 // in files of their own, so that they never hold up a small commit.
 //
-//	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, and 'c'+slot -> a milestone
+//	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, 'c'+slot -> a milestone, and 'b'+ID -> a range to scrub
 //	DIR/store/files/   one file for each large value
 //	DIR/store/format-N empty: N is the [wire.Format] that wrote it
 //	DIR/store/DAMAGED  left by a run that found damage
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,8 +45,12 @@ type Store struct {
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
 
-	stop    chan struct{}
-	swept   chan struct{}
+	logs        *logFS
+	copyingLogs sync.RWMutex // a backup holds it for reading
+	scrubWanted atomic.Bool
+
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 	closing sync.Once
 }
 
@@ -64,13 +69,17 @@ func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
 
 // openFormat can open the stores of earlier formats too, since only their rows differ.
 func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) {
-	s := &Store{fs: fs, format: format, root: rootIn(dir), stop: make(chan struct{}), swept: make(chan struct{})}
+	s := &Store{fs: fs, format: format, root: rootIn(dir), logs: &logFS{FS: fs}}
 	s.health = newHealth(fs, s.root, die)
 	s.files = newFiles(fs, filepath.Join(s.root, "files"))
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.root, err)
 	}
-	go s.sweepUntilClosed()
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.scrubWanted.Store(true) // An earlier run may have left a request.
+	s.workers.Go(func() { s.sweepUntilClosed(ctx) })
+	s.workers.Go(func() { s.scrubUntilClosed(ctx) })
 	return s, nil
 }
 
@@ -112,7 +121,7 @@ func (s *Store) holdsData() bool {
 
 func (s *Store) options() *pebble.Options {
 	o := &pebble.Options{
-		FS: s.fs,
+		FS: s.logs,
 		// From this format on, the WAL tells damage in its middle from a torn tail.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   8 << 20,
@@ -143,8 +152,8 @@ func (s *Store) Gather(pause time.Duration) { s.gather.Store(int64(pause)) }
 // Close waits for the calls in progress and for every View to be closed.
 func (s *Store) Close() (err error) {
 	s.closing.Do(func() {
-		close(s.stop)
-		<-s.swept
+		s.stop()
+		s.workers.Wait()
 		s.users.drain()
 		defer s.health.catch(&err)
 		err = s.db.Close()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -14,13 +15,12 @@ type unusedFile struct {
 	since era
 }
 
-func (s *Store) sweepUntilClosed() {
-	defer close(s.swept)
+func (s *Store) sweepUntilClosed(ctx context.Context) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
 		select {
-		case <-s.stop:
+		case <-ctx.Done():
 			return
 		case <-tick.C:
 			s.sweep()

@@ -11,6 +11,7 @@ const (
 	dataSpace      = 'k'
 	fileSpace      = 'f'
 	milestoneSpace = 'c'
+	scrubSpace     = 'b'
 )
 
 func dataKey(key []byte) []byte {

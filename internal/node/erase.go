@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/store"
+)
+
+// Erase removes a document with its companions, or one companion alone, and ends the document's holds.
+// When it returns, any site that has not heard of that says that it is stale. It takes up to a second longer than other calls.
+func (n *Node) Erase(ctx context.Context, doc string) error {
+	shard := mesh.ShardOf(doc)
+	if _, err := methodErase.on(ctx, n, shard, doc); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(StaleAfter): // By then this site also knows of the holds that others granted meanwhile.
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	_, err := methodReleaseAll.on(ctx, n, shard, doc)
+	return err
+}
+
+func (n *Node) eraseHere(ctx context.Context, doc string) (struct{}, error) {
+	_, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Erase{Doc: doc})
+	return struct{}{}, err
+}
+
+func (n *Node) releaseAllHere(ctx context.Context, doc string) (struct{}, error) {
+	return struct{}{}, n.releaseInShard(ctx, mesh.ShardOf(doc), func(hold pool.Hold) bool {
+		heldFor, _, _ := splitHoldKey(hold.ID)
+		return heldFor == doc
+	})
+}
+
+// LegalHoldChange is what LegalHold is to do first.
+type LegalHoldChange = service.HoldChange
+
+const (
+	KeepLegalHold  = service.KeepLegalHold
+	PlaceLegalHold = service.PlaceLegalHold
+	LiftLegalHold  = service.LiftLegalHold
+)
+
+// LegalHold reports whether a document is on legal hold, after the change. Once a hold has been placed, no erasure succeeds until it is lifted.
+func (n *Node) LegalHold(ctx context.Context, doc string, change LegalHoldChange) (bool, error) {
+	return methodLegalHold.on(ctx, n, mesh.ShardOf(doc), replica.LegalHold{Doc: doc, Change: change})
+}
+
+func (n *Node) legalHoldHere(ctx context.Context, request replica.LegalHold) (bool, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(request.Doc), &request)
+	return a.OnLegalHold, err
+}
+
+// emptyLeftovers deletes the copies of stores that lie beside this node's own, if any document has been erased: nobody can tell what they hold.
+// It waits until the site has a full copy of every shard again, since until then they may hold the last copy of something.
+func (n *Node) emptyLeftovers(ctx context.Context) {
+	for ticks := time.Tick(2 * time.Second); len(store.Leftovers(n.config.Dir)) > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		status := n.Status(ctx)
+		if !status.Backfilled || !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return s.Erasures }) {
+			continue
+		}
+		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
+		if err := store.RemoveLeftovers(n.config.Dir); err != nil {
+			slog.Error("erased text may still be in this node's files: trying again", "error", err)
+		}
+	}
+}

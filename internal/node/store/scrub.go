@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A deleted value stays in Pebble's tables until a compaction happens to reach it, and in an old WAL until that is written over.
+// A batch that asks for a scrub leaves a request beside its data, so that no crash can lose it. Each is removed once it has been carried out.
+
+// scrubEvery lets the requests of many erasures share one flush and one compaction.
+const scrubEvery = 3 * time.Second
+
+func addScrub(b *pebble.Batch, op kv.Op) {
+	var request wire.Writer
+	request.Bytes(dataKey(op.Key))
+	request.Bytes(dataKey(op.Value))
+	b.Set(binary.BigEndian.AppendUint64([]byte{scrubSpace}, rand.Uint64()), request, nil)
+}
+
+func (s *Store) scrubUntilClosed(ctx context.Context) {
+	for ticks := time.Tick(scrubEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if err := s.scrub(ctx); err != nil && ctx.Err() == nil {
+			slog.Error("erased text may still be in this node's files: trying again", "error", s.health.judge(err))
+		}
+	}
+}
+
+type keyRange struct{ from, to string }
+
+// scrub carries out the requests that have been committed. The files of large values are left to sweep.
+func (s *Store) scrub(ctx context.Context) (err error) {
+	defer s.health.catch(&err)
+	if !s.scrubWanted.Swap(false) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			s.scrubWanted.Store(true)
+		}
+	}()
+	done := s.db.NewBatch()
+	ranges, err := s.scrubRequests(done)
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	if err := s.health.writable(); err != nil {
+		return err
+	}
+	if err := s.awaitUsers(ctx); err != nil { // A compaction keeps whatever a View can still see.
+		return err
+	}
+	if err := s.emptyOldLogs(ctx); err != nil {
+		return err
+	}
+	for r := range ranges {
+		if err := s.db.Compact(ctx, []byte(r.from), []byte(r.to), false); err != nil {
+			return err
+		}
+	}
+	return errors.Join(done.Commit(pebble.Sync), done.Close())
+}
+
+// scrubRequests adds the removal of each request to done.
+func (s *Store) scrubRequests(done *pebble.Batch) (map[keyRange]bool, error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{scrubSpace}, UpperBound: []byte{scrubSpace + 1}})
+	if err != nil {
+		return nil, err
+	}
+	ranges := map[keyRange]bool{}
+	for it.First(); it.Valid(); it.Next() {
+		r := wire.NewReader(it.Value())
+		ranges[keyRange{r.Text(), r.Text()}] = true
+		done.Delete(it.Key(), nil)
+	}
+	return ranges, it.Close()
+}
+
+// awaitUsers returns once the calls and Views that are now in progress have ended.
+func (s *Store) awaitUsers(ctx context.Context) error {
+	for ended := s.users.endEra(); s.users.oldest() <= ended; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// emptyOldLogs has all that is in the WAL flushed, and empties the files that Pebble keeps in order to write over them.
+func (s *Store) emptyOldLogs(ctx context.Context) error {
+	dir := filepath.Join(s.root, "db")
+	if err := s.logs.markOld(dir); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	s.copyingLogs.Lock()
+	defer s.copyingLogs.Unlock()
+	return errors.Join(s.logs.emptyOld(), syncDir(s.fs, dir))
+}
+
+// logFS is the file system as Pebble sees it. It keeps a WAL that holds scrubbed values from being used again,
+// which would leave those values beyond the end of the new log.
+type logFS struct {
+	vfs.FS
+
+	mu  sync.Mutex
+	old map[string]bool // by path
+}
+
+func (fs *logFS) markOld(dir string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	names, err := fs.List(dir)
+	fs.old = map[string]bool{}
+	for _, name := range names {
+		if filepath.Ext(name) == ".log" {
+			fs.old[filepath.Join(dir, name)] = true
+		}
+	}
+	return err
+}
+
+// emptyOld leaves a file under each name, since Pebble will rename it.
+func (fs *logFS) emptyOld() error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for path := range fs.old {
+		if err := fs.empty(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (fs *logFS) empty(path string) error {
+	f, err := fs.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	delete(fs.old, path)
+	return f.Close()
+}
+
+func (fs *logFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.old[old] {
+		if err := fs.empty(old); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.ReuseForWrite(old, name, category)
+}
+
+func (fs *logFS) Remove(path string) error {
+	fs.mu.Lock()
+	delete(fs.old, path)
+	fs.mu.Unlock()
+	return fs.FS.Remove(path)
+}
