@@ -142,7 +142,7 @@ var mutants = []mutant{
 	one("any-timeline", "core/document/timeline.go", "return v != d.forks.versionOf(v.Vector)", "return false"),
 	one("missed-timeline-is-final", "core/service/read.go", "s.refuseOnceFresh(c, errGivenUp)", "s.refuse(c, errGivenUp)"),
 	one("unsigned-versions", "core/service/signer.go", " && signature == s.sign(doc, v)", ""),
-	one("404-while-stale", "core/service/read.go", "s.refuseOnceFresh(c, errNoDocument)", "s.refuse(c, errNoDocument)"),
+	one("404-while-stale", "core/service/read.go", "s.refuseMissing(c, read.Doc)", "s.refuse(c, errNoDocument)"),
 	one("one-clock-opens-a-day", "core/pool/gate.go", "dates[mesh.Sites-2]", "dates[mesh.Sites-1]"),
 	one("one-clock-rewinds-a-day", "core/pool/gate.go", "return sites >= 2 &&", "return sites >= 1 &&"),
 	one("no-rewind", "core/pool/gate.go", "return sites >= 2 &&", "return sites > 3 &&"),
@@ -150,7 +150,7 @@ var mutants = []mutant{
 	one("ledger-of-one-opening", "core/dedup/archive.go", "uint64(r.Op.Day.Date())", "uint64(r.Op.Day)"),
 	one("early-payload-drop", "core/transfer/payload.go", "} else if !inHistory {", "} else if !inHistory || true {"),
 	one("expire-recorded-payload", "core/checkpoint/checkpoint.go", "!copying && !around.Refers(id)", "!copying"),
-	one("skip-missing-payload", "core/replica/follow.go", "!isLarge || r.transfer.Payloads.Require(id, site)", "!isLarge || r.transfer.Payloads.Require(id, site) || true"),
+	one("skip-missing-payload", "core/replica/follow.go", "r.transfer.Payloads.Require(id, site)", "r.transfer.Payloads.Require(id, site) || true"),
 
 	// Documents that are applied apart, and copied after their snapshot.
 	one("install-without-texts", "core/checkpoint/receiver.go", "(thirdHasTexts || ", "(thirdHasTexts || true || "),
@@ -204,4 +204,15 @@ var mutants = []mutant{
 	one("bug-start-without-causes", "core/view/change.go", "start = m.config.Logs.WithCauses(start)", ""),
 	one("bug-fenced-by-a-failed-view-change", "core/view/proposal.go", "round = max(round, theirs+1)", ""),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
+
+	one("erase-hold-before-stable", "core/document/legal_hold.go", "placed <= stable[site]", "(placed <= stable[site] || true)"),
+	one("erase-behind-own-hold", "core/service/erase.go", "if s.config.Log.AwaitsOwn(entry.PlaceLegalHold) {", "if false {"),
+	one("erase-applies-redacted-edit", "core/state/state.go", " || e.Redacted && !e.Erased", ""),
+	one("erase-leaves-log-on-disk", "core/erasure/erasure.go", "malformed == nil && redactRecord(&record, cl.names)", "false"),
+	one("erase-logs-late-edits", "core/replica/follow.go", "r.redactIfErased(s)", "s"),
+	one("erase-ignores-running-jobs", "core/erasure/erasure.go", "if round < p.round {", "if round < 0 {"),
+	one("erase-takes-late-payloads", "core/transfer/payload.go", "if ps.config.Erasures.Erased(m.Chunk.GetDocument()) {", "if false {"),
+	one("erase-waits-for-deleted-payload", "core/transfer/pull.go", "if c.GetErased() {", "if false {"),
+	one("erase-forgets-late-charge", "core/state/state.go", "if e.Erased && e.Record != nil {", "if false {"),
+	one("erase-snapshot-without-tombstones", "core/document/gap.go", "a.erased = append(a.erased, doc)", ""),
 }

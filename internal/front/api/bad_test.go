@@ -139,7 +139,7 @@ func TestBadRequests(t *testing.T) {
 		{"GET /v1/nothing", "", 404, "not_found"},
 		{"GET /v1/docs/", "", 404, "not_found"},
 		{"POST /nothing", "x", 404, "not_found"},
-		{"DELETE " + doc, "", 405, "method_not_allowed"},
+		{"PATCH " + doc, "", 405, "method_not_allowed"},
 		{"GET " + doc + "/edits", "", 405, "method_not_allowed"},
 		{"BREW /healthz", "", 405, "method_not_allowed"},
 	} {
