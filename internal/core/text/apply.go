@@ -27,7 +27,7 @@ type overfull struct {
 }
 
 // Apply merges an edit, which takes the next dot of its site.
-// An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches.
+// An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches or pins.
 func (d *Doc) Apply(e *Edit) Change {
 	defer d.weighIfGrown()
 	d.generations.reclaim()
@@ -58,6 +58,12 @@ func (d *Doc) Apply(e *Edit) Change {
 		d.rebuildTree()
 	} else {
 		m.split()
+	}
+	if len(e.Unpins) > 0 {
+		m.removePins()
+	}
+	if len(e.Pins) > 0 {
+		m.addPins()
 	}
 	m.markOverlaps()
 	if cap(m.conflicts) <= 64 {
@@ -182,6 +188,7 @@ func (m *merge) paste(c *cursor, text string) int {
 	p, length := m.newPaste(m.dot, text)
 	m.weight.addPaste(m.dot, len(text))
 	p.at = c.place
+	m.leafAt(c.address).makeRoomAt(p.at, length)
 	m.toSplit(c.address).paste = p
 	return length
 }

@@ -58,6 +58,9 @@ func (w *twins) edit(s mesh.Site) {
 		w.log(s, *w.requests[max(0, len(w.requests)-1-w.IntN(20))])
 	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.watermark) {
 		e := Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)}
+		if e.Key%16 == 0 {
+			e.Pins = []Pin{{At: e.Patches[0].At, Side: Side(w.IntN(2)), Kind: 4}}
+		}
 		w.log(s, sometimesMalformed(e, d.Len(base)))
 	}
 	for range w.IntN(w.habits.delivery + 1) {
@@ -121,6 +124,9 @@ func (w *twins) compare() {
 	for _, v := range []mesh.Vector{d.Version(), w.usable(0, d.Watermark()), d.Watermark()} {
 		if w.twin.Slice(v, 0, 1<<30) != d.Slice(v, 0, 1<<30) || !slices.Equal(got.Passages(v, 0, 1<<30), want.Passages(v, 0, 1<<30)) {
 			w.Fatalf("the twins differ at %v", v)
+		}
+		if !slices.Equal(slices.Collect(got.Pins(v, 0, 1<<30, AllPinKinds)), slices.Collect(want.Pins(v, 0, 1<<30, AllPinKinds))) {
+			w.Fatalf("the twins' pins differ at %v", v)
 		}
 	}
 	for _, b := range w.twin.blocks {

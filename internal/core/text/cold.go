@@ -24,6 +24,7 @@ type coldHistory struct {
 	snapshot  snapshot
 	log       editLog
 	marks     []overlapMark // of the text at Doc.watermark, whose edits have lost their records
+	pinKinds  PinKinds      // has those of every version from the true watermark to Doc.watermark
 
 	// Edits are counted off in periods, to tell which versions are recent.
 	periodStart, previousStart mesh.Vector
@@ -188,6 +189,7 @@ func (d *Doc) raiseWatermark(h mesh.Vector) {
 	}
 	h = h.Join(d.watermark)
 	if d.coldHistory != nil {
+		d.coldHistory.pinKinds |= d.pinKinds
 		f := d.Freeze()
 		d.coldHistory.marks = f.marksAt(h)
 		f.Release()
@@ -247,6 +249,7 @@ func (f *Frozen) forEncoding() *Frozen {
 	if !f.watermark.Includes(a.previousStart) {
 		watermark := f.watermark.Join(a.previousStart)
 		a.marks = f.marksAt(watermark)
+		a.pinKinds |= f.pinKinds
 		recent = *f.purgedTo(watermark)
 	}
 	recent.coldHistory = &a
@@ -305,6 +308,7 @@ func (a *coldHistory) encode(out *columnWriter) []byte {
 	}
 	w.Count(a.snapshot.weight)
 	w.Count(a.log.weight)
+	w.Uint(uint64(a.pinKinds))
 	writeMarks(&out.columns[1], a.marks)
 	out.columns[2] = append(out.columns[2], a.log.data...)
 	return out.pack(0, coldColumns)
@@ -313,12 +317,15 @@ func (a *coldHistory) encode(out *columnWriter) []byte {
 const coldColumns = 3
 
 // decodeColdHistory reads the rest of a cold history, and keeps the snapshot's image as it is.
-func (d *Doc) decodeColdHistory(image []byte, p part) error {
+func (d *Doc) decodeColdHistory(image []byte, p part, imageFormat byte) error {
 	r := p[0]
 	a := &coldHistory{watermark: r.Vector(), periodStart: r.Vector(), next: new(atomic.Pointer[nextSnapshot])}
 	a.snapshot = snapshot{image, r.Vector(), r.Vector(), int(r.Below(1 << 31))}
 	a.log = editLog{bytes.Clone(p[2].Rest()), int(r.Below(1 << 31))}
 	a.marks = readMarks(p[1])
+	if imageFormat > 2 {
+		a.pinKinds = PinKinds(r.Below(1 << 32))
+	}
 	a.previousStart, a.used, a.needed = d.watermark, d.watermark, d.watermark
 	if !d.watermark.Includes(a.watermark) || !d.version.Includes(a.periodStart) {
 		return wire.ErrMalformed

@@ -53,6 +53,9 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 	if err != nil {
 		return nil, err
 	}
+	if imageFormat > 2 {
+		d.decodeAnchors(r, leaves)
+	}
 	if err := r.end(); err != nil {
 		return nil, err
 	}
@@ -86,31 +89,38 @@ func decodeHead(r *imageReader, limits *limits) (d *Doc, swept uint64, err error
 
 // decodeMetadata reads all that lies between the head and the leaves.
 func (d *Doc) decodeMetadata(r *imageReader, imageFormat byte) error {
-	u := columnReaders.Get().(*columnReader)
-	defer columnReaders.Put(u)
-	decodePart := func(columns int, decode func(part) error) {
-		p, err := u.read(r, columns)
-		if err == nil {
-			err = decode(p)
-		}
-		r.fail(err)
-	}
 	nameParts := uint64(1)
 	if imageFormat > 1 {
 		if image := r.bytes(nil); len(image) > 0 {
-			decodePart(coldColumns, func(p part) error { return d.decodeColdHistory(shrinkToFit(image), p) })
+			r.decodePart(coldColumns, func(p part) error { return d.decodeColdHistory(shrinkToFit(image), p, imageFormat) })
 		}
 		nameParts = r.uint()
 	}
 	for ; nameParts > 0 && r.err == nil; nameParts-- {
-		decodePart(1, d.decodeNames)
+		r.decodePart(1, d.decodeNames)
 	}
 	for site := range mesh.Everyone.All() {
 		for n := d.sweep.previous[site]; n < d.version[site] && r.err == nil; n += recordsInPart {
-			decodePart(recordColumns, func(p part) error { return d.decodeRecords(p, site, n, min(n+recordsInPart, d.version[site])) })
+			r.decodePart(recordColumns, func(p part) error { return d.decodeRecords(p, site, n, min(n+recordsInPart, d.version[site])) })
 		}
 	}
 	return r.err
+}
+
+// decodePart gives the image's next part to a function.
+func (r *imageReader) decodePart(columns int, decode func(part) error) {
+	u := columnReaders.Get().(*columnReader)
+	defer columnReaders.Put(u)
+	p, err := u.read(r, columns)
+	if err == nil {
+		err = decode(p)
+	}
+	r.fail(err)
+}
+
+// decodeAnchors reads all that follows the leaves.
+func (d *Doc) decodeAnchors(r *imageReader, leaves []*leaf) {
+	r.decodePart(pinColumns, func(p part) error { return decodePins(p, leaves) })
 }
 
 func (d *Doc) decodeNames(p part) error {

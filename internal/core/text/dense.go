@@ -54,7 +54,9 @@ func (d *Doc) rebuildTree() {
 	inParallel(len(d.blocks), func(rank int) {
 		for i, l := range d.blocks[rank].leaves {
 			if d.limits.overfull(l) {
-				pieces[rank] = append(pieces[rank], d.divide(l, place{}, place{len(l.segments), len(l.data)})...)
+				divided := d.divide(l, place{}, place{len(l.segments), len(l.data)})
+				l.anchors.shareAmong(divided)
+				pieces[rank] = append(pieces[rank], divided...)
 			} else {
 				pieces[rank] = append(pieces[rank], l)
 			}

@@ -18,7 +18,8 @@ type editLog struct {
 func (l *editLog) append(e *Edit, version mesh.Vector) {
 	l.weight += estimateWeight(e)
 	w := &l.data
-	w.Uint(uint64(e.Site))
+	hasExtras := len(e.Pins)+len(e.Unpins) > 0
+	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras)
 	seen := e.Seen.Meet(version)
 	for site := range version {
 		w.Uint(version[site] - e.Base[site])
@@ -33,6 +34,40 @@ func (l *editLog) append(e *Edit, version mesh.Vector) {
 		w.Count(p.Delete)
 		w.Text(p.Insert)
 	}
+	if hasExtras {
+		writeExtras(w, e)
+	}
+}
+
+// withExtras is set beside the site of an edit that has more than patches.
+const withExtras = 4
+
+func writeExtras(w *wire.Writer, e *Edit) {
+	w.Count(len(e.Pins))
+	numbers := map[string]int{}
+	for _, p := range e.Pins {
+		w.Count(p.At)
+		w.Byte(byte(p.Side))
+		w.Byte(byte(p.Kind))
+		if writeUse(w, numbers, p.Data) {
+			w.Text(p.Data)
+		}
+	}
+	w.Count(len(e.Unpins))
+	for _, u := range e.Unpins {
+		w.Fixed64(uint64(u.ID))
+		w.Count(u.At)
+	}
+}
+
+func readExtras(r *wire.Reader, e *Edit) {
+	var data []string
+	for range r.Count() {
+		e.Pins = append(e.Pins, Pin{int(r.Uint()), Side(r.Byte()), PinKind(r.Byte()), readUse(r, &data, r.Text)})
+	}
+	for range r.Count() {
+		e.Unpins = append(e.Unpins, Unpin{PinID(r.Fixed64()), int(r.Uint())})
+	}
 }
 
 // after returns the rest of l, given an earlier copy of it.
@@ -45,14 +80,17 @@ func (l *editLog) replay(d *Doc) error {
 	r := wire.NewReader(l.data)
 	var e Edit
 	for len(r.Rest()) > 0 {
-		e.Site = r.Site()
+		head := r.Below(withExtras + mesh.Sites)
+		e = Edit{Site: mesh.Site(min(head%withExtras, mesh.Sites-1)), Patches: e.Patches[:0]}
 		for site, n := range d.version {
 			e.Base[site], e.Seen[site] = n-r.Uint(), n-r.Uint()
 		}
 		e.Key, e.Author = r.Fixed64(), Author{r.Text(), r.Bool()}
-		e.Patches = e.Patches[:0]
 		for range r.Count() {
 			e.Patches = append(e.Patches, Patch{int(r.Uint()), int(r.Uint()), r.Text()})
+		}
+		if head&withExtras != 0 {
+			readExtras(r, &e)
 		}
 		if r.Err() != nil || d.Apply(&e).Rejected {
 			return wire.ErrMalformed

@@ -22,12 +22,14 @@ import (
 //	names        a count, and that many parts
 //	records      for each site, a part for every recordsInPart edits since previous
 //	leaves       a count, and that many parts
+//	pins         one part
 //	checksum     CRC-32C of all the above
 //
 // A part is a set of compressed columns that can be written and read by itself. Its length comes
 // before it. Histories are not stored. Format 1 has no cold history, and one part of names with no count.
+// Formats 1 and 2 end with the leaves.
 const (
-	format        = 2
+	format        = 3
 	namesInPart   = 1 << 13
 	recordsInPart = 1 << 17
 	bytesInPart   = 1 << 19
@@ -133,7 +135,7 @@ func (f *Frozen) parts() (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodeLeaves(w, leaves) })
 	}
-	return parts
+	return append(parts, f.encodePins)
 }
 
 // summingWriter counts and sums what it writes. It does nothing after an error.

@@ -19,6 +19,7 @@ type content struct {
 	newest     int          // its length in the newest text
 	touched    latest       // at a version with all of these, it reads as in the newest text
 	minDots    minDots
+	anchors
 }
 
 // minDots holds the oldest dots in a leaf or block, so that a search can skip it.
@@ -76,6 +77,7 @@ func (l *leaf) summarize() {
 func (l *leaf) clone(owner generation) *leaf {
 	c := leaf{content: l.content}
 	c.segments, c.data, c.dots, c.owner = cloneWithRoom(l.segments, 2), cloneWithRoom(l.data, 32), cloneWithRoom(l.dots, 1), owner
+	c.anchors = l.anchors.clone()
 	return &c
 }
 
@@ -117,11 +119,10 @@ func (l *leaf) insert(p *place, in insertion, left, right dot, text string, limi
 	l.minDots.note(l.dots, &pieces[0], l.data[p.offset:])
 	l.touched.note(in.dot)
 	p.offset += pairSize + len(text)
+	length = storedChars(pieces)
+	l.makeRoomAt(*p, length)
 	l.segments = insertSpace(l.segments, p.segment, len(pieces))
 	p.segment += copy(l.segments[p.segment:], pieces)
-	for i := range pieces {
-		length += pieces[i].length()
-	}
 	l.newest += length
 	return length
 }

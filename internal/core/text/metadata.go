@@ -7,6 +7,8 @@ type metadata struct {
 	records [mesh.Sites]pagedArray[record]
 	copies  pagedArray[copySet]
 	names   pagedArray[Author] // by authorID
+
+	pinKinds PinKinds // has those of every stored pin
 }
 
 // record describes one edit. It is zero if the edit added no text.
@@ -118,7 +120,7 @@ func (r *metadata) forget(v mesh.Vector) {
 }
 
 func (r *metadata) frozen() metadata {
-	f := metadata{copies: r.copies.frozen(), names: r.names.frozen()}
+	f := metadata{copies: r.copies.frozen(), names: r.names.frozen(), pinKinds: r.pinKinds}
 	for site := range f.records {
 		f.records[site] = r.records[site].frozen()
 	}

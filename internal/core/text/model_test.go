@@ -14,6 +14,7 @@ type model struct {
 	items      []*item
 	inserts    map[uint64][]*item // by key
 	overlapped map[uint64]bool    // by key
+	pins       map[PinID]*modelPin
 }
 
 type item struct {
@@ -31,7 +32,7 @@ type stamp struct {
 }
 
 func newModel(start mesh.Vector) *model {
-	return &model{version: start, inserts: map[uint64][]*item{}, overlapped: map[uint64]bool{}}
+	return &model{version: start, inserts: map[uint64][]*item{}, overlapped: map[uint64]bool{}, pins: map[PinID]*modelPin{}}
 }
 
 func anyIn(stamps []stamp, v mesh.Vector) bool {
@@ -74,6 +75,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 	m.version[e.Site]++
 	me := stamp{e.Site, m.version[e.Site], e.Key}
 	base := m.visible(e.Base)
+	defer m.applyPins(e, me, base)
 	inserts := map[int]string{}
 	for _, p := range e.Patches {
 		inserts[p.At] += p.Insert

@@ -12,6 +12,7 @@ type purge struct {
 	names []dot      // of the settled segments, with those on either side of the leaf
 	heads []openHead // the heads that stay
 	due   []place    // the segments that may change
+	runs  []purgedRun
 }
 
 type openHead struct {
@@ -48,6 +49,7 @@ func (p *purge) leaf(a address) {
 	} else {
 		l.minDots = settledMinDots
 		l.touched.forget(&p.target)
+		p.moveAnchors(l)
 		p.rewrite(l)
 	}
 	// A dot that is no longer mentioned does no harm, so a few may stay.
@@ -116,6 +118,27 @@ func (p *purge) lookAhead(a address) dot {
 		p.sweep.ahead = p.originName(in, &p.done)
 	}
 	return p.sweep.ahead
+}
+
+// moveAnchors closes up a leaf's anchors over the characters that rewrite is about to remove.
+func (p *purge) moveAnchors(l *leaf) {
+	if l.anchors.isEmpty() {
+		return
+	}
+	p.runs = p.runs[:0]
+	char, counted, gone := 0, 0, 0
+	for _, at := range p.due {
+		s := &l.segments[at.segment]
+		if s.length() == 0 || !p.target.hasAny(l.dots.deletions(s, l.data[at.offset:])) {
+			continue
+		}
+		char, counted = char+storedChars(l.segments[counted:at.segment]), at.segment
+		p.runs = append(p.runs, purgedRun{char, char + s.length(), gone})
+		gone += s.length()
+	}
+	if gone > 0 {
+		l.anchors.closeUp(p.runs)
+	}
 }
 
 // rewrite settles the segments that are due, in a leaf that has a settled one, and closes up the rest.

@@ -110,7 +110,7 @@ func (w *world) pick(choices ...int) int { return choices[w.IntN(len(choices))] 
 func (w *world) step(s mesh.Site) {
 	d := w.sites[s].doc
 	if w.IntN(20) < w.habits.retries && len(w.requests) > 0 {
-		w.admit(s, *w.requests[max(0, len(w.requests)-1-w.IntN(3))])
+		w.admit(s, w.withOtherData(*w.requests[max(0, len(w.requests)-1-w.IntN(3))]))
 	} else {
 		w.admit(s, w.request(s))
 	}
@@ -163,6 +163,7 @@ func (w *world) request(s mesh.Site) Edit {
 		e.Patches = append(e.Patches, p)
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
+	w.addPins(s, &e)
 	return sometimesMalformed(e, length)
 }
 
@@ -236,6 +237,7 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 	if got, ok := patched(before, change.Patches); !ok || got != want || change.Overlap != overlap {
 		w.Fatalf("%+v of %s\ngives %s\nwant  %s, overlap %v", change, before, got, want, overlap)
 	}
+	w.checkNewestPins(s, e, change)
 	if d.Version().Includes(w.watermark) {
 		w.held = append(w.held, d.Version())
 	}
@@ -289,7 +291,11 @@ func (w *world) read(s mesh.Site) {
 	f := d.FreezeFor([]mesh.Vector{older, newer}[w.IntN(2)])
 	ownKey := m.keyOfSomeInsert(older, newer)
 	split := m.splitDiff(older, newer, ownKey)
+	checkPins := w.readPins(s, older, from, to)
 	check := func() error {
+		if err := checkPins(f); err != nil {
+			return err
+		}
 		if got := f.Text(older, from, to); got != want || f.Len(older) != len(chars) {
 			return fmt.Errorf("Text(%v, %d, %d) = %s of %d, want %s of %d", older, from, to, got, f.Len(older), want, len(chars))
 		}
@@ -342,6 +348,9 @@ func (w *world) converge() {
 		if f.Text(m.version, 0, 1<<30) != m.text(m.version) || !slices.Equal(f.Passages(m.version, 0, 1<<30), passages) {
 			w.Fatal("the sites did not converge")
 		}
+		if !slices.Equal(slices.Collect(f.Pins(m.version, 0, 1<<30, AllPinKinds)), m.pinsAt(m.version, 0, 1<<30, AllPinKinds)) {
+			w.Fatal("the sites' pins did not converge")
+		}
 		checkAtRest(w.TB, s.doc, passages)
 	}
 	for _, recheck := range w.later {
@@ -377,6 +386,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	for l := range d.Freeze().leaves() {
+		left += bit(l.pins.hasRemoved)
 		for s := range l.all() {
 			if l.dots[s.ins].real() || s.del != refNever || s.textAt() > 0 {
 				left++

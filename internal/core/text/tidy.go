@@ -103,6 +103,10 @@ func (p *purge) nextLeaf() (work int) {
 	} else {
 		p.sweep.behind, p.sweep.ahead = near, never
 	}
+	if l := p.leafAt(a); l.pins.hasRemoved {
+		work += len(l.pins.pins) / 4
+		p.ownLeaf(a).pins.dropRemoved(p.sweep.target)
+	}
 	if p.joinLeaves(a) {
 		a.leaf--
 		work += 2 * p.limits.leafSegments

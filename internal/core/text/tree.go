@@ -98,6 +98,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	b := d.ownBlock(a.block)
 	l := b.leaves[a.leaf]
 	pieces := slices.Concat(d.divide(l, place{}, p.at), p.leaves, d.divide(l, p.at, place{len(l.segments), len(l.data)}))
+	l.anchors.shareAmong(pieces)
 	b.leaves = slices.Replace(b.leaves, a.leaf, a.leaf+1, pieces...)
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
@@ -187,6 +188,7 @@ func (d *Doc) joinLeaves(a address) bool {
 	out := packer{cloneWithRoom(l.segments, len(r.segments)), cloneWithRoom(l.data, len(r.data)), slices.Clone(l.dots), d.limits.segmentBytes}
 	out.addAll(r.share(&out.dots))
 	joined := newLeaf(out.segments, out.data, out.dots, d.generations.now)
+	joined.anchors = joinedAnchors(l, r)
 	b.leaves = slices.Replace(b.leaves, before.leaf, a.leaf+1, joined)
 	return true
 }

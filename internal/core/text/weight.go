@@ -24,6 +24,9 @@ const (
 	bytesPerPatch  = 32
 	bytesPerEvent  = 12 // in the histories of a block and of the root
 	bytesPerAuthor = 96
+
+	bytesPerPin      = 16
+	bytesPerPinValue = 160 // with the entry that interns its data
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
@@ -39,6 +42,23 @@ func estimateWeight(e *Edit) int {
 	n := bytesPerEdit
 	for _, p := range e.Patches {
 		n += bytesPerPatch + len(p.Insert)
+	}
+	return n + estimatePins(e)
+}
+
+// estimatePins counts equal data once.
+func estimatePins(e *Edit) int {
+	n := len(e.Unpins) * bytesPerPinValue
+	if len(e.Pins) == 0 {
+		return n
+	}
+	counted := map[string]bool{}
+	for _, p := range e.Pins {
+		n += bytesPerPin
+		if !counted[p.Data] {
+			counted[p.Data] = true
+			n += bytesPerPinValue + len(p.Data)
+		}
 	}
 	return n
 }
@@ -65,12 +85,13 @@ func (d *Doc) weigh() {
 	}
 	// One leaf that borrows from a paste keeps the whole string alive.
 	alive := map[dot]bool{}
-	d.weight.summaries = 0
+	d.weight.summaries, d.pinKinds = 0, 0
 	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight()
 		for _, l := range b.leaves {
-			n += int(unsafe.Sizeof(*l))
+			n += int(unsafe.Sizeof(*l)) + l.anchors.weight()
+			d.pinKinds |= l.pins.kinds
 			d.weight.summaries += l.summaries.weight()
 			if l.owner == borrowed {
 				alive[l.dots[fixedRefs]] = true

@@ -1,0 +1,147 @@
+package text
+
+import (
+	"math"
+	"slices"
+)
+
+// slot is a position among the characters that a leaf stores, deleted or not. Each character has three:
+// one for what was anchored to purged characters just before it, and one for each of its sides.
+//
+// Nothing is ever inserted between a purged character and the next stored one, since an insert goes before
+// the tombstones that its author had. So an anchor reads the same whether or not a site has purged its character.
+type slot int32
+
+const (
+	purgedBefore slot = iota
+	leftSide
+	rightSide
+	slotsPerChar = 4
+
+	// startSlot is in the first leaf. The document's end is the left side of a character after the last leaf's last.
+	startSlot = rightSide - slotsPerChar
+)
+
+func slotOf(char int, part slot) slot { return slot(char)*slotsPerChar + part }
+
+func (s slot) char() int      { return int(s >> 2) }
+func (s slot) part() slot     { return s & 3 }
+func (s slot) isPurged() bool { return s.part() == purgedBefore }
+
+// anchors are all that is tied to a leaf's characters. They move when its characters do.
+type anchors struct {
+	pins pinList
+}
+
+func (a *anchors) isEmpty() bool { return len(a.pins.pins) == 0 }
+
+func (a *anchors) clone() anchors {
+	c := *a
+	c.pins.pins = slices.Clone(a.pins.pins)
+	return c
+}
+
+func (a *anchors) weight() int { return a.pins.weight() }
+
+// makeRoomAt moves a leaf's anchors for count characters that are about to be inserted at p.
+func (l *leaf) makeRoomAt(p place, count int) {
+	if l.anchors.isEmpty() {
+		return
+	}
+	at, distance := slotOf(storedChars(l.segments[:p.segment]), purgedBefore), slotOf(count, 0)
+	l.pins.makeRoom(at, distance)
+}
+
+// take appends those of b's anchors that lie in [from, to), moved by a distance.
+func (a *anchors) take(b *anchors, from, to, distance slot) {
+	a.pins.take(&b.pins, from, to, distance)
+}
+
+// move puts each anchor where a function that never decreases says.
+func (a *anchors) move(to func(slot) slot) {
+	for i := range a.pins.pins {
+		p := &a.pins.pins[i]
+		p.slot = to(p.slot)
+	}
+}
+
+// storedChars counts the characters of some segments, deleted or not.
+func storedChars(segments []segment) (n int) {
+	for i := range segments {
+		n += segments[i].length()
+	}
+	return n
+}
+
+// shareAmong gives the anchors of a leaf to the pieces that it has been divided into.
+func (a *anchors) shareAmong(pieces []*leaf) {
+	if a.isEmpty() {
+		return
+	}
+	from, start := startSlot, slot(0)
+	for i, l := range pieces {
+		to := start + slotOf(storedChars(l.segments), 0)
+		if i == len(pieces)-1 {
+			to = math.MaxInt32
+		}
+		l.anchors.take(a, from, to, -start)
+		from, start = to, to
+	}
+}
+
+// joinedAnchors are the anchors of two neighbouring leaves, as one.
+func joinedAnchors(l, r *leaf) anchors {
+	joined := l.anchors.clone()
+	joined.take(&r.anchors, startSlot, math.MaxInt32, slotOf(storedChars(l.segments), 0))
+	return joined
+}
+
+// purgedRun is a range of a leaf's stored characters that is being purged.
+type purgedRun struct {
+	from, to int
+	before   int // how many of the leaf's earlier characters go too
+}
+
+// closeUp moves the anchors for characters that are purged.
+func (a *anchors) closeUp(runs []purgedRun) {
+	a.move(func(s slot) slot {
+		next, _ := slices.BinarySearchFunc(runs, s.char()+1, func(r purgedRun, char int) int { return r.from - char })
+		if next == 0 {
+			return s
+		}
+		r := runs[next-1]
+		if s.char() < r.to {
+			return slotOf(r.from-r.before, purgedBefore)
+		}
+		return s - slotOf(r.before+r.to-r.from, 0)
+	})
+}
+
+// slotReader turns a leaf's slots, which it must be given in order, into offsets in the text at a version.
+type slotReader struct {
+	*metadata
+	leaf    *leaf
+	version *versionSet
+	place
+	char   int // how many stored characters come before place
+	offset int // of place, in the text
+}
+
+func (r *metadata) readSlots(l *leaf, v *versionSet, start int) slotReader {
+	return slotReader{metadata: r, leaf: l, version: v, offset: start}
+}
+
+// read also reports whether the slot's character is missing from the text. The document's ends never are.
+func (r *slotReader) read(s slot) (offset int, missing bool) {
+	l := r.leaf
+	for s != startSlot && r.segment < len(l.segments) {
+		seg := &l.segments[r.segment]
+		visible := r.lengthAt(r.version, l.dots, seg, l.data[r.place.offset:])
+		if k := s.char() - r.char; k < seg.length() {
+			return r.offset + min(visible, k+bit(s.part() == rightSide)), visible == 0 || s.isPurged()
+		}
+		r.char, r.offset = r.char+seg.length(), r.offset+visible
+		r.place = place{r.segment + 1, r.place.offset + int(seg.size)}
+	}
+	return r.offset, s.isPurged()
+}

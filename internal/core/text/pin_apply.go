@@ -1,0 +1,204 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+	"unicode/utf8"
+	"unique"
+)
+
+// pinsFit reports whether an edit's pins lie within its texts. Its patches must fit the given length.
+func pinsFit(e *Edit, length int) bool {
+	for _, u := range e.Unpins {
+		if u.At < 0 || u.At > length {
+			return false
+		}
+	}
+	if len(e.Pins) == 0 {
+		return true
+	}
+	for _, p := range e.Patches {
+		length += utf8.RuneCountInString(p.Insert) - p.Delete
+	}
+	return !slices.ContainsFunc(e.Pins, func(p Pin) bool {
+		return p.At < 0 || p.At > length || p.Side > Right || !AllPinKinds.Has(p.Kind)
+	})
+}
+
+// removePins removes the pins that lie where the edit says, and that its site had seen.
+// Any other verdict could differ between sites.
+func (m *merge) removePins() {
+	unpins := slices.SortedFunc(slices.Values(m.edit.Unpins), func(a, b Unpin) int { return cmp.Compare(a.At, b.At) })
+	wanted := make(map[Unpin]bool, len(unpins))
+	for _, u := range unpins {
+		wanted[u] = true
+	}
+	var next address // the leaves before it have been searched
+	for _, u := range slices.CompactFunc(unpins, func(a, b Unpin) bool { return a.At == b.At }) {
+		for a, start := range m.addressesAround(&m.base, u.At, u.At) {
+			if !a.before(next) {
+				m.removePinsOfLeaf(a, start, wanted)
+				next = m.following(a)
+			}
+		}
+	}
+}
+
+func (m *merge) removePinsOfLeaf(a address, start int, wanted map[Unpin]bool) {
+	if len(m.leafAt(a).pins.pins) == 0 {
+		return
+	}
+	l, site := m.ownLeaf(a), m.edit.Site
+	slots := m.readSlots(l, &m.base, start)
+	for rest := l.pins.pins; len(rest) > 0; {
+		n, seen := 0, false
+		for ; n < len(rest) && rest[n].id() == rest[0].id(); n++ {
+			seen = seen || rest[n].added.anyIn(m.seen.vector)
+		}
+		at, _ := slots.read(rest[0].slot)
+		if seen && wanted[Unpin{rest[0].id(), at}] && !rest[0].removed.anyIn(m.seen.vector) {
+			for i := range rest[:n] {
+				rest[i].pinValue = rest[i].removedBy(rest[i].removed.with(site, m.version[site]))
+			}
+			m.change.PinKinds |= 1 << rest[0].kind
+		}
+		rest = rest[n:]
+	}
+	l.pins.summarize()
+}
+
+// addPins ties each of the edit's pins to a character. The patches must have been merged.
+func (m *merge) addPins() {
+	pins := m.newPins()
+	finder := charFinder{merge: m, rest: m.edit.Patches, length: m.whole.take(&m.history, &m.base).length, leaf: address{block: -1}}
+	var leaf address
+	first := 0 // of the pins that go in that leaf
+	for i := range pins {
+		a, char := finder.find(pins[i].slot.char())
+		if a != leaf && i > first {
+			m.ownLeaf(leaf).pins.add(pins[first:i])
+			first = i
+		}
+		leaf, pins[i].slot = a, slotOf(char, pins[i].slot.part())
+	}
+	m.ownLeaf(leaf).pins.add(pins[first:])
+	m.pinKinds |= m.change.PinKinds
+}
+
+// newPins returns the edit's pins in order, with slots that count the characters of the author's text.
+func (m *merge) newPins() []storedPin {
+	e := m.edit
+	pins := make([]storedPin, len(e.Pins))
+	values := map[Pin]*pinValue{}
+	for i, p := range e.Pins {
+		at := slotOf(p.At, leftSide)
+		if p.Side == Left {
+			at = slotOf(p.At-1, rightSide)
+		}
+		p.At = 0
+		value := values[p]
+		if value == nil {
+			value = &pinValue{firstID: PinIDOf(e.Key, 0), data: unique.Make(p.Data), kind: p.Kind, side: p.Side}
+			value.added[e.Site] = m.version[e.Site]
+			values[p] = value
+			m.change.PinKinds |= 1 << p.Kind
+		}
+		value.share++ // For now it counts the pins.
+		pins[i] = storedPin{at, uint32(i), value}
+	}
+	for p, value := range values {
+		value.share = 1 + int32(bytesPerPinValue+len(p.Data))/value.share
+	}
+	slices.SortFunc(pins, comparePins)
+	return pins
+}
+
+// charFinder finds characters of the text that an edit's author has after the edit. It only goes forwards.
+type charFinder struct {
+	*merge
+	length int     // of the base text
+	rest   []Patch // that have not been reached
+	patch  Patch   // the last that has
+	// The insert of that patch is [from, to) in the author's text.
+	from, to int
+	inInsert bool // the walk counts that insert's characters, and not the base text's
+
+	// The walk is before a segment of this leaf.
+	leaf address
+	place
+	char  int // how many stored characters of the leaf come before it
+	count int // how many of the characters that the walk counts do
+}
+
+// find returns the leaf of character k, and its index among those stored there.
+// The document's start is character -1, and its end the one after the last.
+func (f *charFinder) find(k int) (address, int) {
+	for len(f.rest) > 0 && k >= f.to+f.rest[0].At-f.patch.At-f.patch.Delete {
+		f.from = f.to + f.rest[0].At - f.patch.At - f.patch.Delete
+		f.patch, f.rest = firstPatch(f.rest)
+		f.to = f.from + utf8.RuneCountInString(f.patch.Insert)
+		f.leaveInsert()
+	}
+	switch inBase := k - f.to + f.patch.At + f.patch.Delete; {
+	case k < 0:
+		return address{}, -1
+	case k < f.to:
+		return f.findInserted(k - f.from)
+	case inBase == f.length:
+		return f.lastLeaf(), storedChars(f.leafAt(f.lastLeaf()).segments)
+	default:
+		return f.findInBase(inBase)
+	}
+}
+
+func (f *charFinder) leaveInsert() {
+	if f.inInsert {
+		f.inInsert, f.leaf = false, address{block: -1}
+	}
+}
+
+func (f *charFinder) findInBase(k int) (address, int) {
+	f.leaveInsert()
+	if f.leaf.block < 0 || !f.walk(k) {
+		c, rest := f.locate(&f.base, k)
+		f.leaf, f.place, f.count = c.address, c.place, k-rest
+		f.char = storedChars(f.leafAt(c.address).segments[:c.segment])
+	}
+	return f.leaf, f.char + k - f.count
+}
+
+func (f *charFinder) findInserted(k int) (address, int) {
+	if !f.inInsert {
+		if f.patch.At > 0 {
+			f.findInBase(f.patch.At - 1)
+		} else {
+			f.leaf, f.place, f.char = address{}, place{}, 0
+		}
+		f.inInsert, f.count = true, 0
+	}
+	for !f.walk(k) {
+		f.leaf, f.place, f.char = f.following(f.leaf), place{}, 0
+	}
+	return f.leaf, f.char + k - f.count
+}
+
+// walk goes on to the segment that holds character k of those that it counts, if that is in its leaf.
+func (f *charFinder) walk(k int) bool {
+	name := f.dot
+	if f.isCopy() {
+		name = f.original[0]
+	}
+	for l := f.leafAt(f.leaf); f.segment < len(l.segments); {
+		s := &l.segments[f.segment]
+		n := s.length() * bit(l.dots[s.ins] == name)
+		if !f.inInsert {
+			n = f.lengthAt(&f.base, l.dots, s, l.data[f.offset:])
+		}
+		if k < f.count+n {
+			return true
+		}
+		f.place = place{f.segment + 1, f.offset + int(s.size)}
+		f.char, f.count = f.char+s.length(), f.count+n
+	}
+	return false
+}
