@@ -6,7 +6,6 @@
 package web
 
 import (
-	"crypto/rand"
 	"html"
 	"net/http"
 	"net/url"
@@ -57,18 +56,17 @@ var (
 )
 
 // servePage sends the one HTML file, whose script tells the pages apart by their paths.
-// It cannot be cached, because CodeMirror's style sheet needs a new nonce each time.
+// It cannot be cached, because its policy lists the nodes that are known now.
 func servePage(w http.ResponseWriter, origins []string, devControl string) {
-	nonce := rand.Text()
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("Content-Security-Policy", policy(origins, nonce))
-	fill := strings.NewReplacer("{{.Nonce}}", nonce, "{{.DevControl}}", html.EscapeString(devControl))
+	w.Header().Set("Content-Security-Policy", policy(origins))
+	fill := strings.NewReplacer("{{.DevControl}}", html.EscapeString(devControl))
 	fill.WriteString(w, string(embedded()["/index.html"].plain))
 }
 
 // policy allows no inline script, and no string to become markup or script.
-func policy(origins []string, nonce string) string {
+func policy(origins []string) string {
 	connect := "'self'"
 	for _, origin := range origins {
 		u, err := url.Parse(origin)
@@ -76,7 +74,7 @@ func policy(origins []string, nonce string) string {
 			connect += " " + u.Scheme + "://" + u.Host
 		}
 	}
-	return "default-src 'none'; script-src 'self'; style-src 'self' 'nonce-" + nonce + "'; font-src 'self'; " +
+	return "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; " +
 		"img-src 'self' data:; connect-src " + connect + "; base-uri 'none'; form-action 'none'; " +
 		"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types offline"
 }

@@ -1,5 +1,5 @@
 # The browser's side. Only these targets need Node.js; the binary embeds what "make web" built.
-.PHONY: web test-web test-browser bench-editor chromium
+.PHONY: web test-web test-browser bench-editor chromium firefox
 
 web: web/node_modules/.package-lock.json
 	cd web && npm run -s build
@@ -7,7 +7,7 @@ web: web/node_modules/.package-lock.json
 test-web: web/node_modules/.package-lock.json
 	cd web && npm run -s test
 
-test-browser: build chromium web/node_modules/.package-lock.json
+test-browser: build chromium firefox web/node_modules/.package-lock.json
 	cd web && npm run -s test-browser
 
 bench-editor: build chromium web/node_modules/.package-lock.json
@@ -20,3 +20,8 @@ web/node_modules/.package-lock.json: web/package-lock.json
 chromium:
 	@test -n "$$CHROMIUM" || command -v chromium >/dev/null || \
 		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq chromium fonts-noto-color-emoji >/dev/null; }
+
+# The same for Firefox, after Chromium because only one apt-get can run at a time.
+firefox: chromium
+	@test -n "$$FIREFOX" || command -v firefox-esr >/dev/null || \
+		{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq firefox-esr >/dev/null; }

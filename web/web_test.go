@@ -61,7 +61,7 @@ func TestOnlyPagesAndAssetsAreServed(t *testing.T) {
 	}
 }
 
-func TestPolicyAdmitsOnlyTheClusterAndANewNonce(t *testing.T) {
+func TestPolicyAdmitsOnlyTheCluster(t *testing.T) {
 	t.Setenv("QUILLMESH_DEV_CONTROL", "http://127.0.0.1:7400")
 	h := Handler(func() []string {
 		return []string{"https://k1.example:8443/path", "https://x;script-src", "javascript:1", "https://*", ""}
@@ -71,9 +71,8 @@ func TestPolicyAdmitsOnlyTheClusterAndANewNonce(t *testing.T) {
 	if want := "connect-src 'self' http://127.0.0.1:7400 https://k1.example:8443;"; !strings.Contains(policy, want) {
 		t.Errorf("policy %q lacks %q", policy, want)
 	}
-	nonce := regexp.MustCompile(`'nonce-(\w+)'`).FindStringSubmatch(policy)[1]
-	if !strings.Contains(page.Body.String(), nonce) || strings.Contains(get(h, "/").Body.String(), nonce) {
-		t.Error("the nonce must be in its own page, and in no other")
+	if want := "script-src 'self'; style-src 'self';"; !strings.Contains(policy, want) {
+		t.Errorf("policy %q lacks %q", policy, want)
 	}
 }
 

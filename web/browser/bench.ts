@@ -33,7 +33,7 @@ function probe(): void {
       channel.port2.postMessage(null);
     });
   new MutationObserver((_, observer) => {
-    if (!document.querySelector(".cm-line")) return;
+    if (!document.querySelector(".ProseMirror p")) return;
     observer.disconnect();
     afterPaint(() => (results.opened = performance.now()));
   }).observe(document, { childList: true, subtree: true });
@@ -111,7 +111,7 @@ async function wholeText(page: Page): Promise<string> {
   await page.keyboard.press("Control+a");
   return page.evaluate(() => {
     const clipboardData = new DataTransfer();
-    document.querySelector(".cm-content")!.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true }));
+    document.querySelector(".ProseMirror")!.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true }));
     return clipboardData.getData("text/plain");
   });
 }
@@ -144,11 +144,11 @@ try {
   await typist.page.keyboard.press("End");
   await report("keystroke to paint", observer, () => typeKeys(typist.page));
   await typist.page.click("text=Authors");
-  await typist.page.focus(".cm-content");
+  await typist.page.focus(".ProseMirror");
   await report("keystroke to paint, authors shown", observer, () => typeKeys(typist.page));
   if (process.env.SCREENSHOT) await typist.page.screenshot({ path: process.env.SCREENSHOT });
   await typist.page.click("text=Authors");
-  await typist.page.focus(".cm-content");
+  await typist.page.focus(".ProseMirror");
   void pause(3000).then(() => cluster.order("kill", site));
   await report("keystroke to paint, as its site is killed", observer, () => typeKeys(typist.page));
 

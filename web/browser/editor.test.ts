@@ -250,14 +250,11 @@ test("a rewrite that arrives in the middle of a run of Backspaces is not eaten b
 test("a Windows line end is not drawn, and is typed around and deleted as one", async (t) => {
   await createDocument(cluster, "windows", "Rent is due.\r\nTwo\r\nThree\r\nFour\r\n");
   const ada = await arrive(t, "Ada", cluster.sites[0], "windows");
-  const press = async (...keys: string[]) => {
-    for (const key of keys) await ada.page.keyboard.press(key);
-  };
   assert.equal(await ada.text(), "Rent is due.\nTwo\nThree\nFour\n");
-  await press("End", "End", "X", "ArrowRight", "A", "End", "Delete", "ArrowDown", "Home", "ArrowLeft", "Y", "Enter", "B");
-  await press("Control+End", "Backspace", "Z");
-  await ada.page.locator(".cm-line").first().click();
-  await press("M");
+  await ada.press("End", "End", "X", "ArrowRight", "A", "End", "Delete", "ArrowDown", "Home", "ArrowLeft", "Y", "Enter", "B");
+  await ada.press("Control+End", "Backspace", "Z");
+  await ada.page.locator(".ProseMirror p").first().click();
+  await ada.press("M");
   await ada.indicates("saved");
   assert.equal((await cluster.sites[1].client.read("windows", { fresh: true })).text, "Rent is due.XM\r\nATwoThreeY\r\nB\r\nFourZ");
 });

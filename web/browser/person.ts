@@ -1,13 +1,17 @@
 import { execFileSync } from "node:child_process";
-import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, firefox, type Page } from "playwright-core";
 import { pause } from "../src/client/client";
 
 /** No test depends on speed: this only ends one that is stuck. */
 const patienceMs = 90_000;
 
-export function launch(): Promise<Browser> {
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath, args: ["--disable-quic"] });
+const installed = (command: string) => execFileSync("which", [command], { encoding: "utf8" }).trim();
+
+export function launch(engine: "Chromium" | "Firefox" = "Chromium"): Promise<Browser> {
+  // This channel drives an ordinary Firefox, by WebDriver BiDi. Playwright 1.66 asks more of that than Firefox 153 has.
+  if (engine === "Firefox")
+    return firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX ?? installed("firefox-esr") });
+  return chromium.launch({ executablePath: process.env.CHROMIUM ?? installed("chromium"), args: ["--disable-quic"] });
 }
 
 /** Repeats a check until it stops throwing. */
@@ -37,7 +41,7 @@ export class Person {
     computer.setDefaultTimeout(patienceMs);
     computer.on("weberror", (error) => troubles.push(String(error.error().stack)));
     computer.on("dialog", (dialog) => (troubles.push(`dialog: ${dialog.message()}`), dialog.accept()));
-    computer.on("console", (message) => /Content Security|Trusted|CodeMirror/.test(message.text()) && troubles.push(message.text()));
+    computer.on("console", (message) => /Content Security|Trusted|ProseMirror/.test(message.text()) && troubles.push(message.text()));
     await computer.addInitScript((chosen) => location.protocol.startsWith("http") && localStorage.setItem("name", chosen), name);
     return new Person(computer, await computer.newPage(), troubles);
   }
@@ -48,24 +52,24 @@ export class Person {
 
   async open(url: string): Promise<this> {
     await this.page.goto(url);
-    await this.page.waitForSelector(".cm-line");
+    await this.page.waitForSelector(".ProseMirror p");
     return this;
   }
 
   async reload(): Promise<void> {
     await this.page.reload();
-    await this.page.waitForSelector(".cm-line");
+    await this.page.waitForSelector(".ProseMirror p");
   }
 
   /** The text on screen, which for a short document is all of it. */
   text(): Promise<string> {
-    return this.page.$$eval(".cm-line", (lines) => lines.map((line) => line.textContent).join("\n"));
+    return this.page.$$eval(".ProseMirror p", (lines) => lines.map((line) => line.textContent).join("\n"));
   }
 
   /** Selects the first `old` that follows `after`, as a drag of the mouse would. */
   async select(after: string, old = ""): Promise<void> {
     const selected = ([before, chosen]: string[]) => {
-      const line = [...document.querySelectorAll(".cm-line")].find((l) => l.textContent!.includes(before + chosen))!;
+      const line = [...document.querySelectorAll(".ProseMirror p")].find((l) => l.textContent!.includes(before + chosen))!;
       const place = (offset: number): [Node, number] => {
         const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
         while (offset > (walker.nextNode() as Text).length) offset -= (walker.currentNode as Text).length;
@@ -76,6 +80,10 @@ export class Person {
       document.dispatchEvent(new Event("selectionchange"));
     };
     await eventually(() => this.page.evaluate(selected, [after, old]));
+  }
+
+  async press(...keys: string[]): Promise<void> {
+    for (const key of keys) await this.page.keyboard.press(key);
   }
 
   type(text: string): Promise<void> {

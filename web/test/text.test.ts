@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { history, redo, undo } from "@codemirror/commands";
-import { EditorState, Text, type Transaction } from "@codemirror/state";
 import { EventParser } from "../src/client/events";
-import { faithfulText, listChanges, remoteTransaction } from "../src/editor/binding";
 import { headings } from "../src/editor/headings";
+import type { Change } from "../src/sync/change";
 import { Rope } from "../src/sync/rope";
+import { FlatText } from "../src/view/flat-text";
+import { History } from "../src/view/history";
+import { Places } from "../src/view/places";
+import { paragraphNode, schema } from "../src/view/schema";
+import { deletedRange, wholePoints } from "../src/view/typing";
 import { Random } from "./model";
 
 const alphabet = ["a", "b", "é", " ", "\n", "\r", "😀", "😁", "𝔸", "𝔹", "中"];
@@ -40,55 +43,145 @@ test("events parse the same however the stream is cut", () => {
   }
 });
 
-test("the view keeps every separator, and no half of an emoji", () => {
-  let state = EditorState.create({ doc: "a\r\nb\rc\u2028😀", extensions: faithfulText });
-  state = remoteTransaction(state, [{ from: 0, to: 0, insert: "\r\n" }]).state;
-  state = state.update({ changes: { from: state.doc.length - 1, to: state.doc.length, insert: "\ude01" } }).state;
-  state = state.update({ changes: { from: 0, insert: "\ud83d" } }).state;
-  assert.equal(state.doc.toString(), "\ufffd\r\na\r\nb\rc\u2028😁");
+test("the view's text agrees with a string, and so do the positions in what is drawn from it", () => {
+  for (let seed = 1; seed <= 200; seed++) {
+    const random = new Random(seed);
+    let model = noise(random, 40).join("");
+    const text = new FlatText(model, 3);
+    for (let step = 0; step < 30; step++) {
+      const from = random.below(model.length + 1);
+      const to = Math.min(model.length, from + random.below(12));
+      const insert = noise(random, 12).join("");
+      assert.equal(text.slice(from, to), model.slice(from, to), `seed ${seed}`);
+      text.replace({ from, to, insert });
+      model = model.slice(0, from) + insert + model.slice(to);
+      const lines = text.lines(0, text.length);
+      assert.deepEqual([text.toString(), lines.map((line) => line.text)], [model, model.split("\n")], `seed ${seed}`);
+      assert.deepEqual(
+        text.lineAt(from),
+        lines.findLast((line) => line.from <= from),
+        `seed ${seed}`,
+      );
+
+      const places = Places.of(
+        schema.nodes.doc.create(
+          null,
+          lines.map((line) => paragraphNode(line, text.length)),
+        ),
+      );
+      const insideLineEnd = model[from - 1] === "\r" && model[from] === "\n";
+      assert.equal(places.toFlat(places.toDoc(from)), insideLineEnd ? from - 1 : from, `seed ${seed}`);
+    }
+  }
 });
 
+test("a change never leaves half of an emoji", () => {
+  const text = new FlatText("a😀");
+  assert.deepEqual(wholePoints(text, { from: 2, to: 3, insert: "\ude01" }), { from: 1, to: 3, insert: "😁" });
+  assert.deepEqual(wholePoints(text, { from: 0, to: 0, insert: "\ud83d" }), { from: 0, to: 0, insert: "\ufffd" });
+});
+
+test("Backspace and Delete take a line end, an emoji or a word whole", () => {
+  for (const [before, after, unit, back, forward] of [
+    ["a\r\n", "\r\nb", "character", "\r\n", "\r\n"],
+    ["a👩‍⚖️", "🇸🇪🇸🇪", "character", "👩‍⚖️", "🇸🇪"],
+    ["e\u0301", "e\u0301", "character", "\u0301", "e\u0301"],
+    ["the Buyer ", " shall pay", "word", "Buyer ", " shall"],
+    ["", "", "word", "", ""],
+  ] as const) {
+    const text = new FlatText(before + after);
+    const taken = ([-1, 1] as const)
+      .map((side) => deletedRange(text, before.length, side, unit))
+      .map(({ from, to }) => text.slice(from, to));
+    assert.deepEqual(taken, [back, forward]);
+  }
+});
+
+/** A text with its history, and an owner for each character. */
+class Owned {
+  text: FlatText;
+  history: History;
+  owners: string[];
+
+  constructor(start: string) {
+    this.text = new FlatText(start);
+    this.history = new History(this.text);
+    this.owners = Array<string>(start.length).fill("others");
+  }
+
+  type(change: Change, continues = false): void {
+    this.history.record([change], continues);
+    this.apply([change], "person");
+  }
+
+  receive(change: Change): void {
+    this.history.follow([change]);
+    this.apply([change], "others");
+  }
+
+  /** Returns the owners of what was deleted. */
+  apply(changes: Change[], owner = "person"): string[] {
+    return changes.toReversed().flatMap((change) => {
+      this.text.replace(change);
+      return this.owners.splice(change.from, change.to - change.from, ...Array<string>(change.insert.length).fill(owner));
+    });
+  }
+
+  randomChange(random: Random, insert: string): Change {
+    const from = random.below(this.text.length + 1);
+    return { from, to: Math.min(this.text.length, from + random.below(3)), insert };
+  }
+}
+
 test("undo takes back only the person's own text, even from around someone else's", () => {
-  let state = EditorState.create({ doc: ".", extensions: [faithfulText, history()] });
-  state = state.update({ changes: { from: 0, insert: "mine" } }).state;
-  state = remoteTransaction(state, [
-    { from: 2, to: 2, insert: "THEIRS" },
-    { from: 11, to: 11, insert: "!" },
-  ]).state;
-  while (undo({ state, dispatch: (tr) => (state = tr.state) }));
-  assert.equal(state.doc.toString(), "THEIRS.!");
+  const owned = new Owned(".");
+  owned.type({ from: 0, to: 0, insert: "mine" });
+  owned.receive({ from: 2, to: 2, insert: "THEIRS" });
+  owned.receive({ from: 11, to: 11, insert: "!" });
+  owned.apply(owned.history.undo());
+  assert.equal(owned.text.toString(), "THEIRS.!");
 });
 
 test("undo and redo delete only what the person typed, deleted or brought back, however alike the letters are", () => {
   for (let seed = 1; seed <= 500; seed++) {
     const random = new Random(seed);
-    let state = EditorState.create({ doc: "aaaa", extensions: [faithfulText, history()] });
-    const owners = Array<string>(4).fill("others");
-    const dispatch = (tr: Transaction, owner: string, mayDelete: string[]) => {
-      for (const { from, to, insert } of listChanges(tr.changes).toReversed()) {
-        for (const deleted of owners.splice(from, to - from, ...Array<string>(insert.length).fill(owner))) {
-          assert.ok(mayDelete.includes(deleted), `seed ${seed}`);
-        }
-      }
-      state = tr.state;
-    };
+    const owned = new Owned("aaaa");
     for (let step = 0; step < 60; step++) {
-      const from = random.below(state.doc.length + 1);
-      const change = { from, to: Math.min(state.doc.length, from + random.below(3)), insert: "a".repeat(random.below(4)) };
+      const change = owned.randomChange(random, "a".repeat(random.below(4)));
       const action = random.below(4);
-      if (action === 0) dispatch(state.update({ changes: change, userEvent: "input.type" }), "person", ["person", "others"]);
-      else if (action === 1) dispatch(remoteTransaction(state, [change]), "others", ["person", "others"]);
-      else (action === 2 ? undo : redo)({ state, dispatch: (tr) => dispatch(tr, "person", ["person"]) });
+      if (action === 0) owned.type(change, step % 2 === 0);
+      else if (action === 1) owned.receive(change);
+      else assert.ok(!owned.apply(action === 2 ? owned.history.undo() : owned.history.redo()).includes("others"), `seed ${seed}`);
+    }
+  }
+});
+
+test("alone, undo and redo go through exactly the texts that there were", () => {
+  for (let seed = 1; seed <= 200; seed++) {
+    const random = new Random(seed);
+    const owned = new Owned("abcdef");
+    const texts = ["abcdef"];
+    let now = 0;
+    for (let step = 0; step < 60; step++) {
+      const action = random.below(3);
+      if (action === 0) {
+        owned.type(owned.randomChange(random, String(step).repeat(random.below(2))));
+        texts.splice(++now, Infinity, owned.text.toString());
+      } else {
+        owned.apply(action === 1 ? owned.history.undo() : owned.history.redo());
+        now = action === 1 ? Math.max(0, now - 1) : Math.min(texts.length - 1, now + 1);
+      }
+      assert.equal(owned.text.toString(), texts[now], `seed ${seed}`);
     }
   }
 });
 
 test("headings keep their places as a long text changes", () => {
-  let text = Text.of(
-    Array.from({ length: 3000 }, (_, i) => (i % 50 === 0 ? `# Part ${i}` : i % 5 === 0 ? `${i}.1 Clause` : "2024 was a year.")),
-  );
+  const lines = Array.from({ length: 3000 }, (_, i) => (i % 50 === 0 ? `# Part ${i}` : i % 5 === 0 ? `${i}.1 Clause` : "2024 was a year."));
+  const text = new FlatText(lines.join("\n"));
   assert.equal(headings(text).length, 600);
-  text = text.replace(text.line(1502).from, text.line(1502).from, Text.of(["## New", ""]));
+  const { from } = text.lines(0, text.length)[1501];
+  text.replace({ from, to: from, insert: "## New\n" });
   const found = headings(text);
   assert.equal(found.length, 601);
   for (const { from, lead, title } of found) assert.equal(text.lineAt(from).text, lead + title);

@@ -1,11 +1,7 @@
-import type { Range } from "@codemirror/state";
-import { Decoration, type EditorView } from "@codemirror/view";
-import type { Passage, Session } from "../client";
+import type { Passage } from "../client";
 import { agentHue, authorName, hue } from "../pages/words";
-import { inNextLull } from "./lull";
-import { marks } from "./marks";
-
-export const authorMarks = marks();
+import type { ParagraphStyle, Span } from "../view/decorations";
+import type { Desk } from "./desk";
 
 /** Every keystroke lays out and paints its whole paragraph again, at a cost for each mark in it. */
 const mostMarks = 80;
@@ -24,51 +20,46 @@ export class Authors {
   private asked = "";
   private busy = false;
 
-  constructor(
-    private view: EditorView,
-    private session: Session,
-  ) {}
+  constructor(private desk: Desk) {}
 
   async refresh(): Promise<void> {
-    const { client, doc, sync } = this.session;
-    const { viewport } = this.view;
-    const query = { at: sync.version, from: sync.toOffset(viewport.from), to: sync.toOffset(viewport.to) };
+    const { view, session } = this.desk;
+    const { viewport } = view;
     // Edits elsewhere make new versions all the time, and are no reason to ask again.
-    const key = `${this.shown} ${sync.settled} ${this.view.state.sliceDoc(viewport.from, viewport.to)}`;
-    if (this.busy || sync.adrift || key === this.asked) return;
+    const key = `${this.shown} ${session.sync.settled} ${view.text.slice(viewport.from, viewport.to)}`;
+    if (this.busy || key === this.asked) return;
     this.busy = true;
-    const answer = await client.link.json<{ passages: Passage[] | null }>(`/v1/docs/${doc}/passages`, { query }).catch(() => {});
-    await new Promise<void>(inNextLull);
+    const placed = await this.desk.read<{ passages: Passage[] | null }>("passages", viewport);
     this.busy = false;
+    if (!placed) return;
 
-    const position = sync.positionsAt(query.at);
-    if (!answer || !position) return;
+    const { answer, position } = placed;
     this.asked = key;
     const passages = (answer.passages ?? [])
       .map((p) => ({ ...p, from: position(p.from), to: position(p.to) }))
       .filter((p) => p.from < p.to);
     const main = mainAuthor(passages);
     const runs = coarsen(passages.filter((passage) => passage.overlap || (this.shown && passage.author !== main)));
-    const ranges = runs.map((run) => this.mark(run, main).range(run.from, run.to));
-    authorMarks.set(this.view, this.shown ? [...ranges, ...this.labels(passages, main)] : ranges);
+    const spans = runs.map((run) => this.span(run, main));
+    view.decorate("authors", this.shown ? [...spans, ...this.labels(passages, main)] : spans);
   }
 
-  private mark(run: Run, main?: string): Decoration {
+  private span(run: Run, main?: string): Span {
     const who = run.several ? "Several authors" : describe(run);
     const title = run.overlap ? `${who}: these words were rewritten concurrently, and every rewrite was kept` : who;
     const classes = [this.shown && run.author !== main && "passage", run.overlap && "overlap"].filter(Boolean).join(" ");
     const style = `--hue: ${run.agent || run.several ? agentHue : hue(authorName(run.author))}`;
-    return Decoration.mark({ class: classes, attributes: { title, style } });
+    return { from: run.from, to: run.to, attributes: { class: classes, title, style } };
   }
 
   /** Each paragraph's authors, for the margin. Where there is no room for all, people come first and the main author last. */
-  private labels(passages: Passage[], main?: string): Range<Decoration>[] {
-    const { doc } = this.view.state;
+  private labels(passages: Passage[], main?: string): ParagraphStyle[] {
+    const { text } = this.desk.view;
     const rank = ({ author, agent }: Passage) => (author === main ? 2 : agent ? 1 : 0);
     const byLine = new Map<number, Set<string>>();
     for (const passage of passages.toSorted((a, b) => rank(a) - rank(b))) {
       for (let at = passage.from; at < passage.to;) {
-        const line = doc.lineAt(at);
+        const line = text.lineAt(at);
         if (at < line.to) byLine.set(line.from, (byLine.get(line.from) ?? new Set()).add(describe(passage)));
         at = line.to + 1;
       }
@@ -77,11 +68,11 @@ export class Authors {
     return [...byLine]
       .sort((a, b) => a[0] - b[0])
       .flatMap(([from, names]) => {
-        const room = Math.min(mostLabels, Math.ceil(doc.lineAt(from).length / 70));
+        const room = Math.min(mostLabels, Math.ceil(text.lineAt(from).text.length / 70));
         const label = [...names].slice(0, room).join("\n") + (names.size > room ? ` +${names.size - room}` : "");
         if (label === previous) return [];
         previous = label;
-        return Decoration.line({ attributes: { "data-authors": label } }).range(from);
+        return { paragraph: from, attributes: { "data-authors": label } };
       });
   }
 }

@@ -1,4 +1,4 @@
-import type { Text } from "@codemirror/state";
+import type { Block, FlatText } from "../view/flat-text";
 
 export interface Heading {
   from: number;
@@ -21,24 +21,24 @@ export function parseHeading(line: string, from: number): Heading | undefined {
   return { from, rank, lead, title: line.slice(lead.length, lead.length + 80) };
 }
 
-// CodeMirror's text is a tree whose untouched leaves outlive an edit, so only the changed ones are read again.
-const parsed = new WeakMap<Text, Heading[]>();
+// Untouched blocks outlive an edit, so only the changed ones are read again.
+const parsed = new WeakMap<Block, Heading[]>();
 
-export function headings(text: Text, start = 0, found: Heading[] = []): Heading[] {
-  for (const child of text.children ?? []) {
-    headings(child, start, found);
-    start += child.length + 1;
+export function headings(text: FlatText): Heading[] {
+  const found: Heading[] = [];
+  let start = 0;
+  for (const block of text.blocks) {
+    if (!parsed.has(block)) parsed.set(block, parseBlock(block));
+    for (const heading of parsed.get(block)!) found.push({ ...heading, from: start + heading.from });
+    start += block.text.length;
   }
-  if (text.children) return found;
-  if (!parsed.has(text)) parsed.set(text, parseLeaf(text));
-  for (const heading of parsed.get(text)!) found.push({ ...heading, from: start + heading.from });
   return found;
 }
 
-function parseLeaf(leaf: Text): Heading[] {
+function parseBlock(block: Block): Heading[] {
   const found: Heading[] = [];
   let from = 0;
-  for (const line of leaf.iterLines()) {
+  for (const line of block.text.split("\n")) {
     const heading = parseHeading(line, from);
     if (heading) found.push(heading);
     from += line.length + 1;

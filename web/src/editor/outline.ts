@@ -1,5 +1,5 @@
-import { EditorView } from "@codemirror/view";
 import { h } from "../pages/dom";
+import type { TextView } from "../view/text-view";
 import { firstClauseRank, type Heading, headings } from "./headings";
 
 interface Row extends Heading {
@@ -11,18 +11,24 @@ const rowHeight = 28;
 /** The document's headings, opened along the path to what is on screen. Only the rows in sight exist. */
 export class Outline {
   private list = h("div", { class: "rows" });
-  readonly dom = h("nav", { class: "outline", "aria-label": "Outline", onscroll: () => this.draw() }, this.list);
+  readonly dom = h(
+    "nav",
+    { class: "outline", "aria-label": "Outline", onscroll: () => this.draw(), onkeydown: (event: KeyboardEvent) => this.press(event) },
+    this.list,
+  );
 
   private rows: Row[] = [];
   private current = -1;
   private drawn = "";
+  /** The row that has the focus, or gets it from Tab. The outline is one stop, and the arrow keys move within it. */
+  private focused = 0;
 
-  constructor(private view: EditorView) {}
+  constructor(private view: TextView) {}
 
   refresh(): void {
     const { view, dom } = this;
-    const top = view.lineBlockAtHeight(view.scrollDOM.getBoundingClientRect().top - view.documentTop + 90).from;
-    this.rows = openRows(headings(view.state.doc), top);
+    const top = view.text.lineAt(view.positionNearTop).from;
+    this.rows = openRows(headings(view.text), top);
     this.list.style.height = `${this.rows.length * rowHeight}px`;
 
     const current = this.rows.findLastIndex((row) => row.from <= top);
@@ -30,16 +36,29 @@ export class Outline {
     if (current !== this.current && !dom.matches(":hover") && (y < 0 || y > dom.clientHeight - 3 * rowHeight))
       dom.scrollTop += y - dom.clientHeight / 3;
     this.current = current;
+    if (!dom.contains(document.activeElement)) this.focused = Math.max(0, current);
+    this.draw();
+  }
+
+  private press(event: KeyboardEvent): void {
+    const wanted = { ArrowUp: this.focused - 1, ArrowDown: this.focused + 1, Home: 0, End: this.rows.length - 1 }[event.key];
+    if (wanted === undefined || !this.rows[wanted]) return;
+    event.preventDefault();
+    this.focused = wanted;
+    const y = wanted * rowHeight;
+    this.dom.scrollTop = Math.min(y, Math.max(this.dom.scrollTop, y + 2 * rowHeight - this.dom.clientHeight));
     this.draw();
   }
 
   private draw(): void {
     const first = Math.max(0, Math.floor(this.dom.scrollTop / rowHeight) - 10);
     const rows = this.rows.slice(first, first + Math.ceil(this.dom.clientHeight / rowHeight) + 20);
-    const key = JSON.stringify([first, this.current, rows.map((row) => [row.lead, row.title, row.depth])]);
+    const key = JSON.stringify([first, this.current, this.focused, rows.map((row) => [row.lead, row.title, row.depth])]);
     if (key === this.drawn) return;
     this.drawn = key;
+    const hadFocus = this.dom.contains(document.activeElement);
     this.list.replaceChildren(...rows.map((row, i) => this.button(row, first + i)));
+    if (hadFocus) this.list.querySelector<HTMLElement>("[tabindex='0']")?.focus({ preventScroll: true });
     if (rows.length === 0) this.list.append(h("p", { class: "empty" }, "Lines that begin with # or a clause number appear here."));
   }
 
@@ -48,6 +67,7 @@ export class Outline {
       class: `depth-${Math.min(row.depth, 3)}`,
       style: `top: ${index * rowHeight}px`,
       title: row.title,
+      tabindex: index === this.focused ? 0 : -1,
       "aria-current": index === this.current && "location",
       onclick: () => this.go(row, index),
     };
@@ -57,10 +77,9 @@ export class Outline {
   /** The text may have moved since the row was drawn, so the heading is looked up again. */
   private go(row: Row, index: number): void {
     const near = this.rows[index]?.from ?? row.from;
-    const alike = headings(this.view.state.doc).filter((heading) => heading.lead === row.lead && heading.title === row.title);
-    const from =
-      alike.sort((a, b) => Math.abs(a.from - near) - Math.abs(b.from - near))[0]?.from ?? Math.min(near, this.view.state.doc.length);
-    this.view.dispatch({ selection: { anchor: from }, effects: EditorView.scrollIntoView(from, { y: "start", yMargin: 64 }) });
+    const alike = headings(this.view.text).filter((heading) => heading.lead === row.lead && heading.title === row.title);
+    const from = alike.sort((a, b) => Math.abs(a.from - near) - Math.abs(b.from - near))[0]?.from ?? Math.min(near, this.view.text.length);
+    this.view.select(from, from, "start");
     this.view.focus();
   }
 }

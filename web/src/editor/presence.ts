@@ -1,13 +1,10 @@
-import type { Range } from "@codemirror/state";
-import { Decoration, EditorView, type ViewUpdate, WidgetType } from "@codemirror/view";
 import type { Cursor, Reading, Session } from "../client";
 import { h } from "../pages/dom";
 import { authorName, hue, siteName } from "../pages/words";
-import { countPoints, countUnits } from "../sync/change";
-import { isTyping } from "./binding";
-import { marks } from "./marks";
-
-export const cursorMarks = marks();
+import { type Change, countPoints, countUnits } from "../sync/change";
+import type { Decoration } from "../view/decorations";
+import { movePosition } from "../view/positions";
+import type { TextView } from "../view/text-view";
 
 const repeatMs = 5000;
 const forgetMs = 15_000;
@@ -42,18 +39,18 @@ export class Presence {
   private asking = 0;
 
   constructor(
-    private view: EditorView,
+    private view: TextView,
     private session: Session,
   ) {
+    view.onSelect(() => (this.moved = true));
+    view.follow((changes) => this.follow(changes));
     addEventListener("pagehide", () => this.tell(true));
   }
 
-  update(update: ViewUpdate): void {
-    if (update.selectionSet || isTyping(update)) this.moved = true;
-    if (!update.docChanged) return;
+  private follow(changes: readonly Change[]): void {
     for (const { place } of this.people.values()) {
       // Text that arrives at someone's cursor is most likely theirs, so the cursor goes after it.
-      if (place) [place.anchor, place.head] = [update.changes.mapPos(place.anchor, 1), update.changes.mapPos(place.head, 1)];
+      if (place) [place.anchor, place.head] = [movePosition(place.anchor, changes, 1), movePosition(place.head, changes, 1)];
     }
   }
 
@@ -68,19 +65,19 @@ export class Presence {
 
   refresh(): void {
     if (this.moved || (this.provisional && this.session.sync.settled) || Date.now() - this.told > repeatMs) this.tell(false);
-    const ranges: Range<Decoration>[] = [];
+    const decorations: Decoration[] = [];
     for (const [id, person] of this.people) {
       if (Date.now() - person.heard > forgetMs) this.people.delete(id);
       else if (!person.current) this.place(person);
-      if (person.place) ranges.push(...decorate(person.cursor.name, person.moves, person.place));
+      if (person.place) decorations.push(...decorate(person.cursor.name, person.moves, person.place));
     }
-    cursorMarks.set(this.view, ranges);
+    this.view.decorate("cursors", decorations);
     this.drawFaces();
   }
 
   private tell(gone: boolean): void {
     const { client, doc, sync, author } = this.session;
-    const { anchor, head } = this.view.state.selection.main;
+    const { anchor, head } = this.view.selection;
     this.moved = false;
     this.provisional = !sync.settled;
     this.told = Date.now();
@@ -100,17 +97,16 @@ export class Presence {
 
   /** Sites apply concurrent edits in different orders, so under load this stream never passes through another site's versions. */
   private placeByContext(person: Person, rough: number): void {
-    const { state } = this.view;
     if (!person.context && this.asking < mostAsked) void this.fetchContext(person);
     if (!Array.isArray(person.context)) return;
 
     const [before, after] = person.context;
     const start = Math.max(0, rough - driftUnits);
-    const text = state.sliceDoc(start, rough + driftUnits);
+    const text = this.view.text.slice(start, rough + driftUnits);
     const found = nearest(text, before, before.length, rough - start) ?? nearest(text, after, 0, rough - start);
     if (found === undefined) return;
     const anchor = start + found + person.cursor.anchor - person.cursor.head;
-    settle(person, Math.min(Math.max(anchor, 0), state.doc.length), start + found);
+    settle(person, Math.min(Math.max(anchor, 0), this.view.text.length), start + found);
   }
 
   private async fetchContext(person: Person): Promise<void> {
@@ -143,7 +139,7 @@ export class Presence {
 
   private visit(id: string): void {
     const person = this.people.get(id);
-    if (person) this.view.dispatch({ effects: EditorView.scrollIntoView(person.place?.head ?? this.roughly(person), { y: "center" }) });
+    if (person) this.view.scrollTo(person.place?.head ?? this.roughly(person));
   }
 }
 
@@ -167,27 +163,13 @@ function nearest(text: string, sought: string, shift: number, near: number): num
   return found.sort((a, b) => Math.abs(a - near) - Math.abs(b - near))[0];
 }
 
-function decorate(name: string, moves: number, { anchor, head }: { anchor: number; head: number }): Range<Decoration>[] {
-  const caret = Decoration.widget({ widget: new Caret(name, moves), side: 1 }).range(head);
-  if (anchor === head) return [caret];
-  const selection = Decoration.mark({ class: "their-selection", attributes: { style: `--hue: ${hue(name)}` } });
-  return [caret, selection.range(Math.min(anchor, head), Math.max(anchor, head))];
-}
-
-class Caret extends WidgetType {
-  /** A new element for each move, so that the name is shown afresh. */
-  constructor(
-    private name: string,
-    private moves: number,
-  ) {
-    super();
-  }
-
-  eq(other: Caret): boolean {
-    return other.name === this.name && other.moves === this.moves;
-  }
-
-  toDOM(): HTMLElement {
-    return h("span", { class: "their-caret", style: `--hue: ${hue(this.name)}`, "data-name": this.name, "aria-hidden": "true" });
-  }
+function decorate(name: string, moves: number, { anchor, head }: { anchor: number; head: number }): Decoration[] {
+  const style = `--hue: ${hue(name)}`;
+  // A new element for each move, so that the name is shown afresh.
+  const caret = {
+    at: head,
+    key: `${moves} ${name}`,
+    draw: () => h("span", { class: "their-caret", style, "data-name": name, "aria-hidden": "true" }),
+  };
+  return [caret, { from: Math.min(anchor, head), to: Math.max(anchor, head), attributes: { class: "their-selection", style } }];
 }

@@ -1,10 +1,8 @@
-import { Decoration, EditorView, type ViewUpdate } from "@codemirror/view";
 import { h } from "../pages/dom";
 import { plural } from "../pages/words";
 import type { Overlap } from "../sync/overlap";
-import { marks } from "./marks";
-
-export const reviewMarks = marks();
+import { movePosition } from "../view/positions";
+import type { TextView } from "../view/text-view";
 
 /** A labelled quotation, for a description list. */
 export function quote(label: string, text: string, longest = 400): HTMLElement[] {
@@ -18,11 +16,16 @@ export class Review {
 
   private overlaps: Overlap[] = [];
 
-  constructor(private view: EditorView) {}
+  constructor(private view: TextView) {
+    view.follow((changes) => {
+      for (const overlap of this.overlaps)
+        [overlap.from, overlap.to] = [movePosition(overlap.from, changes, -1), movePosition(overlap.to, changes, 1)];
+    });
+  }
 
   add(overlaps: Overlap[]): void {
     if (overlaps.length === 0) return;
-    const clamp = (position: number) => Math.min(position, this.view.state.doc.length);
+    const clamp = (position: number) => Math.min(position, this.view.text.length);
     this.overlaps.push(...overlaps.map((overlap) => ({ ...overlap, from: clamp(overlap.from), to: clamp(overlap.to) })));
     this.draw();
   }
@@ -33,29 +36,19 @@ export class Review {
     this.draw();
   }
 
-  update({ changes }: ViewUpdate): void {
-    for (const overlap of this.overlaps) [overlap.from, overlap.to] = [changes.mapPos(overlap.from, -1), changes.mapPos(overlap.to, 1)];
-  }
-
   private draw(): void {
     const { overlaps } = this;
     const summary = `Someone else changed the same words in ${plural(overlaps.length, "place")}. Their text and yours are both in the document.`;
     const cards = overlaps.slice(0, 50).map((overlap) => this.card(overlap));
     this.dom.hidden = overlaps.length === 0;
     this.dom.replaceChildren(h("h2", {}, "Changed at the same time"), h("p", {}, summary), ...cards);
-    const mark = Decoration.mark({ class: "overlap" });
-    reviewMarks.set(
-      this.view,
-      overlaps.filter((o) => o.from < o.to).map((o) => mark.range(o.from, o.to)),
-    );
+    const spans = overlaps.map(({ from, to }) => ({ from, to, attributes: { class: "overlap" } }));
+    this.view.decorate("overlaps", spans);
   }
 
   private card(overlap: Overlap): HTMLElement {
     const show = () => {
-      this.view.dispatch({
-        selection: { anchor: overlap.from, head: overlap.to },
-        effects: EditorView.scrollIntoView(overlap.from, { y: "center" }),
-      });
+      this.view.select(overlap.from, overlap.to, "center");
       this.view.focus();
     };
     const done = () => {

@@ -1,6 +1,6 @@
-import { EditorView } from "@codemirror/view";
 import type { Session, SetAside } from "../client";
 import { h } from "../pages/dom";
+import type { TextView } from "../view/text-view";
 import { quote } from "./review";
 
 const explanation =
@@ -14,7 +14,7 @@ export class SetAsidePanel {
   private shown: readonly SetAside[] = [];
 
   constructor(
-    private view: EditorView,
+    private view: TextView,
     private session: Session,
   ) {}
 
@@ -33,7 +33,8 @@ export class SetAsidePanel {
       hint.textContent = this.selectLikelyPlace(change) ? "Check the selection, or make your own." : "The words around it are gone.";
     };
     const place = () => {
-      view.dispatch(view.state.replaceSelection(change.mine), { scrollIntoView: true, userEvent: "input.paste" });
+      view.readSelection();
+      view.replaceSelection(change.mine);
       view.focus();
       session.dismiss(change);
     };
@@ -59,7 +60,7 @@ export class SetAsidePanel {
   /** Selects the next place that reads like the old one. This only helps the person look: it changes nothing. */
   private selectLikelyPlace({ before, was, after }: SetAside): boolean {
     const { view } = this;
-    const text = view.state.doc.toString();
+    const text = view.text.toString();
     const nearBefore = [...before].slice(-12).join("");
     const nearAfter = [...after].slice(0, 12).join("");
     const likenesses = [
@@ -71,11 +72,11 @@ export class SetAsidePanel {
     ];
     for (const [lead, words, tail] of likenesses) {
       const sought = lead + words + tail;
-      const next = text.indexOf(sought, view.state.selection.main.from - lead.length + 1);
+      const next = text.indexOf(sought, view.selection.from - lead.length + 1);
       const at = next >= 0 ? next : text.indexOf(sought);
       if (sought === "" || at < 0) continue;
       const anchor = at + lead.length;
-      view.dispatch({ selection: { anchor, head: anchor + words.length }, effects: EditorView.scrollIntoView(anchor, { y: "center" }) });
+      view.select(anchor, anchor + words.length, "center");
       view.focus();
       return true;
     }

@@ -24,10 +24,8 @@ export class Versions {
     this.dom.append(this.complaint, this.list);
   }
 
-  toggle(): boolean {
-    this.dom.hidden = !this.dom.hidden;
-    if (!this.dom.hidden) void this.attempt(() => this.load());
-    return !this.dom.hidden;
+  refresh(): void {
+    void this.attempt(() => this.load());
   }
 
   private async attempt(work: () => Promise<void>): Promise<void> {

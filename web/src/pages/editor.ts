@@ -1,9 +1,8 @@
-import { openSearchPanel } from "@codemirror/search";
-import { EditorView } from "@codemirror/view";
 import { type Host, Session } from "../client";
 import { Authors } from "../editor/authors";
-import { remoteTransaction } from "../editor/binding";
+import { Desk } from "../editor/desk";
 import { storeDraft } from "../editor/drafts";
+import { Find } from "../editor/find";
 import { Indicator } from "../editor/indicator";
 import { inNextLull, noteTyping } from "../editor/lull";
 import { finishDrafts, leave, open, type Opened } from "../editor/open";
@@ -11,10 +10,11 @@ import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
 import { Review } from "../editor/review";
 import { SetAsidePanel } from "../editor/set-aside";
+import { plainParagraph } from "../editor/typography";
 import { Versions } from "../editor/versions";
-import { createView, replaceText } from "../editor/view";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
+import { type Layout, TextView } from "../view/text-view";
 import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect";
 import { h } from "./dom";
 import { brand } from "./frame";
@@ -29,7 +29,9 @@ export async function showEditor(visit: Visit, doc: string): Promise<void> {
 /** Puts the editor's parts together, and hosts their session. */
 class EditorPage implements Host {
   private session: Session;
-  private view: EditorView;
+  private view: TextView;
+  private desk: Desk;
+  private find: Find;
   private indicator: Indicator;
   private outline: Outline;
   private presence: Presence;
@@ -46,26 +48,27 @@ class EditorPage implements Host {
     private doc: string,
     private opened: Opened,
   ) {
-    const follow = EditorView.updateListener.of((update) => {
-      this.presence.update(update);
-      this.review.update(update);
-    });
+    const layout: Layout = { blocks: (lines, text) => lines.map((line) => plainParagraph(line, text)) };
     this.session = new Session(visit.client, doc, opened.sync, this, displayName(visit.me));
-    this.view = createView(opened.sync.view(), mayEdit(visit.me), (changes) => this.typed(changes), follow);
+    this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
+    this.desk = new Desk(this.view, this.session);
+    this.find = new Find(this.view);
     this.indicator = new Indicator(this.session);
     this.outline = new Outline(this.view);
     this.presence = new Presence(this.view, this.session);
-    this.authors = new Authors(this.view, this.session);
+    this.authors = new Authors(this.desk);
     this.review = new Review(this.view);
     this.setAside = new SetAsidePanel(this.view, this.session);
     this.versions = new Versions(this.session, mayEdit(visit.me));
   }
 
   start(): void {
-    const { session, view, doc } = this;
+    const { session, view, desk, doc } = this;
     document.title = `${doc} · Quillmesh`;
-    const panels = h("div", { class: "panels" }, this.setAside.dom, this.review.dom, this.versions.dom);
-    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, view.dom, panels));
+    desk.panels.append(this.setAside.dom, this.review.dom);
+    this.addTools();
+    const column = h("div", { class: "column" }, this.find.dom, view.dom);
+    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, desk.panels));
     view.focus();
     this.resumeDraft();
     this.indicator.refresh();
@@ -73,9 +76,9 @@ class EditorPage implements Host {
 
     // Each part has its own period, so that they seldom fall in one frame.
     setInterval(() => this.watchSession(), 230);
-    const [presence, outline] = [() => this.presence.refresh(), () => this.outline.refresh()];
+    const presence = () => this.presence.refresh();
     setInterval(() => inNextLull(presence), 190);
-    setInterval(() => document.hidden || inNextLull(outline), 410);
+    desk.every(410, () => this.outline.refresh());
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
@@ -91,23 +94,19 @@ class EditorPage implements Host {
   }
 
   show(changes: Change[], overlaps: Overlap[]): void {
-    if (changes.length > 0) this.view.dispatch(remoteTransaction(this.view.state, changes));
+    if (changes.length > 0) this.view.show(changes);
     this.review.add(overlaps);
   }
 
   startOver(text: string): void {
-    // The cursor is no longer by the words that the person put it by, so their next key must not land there.
-    this.view.contentDOM.blur();
-    replaceText(this.view, text);
+    this.view.startOver(text);
     this.review.clear();
   }
 
   busy(): boolean {
-    // Redrawing the words that an input method is composing makes the browser start again, and leave them behind.
-    const composing = this.view.compositionStarted;
     // Words that appeared by the cursor in a run of Backspaces would be deleted before the person could see them.
     const deleting = performance.now() - this.deletedAt < deletionRunMs;
-    return (composing || deleting) && !document.hidden;
+    return (this.view.composing || deleting) && !document.hidden;
   }
 
   keep: Host["keep"] = (draft) => {
@@ -147,8 +146,7 @@ class EditorPage implements Host {
   private resumeDraft(): void {
     const { draft, sync } = this.opened;
     if (!draft) return;
-    const anchor = sync.lastChange;
-    this.view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y: "center" }) });
+    this.view.select(sync.lastChange, sync.lastChange, "center");
     this.setAside.refresh();
   }
 
@@ -162,29 +160,30 @@ class EditorPage implements Host {
     });
   }
 
-  private bar(): HTMLElement {
-    const toggle = (label: string, flip: () => boolean) => {
-      const button: HTMLElement = h(
-        "button",
-        { class: "tab", "aria-pressed": "false", onclick: () => button.setAttribute("aria-pressed", String(flip())) },
-        label,
-      );
-      return button;
-    };
+  private addTools(): void {
+    const { desk, versions } = this;
     const flipAuthors = () => {
       this.authors.shown = !this.authors.shown;
       void this.authors.refresh();
-      return this.view.dom.parentElement!.classList.toggle("with-authors", this.authors.shown);
+      return this.view.dom.classList.toggle("with-authors", this.authors.shown);
     };
-    const tools = h(
-      "nav",
-      {},
-      h("button", { class: "tab", onclick: () => openSearchPanel(this.view) }, "Find"),
-      toggle("Authors", flipAuthors),
-      toggle("Versions", () => this.versions.toggle()),
-      h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"),
+    desk.addButton("Find", () => this.find.open());
+    desk.addButton("Authors", flipAuthors, false);
+    desk.addPanel("Versions", versions.dom, () => versions.refresh());
+    desk.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
+  }
+
+  private bar(): HTMLElement {
+    return h(
+      "header",
+      { class: "bar" },
+      brand(),
+      h("h1", {}, this.doc),
+      this.indicator.dom,
+      this.presence.dom,
+      this.desk.tools,
+      this.ownFace(),
     );
-    return h("header", { class: "bar" }, brand(), h("h1", {}, this.doc), this.indicator.dom, this.presence.dom, tools, this.ownFace());
   }
 
   private ownFace(): HTMLElement {

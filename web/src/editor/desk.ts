@@ -1,0 +1,79 @@
+import type { Session } from "../client";
+import type { Query } from "../client/link";
+import { h } from "../pages/dom";
+import type { Range } from "../view/positions";
+import type { TextView } from "../view/text-view";
+import { inNextLull } from "./lull";
+
+/** An answer of the API, and how to turn its offsets into positions in the view. Do that before the next `await`. */
+export interface Placed<T> {
+  answer: T;
+  position(offset: number): number;
+}
+
+/** What a part of the editor's page is given: the view, the session, and places for its own controls. See docs/editor.md. */
+export class Desk {
+  /** The buttons that open and close things. */
+  readonly tools = h("nav", { "aria-label": "Tools" });
+  /** What stands to the right of the text or, on a narrow screen, below it. */
+  readonly panels = h("div", { class: "panels" });
+
+  constructor(
+    readonly view: TextView,
+    readonly session: Session,
+  ) {}
+
+  /** Adds a button to the bar. If `press` returns a boolean, the button shows it as being on or off. */
+  addButton(label: string, press: () => boolean | void, pressed?: boolean): HTMLElement {
+    const onclick = () => {
+      const state = press();
+      if (state !== undefined) button.ariaPressed = String(state);
+    };
+    const button: HTMLElement = h("button", { class: "tab", "aria-pressed": pressed?.toString(), onclick }, label);
+    this.tools.append(button);
+    return button;
+  }
+
+  /** Adds a side panel, and a button that shows and hides it. `opened` is called each time that it is shown. */
+  addPanel(label: string, panel: HTMLElement, opened?: () => void): HTMLElement {
+    panel.hidden = true;
+    this.panels.append(panel);
+    const toggle = () => {
+      panel.hidden = !panel.hidden;
+      if (!panel.hidden) opened?.();
+      return !panel.hidden;
+    };
+    return this.addButton(label, toggle, false);
+  }
+
+  /** Does some work so often, between keystrokes, while the page can be seen. */
+  every(ms: number, work: () => void): void {
+    setInterval(() => document.hidden || inNextLull(work), ms);
+  }
+
+  /**
+   * Asks about the document once, at the version that the view shows: `at`, and for a range of the view `from` and `to`.
+   * It gives nothing if the request fails, or if the view has lost track of that version meanwhile.
+   */
+  async read<T>(path: string, range?: Range, more: Query = {}): Promise<Placed<T> | undefined> {
+    const { client, doc, sync } = this.session;
+    if (sync.adrift) return undefined;
+    const query = { at: sync.version, ...(range && this.offsets(range)), ...more };
+    const answer = await client.link.json<T>(`/v1/docs/${doc}/${path}`, { query }).catch(() => undefined);
+    await new Promise<void>(inNextLull);
+    const position = sync.positionsAt(query.at);
+    return answer && position && { answer, position };
+  }
+
+  /** Waits until everything typed is saved, and gives the selection as the API's offsets at the version `base`. */
+  async savedSelection(): Promise<Range & { base: string }> {
+    const { sync } = this.session;
+    while (!sync.settled) await this.session.saved();
+    return { base: sync.version, ...this.offsets(this.view.selection) };
+  }
+
+  /** A range of the view as the API's offsets at `session.sync.version`. Unsaved text has no offsets, and counts as none. */
+  offsets({ from, to }: Range): Range {
+    return { from: this.session.sync.toOffset(from), to: this.session.sync.toOffset(to) };
+  }
+}

@@ -1,0 +1,111 @@
+import { h, setText } from "../pages/dom";
+import { number } from "../pages/words";
+import type { Span } from "../view/decorations";
+import type { Range } from "../view/positions";
+import type { TextView } from "../view/text-view";
+
+const mostMarked = 500;
+
+/** Finds and replaces in the whole text. The browser's own search would see only what is drawn. */
+export class Find {
+  private query = h("input", { placeholder: "Find", "aria-label": "Find", oninput: () => this.go(0) });
+  private replacement = h("input", { placeholder: "Replace with", "aria-label": "Replace with" });
+  private matchCase = h("input", { type: "checkbox", onchange: () => this.go(0) });
+  private wholeWords = h("input", { type: "checkbox", onchange: () => this.go(0) });
+  private count = h("span", { class: "count", role: "status" });
+  readonly dom = h("div", { class: "find", role: "search", hidden: true, onkeydown: (event: KeyboardEvent) => this.press(event) });
+
+  constructor(private view: TextView) {
+    const button = (label: string, onclick: () => void) => h("button", { onclick }, label);
+    const options = [h("label", {}, this.matchCase, "Match case"), h("label", {}, this.wholeWords, "Whole words")];
+    const steps = [button("Previous", () => this.go(-1)), button("Next", () => this.go(1))];
+    const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => this.replaceAll())];
+    this.dom.append(
+      h("div", { class: "row" }, this.query, ...steps, ...options, this.count),
+      h(
+        "div",
+        { class: "row" },
+        ...(view.editable ? replacing : []),
+        h("button", { class: "close", onclick: () => this.close() }, "Close"),
+      ),
+    );
+    view.addKeys({
+      "Mod-f": () => this.open(),
+      "Mod-g": () => this.go(1),
+      "Shift-Mod-g": () => this.go(-1),
+      F3: () => this.go(1),
+      "Shift-F3": () => this.go(-1),
+      Escape: () => !this.dom.hidden && this.close(),
+    });
+  }
+
+  open(): void {
+    const { from, to } = this.view.selection;
+    if (from < to && to - from <= 100 && to <= this.view.text.lineAt(from).to) this.query.value = this.view.text.slice(from, to);
+    this.dom.hidden = false;
+    this.query.select();
+    this.query.focus();
+    this.view.decorate("find", (range) => this.marks(range));
+  }
+
+  private close(): void {
+    this.dom.hidden = true;
+    this.view.decorate("find", []);
+    this.view.focus();
+  }
+
+  private press(event: KeyboardEvent): void {
+    if (event.isComposing) return;
+    if (event.key === "Escape") this.close();
+    else if (event.key === "Enter" && event.target === this.query) this.go(event.shiftKey ? -1 : 1);
+    else if (event.key === "Enter" && event.target === this.replacement) this.replaceOne();
+    else if (event.key === "f" && (event.ctrlKey || event.metaKey)) this.open();
+    else return;
+    event.preventDefault();
+  }
+
+  private *matches(from = 0, to = this.view.text.length): Generator<Range> {
+    if (this.query.value === "") return;
+    // Word turns quotation marks into curly ones, and the keyboard has only straight ones.
+    const literal = this.query.value
+      .replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&")
+      .replace(/"/g, '["“”]')
+      .replace(/'/g, "['‘’]")
+      .replace(/ /g, "[ \u00a0]");
+    const source = this.wholeWords.checked ? `(?<![\\p{L}\\p{N}])${literal}(?![\\p{L}\\p{N}])` : literal;
+    for (const match of this.view.text.slice(from, to).matchAll(new RegExp(source, this.matchCase.checked ? "gu" : "giu"))) {
+      yield { from: from + match.index, to: from + match.index + match[0].length };
+    }
+  }
+
+  private marks({ from, to }: Range): Span[] {
+    const { selection } = this.view;
+    const matches = [...this.matches(from, to)].slice(0, mostMarked);
+    return matches.map((match) => ({ ...match, attributes: { class: match.from === selection.from ? "match current" : "match" } }));
+  }
+
+  /** Selects the next match, the one before, or with 0 the first from the selection's start on. */
+  private go(step: -1 | 0 | 1): void {
+    const { from, to } = this.view.selection;
+    const all = [...this.matches()];
+    const index = step < 0 ? all.findLastIndex((match) => match.from < from) : all.findIndex((match) => match.from >= (step ? to : from));
+    const chosen = index >= 0 ? index : step < 0 ? all.length - 1 : 0;
+    if (all.length === 0) this.view.redraw();
+    else this.view.select(all[chosen].from, all[chosen].to, "center");
+    const none = this.query.value === "" ? "" : "Not found";
+    setText(this.count, all.length > 0 ? `${number(chosen + 1)} of ${number(all.length)}` : none);
+  }
+
+  private replaceOne(): void {
+    const { from, to } = this.view.selection;
+    const line = this.view.text.lineAt(from);
+    const onMatch = [...this.matches(line.from, line.to)].some((match) => match.from === from && match.to === to);
+    if (onMatch) this.view.replaceSelection(this.replacement.value);
+    this.go(1);
+  }
+
+  private replaceAll(): void {
+    const changes = [...this.matches()].map((match) => ({ ...match, insert: this.replacement.value }));
+    if (this.view.type(changes)) setText(this.count, `${number(changes.length)} replaced`);
+  }
+}

@@ -1,0 +1,79 @@
+import type { Node } from "prosemirror-model";
+import { Decoration as Drawn, DecorationSet } from "prosemirror-view";
+import type { Change } from "../sync/change";
+import { Places } from "./places";
+import { movePosition, moveRange, type Range, type Side } from "./positions";
+import type { Attributes } from "./schema";
+
+/** Gives attributes (class, style, title, data-…) to a range of text. */
+export interface Span extends Range {
+  attributes: Attributes;
+}
+
+/** An element between two characters. It is no part of the text, and is drawn again only when its key changes. */
+export interface Widget {
+  at: number;
+  key: string;
+  draw(): HTMLElement;
+  /** Whether it stands before or after a cursor there, and what is typed there. By default, after. */
+  side?: Side;
+}
+
+/** Gives attributes to the paragraph that holds a position. */
+export interface ParagraphStyle {
+  paragraph: number;
+  attributes: Attributes;
+}
+
+export type Decoration = Span | Widget | ParagraphStyle;
+
+/** Works out the decorations for a range of whole lines, each time that it is drawn. */
+export type Decorator = (range: Range) => Decoration[];
+
+/** Named sets of decorations. A list moves with the text until it is replaced. */
+export class Decorations {
+  private sets = new Map<string, Decoration[] | Decorator>();
+
+  /** Reports whether anything may have to be drawn again. */
+  set(name: string, decorations: Decoration[] | Decorator): boolean {
+    const isEmpty = (set: Decoration[] | Decorator = []) => Array.isArray(set) && set.length === 0;
+    const changed = !isEmpty(decorations) || !isEmpty(this.sets.get(name));
+    this.sets.set(name, decorations);
+    return changed;
+  }
+
+  follow(changes: readonly Change[]): void {
+    for (const [name, set] of this.sets) {
+      if (!Array.isArray(set)) continue;
+      const moved = set.map((decoration) => move(decoration, changes));
+      this.sets.set(name, moved);
+    }
+  }
+
+  /** Those that lie in the ranges from which `doc` was drawn. */
+  draw(doc: Node, ranges: readonly Range[]): DecorationSet {
+    const places = Places.of(doc);
+    const all = [...this.sets.values()].flatMap((set) => (Array.isArray(set) ? set : ranges.flatMap(set)));
+    const drawn = all.flatMap((decoration) => place(decoration, places));
+    return DecorationSet.create(doc, drawn);
+  }
+}
+
+function move(decoration: Decoration, changes: readonly Change[]): Decoration {
+  if ("from" in decoration) return { ...decoration, ...moveRange(decoration, changes) };
+  if ("at" in decoration) return { ...decoration, at: movePosition(decoration.at, changes, decoration.side ?? 1) };
+  return { ...decoration, paragraph: movePosition(decoration.paragraph, changes, -1) };
+}
+
+function place(decoration: Decoration, places: Places): Drawn[] {
+  if ("from" in decoration) {
+    const [from, to] = [places.toDoc(decoration.from), places.toDoc(decoration.to)];
+    return from < to ? [Drawn.inline(from, to, decoration.attributes)] : [];
+  }
+  if ("at" in decoration) {
+    const { at, key, draw, side = 1 } = decoration;
+    return places.isDrawn(at) ? [Drawn.widget(places.toDoc(at), draw, { key, side })] : [];
+  }
+  const { pos, node } = places.paragraphAt(decoration.paragraph);
+  return places.isDrawn(decoration.paragraph) ? [Drawn.node(pos, pos + node.nodeSize, decoration.attributes)] : [];
+}

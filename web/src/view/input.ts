@@ -1,0 +1,120 @@
+// Turns keys, menus and the clipboard into changes to the flat text. Every deletion is worked out here, from the
+// selection, before the browser can touch the page. The browser itself only inserts at a cursor, or composes: it
+// checks spelling as it does so.
+
+import { keydownHandler } from "prosemirror-keymap";
+import type { EditorProps, EditorView } from "prosemirror-view";
+import { Places } from "./places";
+import type { Range, Side } from "./positions";
+import type { TextView } from "./text-view";
+import { deletedRange, lineEndAt } from "./typing";
+
+/** Key names, as ProseMirror writes them, and what each does. Returning false leaves the key to the next. */
+export type Keys = Record<string, () => unknown>;
+
+export function keyHandler(keys: Keys): (view: EditorView, event: KeyboardEvent) => boolean {
+  return keydownHandler(Object.fromEntries(Object.entries(keys).map(([name, run]) => [name, () => run() !== false])));
+}
+
+function erase(view: TextView, side: Side, unit: "character" | "word"): void {
+  const { from, to } = view.selection;
+  view.replace(from < to ? view.selectedRanges : [deletedRange(view.text, from, side, unit)], "", "delete");
+}
+
+const breakLine = (view: TextView) => view.replaceSelection(lineEndAt(view.text, view.selection.from));
+
+export const standardKeys = (view: TextView): Keys => ({
+  Enter: () => breakLine(view),
+  "Shift-Enter": () => breakLine(view),
+  Backspace: () => erase(view, -1, "character"),
+  "Shift-Backspace": () => erase(view, -1, "character"),
+  Delete: () => erase(view, 1, "character"),
+  "Ctrl-Backspace": () => erase(view, -1, "word"),
+  "Alt-Backspace": () => erase(view, -1, "word"),
+  "Ctrl-Delete": () => erase(view, 1, "word"),
+  "Alt-Delete": () => erase(view, 1, "word"),
+  "Mod-a": () => view.select(0, view.text.length),
+  "Mod-z": () => view.undo(),
+  "Mod-y": () => view.redo(),
+  "Shift-Mod-z": () => view.redo(),
+  // There is nothing to save by hand, and the browser's dialog would suggest that there is.
+  "Mod-s": () => {},
+});
+
+/** The text that the browser says an input is aimed at, such as a misspelt word. */
+function target(view: TextView, drawn: EditorView, event: InputEvent): Range[] {
+  const [range] = event.getTargetRanges();
+  if (!range || view.selection.from < view.selection.to) return view.selectedRanges;
+  const places = Places.of(drawn.state.doc);
+  const from = places.toFlat(drawn.posAtDOM(range.startContainer, range.startOffset));
+  return [{ from, to: places.toFlat(drawn.posAtDOM(range.endContainer, range.endOffset)) }];
+}
+
+function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void {
+  const type = event.inputType;
+  if (!event.cancelable || type.includes("Composition")) return;
+  view.readSelection();
+  const ranges = target(view, drawn, event);
+  const data = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
+  if (type === "insertText" && view.leaveToBrowser({ ...ranges[0], insert: data })) return;
+  event.preventDefault();
+  if (type === "historyUndo") view.undo();
+  else if (type === "historyRedo") view.redo();
+  else if (type === "insertParagraph" || type === "insertLineBreak") breakLine(view);
+  else if (type === "deleteContentBackward" && ranges[0].from === ranges[0].to) erase(view, -1, "character");
+  else if (type.startsWith("delete")) view.replace(ranges, "", "delete");
+  else if (type.startsWith("insert") && data !== "") view.replace(ranges, data, "type");
+}
+
+function copy(view: TextView, event: ClipboardEvent): void {
+  view.readSelection();
+  event.preventDefault();
+  const text = view.selectedRanges.map(({ from, to }) => view.text.slice(from, to)).join("\n");
+  if (text === "" || !event.clipboardData) return;
+  event.clipboardData.setData("text/plain", text);
+  view.layout.copy?.(event.clipboardData);
+  if (event.type === "cut") view.replaceSelection("");
+}
+
+function paste(view: TextView, data: DataTransfer | null): void {
+  if (!data || view.layout.paste?.(data)) return;
+  const text = data.getData("text/plain");
+  if (text !== "") view.replaceSelection(text.replace(/\r?\n/g, lineEndAt(view.text, view.selection.from)));
+}
+
+function drop(view: TextView, drawn: EditorView, event: DragEvent): void {
+  const at = drawn.posAtCoords({ left: event.clientX, top: event.clientY });
+  if (!at || event.dataTransfer?.files.length) return;
+  event.preventDefault();
+  view.select(Places.of(drawn.state.doc).toFlat(at.pos));
+  paste(view, event.dataTransfer);
+  view.focus();
+}
+
+/** Handlers that return true keep ProseMirror's own from running. */
+export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
+  const instead =
+    <E>(handle: (event: E, drawn: EditorView) => void) =>
+    (drawn: EditorView, event: E) => {
+      handle(event, drawn);
+      return true;
+    };
+  return {
+    keypress: () => true,
+    beforeinput: instead((event, drawn) => beforeInput(view, drawn, event)),
+    copy: instead((event) => copy(view, event)),
+    cut: instead((event) => copy(view, event)),
+    paste: instead((event) => {
+      view.readSelection();
+      event.preventDefault();
+      paste(view, event.clipboardData);
+    }),
+    drop: instead((event, drawn) => drop(view, drawn, event)),
+    // The browser would move only the part of a selection that is drawn.
+    dragstart: (_, event) => event.preventDefault(),
+    compositionstart: () => {
+      view.readSelection();
+      if (view.selection.from < view.selection.to) view.replace(view.selectedRanges, "", "type");
+    },
+  };
+}

@@ -1,0 +1,54 @@
+// Moves positions through changes, each of which applies to the result of the one before.
+
+import { type Change, growth } from "../sync/change";
+
+export interface Range {
+  from: number;
+  to: number;
+}
+
+/** Whether a position goes before or after text that is inserted just there. */
+export type Side = -1 | 1;
+
+/** A position at either end of replaced text stays at that end. */
+export function movePosition(position: number, changes: readonly Change[], side: Side): number {
+  for (const change of changes) {
+    const { from, to } = change;
+    if (position > to || (position === to && from < to)) position += growth(change);
+    else if (position > from || (position === from && from === to)) position = side < 0 ? from : from + change.insert.length;
+  }
+  return position;
+}
+
+/** The range takes in only what is inserted strictly inside it. If all of it is replaced, it ends up empty. */
+export function moveRange({ from, to }: Range, changes: readonly Change[]): Range {
+  for (const change of changes) {
+    if (change.from > to) continue;
+    to = to > change.to ? to + growth(change) : Math.min(to, change.from);
+    if (from >= change.from) from = Math.max(from, change.to) + growth(change);
+    to = Math.max(from, to);
+  }
+  return { from, to };
+}
+
+/** Sorts ranges, and joins those that overlap or touch. */
+export function joinRanges(ranges: readonly Range[]): Range[] {
+  const joined: Range[] = [];
+  for (const range of ranges.toSorted((a, b) => a.from - b.from)) {
+    const last = joined.at(-1);
+    if (last && range.from <= last.to) last.to = Math.max(last.to, range.to);
+    else joined.push({ from: range.from, to: range.to });
+  }
+  return joined;
+}
+
+/** The index of the last item that passes a test which the first items pass and the rest fail, or -1. */
+export function lastIndex<T>(items: readonly T[], passes: (item: T) => boolean): number {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (passes(items[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low - 1;
+}

@@ -1,0 +1,397 @@
+import type { Node } from "prosemirror-model";
+import type { EditorState, Transaction } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { h } from "../pages/dom";
+import { type Change, growth, snap } from "../sync/change";
+import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
+import { type Decoration, Decorations, type Decorator } from "./decorations";
+import { FlatText, type Line } from "./flat-text";
+import { History } from "./history";
+import { inputHandlers, keyHandler, type Keys, standardKeys } from "./input";
+import { Places } from "./places";
+import { joinRanges, movePosition, moveRange, type Range } from "./positions";
+import { type Alignment, type Anchor, Scroller } from "./scroller";
+import { wholePoints } from "./typing";
+
+/** How the flat text looks, and what its structure allows. */
+export interface Layout {
+  /** The paragraphs and tables for some consecutive lines. */
+  blocks(lines: Line[], text: FlatText): Node[];
+  /** Widens a range to what has to be drawn together, such as a table's rows. */
+  widen?(range: Range): Range;
+  /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
+  restrict?(changes: Change[]): Change[];
+  /** Adds to the plain text that is being copied. */
+  copy?(data: DataTransfer): void;
+  /** Reports whether it has dealt with what is pasted. */
+  paste?(data: DataTransfer): boolean;
+}
+
+/** Is told of changes, each to the result of the one before, once the text has them and before they are drawn. */
+export type Follower = (changes: readonly Change[], own: boolean) => void;
+
+/** Keys of one kind in quick succession are undone together. */
+type Kind = "type" | "delete";
+
+/** How much text is drawn beyond the screen. More is drawn when less than a third of that is left. */
+const marginUnits = 3000;
+const sameStepMs = 1000;
+/** ProseMirror may read an input method's last change this long after it has finished. */
+const afterCompositionMs = 30;
+
+/**
+ * Shows a flat text of any length, and lets the person edit it. The text, the selection and the undo history are
+ * kept here, in UTF-16 positions. ProseMirror is given only the lines near the screen, near the selection's ends,
+ * and the first and last, so that the browser's own selection can always reach as far as the person's.
+ */
+export class TextView {
+  readonly dom = h("div", { class: "sheet", onscroll: () => this.followScreen() });
+  readonly text: FlatText;
+  /** Gets the person's sorted changes before they are made. If it returns true they are not made. */
+  intercept?: (changes: Change[]) => boolean;
+
+  private canvas: Canvas;
+  private scroller: Scroller;
+  private history: History;
+  private decorations = new Decorations();
+  private followers: Follower[] = [];
+  private selectionListeners: (() => void)[] = [];
+  private keyHandlers = [keyHandler(standardKeys(this))];
+  private selected: Selection = { anchor: 0, head: 0 };
+  private window: Range = { from: 0, to: 2 * marginUnits };
+  private lastKey?: { kind?: Kind; cursor: number; time: number };
+  /** What the browser is about to insert by itself. */
+  private expected?: Change;
+  /** The state before an input method began, while what it composes is held back for `intercept`. */
+  private beforeComposition?: EditorState;
+
+  /** `typed` gets the person's sorted changes. If it throws, so does whatever made them. */
+  constructor(
+    text: string,
+    readonly editable: boolean,
+    public layout: Layout,
+    private typed: (changes: Change[]) => void,
+  ) {
+    this.text = new FlatText(text);
+    this.history = new History(this.text);
+    const attributes = { role: "textbox", "aria-multiline": "true", "aria-label": "Document", tabindex: "0", spellcheck: "true" };
+    this.canvas = new Canvas(this.dom, this.decorations, {
+      attributes: { ...attributes, "aria-readonly": String(!editable) },
+      editable: () => editable,
+      dispatchTransaction: (tr) => this.receive(tr),
+      handleKeyDown: (view, event) => this.press(view, event),
+      handleDOMEvents: {
+        ...inputHandlers(this),
+        keydown: (view, event) => this.keyDown(view, event),
+        compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
+      },
+    });
+    this.scroller = new Scroller(this.dom, this.canvas.view);
+    this.draw();
+    new ResizeObserver(() => requestAnimationFrame(() => this.followScreen())).observe(this.dom);
+  }
+
+  get selection(): Selection & Range {
+    const { anchor, head } = this.selected;
+    return { ...this.selected, from: Math.min(anchor, head), to: Math.max(anchor, head) };
+  }
+
+  /** The selected text: one range, or one for each selected cell. */
+  get selectedRanges(): Range[] {
+    const { from, to, cells } = this.selection;
+    return cells ? flatRanges(this.canvas.view.state) : [{ from, to }];
+  }
+
+  /** The whole lines that are on the screen or near it. */
+  get viewport(): Range {
+    return { from: this.text.lineAt(this.window.from).from, to: this.text.lineAt(this.window.to).to };
+  }
+
+  /** Roughly the position that the person is reading, a little below the top of the screen. */
+  get positionNearTop(): number {
+    return this.scroller.positionNearTop();
+  }
+
+  /** While an input method composes, nothing is drawn again: the browser would start afresh and leave its words behind. */
+  get composing(): boolean {
+    return this.canvas.view.composing || !!this.beforeComposition;
+  }
+
+  follow(follower: Follower): void {
+    this.followers.push(follower);
+  }
+
+  /** The listener is called when the person has moved the selection or typed. */
+  onSelect(listener: () => void): void {
+    this.selectionListeners.push(listener);
+  }
+
+  /** Keys that are added later come first. */
+  addKeys(keys: Keys): void {
+    this.keyHandlers.unshift(keyHandler(keys));
+  }
+
+  /** Replaces the decorations that have this name. */
+  decorate(name: string, decorations: Decoration[] | Decorator): void {
+    if (this.decorations.set(name, decorations)) this.redraw();
+  }
+
+  focus(): void {
+    this.canvas.view.focus();
+  }
+
+  select(anchor: number, head = anchor, scroll?: Alignment): void {
+    this.selected = { anchor: this.cursorAt(anchor), head: this.cursorAt(head) };
+    if (scroll) this.scrollTo(this.selected.head, scroll);
+    else this.keepingPlace(() => this.draw());
+    this.announceSelection();
+  }
+
+  scrollTo(position: number, alignment: Alignment = "center"): void {
+    const far = position < this.window.from || position > this.window.to;
+    if (far) this.window = { from: position - marginUnits, to: position + marginUnits };
+    this.draw();
+    this.scroller.reveal(position, far && alignment === "nearest" ? "center" : alignment);
+  }
+
+  /** Where a position is in the browser's window, if it is drawn. */
+  coordsAt(position: number): { top: number; bottom: number; left: number } | undefined {
+    const { view } = this.canvas;
+    const places = Places.of(view.state.doc);
+    return places.isDrawn(position) ? view.coordsAtPos(places.toDoc(position)) : undefined;
+  }
+
+  /** Makes sorted changes as the person, and puts the cursor after the first. Reports whether they were made. */
+  type(wanted: Change[], kind?: Kind): boolean {
+    const whole = wanted.map((change) => wholePoints(this.text, change));
+    const changes = (this.layout.restrict?.(whole) ?? whole).filter(({ from, to, insert }) => from < to || insert !== "");
+    if (!this.editable || changes.length === 0 || this.intercept?.(changes)) return false;
+    this.record(changes, kind);
+    this.applyOwn(changes);
+    this.scrollTo(this.selected.head, "nearest");
+    return true;
+  }
+
+  /** Deletes sorted ranges, and puts `insert` in the place of the first. */
+  replace(ranges: Range[], insert: string, kind?: Kind): boolean {
+    const changes = ranges.map(({ from, to }, i) => ({ from, to, insert: i === 0 ? insert : "" }));
+    return this.type(changes, kind);
+  }
+
+  replaceSelection(insert: string): void {
+    this.replace(this.selectedRanges, insert);
+  }
+
+  undo(): void {
+    this.travel(this.history.undo());
+  }
+
+  redo(): void {
+    this.travel(this.history.redo());
+  }
+
+  /** Takes in others' changes, each to the result of the one before. */
+  show(changes: readonly Change[]): void {
+    this.readSelection();
+    this.keepingPlace(() => {
+      this.history.follow(changes);
+      this.apply(changes, false);
+      this.draw();
+    }, changes);
+  }
+
+  /** Shows a text that has no known relation to the old one. The screen stays about where it was, and undo starts afresh. */
+  startOver(text: string): void {
+    const cursor = snap(text, Math.min(this.selected.head, text.length));
+    // The cursor is no longer by the words that the person put it by, so their next key must not land there.
+    this.canvas.view.dom.blur();
+    this.apply([{ from: 0, to: this.text.length, insert: text }], false);
+    this.history = new History(this.text);
+    this.window = { from: cursor - marginUnits, to: cursor + marginUnits };
+    this.select(cursor, cursor, "center");
+  }
+
+  /** Draws again, after the layout has changed. */
+  redraw(): void {
+    this.readSelection();
+    this.keepingPlace(() => this.draw());
+  }
+
+  /** The browser reports a moved selection only some time later. This has ProseMirror look now. */
+  readSelection(): void {
+    document.dispatchEvent(new Event("selectionchange"));
+  }
+
+  /** Reports whether the browser may make an insertion by itself. It then comes back as a transaction. */
+  leaveToBrowser(change: Change): boolean {
+    const { from, to } = this.selection;
+    const atCursor = from === to && change.from === from && change.to === to && !this.selected.cells;
+    this.expected = atCursor && !this.intercept && /^\P{Cc}+$/u.test(change.insert) ? change : undefined;
+    return !!this.expected;
+  }
+
+  private keyDown(view: EditorView, event: KeyboardEvent): void {
+    this.readSelection();
+    // ProseMirror passes no keys on in a text that cannot be edited.
+    if (!this.editable && this.press(view, event)) event.preventDefault();
+  }
+
+  private press(view: EditorView, event: KeyboardEvent): boolean {
+    return this.keyHandlers.some((handle) => handle(view, event));
+  }
+
+  /** Takes what ProseMirror has seen the browser do: move the selection, insert at the cursor, or compose. */
+  private receive(tr: Transaction): void {
+    const { view } = this.canvas;
+    const state = view.state.apply(tr);
+    if (!tr.docChanged) return this.takeSelection(state, tr.scrolledIntoView);
+    const change = this.expected ?? changeInParagraph(tr);
+    this.expected = undefined;
+    if (!change) return;
+    if (this.intercept) {
+      this.beforeComposition ??= view.state;
+      view.updateState(state);
+      if (!view.composing) this.endComposition();
+      return;
+    }
+    const changes = [wholePoints(this.text, change)];
+    this.record(changes, "type");
+    this.applyOwn(changes);
+    if (tr.getMeta("composition")) this.selected = toFlatSelection(state);
+    if (view.composing) view.updateState(state);
+    else this.draw(state);
+    this.scroller.reveal(this.selected.head, "nearest");
+  }
+
+  private takeSelection(state: EditorState, scroll: boolean): void {
+    this.canvas.view.updateState(state);
+    if (this.beforeComposition) return;
+    this.selected = toFlatSelection(state);
+    const isDrawn = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
+    if (!this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
+    if (scroll && !this.composing) this.scroller.reveal(this.selected.head, "nearest");
+    this.announceSelection();
+  }
+
+  /** Hands what was held back to `intercept`, as an insertion at the cursor, and draws what had to wait. */
+  private endComposition(): void {
+    const { view } = this.canvas;
+    if (view.composing) return;
+    const before = this.beforeComposition;
+    this.beforeComposition = undefined;
+    const grown = before ? view.state.doc.content.size - before.doc.content.size : 0;
+    const composed = grown > 0 ? view.state.doc.textBetween(before!.selection.head, before!.selection.head + grown) : "";
+    this.draw();
+    if (composed !== "") this.replace([{ from: this.selected.head, to: this.selected.head }], composed, "type");
+  }
+
+  private record(changes: Change[], kind?: Kind): void {
+    const [{ from, to, insert }] = changes;
+    const last = this.lastKey;
+    const time = Date.now();
+    const continues = !!kind && last?.kind === kind && from <= last.cursor && last.cursor <= to && time - last.time < sameStepMs;
+    this.history.record(changes, continues);
+    this.lastKey = { kind, cursor: from + insert.length, time };
+  }
+
+  private travel(changes: Change[]): void {
+    if (changes.length === 0) return;
+    this.lastKey = undefined;
+    this.applyOwn(changes);
+    this.scrollTo(this.selected.head, "nearest");
+  }
+
+  private applyOwn(changes: Change[]): void {
+    this.apply(changes.toReversed(), true);
+    const cursor = changes[0].to + growth(changes[0]);
+    this.selected = { anchor: cursor, head: cursor };
+    this.typed(changes);
+    this.announceSelection();
+  }
+
+  private apply(changes: readonly Change[], own: boolean): void {
+    for (const change of changes) this.text.replace(change);
+    this.selected = moveSelection(this.selected, changes);
+    this.window = { from: movePosition(this.window.from, changes, -1), to: movePosition(this.window.to, changes, 1) };
+    // A long insertion near the screen is not drawn whole.
+    const size = changes.reduce((total, change) => Math.max(total, change.insert.length), 0);
+    if (size > marginUnits) this.window.to = Math.min(this.window.to, this.window.from + 5 * marginUnits);
+    this.decorations.follow(changes);
+    for (const follower of this.followers) follower(changes, own);
+  }
+
+  private announceSelection(): void {
+    for (const listener of this.selectionListeners) listener();
+  }
+
+  /** The nearest position that is in the text, and not inside a CR LF. */
+  private cursorAt(position: number): number {
+    const clamped = Math.max(0, Math.min(position, this.text.length));
+    return this.text.slice(clamped - 1, clamped + 1) === "\r\n" && clamped > 0 ? clamped - 1 : clamped;
+  }
+
+  /** Draws the text around the screen, if too little of it is. */
+  private followScreen(): void {
+    if (this.composing || !this.dom.isConnected) return;
+    const { from, to } = this.scroller.visible();
+    const old = this.window;
+    const enough = marginUnits / 3;
+    if (old.from <= Math.max(0, from - enough) && old.to >= Math.min(this.text.length, to + enough)) return;
+    this.readSelection();
+    this.keepingPlace(() => {
+      // One end at a time, or ProseMirror would lose track of the paragraphs between and draw them afresh.
+      this.window = { from: from - marginUnits, to: old.to };
+      if (old.from < to && from < old.to) this.draw();
+      this.window.to = to + marginUnits;
+      this.draw();
+    });
+    requestAnimationFrame(() => this.followScreen());
+  }
+
+  /** Keeps what is on the screen where it is, while `work` makes `changes` and draws. */
+  private keepingPlace(work: () => void, changes: readonly Change[] = []): void {
+    const anchor: Anchor | false = this.dom.isConnected && !this.composing && this.scroller.anchor(this.selected.head);
+    work();
+    if (!anchor) return;
+    const position = movePosition(anchor.position, changes, -1);
+    if (Places.of(this.canvas.view.state.doc).isDrawn(position)) this.scroller.restore({ ...anchor, position });
+  }
+
+  private ranges(): Range[] {
+    const { text } = this;
+    const { anchor, head, from, to, cells } = this.selection;
+    // The arrow keys need a line to go to.
+    const around = (position: number) => ({ from: text.lineAt(position).from - 1, to: text.lineAt(position).to + 1 });
+    const ends = [0, text.length].map((position) => ({ from: position, to: position }));
+    const wanted = [this.window, around(anchor), around(head), ...ends, ...(cells ? [{ from, to }] : [])];
+    const widened = wanted.map((range) => this.layout.widen?.(range) ?? range);
+    return joinRanges(widened.map((range) => ({ from: text.lineAt(range.from).from, to: text.lineAt(range.to).to + 1 })));
+  }
+
+  private draw(base?: EditorState): void {
+    if (this.composing) return;
+    const blocks = ({ from, to }: Range) => this.layout.blocks(this.text.lines(from, to - 1), this.text);
+    this.canvas.draw(this.ranges(), blocks, this.selected, base);
+  }
+}
+
+/** A selection never grows to take in what replaces its words: the next key would delete that unseen. */
+function moveSelection(selection: Selection, changes: readonly Change[]): Selection {
+  const { anchor, head, cells } = selection;
+  if (anchor === head || cells) return { anchor: movePosition(anchor, changes, -1), head: movePosition(head, changes, -1), cells };
+  const { from, to } = moveRange({ from: Math.min(anchor, head), to: Math.max(anchor, head) }, changes);
+  return anchor < head ? { anchor: from, head: to } : { anchor: to, head: from };
+}
+
+/** What a transaction did to the flat text, if it only replaced some text within one paragraph. */
+function changeInParagraph(tr: Transaction): Change | undefined {
+  const ranges: number[][] = [];
+  for (const map of tr.mapping.maps) map.forEach((...range) => ranges.push(range));
+  if (ranges.length !== 1) return undefined;
+  const [from, to, newFrom, newTo] = ranges[0];
+  const within = (doc: Node, start: number, end: number) =>
+    doc.resolve(start).parent.isTextblock && doc.resolve(start).sameParent(doc.resolve(end));
+  if (!within(tr.before, from, to) || !within(tr.doc, newFrom, newTo)) return undefined;
+  const places = Places.of(tr.before);
+  return { from: places.toFlat(from), to: places.toFlat(to), insert: tr.doc.textBetween(newFrom, newTo) };
+}

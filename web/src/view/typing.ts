@@ -1,0 +1,36 @@
+// What keys do to the flat text. Nothing here knows of the browser.
+
+import { type Change, splitsPair } from "../sync/change";
+import type { FlatText } from "./flat-text";
+import type { Range, Side } from "./positions";
+
+const graphemes = new Intl.Segmenter();
+const words = new Intl.Segmenter(undefined, { granularity: "word" });
+/** No character or word that a key deletes is longer. */
+const reach = 200;
+
+/** Some input methods replace only the half of an emoji that differs. The API knows no halves. */
+export function wholePoints(text: FlatText, change: Change): Change {
+  const inside = (position: number) => splitsPair(text.slice(position, position + 1), 0);
+  const [from, to] = [change.from - Number(inside(change.from)), change.to + Number(inside(change.to))];
+  return { from, to, insert: (text.slice(from, change.from) + change.insert + text.slice(change.to, to)).toWellFormed() };
+}
+
+/** The kind of line end that the line at a position has or, on the last line, that the one before has. */
+export function lineEndAt(text: FlatText, position: number): string {
+  const line = text.lineAt(position);
+  const feed = line.to < text.length ? line.to : line.from - 1;
+  return text.slice(feed - 1, feed) === "\r" ? "\r\n" : "\n";
+}
+
+/** What Backspace (-1) or Delete (1) takes at a cursor. A CR LF is one character. */
+export function deletedRange(text: FlatText, cursor: number, side: Side, unit: "character" | "word"): Range {
+  const near = side < 0 ? text.slice(cursor - reach, cursor) : text.slice(cursor, cursor + reach);
+  const segments = [...(unit === "word" ? words : graphemes).segment(near)].map(({ segment }) => segment);
+  const [first = "", second = ""] = side < 0 ? segments.reverse() : segments;
+  let taken = first;
+  if (unit === "word" && /^ +$/.test(first) && !second.includes("\n")) taken += second;
+  // Backspace takes an accent or a vowel sign off its letter, but an emoji whole.
+  if (unit === "character" && side < 0 && /^\p{L}/u.test(first)) taken = [...first].at(-1)!;
+  return side < 0 ? { from: cursor - taken.length, to: cursor } : { from: cursor, to: cursor + taken.length };
+}
