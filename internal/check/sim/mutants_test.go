@@ -153,9 +153,12 @@ var mutants = []mutant{
 	one("skip-missing-payload", "core/replica/follow.go", "r.transfer.Payloads.Require(id, site)", "r.transfer.Payloads.Require(id, site) || true"),
 
 	// Documents that are applied apart, and copied after their snapshot.
-	one("install-without-texts", "core/checkpoint/receiver.go", "(thirdHasTexts || ", "(thirdHasTexts || true || "),
-	one("install-without-payloads", "core/checkpoint/receiver.go", " && hasPayloads", " && (hasPayloads || true)"),
-	one("trim-without-texts", "core/checkpoint/checkpoint.go", "\tif !w.state.Docs.HasAllTexts() {\n\t\tfor", "\tif false {\n\t\tfor"),
+	one("install-without-texts", "core/checkpoint/receiver.go", "!textsMayWait {", "!textsMayWait && false {"),
+	one("install-without-payloads", "core/checkpoint/receiver.go", "here := r.require(in, &in.payloads, in.tailPayloads)", "here := r.require(in, &in.payloads, in.tailPayloads) || true"),
+	one("trim-without-texts", "core/checkpoint/checkpoint.go", "if w.state.Docs.Gaps() > 0 {", "if false {"),
+	one("trim-without-history", "core/checkpoint/checkpoint.go", "if w.state.Docs.Gaps() > 0 {", "if !w.state.Docs.HasAllTexts() {"),
+	one("install-without-history", "core/checkpoint/receiver.go", "!historyMayWait {", "!historyMayWait && false {"),
+	one("bug-learner-gives-up-history", "core/transfer/history.go", "again && r.config.Active()", "again"),
 	one("history-is-not-copied", "core/document/gap.go", "if d.gap.After.Includes(m.ImageVersion) {", "if true {"),
 	one("fresh-while-merging", "core/document/merge.go", "return min(applied, d.queue[0].freshAt)", "return applied"),
 	one("fresh-read-skips-the-queue", "core/service/read.go", "c.atLeast = new(d.Version())", "c.atLeast = new(d.Shown())"),

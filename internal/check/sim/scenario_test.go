@@ -124,6 +124,9 @@ func scenarioSetup(c command) Setup {
 	if slices.Contains(c.words, "forgetful") {
 		t.TailBytes, t.CheckpointBytes, t.ArchiveRecords = 16, 1, 4
 	}
+	if slices.Contains(c.words, "images") {
+		t.MinReplay = time.Microsecond
+	}
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1
 	}

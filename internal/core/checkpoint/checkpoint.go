@@ -146,16 +146,16 @@ func (w *Writer) Due() bool {
 // replaying reports whether a checkpoint now would leave some of the old log for the next start to replay again.
 func (w *Writer) replaying() bool { return !w.state.Applied().Includes(w.loaded) }
 
-// Forgettable is the entries that may leave the log. Those are the stable ones, unless this disk lacks some texts.
-// Then it cannot send a snapshot, so it keeps all that a site which has the texts could need in order to catch up.
+// Forgettable is the entries that may leave the log. Those are the stable ones, unless this disk has gaps.
+// Then it keeps all that another site could need to catch up, so that a site which has what is missing here does not give that up for a snapshot.
 func (w *Writer) Forgettable() mesh.Vector {
 	entries := w.state.Stable()
-	if !w.state.Docs.HasAllTexts() {
+	if w.state.Docs.Gaps() > 0 {
 		for site := range mesh.Everyone.Without(w.config.Site).All() {
 			entries = entries.Meet(w.config.Peers.Of(site).Recoverable)
 		}
 	}
-	return entries.Join(w.state.Floor())
+	return entries.Join(w.state.Floor()).Join(w.config.Logs.Trimmed()) // A wiped site can recover less than it did.
 }
 
 // Surroundings is what a checkpoint must know of the rest of its replica.

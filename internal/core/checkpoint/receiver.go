@@ -43,6 +43,7 @@ type Incoming struct {
 	adopting        bool
 	adoption        *document.Adoption
 	payloads, texts needed
+	stopHistory     func() // nil unless history is being copied ahead of the install
 	installing      bool
 	writing         bool
 }
@@ -122,6 +123,7 @@ func (r *Receiver) Advance(s Situation) *Incoming {
 		r.adoptDocuments(in)
 	case in.installing || r.hasChunksFor(in):
 		in.installing, r.attempts = true, 0
+		in.endHistory() // The install's job reads what has arrived.
 		if s.Quiet && !r.writer.busy && !r.writer.state.Archive.Busy() {
 			in.writing = true
 			return in
@@ -143,7 +145,15 @@ func (r *Receiver) leadsForwards(in *Incoming, s Situation) bool {
 func (r *Receiver) drop() {
 	r.incoming.payloads.fetch.Cancel()
 	r.incoming.texts.fetch.Cancel()
+	r.incoming.endHistory()
 	r.incoming = nil
+}
+
+func (in *Incoming) endHistory() {
+	if in.stopHistory != nil {
+		in.stopHistory()
+		in.stopHistory = nil
+	}
 }
 
 // adoptDocuments waits for any checkpoint that began before the snapshot came, since that may be deleting chunks.
@@ -161,16 +171,47 @@ func (r *Receiver) adoptDocuments(in *Incoming) {
 
 // hasChunksFor fetches the chunks that must be here before a snapshot is installed, and reports whether they are.
 //
-// An install gives up this disk's own log and records, so afterwards the disk has only those texts that it has copied.
+// An install gives up this disk's own log and records, so afterwards the disk has only the texts and history that it has copied.
 // They may be copied later, while this replica already votes, only if both other sites have them.
-// Otherwise the loss of the donor could leave no site with some acknowledged edit.
+// Otherwise the loss of the donor could leave no site with some acknowledged edit, or with its history.
+// A blank disk need not wait for the history: it gives up nothing, and counts as a bad disk until it has no gaps.
 func (r *Receiver) hasChunksFor(in *Incoming) bool {
 	c := r.config
 	third := (mesh.Everyone.Without(c.Site) &^ in.Donor).First()
 	p := c.Peers.Of(third)
-	thirdHasTexts := c.Health.Heard().Has(third) && !p.View.Less(in.View.Ballot) && p.Recoverable.Includes(pb.Vector(in.message.Floor))
-	hasPayloads := r.require(in, &in.payloads, in.tailPayloads)
-	return (thirdHasTexts || r.require(in, &in.texts, in.adoption.Chunks)) && hasPayloads
+	thirdHasTexts := r.canRecover(third, in)
+	historyMayWait := thirdHasTexts && !p.HasGaps || c.Logs.Held() == mesh.Vector{}
+	textsMayWait := thirdHasTexts && historyMayWait
+
+	here := r.require(in, &in.payloads, in.tailPayloads)
+	if !textsMayWait {
+		here = r.require(in, &in.texts, in.adoption.Chunks) && here
+	}
+	if !historyMayWait {
+		here = r.requireHistory(in) && here
+	}
+	return here
+}
+
+// canRecover reports whether a site is heard, and has the effect of all the entries that a snapshot's log leaves out.
+func (r *Receiver) canRecover(site mesh.Site, in *Incoming) bool {
+	p := r.config.Peers.Of(site)
+	return r.config.Health.Heard().Has(site) && !p.View.Less(in.View.Ballot) && p.Recoverable.Includes(pb.Vector(in.message.Floor))
+}
+
+// requireHistory starts to copy the history that a snapshot skips, and reports whether it is here.
+// If the donor is lost first, the snapshot is dropped, and the other two sites carry on from their own logs.
+func (r *Receiver) requireHistory(in *Incoming) bool {
+	history := in.adoption.History()
+	switch {
+	case history.Copied():
+		return true
+	case !r.canRecover(in.Donor.First(), in):
+		r.drop()
+	case in.stopHistory == nil:
+		in.stopHistory = r.config.Transfer.RefillEarly(history)
+	}
+	return false
 }
 
 // require starts to fetch some chunks from a snapshot's donor, and reports whether they are here.

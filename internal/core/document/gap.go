@@ -1,15 +1,11 @@
 package document
 
 import (
-	"cmp"
-	"errors"
 	"maps"
 	"slices"
 
-	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -168,78 +164,4 @@ func (s *Set) noteFilled(d *Document) {
 	s.gaps.unsaved++
 	s.markDirty(d)
 	s.activate(d)
-}
-
-// Adoption is a snapshot's records as they are to be on this disk.
-type Adoption struct {
-	tables       Tables
-	docs, erased []*pb.NamedDocument
-}
-
-// Adopt works out what to keep of this disk's documents beside a snapshot's. It changes the records that it is given. It is for a job.
-func (t Tables) Adopt(docs []*pb.NamedDocument) (*Adoption, error) {
-	a := &Adoption{tables: t}
-	for _, doc := range docs {
-		if doc.GetTombstone() != nil {
-			a.erased = append(a.erased, doc)
-			continue
-		}
-		own, err := t.Record(doc.GetName())
-		erasedHere, lastErr := t.HasTombstone(doc.GetName())
-		if err != nil || lastErr != nil {
-			return nil, errors.Join(err, lastErr)
-		}
-		if erasedHere {
-			continue // The donor has yet to hear of that.
-		}
-		if doc.Document == nil {
-			doc.Document = new(pb.Document)
-		}
-		adopt(recordFrom(own, session{}), doc.Document)
-		a.docs = append(a.docs, doc)
-	}
-	return a, nil
-}
-
-// adopt gives the donor's record this disk's manifest and gap.
-func adopt(own record, theirs *pb.Document) {
-	gap, manifest := Gap{After: own.version, Through: pb.Vector(theirs.Version), Text: true}, ManifestFrom(theirs.Manifest)
-	if own.gap != nil {
-		gap.After = own.gap.After
-	}
-	if !own.lacksText() && own.version.Includes(manifest.ImageVersion) {
-		// Only a few segments are missing, so this disk keeps its own image.
-		own.manifest.Replay += manifest.Replay
-		manifest = own.manifest.extended(manifest.Tail)
-	}
-	theirs.Manifest = manifest.Proto()
-	theirs.Gap = &pb.Document_Gap{After: pb.Numbers(gap.After), Through: pb.Numbers(gap.Through), Text: gap.Text}
-}
-
-// Chunks lists all that is needed to load the adopted documents. The disk may have some of it already.
-func (a *Adoption) Chunks() (ids []chunk.ID) {
-	for _, doc := range a.docs {
-		for _, ref := range ManifestFrom(doc.Document.Manifest).Chunks() {
-			ids = append(ids, chunk.ID{Doc: doc.Name, Ref: ref})
-		}
-	}
-	return ids
-}
-
-// InUse names the documents that the donor's clients were using, the most edited first.
-func (a *Adoption) InUse() []string {
-	docs := slices.DeleteFunc(slices.Clone(a.docs), func(doc *pb.NamedDocument) bool { return !doc.InUse })
-	edits := func(doc *pb.NamedDocument) uint64 { return pb.Vector(doc.Document.Version).Sum() }
-	slices.SortStableFunc(docs, func(a, b *pb.NamedDocument) int { return cmp.Compare(edits(b), edits(a)) })
-	return mapped(docs, (*pb.NamedDocument).GetName)
-}
-
-// AddTo puts the records in the batch that installs the snapshot. The Set must then be opened afresh.
-func (a *Adoption) AddTo(batch *kv.Batch) {
-	for _, doc := range a.docs {
-		a.tables.putRecord(batch, doc.Name, doc.Document)
-	}
-	for _, doc := range a.erased {
-		a.tables.putTombstone(batch, doc.Name, doc.Tombstone)
-	}
 }

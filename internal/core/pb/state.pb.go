@@ -1012,7 +1012,9 @@ type ManifestReply struct {
 	// Where the next page of history begins; empty after the last.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The donor's history of this document has no gap.
-	Whole         bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Is drawn at random when the donor starts, so that answers with the same number come from the same disk.
+	Donor         uint64 `protobuf:"fixed64,6,opt,name=donor,proto3" json:"donor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1082,13 @@ func (x *ManifestReply) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *ManifestReply) GetDonor() uint64 {
+	if x != nil {
+		return x.Donor
+	}
+	return 0
 }
 
 // PayloadPush carries a large edit's patches to another site, ahead of its entry.
@@ -1890,13 +1899,14 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x03(\x04R\athrough\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\bR\ahistory\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\fR\x06cursor\"\xb4\x01\n" +
+	"\x06cursor\x18\x06 \x01(\fR\x06cursor\"\xca\x01\n" +
 	"\rManifestReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x13.quillmesh.ManifestR\bmanifest\x12,\n" +
 	"\ahistory\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\ahistory\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"5\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\x12\x14\n" +
+	"\x05donor\x18\x06 \x01(\x06R\x05donor\"5\n" +
 	"\vPayloadPush\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.quillmesh.ChunkR\x05chunk\"Q\n" +
 	"\fPayloadSaved\x12\x1a\n" +

@@ -25,6 +25,7 @@ type Progress struct {
 	CaughtUp  bool // it could join a view change without holding anyone up
 	Saving    bool // its hard state has changed, and is not yet on disk
 	Sound     bool // its disk is a full copy: it has installed a view, and backfilled
+	HasGaps   bool // its disk lacks some of the texts or the history that a snapshot skipped
 
 	Trimmed   mesh.Vector // it can send the entries beyond these
 	Held      mesh.Vector // up to these
@@ -44,8 +45,8 @@ func (p *Progress) Votes() shardlog.Report {
 	return shardlog.Report{View: p.View, Installed: p.Installed, Open: p.Open, Voted: p.Voted, Committed: p.Committed}
 }
 
-func (p *Progress) flags() [8]*bool {
-	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving}
+func (p *Progress) flags() [9]*bool {
+	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving, &p.HasGaps}
 }
 
 // Write is compact, because protobuf would be too slow for every batch. New fields go in the extension.
@@ -54,13 +55,14 @@ func (p *Progress) Write(w *wire.Writer) {
 	w.Uint(p.Serial)
 	p.View.Write(w)
 	w.Fixed64(p.ClusterID)
-	var bits byte
+	var bits uint64
 	for i, flag := range p.flags() {
 		if *flag {
 			bits |= 1 << i
 		}
 	}
-	*w = append(*w, byte(p.Members), byte(p.Hears), byte(p.Up), bits)
+	*w = append(*w, byte(p.Members), byte(p.Hears), byte(p.Up))
+	w.Uint(bits)
 	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived, p.Recoverable} {
 		w.Vector(v)
 	}
@@ -72,7 +74,7 @@ func ReadProgress(r *wire.Reader) Progress {
 		Incarnation: r.Fixed64(), Serial: r.Uint(), View: shardlog.ReadBallot(r), ClusterID: r.Fixed64(),
 		Members: r.SiteSet(), Hears: r.SiteSet(), Up: r.SiteSet(),
 	}
-	bits := r.Byte()
+	bits := r.Uint()
 	for i, flag := range p.flags() {
 		*flag = bits&(1<<i) != 0
 	}

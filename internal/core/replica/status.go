@@ -24,7 +24,7 @@ type Progress = peers.Progress
 func (r *Replica) progress() Progress {
 	p := Progress{
 		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
-		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(),
+		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(), HasGaps: r.state.Docs.Gaps() > 0,
 		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(),
 		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(),
 	}

@@ -14,6 +14,7 @@ import (
 // Donor answers other sites' requests from what is on this disk. It remembers nothing of who asked for what.
 type Donor struct {
 	config     Config
+	id         uint64
 	lentUntil  mesh.Instant
 	saveWanted bool
 }
@@ -24,7 +25,8 @@ const lendFor = 30 * time.Second
 // historyPage is the most segments in one reply.
 const historyPage = 512
 
-func NewDonor(config Config) *Donor { return &Donor{config: config} }
+// NewDonor takes a random number, by which its answers are told from those of another run or another disk.
+func NewDonor(config Config, id uint64) *Donor { return &Donor{config: config, id: id} }
 
 // Lend notes that another site is being told of this disk's chunks.
 func (d *Donor) Lend() { d.lentUntil = d.config.Now().Add(lendFor) }
@@ -70,6 +72,7 @@ func (d *Donor) ServeManifest(m *pb.ManifestRequest, reply Reply) {
 			if answer == nil {
 				d.saveWanted = true // The asker will ask again.
 			} else {
+				answer.Donor = d.id
 				reply(answer)
 			}
 		}}

@@ -14,11 +14,12 @@ type Endpoint struct {
 	Donor    *Donor
 	Payloads *Payloads
 	refiller *Refiller
+	early    *Refiller // for a snapshot that is not yet installed, or nil
 }
 
 // Open takes the table that lists provisional payloads, and a random number. Call Refill before anything else.
 func Open(config Config, provisional kv.Table, random uint64) (*Endpoint, error) {
-	e := &Endpoint{Puller: NewPuller(config, random>>1), Donor: NewDonor(config)}
+	e := &Endpoint{Puller: NewPuller(config, random>>1), Donor: NewDonor(config, random|1)}
 	var err error
 	e.Payloads, err = OpenPayloads(config, e.Puller, provisional)
 	return e, err
@@ -32,9 +33,23 @@ func (e *Endpoint) Refill(docs Documents, donor mesh.SiteSet, inUse []string) {
 	e.refiller = NewRefiller(e.Puller.config, e.Puller, docs, donor, inUse)
 }
 
+// RefillEarly starts on the gaps that a snapshot would leave, before it is installed. Its chunks go ahead of others.
+// The caller ends that with the function that is returned.
+func (e *Endpoint) RefillEarly(docs Documents) (stop func()) {
+	e.early = NewRefiller(e.Puller.config, e.Puller, docs, 0, nil)
+	e.early.allUrgent = true
+	return func() {
+		e.early.Close()
+		e.early = nil
+	}
+}
+
 // Advance sends whatever requests are due. Call it in every turn.
 func (e *Endpoint) Advance() {
 	e.refiller.Advance()
+	if e.early != nil {
+		e.early.Advance()
+	}
 	e.Puller.Advance()
 }
 
@@ -52,6 +67,9 @@ func (e *Endpoint) Receive(message proto.Message, reply Reply) {
 		e.Donor.ServeManifest(m, reply)
 	case *pb.ManifestReply:
 		e.refiller.Receive(m)
+		if e.early != nil {
+			e.early.Receive(m)
+		}
 	case *pb.PayloadPush:
 		e.Payloads.Receive(m, reply)
 	}

@@ -25,6 +25,8 @@ type Refiller struct {
 	docs   Documents
 	donor  mesh.SiteSet // of the snapshot, if this process knows
 
+	allUrgent bool
+
 	texts, histories []string // the documents that wait their turn
 	running          []*refill
 }
@@ -35,9 +37,10 @@ type refill struct {
 	history bool
 	urgent  bool
 	fetch   *Fetch
-	// tried is the sites that cannot give the manifest's chunks, or those whose history has been copied to its end.
-	tried      mesh.SiteSet
-	lookedHere bool // for the manifest's chunks, which needs no other site
+
+	tried      mesh.SiteSet // that cannot give the manifest's chunks
+	lookedHere bool         // for those, which needs no other site
+	passes     passes       // over the other sites' histories
 
 	asked   mesh.SiteSet // for a manifest or a page of history
 	askedAt mesh.Instant
@@ -136,7 +139,7 @@ func (r *Refiller) step(f *refill) {
 	case gap == nil || f.history && gap.Text:
 		f.ended = true
 	case f.history:
-		r.ask(f, gap, r.config.Peers.Reachable()&^f.tried)
+		r.copyHistory(f, gap)
 	case !gap.Text:
 		f.ended, r.histories = true, append(r.histories, f.name)
 	case f.arrived != nil:
@@ -220,27 +223,4 @@ func (r *Refiller) Receive(m *pb.ManifestReply) {
 		f.number = 0
 		r.fetchText(f, document.ManifestFrom(m.Manifest), f.asked)
 	}
-}
-
-func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
-	var segments []document.Segment
-	var refs []chunk.Ref
-	for _, listed := range m.History {
-		segment := document.SegmentFrom(listed)
-		segments, refs = append(segments, segment), append(refs, segment.Chunks()...)
-	}
-	f.fetch = r.puller.Fetch(idsOf(f.name, refs), f.asked, false, func(ok bool) {
-		f.fetch = nil
-		if !ok {
-			f.number = r.puller.nextNumber() // as if the site had not answered
-			return
-		}
-		f.cursor = m.Cursor
-		if len(m.Cursor) == 0 {
-			f.tried |= f.asked
-		}
-		// If neither site has the whole history, then what they have together is all that is left of it.
-		last := len(m.Cursor) == 0 && m.Whole || f.tried.Len() == mesh.Sites-1
-		r.docs.HistoryArrived(f.name, segments, last)
-	})
 }

@@ -49,6 +49,8 @@ type Config struct {
 	// Pulls and Pushes count the chunks that have been asked for, or pushed, and are not yet written. They and Disk may be nil.
 	Pulls, Pushes *capacity.Share
 	Disk          *capacity.Disk
+	// Active reports whether this replica speaks for its site, so that it and the other sites' are all the copies that count.
+	Active func() bool
 	// Retry is how long a small request may go unanswered before it is sent again.
 	Retry time.Duration
 	// RequestBytes is about how much one request asks for.

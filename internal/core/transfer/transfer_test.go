@@ -31,12 +31,14 @@ type rig struct {
 	reachable mesh.SiteSet
 	network   []func()
 	lose      func(proto.Message) bool
+	learner   bool
 	asked     []string // the document of each chunk that site 0 has asked for
 
 	// Site 0's documents.
 	gaps          map[string]*document.Gap
 	manifests     map[string]document.Manifest
 	found, wanted []string
+	history       map[uint64]bool // the edits of site 0 that have arrived
 }
 
 func (r *rig) Reachable() mesh.SiteSet { return r.reachable }
@@ -83,7 +85,10 @@ func (r *rig) TextArrived(name string, m document.Manifest) bool {
 	return true
 }
 
-func (r *rig) HistoryArrived(name string, _ []document.Segment, last bool) {
+func (r *rig) HistoryArrived(name string, segments []document.Segment, last bool) {
+	for _, s := range segments {
+		r.history[s.To[0]] = true
+	}
 	if last {
 		delete(r.gaps, name)
 	}
@@ -91,6 +96,7 @@ func (r *rig) HistoryArrived(name string, _ []document.Segment, last bool) {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, reachable: mesh.SiteSetOf(1, 2), gaps: map[string]*document.Gap{}, manifests: map[string]document.Manifest{}}
+	r.history = map[uint64]bool{}
 	for site := range mesh.Everyone.All() {
 		r.tables[site] = document.Tables{Disk: kvtest.NewDisk(), Records: kv.Table("d"), Segments: kv.Table("h"), Data: kv.Table("k"), Tombstones: kv.Table("x")}
 		r.start(site)
@@ -102,9 +108,9 @@ func (r *rig) start(site mesh.Site) {
 	config := Config{
 		Erasures: nothingErased{},
 		Tables:   r.tables[site], Peers: r, Start: r.jobs.Start, Now: func() mesh.Instant { return r.now }, Window: &r.window,
-		Retry: time.Second, RequestBytes: chunkBytes,
+		Retry: time.Second, RequestBytes: chunkBytes, Active: func() bool { return !r.learner },
 	}
-	r.sites[site], _ = Open(config, kv.Table("p"), uint64(r.now)<<20)
+	r.sites[site], _ = Open(config, kv.Table("p"), uint64(r.now)<<20|uint64(site)<<1)
 	r.sites[site].Refill(r, mesh.SiteSetOf(1), nil)
 }
 
