@@ -45,7 +45,7 @@ if a site without texts reports entries as recoverable, and if it reports entrie
 
 ## Limits
 
-- History is copied after the texts, and an install never waits for it. If the donor is destroyed just then, and the only other site with some entries gives up its log for a snapshot, those edits keep their effect and lose their history.
+- History is copied after the texts, and an install never waits for it. If the donor is destroyed just then, and the only other site with some entries gives up its log for a snapshot, those edits keep their effect and lose their history. (This was [mended](whole-history.md) later.)
 - A site that is cut off in the middle of a refill answers 503 for the documents that it has not copied, unless it had them in memory.
 - A snapshot lists its shard's documents in one message, so a shard takes at most 250,000.
 - A crash can leave the chunks of an unfinished image until the document's next one. Chunks of history from a donor that was lost halfway stay for good.

@@ -54,7 +54,7 @@ The default count of seeds passed all along. Tens of thousands found more, so ru
 | tokens in transit were lost for a date | once | [mended](pool-clocks.md) |
 | one fast clock freed a hold after a pause | three times | [mended](pool-holds-and-limit.md) |
 | a restart fenced itself for ever | once | [mended](recovery-without-an-operator.md) |
-| **a refilled site lacks part of a document's history** | twice: 500001003729 and 250001102117 at 91595df | **open** |
+| **a refilled site lacks part of a document's history** | twice: 500001003729 and 250001102117 at 91595df | [mended](whole-history.md) later |
 
 In both open cases, disks were wiped and shards moved in quick succession. The text, the IDs and the ledger are whole, and nothing reads the history yet.
 We have not traced them. Our guess is that a refill ends once it has asked both other sites, though one of them was itself still being refilled. It must be mended before history is shown to anyone.
