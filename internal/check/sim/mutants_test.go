@@ -217,5 +217,5 @@ var mutants = []mutant{
 	one("erase-takes-late-payloads", "core/transfer/payload.go", "if ps.config.Erasures.Erased(m.Chunk.GetDocument()) {", "if false {"),
 	one("erase-waits-for-deleted-payload", "core/transfer/pull.go", "if c.GetErased() {", "if false {"),
 	one("erase-forgets-late-charge", "core/state/state.go", "if e.Erased && e.Record != nil {", "if false {"),
-	one("erase-snapshot-without-tombstones", "core/document/gap.go", "a.erased = append(a.erased, doc)", ""),
+	one("erase-snapshot-without-tombstones", "core/document/adopt.go", "a.erased = append(a.erased, doc)", ""),
 }

@@ -82,6 +82,13 @@ func (d *Donor) ServeManifest(m *pb.ManifestRequest, reply Reply) {
 func describe(tables document.Tables, m *pb.ManifestRequest) (*pb.ManifestReply, error) {
 	after, through := pb.Vector(m.After), pb.Vector(m.Through)
 	record, err := tables.Record(m.Document)
+	if record == nil && m.History && err == nil {
+		var erased bool
+		erased, err = tables.HasTombstone(m.Document)
+		if erased { // The asker may be unable to hear of that until it has installed its snapshot.
+			return &pb.ManifestReply{Number: m.Number, Whole: true}, err
+		}
+	}
 	if record == nil || !pb.Vector(record.Version).Includes(through) {
 		return nil, err
 	}

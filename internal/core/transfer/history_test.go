@@ -84,3 +84,11 @@ func TestOnlyAnActiveReplicaGivesUpHistoryThatNeitherSiteHas(t *testing.T) {
 	r.learner = false
 	r.finishWithHistory(edits - 10)
 }
+
+func TestTheHistoryOfAnErasedDocumentIsNotWaitedFor(t *testing.T) {
+	r := newHistoryRig(t)
+	var batch kv.Batch
+	batch.Set(r.tables[1].Tombstones.Named("lease"), []byte{1})
+	r.tables[1].Disk.Commit(batch)
+	r.finishWithHistory(0)
+}
