@@ -40,6 +40,9 @@ With all sites up and whole, which is when 3 s are promised, nothing waits that 
 **What failed.** A site with a gap in its history may still send snapshots, which one that lacks a text may not. When a peer was wiped, what that peer could recover fell to nothing, and the donor
 offered a log from a point that it had already trimmed. The receiver stopped, with "its log ends before its committed entries". The scenario `history-gap-keeps-the-log` found that at once.
 
+The simulator's default seeds then passed, and 10 of 40,000 others never converged. A replica ignores listings from another timeline, since their numbers may mean other edits.
+But a replica that copies history ahead of an install has not yet entered its snapshot's timeline. Those listings are now checked against the snapshot's (`history-from-a-new-timeline`).
+
 ## What shows it
 
 The scenarios `bug-learner-gives-up-history` and `history-outlives-its-donor` lose history without the change: 11 of 12 edits, and 14 of 31. The three tests in `transfer/history_test.go` fail without it too.

@@ -64,6 +64,11 @@ func NewReceiver(config *Config, writer *Writer) *Receiver {
 // Receiving reports whether a snapshot has arrived, and is not yet installed.
 func (r *Receiver) Receiving() bool { return r.incoming != nil }
 
+// ReceivingOn reports whether that snapshot is on the given timeline, which this replica may not have entered yet.
+func (r *Receiver) ReceivingOn(timeline view.Timeline) bool {
+	return r.incoming != nil && r.incoming.View.Timeline == timeline
+}
+
 // Installing reports whether a snapshot is being installed. Until that ends, nothing else may change the logs, the state or the hard state.
 func (r *Receiver) Installing() bool { return r.incoming != nil && r.incoming.installing }
 
@@ -209,7 +214,7 @@ func (r *Receiver) requireHistory(in *Incoming) bool {
 	case !r.canRecover(in.Donor.First(), in):
 		r.drop()
 	case in.stopHistory == nil:
-		in.stopHistory = r.config.Transfer.RefillEarly(history)
+		in.stopHistory = r.config.Transfer.RefillEarly(history, in.Donor)
 	}
 	return false
 }

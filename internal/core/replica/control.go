@@ -92,7 +92,13 @@ func readControl(kind byte, r *wire.Reader) *control {
 }
 
 func (m *control) deliver(r *Replica, from Address) {
-	if r.peers.IsForeign(m.cluster) || m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
+	if r.peers.IsForeign(m.cluster) {
+		return
+	}
+	if history, ok := m.body.(*pb.ManifestReply); ok && r.snapshots.ReceivingOn(m.timeline) {
+		r.transfer.ReceiveEarly(history)
+	}
+	if m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
 	}
 	reply := func(answer proto.Message) { r.sendControl(answer, from) }

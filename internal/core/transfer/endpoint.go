@@ -35,12 +35,19 @@ func (e *Endpoint) Refill(docs Documents, donor mesh.SiteSet, inUse []string) {
 
 // RefillEarly starts on the gaps that a snapshot would leave, before it is installed. Its chunks go ahead of others.
 // The caller ends that with the function that is returned.
-func (e *Endpoint) RefillEarly(docs Documents) (stop func()) {
-	e.early = NewRefiller(e.Puller.config, e.Puller, docs, 0, nil)
-	e.early.allUrgent = true
+func (e *Endpoint) RefillEarly(docs Documents, donor mesh.SiteSet) (stop func()) {
+	e.early = NewRefiller(e.Puller.config, e.Puller, docs, donor, nil)
+	e.early.early = true
 	return func() {
 		e.early.Close()
 		e.early = nil
+	}
+}
+
+// ReceiveEarly takes in a reply that may be for RefillEarly. The caller has checked that it is on the snapshot's timeline.
+func (e *Endpoint) ReceiveEarly(m *pb.ManifestReply) {
+	if e.early != nil {
+		e.early.Receive(m)
 	}
 }
 
@@ -67,9 +74,6 @@ func (e *Endpoint) Receive(message proto.Message, reply Reply) {
 		e.Donor.ServeManifest(m, reply)
 	case *pb.ManifestReply:
 		e.refiller.Receive(m)
-		if e.early != nil {
-			e.early.Receive(m)
-		}
 	case *pb.PayloadPush:
 		e.Payloads.Receive(m, reply)
 	}

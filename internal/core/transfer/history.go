@@ -46,7 +46,7 @@ func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
 		segment := document.SegmentFrom(listed)
 		segments, refs = append(segments, segment), append(refs, segment.Chunks()...)
 	}
-	f.fetch = r.puller.Fetch(idsOf(f.name, refs), f.asked, r.allUrgent, func(ok bool) {
+	f.fetch = r.puller.Fetch(idsOf(f.name, refs), f.asked, r.early, func(ok bool) {
 		f.fetch = nil
 		if !ok {
 			f.number = r.puller.nextNumber() // as if the site had not answered

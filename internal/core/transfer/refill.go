@@ -24,8 +24,7 @@ type Refiller struct {
 	puller *Puller
 	docs   Documents
 	donor  mesh.SiteSet // of the snapshot, if this process knows
-
-	allUrgent bool
+	early  bool         // the snapshot is not yet installed, and waits for this
 
 	texts, histories []string // the documents that wait their turn
 	running          []*refill
@@ -121,6 +120,9 @@ func (r *Refiller) startNext() bool {
 			f.name, r.texts = r.texts[0], r.texts[1:]
 		} else {
 			f.name, f.history, r.histories = r.histories[0], true, r.histories[1:]
+			if r.early {
+				f.asked = r.donor // The third site is probably behind.
+			}
 		}
 		if r.find(f.name, f.history) == nil {
 			r.running = append(r.running, f)
