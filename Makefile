@@ -1,4 +1,4 @@
-.PHONY: generate performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
+.PHONY: generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -70,3 +70,7 @@ performance:
 # The Go code for the .proto files is committed, so only whoever changes one needs protoc (Debian's protobuf-compiler).
 generate:
 	protoc --plugin=protoc-gen-go="$$(go tool -n protoc-gen-go)" --go_out=. --go_opt=paths=source_relative $$(git ls-files -co --exclude-standard '*.proto')
+
+# The table of every route against every role, scope and wall.
+permissions:
+	go test ./internal/front/api -run EveryRouteAgainst -permissions $(CURDIR)/docs/permissions.md

@@ -18,7 +18,7 @@ Only the last was built. The others fail on reading.
 - **A shard that no client's name reaches**, as the review suggested. A set of shards is one 64-bit word throughout, and the pool has an account for each. Reserving one of the 64 moves documents.
   Either way a revocation would still wait for view changes, moves and the double faults in which writes stop.
 - **Keep the document, and broadcast the revocation before it commits.** That enforces it quickly. But it is not durable while the shard is stalled, and a restart still waits for that shard, or forgets.
-- **A set that only grows, kept by every node.** Revocations have no order and are never withdrawn, so they need no agreement. This is `internal/node/revocation`.
+- **A set that only grows, kept by every node.** Revocations have no order and are never withdrawn, so they need no agreement. This is `internal/node/policy`, which [now holds walls and shares too](walls.md).
 
 ## How it works
 

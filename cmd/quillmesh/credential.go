@@ -49,6 +49,8 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.StringVar(&dir, "keys", ".", `the directory that "quillmesh init" made`)
 	flags.StringVar((*string)(&grant.Role), "role", string(auth.Reader), "reader, editor, agent or administrator")
 	flags.StringSliceVar(&grant.Docs, "docs", nil, `the documents in scope: names, prefixes that end in "*", or "*" (required)`)
+	flags.StringVar(&grant.RealName, "real-name", "", `shown beside NAME, such as "Åsa Berg"`)
+	flags.StringArrayVar(&grant.Groups, "group", nil, "a group for shares and walls; may be repeated")
 	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")

@@ -20,6 +20,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/api"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -49,9 +50,13 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			heap.Limit(config.Memory.Heap())
 			reportLiveHeap()
 			reportExpiry(keys)
+			signOn, err := signOnFor(config.Cluster.SignOn, keys)
+			if err != nil {
+				return err
+			}
 			for {
 				// A node that finds damage as it runs starts afresh, and then sets the damaged data aside.
-				if err := serve(command.Context(), config, keys); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
+				if err := serve(command.Context(), config, keys, signOn); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
 					return err
 				}
 			}
@@ -64,14 +69,14 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
-func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
+func serve(ctx context.Context, config node.Config, keys *auth.Keys, signOn *signon.Service) error {
 	listener, err := net.Listen("tcp", config.Self.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener.Addr().(*net.TCPAddr), keys != nil))
-	var options api.Options
+	options := api.Options{SignOn: signOn}
 	var clients *tls.Config
 	if keys != nil {
 		config.TLS, clients, options.Verifier = keys.Peers, keys.Clients, keys.Verifier
@@ -104,6 +109,19 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys) error {
 		return fmt.Errorf("%w: %w", errFoundDamage, err)
 	}
 	return err
+}
+
+// signOnFor returns nil unless the cluster is secure and has single sign-on.
+func signOnFor(config *signon.Config, keys *auth.Keys) (*signon.Service, error) {
+	if config == nil || keys == nil {
+		return nil, nil
+	}
+	key, err := auth.LoadSignOnKey(keys.Dir)
+	if err != nil {
+		return nil, fmt.Errorf(`[sign_on] needs a key: run "quillmesh init" again, and copy this node's directory: %w`, err)
+	}
+	keys.Verifier.TrustSignOn(key)
+	return signon.New(*config, os.Getenv("QUILLMESH_SIGN_ON_SECRET"), key), nil
 }
 
 // reportLiveHeap adds go_gc_heap_live_bytes to the runtime's usual metrics.

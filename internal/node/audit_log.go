@@ -19,7 +19,7 @@ func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 	if err != nil {
 		return err
 	}
-	return n.openRevocations(disk)
+	return n.openPolicy(disk)
 }
 
 func (n *Node) peersForAudit() (peers []audit.Peer) {

@@ -111,7 +111,7 @@ func (n *Node) CheckFullCopy() error {
 	case incomplete > 0:
 		return problem.New(problem.Recovering, "this node is still copying %d of its shards from the other sites, "+
 			"so a copy of its disk would not be a full one: ask again when it has caught up", incomplete)
-	case !n.Ready() || !n.revocations.Complete():
+	case !n.Ready() || !n.policy.Complete():
 		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
 	}
 	return nil

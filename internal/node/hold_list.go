@@ -20,6 +20,7 @@ import (
 // HoldQuery asks for a page of the open holds.
 type HoldQuery struct {
 	Docs   []string // names, and prefixes that end in "*"
+	Except []string // the same, for documents to leave out
 	Holder string   // a name, or empty for everyone's
 	After  string   // the Next of the page before
 	Limit  int
@@ -36,6 +37,7 @@ type HoldPage struct {
 type holdListing struct {
 	Shards   placement.Set
 	Docs     []string
+	Except   []string
 	Holder   string
 	AfterKey string
 	Limit    int
@@ -64,7 +66,7 @@ func (n *Node) Holds(ctx context.Context, q HoldQuery) (HoldPage, error) {
 	wanted := q.Limit + 1 // One more tells whether there is a next page.
 	var found holdsFound
 	for _, p := range everywhere(ctx, n, methodHolds, func(shards placement.Set) holdListing {
-		return holdListing{shards, q.Docs, q.Holder, string(after), wanted}
+		return holdListing{shards, q.Docs, q.Except, q.Holder, string(after), wanted}
 	}) {
 		if p.err != nil {
 			return HoldPage{}, p.err
@@ -83,7 +85,7 @@ func (n *Node) Holds(ctx context.Context, q HoldQuery) (HoldPage, error) {
 }
 
 func (n *Node) holdsHere(ctx context.Context, l holdListing) (all holdsFound, err error) {
-	scope := auth.Grant{Docs: l.Docs}
+	inScope := func(doc string) bool { return auth.Scopes(l.Docs).Cover(doc) && !auth.Scopes(l.Except).Cover(doc) }
 	byShard, err := eachHere(n, l.Shards, func(h *loop.Host) (found holdsFound, err error) {
 		answer, err := h.Call(ctx, &replica.Holds{})
 		if err != nil {
@@ -95,7 +97,7 @@ func (n *Node) holdsHere(ctx context.Context, l holdListing) (all holdsFound, er
 				break
 			}
 			doc, _, _ := splitHoldKey(hold.ID)
-			if (l.Holder == "" || hold.Holder.Name == l.Holder) && scope.Covers(doc) {
+			if (l.Holder == "" || hold.Holder.Name == l.Holder) && inScope(doc) {
 				found.Holds = append(found.Holds, hold)
 			}
 		}

@@ -24,7 +24,7 @@ const (
 	topicAsk
 	topicGroup
 	topicBroadcast
-	topicRevocations
+	topicPolicy
 	topicProcessEnded
 	topicAudit
 
@@ -102,8 +102,8 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 		n.quota.hearAsk(payload)
 	case topic == topicBroadcast:
 		n.listeners.hear(payload)
-	case topic == topicRevocations && c.HasAnswered(): // A node that has never answered may belong to another cluster.
-		n.revocations.Hear(from, payload)
+	case topic == topicPolicy && c.HasAnswered(): // A node that has never answered may belong to another cluster.
+		n.policy.Hear(from, payload)
 	case topic == topicAudit && c.HasAnswered():
 		n.audit.Hear(from, payload)
 	case topic == topicProcessEnded:

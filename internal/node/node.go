@@ -31,8 +31,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
-	"quillmesh.dev/quillmesh/internal/node/revocation"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
@@ -78,13 +78,13 @@ type Node struct {
 	budget    *budget
 
 	// What it keeps for its clients.
-	feeds       *feed.Hub
-	revocations *revocation.List
-	audit       *audit.Log
-	texts       texts
-	heavyWork   ownTurns
-	ledgers     ledgers
-	listeners   listeners
+	feeds     *feed.Hub
+	policy    *policy.List
+	audit     *audit.Log
+	texts     texts
+	heavyWork ownTurns
+	ledgers   ledgers
+	listeners listeners
 }
 
 // Start opens the node's disk and peer port. The node then finds the others by itself.
@@ -127,7 +127,7 @@ func Start(config Config) (*Node, error) {
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
 	close(n.wired)
 	for _, work := range []func(context.Context){
-		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.revocations.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
+		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
 		n.emptyLeftovers,
 	} {
 		n.workers.Go(func() { work(n.life) })

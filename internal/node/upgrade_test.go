@@ -56,7 +56,7 @@ var laterChanges = []struct{ file, from, to string }{
 	{"internal/node/links.go", "links.Send(c.ID, topic, message)", `links.Send(c.ID, topic, message)
 		links.Send(c.ID, 200, message)
 		links.Send(c.ID, 200<<8, message)
-		links.Send(c.ID, topicRevocations, ` + laterField + `)
+		links.Send(c.ID, topicPolicy, ` + laterField + `)
 		links.Send(c.ID, topicCall, []byte("\xc8a new kind of message"))`},
 	{"internal/node/route.go", "sent := time.Now()", `_, refusal := n.calls.Call(ctx, c.ID, func(w *wire.Writer) { w.Byte(200) })
 		if refusal == nil {

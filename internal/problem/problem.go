@@ -33,6 +33,7 @@ const (
 	LegalHold        Code = "legal_hold"
 	NoMatch          Code = "no_match"
 	Ambiguous        Code = "ambiguous"
+	SignOnDown       Code = "sign_on_down"
 	Internal         Code = "internal"
 )
 

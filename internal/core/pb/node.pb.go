@@ -913,35 +913,35 @@ func (x *PoolReport) GetGivenInAdvance() *PoolReport_Counters {
 	return nil
 }
 
-// RevocationMessage has one of its fields, or none that an earlier build knows.
+// PolicyMessage has one of its fields, or none that an earlier build knows.
 // A record is JSON. It is named by the hash of its bytes, so it is stored and passed on exactly as it came.
-type RevocationMessage struct {
+type PolicyMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*RevocationMessage_Compare_
-	//	*RevocationMessage_Difference_
-	//	*RevocationMessage_Offer_
-	//	*RevocationMessage_Saved_
-	Kind          isRevocationMessage_Kind `protobuf_oneof:"kind"`
+	//	*PolicyMessage_Compare_
+	//	*PolicyMessage_Difference_
+	//	*PolicyMessage_Offer_
+	//	*PolicyMessage_Saved_
+	Kind          isPolicyMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevocationMessage) Reset() {
-	*x = RevocationMessage{}
+func (x *PolicyMessage) Reset() {
+	*x = PolicyMessage{}
 	mi := &file_internal_core_pb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevocationMessage) String() string {
+func (x *PolicyMessage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevocationMessage) ProtoMessage() {}
+func (*PolicyMessage) ProtoMessage() {}
 
-func (x *RevocationMessage) ProtoReflect() protoreflect.Message {
+func (x *PolicyMessage) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_pb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -953,81 +953,81 @@ func (x *RevocationMessage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevocationMessage.ProtoReflect.Descriptor instead.
-func (*RevocationMessage) Descriptor() ([]byte, []int) {
+// Deprecated: Use PolicyMessage.ProtoReflect.Descriptor instead.
+func (*PolicyMessage) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *RevocationMessage) GetKind() isRevocationMessage_Kind {
+func (x *PolicyMessage) GetKind() isPolicyMessage_Kind {
 	if x != nil {
 		return x.Kind
 	}
 	return nil
 }
 
-func (x *RevocationMessage) GetCompare() *RevocationMessage_Compare {
+func (x *PolicyMessage) GetCompare() *PolicyMessage_Compare {
 	if x != nil {
-		if x, ok := x.Kind.(*RevocationMessage_Compare_); ok {
+		if x, ok := x.Kind.(*PolicyMessage_Compare_); ok {
 			return x.Compare
 		}
 	}
 	return nil
 }
 
-func (x *RevocationMessage) GetDifference() *RevocationMessage_Difference {
+func (x *PolicyMessage) GetDifference() *PolicyMessage_Difference {
 	if x != nil {
-		if x, ok := x.Kind.(*RevocationMessage_Difference_); ok {
+		if x, ok := x.Kind.(*PolicyMessage_Difference_); ok {
 			return x.Difference
 		}
 	}
 	return nil
 }
 
-func (x *RevocationMessage) GetOffer() *RevocationMessage_Offer {
+func (x *PolicyMessage) GetOffer() *PolicyMessage_Offer {
 	if x != nil {
-		if x, ok := x.Kind.(*RevocationMessage_Offer_); ok {
+		if x, ok := x.Kind.(*PolicyMessage_Offer_); ok {
 			return x.Offer
 		}
 	}
 	return nil
 }
 
-func (x *RevocationMessage) GetSaved() *RevocationMessage_Saved {
+func (x *PolicyMessage) GetSaved() *PolicyMessage_Saved {
 	if x != nil {
-		if x, ok := x.Kind.(*RevocationMessage_Saved_); ok {
+		if x, ok := x.Kind.(*PolicyMessage_Saved_); ok {
 			return x.Saved
 		}
 	}
 	return nil
 }
 
-type isRevocationMessage_Kind interface {
-	isRevocationMessage_Kind()
+type isPolicyMessage_Kind interface {
+	isPolicyMessage_Kind()
 }
 
-type RevocationMessage_Compare_ struct {
-	Compare *RevocationMessage_Compare `protobuf:"bytes,1,opt,name=compare,proto3,oneof"`
+type PolicyMessage_Compare_ struct {
+	Compare *PolicyMessage_Compare `protobuf:"bytes,1,opt,name=compare,proto3,oneof"`
 }
 
-type RevocationMessage_Difference_ struct {
-	Difference *RevocationMessage_Difference `protobuf:"bytes,2,opt,name=difference,proto3,oneof"`
+type PolicyMessage_Difference_ struct {
+	Difference *PolicyMessage_Difference `protobuf:"bytes,2,opt,name=difference,proto3,oneof"`
 }
 
-type RevocationMessage_Offer_ struct {
-	Offer *RevocationMessage_Offer `protobuf:"bytes,3,opt,name=offer,proto3,oneof"`
+type PolicyMessage_Offer_ struct {
+	Offer *PolicyMessage_Offer `protobuf:"bytes,3,opt,name=offer,proto3,oneof"`
 }
 
-type RevocationMessage_Saved_ struct {
-	Saved *RevocationMessage_Saved `protobuf:"bytes,4,opt,name=saved,proto3,oneof"`
+type PolicyMessage_Saved_ struct {
+	Saved *PolicyMessage_Saved `protobuf:"bytes,4,opt,name=saved,proto3,oneof"`
 }
 
-func (*RevocationMessage_Compare_) isRevocationMessage_Kind() {}
+func (*PolicyMessage_Compare_) isPolicyMessage_Kind() {}
 
-func (*RevocationMessage_Difference_) isRevocationMessage_Kind() {}
+func (*PolicyMessage_Difference_) isPolicyMessage_Kind() {}
 
-func (*RevocationMessage_Offer_) isRevocationMessage_Kind() {}
+func (*PolicyMessage_Offer_) isPolicyMessage_Kind() {}
 
-func (*RevocationMessage_Saved_) isRevocationMessage_Kind() {}
+func (*PolicyMessage_Saved_) isPolicyMessage_Kind() {}
 
 type PlacementTable_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1210,7 +1210,7 @@ func (x *PoolReport_Counters) GetTotals() []uint64 {
 	return nil
 }
 
-type RevocationMessage_Compare struct {
+type PolicyMessage_Compare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Complete      bool                   `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
@@ -1219,20 +1219,20 @@ type RevocationMessage_Compare struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevocationMessage_Compare) Reset() {
-	*x = RevocationMessage_Compare{}
+func (x *PolicyMessage_Compare) Reset() {
+	*x = PolicyMessage_Compare{}
 	mi := &file_internal_core_pb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevocationMessage_Compare) String() string {
+func (x *PolicyMessage_Compare) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevocationMessage_Compare) ProtoMessage() {}
+func (*PolicyMessage_Compare) ProtoMessage() {}
 
-func (x *RevocationMessage_Compare) ProtoReflect() protoreflect.Message {
+func (x *PolicyMessage_Compare) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_pb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1244,26 +1244,26 @@ func (x *RevocationMessage_Compare) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevocationMessage_Compare.ProtoReflect.Descriptor instead.
-func (*RevocationMessage_Compare) Descriptor() ([]byte, []int) {
+// Deprecated: Use PolicyMessage_Compare.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Compare) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 0}
 }
 
-func (x *RevocationMessage_Compare) GetRun() uint64 {
+func (x *PolicyMessage_Compare) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
 	return 0
 }
 
-func (x *RevocationMessage_Compare) GetComplete() bool {
+func (x *PolicyMessage_Compare) GetComplete() bool {
 	if x != nil {
 		return x.Complete
 	}
 	return false
 }
 
-func (x *RevocationMessage_Compare) GetSummary() []uint64 {
+func (x *PolicyMessage_Compare) GetSummary() []uint64 {
 	if x != nil {
 		return x.Summary
 	}
@@ -1271,7 +1271,7 @@ func (x *RevocationMessage_Compare) GetSummary() []uint64 {
 }
 
 // Difference answers a Compare, with the asker's run and the records that it may lack.
-type RevocationMessage_Difference struct {
+type PolicyMessage_Difference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Complete      bool                   `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
@@ -1280,20 +1280,20 @@ type RevocationMessage_Difference struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevocationMessage_Difference) Reset() {
-	*x = RevocationMessage_Difference{}
+func (x *PolicyMessage_Difference) Reset() {
+	*x = PolicyMessage_Difference{}
 	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevocationMessage_Difference) String() string {
+func (x *PolicyMessage_Difference) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevocationMessage_Difference) ProtoMessage() {}
+func (*PolicyMessage_Difference) ProtoMessage() {}
 
-func (x *RevocationMessage_Difference) ProtoReflect() protoreflect.Message {
+func (x *PolicyMessage_Difference) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1305,53 +1305,53 @@ func (x *RevocationMessage_Difference) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevocationMessage_Difference.ProtoReflect.Descriptor instead.
-func (*RevocationMessage_Difference) Descriptor() ([]byte, []int) {
+// Deprecated: Use PolicyMessage_Difference.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Difference) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 1}
 }
 
-func (x *RevocationMessage_Difference) GetRun() uint64 {
+func (x *PolicyMessage_Difference) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
 	return 0
 }
 
-func (x *RevocationMessage_Difference) GetComplete() bool {
+func (x *PolicyMessage_Difference) GetComplete() bool {
 	if x != nil {
 		return x.Complete
 	}
 	return false
 }
 
-func (x *RevocationMessage_Difference) GetRecords() [][]byte {
+func (x *PolicyMessage_Difference) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
 	}
 	return nil
 }
 
-type RevocationMessage_Offer struct {
+type PolicyMessage_Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevocationMessage_Offer) Reset() {
-	*x = RevocationMessage_Offer{}
+func (x *PolicyMessage_Offer) Reset() {
+	*x = PolicyMessage_Offer{}
 	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevocationMessage_Offer) String() string {
+func (x *PolicyMessage_Offer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevocationMessage_Offer) ProtoMessage() {}
+func (*PolicyMessage_Offer) ProtoMessage() {}
 
-func (x *RevocationMessage_Offer) ProtoReflect() protoreflect.Message {
+func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1363,12 +1363,12 @@ func (x *RevocationMessage_Offer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevocationMessage_Offer.ProtoReflect.Descriptor instead.
-func (*RevocationMessage_Offer) Descriptor() ([]byte, []int) {
+// Deprecated: Use PolicyMessage_Offer.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Offer) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 2}
 }
 
-func (x *RevocationMessage_Offer) GetRecord() []byte {
+func (x *PolicyMessage_Offer) GetRecord() []byte {
 	if x != nil {
 		return x.Record
 	}
@@ -1376,7 +1376,7 @@ func (x *RevocationMessage_Offer) GetRecord() []byte {
 }
 
 // Saved answers an Offer.
-type RevocationMessage_Saved struct {
+type PolicyMessage_Saved struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Its sender has seen a credential that the record revokes.
@@ -1385,20 +1385,20 @@ type RevocationMessage_Saved struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RevocationMessage_Saved) Reset() {
-	*x = RevocationMessage_Saved{}
+func (x *PolicyMessage_Saved) Reset() {
+	*x = PolicyMessage_Saved{}
 	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RevocationMessage_Saved) String() string {
+func (x *PolicyMessage_Saved) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RevocationMessage_Saved) ProtoMessage() {}
+func (*PolicyMessage_Saved) ProtoMessage() {}
 
-func (x *RevocationMessage_Saved) ProtoReflect() protoreflect.Message {
+func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1410,19 +1410,19 @@ func (x *RevocationMessage_Saved) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RevocationMessage_Saved.ProtoReflect.Descriptor instead.
-func (*RevocationMessage_Saved) Descriptor() ([]byte, []int) {
+// Deprecated: Use PolicyMessage_Saved.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Saved) Descriptor() ([]byte, []int) {
 	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 3}
 }
 
-func (x *RevocationMessage_Saved) GetRecord() []byte {
+func (x *PolicyMessage_Saved) GetRecord() []byte {
 	if x != nil {
 		return x.Record
 	}
 	return nil
 }
 
-func (x *RevocationMessage_Saved) GetSeen() bool {
+func (x *PolicyMessage_Saved) GetSeen() bool {
 	if x != nil {
 		return x.Seen
 	}
@@ -1528,14 +1528,14 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x10given_in_advance\x18\x16 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\x0egivenInAdvance\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x9f\x04\n" +
-	"\x11RevocationMessage\x12@\n" +
-	"\acompare\x18\x01 \x01(\v2$.quillmesh.RevocationMessage.CompareH\x00R\acompare\x12I\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x8b\x04\n" +
+	"\rPolicyMessage\x12<\n" +
+	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
-	"difference\x18\x02 \x01(\v2'.quillmesh.RevocationMessage.DifferenceH\x00R\n" +
-	"difference\x12:\n" +
-	"\x05offer\x18\x03 \x01(\v2\".quillmesh.RevocationMessage.OfferH\x00R\x05offer\x12:\n" +
-	"\x05saved\x18\x04 \x01(\v2\".quillmesh.RevocationMessage.SavedH\x00R\x05saved\x1aQ\n" +
+	"difference\x18\x02 \x01(\v2#.quillmesh.PolicyMessage.DifferenceH\x00R\n" +
+	"difference\x126\n" +
+	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
+	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x1aQ\n" +
 	"\aCompare\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
@@ -1566,25 +1566,25 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 
 var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_pb_node_proto_goTypes = []any{
-	(*PlacementTable)(nil),               // 0: quillmesh.PlacementTable
-	(*Ping)(nil),                         // 1: quillmesh.Ping
-	(*Pong)(nil),                         // 2: quillmesh.Pong
-	(*News)(nil),                         // 3: quillmesh.News
-	(*Gossip)(nil),                       // 4: quillmesh.Gossip
-	(*Probe)(nil),                        // 5: quillmesh.Probe
-	(*ProbeReply)(nil),                   // 6: quillmesh.ProbeReply
-	(*ExitReport)(nil),                   // 7: quillmesh.ExitReport
-	(*PoolAsk)(nil),                      // 8: quillmesh.PoolAsk
-	(*PoolReport)(nil),                   // 9: quillmesh.PoolReport
-	(*RevocationMessage)(nil),            // 10: quillmesh.RevocationMessage
-	(*PlacementTable_Claim)(nil),         // 11: quillmesh.PlacementTable.Claim
-	(*PlacementTable_Load)(nil),          // 12: quillmesh.PlacementTable.Load
-	(*PoolReport_Counters)(nil),          // 13: quillmesh.PoolReport.Counters
-	(*RevocationMessage_Compare)(nil),    // 14: quillmesh.RevocationMessage.Compare
-	(*RevocationMessage_Difference)(nil), // 15: quillmesh.RevocationMessage.Difference
-	(*RevocationMessage_Offer)(nil),      // 16: quillmesh.RevocationMessage.Offer
-	(*RevocationMessage_Saved)(nil),      // 17: quillmesh.RevocationMessage.Saved
-	(*Status)(nil),                       // 18: quillmesh.Status
+	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
+	(*Ping)(nil),                     // 1: quillmesh.Ping
+	(*Pong)(nil),                     // 2: quillmesh.Pong
+	(*News)(nil),                     // 3: quillmesh.News
+	(*Gossip)(nil),                   // 4: quillmesh.Gossip
+	(*Probe)(nil),                    // 5: quillmesh.Probe
+	(*ProbeReply)(nil),               // 6: quillmesh.ProbeReply
+	(*ExitReport)(nil),               // 7: quillmesh.ExitReport
+	(*PoolAsk)(nil),                  // 8: quillmesh.PoolAsk
+	(*PoolReport)(nil),               // 9: quillmesh.PoolReport
+	(*PolicyMessage)(nil),            // 10: quillmesh.PolicyMessage
+	(*PlacementTable_Claim)(nil),     // 11: quillmesh.PlacementTable.Claim
+	(*PlacementTable_Load)(nil),      // 12: quillmesh.PlacementTable.Load
+	(*PoolReport_Counters)(nil),      // 13: quillmesh.PoolReport.Counters
+	(*PolicyMessage_Compare)(nil),    // 14: quillmesh.PolicyMessage.Compare
+	(*PolicyMessage_Difference)(nil), // 15: quillmesh.PolicyMessage.Difference
+	(*PolicyMessage_Offer)(nil),      // 16: quillmesh.PolicyMessage.Offer
+	(*PolicyMessage_Saved)(nil),      // 17: quillmesh.PolicyMessage.Saved
+	(*Status)(nil),                   // 18: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
 	11, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
@@ -1600,10 +1600,10 @@ var file_internal_core_pb_node_proto_depIdxs = []int32{
 	13, // 10: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
 	13, // 11: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
 	13, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
-	14, // 13: quillmesh.RevocationMessage.compare:type_name -> quillmesh.RevocationMessage.Compare
-	15, // 14: quillmesh.RevocationMessage.difference:type_name -> quillmesh.RevocationMessage.Difference
-	16, // 15: quillmesh.RevocationMessage.offer:type_name -> quillmesh.RevocationMessage.Offer
-	17, // 16: quillmesh.RevocationMessage.saved:type_name -> quillmesh.RevocationMessage.Saved
+	14, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
+	15, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
+	16, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
+	17, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1618,10 +1618,10 @@ func file_internal_core_pb_node_proto_init() {
 	}
 	file_internal_core_pb_protocol_proto_init()
 	file_internal_core_pb_node_proto_msgTypes[10].OneofWrappers = []any{
-		(*RevocationMessage_Compare_)(nil),
-		(*RevocationMessage_Difference_)(nil),
-		(*RevocationMessage_Offer_)(nil),
-		(*RevocationMessage_Saved_)(nil),
+		(*PolicyMessage_Compare_)(nil),
+		(*PolicyMessage_Difference_)(nil),
+		(*PolicyMessage_Offer_)(nil),
+		(*PolicyMessage_Saved_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -15,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/express"
+	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -59,7 +60,7 @@ type Node interface {
 	CheckFullCopy() error
 	CopyDisk(w io.Writer) error
 
-	Revocations() Revocations
+	Policy() Policy
 	Audit() AuditLog
 }
 
@@ -79,7 +80,7 @@ func (n realNode) WatchRange(ctx context.Context, doc string, watch node.RangeWa
 	return n.Node.WatchRange(ctx, doc, watch)
 }
 
-func (n realNode) Revocations() Revocations { return n.Node.Revocations() }
+func (n realNode) Policy() Policy { return n.Node.Policy() }
 
 func (n realNode) Audit() AuditLog { return n.Node.Audit() }
 
@@ -87,6 +88,8 @@ func (n realNode) Audit() AuditLog { return n.Node.Audit() }
 type Options struct {
 	// Verifier checks credentials. Without one there is no security: everyone is an administrator.
 	Verifier *auth.Verifier
+	// SignOn is nil unless the cluster has single sign-on, which needs a Verifier.
+	SignOn *signon.Service
 	// Origins are web origins to trust besides the cluster's own nodes.
 	Origins []string
 }
@@ -102,7 +105,7 @@ type server struct {
 
 	description func() ([]byte, error)
 
-	revocations  Revocations
+	policy       Policy
 	audit        AuditLog
 	metricsPages *metricsPages
 
@@ -134,7 +137,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	}
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
-	s.revocations = n.Revocations()
+	s.policy = n.Policy()
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
@@ -142,7 +145,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.mux = s.newMux()
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
-		s.revocations.Enforce(s.Verifier)
+		s.policy.Enforce(s.Verifier)
 		go s.releaseRevokedHolds()
 	}
 	return s

@@ -134,11 +134,11 @@ func (n stuckNode) Edit(context.Context, node.Edit) (node.Ack, error) {
 	return node.Ack{}, context.Canceled
 }
 
-func (n stuckNode) Revocations() Revocations { return stuckRevocations{n.fakeNode.Revocations()} }
+func (n stuckNode) Policy() Policy { return stuckPolicy{n.fakeNode.Policy()} }
 
-type stuckRevocations struct{ Revocations }
+type stuckPolicy struct{ Policy }
 
-func (stuckRevocations) Revoke(ctx context.Context, _ auth.Revocation) (bool, error) {
+func (stuckPolicy) Revoke(ctx context.Context, _ auth.Revocation) (bool, error) {
 	<-ctx.Done()
 	return false, ctx.Err()
 }

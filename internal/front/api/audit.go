@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -69,7 +69,7 @@ func (s *server) serveAudited(route route, c *call) error {
 	switch {
 	case err == nil:
 		record()
-	case !reads && answerFor(err).Status >= 500:
+	case !reads && !route.needs.open() && answerFor(err).Status >= 500:
 		c.detail += " (outcome unknown)"
 		record()
 	}
@@ -98,7 +98,14 @@ func (w *announcingWriter) Write(b []byte) (int, error) {
 func (w *announcingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (c *call) record(what action) audit.Record {
-	return audit.Record{Who: cmp.Or(c.who.name(), anonymous), Action: string(what), Doc: c.doc, From: c.r.RemoteAddr, Detail: c.detail}
+	r := audit.Record{Who: cmp.Or(c.who.name(), anonymous), Action: string(what), Doc: c.doc, From: c.r.RemoteAddr, Detail: c.detail}
+	if g := c.issued; g != nil {
+		r.Who, r.Credential = g.Name, &audit.Credential{
+			ID: g.ID, Name: g.Name, RealName: g.RealName, Role: string(g.Role), Docs: g.Docs, Reads: g.Reads, Groups: g.Groups,
+			SignOn: g.SignOn, Issued: g.Issued.UTC(), Expires: g.Expires.UTC(),
+		}
+	}
+	return r
 }
 
 // recordRefusal ignores an error that is not about who the caller is. It copies nothing that a stranger chose but a document's name.
@@ -115,14 +122,10 @@ func (s *server) recordRefusal(c *call, err error) {
 	if c.who.credential == nil && s.Verifier != nil {
 		r.Who = cmp.Or(s.Verifier.NameOf(tokenOf(c.r, true)), anonymous)
 	}
+	if refusal, ok := errors.AsType[*signon.Refusal](err); ok {
+		r.Who = refusal.Name
+	}
 	s.audit.Add(r)
-}
-
-// recordCredential puts a credential on the list of those that were issued.
-func (s *server) recordCredential(r *http.Request, what action, c *auth.Credential) {
-	s.audit.Add(audit.Record{Who: c.Name, Action: string(what), From: r.RemoteAddr, Credential: &audit.Credential{
-		ID: c.ID, Name: c.Name, Role: string(c.Role), Docs: c.Docs, Issued: c.Issued.UTC(), Expires: c.Expires.UTC(),
-	}})
 }
 
 // auditMedia is ledgerMedia with other lines.
@@ -179,6 +182,9 @@ func (s *server) readAudit(c *call) error {
 		if err != nil {
 			breakOff("the audit log", err)
 		}
+	}
+	if c.lapsed() {
+		breakOff("the audit log", errors.New("its reader has lost the right to it"))
 	}
 	out.Flush() // It fails only if the client has gone.
 	return nil

@@ -10,19 +10,23 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // call is one request on its way through a handler.
 type call struct {
-	w   http.ResponseWriter
-	r   *http.Request
-	who caller
-	doc string // checked, if the route has one
+	w     http.ResponseWriter
+	r     *http.Request
+	who   caller
+	needs right
+	doc   string // checked, if the route has one
 
 	charged int // bytes counted against the credential
 	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
 	detail string
+	// issued is the credential that the call has made, for the same record.
+	issued *auth.Credential
 }
 
 // deadline bounds a handler that calls the node more than once.

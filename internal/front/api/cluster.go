@@ -20,7 +20,7 @@ func (s *server) healthz(c *call) error {
 }
 
 func (s *server) readyz(c *call) error {
-	if !s.node.Ready() || !s.knowsRevocations() {
+	if !s.node.Ready() || !s.knowsPolicy() {
 		return problem.New(problem.Recovering, "this node is catching up: ask another, or see GET /v1/status for what it waits for")
 	}
 	return s.healthz(c)

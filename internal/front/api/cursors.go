@@ -46,7 +46,7 @@ func (s *server) showCursor(c *call) error {
 	if err := cmp.Or(checkPerson("name", cursor.Name), c.who.checkOwns(cursor.ID+"/")); err != nil {
 		return err
 	}
-	cursor.Name = cmp.Or(c.who.name(), cursor.Name, cursor.ID)
+	cursor.Name = cmp.Or(c.who.signature(), cursor.Name, cursor.ID)
 	data, err := json.Marshal(struct {
 		cursorRequest
 		Site string `json:"site"`

@@ -36,6 +36,7 @@ var statusOf = map[problem.Code]int{
 	problem.CutOff:           http.StatusServiceUnavailable,
 	problem.Behind:           http.StatusServiceUnavailable,
 	problem.Recovering:       http.StatusServiceUnavailable,
+	problem.SignOnDown:       http.StatusServiceUnavailable,
 	problem.Overloaded:       http.StatusServiceUnavailable,
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestCallerWaitsForOneRoundOfAnothersQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		named := func(name string) caller { return caller{&auth.Credential{Grant: auth.Grant{Name: name}}} }
+		named := func(name string) caller { return caller{credential: &auth.Credential{Grant: auth.Grant{Name: name}}} }
 		q := newFairQueue(2)
 		var crowd sync.WaitGroup
 		for range 100 {

@@ -16,12 +16,13 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
-	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -41,8 +42,9 @@ type fakeNode struct {
 	listeners  []func([]byte)
 
 	audit       fakeAudit
+	access      access.Table
 	revocations []auth.Revocation
-	enforcers   []revocation.Enforcer
+	enforcers   []policy.Enforcer
 }
 
 type fakeDoc struct {
@@ -304,27 +306,34 @@ func (n *fakeNode) Broadcast(message []byte) {
 	})
 }
 
-// fakeRevocations is one list for all the servers on a fake node. While that has a fault the list is
+// fakePolicy is one list for all the servers on a fake node. While that has a fault the list is
 // incomplete, and a server that starts then is told nothing, as if its disk were empty.
-type fakeRevocations struct{ *fakeNode }
+type fakePolicy struct{ *fakeNode }
 
-func (n *fakeNode) Revocations() Revocations { return fakeRevocations{n} }
+func (n *fakeNode) Policy() Policy { return fakePolicy{n} }
 
-func (l fakeRevocations) Revoke(_ context.Context, r auth.Revocation) (seen bool, err error) {
+func (l fakePolicy) Revoke(_ context.Context, r auth.Revocation) (seen bool, err error) {
 	l.with(func() {
 		l.revocations = append(l.revocations, r)
 		l.tellEnforcers()
-		seen = slices.ContainsFunc(l.enforcers, func(e revocation.Enforcer) bool { return e.HasSeen(r) })
+		seen = slices.ContainsFunc(l.enforcers, func(e policy.Enforcer) bool { return e.HasSeen(r) })
 	})
 	return seen, nil
 }
 
-func (l fakeRevocations) All() (all []auth.Revocation) {
+func (l fakePolicy) Revocations() (all []auth.Revocation) {
 	l.with(func() { all = slices.Clone(l.revocations) })
 	return all
 }
 
-func (l fakeRevocations) Complete() (complete bool) {
+func (l fakePolicy) Access() *access.Table { return &l.access }
+
+func (l fakePolicy) Change(_ context.Context, c access.Change) error {
+	l.access.Apply(c)
+	return nil
+}
+
+func (l fakePolicy) Complete() (complete bool) {
 	l.with(func() {
 		complete = l.fault == nil
 		if complete {
@@ -334,11 +343,11 @@ func (l fakeRevocations) Complete() (complete bool) {
 	return complete
 }
 
-func (l fakeRevocations) Enforce(e revocation.Enforcer) {
+func (l fakePolicy) Enforce(e policy.Enforcer) {
 	l.with(func() { l.enforcers = append(l.enforcers, e) })
 }
 
-func (l fakeRevocations) tellEnforcers() {
+func (l fakePolicy) tellEnforcers() {
 	for _, e := range l.enforcers {
 		e.SetRevocations(l.revocations)
 	}

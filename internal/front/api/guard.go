@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -16,6 +17,7 @@ import (
 type right struct {
 	roles     []auth.Role // none for a route that is open to all
 	everyDoc  bool        // the answer names or affects documents beyond any narrower scope
+	ownScope  bool        // a share is not enough
 	early     bool        // needed to mend a node that cannot read the revocations yet
 	risky     bool        // and while early, only for a credential too new to have been revoked long ago
 	tokenURLs bool        // the credential may come in the URL
@@ -31,6 +33,7 @@ var (
 	toReadAll    = right{roles: auth.Roles, everyDoc: true}
 	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
+	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
 	toRestore    = right{roles: administrators}
 	toErase      = right{roles: administrators}
@@ -47,7 +50,10 @@ var errNotNew = problem.New(problem.Forbidden, "this node cannot read which cred
 	`with one made in the last %.0f minutes: run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
 
 // caller is who sent a request. Without security it holds no credential, and may do anything.
-type caller struct{ credential *auth.Credential }
+type caller struct {
+	credential *auth.Credential
+	access     *access.Table
+}
 
 // enter finds the caller and counts the request against its bounds. Unless it fails, call leave.
 func (s *server) enter(r *http.Request, needs right) (caller, error) {
@@ -55,21 +61,21 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 		return caller{}, nil
 	}
 	// Ask this first: the list may arrive between the two questions.
-	listed := s.knowsRevocations()
+	listed := s.knowsPolicy()
 	credential, err := s.Verifier.Verify(tokenOf(r, needs.tokenURLs))
 	if err != nil {
 		return caller{}, err
 	}
 	if !listed && !needs.early {
-		return caller{}, errRevocationsUnknown
+		return caller{}, errPolicyUnknown
 	}
 	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
 		return caller{}, errNotNew
 	}
 	if credential.FirstUse() {
-		s.recordCredential(r, "first_use", credential)
+		s.audit.Add((&call{r: r, issued: credential}).record("first_use"))
 	}
-	return caller{credential}, credential.Enter()
+	return caller{credential, s.policy.Access()}, credential.Enter()
 }
 
 func tokenOf(r *http.Request, inURL bool) string {
@@ -93,10 +99,43 @@ func (who caller) permit(needs right, doc string) error {
 		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.roles)
 	case needs.everyDoc && !c.CoversAll():
 		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
-	case doc != "" && !c.Covers(doc):
+	case needs.everyDoc && len(who.walledOff()) > 0:
+		return problem.New(problem.Forbidden, "this is about every document, and a wall keeps %s out of some: ask someone else", c.Name)
+	case doc != "" && !who.reaches(needs, doc):
 		return &documentDenied{doc}
 	}
 	return nil
+}
+
+// reaches is the one place that weighs walls, scopes and shares. A wall beats all else, and a share gives no administrator's right.
+func (who caller) reaches(needs right, doc string) bool {
+	c, reads := who.credential, slices.Contains(needs.roles, auth.Reader)
+	switch {
+	case who.walledOff().Cover(doc):
+		return false
+	case c.Covers(doc), reads && auth.Scopes(c.Reads).Cover(doc):
+		return true
+	case needs.ownScope, slices.Equal(needs.roles, administrators):
+		return false
+	}
+	shared := who.access.SharedAs(&c.Grant, doc)
+	return shared == auth.Editor || shared == auth.Reader && reads
+}
+
+// scopes cover every document that the caller sees, and also those of them that are walled off.
+func (who caller) scopes() auth.Scopes {
+	c := who.credential
+	if c == nil {
+		return auth.Scopes{"*"}
+	}
+	return slices.Concat(c.Docs, c.Reads, who.access.Shared(&c.Grant))
+}
+
+func (who caller) walledOff() auth.Scopes {
+	if who.credential == nil {
+		return nil
+	}
+	return who.access.WalledOff(&who.credential.Grant)
 }
 
 // documentDenied is a refusal that tells the audit log its document.
@@ -105,7 +144,7 @@ type documentDenied struct{ doc string }
 func (d *documentDenied) Error() string { return d.Unwrap().Error() }
 
 func (d *documentDenied) Unwrap() error {
-	return problem.New(problem.Forbidden, "%s is not among this credential's documents: ask an administrator", d.doc)
+	return problem.New(problem.Forbidden, "this credential does not allow that for %s: ask an administrator", d.doc)
 }
 
 // sees reports whether the caller may know of a document. The router asks for a route with {doc}.
@@ -114,7 +153,7 @@ func (who caller) sees(doc string) bool { return who.permit(toRead, doc) == nil 
 
 // lapsed reports whether the caller has lost its credential, or the document, since the request began. A stream asks before each write.
 func (c *call) lapsed() bool {
-	return c.who.credential != nil && (c.who.credential.Valid() != nil || !c.who.sees(c.doc))
+	return c.who.credential != nil && (c.who.credential.Valid() != nil || c.who.permit(c.needs, c.doc) != nil)
 }
 
 // name is empty without security.
@@ -123,6 +162,14 @@ func (who caller) name() string {
 		return ""
 	}
 	return who.credential.Name
+}
+
+// signature is the author of the caller's work, as people are shown it. It is empty without security.
+func (who caller) signature() string {
+	if who.credential == nil {
+		return ""
+	}
+	return who.credential.Signature()
 }
 
 func (who caller) checkOwns(id string) error {
@@ -138,26 +185,37 @@ func (who caller) author(t editTerms) (node.Author, error) {
 	switch {
 	case c == nil:
 		return node.Author{Name: cmp.Or(t.Author, writerOf(t.ID)), Agent: t.Tokens > 0}, checkPerson("author", t.Author)
-	case t.Author != "" && t.Author != c.Name:
+	case t.Author != "" && t.Author != c.Name && t.Author != c.Signature():
 		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
 	case c.Role == auth.Agent && t.Tokens == 0:
 		return node.Author{}, problem.New(problem.Forbidden, "an agent's edit costs tokens: give its true cost")
 	case c.Role == auth.Editor && t.Tokens > 0:
 		return node.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
 	}
-	return node.Author{Name: c.Name, Agent: t.Tokens > 0}, who.checkOwns(t.ID)
+	return node.Author{Name: c.Signature(), Agent: t.Tokens > 0}, who.checkOwns(t.ID)
 }
+
+var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}
 
 type meAnswer struct {
 	Name   string    `json:"name" jsonschema:"with which the caller's IDs must begin; empty without security"`
 	Role   auth.Role `json:"role"`
 	Docs   []string  `json:"docs" jsonschema:"names, and prefixes that end in *"`
 	Secure bool      `json:"secure"`
+
+	RealName string   `json:"real_name,omitzero"`
+	Author   string   `json:"author,omitzero" jsonschema:"of the caller's edits"`
+	Groups   []string `json:"groups,omitempty"`
+	MayEdit  *bool    `json:"may_edit,omitzero" jsonschema:"the document in the query"`
 }
 
 func (s *server) me(c *call) error {
-	if credential := c.who.credential; credential != nil {
-		return c.reply(meAnswer{credential.Name, credential.Role, credential.Docs, true})
+	answer := meAnswer{Role: auth.Administrator, Docs: []string{"*"}}
+	if g := c.who.credential; g != nil {
+		answer = meAnswer{Name: g.Name, Role: g.Role, Docs: g.Docs, Secure: true, RealName: g.RealName, Author: g.Signature(), Groups: g.Groups}
 	}
-	return c.reply(meAnswer{Role: auth.Administrator, Docs: []string{"*"}})
+	if doc := c.query().Get("doc"); doc != "" {
+		answer.MayEdit = new(c.who.permit(toEdit, doc) == nil)
+	}
+	return c.reply(answer)
 }

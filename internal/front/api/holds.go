@@ -105,12 +105,9 @@ type listedHold struct {
 // holds shows an administrator every hold in its scope, and anyone else only their own.
 func (s *server) holds(c *call) error {
 	q := c.query()
-	query := node.HoldQuery{Docs: []string{"*"}, Holder: q.Get("holder"), After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
+	query := node.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
 	if q.err != nil {
 		return q.err
-	}
-	if c.who.credential != nil {
-		query.Docs = c.who.credential.Docs
 	}
 	if !c.who.isAdministrator() {
 		if query.Holder != "" && query.Holder != c.who.name() {

@@ -18,7 +18,7 @@ type listed struct {
 
 func (s *server) list(c *call) error {
 	q := c.query()
-	limit := q.number("limit", 100, 1, 1000)
+	limit, after := q.number("limit", 100, 1, 1000), q.Get("after")
 	if q.err != nil {
 		return q.err
 	}
@@ -26,7 +26,10 @@ func (s *server) list(c *call) error {
 	defer cancel()
 	var answer listAnswer
 	for _, prefix := range c.who.prefixes() {
-		for doc, err := range s.eachDoc(ctx, prefix, q.Get("after"), limit+1) {
+		if prefix < after && !strings.HasPrefix(after, prefix) {
+			continue // An earlier page had all of these.
+		}
+		for doc, err := range s.eachDoc(ctx, prefix, after, limit+1) {
 			switch {
 			case err != nil:
 				return err
@@ -44,11 +47,8 @@ func (s *server) list(c *call) error {
 
 // prefixes begin the names of all the caller's documents. They are sorted, and none begins another.
 func (who caller) prefixes() []string {
-	if who.credential == nil {
-		return []string{""}
-	}
 	var all, distinct []string
-	for _, scope := range who.credential.Docs {
+	for _, scope := range who.scopes() {
 		all = append(all, strings.TrimSuffix(scope, "*"))
 	}
 	slices.Sort(all)

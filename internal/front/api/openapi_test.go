@@ -67,6 +67,9 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 		}
 		operation := api.Paths[path][strings.ToLower(method)]
 		delete(api.Paths[path], strings.ToLower(method))
+		if needsProvider(e.pattern) {
+			continue
+		}
 		request, body := fill(e.pattern, e.body, "a", "1")
 		a := r.do(request+e.query, body)
 		response, listed := operation.Responses[fmt.Sprint(a.StatusCode)]

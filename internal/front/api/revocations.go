@@ -4,23 +4,26 @@ import (
 	"context"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Revocations is what the API needs of a *revocation.List.
-type Revocations interface {
+// Policy is what the API needs of a *policy.List.
+type Policy interface {
 	Revoke(context.Context, auth.Revocation) (seen bool, err error)
-	All() []auth.Revocation
+	Revocations() []auth.Revocation
+	Change(context.Context, access.Change) error
+	Access() *access.Table
 	Complete() bool
-	Enforce(revocation.Enforcer)
+	Enforce(policy.Enforcer)
 }
 
-var errRevocationsUnknown = problem.New(problem.Recovering, "this node has not yet heard from the other sites which credentials are revoked: ask another")
+var errPolicyUnknown = problem.New(problem.Recovering, "this node has not yet heard from the other sites which credentials are revoked, and which walls stand: ask another")
 
-// knowsRevocations is false from a secure node's start until it has the other sites' lists.
-func (s *server) knowsRevocations() bool { return s.Verifier == nil || s.revocations.Complete() }
+// knowsPolicy is false from a secure node's start until it has the other sites' lists.
+func (s *server) knowsPolicy() bool { return s.Verifier == nil || s.policy.Complete() }
 
 type revokeRequest struct {
 	ID   string `json:"id,omitzero" jsonschema:"one credential"`
@@ -44,7 +47,7 @@ func (s *server) revoke(c *call) error {
 	c.detail = revoked.ID + revoked.Name
 	ctx, cancel := c.deadline()
 	defer cancel()
-	seen, err := s.revocations.Revoke(ctx, revoked)
+	seen, err := s.policy.Revoke(ctx, revoked)
 	if err != nil {
 		return err
 	}
@@ -56,8 +59,8 @@ type revocationsAnswer struct {
 }
 
 func (s *server) listRevocations(c *call) error {
-	if !s.revocations.Complete() {
-		return errRevocationsUnknown
+	if !s.policy.Complete() {
+		return errPolicyUnknown
 	}
-	return c.reply(revocationsAnswer{s.revocations.All()})
+	return c.reply(revocationsAnswer{s.policy.Revocations()})
 }

@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -63,7 +64,18 @@ func (s *server) routes() []route {
 		{"GET /v1/pool/usage", toReadAll, unaudited, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
 		{"PUT /v1/pool/limit", toAdminister, "set_limit", s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
 
-		{"GET /v1/me", toRead, unaudited, s.me, "me", "Say whom the node takes the caller for", nil, nil, meAnswer{}},
+		{"GET /v1/docs/{doc}/shares", toRead, unaudited, s.shares, "listShares", "List a document's shares, in pages", listParameters, nil, sharesAnswer{}},
+		{"PUT /v1/docs/{doc}/shares/{id}", toShare, "share", s.share, "share", "Share a document with a name or a group", nil, shareRequest{}, nil},
+		{"DELETE /v1/docs/{doc}/shares/{id}", toShare, "unshare", s.liftRule, "unshare", "End a share, for good", nil, nil, nil},
+		{"GET /v1/admin/walls", toAdminister, unaudited, s.walls, "listWalls", "List the ethical walls, in pages", listParameters, nil, wallsAnswer{}},
+		{"PUT /v1/admin/walls/{id}", toAdminister, "raise_wall", s.raiseWall, "raiseWall", "Keep names and groups out of a matter", nil, wallRequest{}, nil},
+		{"DELETE /v1/admin/walls/{id}", toAdminister, "lift_wall", s.liftRule, "liftWall", "Lift a wall, for good", nil, nil, nil},
+
+		{"GET /v1/sign-in", toNothing, unaudited, s.offersSignOn, "offersSignOn", "Say whether the cluster has single sign-on", nil, nil, signOnAnswer{}},
+		{"POST /v1/sign-in", toNothing, unaudited, s.beginSignIn, "beginSignIn", "Begin single sign-on", nil, beginSignInRequest{}, beginSignInAnswer{}},
+		{"POST /v1/sign-in/finish", toNothing, "sign_in", s.finishSignIn, "finishSignIn", "Exchange the provider's code for a credential", nil, signon.Return{}, signInAnswer{}},
+		{"POST /v1/sign-out", toRead, "sign_out", s.signOut, "signOut", "End a credential from single sign-on, at every site", nil, nil, nil},
+		{"GET /v1/me", toRead, unaudited, s.me, "me", "Say whom the node takes the caller for", meParameters, nil, meAnswer{}},
 		{"GET /v1/nodes", toRead, unaudited, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
 		{"GET /v1/cluster", toObserve, unaudited, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
 		{"GET /v1/status", toObserve, unaudited, s.status, "status", "Show every node and shard", nil, nil, node.Status{}},
@@ -133,7 +145,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 		return s.serveAudited(route, c)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r}
+		c := &call{w: w, r: r, needs: route.needs}
 		if err := serve(c); err != nil {
 			s.recordRefusal(c, err)
 			refuse(w, err)

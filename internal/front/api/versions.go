@@ -105,7 +105,7 @@ type nameRequest struct {
 	Author  string `json:"author,omitzero" jsonschema:"with security on, the credential's name is used instead"`
 }
 
-func (s *server) nameVersion(c *call) error { return s.nameVersionAs(c, c.who.name()) }
+func (s *server) nameVersion(c *call) error { return s.nameVersionAs(c, c.who.signature()) }
 
 // nameVersionAs takes the request's word for the author, unless it is given one.
 func (s *server) nameVersionAs(c *call, author string) error {

@@ -67,9 +67,9 @@ func (s *server) watch(c *call) error {
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
-	for !c.lapsed() {
+	for {
 		events, err := watcher.Next(ctx)
-		if err != nil || out.send(events...) != nil {
+		if err != nil || c.lapsed() || out.send(events...) != nil {
 			break
 		}
 	}

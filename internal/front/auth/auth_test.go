@@ -64,7 +64,7 @@ func TestBadGrantsAreNotIssued(t *testing.T) {
 func TestForgeriesAreRefused(t *testing.T) {
 	a := must(NewAuthority())
 	v, token := a.Verifier(), issue(a, alice, time.Hour)
-	genuine := *must(parse(token, v.key))
+	genuine := *must(v.parse(token))
 	resigned := func(method jwt.SigningMethod, key any, change func(*claims)) string {
 		c := genuine
 		change(&c)
@@ -194,7 +194,7 @@ func TestClientsSeeTheOperatorsCertificate(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	// Every process of the fuzzer must agree on the one genuine token, so it is made by hand.
 	a := &Authority{signingKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	c := &claims{alice, "id", []string{audience}, jwt.NewNumericDate(time.Unix(1<<33, 0)), 1}
+	c := &claims{Grant: alice, ID: "id", Audience: []string{audience}, Expires: jwt.NewNumericDate(time.Unix(1<<33, 0)), IssuedMS: 1}
 	genuine := must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(a.signingKey))
 	f.Add(genuine)
 	v := a.Verifier()

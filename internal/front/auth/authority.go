@@ -42,6 +42,7 @@ type Authority struct {
 	ca         *x509.Certificate
 	caKey      *ecdsa.PrivateKey // P-256, because browsers refuse Ed25519 certificates
 	signingKey ed25519.PrivateKey
+	dir        string // once it has been saved or loaded
 }
 
 // NewAuthority makes the keys of a new cluster.
@@ -78,6 +79,7 @@ func (a *Authority) Save(dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, caKeyFile)); err == nil {
 		return errors.New(dir + " already holds a cluster's keys")
 	}
+	a.dir = dir
 	return errors.Join(
 		writeCertificate(dir, CAFile, a.ca.Raw),
 		writePrivateKey(dir, signingKeyFile, a.signingKey),
@@ -87,7 +89,7 @@ func (a *Authority) Save(dir string) error {
 
 // LoadAuthority reads what Save wrote.
 func LoadAuthority(dir string) (a *Authority, err error) {
-	a = &Authority{}
+	a = &Authority{dir: dir}
 	if a.caKey, err = readKey[*ecdsa.PrivateKey](dir, caKeyFile, x509.ParsePKCS8PrivateKey); err != nil {
 		return nil, err
 	}

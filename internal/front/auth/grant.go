@@ -2,14 +2,16 @@
 // and clients by signed credentials that each node checks by itself.
 //
 // An [Authority] holds the two private keys and stays with the operator. A node holds
-// only its own [Keys], so whoever takes a node can mint neither nodes nor credentials.
+// only its own [Keys] and perhaps the [SignOnKey], so whoever takes a node can mint no nodes, agents or administrators.
 package auth
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Role says what a credential may do to the documents in its scope.
@@ -39,11 +41,16 @@ const (
 
 // Grant is what a credential allows.
 type Grant struct {
-	// Name is the author of the holder's edits, and begins each of its IDs.
-	Name string `json:"sub"`
-	Role Role   `json:"role"`
+	// Name identifies the holder, and begins each of its IDs. RealName is for people to read.
+	Name     string `json:"sub"`
+	RealName string `json:"name,omitempty"`
+	Role     Role   `json:"role"`
 	// Docs holds documents' names, and prefixes that end in "*".
 	Docs []string `json:"docs"`
+	// Reads holds more of them, which the holder may only read.
+	Reads []string `json:"reads,omitempty"`
+	// Groups are for shares and walls.
+	Groups []string `json:"groups,omitempty"`
 	// Rate is in requests a second, with bursts of as many. Connections bounds the open requests.
 	Rate        int `json:"rate,omitempty"`
 	Connections int `json:"connections,omitempty"`
@@ -59,7 +66,8 @@ var (
 	scopePattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]*\*?)$`)
 )
 
-func checkName(name string) error {
+// CheckName refuses what cannot be the Name of a grant.
+func CheckName(name string) error {
 	if len(name) > 64 || !namePattern.MatchString(name) {
 		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", name)
 	}
@@ -67,34 +75,69 @@ func checkName(name string) error {
 }
 
 func (g Grant) check() error {
-	if err := checkName(g.Name); err != nil {
+	if err := CheckName(g.Name); err != nil {
 		return err
 	}
 	switch {
 	case !slices.Contains(Roles, g.Role):
 		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
-	case len(g.Docs) == 0:
-		return fmt.Errorf(`name the documents that %s may use, or "*" for all`, g.Name)
+	case len(g.RealName) > MaxRealName || strings.ContainsFunc(g.RealName, func(r rune) bool { return !FitsRealName(r) }):
+		return fmt.Errorf("a real name must be at most %d bytes, with no brackets or control characters", MaxRealName)
 	case g.Rate < 0 || g.Connections < 0 || g.Holds < 0:
 		return fmt.Errorf("the bounds on rate, connections and holds cannot be negative")
 	case g.HoldPercent < 0 || g.HoldPercent > 100:
 		return fmt.Errorf("the share of the pool that may be held must be from 0 to 100 percent")
 	}
-	for _, scope := range g.Docs {
+	return errors.Join(CheckScopes(g.Docs), CheckScopes(g.Reads), CheckGroups(g.Groups))
+}
+
+// CheckScopes refuses what is neither a document's name nor a prefix.
+func CheckScopes(scopes []string) error {
+	for _, scope := range scopes {
 		if len(strings.TrimSuffix(scope, "*")) > 128 || !scopePattern.MatchString(scope) {
-			return fmt.Errorf(`the scope %q must be a document's name, or a prefix that ends in "*"`, scope)
+			return fmt.Errorf(`the scope %.140q must be a document's name, or a prefix that ends in "*"`, scope)
 		}
 	}
 	return nil
 }
 
-// Covers reports whether a document is in scope.
-func (g *Grant) Covers(doc string) bool {
-	return slices.ContainsFunc(g.Docs, func(scope string) bool {
+// CheckGroups allows what directories use as a group's name.
+func CheckGroups(groups []string) error {
+	for _, group := range groups {
+		if group == "" || len(group) > 256 || strings.ContainsFunc(group, unicode.IsControl) {
+			return fmt.Errorf("the group %.140q must be 1 to 256 bytes, with no control characters", group)
+		}
+	}
+	return nil
+}
+
+// MaxRealName, in bytes, keeps a Signature within the 128 that an author may have.
+const MaxRealName = 61
+
+// FitsRealName leaves out what could disguise the name that follows in a Signature.
+func FitsRealName(r rune) bool { return unicode.IsGraphic(r) && r != '(' && r != ')' }
+
+// Signature is the author of the holder's work. It has the name too, since people may share a real name, or choose their own.
+func (g *Grant) Signature() string {
+	if g.RealName == "" {
+		return g.Name
+	}
+	return g.RealName + " (" + g.Name + ")"
+}
+
+// Scopes are documents' names, and prefixes that end in "*".
+type Scopes []string
+
+// Cover reports whether a document is in scope.
+func (s Scopes) Cover(doc string) bool {
+	return slices.ContainsFunc(s, func(scope string) bool {
 		prefix, open := strings.CutSuffix(scope, "*")
 		return doc == scope || open && strings.HasPrefix(doc, prefix)
 	})
 }
+
+// Covers reports whether the holder has its role over a document. Walls and shares are not counted.
+func (g *Grant) Covers(doc string) bool { return Scopes(g.Docs).Cover(doc) }
 
 // CoversAll reports whether every document is in scope.
 func (g *Grant) CoversAll() bool { return slices.Contains(g.Docs, "*") }

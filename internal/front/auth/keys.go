@@ -18,6 +18,8 @@ type Keys struct {
 	// Clients is for the HTTP server.
 	Clients  *tls.Config
 	Verifier *Verifier
+	// Dir is where they were read.
+	Dir string
 	// Expires is when the node needs a new certificate.
 	Expires time.Time
 }
@@ -63,6 +65,7 @@ func LoadKeys(dir, name string) (*Keys, error) {
 		},
 		Clients:  &tls.Config{MinVersion: tls.VersionTLS13, Certificates: shown},
 		Verifier: NewVerifier(signer),
+		Dir:      dir,
 		Expires:  own.Leaf.NotAfter,
 	}, nil
 }

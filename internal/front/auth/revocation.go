@@ -12,8 +12,12 @@ import (
 type Revocation struct {
 	ID   string    `json:"id,omitempty"`
 	Name string    `json:"name,omitempty"`
-	At   time.Time `json:"at"`
+	At   time.Time `json:"at,omitzero"`
+	// Until is set by signing out. By then the credential has expired, and the revocation can be forgotten.
+	Until time.Time `json:"until,omitzero"`
 }
+
+const idLength = 26
 
 // idPattern matches what [Authority.Issue] draws, in either case.
 var idPattern = regexp.MustCompile(`^[A-Za-z2-7]{26}$`)
@@ -24,7 +28,7 @@ func (r Revocation) Check() error {
 	case (r.ID == "") == (r.Name == ""):
 		return errors.New("give either the id of one credential, or a name")
 	case r.Name != "":
-		return checkName(r.Name)
+		return CheckName(r.Name)
 	case !idPattern.MatchString(r.ID):
 		return errors.New(`that is not a credential's id: give the 26 letters and digits that "quillmesh credential" printed, or revoke by name`)
 	}

@@ -25,6 +25,8 @@ type claims struct {
 	Expires  *jwt.NumericDate `json:"exp"`
 	// IssuedMS is finer than "iat", so that a name can be revoked and given a new credential at once.
 	IssuedMS int64 `json:"issued_ms"`
+	// SignOn says that the sign-on key signed it, and not the authority.
+	SignOn bool `json:"sign_on,omitempty"`
 }
 
 func (c *claims) GetExpirationTime() (*jwt.NumericDate, error) { return c.Expires, nil }
@@ -39,12 +41,23 @@ func (a *Authority) Issue(g Grant, expires time.Time) (token, id string, err err
 	if err := g.check(); err != nil {
 		return "", "", err
 	}
-	c := &claims{g, rand.Text(), jwt.ClaimStrings{audience}, jwt.NewNumericDate(expires), time.Now().UnixMilli()}
-	token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(a.signingKey)
-	if len(token) > maxToken {
-		return "", "", fmt.Errorf("%d scopes make too long a credential: use a prefix", len(g.Docs))
+	if len(g.Docs) == 0 {
+		return "", "", fmt.Errorf(`name the documents that %s may use, or "*" for all`, g.Name)
 	}
-	return token, c.ID, err
+	c := &claims{Grant: g, ID: rand.Text(), Audience: jwt.ClaimStrings{audience}, Expires: jwt.NewNumericDate(expires), IssuedMS: time.Now().UnixMilli()}
+	token, err = c.sign(a.signingKey)
+	if err != nil {
+		return "", "", err
+	}
+	return token, c.ID, a.register(c)
+}
+
+func (c *claims) sign(key ed25519.PrivateKey) (string, error) {
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+	if len(token) > maxToken {
+		return "", fmt.Errorf("%d scopes and %d groups make too long a credential: use a prefix, or fewer groups", len(c.Docs)+len(c.Reads), len(c.Groups))
+	}
+	return token, err
 }
 
 var parser = jwt.NewParser(
@@ -53,16 +66,25 @@ var parser = jwt.NewParser(
 )
 
 // parse accepts only one spelling of a credential, or each spelling would get its own bounds.
-func parse(token string, key ed25519.PublicKey) (*claims, error) {
+func (v *Verifier) parse(token string) (*claims, error) {
 	if len(token) > maxToken || strings.ContainsAny(token, "\r\n") { // base64 skips line breaks
 		return nil, jwt.ErrTokenMalformed
 	}
 	c := new(claims)
-	if _, err := parser.ParseWithClaims(token, c, func(*jwt.Token) (any, error) { return key, nil }); err != nil {
+	key := func(*jwt.Token) (any, error) {
+		if c.SignOn {
+			return v.signOnKey, nil // The parser refuses a key that is empty.
+		}
+		return v.key, nil
+	}
+	if _, err := parser.ParseWithClaims(token, c, key); err != nil {
 		return nil, err
 	}
 	if c.ID == "" {
 		return nil, errors.New("it has no ID")
+	}
+	if c.SignOn {
+		return c, errors.Join(c.check(), c.checkSignOn())
 	}
 	return c, c.check()
 }

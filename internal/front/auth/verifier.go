@@ -18,10 +18,11 @@ import (
 // Verifier checks credentials, and each one's signature only once. It is safe for concurrent use,
 // and its errors are [*problem.Error].
 type Verifier struct {
-	key     ed25519.PublicKey
-	known   sync.Map // token -> *Credential; only what the authority signed, so strangers cannot fill it
-	revoked atomic.Pointer[revoked]
-	sweptAt atomic.Int64
+	key       ed25519.PublicKey
+	signOnKey ed25519.PublicKey
+	known     sync.Map // token -> *Credential; only what is genuine, so strangers cannot fill it
+	revoked   atomic.Pointer[revoked]
+	sweptAt   atomic.Int64
 }
 
 // NewVerifier trusts what was signed with the private half of key.
@@ -60,7 +61,7 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	if token == "" {
 		return nil, errMissing
 	}
-	c, err := parse(token, v.key)
+	c, err := v.parse(token)
 	if errors.Is(err, jwt.ErrTokenExpired) {
 		return nil, errExpired
 	} else if err != nil {
@@ -69,7 +70,7 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
 	c.Holds, c.HoldPercent = cmp.Or(c.Holds, DefaultHolds), cmp.Or(c.HoldPercent, DefaultHoldPercent)
 	return &Credential{
-		Grant: c.Grant, ID: c.ID, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
+		Grant: c.Grant, ID: c.ID, SignOn: c.SignOn, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
 		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
 		verifier: v, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
 	}, nil
@@ -106,6 +107,7 @@ type Credential struct {
 	Grant
 	ID              string
 	Issued, Expires time.Time
+	SignOn          bool // issued by a node
 
 	lowerID, lowerName string // as revocations are keyed
 

@@ -36,6 +36,7 @@ type Credential struct {
 	RealName string    `json:"real_name,omitempty"`
 	Role     string    `json:"role"`
 	Docs     []string  `json:"docs,omitempty"`
+	Reads    []string  `json:"reads,omitempty" jsonschema:"more documents, which it may only read"`
 	Groups   []string  `json:"groups,omitempty"`
 	SignOn   bool      `json:"sign_on,omitempty" jsonschema:"issued by a node, through single sign-on"`
 	Issued   time.Time `json:"issued"`

@@ -12,16 +12,18 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Cluster is the content of a cluster file.
 type Cluster struct {
-	PoolLimit  int64         `toml:"pool_limit"` // at the founding
-	PoolPeriod time.Duration `toml:"pool_period"`
-	Memory     memory.Size   `toml:"memory,omitzero"` // of each node; zero leaves it to the node
-	Nodes      []Node        `toml:"node"`
+	PoolLimit  int64          `toml:"pool_limit"` // at the founding
+	PoolPeriod time.Duration  `toml:"pool_period"`
+	Memory     memory.Size    `toml:"memory,omitzero"` // of each node; zero leaves it to the node
+	SignOn     *signon.Config `toml:"sign_on,omitempty"`
+	Nodes      []Node         `toml:"node"`
 }
 
 // Node is one process of a cluster.
@@ -70,6 +72,11 @@ func (c Cluster) Check() error {
 	}
 	if c.PoolPeriod < MinPeriod || c.PoolPeriod > MaxPeriod {
 		return fmt.Errorf("the pool period is %v: it must be at least %v, and at most ten years", c.PoolPeriod, MinPeriod)
+	}
+	if c.SignOn != nil {
+		if err := c.SignOn.Check(); err != nil {
+			return fmt.Errorf("sign_on: %w", err)
+		}
 	}
 	seen := map[string]bool{}
 	for _, n := range c.Nodes {

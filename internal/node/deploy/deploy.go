@@ -3,6 +3,8 @@
 //	cluster.toml       the nodes and the pool
 //	ca.pem             for clients, to trust the nodes
 //	ca.key signing.key secret, and on no node
+//	sign-on.key        secret, and on every node, if the cluster has single sign-on
+//	issued.ndjson      every credential that signing.key has signed
 //	revoked.pem        nodes' certificates that were revoked, if any
 //	admin.credential   the first administrator's
 //	nodes/SITE/NODE/   all that one node needs: its keys, and a copy of cluster.toml
@@ -84,6 +86,10 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	signOnKey, err := signOnKeyIn(dir, c)
+	if err != nil {
+		return nil, err
+	}
 	for _, n := range c.Nodes {
 		if strings.Trim(n.Site, ".") == "" || strings.Trim(n.Name, ".") == "" {
 			return nil, fmt.Errorf("%s cannot name a directory", n)
@@ -99,6 +105,9 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 		if err == nil && revoked != nil {
 			err = os.WriteFile(filepath.Join(home, auth.RevokedFile), revoked, 0o644)
 		}
+		if err == nil && signOnKey != nil {
+			err = os.WriteFile(filepath.Join(home, auth.SignOnKeyFile), signOnKey, 0o600)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -106,15 +115,29 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 	return enrolled, nil
 }
 
+// signOnKeyIn makes the key if the cluster needs one and has none.
+func signOnKeyIn(dir string, c cluster.Cluster) ([]byte, error) {
+	if c.SignOn == nil {
+		return nil, nil
+	}
+	path := filepath.Join(dir, auth.SignOnKeyFile)
+	if !exists(path) {
+		if err := auth.MakeSignOnKey(dir); err != nil {
+			return nil, err
+		}
+	}
+	return os.ReadFile(path)
+}
+
 // Revoke ends the certificates of the node named SITE/NODE. Call Complete next: it gives every
-// node the list, and this one new keys if it is still in the cluster file.
+// node the list and a new sign-on key, and this one new keys if it is still in the cluster file.
 func Revoke(dir, name string) error {
 	site, node, _ := strings.Cut(name, "/")
 	home := NodeDir(dir, cluster.Node{Site: site, Name: node})
 	if err := auth.RevokeNode(dir, home); err != nil {
 		return fmt.Errorf("revoke %q, which must be SITE/NODE: %w", name, err)
 	}
-	return os.Remove(filepath.Join(home, ClusterFile))
+	return errors.Join(os.RemoveAll(filepath.Join(dir, auth.SignOnKeyFile)), os.Remove(filepath.Join(home, ClusterFile)))
 }
 
 // authorityIn founds an authority, with its first administrator, unless dir has ever had one.

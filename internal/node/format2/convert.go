@@ -17,7 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func Convert(from kv.Reader, to kv.Disk) error {
 		if err := s.convert(); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
-		if err := revocation.Import(to, s.revocations); err != nil {
+		if err := policy.Import(to, s.revocations); err != nil {
 			return err
 		}
 	}

@@ -1,26 +1,34 @@
-package revocation
+package policy
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"slices"
+	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 type digest [sha256.Size]byte
 
-// record is a revocation as it is stored and sent. Its bytes are passed on unchanged,
+// content is a change of a wall or share, or else a revocation.
+type content struct {
+	auth.Revocation
+	Change *access.Change `json:"change,omitempty"`
+}
+
+// record is a content as it is stored and sent. Its bytes are passed on unchanged,
 // so a field that a later build adds survives a trip through this one.
 type record struct {
-	revocation auth.Revocation
+	revocation *auth.Revocation // or nil
 	encoded    []byte
 	digest     digest
 }
 
-func encodeRecord(revocation auth.Revocation) (record, error) {
-	encoded, err := json.Marshal(revocation)
+func encodeRecord(c content) (record, error) {
+	encoded, err := json.Marshal(c)
 	if err != nil {
 		return record{}, err
 	}
@@ -29,8 +37,24 @@ func encodeRecord(revocation auth.Revocation) (record, error) {
 
 func decodeRecord(encoded []byte) (record, error) {
 	r := record{encoded: slices.Clone(encoded), digest: sha256.Sum256(encoded)}
-	err := json.Unmarshal(encoded, &r.revocation)
+	var c content
+	err := json.Unmarshal(encoded, &c)
+	if c.ID != "" || c.Name != "" {
+		r.revocation = &c.Revocation
+	}
 	return r, err
+}
+
+// change is decoded when it is needed, which is once, so that the set does not keep it twice.
+func (r record) change() *access.Change {
+	var c content
+	json.Unmarshal(r.encoded, &c) // decodeRecord has checked it.
+	return c.Change
+}
+
+// spent reports whether the record revokes a credential that has expired anyway, by the same clock.
+func (r record) spent() bool {
+	return r.revocation != nil && !r.revocation.Until.IsZero() && time.Now().After(r.revocation.Until)
 }
 
 // buckets split the set, so that two nodes that differ by a record exchange only a part of it.
@@ -54,9 +78,25 @@ func (s *set) add(r record) bool {
 		s.buckets[i] = map[digest]record{}
 	}
 	s.buckets[i][r.digest] = r
-	s.summary[i] ^= binary.BigEndian.Uint64(r.digest[8:])
+	s.summary[i] ^= r.checksum()
 	return true
 }
+
+// removeSpent returns what it removed.
+func (s *set) removeSpent() (removed []record) {
+	for i, bucket := range &s.buckets {
+		for _, r := range bucket {
+			if r.spent() {
+				delete(bucket, r.digest)
+				s.summary[i] ^= r.checksum()
+				removed = append(removed, r)
+			}
+		}
+	}
+	return removed
+}
+
+func (r record) checksum() uint64 { return binary.BigEndian.Uint64(r.digest[8:]) }
 
 // differingFrom returns every record that a set with the other summary may lack.
 func (s *set) differingFrom(other summary) (records []record) {
@@ -74,7 +114,9 @@ func (s *set) differingFrom(other summary) (records []record) {
 func (s *set) revocations() (all []auth.Revocation) {
 	for _, bucket := range &s.buckets {
 		for _, r := range bucket {
-			all = append(all, r.revocation)
+			if r.revocation != nil {
+				all = append(all, *r.revocation)
+			}
 		}
 	}
 	return all

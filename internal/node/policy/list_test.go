@@ -1,4 +1,4 @@
-package revocation
+package policy
 
 import (
 	"context"
@@ -42,6 +42,9 @@ func (d *disk) Commit(batch kv.Batch) error {
 	}
 	for _, op := range batch {
 		d.values[string(op.Key)] = op.Value
+		if op.Verb == kv.Delete {
+			delete(d.values, string(op.Key))
+		}
 	}
 	return nil
 }
@@ -165,7 +168,7 @@ func (n *network) wantComplete(want bool, names ...string) {
 func (n *network) wantListed(count int, names ...string) {
 	n.Helper()
 	for _, name := range names {
-		if got := len(n.lists[name].All()); got != count {
+		if got := len(n.lists[name].Revocations()); got != count {
 			n.Fatalf("%s has %d revocations, want %d", name, got, count)
 		}
 	}

@@ -1,13 +1,13 @@
-// Package revocation keeps the list of revoked credentials at every node, apart from the shards,
-// so that nothing a client does to a document can delay it.
+// Package policy keeps the list of revocations, walls and shares at every node, apart from the shards,
+// so that nothing a client does to a document can delay them.
 //
 // The list only grows and has no order, so nodes need no agreement: each keeps the union of all
-// that it has heard. A revocation is enforced as soon as a node hears of it, and is acknowledged
+// that it has heard. A record is enforced as soon as a node hears of it, and is acknowledged
 // once it is on disk at two sites. Nodes also compare their lists regularly, which repairs any loss.
 //
 // A node that starts may have an old or empty disk. Its list is complete once it has merged the
-// lists of two sites, since any two sites include one of the two that acknowledged a revocation.
-package revocation
+// lists of two sites, since any two sites include one of the two that acknowledged a record.
+package policy
 
 import (
 	"context"
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -29,6 +30,7 @@ const (
 	retryEvery = 100 * time.Millisecond
 	// compareEvery spaces out the comparisons of a complete list with the other nodes' lists.
 	compareEvery = 500 * time.Millisecond
+	forgetEvery  = time.Minute
 )
 
 // Peer is another node of the cluster.
@@ -69,17 +71,18 @@ type List struct {
 	run      uint64 // tells answers to this process from answers to an earlier one
 	complete atomic.Bool
 	toSave   chan struct{}
+	access   access.Table
 
 	mu       sync.Mutex
 	records  set
 	unsaved  map[digest]record
 	enforcer Enforcer
-	merged   map[string]bool // the peers whose lists this process has merged, and whether each was complete
-	offers   map[digest]*offer
+	merged   map[string]bool            // the peers whose lists this process has merged, and whether each was complete
+	offers   map[*offer]digest          // a retry may offer a record while the first attempt still does
 	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
 }
 
-var keyPrefix = []byte("n/revocation/")
+var keyPrefix = []byte("n/policy/")
 
 func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
 
@@ -87,7 +90,7 @@ func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
 func Import(disk kv.Disk, revocations []auth.Revocation) error {
 	var batch kv.Batch
 	for _, revocation := range revocations {
-		r, err := encodeRecord(revocation)
+		r, err := encodeRecord(content{Revocation: revocation})
 		if err != nil {
 			return err
 		}
@@ -100,19 +103,19 @@ func Import(disk kv.Disk, revocations []auth.Revocation) error {
 func Open(config Config) (*List, error) {
 	l := &List{
 		config: config, run: rand.Uint64(), toSave: make(chan struct{}, 1),
-		unsaved: map[digest]record{}, merged: map[string]bool{}, offers: map[digest]*offer{}, owed: map[digest]map[string]bool{},
+		unsaved: map[digest]record{}, merged: map[string]bool{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
 		if err != nil {
-			slog.Error("a revocation on disk is unreadable, and will be fetched again from the other nodes", "error", err)
+			slog.Error("a revocation, wall or share on disk is unreadable, and will be fetched again from the other nodes", "error", err)
 		} else {
-			l.records.add(r)
+			l.take(r)
 		}
 		return true
 	})
 	if err != nil {
-		return nil, fmt.Errorf("reading the revocations: %w", err)
+		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
 	return l, nil
 }
@@ -136,12 +139,15 @@ func (l *List) Run(ctx context.Context) {
 	}
 }
 
-// Complete reports whether the list has every revocation that was acknowledged before this node started.
+// Complete reports whether the list has every record that was acknowledged before this node started.
 // Until then the node must not honour credentials. Once true, it stays so.
 func (l *List) Complete() bool { return l.complete.Load() }
 
-// All returns the revocations, newest first.
-func (l *List) All() []auth.Revocation {
+// Access is the walls and shares in the list, now and as it grows.
+func (l *List) Access() *access.Table { return &l.access }
+
+// Revocations returns them, newest first.
+func (l *List) Revocations() []auth.Revocation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	all := l.records.revocations()
@@ -159,38 +165,66 @@ func (l *List) Enforce(e Enforcer) {
 
 // add enforces records at once, and has them saved. The caller holds the lock.
 func (l *List) add(records ...record) {
-	grew := false
+	revoked := false
 	for _, r := range records {
-		if l.records.add(r) {
+		if !r.spent() && l.take(r) {
 			l.unsaved[r.digest] = r
-			grew = true
+			revoked = revoked || r.revocation != nil
+			signal(l.toSave)
 		}
 	}
-	if !grew {
-		return
-	}
-	if l.enforcer != nil {
+	if revoked && l.enforcer != nil {
 		l.enforcer.SetRevocations(l.records.revocations())
 	}
-	signal(l.toSave)
+}
+
+// take reports whether the record is new.
+func (l *List) take(r record) bool {
+	if !l.records.add(r) {
+		return false
+	}
+	if change := r.change(); change != nil {
+		l.access.Apply(*change)
+	}
+	return true
+}
+
+// forgetSpent keeps the list from growing with every sign-out. A node whose clock
+// was wrong gets the records back from the others, as it would any that it lacks.
+func (l *List) forgetSpent() error {
+	var batch kv.Batch
+	l.mu.Lock()
+	for _, r := range l.records.removeSpent() {
+		batch.Delete(r.key())
+	}
+	l.mu.Unlock()
+	if len(batch) == 0 {
+		return nil
+	}
+	return l.config.Disk.Commit(batch)
 }
 
 func (l *List) hasSeen(r record) bool {
-	return l.enforcer != nil && l.enforcer.HasSeen(r.revocation)
+	return l.enforcer != nil && r.revocation != nil && l.enforcer.HasSeen(*r.revocation)
 }
 
 func (l *List) keepSaving(ctx context.Context) {
 	var retry <-chan time.Time
+	forgetting := time.Tick(forgetEvery)
 	for {
 		select {
 		case <-l.toSave:
 		case <-retry:
+		case <-forgetting:
+			if err := l.forgetSpent(); err != nil {
+				slog.Warn("cannot remove old sign-outs from the disk", "error", err)
+			}
 		case <-ctx.Done():
 			return
 		}
 		err := l.save()
 		if err != nil && retry == nil {
-			slog.Error("cannot save a revocation; it is enforced all the same", "error", err)
+			slog.Error("cannot save a revocation, wall or share; it is enforced all the same", "error", err)
 		}
 		retry = nil
 		if err != nil {

@@ -1,25 +1,26 @@
-package revocation
+package policy
 
 import (
 	"context"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 const (
-	// awaitAllFor is how long a durable revocation waits for the remaining nodes that answer.
+	// awaitAllFor is how long a durable record waits for the remaining nodes that answer.
 	awaitAllFor = time.Second
 	// awaitDurableFor leaves time to answer within the contract's five seconds.
 	awaitDurableFor = 3 * time.Second
 )
 
-var errNotDurable = problem.New(problem.CutOff, "this node enforces the revocation and will pass it on, "+
+var errNotDurable = problem.New(problem.CutOff, "this node enforces the change and will pass it on, "+
 	"but it is not yet on disk at two sites: send it again, to another site")
 
-// offer is a revocation that this node took, and is waiting to acknowledge.
+// offer is a record that this node took, and is waiting to acknowledge.
 type offer struct {
 	savedBy map[string]bool // other nodes
 	seen    bool
@@ -30,20 +31,30 @@ type offer struct {
 // at two sites, and at every node that answers promptly. Seen says whether any of those nodes has been
 // shown a credential that it revokes. After an error the revocation still stands, and still spreads.
 func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
-	r, err := encodeRecord(revocation)
+	return l.offer(ctx, content{Revocation: revocation})
+}
+
+// Change makes or lifts a wall or a share, in just the way that Revoke revokes.
+func (l *List) Change(ctx context.Context, change access.Change) error {
+	_, err := l.offer(ctx, content{Change: &change})
+	return err
+}
+
+func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
+	r, err := encodeRecord(c)
 	if err != nil {
 		return false, err
 	}
 	o := &offer{savedBy: map[string]bool{}, changed: make(chan struct{}, 1)}
 	l.mu.Lock()
-	l.offers[r.digest] = o
+	l.offers[o] = r.digest
 	o.seen = l.hasSeen(r)
 	l.add(r)
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		delete(l.offers, r.digest)
+		delete(l.offers, o)
 	}()
 
 	retry := time.NewTicker(retryEvery)
@@ -117,17 +128,21 @@ func (l *List) confirmSaved(r record) {
 		l.config.Send(name, savedMessage(r, l.hasSeen(r)))
 	}
 	delete(l.owed, r.digest)
-	if o := l.offers[r.digest]; o != nil {
-		signal(o.changed)
+	for o, offered := range l.offers {
+		if offered == r.digest {
+			signal(o.changed)
+		}
 	}
 }
 
 func (l *List) hearSaved(from string, r record, seen bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if o := l.offers[r.digest]; o != nil {
-		o.savedBy[from] = true
-		o.seen = o.seen || seen
-		signal(o.changed)
+	for o, offered := range l.offers {
+		if offered == r.digest {
+			o.savedBy[from] = true
+			o.seen = o.seen || seen
+			signal(o.changed)
+		}
 	}
 }

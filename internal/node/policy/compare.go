@@ -1,4 +1,4 @@
-package revocation
+package policy
 
 import "quillmesh.dev/quillmesh/internal/mesh"
 

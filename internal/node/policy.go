@@ -3,27 +3,27 @@ package node
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node/revocation"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 )
 
-// Revocations is this node's copy of the list of revoked credentials.
-func (n *Node) Revocations() *revocation.List { return n.revocations }
+// Policy is this node's copy of the list of revocations, walls and shares.
+func (n *Node) Policy() *policy.List { return n.policy }
 
-func (n *Node) openRevocations(disk kv.Disk) (err error) {
-	n.revocations, err = revocation.Open(revocation.Config{
+func (n *Node) openPolicy(disk kv.Disk) (err error) {
+	n.policy, err = policy.Open(policy.Config{
 		Site:    n.site,
 		Disk:    disk,
-		Send:    func(to string, message []byte) { n.links.Send(to, topicRevocations, message) },
-		Cluster: n.clusterForRevocations,
+		Send:    func(to string, message []byte) { n.links.Send(to, topicPolicy, message) },
+		Cluster: n.clusterForPolicy,
 	})
 	return err
 }
 
-// clusterForRevocations waits for no replica, since any of them may be stalled.
-func (n *Node) clusterForRevocations() (cluster revocation.Cluster) {
+// clusterForPolicy waits for no replica, since any of them may be stalled.
+func (n *Node) clusterForPolicy() (cluster policy.Cluster) {
 	layout, now := n.directory.Layout(), n.clock.Now()
 	for _, c := range n.directory.Peers() {
-		cluster.Peers = append(cluster.Peers, revocation.Peer{
+		cluster.Peers = append(cluster.Peers, policy.Peer{
 			Name: c.ID, Site: c.Site, Answering: c.Up(now), Hosts: layout.HostedBy(c) != 0,
 		})
 	}

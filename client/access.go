@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Share lets a name or a group read or edit one document. Its ID is the caller's choice, and cannot be used again.
+type Share struct {
+	ID    string `json:"id"`
+	Name  string `json:"name,omitempty"`
+	Group string `json:"group,omitempty"`
+	Role  string `json:"role"`
+	By    string `json:"by,omitempty"`
+}
+
+// Wall keeps names and groups out of some documents, whatever else they are granted. Its ID is like a share's.
+type Wall struct {
+	ID     string   `json:"id"`
+	Docs   []string `json:"docs"`
+	Names  []string `json:"names,omitempty"`
+	Groups []string `json:"groups,omitempty"`
+	Reason string   `json:"reason,omitempty"`
+	By     string   `json:"by,omitempty"`
+}
+
+// IssuedCredential describes a credential that a node has issued or been shown.
+type IssuedCredential struct {
+	ID      string    `json:"id"`
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Docs    []string  `json:"docs"`
+	Groups  []string  `json:"groups,omitempty"`
+	Issued  time.Time `json:"issued"`
+	Expires time.Time `json:"expires"`
+	SignOn  bool      `json:"sign_on,omitempty"`
+	Revoked bool      `json:"revoked"`
+}
+
+func sharesPath(doc string) string { return "/v1/docs/" + url.PathEscape(doc) + "/shares" }
+
+const wallsPath = "/v1/admin/walls"
+
+// Share makes a share.
+func (c *Client) Share(ctx context.Context, doc string, s Share) error {
+	return c.call(ctx, request{method: http.MethodPut, path: sharesPath(doc) + "/" + url.PathEscape(s.ID), body: s}, nil)
+}
+
+// Unshare ends a share.
+func (c *Client) Unshare(ctx context.Context, doc, id string) error {
+	return c.call(ctx, request{method: http.MethodDelete, path: sharesPath(doc) + "/" + url.PathEscape(id)}, nil)
+}
+
+// RaiseWall makes a wall. It needs an administrator, as do LiftWall, Walls and Credentials.
+func (c *Client) RaiseWall(ctx context.Context, w Wall) error {
+	return c.call(ctx, request{method: http.MethodPut, path: wallsPath + "/" + url.PathEscape(w.ID), body: w}, nil)
+}
+
+// LiftWall ends a wall.
+func (c *Client) LiftWall(ctx context.Context, id string) error {
+	return c.call(ctx, request{method: http.MethodDelete, path: wallsPath + "/" + url.PathEscape(id)}, nil)
+}
+
+// Shares lists all of a document's.
+func (c *Client) Shares(ctx context.Context, doc string) ([]Share, error) {
+	return listAll(ctx, c, sharesPath(doc), func(p *accessPage) []Share { return p.Shares })
+}
+
+// Walls lists all that stand.
+func (c *Client) Walls(ctx context.Context) ([]Wall, error) {
+	return listAll(ctx, c, wallsPath, func(p *accessPage) []Wall { return p.Walls })
+}
+
+// Credentials lists all that any node has issued or been shown.
+func (c *Client) Credentials(ctx context.Context) ([]IssuedCredential, error) {
+	return listAll(ctx, c, "/v1/admin/credentials", func(p *accessPage) []IssuedCredential { return p.Credentials })
+}
+
+// accessPage is a page of any of the three lists.
+type accessPage struct {
+	Shares      []Share            `json:"shares"`
+	Walls       []Wall             `json:"walls"`
+	Credentials []IssuedCredential `json:"credentials"`
+	Next        string             `json:"next"`
+}
+
+func listAll[T any](ctx context.Context, c *Client, path string, items func(*accessPage) []T) (all []T, err error) {
+	for after := ""; ; {
+		var page accessPage
+		if err := c.call(ctx, request{method: http.MethodGet, path: path, query: url.Values{"after": {after}}}, &page); err != nil {
+			return nil, err
+		}
+		all, after = append(all, items(&page)...), page.Next
+		if after == "" {
+			return all, nil
+		}
+	}
+}

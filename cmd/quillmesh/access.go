@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	addShareCommand()
+	addWallCommand()
+	command := &cobra.Command{
+		Use: "credentials", Short: "List the credentials that nodes have issued or been shown", Args: cobra.NoArgs,
+		Long: `List, as JSON, the credentials that nodes have issued through single sign-on, or been shown.
+All that "quillmesh credential" has made, used or not, are in issued.ndjson beside the keys.`,
+	}
+	addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+		return printJSONLines(c.Credentials(ctx))
+	})
+}
+
+func addShareCommand() {
+	var share client.Share
+	var end string
+	command := &cobra.Command{
+		Use: "share DOC", Short: "List a document's shares, make one, or end one", Args: cobra.ExactArgs(1),
+		Example: "  quillmesh share lease --group tax --role editor",
+	}
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		switch {
+		case end != "":
+			return c.Unshare(ctx, args[0], end)
+		case share.Name == "" && share.Group == "":
+			return printJSONLines(c.Shares(ctx, args[0]))
+		}
+		share.ID = strings.ToLower(rand.Text()[:12])
+		fmt.Println(share.ID) // First, since a share whose answer is lost may still have been made.
+		return c.Share(ctx, args[0], share)
+	}).Flags()
+	flags.StringVar(&share.Name, "name", "", "share it with this person or agent")
+	flags.StringVar(&share.Group, "group", "", "share it with this group")
+	flags.StringVar(&share.Role, "role", "reader", "reader or editor")
+	flags.StringVar(&end, "end", "", "the ID of a share to end")
+	command.MarkFlagsMutuallyExclusive("name", "group", "end")
+}
+
+func addWallCommand() {
+	var wall client.Wall
+	var lift bool
+	command := &cobra.Command{
+		Use: "wall [ID]", Short: "List the ethical walls, raise one, or lift one", Args: cobra.MaximumNArgs(1),
+		Long:    "A wall never changes, and its ID cannot be used again. To alter one, raise another and then lift the first.",
+		Example: "  quillmesh wall acme-1 --docs 'acme-*' --name ann --group litigation --reason 'acted for the other side'",
+	}
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		switch {
+		case len(args) == 0 && (lift || wall.Docs != nil):
+			return errors.New("give the wall's ID")
+		case len(args) == 0:
+			return printJSONLines(c.Walls(ctx))
+		case lift:
+			return c.LiftWall(ctx, args[0])
+		}
+		wall.ID = args[0]
+		return c.RaiseWall(ctx, wall)
+	}).Flags()
+	flags.StringSliceVar(&wall.Docs, "docs", nil, `the matter: names, and prefixes that end in "*"`)
+	flags.StringSliceVar(&wall.Names, "name", nil, "a person or agent to keep out; may be repeated")
+	flags.StringArrayVar(&wall.Groups, "group", nil, "a group to keep out; may be repeated")
+	flags.StringVar(&wall.Reason, "reason", "", "for other administrators to read")
+	flags.BoolVar(&lift, "lift", false, "lift the wall")
+	command.MarkFlagsMutuallyExclusive("docs", "lift")
+}
+
+func printJSONLines[T any](items []T, err error) error {
+	for i := 0; err == nil && i < len(items); i++ {
+		err = json.NewEncoder(os.Stdout).Encode(items[i])
+	}
+	return err
+}

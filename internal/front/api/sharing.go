@@ -1,0 +1,167 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/access"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Every node keeps every share in memory for ever, so only administrators may make more than these.
+const (
+	sharesPerName = 2000
+	sharesInAll   = 20_000
+)
+
+type shareRequest struct {
+	Name  string    `json:"name,omitzero" jsonschema:"a person or an agent"`
+	Group string    `json:"group,omitzero" jsonschema:"or a group"`
+	Role  auth.Role `json:"role" jsonschema:"reader or editor; it never raises the role of a credential"`
+}
+
+type wallRequest struct {
+	Docs   []string `json:"docs" jsonschema:"the matter: documents' names, and prefixes that end in *"`
+	Names  []string `json:"names,omitempty" jsonschema:"people and agents to keep out, in upper or lower case"`
+	Groups []string `json:"groups,omitempty"`
+	Reason string   `json:"reason,omitzero"`
+}
+
+type madeRule struct {
+	ID string    `json:"id"`
+	By string    `json:"by"`
+	At time.Time `json:"at"`
+}
+
+type listedShare struct {
+	madeRule
+	shareRequest
+}
+
+type listedWall struct {
+	madeRule
+	wallRequest
+}
+
+type sharesAnswer struct {
+	Shares []listedShare `json:"shares"`
+	Next   string        `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+}
+
+type wallsAnswer struct {
+	Walls []listedWall `json:"walls"`
+	Next  string       `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+}
+
+func (s *server) share(c *call) error {
+	var request shareRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	rule := access.Rule{Doc: c.doc, Role: request.Role, Names: strings.Fields(request.Name)}
+	if request.Group != "" {
+		rule.Groups = []string{request.Group}
+	}
+	// A share of a free name would give away whatever is later filed under it.
+	if _, err := s.node.Read(c.r.Context(), node.Read{Doc: c.doc, Range: &node.Range{}}); err != nil {
+		return err
+	}
+	return s.makeRule(c, rule)
+}
+
+func (s *server) raiseWall(c *call) error {
+	var request wallRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	return s.makeRule(c, access.Rule{Docs: request.Docs, Names: request.Names, Groups: request.Groups, Reason: request.Reason})
+}
+
+func describeRule(r access.Rule) string {
+	return fmt.Sprintf("%.1000s", fmt.Sprintf("%s: %s %s for names %s and groups %s", r.ID, cmp.Or(string(r.Role), "none of"), r.Docs, r.Names, r.Groups))
+}
+
+// makeRule offers a rule that this node already has once more, since that may not yet be on disk at two sites.
+func (s *server) makeRule(c *call, rule access.Rule) error {
+	rule.ID = c.r.PathValue("id")
+	if err := checkName("share or wall", rule.ID); err != nil {
+		return err
+	}
+	if err := rule.Check(); err != nil {
+		return problem.New(problem.BadRequest, "%v", err)
+	}
+	known := s.policy.Access().Find(rule.Doc, rule.ID)
+	same := slices.IndexFunc(known, func(k access.Change) bool { return !k.Lifts && k.Equal(rule) })
+	own, all := s.policy.Access().CountShares(c.who.name())
+	change := access.Change{Rule: rule, By: c.who.name(), At: time.Now().UTC()}
+	switch {
+	case same >= 0:
+		change = known[same]
+	case len(known) > 0:
+		return problem.New(problem.IDReused, "%s was made with other terms, or has been lifted: choose a new ID", rule.ID)
+	case !c.who.isAdministrator() && (own >= sharesPerName || all >= sharesInAll):
+		return problem.New(problem.Forbidden, "a name may make %d shares, and all together %d: ask an administrator to make this one", sharesPerName, sharesInAll)
+	}
+	return s.changeRules(c, change)
+}
+
+// liftRule ends a document's share, or a wall if the route has no document.
+func (s *server) liftRule(c *call) error {
+	changes := s.policy.Access().Find(c.doc, c.r.PathValue("id"))
+	if len(changes) == 0 {
+		return problem.New(problem.NotFound, "this site knows of no share or wall with that ID: see the list")
+	}
+	for i, known := range changes {
+		if !known.Lifts {
+			changes[i] = access.Change{Rule: known.Rule, Lifts: true, By: c.who.name(), At: time.Now().UTC()}
+		}
+	}
+	return s.changeRules(c, changes...)
+}
+
+func (s *server) changeRules(c *call, changes ...access.Change) error {
+	ctx, cancel := c.deadline()
+	defer cancel()
+	for _, change := range changes {
+		c.detail = describeRule(change.Rule)
+		if err := s.policy.Change(ctx, change); err != nil {
+			return err
+		}
+	}
+	return c.replyNothing()
+}
+
+func (s *server) listRules(c *call) (page []access.Change, next string, err error) {
+	q := c.query()
+	page, next = s.policy.Access().List(c.doc, q.Get("after"), q.number("limit", 100, 1, 1000))
+	return page, next, q.err
+}
+
+func (s *server) shares(c *call) error {
+	page, next, err := s.listRules(c)
+	if err != nil {
+		return err
+	}
+	answer := sharesAnswer{Next: next}
+	for _, r := range page {
+		answer.Shares = append(answer.Shares, listedShare{madeRule{r.ID, r.By, r.At}, shareRequest{first(r.Names), first(r.Groups), r.Role}})
+	}
+	return c.reply(answer)
+}
+
+func (s *server) walls(c *call) error {
+	page, next, err := s.listRules(c)
+	if err != nil {
+		return err
+	}
+	answer := wallsAnswer{Next: next}
+	for _, r := range page {
+		answer.Walls = append(answer.Walls, listedWall{madeRule{r.ID, r.By, r.At}, wallRequest{r.Docs, r.Names, r.Groups, r.Reason}})
+	}
+	return c.reply(answer)
+}

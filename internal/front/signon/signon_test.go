@@ -1,0 +1,62 @@
+package signon
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+)
+
+// The flow itself is tested in a browser, against a real provider: see web/browser/sign-on.test.ts.
+
+var firm = Config{Issuer: "https://id.example", ClientID: "quillmesh", Groups: []Group{
+	{"staff", auth.Reader, []string{"*"}}, {"tax", auth.Editor, []string{"tax-*"}}, {"guests", auth.Editor, nil},
+}}
+
+func TestEachGroupsRoleKeepsToItsDocuments(t *testing.T) {
+	both := firm.grantFor([]string{"staff", "tax", "chess"})
+	if both.Role != auth.Editor || both.Covers("lease") || !both.Covers("tax-1") || !slices.Equal(both.Reads, []string{"*"}) || len(both.Groups) != 3 {
+		t.Errorf("staff and tax: %+v", both)
+	}
+	if guest := firm.grantFor([]string{"guests"}); guest.Role != auth.Editor || guest.Covers("lease") {
+		t.Errorf("a guest: %+v", guest)
+	}
+	if stranger := firm.grantFor([]string{"chess"}); stranger.Role != "" {
+		t.Errorf("a stranger: %+v", stranger)
+	}
+}
+
+func TestUnsafeSettingsAreRefused(t *testing.T) {
+	if err := firm.Check(); err != nil {
+		t.Fatal(err)
+	}
+	for what, change := range map[string]func(*Config){
+		"plain HTTP":     func(c *Config) { c.Issuer = "http://id.example" },
+		"administrators": func(c *Config) { c.Groups = []Group{{Name: "it", Role: auth.Administrator}} },
+		"a long life":    func(c *Config) { c.Lifetime = 2 * auth.MaxSignOnLife },
+	} {
+		changed := firm
+		change(&changed)
+		if changed.Check() == nil {
+			t.Errorf("%s was accepted", what)
+		}
+	}
+}
+
+func TestNames(t *testing.T) {
+	bySubject, byAddress := New(firm, "", nil), New(Config{NameClaim: "email"}, "", nil)
+	a, _ := bySubject.nameIn(map[string]any{"sub": "idp|1"})
+	b, _ := bySubject.nameIn(map[string]any{"sub": "idp|2"})
+	if a == b || auth.CheckName(a) != nil {
+		t.Errorf("two subjects are named %q and %q", a, b)
+	}
+	if name, err := byAddress.nameIn(map[string]any{"email": "boss@firm.example"}); err == nil {
+		t.Errorf("an address that nobody verified gives the name %s", name)
+	}
+	for given, want := range map[string]string{"Åsa\n Berg": "Åsa Berg", "Eve (boss)\u202e": "Eve boss", strings.Repeat("é", 40): strings.Repeat("é", 30)} {
+		if got := tidy(given); got != want {
+			t.Errorf("%q became %q, want %q", given, got, want)
+		}
+	}
+}
