@@ -4,7 +4,7 @@ build:
 	go build -o quillmesh ./cmd/quillmesh
 
 # These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
-CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/node ./internal/node/peer ./internal/check/verify)
+CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/front/gateway ./internal/node ./internal/node/peer ./internal/check/verify)
 
 # First the tests that only compute, side by side. Then those that wait for real processes.
 test: lint
@@ -20,7 +20,7 @@ test-random:
 	go test ./internal/core/pool ./internal/check/sim ./internal/check/model
 	go test ./internal/core/text -run "Model|Forgery" -seeds 160
 
-test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json
+test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
 	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
 
 lint:
@@ -28,8 +28,8 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-# The npm MCP client, for the test in internal/front/mcp.
-internal/front/mcp/testdata/node_modules/.package-lock.json: internal/front/mcp/testdata/package-lock.json
+# The npm MCP client and the providers' SDKs, for the tests in internal/front.
+internal/front/%/testdata/node_modules/.package-lock.json: internal/front/%/testdata/package-lock.json
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk

@@ -15,6 +15,10 @@ type Pool struct {
 	Spent int64  `json:"spent"`
 	Held  int64  `json:"held"`
 	Stale bool   `json:"stale"`
+
+	Owed        int64 `json:"owed,omitempty"`        // the part of Held that is for model calls
+	Overrun     int64 `json:"overrun,omitempty"`     // what providers billed beyond all headroom; it is not in Spent
+	Unrecovered int64 `json:"unrecovered,omitempty"` // the overruns of all days that have yet to be made up for
 }
 
 // Charge is one row of the ledger.
@@ -22,6 +26,8 @@ type Charge struct {
 	Doc    string `json:"doc"`
 	ID     string `json:"id"`
 	Tokens int64  `json:"tokens"`
+	Call   string `json:"call,omitempty"` // the ID of the model call that it pays for, if any
+	Model  string `json:"model,omitempty"`
 }
 
 // Pool returns the pool for a day, such as an Ack's, or for today if day is "".

@@ -56,5 +56,6 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")
 	flags.IntVar(&grant.Holds, "holds", auth.DefaultHolds, "reservations open at once, in the whole cluster")
 	flags.Float64Var(&grant.HoldPercent, "hold-percent", auth.DefaultHoldPercent, "the share of the pool's limit that they may hold together")
+	flags.BoolVar(&grant.GatewayOnly, "gateway-only", false, "for an agent: it may not declare tokens, so each of its edits must name a model call")
 	root.AddCommand(cmd)
 }

@@ -36,6 +36,9 @@ func printPool(ctx context.Context, c *client.Client, day string, asJSON bool) e
 		return printJSONLine(p)
 	}
 	fmt.Printf("day   %s\nlimit %12d\nspent %12d\nheld  %12d\nleft  %12d\n", p.Day, p.Limit, p.Spent, p.Held, p.Limit-p.Spent-p.Held)
+	if p.Overrun > 0 || p.Unrecovered > 0 {
+		fmt.Printf("Providers billed %d tokens on this day beyond what the pool could cover. Of all such overruns, %d tokens are still to be withheld.\n", p.Overrun, p.Unrecovered)
+	}
 	if p.Stale {
 		fmt.Println("This site is stale: more may have been spent elsewhere.")
 	}

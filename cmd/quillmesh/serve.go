@@ -20,6 +20,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/api"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
@@ -44,6 +45,10 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			if err != nil {
 				return err
 			}
+			providers, err := gateway.ParseProviders(flags.providers, flags.providerKeys)
+			if err != nil {
+				return err
+			}
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
 			go reserveDescriptors()
 			go heap.Pace(command.Context())
@@ -56,7 +61,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			}
 			for {
 				// A node that finds damage as it runs starts afresh, and then sets the damaged data aside.
-				if err := serve(command.Context(), config, keys, signOn); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
+				if err := serve(command.Context(), config, keys, api.Options{SignOn: signOn, Providers: providers}); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
 					return err
 				}
 			}
@@ -69,14 +74,13 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
-func serve(ctx context.Context, config node.Config, keys *auth.Keys, signOn *signon.Service) error {
+func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api.Options) error {
 	listener, err := net.Listen("tcp", config.Self.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener.Addr().(*net.TCPAddr), keys != nil))
-	options := api.Options{SignOn: signOn}
 	var clients *tls.Config
 	if keys != nil {
 		config.TLS, clients, options.Verifier = keys.Peers, keys.Clients, keys.Verifier

@@ -18,13 +18,14 @@ import (
 )
 
 type serveFlags struct {
-	self              cluster.Node
-	pool              cluster.Cluster
-	peers             []string
-	file, data, keys  string
-	memory            memory.Size
-	clockOffset       time.Duration
-	insecure, logJSON bool
+	self                    cluster.Node
+	pool                    cluster.Cluster
+	peers                   []string
+	providers, providerKeys []string
+	file, data, keys        string
+	memory                  memory.Size
+	clockOffset             time.Duration
+	insecure, logJSON       bool
 }
 
 func (f *serveFlags) add(flags *pflag.FlagSet) {
@@ -41,6 +42,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
 	flags.Var(&f.memory, "memory", "the most memory that this node may use, such as 512MB or 2GiB (default: the cluster file's, or else half of the machine's, up to 8GiB)")
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
+	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
+	flags.StringArrayVar(&f.providerKeys, "provider-key", nil, "openai=FILE or anthropic=FILE (default: $QUILLMESH_OPENAI_KEY, $QUILLMESH_ANTHROPIC_KEY)")
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this node's wall clock, to test skew")
 	flags.BoolVar(&f.logJSON, "log-json", false, "log in JSON")

@@ -51,6 +51,7 @@ type Hold struct {
 	Tokens  int64
 	Day     time.Time
 	Expires time.Time
+	Model   string // if the hold is owed for a model call
 }
 
 // Reserve holds tokens, as durably as an edit.
@@ -65,7 +66,7 @@ func (n *Node) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	}
 	// A client that hangs up must not end its claim while the hold is still on its way.
 	ctx = context.WithoutCancel(ctx)
-	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder}
+	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder, Spender: pool.SpenderOf(r.Doc, r.Holder.Name)}
 	var refusal error
 	if r.Bound != nil {
 		refusal = n.claim(ctx, r)
@@ -128,7 +129,7 @@ func (n *Node) usageHere(_ context.Context, q usageOf) (pool.Usage, error) {
 	return n.board.Tally.Usage(q.Holder, q.Day, q.Shards.Each()), nil
 }
 
-// Release returns a hold's tokens to the pool.
+// Release returns a hold's tokens to the pool, or charges them if they are owed for a model call.
 func (n *Node) Release(ctx context.Context, doc, handle, owner string) error {
 	key, err := holdKey(doc, handle, owner)
 	if err != nil {
@@ -173,6 +174,6 @@ func (n *Node) holdOf(h pool.Hold) Hold {
 	doc, owner, id := splitHoldKey(h.ID)
 	return Hold{
 		Doc: doc, ID: id, Handle: HoldHandle(owner, id), Holder: h.Holder,
-		Tokens: h.Tokens, Day: h.Day.Start(n.Period()), Expires: h.Expires,
+		Tokens: h.Tokens, Day: h.Day.Start(n.Period()), Expires: h.Expires, Model: h.Model,
 	}
 }

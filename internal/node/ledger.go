@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -16,7 +17,12 @@ import (
 )
 
 // Charge is one row of a day's ledger.
-type Charge = replica.Charge
+type Charge struct {
+	Doc         string
+	ID          string // of the edit, or of a model call that was charged without one
+	Tokens      int64
+	Call, Model string // the ID of the model call that it pays for, if any, and its model
+}
 
 const (
 	pageRows = 4096
@@ -34,11 +40,25 @@ var (
 // It stops at visit's first error, and takes as long as the ledger needs. It checks first that
 // every shard can answer, but may still fail part-way: the caller must then break off its response.
 func (n *Node) Charges(ctx context.Context, at time.Time, visit func(Charge) error) error {
+	return n.chargesIn(ctx, placement.All, at, visit)
+}
+
+// ChargesOf is Charges for one document. It reads only that document's shard.
+func (n *Node) ChargesOf(ctx context.Context, doc string, at time.Time, visit func(Charge) error) error {
+	return n.chargesIn(ctx, placement.Set(0).With(mesh.ShardOf(doc)), at, func(c Charge) error {
+		if c.Doc != doc {
+			return nil
+		}
+		return visit(c)
+	})
+}
+
+func (n *Node) chargesIn(ctx context.Context, wanted placement.Set, at time.Time, visit func(Charge) error) error {
 	day, err := n.dayAt(at)
 	if err != nil {
 		return err
 	}
-	parts := everywhere(ctx, n, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards, day} })
+	parts := everywhere(ctx, n, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards & wanted, day} })
 	defer func() {
 		for _, p := range parts {
 			if p.err == nil {
@@ -125,8 +145,8 @@ func (n *Node) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
 func (l *ledger) read(ctx context.Context, shards []shardLedger) error {
 	var rows page
 	for _, shard := range shards {
-		err := shard.Each(func(c Charge) (err error) {
-			if rows = append(rows, c); len(rows) == pageRows {
+		err := shard.Each(func(row replica.Charge) (err error) {
+			if rows = append(rows, chargeOf(row)); len(rows) == pageRows {
 				rows, err = nil, l.hand(ctx, rows)
 			}
 			return err
@@ -177,11 +197,13 @@ func (p *page) write(w *wire.Writer, _ time.Time) {
 		w.Text(c.Doc)
 		w.Text(c.ID)
 		w.Int(c.Tokens)
+		w.Text(c.Call)
+		w.Text(c.Model)
 	}
 }
 
 func (p *page) read(r *wire.Reader, _ time.Time) {
 	for range r.Count() {
-		*p = append(*p, Charge{Doc: r.Text(), ID: r.Text(), Tokens: r.Int()})
+		*p = append(*p, Charge{Doc: r.Text(), ID: r.Text(), Tokens: r.Int(), Call: r.Text(), Model: r.Text()})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -20,6 +21,9 @@ type Pool struct {
 	// SpentBySite is keyed by site name.
 	SpentBySite map[string]int64
 	Stale       bool
+
+	// These are as in pool.Totals.
+	Owed, Overrun, Unrecovered int64
 }
 
 // dayOf asks about one day in some shards.
@@ -65,7 +69,7 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	for site, spent := range sum.BySite {
 		bySite[n.sites[site]] = spent
 	}
-	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale}, nil
+	return Pool{day.Start(n.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale, sum.Owed, sum.Overrun, sum.Unrecovered}, nil
 }
 
 // SetLimit changes the pool's limit, never to below what is spent or held.
@@ -79,6 +83,8 @@ func (n *Node) askPool(ctx context.Context, shard mesh.Shard, request pool.Reque
 }
 
 func (n *Node) poolHere(ctx context.Context, q poolRequest) (struct{}, error) {
-	_, err := n.ask(ctx, q.Shard, &replica.PoolRequest{Request: q.Request})
+	request := &replica.PoolRequest{Request: q.Request}
+	request.Hold, _, request.OfCall = service.SplitReceipt(q.Hold)
+	_, err := n.ask(ctx, q.Shard, request)
 	return struct{}{}, err
 }

@@ -49,6 +49,10 @@ var (
 	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
 
+	methodCallStep  = method[callStep, string]{60, (*Node).callStepHere}
+	methodSetBudget = method[budgetChange, struct{}]{61, (*Node).setBudgetHere}
+	methodBudget    = method[string, Budget]{62, (*Node).budgetHere}
+
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
 	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
@@ -63,6 +67,7 @@ var methods = []servable{
 	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
+	methodCallStep, methodSetBudget, methodBudget,
 	methodReserve, methodUsage, methodHolds,
 	methodErase, methodLegalHold, methodReleaseAll,
 }

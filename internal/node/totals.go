@@ -115,7 +115,7 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum to
 		return totals{}, false, why
 	}
 	if day.Date() < n.clock.Today().Date() {
-		sum.Held = 0 // Holds lapse when their day ends.
+		sum.Held = sum.Owed // Other holds lapse when their day ends.
 	}
 	return sum, moving, nil
 }

@@ -34,6 +34,7 @@ const (
 	NoMatch          Code = "no_match"
 	Ambiguous        Code = "ambiguous"
 	SignOnDown       Code = "sign_on_down"
+	ProviderFailed   Code = "provider_failed"
 	Internal         Code = "internal"
 )
 

@@ -15,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/express"
+	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
@@ -27,6 +28,7 @@ type Node interface {
 	Name() string
 	Ready() bool
 	Bodies() *memory.Pool
+	Answers() *memory.Pool
 
 	Create(ctx context.Context, doc string) (node.Created, error)
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
@@ -48,6 +50,11 @@ type Node interface {
 	Holds(ctx context.Context, query node.HoldQuery) (node.HoldPage, error)
 	ReleaseHoldsOf(ctx context.Context, chosen func(node.Holder) bool)
 	SetLimit(ctx context.Context, limit int64) error
+
+	gateway.Pool
+	ChargesOf(ctx context.Context, doc string, day time.Time, visit func(node.Charge) error) error
+	Budget(ctx context.Context, doc string) (node.Budget, error)
+	SetBudget(ctx context.Context, doc string, limits node.Limits) error
 
 	Broadcast(message []byte)
 	Listen(hear func(message []byte))
@@ -92,6 +99,8 @@ type Options struct {
 	SignOn *signon.Service
 	// Origins are web origins to trust besides the cluster's own nodes.
 	Origins []string
+	// Providers are where model calls go.
+	Providers gateway.Providers
 }
 
 // answerWithin leaves a second of the contract's five for connecting, and for the way back.
@@ -114,6 +123,8 @@ type server struct {
 	members     *recent[[]member]
 	agents      *agentTotals
 	redlines    *fairQueue
+	ledgerSums  *fairQueue
+	gateway     *gateway.Gateway
 	cursors     *rooms
 	huge        *pacer
 	shed        *pacer
@@ -138,6 +149,8 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
+	s.ledgerSums = newFairQueue(1)
+	s.gateway = gateway.New(ctx, n, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}

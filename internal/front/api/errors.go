@@ -33,6 +33,7 @@ var statusOf = map[problem.Code]int{
 	problem.Ambiguous:        http.StatusUnprocessableEntity,
 	problem.NoHeadroom:       http.StatusTooManyRequests,
 	problem.Internal:         http.StatusInternalServerError,
+	problem.ProviderFailed:   http.StatusBadGateway,
 	problem.CutOff:           http.StatusServiceUnavailable,
 	problem.Behind:           http.StatusServiceUnavailable,
 	problem.Recovering:       http.StatusServiceUnavailable,
@@ -68,10 +69,13 @@ func answerFor(err error) problemAnswer {
 	return answer
 }
 
-func refuse(w http.ResponseWriter, err error) {
+func refuse(w http.ResponseWriter, err error) { writeJSON(w, beginRefusal(w, err, problemType)) }
+
+// beginRefusal writes all of an error's answer but its body.
+func beginRefusal(w http.ResponseWriter, err error, contentType []string) problemAnswer {
 	answer := answerFor(err)
 	h := w.Header()
-	h["Content-Type"], h["Cache-Control"] = problemType, noStore
+	h["Content-Type"], h["Cache-Control"] = contentType, noStore
 	switch answer.Status {
 	case http.StatusUnauthorized:
 		h.Set("WWW-Authenticate", "Bearer")
@@ -80,7 +84,7 @@ func refuse(w http.ResponseWriter, err error) {
 	}
 	refusals.WithLabelValues(string(answer.Code)).Inc()
 	w.WriteHeader(answer.Status)
-	writeJSON(w, answer)
+	return answer
 }
 
 func asProblem(err error) *problem.Error {

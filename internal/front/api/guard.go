@@ -35,6 +35,7 @@ var (
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
+	toSetBudget  = right{roles: administrators}
 	toRestore    = right{roles: administrators}
 	toErase      = right{roles: administrators}
 	toAdminister = right{roles: administrators, everyDoc: true}
@@ -84,7 +85,7 @@ func tokenOf(r *http.Request, inURL bool) string {
 	} else if inURL {
 		return r.URL.Query().Get("access_token")
 	}
-	return ""
+	return first(r.Header["X-Api-Key"]) // where Anthropic's SDK puts it
 }
 
 func (s *server) isGenuine(r *http.Request) bool {
@@ -181,18 +182,20 @@ func (who caller) checkOwns(id string) error {
 
 // author says who an edit is by, if the caller may make it on these terms.
 func (who caller) author(t editTerms) (node.Author, error) {
-	c := who.credential
+	c, namesCall := who.credential, t.Reservation != "" && node.NamesCall(t.Reservation)
 	switch {
 	case c == nil:
-		return node.Author{Name: cmp.Or(t.Author, writerOf(t.ID)), Agent: t.Tokens > 0}, checkPerson("author", t.Author)
+		return node.Author{Name: cmp.Or(t.Author, writerOf(t.ID)), Agent: t.Tokens > 0 || namesCall}, checkPerson("author", t.Author)
 	case t.Author != "" && t.Author != c.Name && t.Author != c.Signature():
 		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
-	case c.Role == auth.Agent && t.Tokens == 0:
+	case c.GatewayOnly && !namesCall:
+		return node.Author{}, errGatewayOnly
+	case c.Role == auth.Agent && t.Tokens == 0 && !namesCall:
 		return node.Author{}, problem.New(problem.Forbidden, "an agent's edit costs tokens: give its true cost")
 	case c.Role == auth.Editor && t.Tokens > 0:
 		return node.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
 	}
-	return node.Author{Name: c.Signature(), Agent: t.Tokens > 0}, who.checkOwns(t.ID)
+	return node.Author{Name: c.Signature(), Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
 }
 
 var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}

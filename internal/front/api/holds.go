@@ -51,8 +51,10 @@ func (s *server) reserve(c *call) error {
 		Holder: node.Holder{Name: s.spenderOf(request.ID)},
 	}
 	if credential := c.who.credential; credential != nil {
-		reservation.Owner = credential.Name
-		reservation.Holder = node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Issued.UnixMilli()}
+		if credential.GatewayOnly {
+			return errGatewayOnly
+		}
+		reservation.Owner, reservation.Holder = credential.Name, holderOf(credential)
 		reservation.Bound = &node.HoldBound{Holds: credential.Holds, Percent: credential.HoldPercent}
 	}
 	hold, err := s.node.Reserve(c.r.Context(), reservation)
@@ -60,6 +62,10 @@ func (s *server) reserve(c *call) error {
 		return err
 	}
 	return c.reply(reserveAnswer{request.ID, hold.Handle, hold.Tokens, hold.Day.UTC(), hold.Expires.UTC(), s.node.Site()})
+}
+
+func holderOf(credential *auth.Credential) node.Holder {
+	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Issued.UnixMilli()}
 }
 
 // releaseHold takes a hold's handle, or its ID if that has a ':' or a '/', which no handle has.
@@ -100,6 +106,8 @@ type listedHold struct {
 	Reservation string    `json:"reservation" jsonschema:"the handle by which to release it"`
 	Tokens      int64     `json:"tokens"`
 	Expires     time.Time `json:"expires"`
+	Day         time.Time `json:"day" jsonschema:"the pool day whose tokens it holds"`
+	Model       string    `json:"model,omitzero" jsonschema:"present if the hold is owed for a model call, and so can only become a charge"`
 }
 
 // holds shows an administrator every hold in its scope, and anyone else only their own.
@@ -121,7 +129,7 @@ func (s *server) holds(c *call) error {
 	}
 	answer := holdsAnswer{Next: page.Next, Stale: page.Stale}
 	for _, h := range page.Holds {
-		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC()})
+		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
 	return c.reply(answer)
 }

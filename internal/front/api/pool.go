@@ -18,10 +18,14 @@ type poolAnswer struct {
 	Spent int64     `json:"spent"`
 	Held  int64     `json:"held"`
 	Stale bool      `json:"stale"`
+
+	Owed        int64 `json:"owed,omitzero" jsonschema:"the part of held that is for model calls, and will be charged to this day"`
+	Overrun     int64 `json:"overrun,omitzero" jsonschema:"what providers billed for this day's calls beyond their holds and all headroom; it is not in spent"`
+	Unrecovered int64 `json:"unrecovered,omitzero" jsonschema:"the overruns of all days that have yet to be made up for, by withholding as many tokens"`
 }
 
 func poolOf(p node.Pool) poolAnswer {
-	return poolAnswer{p.Day.UTC(), p.Limit, p.Spent, p.Held, p.Stale}
+	return poolAnswer{p.Day.UTC(), p.Limit, p.Spent, p.Held, p.Stale, p.Owed, p.Overrun, p.Unrecovered}
 }
 
 // day gives the zero time for today.
@@ -57,6 +61,8 @@ type chargeAnswer struct {
 	Doc    string `json:"doc"`
 	ID     string `json:"id"`
 	Tokens int64  `json:"tokens"`
+	Call   string `json:"call,omitzero" jsonschema:"the ID of the model call that this pays for; id is the same if it led to no edit"`
+	Model  string `json:"model,omitzero"`
 }
 
 func (s *server) charges(c *call) error {
@@ -80,6 +86,10 @@ func (s *server) writeLedger(ctx context.Context, day time.Time, to io.Writer) e
 		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
 		b = appendQuoted(append(b, `,"id":`...), charge.ID)
 		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)
+		if charge.Call != "" {
+			b = appendQuoted(append(b, `,"call":`...), charge.Call)
+			b = appendQuoted(append(b, `,"model":`...), charge.Model)
+		}
 		_, err := w.Write(append(b, "}\n"...))
 		return err
 	})

@@ -37,6 +37,7 @@ type rig struct {
 func newRig(t *testing.T, options Options) *rig {
 	r := &rig{T: t, node: newFakeNode()}
 	r.put("contract", contract)
+	options.Providers = standInProviders(t)
 	r.server = newServer(t.Context(), r.node, options)
 	listener := httptest.NewUnstartedServer(nil)
 	listener.Config = Server(r.server).Server

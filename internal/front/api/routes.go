@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -57,6 +58,13 @@ func (s *server) routes() []route {
 		{"GET /v1/docs/{doc}/legal-hold", toErase, unaudited, s.legalHold(node.KeepLegalHold), "legalHold", "Say whether a document is on legal hold", nil, nil, legalHoldAnswer{}},
 		{"PUT /v1/docs/{doc}/legal-hold", toErase, "legal_hold", s.legalHold(node.PlaceLegalHold), "placeLegalHold", "Keep a document from being erased, and its history from expiring", nil, nil, legalHoldAnswer{}},
 		{"DELETE /v1/docs/{doc}/legal-hold", toErase, "lift_legal_hold", s.legalHold(node.LiftLegalHold), "liftLegalHold", "Lift a legal hold", nil, nil, legalHoldAnswer{}},
+
+		{"POST /v1/docs/{doc}" + gateway.OpenAI.Route, toReserve, unaudited, s.callModel(gateway.OpenAI), "callOpenAI", "Call a model by OpenAI's chat completions, at the pool's cost", nil, providersOwn{}, providersOwn{}},
+		{"POST /v1/docs/{doc}" + gateway.Anthropic.Route, toReserve, unaudited, s.callModel(gateway.Anthropic), "callAnthropic", "Call a model by Anthropic's messages, at the pool's cost", nil, providersOwn{}, providersOwn{}},
+		{"GET /v1/docs/{doc}/budget", toRead, unaudited, s.budget, "budget", "Show a document's budget, and how much of it is used today", nil, nil, budgetAnswer{}},
+		{"PUT /v1/docs/{doc}/budget", toSetBudget, "set_budget", s.setBudget, "setBudget", "Cap a day's tokens for a document, and for each agent in it", nil, budgetLimits{}, budgetLimits{}},
+		{"GET /v1/docs/{doc}/spend", toRead, unaudited, s.spend, "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
+		{"GET /v1/pool/spend", toReadAll, unaudited, s.spend, "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},
 
 		{"GET /v1/pool", toRead, unaudited, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
 		{"GET /v1/pool/charges", toReadAll, "export_ledger", s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
@@ -124,6 +132,7 @@ func (s *server) newMux() *http.ServeMux {
 }
 
 func (s *server) handler(route route) http.HandlerFunc {
+	refuse := refuserFor(route.pattern)
 	hasDoc := strings.Contains(route.pattern, "{doc}")
 	serve := func(c *call) (err error) {
 		if c.who, err = s.enter(c.r, route.needs); err != nil {

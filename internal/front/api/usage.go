@@ -99,7 +99,7 @@ func (s *server) spenderOf(id string) string {
 func (s *server) sumAgents(day time.Time) {
 	began, spent := time.Now(), map[string]int64{}
 	err := s.node.Charges(s.life, day, func(charge node.Charge) error {
-		name := s.spenderOf(charge.ID)
+		name := s.agentOf(charge)
 		if _, known := spent[name]; !known && len(spent) >= countedAgents {
 			name = ""
 		}

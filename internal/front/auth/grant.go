@@ -57,6 +57,8 @@ type Grant struct {
 	// Holds bounds the number of open reservations, and HoldPercent their tokens, as a share of the pool's limit.
 	Holds       int     `json:"holds,omitempty"`
 	HoldPercent float64 `json:"hold_percent,omitempty"`
+	// GatewayOnly keeps an agent from declaring tokens. Each of its edits must name a model call.
+	GatewayOnly bool `json:"gateway_only,omitempty"`
 }
 
 // Lengths are checked apart: a counted repeat compiles to a copy of its class for each count.
@@ -85,6 +87,8 @@ func (g Grant) check() error {
 		return fmt.Errorf("a real name must be at most %d bytes, with no brackets or control characters", MaxRealName)
 	case g.Rate < 0 || g.Connections < 0 || g.Holds < 0:
 		return fmt.Errorf("the bounds on rate, connections and holds cannot be negative")
+	case g.GatewayOnly && g.Role != Agent:
+		return fmt.Errorf("only an agent can be made to spend through the gateway")
 	case g.HoldPercent < 0 || g.HoldPercent > 100:
 		return fmt.Errorf("the share of the pool that may be held must be from 0 to 100 percent")
 	}

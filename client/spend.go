@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+)
+
+// Limits cap a day's tokens for a document, and for each agent in it. Nil is no cap.
+type Limits struct {
+	Limit      *int64 `json:"limit,omitempty"`
+	AgentLimit *int64 `json:"agent_limit,omitempty"`
+}
+
+// Budget is a document's caps, and what it has spent or holds today.
+type Budget struct {
+	Limits
+	Day   string `json:"day"`
+	Used  int64  `json:"used"`
+	Stale bool   `json:"stale"`
+}
+
+// Budget returns a document's budget.
+func (c *Client) Budget(ctx context.Context, doc string) (b Budget, err error) {
+	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/budget"}, &b)
+	return b, err
+}
+
+// SetBudget replaces both of a document's caps. Once it returns, no site spends beyond them.
+func (c *Client) SetBudget(ctx context.Context, doc string, limits Limits) error {
+	return c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/budget", body: limits}, nil)
+}
+
+// SpendQuery chooses the charges to add up. The zero value is all of today's, by document, agent and model.
+type SpendQuery struct {
+	Doc, Agent, Model string
+	Day               string // the last day
+	Days              int    // how many, up to that one
+	By                string // some of "doc", "agent" and "model", with commas between them, or just "day"
+}
+
+// SpendRow is the sum of some of one day's charges.
+type SpendRow struct {
+	Day     string `json:"day"`
+	Doc     string `json:"doc,omitempty"`
+	Agent   string `json:"agent,omitempty"`
+	Model   string `json:"model,omitempty"`
+	Tokens  int64  `json:"tokens"`
+	Charges int64  `json:"charges"`
+}
+
+func (q SpendQuery) request(more url.Values) request {
+	r := request{method: http.MethodGet, path: "/v1/pool/spend", query: numbers(map[string]int{"days": q.Days, "limit": 1000})}
+	if q.Doc != "" {
+		r.path = docPath(q.Doc) + "/spend"
+	}
+	for name, value := range map[string]string{"agent": q.Agent, "model": q.Model, "day": q.Day, "by": q.By} {
+		setIfAny(r.query, name, value)
+	}
+	for name := range more {
+		setIfAny(r.query, name, more.Get(name))
+	}
+	return r
+}
+
+// Spend returns every row, in order of day, document, agent and model.
+func (c *Client) Spend(ctx context.Context, q SpendQuery) (rows []SpendRow, err error) {
+	for after := ""; ; {
+		var page struct {
+			Rows []SpendRow `json:"rows"`
+			Next string     `json:"next"`
+		}
+		if err := c.call(ctx, q.request(url.Values{"after": {after}}), &page); err != nil {
+			return nil, err
+		}
+		rows, after = append(rows, page.Rows...), page.Next
+		if after == "" {
+			return rows, nil
+		}
+	}
+}
+
+// SpendCSV returns the same rows as a CSV file.
+func (c *Client) SpendCSV(ctx context.Context, q SpendQuery) (file []byte, err error) {
+	err = c.retry(ctx, func(node string) error {
+		response, err := c.open(ctx, node, q.request(url.Values{"format": {"csv"}}))
+		if err != nil {
+			return err
+		}
+		defer response.Close()
+		file, err = io.ReadAll(response)
+		return err
+	})
+	return file, err
+}

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/gateway"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/standin"
+)
+
+// The fake node grants every model call and budget. Package gateway tests those on real nodes.
+
+func (*fakeNode) Answers() *memory.Pool { return memory.NewPool(128 << 20) }
+
+func (*fakeNode) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+	return "receipt", nil
+}
+
+func (*fakeNode) RenewCall(context.Context, node.ModelCall, time.Duration) error         { return nil }
+func (*fakeNode) ReportCall(context.Context, node.ModelCall, int64, time.Duration) error { return nil }
+func (*fakeNode) SetBudget(context.Context, string, node.Limits) error                   { return nil }
+
+func (*fakeNode) Budget(context.Context, string) (node.Budget, error) {
+	return node.Budget{Limits: node.Limits{Doc: 5000, Agent: node.NoLimit}, Day: fakeDay}, nil
+}
+
+func (n *fakeNode) ChargesOf(ctx context.Context, _ string, day time.Time, visit func(node.Charge) error) error {
+	return n.Charges(ctx, day, visit)
+}
+
+func standInProviders(t *testing.T) gateway.Providers {
+	p, err := standin.Start(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	openAI, _ := gateway.NewProvider(p.URL+"/v1", standin.Key)
+	anthropic, _ := gateway.NewProvider(p.URL, standin.Key)
+	return gateway.Providers{"openai": openAI, "anthropic": anthropic}
+}

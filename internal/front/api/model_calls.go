@@ -1,0 +1,69 @@
+package api
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/gateway"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// providersOwn stands for a body that the provider's own reference describes.
+type providersOwn map[string]any
+
+// callModel serves one provider's API through the gateway.
+func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
+	return func(c *call) error {
+		var b body
+		release := func() {
+			s.release(&b)
+			b = body{}
+		}
+		defer release()
+		if err := s.readBody(c, &b, maxEditBody); err != nil {
+			return err
+		}
+		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Time{}) // The gateway sets one for each write.
+		holder := node.Holder{Name: agentNamedBy(tokenOf(c.r, false))}
+		if c.who.credential != nil {
+			holder = holderOf(c.who.credential)
+		}
+		return s.gateway.Serve(c.w, gateway.Request{
+			Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
+		})
+	}
+}
+
+// agentNamedBy is for a node without security, where an SDK's key is the agent's name.
+// One that may be a real key, given by mistake, is kept out of the ledger.
+func agentNamedBy(key string) string {
+	if key == "" {
+		return "anonymous"
+	}
+	if auth.CheckName(key) == nil && !strings.HasPrefix(key, "sk-") {
+		return key
+	}
+	hash := sha256.Sum256([]byte(key))
+	return fmt.Sprintf("key-%x", hash[:4])
+}
+
+// refuserFor returns how a route's errors are written. A provider's SDK understands only that provider's shape.
+func refuserFor(pattern string) func(http.ResponseWriter, error) {
+	for _, dialect := range gateway.Dialects {
+		if strings.HasSuffix(pattern, dialect.Route) {
+			return func(w http.ResponseWriter, err error) {
+				answer := beginRefusal(w, err, jsonType)
+				w.Write(dialect.ErrorBody(answer.Status, answer.Code, answer.Detail))
+			}
+		}
+	}
+	return refuse
+}
+
+var errGatewayOnly = problem.New(problem.Forbidden, "this credential spends only through the gateway: "+
+	"call a model there, and give the answer's Quillmesh-Reservation header as the edit's reservation")

@@ -1,0 +1,179 @@
+package api
+
+import (
+	"context"
+	"encoding/csv"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/spend"
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+const (
+	keptDays = 400
+	// csvPage is how many rows are added up in one pass over a ledger.
+	csvPage = 20_000
+)
+
+var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
+	{"days", "integer", "how many days, ending with that one; at most 400, and 1 if absent"},
+	{"by", "string", "what tells a day's rows apart: some of doc, agent and model, with commas between them, or just day; all three if absent"},
+	{"agent", "string", "only this agent's charges"},
+	{"model", "string", "only this model's charges"},
+	{"format", "string", "csv gives every row as text/csv, and no pages"},
+})
+
+type spendAnswer struct {
+	Rows  []spend.Row `json:"rows"`
+	Next  string      `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Days  []time.Time `json:"days" jsonschema:"the days that were asked for, including those on which nothing was spent"`
+	Stale bool        `json:"stale"`
+}
+
+// spend adds up the ledgers of one document, or of all that the caller sees.
+func (s *server) spend(c *call) error {
+	q := c.query()
+	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
+	query := spend.Query{After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
+	if format != "" && format != "csv" && format != "json" {
+		q.refuse("format must be json or csv")
+	}
+	last, err := c.day()
+	if err == nil {
+		query.By, err = spend.ParseGrouping(q.Get("by"))
+	}
+	if err != nil {
+		return err
+	}
+	if q.err != nil {
+		return q.err
+	}
+	pool, err := s.node.Pool(c.r.Context(), last)
+	if err != nil {
+		return err
+	}
+	for back := days - 1; back >= 0; back-- {
+		if day := pool.Day.Add(-time.Duration(back) * s.node.Period()); day.Unix() >= 0 && !day.After(pool.Day) {
+			query.Days = append(query.Days, day.UTC())
+		}
+	}
+	ledger := s.ledgerFor(c, spend.Key{Agent: q.Get("agent"), Model: q.Get("model")})
+	if format == "csv" {
+		return c.writeSpendCSV(query, ledger)
+	}
+	rows, next, err := query.Page(ledger)
+	if err != nil {
+		return err
+	}
+	return c.reply(spendAnswer{rows, next, query.Days, pool.Stale})
+}
+
+// ledgerFor reads the charges that a caller sees and has asked for. Callers take turns, a day at a time.
+func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
+	ctx := c.r.Context()
+	return func(day time.Time, visit func(spend.Key, int64)) error {
+		count := func(charge node.Charge) error {
+			key := spend.Key{Doc: charge.Doc, Agent: s.agentOf(charge), Model: charge.Model}
+			wanted := (only.Agent == "" || key.Agent == only.Agent) && (only.Model == "" || key.Model == only.Model)
+			if wanted && c.who.sees(charge.Doc) {
+				visit(key, charge.Tokens)
+			}
+			return nil
+		}
+		turn, cancel := context.WithTimeout(ctx, answerWithin)
+		defer cancel()
+		return s.ledgerSums.run(turn, c.who, func() error {
+			if c.doc != "" {
+				return s.node.ChargesOf(ctx, c.doc, day, count)
+			}
+			return s.node.Charges(ctx, day, count)
+		})
+	}
+}
+
+// agentOf names who spent a charge's tokens. For a model call that is who made the call.
+func (s *server) agentOf(charge node.Charge) string {
+	if charge.Call != "" {
+		return s.spenderOf(charge.Call)
+	}
+	return s.spenderOf(charge.ID)
+}
+
+func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
+	query.Limit = csvPage
+	rows, next, err := query.Page(ledger)
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	c.w.Header().Set("Cache-Control", "no-store")
+	out := csv.NewWriter(&patientWriter{w: c.w})
+	defer out.Flush()
+	out.Write(spend.Columns)
+	for {
+		for _, row := range rows {
+			out.Write(row.Cells())
+		}
+		if next == "" || out.Error() != nil { // A failed write means that the client has gone.
+			return nil
+		}
+		query.After = next
+		if rows, next, err = query.Page(ledger); err != nil {
+			breakOff("the spend", err)
+		}
+	}
+}
+
+type budgetLimits struct {
+	Limit      *int64 `json:"limit,omitzero" jsonschema:"the document's tokens a day; no cap if absent"`
+	AgentLimit *int64 `json:"agent_limit,omitzero" jsonschema:"each agent's tokens a day in this document; no cap if absent"`
+}
+
+type budgetAnswer struct {
+	budgetLimits
+	Day   time.Time `json:"day"`
+	Used  int64     `json:"used" jsonschema:"what the document has spent or holds today"`
+	Stale bool      `json:"stale"`
+}
+
+func (s *server) budget(c *call) error {
+	budget, err := s.node.Budget(c.r.Context(), c.doc)
+	if err != nil {
+		return err
+	}
+	shown := func(limit int64) *int64 {
+		if limit == node.NoLimit {
+			return nil
+		}
+		return &limit
+	}
+	return c.reply(budgetAnswer{budgetLimits{shown(budget.Doc), shown(budget.Agent)}, budget.Day.UTC(), budget.Used, budget.Stale})
+}
+
+func (s *server) setBudget(c *call) (err error) {
+	var request budgetLimits
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	var limits node.Limits
+	if limits.Doc, err = checkedLimit("limit", request.Limit); err != nil {
+		return err
+	}
+	if limits.Agent, err = checkedLimit("agent_limit", request.AgentLimit); err != nil {
+		return err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	if err := s.node.SetBudget(ctx, c.doc, limits); err != nil {
+		return err
+	}
+	return c.reply(request)
+}
+
+func checkedLimit(name string, limit *int64) (int64, error) {
+	if limit == nil {
+		return node.NoLimit, nil
+	}
+	return *limit, checkTokens(name, *limit, 0)
+}

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestWhatHasNoBoundIsRefused(t *testing.T) {
+	for dialect, requests := range map[*Dialect][]string{
+		OpenAI: {
+			`"messages":[{"content":[{"type":"text"},{"type":"image_url"}]}]`, `"messages":[{"content":{"type":"file"}}]`, `"messages":[{"audio":{"id":"a"}}]`,
+			`"web_search_options":{}`, `"prediction":{}`, `"modalities":["text","audio"]`, `"tools":[{"type":"web_search"}]`, `"Max_Tokens":9`,
+			`"max_tokens":0`, `"max_tokens":-1`, `"max_tokens":1e30`, `"max_tokens":"9"`, `"max_tokens":1,"max_tokens":9000`, `"n":0`, `"n":999`, `"stream":"yes"`,
+			`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`,
+		},
+		Anthropic: {
+			`"messages":[{"content":[{"type":"document"}]}]`, `"messages":[{"content":[{"type":"tool_result","content":[{"type":"image"}]}]}]`,
+			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"max_tokens":0`,
+		},
+	} {
+		for _, request := range requests {
+			if _, err := dialect.bound([]byte(`{"model":"m",` + request + `}`)); err == nil {
+				t.Errorf("%s takes %s", dialect.Name, request)
+			}
+		}
+	}
+}
+
+func TestTheProviderIsSentTheCapThatIsHeld(t *testing.T) {
+	for _, c := range []struct {
+		dialect       *Dialect
+		request, sent string
+		output        int64
+	}{
+		{OpenAI, `"max_tokens":null`, `{"max_completion_tokens":4096,"model":"m"}`, DefaultCap},
+		{OpenAI, `"max_tokens":50,"max_completion_tokens":7,"n":3`, `{"max_completion_tokens":7,"max_tokens":50,"model":"m","n":3}`, 150},
+		{OpenAI, `"max_tokens":5,"stream":true,"stream_options":{"include_usage":false}`, `{"max_tokens":5,"model":"m","stream":true,"stream_options":{"include_usage":true}}`, 5},
+		{Anthropic, `"stream":true`, `{"max_tokens":4096,"model":"m","stream":true}`, DefaultCap},
+	} {
+		b, err := c.dialect.bound([]byte(`{"model":"m",` + c.request + `}`))
+		if err != nil || string(b.body) != c.sent || b.output != c.output || b.input < int64(len(c.sent)) {
+			t.Errorf("%s: sends %s, and holds %d + %d: %v", c.request, b.body, b.input, b.output, err)
+		}
+	}
+}
+
+func TestTheBoundCoversTextThatGrowsWhenNormalized(t *testing.T) {
+	const normalized = 33 // bytes, for the one character
+	b, err := Anthropic.bound([]byte(`{"model":"m","system":"` + strings.Repeat(`\ufdfa`, 100) + `"}`))
+	if err != nil || b.input < 100*normalized {
+		t.Errorf("the bound is %d: %v", b.input, err)
+	}
+}
+
+func TestUsageCountsOnlyOnceItIsFinal(t *testing.T) {
+	const (
+		start = `{"type":"message_start","message":{"usage":{"input_tokens":5,"cache_read_input_tokens":20,"cache_creation_input_tokens":100,"output_tokens":1}}}`
+		delta = `{"type":"message_delta","delta":{"stop_reason":"end_turn"},"usage":{"input_tokens":null,"output_tokens":7}}`
+		soFar = `{"choices":[{}],"usage":{"prompt_tokens":5,"completion_tokens":1}}`
+	)
+	for _, c := range []struct {
+		dialect *Dialect
+		events  []string
+		tokens  int64 // or 0 if unknown
+	}{
+		{Anthropic, []string{start, delta}, 132},
+		{Anthropic, []string{start}, 0},
+		{Anthropic, []string{start, `{"type":"message_stop"}`}, 0},
+		{OpenAI, []string{soFar}, 0},
+		{OpenAI, []string{soFar, "[DONE]"}, 6},
+		{OpenAI, []string{`{"choices":[],"usage":{"prompt_tokens":5,"completion_tokens":1,"total_tokens":9}}`}, 9},
+		{OpenAI, []string{`{"choices":[],"usage":{"prompt_tokens":5,"completion_tokens":-5}}`}, 0},
+		{OpenAI, []string{`{"choices":[{"delta":{"content":"\"prompt_tokens\""}}]}`, "[DONE]"}, 0},
+	} {
+		m := c.dialect.newMeter(bounded{})
+		for _, event := range c.events {
+			m.event(dataOf([]byte("event: e\r\ndata: " + event + "\r\n\r\n")))
+		}
+		if o := outcomeOf(m); o.tokens != c.tokens || (o == unknown) != (c.tokens == 0) {
+			t.Errorf("%v: %v, want %d", c.events, o, c.tokens)
+		}
+	}
+}
+
+func TestAKeyTravelsOnlyOverTLSOrLoopback(t *testing.T) {
+	for url, allowed := range map[string]bool{
+		"https://api.openai.com/v1": true, "http://127.0.0.1:9/v1": true, "http://[::1]:9": true, "http://localhost:9": true,
+		"http://api.openai.com/v1": false, "http://127.0.0.1.example.com": false, "api.openai.com": false,
+	} {
+		if _, err := NewProvider(url, "key"); (err == nil) != allowed {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+}

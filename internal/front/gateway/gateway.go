@@ -1,0 +1,262 @@
+// Package gateway makes model calls for agents, so that the pool counts what the models really use.
+//
+// For each call it bounds the cost (bound.go), has that much held and marked as owed, and only then calls the provider.
+// It relays the answer, reading it to its end whatever the agent does (relay.go), and reports the usage that the provider gave.
+// From the moment of the hold, the pool sees to it that the call is charged once: if this node never reports, in full.
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// ReservationHeader is the header of an answer that an edit gives as its reservation.
+const ReservationHeader = "Quillmesh-Reservation"
+
+const (
+	// lease is how soon a call is charged in full after its node has fallen silent.
+	lease      = 30 * time.Second
+	renewEvery = lease / 3
+	// editWithin is how long a reported call waits for the edit that names it, before it is charged alone.
+	editWithin = time.Minute
+	// longestCall is the timeout of both providers' own SDKs, and longestStream is for one that keeps sending.
+	longestCall   = 10 * time.Minute
+	longestStream = time.Hour
+	// reportWait is the longest that the end of an answer is kept back, so that an agent who has it finds its usage counted.
+	reportWait = 2 * time.Second
+	// holdSettles is how long after a failure a request for a hold may still be waiting at another node.
+	holdSettles = 4 * time.Second
+
+	// callBytes is the memory of an open call: the stacks and buffers of its two connections.
+	callBytes = 64 << 10
+	// bytesPerToken is generous for an answer that is read whole.
+	bytesPerToken = 8
+)
+
+// Pool is what the gateway needs of a *node.Node.
+type Pool interface {
+	OweCall(ctx context.Context, call node.ModelCall, tokens int64, lasting time.Duration) (reservation string, err error)
+	RenewCall(ctx context.Context, call node.ModelCall, lasting time.Duration) error
+	ReportCall(ctx context.Context, call node.ModelCall, tokens int64, lasting time.Duration) error
+}
+
+// Gateway is safe for concurrent use.
+type Gateway struct {
+	life      context.Context
+	pool      Pool
+	memory    *memory.Pool
+	providers Providers
+	transport *http.Transport
+}
+
+// New returns a gateway whose calls end when ctx does. Open calls are counted in the given memory.
+func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
+	return &Gateway{ctx, pool, memory, providers, &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS12},
+		TLSHandshakeTimeout: 10 * time.Second,
+		ForceAttemptHTTP2:   true,
+		MaxIdleConnsPerHost: 256,
+		// A call that is sent just as the provider closes an idle connection is charged in full, so close first.
+		IdleConnTimeout:       4 * time.Second,
+		ResponseHeaderTimeout: longestCall,
+	}}
+}
+
+// Request is an agent's call, whose credential has been checked.
+type Request struct {
+	Dialect *Dialect
+	Doc     string
+	Owner   string // the credential's name, or empty without security
+	Holder  node.Holder
+	Header  http.Header
+	Body    []byte
+	// BodyRead is called once Body is no longer needed.
+	BodyRead func()
+	// Lapsed reports whether the agent has lost its right to the answer.
+	Lapsed func() bool
+}
+
+var (
+	errBusy = problem.New(problem.Overloaded, "this node has as many model calls open as its memory allows: try again shortly, or at another node")
+
+	calls = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "quillmesh_model_calls_total", Help: "Model calls for which tokens were held, by how they ended.",
+	}, []string{"provider", "outcome"})
+	openCalls = promauto.NewGauge(prometheus.GaugeOpts{Name: "quillmesh_model_calls_open", Help: "Model calls that are running at this node."})
+)
+
+// call is one request on its way through the gateway.
+type call struct {
+	*Gateway
+	Request
+	bounded
+	provider Provider
+	debt     node.ModelCall
+	// done gives back the call's memory. That lasts until it has been reported, which bounds the reports that wait too.
+	done func()
+}
+
+// Serve makes one call. If it returns an error it has written nothing but headers, and the caller answers with Dialect.ErrorBody.
+func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
+	c := &call{Gateway: g, Request: request}
+	var configured bool
+	if c.provider, configured = g.providers[c.Dialect.Name]; !configured {
+		return problem.New(problem.NotFound, "this node has no provider for %s: have the operator start it with --provider %[1]s=URL", c.Dialect.Name)
+	}
+	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {
+		return err
+	}
+	size := callBytes + len(c.body)
+	if !c.streamed {
+		size += int(min(c.output*bytesPerToken, maxAnswer))
+	}
+	if !g.memory.Take(c.Owner, size) {
+		return errBusy
+	}
+	c.done = func() { g.memory.Give(c.Owner, size) }
+	c.Body = nil
+	c.BodyRead()
+
+	c.debt = node.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Model: c.model}
+	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
+	if err != nil {
+		c.withdraw(err)
+		return err
+	}
+	w.Header().Set(ReservationHeader, reservation)
+	return c.run(w)
+}
+
+// withdraw ends a call whose hold failed. Unless that was a refusal, the hold may yet be made, and must then cost nothing.
+func (c *call) withdraw(cause error) {
+	p, known := errors.AsType[*problem.Error](cause)
+	if known && (p.Code == problem.NoHeadroom || p.Code == problem.NoSuchDocument || p.Code == problem.BadRequest) {
+		c.done()
+		return
+	}
+	time.AfterFunc(holdSettles, func() { c.report(0) })
+}
+
+func (c *call) run(w http.ResponseWriter) error {
+	openCalls.Inc()
+	defer openCalls.Dec()
+	timeout := longestCall
+	if c.streamed {
+		timeout = longestStream
+	}
+	ctx, cancel := context.WithTimeout(c.life, timeout)
+	defer cancel()
+	go c.keepRenewing(ctx)
+
+	response, connected, err := c.send(ctx)
+	switch {
+	case err != nil && !connected:
+		c.end(refused)
+		return problem.New(problem.ProviderFailed, "the provider cannot be reached, so nothing is charged: try again, and tell the operator if this lasts")
+	case err != nil:
+		c.end(unknown)
+		return errBrokeOff
+	}
+	defer response.Body.Close()
+	return c.relay(&agent{w: w, lapsed: c.Lapsed}, response, cancel)
+}
+
+// send calls the provider, and reports whether it can have heard anything. No redirect is followed, so the key goes nowhere else.
+func (c *call) send(ctx context.Context) (response *http.Response, connected bool, err error) {
+	var gotConnection atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { gotConnection.Store(true) }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.provider.URL+c.Dialect.path, bytes.NewReader(c.body))
+	if err != nil {
+		return nil, false, err
+	}
+	for _, name := range c.Dialect.passedHeaders {
+		for _, value := range c.Header.Values(name) {
+			request.Header.Add(name, value)
+		}
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "quillmesh")
+	request.Header.Set(c.Dialect.keyHeader, c.Dialect.keyPrefix+c.provider.key())
+	response, err = c.transport.RoundTrip(request)
+	return response, gotConnection.Load(), err
+}
+
+// keepRenewing extends the hold's lease until ctx ends. A renewal that fails, or comes after the report, does no harm.
+func (c *call) keepRenewing(ctx context.Context) {
+	ticker := time.NewTicker(renewEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			_ = c.pool.RenewCall(ctx, c.debt, lease)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// An outcome is what is known of a call's cost.
+type outcome struct {
+	name   string
+	tokens int64
+}
+
+var (
+	refused = outcome{name: "refused"}
+	unknown = outcome{name: "unknown"}
+)
+
+func reported(tokens int64) outcome { return outcome{"reported", tokens} }
+
+// end has the call's cost recorded, and waits briefly for that.
+func (c *call) end(o outcome) {
+	calls.WithLabelValues(c.Dialect.Name, o.name).Inc()
+	if o == unknown {
+		o.tokens = c.tokens()
+	}
+	if o.tokens > c.tokens() {
+		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", o.tokens)
+	}
+	saved := make(chan struct{})
+	go func() {
+		c.report(o.tokens)
+		close(saved)
+	}()
+	select {
+	case <-saved:
+	case <-time.After(reportWait):
+	}
+}
+
+// report tries until the hold must have been charged in full.
+func (c *call) report(tokens int64) {
+	defer c.done()
+	ctx, cancel := context.WithTimeout(c.life, lease+renewEvery)
+	defer cancel()
+	for c.pool.ReportCall(ctx, c.debt, tokens, editWithin) != nil {
+		select {
+		case <-time.After(time.Second / 2):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

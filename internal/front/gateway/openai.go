@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// OpenAI is the API of chat completions.
+var OpenAI = &Dialect{
+	Name: "openai", Route: "/openai/v1/chat/completions", path: "/chat/completions", keyHeader: "Authorization", keyPrefix: "Bearer ",
+	fields: map[string]check{
+		"messages": checkOpenAIMessages, "modalities": checkModalities,
+		"tools": onlyTools("function", "custom"), "functions": addsPreamble, "response_format": addsPreamble,
+
+		"model": nil, "stream": nil, "stream_options": nil, "max_tokens": nil, "max_completion_tokens": nil, "n": nil,
+		"tool_choice": nil, "function_call": nil, "parallel_tool_calls": nil, "reasoning_effort": nil, "verbosity": nil,
+		"temperature": nil, "top_p": nil, "stop": nil, "seed": nil, "frequency_penalty": nil, "presence_penalty": nil,
+		"logit_bias": nil, "logprobs": nil, "top_logprobs": nil, "user": nil, "safety_identifier": nil, "metadata": nil,
+		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil,
+	},
+	limit:      limitOpenAI,
+	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked} },
+	errorShape: openAIError,
+}
+
+func checkOpenAIMessages(messages jsontext.Value, _ *bounded) error {
+	type message struct {
+		Content jsontext.Value `json:"content"`
+		Audio   *struct{}      `json:"audio"`
+	}
+	return each(messages, func(m message) error {
+		if m.Audio != nil {
+			return cannotBound("audio")
+		}
+		return onlyTypes(m.Content, "content", "text", "refusal")
+	})
+}
+
+func checkModalities(modalities jsontext.Value, _ *bounded) error {
+	return each(modalities, func(modality string) error {
+		if modality != "text" {
+			return cannotBound("the modality %.40q", modality)
+		}
+		return nil
+	})
+}
+
+func limitOpenAI(f fields, b *bounded) error {
+	if strings.Contains(b.model, "-search") {
+		return cannotBound("a model that searches the web by itself")
+	}
+	for _, name := range []string{"max_tokens", "max_completion_tokens"} {
+		limit, err := f.count(name, maxTokens/maxChoices)
+		if err != nil {
+			return err
+		}
+		b.output = max(b.output, limit)
+	}
+	if b.output == 0 {
+		b.output = DefaultCap
+		f.set("max_completion_tokens", b.output)
+	}
+	choices, err := f.count("n", maxChoices)
+	b.output *= max(choices, 1)
+	if err != nil || !b.streamed {
+		return err
+	}
+
+	// A stream has no usage unless it is asked for.
+	var options struct {
+		IncludeUsage       bool  `json:"include_usage"`
+		IncludeObfuscation *bool `json:"include_obfuscation,omitzero"`
+	}
+	err = f.read("stream_options", &options)
+	b.usageUnasked, options.IncludeUsage = !options.IncludeUsage, true
+	f.set("stream_options", options)
+	return err
+}
+
+const maxChoices = 128
+
+type openAIMeter struct {
+	hideUsage   bool
+	tokens      int64
+	seen, ended bool
+}
+
+// read reports whether an answer or a chunk has the usage and nothing else.
+func (m *openAIMeter) read(data []byte) (onlyUsage bool) {
+	var answer struct {
+		Choices []struct{} `json:"choices"`
+		Usage   *struct {
+			Prompt     *int64 `json:"prompt_tokens"`     // includes the cached tokens
+			Completion *int64 `json:"completion_tokens"` // includes the reasoning tokens
+			Total      int64  `json:"total_tokens"`      // some providers of this API count reasoning only here
+		} `json:"usage"`
+	}
+	if json.Unmarshal(data, &answer, lenient) != nil || answer.Usage == nil || answer.Usage.Prompt == nil || answer.Usage.Completion == nil {
+		return false
+	}
+	m.tokens, m.seen = addUp(*answer.Usage.Prompt, *answer.Usage.Completion)
+	m.tokens = max(m.tokens, min(answer.Usage.Total, maxTokens))
+	return len(answer.Choices) == 0
+}
+
+func (m *openAIMeter) whole(body []byte) {
+	m.read(body)
+	m.ended = true
+}
+
+func (m *openAIMeter) event(data []byte) step {
+	if string(data) == "[DONE]" {
+		m.ended = true
+		return last
+	}
+	if !bytes.Contains(data, []byte(`"prompt_tokens"`)) || !m.read(data) {
+		return pass
+	}
+	m.ended = true
+	if m.hideUsage {
+		return hide
+	}
+	return pass
+}
+
+func (m *openAIMeter) usage() (int64, bool) { return m.tokens, m.seen && m.ended }
+
+func openAIError(status int, code problem.Code, detail string) any {
+	kind := "invalid_request_error"
+	switch {
+	case status == http.StatusTooManyRequests:
+		kind = "insufficient_quota"
+	case status >= http.StatusInternalServerError:
+		kind = "server_error"
+	}
+	return map[string]any{"error": map[string]any{"message": detail, "type": kind, "param": nil, "code": code}, "code": code}
+}

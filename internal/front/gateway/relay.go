@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxAnswer    = 32 << 20 // or one event of a stream
+	maxErrorBody = 32 << 10
+	// agentPatience is how long one write may wait for an agent, before the stream goes on without it.
+	agentPatience = 10 * time.Second
+	// shortestKey is the length under which a key is a test's, and too likely to be an ordinary word to be hidden.
+	shortestKey = 8
+)
+
+var (
+	// lenient is for reading what a provider sends, whose usage must be found if at all possible.
+	lenient = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+
+	relayedHeaders = []string{"Content-Type", "Retry-After", "Retry-After-Ms", "X-Should-Retry", "Request-Id", "X-Request-Id"}
+
+	errBrokeOff = problem.New(problem.ProviderFailed, "the provider's answer broke off, so the call is charged in full: make it again")
+)
+
+// agent is the client's end of a call. Once it has left, or is too slow, what is sent to it is dropped.
+type agent struct {
+	w      http.ResponseWriter
+	lapsed func() bool
+	gone   bool
+}
+
+func (a *agent) send(data []byte) {
+	if a.gone || a.lapsed() {
+		a.gone = true
+		return
+	}
+	// Deadlines fail only on a writer with no connection under it, which cannot be slow.
+	control := http.NewResponseController(a.w)
+	_ = control.SetWriteDeadline(time.Now().Add(agentPatience))
+	_, err := a.w.Write(data)
+	a.gone = err != nil || control.Flush() != nil
+	_ = control.SetWriteDeadline(time.Time{})
+}
+
+// finish breaks the connection if the agent has missed something, so that it cannot take the answer for a whole one.
+func (a *agent) finish() error {
+	if a.gone {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+func (c *call) begin(a *agent, response *http.Response) {
+	for _, name := range relayedHeaders {
+		if value := response.Header.Get(name); value != "" {
+			a.w.Header().Set(name, string(c.withoutKey([]byte(value))))
+		}
+	}
+	a.w.Header().Set("Cache-Control", "no-store")
+	a.w.WriteHeader(response.StatusCode)
+}
+
+func (c *call) withoutKey(data []byte) []byte {
+	key := []byte(c.provider.key())
+	if len(key) < shortestKey || !bytes.Contains(data, key) {
+		return data
+	}
+	return bytes.ReplaceAll(data, key, []byte("[the provider's key]"))
+}
+
+// relay passes a provider's answer on, and ends the call. giveUp breaks the provider's connection.
+func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
+	switch {
+	case response.StatusCode/100 != 2:
+		return c.relayError(a, response)
+	case strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"):
+		return c.relayStream(a, response, giveUp)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil || len(body) == maxAnswer {
+		c.end(unknown)
+		return errBrokeOff
+	}
+	m := c.Dialect.newMeter(c.bounded)
+	m.whole(body)
+	body = c.withoutKey(body)
+	lastByte := max(len(body)-1, 0)
+	c.begin(a, response)
+	a.send(body[:lastByte])
+	c.end(outcomeOf(m))
+	a.send(body[lastByte:])
+	return a.finish()
+}
+
+func outcomeOf(m meter) outcome {
+	if tokens, final := m.usage(); final {
+		return reported(tokens)
+	}
+	return unknown
+}
+
+func (c *call) relayError(a *agent, response *http.Response) error {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody)) // One that is cut short is not the provider's own.
+	status := response.StatusCode
+	if isRefusal(status, body) {
+		c.end(refused)
+	} else {
+		c.end(unknown)
+	}
+	if status == http.StatusUnauthorized || status/100 == 3 { // The first often quotes part of the key.
+		slog.Error("a provider turned this node away: check its URL and its key", "provider", c.Dialect.Name, "status", status)
+		return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
+	}
+	c.begin(a, response)
+	a.send(c.withoutKey(body))
+	return a.finish()
+}
+
+// isRefusal reports whether an error shows that the model did no billed work. A proxy's 502 or 504 does not: the model may have gone on behind it.
+func isRefusal(status int, body []byte) bool {
+	const overloaded = 529
+	switch status {
+	case http.StatusRequestTimeout:
+		return false
+	case http.StatusServiceUnavailable, http.StatusInternalServerError, overloaded:
+		var answer struct {
+			Error jsontext.Value `json:"error"`
+		}
+		return json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil
+	}
+	return status < http.StatusInternalServerError
+}
+
+// relayStream reads to the stream's end even if the agent has left, since only the end says what the call cost.
+func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) error {
+	c.begin(a, response)
+	a.send(nil)
+	silence := time.AfterFunc(longestCall, giveUp)
+	defer silence.Stop()
+	m, events := c.Dialect.newMeter(c.bounded), bufio.NewScanner(response.Body)
+	events.Buffer(make([]byte, 2048), maxAnswer)
+	events.Split(scanEvent)
+	for events.Scan() {
+		silence.Reset(longestCall)
+		step := m.event(dataOf(events.Bytes()))
+		if step == last {
+			c.end(outcomeOf(m))
+		}
+		if step != hide {
+			a.send(c.withoutKey(events.Bytes()))
+		}
+		if step == last {
+			silence.Reset(time.Second)
+			_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
+			return a.finish()
+		}
+	}
+	o := outcomeOf(m)
+	c.end(o)
+	if o == unknown {
+		body := c.Dialect.ErrorBody(http.StatusBadGateway, errBrokeOff.Code, errBrokeOff.Detail)
+		a.send([]byte("event: error\ndata: " + string(body) + "\n\n"))
+	}
+	return a.finish()
+}
+
+// scanEvent splits a stream after each empty line. What follows the last is an event that was cut short, and is dropped.
+func scanEvent(data []byte, _ bool) (advance int, event []byte, err error) {
+	end := 0
+	for line := range bytes.Lines(data) {
+		end += len(line)
+		if string(line) == "\n" || string(line) == "\r\n" {
+			return end, data[:end], nil
+		}
+	}
+	return 0, nil, nil
+}
+
+// dataOf joins an event's lines of data.
+func dataOf(event []byte) (data []byte) {
+	for line := range bytes.Lines(event) {
+		part, isData := bytes.CutPrefix(line, []byte("data:"))
+		if isData && data == nil {
+			data = part[:len(part):len(part)]
+		} else if isData {
+			data = append(data, part...)
+		}
+	}
+	return bytes.TrimSpace(data)
+}

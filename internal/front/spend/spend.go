@@ -1,0 +1,159 @@
+// Package spend adds up ledgers by day, document, agent and model, a page at a time.
+package spend
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Key names a row. The fields that a query does not group by are empty, and so is the model of declared tokens.
+type Key struct {
+	Doc   string `json:"doc,omitzero"`
+	Agent string `json:"agent,omitzero"`
+	Model string `json:"model,omitzero" jsonschema:"absent for tokens that an agent declared"`
+}
+
+func (k Key) compare(o Key) int {
+	return cmp.Or(strings.Compare(k.Doc, o.Doc), strings.Compare(k.Agent, o.Agent), strings.Compare(k.Model, o.Model))
+}
+
+// Row is the sum of one day's charges with the same Key.
+type Row struct {
+	Day time.Time `json:"day"`
+	Key
+	Tokens  int64 `json:"tokens"`
+	Charges int64 `json:"charges" jsonschema:"how many rows of the ledger this adds up"`
+}
+
+// Columns are the heading of a CSV file.
+var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges"}
+
+// Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
+func (r Row) Cells() []string {
+	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model, strconv.FormatInt(r.Tokens, 10), strconv.FormatInt(r.Charges, 10)}
+	for i, cell := range cells {
+		if strings.IndexAny(cell, "=+-@\t\r") == 0 {
+			cells[i] = "'" + cell
+		}
+	}
+	return cells
+}
+
+// Ledger visits one day's charges.
+type Ledger func(day time.Time, visit func(key Key, tokens int64)) error
+
+// Grouping says which fields of a Key tell rows apart. Days always do.
+type Grouping struct{ doc, agent, model bool }
+
+// ParseGrouping reads a list such as "doc,agent". The empty list groups by everything.
+func ParseGrouping(list string) (g Grouping, err error) {
+	for name := range strings.SplitSeq(cmp.Or(list, "doc,agent,model"), ",") {
+		switch name {
+		case "day":
+		case "doc":
+			g.doc = true
+		case "agent":
+			g.agent = true
+		case "model":
+			g.model = true
+		default:
+			return g, problem.New(problem.BadRequest, "by must be some of day, doc, agent and model, with commas between them")
+		}
+	}
+	return g, nil
+}
+
+func (g Grouping) of(key Key) (grouped Key) {
+	if g.doc {
+		grouped.Doc = key.Doc
+	}
+	if g.agent {
+		grouped.Agent = key.Agent
+	}
+	if g.model {
+		grouped.Model = key.Model
+	}
+	return grouped
+}
+
+// Query asks for a page of rows.
+type Query struct {
+	Days  []time.Time // in order
+	By    Grouping
+	After string // the next of the page before
+	Limit int
+}
+
+// Page returns rows in order of day and key, and where the next page begins if there is one.
+// Its memory follows the limit, however many rows the ledgers have.
+func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
+	after, err := parseCursor(q.After)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, day := range q.Days {
+		if day.Before(after.Day) {
+			continue
+		}
+		sums := firstRows{wanted: q.Limit + 1 - len(rows), rows: map[Key]Row{}}
+		err := ledger(day, func(key Key, tokens int64) {
+			if key = q.By.of(key); day.After(after.Day) || key.compare(after.Key) > 0 {
+				sums.add(day, key, tokens)
+			}
+		})
+		if err != nil {
+			return nil, "", err
+		}
+		rows = append(rows, sums.sorted()...)
+		if len(rows) > q.Limit {
+			return rows[:q.Limit], cursorAt(rows[q.Limit-1]), nil
+		}
+	}
+	return rows, "", nil
+}
+
+// firstRows adds up the rows with the lowest keys, and forgets the others as it goes.
+type firstRows struct {
+	wanted  int
+	rows    map[Key]Row
+	highest *Key // that can still be among them, once some have been forgotten
+}
+
+func (f *firstRows) add(day time.Time, key Key, tokens int64) {
+	if f.highest != nil && key.compare(*f.highest) > 0 {
+		return
+	}
+	row := f.rows[key]
+	f.rows[key] = Row{day, key, row.Tokens + tokens, row.Charges + 1}
+	if len(f.rows) > 2*f.wanted {
+		highest := f.sorted()[f.wanted-1].Key
+		maps.DeleteFunc(f.rows, func(key Key, _ Row) bool { return key.compare(highest) > 0 })
+		f.highest = &highest
+	}
+}
+
+func (f *firstRows) sorted() []Row {
+	rows := slices.SortedFunc(maps.Values(f.rows), func(a, b Row) int { return a.compare(b.Key) })
+	return rows[:min(len(rows), f.wanted)]
+}
+
+func cursorAt(row Row) string {
+	data, _ := json.Marshal(Row{Day: row.Day, Key: row.Key}) // Strings and a time of our own cannot fail.
+	return base64.RawURLEncoding.EncodeToString(data)
+}
+
+func parseCursor(cursor string) (row Row, err error) {
+	data, err := base64.RawURLEncoding.DecodeString(cursor)
+	if cursor != "" && (err != nil || json.Unmarshal(data, &row) != nil) {
+		return row, problem.New(problem.BadRequest, "after must be the next of the page before")
+	}
+	return row, nil
+}

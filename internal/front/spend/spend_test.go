@@ -1,0 +1,48 @@
+package spend
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
+	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
+	ledger := func(day time.Time, visit func(Key, int64)) error {
+		random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
+		for range 2000 {
+			visit(Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}, 3)
+		}
+		return nil
+	}
+	for by, perDay := range map[string]int{"day": 1, "model": 2, "doc,agent": 45} {
+		grouping, _ := ParseGrouping(by)
+		whole, next, _ := Query{Days: days, By: grouping, Limit: 1000}.Page(ledger)
+		var tokens int64
+		for _, row := range whole {
+			tokens += row.Tokens
+		}
+		if len(whole) != 3*perDay || tokens != 3*2000*3 || next != "" {
+			t.Errorf("by %s: %d rows of %d tokens", by, len(whole), tokens)
+		}
+		for _, limit := range []int{1, 2, 7, 45} {
+			var paged []Row
+			for q := (Query{Days: days, By: grouping, Limit: limit}); len(paged) == 0 || q.After != ""; {
+				var rows []Row
+				rows, q.After, _ = q.Page(ledger)
+				paged = append(paged, rows...)
+			}
+			if !slices.Equal(paged, whole) {
+				t.Errorf("by %s, in pages of %d: %v, want %v", by, limit, paged, whole)
+			}
+		}
+	}
+}
+
+func TestNoCellIsAFormula(t *testing.T) {
+	if got := (Row{Key: Key{Model: "=cmd()"}}).Cells()[3]; got != "'=cmd()" {
+		t.Error(got)
+	}
+}

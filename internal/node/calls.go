@@ -1,0 +1,132 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+)
+
+// ModelCall names one call to a model, and so the hold that is owed for it.
+type ModelCall struct {
+	Doc    string
+	ID     string // never used before, at any site
+	Owner  string // unless empty, only this author may name it in an edit
+	Holder Holder // whose budget it counts against
+	Model  string
+}
+
+// callStep is one request about a call's debt.
+type callStep struct {
+	ModelCall
+	Kind   pool.RequestKind
+	Tokens int64
+	For    time.Duration
+}
+
+// OweCall holds the most that a call can cost, as durably as an edit, and returns the reservation that an edit may name.
+// Unless the call is renewed or reported in time, it is charged in full.
+func (n *Node) OweCall(ctx context.Context, call ModelCall, tokens int64, lasting time.Duration) (reservation string, err error) {
+	return methodCallStep.on(ctx, n, mesh.ShardOf(call.Doc), callStep{call, pool.Owe, tokens, lasting})
+}
+
+// RenewCall says that a call is still running.
+func (n *Node) RenewCall(ctx context.Context, call ModelCall, lasting time.Duration) error {
+	_, err := methodCallStep.on(ctx, n, mesh.ShardOf(call.Doc), callStep{call, pool.Renew, 0, lasting})
+	return err
+}
+
+// ReportCall says what a call cost. That is charged with the edit that names it, or alone if none does in time. It may be repeated.
+func (n *Node) ReportCall(ctx context.Context, call ModelCall, tokens int64, lasting time.Duration) error {
+	_, err := methodCallStep.on(ctx, n, mesh.ShardOf(call.Doc), callStep{call, pool.ReportUsage, tokens, lasting})
+	return err
+}
+
+func (n *Node) callStepHere(ctx context.Context, step callStep) (reservation string, err error) {
+	request := &replica.PoolRequest{Request: pool.Request{
+		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
+		Holder: step.Holder, Spender: pool.SpenderOf(step.Doc, step.Holder.Name), Model: step.Model,
+	}}
+	if step.Kind == pool.Owe {
+		request.Doc = step.Doc
+	}
+	answer, err := n.ask(ctx, mesh.ShardOf(step.Doc), request)
+	if err != nil || answer.Receipt == "" {
+		return "", err
+	}
+	_, owner, signedID := splitHoldKey(answer.Receipt)
+	return HoldHandle(owner, signedID), nil
+}
+
+// NamesCall reports whether a reservation has the form of one that OweCall returns. The edit that gives it is refused if it is forged.
+func NamesCall(reservation string) bool {
+	decoded, _ := handles.DecodeString(reservation) // Whatever takes the handle next refuses a malformed one.
+	_, _, isReceipt := service.SplitReceipt(string(decoded))
+	return isReceipt
+}
+
+// Answers is the memory for what clients are being sent: texts, and the answers of models.
+func (n *Node) Answers() *memory.Pool { return n.budget.answers }
+
+// Limits are the caps of a document's budget, in tokens a day. Either may be NoLimit.
+type Limits = pool.Limits
+
+const NoLimit = pool.NoLimit
+
+// Budget is a document's caps, and how much it has spent or holds today, as this site knows.
+type Budget struct {
+	Limits
+	Day   time.Time
+	Used  int64
+	Stale bool
+}
+
+type budgetChange struct {
+	Doc    string
+	Limits Limits
+}
+
+// SetBudget returns once no site can spend on the document beyond the new limits.
+func (n *Node) SetBudget(ctx context.Context, doc string, limits Limits) error {
+	_, err := methodSetBudget.on(ctx, n, mesh.ShardOf(doc), budgetChange{doc, limits})
+	return err
+}
+
+func (n *Node) setBudgetHere(ctx context.Context, change budgetChange) (struct{}, error) {
+	for _, kind := range []pool.RequestKind{pool.SetBudget, pool.AwaitBudget} {
+		request := pool.Request{Kind: kind, Spender: pool.SpenderOf(change.Doc, ""), Limits: change.Limits}
+		if _, err := n.ask(ctx, mesh.ShardOf(change.Doc), &replica.PoolRequest{Request: request, Doc: change.Doc}); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
+}
+
+// Budget describes a document's budget.
+func (n *Node) Budget(ctx context.Context, doc string) (Budget, error) {
+	return methodBudget.on(ctx, n, mesh.ShardOf(doc), doc)
+}
+
+func (n *Node) budgetHere(ctx context.Context, doc string) (Budget, error) {
+	answer, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Budget{Doc: doc})
+	if err != nil {
+		return Budget{}, err
+	}
+	use := answer.Budget
+	return Budget{use.Limits, use.Day.Start(n.Period()), use.Used, n.clock.Now().Sub(answer.FreshAt) > StaleAfter}, nil
+}
+
+// chargeOf names a model call that was charged without an edit by its own document and ID.
+func chargeOf(row replica.Charge) Charge {
+	charge := Charge{Doc: row.Doc, ID: row.ID, Tokens: row.Tokens, Model: row.Model}
+	if row.Debt != "" {
+		charge.Doc, _, charge.Call = splitHoldKey(row.Debt)
+		charge.ID = cmp.Or(row.ID, charge.Call)
+	}
+	return charge
+}
