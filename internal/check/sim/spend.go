@@ -42,7 +42,8 @@ type budgetChange struct {
 
 // spend sets a budget, or makes a model call.
 func (w *World) spend(doc string) {
-	if w.chance(0.04) {
+	// With many changes, the oracle cannot tell which limit was in force.
+	if changes := len(w.budgets[doc]); w.chance(0.1) && (changes == 0 || changes < 3 && w.chance(0.1)) {
 		w.changeBudget(doc)
 	} else {
 		w.callModel(doc)
@@ -50,8 +51,8 @@ func (w *World) spend(doc string) {
 }
 
 func (w *World) changeBudget(doc string) {
-	draw := func(most int64) int64 { return pick(w, pool.NoLimit, w.rand.Int64N(most), w.rand.Int64N(most)) }
-	change := &budgetChange{Limits: pool.Limits{Doc: draw(60 * w.dearest), Agent: draw(30 * w.dearest)}, asked: w.now}
+	draw := func(most int64) int64 { return pick(w, pool.NoLimit, w.rand.Int64N(most), w.rand.Int64N(most), w.rand.Int64N(most)) }
+	change := &budgetChange{Limits: pool.Limits{Doc: draw(40 * w.dearest), Agent: draw(20 * w.dearest)}, asked: w.now}
 	w.budgets[doc] = append(w.budgets[doc], change)
 	p, request := w.anyProcess(), pool.Request{Kind: pool.SetBudget, Spender: pool.SpenderOf(doc, ""), Limits: change.Limits}
 	w.ifGranted(p, doc, request, func(replica.Answer) {
@@ -80,7 +81,7 @@ func (w *World) callModel(doc string) {
 	}
 	w.ifGranted(p, doc, owe, func(a replica.Answer) {
 		call.debt = a.Hold
-		call.bill = pick(w, 0, owe.Tokens, owe.Tokens+1+w.rand.Int64N(w.dearest), w.rand.Int64N(owe.Tokens), w.rand.Int64N(owe.Tokens))
+		call.bill = pick(w, 0, owe.Tokens, owe.Tokens+1+w.rand.Int64N(w.dearest), w.rand.Int64N(owe.Tokens), owe.Tokens)
 		w.afterInChaos(w.spread(2*time.Second), func() {
 			w.ifGranted(p, doc, pool.Request{Kind: pool.Renew, Hold: id, TTL: owe.TTL}, func(replica.Answer) {})
 		})

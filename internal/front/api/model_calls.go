@@ -54,15 +54,24 @@ func agentNamedBy(key string) string {
 
 // refuserFor returns how a route's errors are written. A provider's SDK understands only that provider's shape.
 func refuserFor(pattern string) func(http.ResponseWriter, error) {
+	dialect := dialectOf(pattern)
+	if dialect == nil {
+		return refuse
+	}
+	return func(w http.ResponseWriter, err error) {
+		answer := beginRefusal(w, err, jsonType)
+		w.Write(dialect.ErrorBody(answer.Status, answer.Code, answer.Detail))
+	}
+}
+
+// dialectOf is nil for a route that is no model call.
+func dialectOf(pattern string) *gateway.Dialect {
 	for _, dialect := range gateway.Dialects {
 		if strings.HasSuffix(pattern, dialect.Route) {
-			return func(w http.ResponseWriter, err error) {
-				answer := beginRefusal(w, err, jsonType)
-				w.Write(dialect.ErrorBody(answer.Status, answer.Code, answer.Detail))
-			}
+			return dialect
 		}
 	}
-	return refuse
+	return nil
 }
 
 var errGatewayOnly = problem.New(problem.Forbidden, "this credential spends only through the gateway: "+

@@ -103,7 +103,11 @@ func (r *rig) finish(request string, response *http.Response) answer {
 	if a.body = strings.TrimSpace(string(bytes)); a.StatusCode >= 400 {
 		var p problemAnswer
 		err := json.Unmarshal(bytes, &p)
-		if err != nil || a.Header.Get("Content-Type") != "application/problem+json" || p.Status != a.StatusCode || p.Detail == "" {
+		proper := a.Header.Get("Content-Type") == "application/problem+json" && p.Status == a.StatusCode && p.Detail != ""
+		if dialectOf(request) != nil { // A model call's errors have its provider's shape.
+			proper = a.Header.Get("Content-Type") == "application/json" && p.Code != "" && strings.Contains(a.body, `"message":`)
+		}
+		if err != nil || !proper {
 			r.Errorf("%s: %d is not a proper problem: %s", request, a.StatusCode, a.body)
 		}
 		a.code = string(p.Code)
