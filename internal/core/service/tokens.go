@@ -38,7 +38,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	if debt, _, isCall := SplitReceipt(edit.Hold); isCall {
 		return s.settle(c, e, debt)
 	}
-	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, edit.Author.Name)})
+	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, LoginOf(edit.Author.Name))})
 }
 
 // pay logs an entry together with its debit, or has its call wait for tokens.

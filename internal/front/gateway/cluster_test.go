@@ -209,7 +209,7 @@ func testSDKs(f firm) {
 
 func testEdit(f firm) {
 	base, other := f.create("edit"), f.create("other")
-	agent := f.issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"edit", "other"}, GatewayOnly: true})
+	agent := f.issue(auth.Grant{Name: "a", RealName: "Drafter", Role: auth.Agent, Docs: []string{"edit", "other"}, GatewayOnly: true})
 	f.want(403, f.do(0, agent, "POST /v1/docs/edit/edits", editing("a:1", base, `"tokens":1`)))
 	f.want(403, f.do(0, agent, "POST /v1/docs/edit/reservations", `{"id":"a:1","tokens":1}`))
 	f.want(404, f.do(0, f.admin, callTo("missing"), asking("edit", false)))
