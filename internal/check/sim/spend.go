@@ -51,7 +51,9 @@ func (w *World) spend(doc string) {
 }
 
 func (w *World) changeBudget(doc string) {
-	draw := func(most int64) int64 { return pick(w, pool.NoLimit, w.rand.Int64N(most), w.rand.Int64N(most), w.rand.Int64N(most)) }
+	draw := func(most int64) int64 {
+		return pick(w, pool.NoLimit, w.rand.Int64N(most), w.rand.Int64N(most), w.rand.Int64N(most))
+	}
 	change := &budgetChange{Limits: pool.Limits{Doc: draw(40 * w.dearest), Agent: draw(20 * w.dearest)}, asked: w.now}
 	w.budgets[doc] = append(w.budgets[doc], change)
 	p, request := w.anyProcess(), pool.Request{Kind: pool.SetBudget, Spender: pool.SpenderOf(doc, ""), Limits: change.Limits}
