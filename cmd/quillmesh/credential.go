@@ -51,6 +51,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.StringSliceVar(&grant.Docs, "docs", nil, `the documents in scope: names, prefixes that end in "*", or "*" (required)`)
 	flags.StringVar(&grant.RealName, "real-name", "", `shown beside NAME, such as "Åsa Berg"`)
 	flags.StringArrayVar(&grant.Groups, "group", nil, "a group for shares and walls; may be repeated")
+	flags.BoolVar(&grant.SuggestOnly, "suggest-only", false, "let an editor or an agent suggest and comment, but change no text")
 	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")

@@ -22,9 +22,11 @@ type Edit struct {
 	Tokens  int64
 	Hold    string // the reservation that this edit settles, if any
 	Author  Author
+	Reason  string
 	Patches []Patch // kept by the node: the caller must not reuse them
 	Pins    []text.Pin
 	Unpins  []text.Unpin
+	Digest  string // of a suggestion or a comment: see service.Edit
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -89,7 +91,7 @@ func (n *Node) ackOf(a *loop.Answer) Ack {
 }
 
 func (e *Edit) write(w *wire.Writer, _ time.Time) {
-	for _, s := range [...]string{e.Doc, e.ID, e.Base, e.Hold} {
+	for _, s := range [...]string{e.Doc, e.ID, e.Base, e.Hold, e.Reason, e.Digest} {
 		w.Text(s)
 	}
 	w.Int(e.Tokens)
@@ -100,7 +102,7 @@ func (e *Edit) write(w *wire.Writer, _ time.Time) {
 }
 
 func (e *Edit) read(r *wire.Reader, _ time.Time) {
-	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
+	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
 	var body text.Edit
 	document.ReadBody(r, &body, r.Bool())
 	e.Patches, e.Pins, e.Unpins = body.Patches, body.Pins, body.Unpins

@@ -78,13 +78,14 @@ type Node struct {
 	budget    *budget
 
 	// What it keeps for its clients.
-	feeds     *feed.Hub
-	policy    *policy.List
-	audit     *audit.Log
-	texts     texts
-	heavyWork ownTurns
-	ledgers   ledgers
-	listeners listeners
+	feeds           *feed.Hub
+	policy          *policy.List
+	audit           *audit.Log
+	texts           texts
+	heavyWork       ownTurns
+	ledgers         ledgers
+	listeners       listeners
+	openSuggestions openSuggestions
 }
 
 // Start opens the node's disk and peer port. The node then finds the others by itself.

@@ -26,28 +26,34 @@ type method[Q, A any] struct {
 }
 
 var (
-	methodCreate   = method[string, Created]{1, (*Node).createHere}
-	methodEdit     = method[Edit, Ack]{2, (*Node).editHere}
-	methodRead     = method[Read, Text]{3, (*Node).readHere}
-	methodPull     = method[pull, update]{4, (*Node).pullHere}
-	methodNewest   = method[newest, mark]{5, (*Node).newestHere}
-	methodBridge   = method[bridge, event]{6, (*Node).bridgeHere}
-	methodList     = method[listing, []string]{7, (*Node).listHere}
-	methodPool     = method[poolRequest, struct{}]{8, (*Node).poolHere}
-	methodTotals   = method[dayOf, []share]{9, (*Node).totalsHere}
-	methodLedger   = method[dayOf, uint64]{10, (*Node).ledgerHere}
-	methodCharges  = method[turn, page]{11, (*Node).chargesHere}
-	methodDescribe = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
-	methodCommand  = method[command, struct{}]{13, (*Node).commandHere}
-	methodChanges  = method[newest, changes]{14, (*Node).changesHere}
-	methodHandOff  = method[successor, handoffState]{15, (*Node).handOffHere}
-	methodCatchUp  = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
-	methodInspect  = method[Inspection, Inspected]{40, (*Node).inspectHere}
-	methodEdits    = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
-	methodExcerpt  = method[excerptOf, feed.Excerpt]{31, (*Node).excerptHere}
-	methodReserve  = method[Reservation, Hold]{20, (*Node).reserveHere}
-	methodUsage    = method[usageOf, pool.Usage]{21, (*Node).usageHere}
-	methodHolds    = method[holdListing, holdsFound]{22, (*Node).holdsHere}
+	methodCreate      = method[string, Created]{1, (*Node).createHere}
+	methodEdit        = method[Edit, Ack]{2, (*Node).editHere}
+	methodRead        = method[Read, Text]{3, (*Node).readHere}
+	methodPull        = method[pull, update]{4, (*Node).pullHere}
+	methodNewest      = method[newest, mark]{5, (*Node).newestHere}
+	methodBridge      = method[bridge, event]{6, (*Node).bridgeHere}
+	methodList        = method[listing, []string]{7, (*Node).listHere}
+	methodPool        = method[poolRequest, struct{}]{8, (*Node).poolHere}
+	methodTotals      = method[dayOf, []share]{9, (*Node).totalsHere}
+	methodLedger      = method[dayOf, uint64]{10, (*Node).ledgerHere}
+	methodCharges     = method[turn, page]{11, (*Node).chargesHere}
+	methodDescribe    = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
+	methodCommand     = method[command, struct{}]{13, (*Node).commandHere}
+	methodChanges     = method[newest, changes]{14, (*Node).changesHere}
+	methodHandOff     = method[successor, handoffState]{15, (*Node).handOffHere}
+	methodCatchUp     = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
+	methodInspect     = method[Inspection, Inspected]{40, (*Node).inspectHere}
+	methodEdits       = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
+	methodExcerpt     = method[excerptOf, feed.Excerpt]{31, (*Node).excerptHere}
+	methodPropose     = method[Proposal, Proposed]{70, (*Node).proposeHere}
+	methodDecide      = method[Decision, Decided]{71, (*Node).decideHere}
+	methodSuggestions = method[ReviewListing, Suggestions]{72, (*Node).suggestionsHere}
+	methodComment     = method[Comment, Ack]{73, (*Node).commentHere}
+	methodResolve     = method[Resolution, Ack]{74, (*Node).resolveHere}
+	methodComments    = method[ReviewListing, Comments]{75, (*Node).commentsHere}
+	methodReserve     = method[Reservation, Hold]{20, (*Node).reserveHere}
+	methodUsage       = method[usageOf, pool.Usage]{21, (*Node).usageHere}
+	methodHolds       = method[holdListing, holdsFound]{22, (*Node).holdsHere}
 
 	methodCallStep  = method[callStep, string]{60, (*Node).callStepHere}
 	methodSetBudget = method[budgetChange, struct{}]{61, (*Node).setBudgetHere}
@@ -68,6 +74,7 @@ var methods = []servable{
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodCallStep, methodSetBudget, methodBudget,
+	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments,
 	methodReserve, methodUsage, methodHolds,
 	methodErase, methodLegalHold, methodReleaseAll,
 }

@@ -1,7 +1,10 @@
 // Package problem holds the errors that a client may be told, with the contract's stable codes.
 package problem
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Code is the same over HTTP and MCP. Clients branch on it, never on the text.
 type Code string
@@ -20,6 +23,8 @@ const (
 	Behind          Code = "behind"
 	Recovering      Code = "recovering"
 	Overloaded      Code = "overloaded"
+	AlreadyDecided  Code = "already_decided"
+	Outdated        Code = "outdated"
 )
 
 // Codes beyond the contract's.
@@ -49,3 +54,9 @@ func New(code Code, format string, args ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
+
+// Has reports whether err is, or wraps, an Error with the code.
+func Has(err error, code Code) bool {
+	p, ok := errors.AsType[*Error](err)
+	return ok && p.Code == code
+}

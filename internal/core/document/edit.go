@@ -14,6 +14,8 @@ type Edit struct {
 	ID     string
 	Tokens int64
 	UnixMS int64 // when it was logged. It is for people to read, and decides nothing.
+	Reason string
+	Asks   bool // it adds a request for the deciding site, which can be told without its body
 	// Payload takes the place of the body of a large edit.
 	Payload *Payload
 }
@@ -31,10 +33,12 @@ func (e *Edit) size() Size {
 	return SizeOf(&e.Edit)
 }
 
-// These flags say what follows the fields that every encoded edit has.
+// These flags follow the fields that every encoded edit has.
 const (
 	hasPayload = 1 << iota
 	hasPins
+	asks
+	hasReason
 	allFlags = 1<<iota - 1
 )
 
@@ -53,12 +57,23 @@ func (e *Edit) Write(w *wire.Writer) {
 	if HasPins(&e.Edit) || e.Payload != nil && e.Payload.Size.Pins > 0 {
 		flags = hasPins
 	}
+	if e.Asks {
+		flags |= asks
+	}
+	if e.Reason != "" {
+		flags |= hasReason
+	}
+	if e.Payload != nil {
+		flags |= hasPayload
+	}
+	w.Byte(flags)
+	if e.Reason != "" {
+		w.Text(e.Reason)
+	}
 	if e.Payload == nil {
-		w.Byte(flags)
 		WriteBody(w, &e.Edit)
 		return
 	}
-	w.Byte(flags | hasPayload)
 	w.Bytes(e.Payload.Ref.Hash[:])
 	size := e.Payload.Size
 	for _, n := range []int{e.Payload.Ref.Size, size.Patches, size.Inserted, size.Deleted} {
@@ -81,6 +96,10 @@ func (e *Edit) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	flags := r.Below(allFlags + 1)
+	e.Asks = flags&asks != 0
+	if flags&hasReason != 0 {
+		e.Reason = r.Text()
+	}
 	if flags&hasPayload == 0 {
 		readLoggedBody(r, &e.Edit, flags&hasPins != 0)
 		return

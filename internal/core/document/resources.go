@@ -75,8 +75,11 @@ func (r *Resources) MaxWeight(size Size) int {
 	if size.Weight() <= smallEdit {
 		return r.limit / 2
 	}
-	return min(r.limit/2*3/4, maxPasted)
+	return r.MaxWeightBesideTyping()
 }
+
+// MaxWeightBesideTyping is the weight to which pastes, suggestions and comments may take a document.
+func (r *Resources) MaxWeightBesideTyping() int { return min(r.limit/2*3/4, maxPasted) }
 
 // MaxDocuments bounds one shard's documents. A snapshot lists them all, and each takes about 1,400 bytes while it is installed.
 func (r *Resources) MaxDocuments() int { return min(r.limit/2048, 250_000) }

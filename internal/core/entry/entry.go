@@ -29,6 +29,9 @@ const (
 	LiftLegalHold  // the holds on Doc that the entry has seen
 	// redactedEdit is how an Edit is encoded once it is Redacted.
 	redactedEdit
+	Nominate // asks the decider to appoint the one site in Members
+	Appoint  // is the decider's last entry as such: the one site in Members decides from here on
+	Decided  // is the decider's word that Doc holds no request at Edit.Base
 	kinds
 )
 
@@ -132,7 +135,9 @@ func (e *Entry) Encode() []byte {
 		w.Uint(uint64(e.Timeline))
 	case Erase, PlaceLegalHold, LiftLegalHold:
 		w.Text(e.Doc)
-	case Create, OldestBase:
+	case Nominate, Appoint:
+		w.Byte(byte(e.Members.First()))
+	case Create, OldestBase, Decided:
 		w.Text(e.Doc)
 		w.Vector(e.Edit.Base)
 	case Edit:
@@ -154,7 +159,9 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(r.Below(1<<32))
 	case Erase, PlaceLegalHold, LiftLegalHold:
 		e.Doc = r.Text()
-	case Create, OldestBase:
+	case Nominate, Appoint:
+		e.Members = mesh.SiteSetOf(r.Site())
+	case Create, OldestBase, Decided:
 		e.Doc, e.Edit.Base = r.Text(), r.Vector()
 	case Edit:
 		e.Doc, e.Edit.Site = r.Text(), site

@@ -23,12 +23,14 @@ type Tracker struct {
 	history      []sample              // this site's, at recent ticks
 	start        mesh.Vector           // of the current view
 	confirmed    mesh.Vector           // what another site has known to be committed, in a view that it installed
+	decided      uint64                // no decision lies beyond this place in this site's log
 }
 
 // Tally is what a site has voted for, and what it knows to be committed.
 type Tally struct {
 	Installed        shardlog.Ballot // the last view that its incarnation installed
 	Voted, Committed mesh.Vector
+	Decided          uint64 // its LastDecision
 	// Recovering means that an earlier incarnation at the site may have known of more commits than this one does yet.
 	Recovering bool
 }
@@ -83,6 +85,9 @@ func (t *Tracker) Probed(site mesh.Site, sentAt mesh.Instant, ownNow, theirs Tal
 	// The third site may have acknowledged its own entries without either of these two hearing that they were committed.
 	acknowledged, third := own.committed.Join(peer.committed), mesh.Third(t.site, site)
 	acknowledged[third] = max(acknowledged[third], voted[third])
+	// Any site may have acknowledged a decision in the same way.
+	acknowledged[site] = max(acknowledged[site], min(voted[site], theirs.Decided))
+	acknowledged[t.site] = max(acknowledged[t.site], min(voted[t.site], t.decided))
 	for s, seq := range acknowledged {
 		var entries mesh.Vector
 		entries[s] = seq
@@ -124,6 +129,12 @@ func (t *Tracker) FreshAt() mesh.Instant {
 	a := &t.acknowledged
 	return min(a[0].reached.Instant(), a[1].reached.Instant(), a[2].reached.Instant())
 }
+
+// Decided notes that this site has logged a decision at the given place. Unlike other entries, any site may acknowledge one as soon as it has applied it.
+func (t *Tracker) Decided(seq uint64) { t.decided = max(t.decided, seq) }
+
+// LastDecision is for the other sites, which give it to Probed.
+func (t *Tracker) LastDecision() uint64 { return t.decided }
 
 // Confirm takes in what another site knows to be committed, in a view that its incarnation installed.
 func (t *Tracker) Confirm(committed mesh.Vector) { t.confirmed = t.confirmed.Join(committed) }

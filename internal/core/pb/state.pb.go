@@ -10,11 +10,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -419,6 +420,7 @@ type Checkpoint struct {
 	Documents     uint64             `protobuf:"varint,7,opt,name=documents,proto3" json:"documents,omitempty"`
 	Account       []byte             `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
 	DedupRecords  []byte             `protobuf:"bytes,9,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
+	Decider       *Decider           `protobuf:"bytes,12,opt,name=decider,proto3" json:"decider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,74 @@ func (x *Checkpoint) GetDedupRecords() []byte {
 	return nil
 }
 
+func (x *Checkpoint) GetDecider() *Decider {
+	if x != nil {
+		return x.Decider
+	}
+	return nil
+}
+
+// Decider is the site that decides a shard's suggestions, and the documents that may hold requests for it.
+type Decider struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Asked         []*Decider_Asked       `protobuf:"bytes,3,rep,name=asked,proto3" json:"asked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decider) Reset() {
+	*x = Decider{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decider) ProtoMessage() {}
+
+func (x *Decider) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decider.ProtoReflect.Descriptor instead.
+func (*Decider) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Decider) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Decider) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Decider) GetAsked() []*Decider_Asked {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
 // NamedDocument is one row of a snapshot.
 type NamedDocument struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +601,7 @@ type NamedDocument struct {
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +613,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +626,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -600,7 +670,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +682,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +695,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -666,7 +736,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +748,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +761,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetView() *View {
@@ -757,7 +827,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +839,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +852,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -823,7 +893,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +905,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +918,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -875,7 +945,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +957,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +970,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -933,7 +1003,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1015,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1028,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -1021,7 +1091,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1103,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1116,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1101,7 +1171,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1183,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1196,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1147,7 +1217,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1229,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1242,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1200,7 +1270,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1282,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1295,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1254,7 +1324,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1336,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1349,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1317,7 +1387,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1399,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1412,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1391,7 +1461,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1473,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1486,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1445,7 +1515,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1527,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1540,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -1503,7 +1573,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1585,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1619,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1631,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1671,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1683,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1725,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1737,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1784,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1796,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,6 +1819,59 @@ func (x *Checkpoint_Seen) GetEntries() []uint64 {
 	return nil
 }
 
+type Decider_Asked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Doc   string                 `protobuf:"bytes,1,opt,name=doc,proto3" json:"doc,omitempty"`
+	// This version has all the document's requests.
+	Version       []uint64 `protobuf:"varint,2,rep,packed,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decider_Asked) Reset() {
+	*x = Decider_Asked{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decider_Asked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decider_Asked) ProtoMessage() {}
+
+func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decider_Asked.ProtoReflect.Descriptor instead.
+func (*Decider_Asked) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Decider_Asked) GetDoc() string {
+	if x != nil {
+		return x.Doc
+	}
+	return ""
+}
+
+func (x *Decider_Asked) GetVersion() []uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ArchiveReply_Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1759,7 +1882,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1894,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1907,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -1850,7 +1973,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\"%\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xb5\x02\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xe3\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -1861,9 +1984,17 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04seen\x18\x06 \x03(\v2\x1a.quillmesh.Checkpoint.SeenR\x04seen\x12\x1c\n" +
 	"\tdocuments\x18\a \x01(\x04R\tdocuments\x12\x18\n" +
 	"\aaccount\x18\b \x01(\fR\aaccount\x12#\n" +
-	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x1a \n" +
+	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x12,\n" +
+	"\adecider\x18\f \x01(\v2\x12.quillmesh.DeciderR\adecider\x1a \n" +
 	"\x04Seen\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"\x9f\x01\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\x96\x01\n" +
+	"\aDecider\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
+	"\x05asked\x18\x03 \x03(\v2\x18.quillmesh.Decider.AskedR\x05asked\x1a3\n" +
+	"\x05Asked\x12\x10\n" +
+	"\x03doc\x18\x01 \x01(\tR\x03doc\x12\x18\n" +
+	"\aversion\x18\x02 \x03(\x04R\aversion\"\x9f\x01\n" +
 	"\rNamedDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bdocument\x18\x02 \x01(\v2\x13.quillmesh.DocumentR\bdocument\x12\x15\n" +
@@ -1948,7 +2079,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -1956,59 +2087,63 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document)(nil),           // 3: quillmesh.Document
 	(*Tombstone)(nil),          // 4: quillmesh.Tombstone
 	(*Checkpoint)(nil),         // 5: quillmesh.Checkpoint
-	(*NamedDocument)(nil),      // 6: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 7: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 8: quillmesh.Snapshot
-	(*Chunk)(nil),              // 9: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 10: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 11: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 12: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 13: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 14: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 15: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 16: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 17: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 18: quillmesh.IDRow
-	(*IDRequest)(nil),          // 19: quillmesh.IDRequest
-	(*IDReply)(nil),            // 20: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 21: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 22: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 23: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 24: quillmesh.Document.Gap
-	(*Checkpoint_Seen)(nil),    // 25: quillmesh.Checkpoint.Seen
-	(*ArchiveReply_Block)(nil), // 26: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 27: quillmesh.View
+	(*Decider)(nil),            // 6: quillmesh.Decider
+	(*NamedDocument)(nil),      // 7: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 8: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 9: quillmesh.Snapshot
+	(*Chunk)(nil),              // 10: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 11: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 12: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 13: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 14: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 15: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 16: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 17: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 18: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 19: quillmesh.IDRow
+	(*IDRequest)(nil),          // 20: quillmesh.IDRequest
+	(*IDReply)(nil),            // 21: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 22: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 23: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 24: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 25: quillmesh.Document.Gap
+	(*Checkpoint_Seen)(nil),    // 26: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 27: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 28: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 29: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	21, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	22, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	23, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	22, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	23, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	24, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	24, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	25, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	3,  // 10: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	4,  // 11: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	27, // 12: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	6,  // 13: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 14: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	9,  // 15: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	9,  // 16: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 17: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 18: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	9,  // 19: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 20: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	26, // 21: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	18, // 22: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	18, // 23: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	26, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	6,  // 10: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	27, // 11: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 12: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	4,  // 13: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	29, // 14: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	7,  // 15: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 16: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	10, // 17: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	10, // 18: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 19: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 20: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	10, // 21: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 22: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	28, // 23: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	19, // 24: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	19, // 25: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2023,7 +2158,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type Progress struct {
 	Archived  mesh.Vector // its disk has the dedup records up to these
 	// Recoverable is the entries whose effect could be had from its disk alone. It is zero while that lacks some texts.
 	Recoverable mesh.Vector
+	// Decided is the place in its own log of the last decision about a suggestion that this incarnation made.
+	Decided uint64
 }
 
 // CoversFor reports whether this replica alone is proof that nothing acknowledged is lost with the given site's disk.
@@ -66,6 +68,7 @@ func (p *Progress) Write(w *wire.Writer) {
 	for _, v := range [...]mesh.Vector{p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived, p.Recoverable} {
 		w.Vector(v)
 	}
+	w.Uint(p.Decided)
 	w.EmptyExtension()
 }
 
@@ -79,7 +82,7 @@ func ReadProgress(r *wire.Reader) Progress {
 		*flag = bits&(1<<i) != 0
 	}
 	p.Trimmed, p.Held, p.Voted, p.Committed, p.Archived = r.Vector(), r.Vector(), r.Vector(), r.Vector(), r.Vector()
-	p.Recoverable = r.Vector()
+	p.Recoverable, p.Decided = r.Vector(), r.Uint()
 	r.SkipExtension()
 	return p
 }

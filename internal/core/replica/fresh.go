@@ -10,7 +10,7 @@ func (r *Replica) probedForFreshness(site mesh.Site, status *Status, sentAt mesh
 	if !r.view.IsQuorumWith(site, &status.State) {
 		return
 	}
-	theirs := freshness.Tally{Installed: status.State.Installed, Voted: status.Voted, Committed: status.Committed, Recovering: !status.Sound}
+	theirs := freshness.Tally{Installed: status.State.Installed, Voted: status.Voted, Committed: status.Committed, Decided: status.Decided, Recovering: !status.Sound}
 	r.fresh.Probed(site, sentAt, r.tally(), theirs)
 }
 

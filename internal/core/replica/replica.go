@@ -138,6 +138,7 @@ func (r *Replica) assembleState() (err error) {
 		Site: config.Site, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
+		MaxOutdated: tuning.MaxOutdated,
 	})
 	return err
 }
@@ -150,7 +151,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
 		Site: site, Learner: r.config.Learner, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
-		QuotaShort:   func() bool { return r.state.Account.Short(r.service.PoolInputs()) },
+		WaitsFor:     func(absent mesh.Site) bool { return r.service.WaitsFor(absent) },
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },
 		SendRefusal:  func(to mesh.SiteSet, ballot view.Ballot) { r.tell(to, &refusal{ballot}) },
 		Timeout:      tuning.ViewChangeTimeout, Retry: tuning.Retry, Silence: tuning.Silence, DropAfter: tuning.DropAfter, RetireAfter: tuning.RetireAfter,

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -14,6 +16,7 @@ import (
 type (
 	Request     = service.Request
 	Edit        = service.Edit
+	Verdict     = service.Verdict
 	Create      = service.Create
 	Read        = service.Read
 	List        = service.List
@@ -61,6 +64,20 @@ func (l serviceLog) MayChangeView() bool                { return !l.r.logs.Open(
 // committed entries. But it knows nothing of later views, which this process may go on following after it has been replaced.
 func (l serviceLog) MayAcknowledge(site mesh.Site, seq uint64) bool {
 	return l.r.view.Installed() && l.r.fresh.MayAcknowledge(shardlog.Dot{Site: site, Seq: seq})
+}
+
+// MayAcknowledgeDecisions needs no word from a second site, because the decider's probes say where its decisions end.
+func (l serviceLog) MayAcknowledgeDecisions() bool { return l.r.view.Installed() }
+
+func (l serviceLog) AppendDecision(e *entry.Entry) {
+	l.r.append(e)
+	l.r.fresh.Decided(l.r.logs.Held()[l.r.config.Site])
+}
+
+// MuchNearer leaves a margin, so that sites at about the same distance do not pass the deciding back and forth.
+func (l serviceLog) MuchNearer(site, than mesh.Site) bool {
+	h := l.r.health
+	return h.Up().Has(site) && (!h.Up().Has(than) || h.RoundTrip(than) > h.RoundTrip(site)*5/4+5*time.Millisecond)
 }
 
 func (l serviceLog) HasRecentNews() bool {

@@ -33,6 +33,7 @@ type Tuning struct {
 	ArchiveRecords  int // in one block
 	MaxUnapplied    int // of this site's entries, before edits are shed
 	ApplyBatch      int
+	MaxOutdated     int // suggestions that a document lists
 }
 
 // Standard is the tuning of every real node.
@@ -51,5 +52,5 @@ var Standard = Tuning{
 
 	PayloadBytes: bulkBytes, PayloadWait: 1500 * time.Millisecond,
 	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveRecords: 4096,
-	MaxUnapplied: 50_000, ApplyBatch: 512,
+	MaxUnapplied: 50_000, ApplyBatch: 512, MaxOutdated: 20_000,
 }

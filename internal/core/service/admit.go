@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -187,7 +188,11 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	if c.size.Inserted > 0 && t.Len(t.Version())+c.size.Inserted > maxDocument {
 		return false, s.refuseOnceFresh(c, errTooLarge)
 	}
-	if d.Weight()+c.size.Weight() > s.config.Resources.MaxWeight(c.size) {
+	maxWeight := s.config.Resources.MaxWeight(c.size)
+	if edit.Digest != "" {
+		maxWeight = s.config.Resources.MaxWeightBesideTyping()
+	}
+	if d.Weight()+c.size.Weight() > maxWeight {
 		if s.state.Docs.WindowWillShrink(d) {
 			return false, s.refuse(c, errFlooded)
 		}
@@ -230,20 +235,28 @@ func checkRange(length int, edit *Edit) *problem.Error {
 
 func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edit.ID) }
 
-func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {
+// entryOf makes an edit's entry, which is free until it is given an Op.
+func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: text.Edit{Site: s.config.Site, Base: base, Seen: d.Version(), Key: c.key, Author: edit.Author},
-		ID:   edit.ID, UnixMS: s.pool.Wall.UnixMilli(),
+		Edit: *edit.body(), ID: edit.ID, Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(),
+		Asks: slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) }),
 	}}
-	if c.large == nil {
-		e.Edit.Patches, e.Edit.Pins, e.Edit.Unpins = edit.Patches, edit.Pins, edit.Unpins
-	} else {
-		e.Edit.Payload = c.large.payload
+	if c.large != nil {
+		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload
 	}
+	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
+	return e
+}
+
+func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {
+	e := s.entryOf(c, d, edit, base)
 	if edit.Tokens == 0 && edit.Hold == "" {
 		s.log(c, e)
 	} else {
 		why = s.payForEdit(c, e, edit)
+	}
+	if c.logged && e.Edit.Asks {
+		s.nominate()
 	}
 	if c.logged && c.large == nil {
 		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes())*timePerLoggedByte, s.now())

@@ -5,6 +5,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -21,10 +22,11 @@ type Change struct {
 
 // Edited is one edit's effect on the text as the edit before it left it.
 type Edited struct {
-	ID      string
-	Author  text.Author
-	Patches []text.Patch
-	Overlap bool
+	ID       string
+	Author   text.Author
+	Patches  []text.Patch
+	Overlap  bool
+	PinKinds text.PinKinds // that it added or removed
 }
 
 // Applied is told of each entry that has been applied. It answers the request behind it, unless that is an edit, which must be merged first.
@@ -40,6 +42,10 @@ func (s *Service) Applied(e *entry.Entry) {
 	case e.Kind == entry.Note:
 		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // What it gives may be this site's to take.
 		s.answerPool(e)
+	case e.Kind == entry.Edit:
+		s.appliedEdit(e)
+	case e.Kind == entry.Nominate:
+		s.office.nominee = e.Members.Without(s.config.Site)
 	case e.Kind == entry.Create && c != nil:
 		d := s.state.Docs.Get(e.Doc)
 		s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: e.Duplicate})
@@ -78,12 +84,15 @@ func (s listener) Available() { s.Wake() }
 func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.Queued, changes []text.Change) {
 	change, watched := Change{Doc: d.Name(), Version: s.versionOf(d, at), At: at}, s.Wants(d.Name())
 	for i, edit := range edits {
+		if changes[i].PinKinds&review.RequestKinds != 0 {
+			s.noteRequests(d.Name())
+		}
 		e, tagged := edit.Tag.(*entry.Entry)
 		if tagged {
 			s.acknowledge(e, change.Version, changes[i].Overlap)
 		}
 		if repeat := tagged && e.Duplicate && len(changes[i].Patches) == 0; watched && !repeat {
-			change.Edits = append(change.Edits, Edited{edit.ID, edit.Author, changes[i].Patches, changes[i].Overlap})
+			change.Edits = append(change.Edits, Edited{edit.ID, edit.Author, changes[i].Patches, changes[i].Overlap, changes[i].PinKinds})
 		}
 	}
 	s.out.Changes = append(s.out.Changes, change)

@@ -3,12 +3,13 @@ package service
 import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Verdict, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -23,9 +24,17 @@ type Edit struct {
 	Tokens  int64
 	Hold    string // the ID of the pool.Hold that it settles, or a model call's Receipt, if any
 	Author  text.Author
+	Reason  string // why, for the history
 	Patches []text.Patch
 	Pins    []text.Pin
 	Unpins  []text.Unpin
+	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
+	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
+	Digest string
+}
+
+func (edit *Edit) setBody(body *text.Edit) {
+	edit.Patches, edit.Pins, edit.Unpins = body.Patches, body.Pins, body.Unpins
 }
 
 // body is what the edit changes.
@@ -86,6 +95,7 @@ type Answer struct {
 	Overlap   bool
 
 	OnLegalHold bool
+	Verdicts    []review.Act
 
 	Reading *Reading
 	Docs    []string

@@ -2,6 +2,7 @@
 // and keeps each request that cannot be answered yet until it can, or until its patience ends.
 //
 // An edit goes through admit.go and tokens.go into the log. When its entry has been applied and merged, outcome.go answers it.
+// The deciding site answers requests about suggestions in decide.go, and every site waits for those answers in verdict.go.
 package service
 
 import (
@@ -33,6 +34,8 @@ type Log interface {
 	Append(*entry.Entry)
 	// AwaitsOwn reports whether this site has logged an entry of that kind, and not yet applied it.
 	AwaitsOwn(entry.Kind) bool
+	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
+	AppendDecision(*entry.Entry)
 	// Overloaded reports whether committed entries arrive faster than they can be applied.
 	Overloaded() bool
 	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.
@@ -40,6 +43,8 @@ type Log interface {
 
 	// Heard is the other sites that answer.
 	Heard() mesh.SiteSet
+	// MuchNearer reports whether one other site answers much sooner than the other.
+	MuchNearer(site, than mesh.Site) bool
 	// HasRecentNews reports whether both other sites have lately been heard to work in this view.
 	HasRecentNews() bool
 	// SureAfter reports whether every entry that was committed by that moment is applied here.
@@ -48,6 +53,8 @@ type Log interface {
 	FreshAt() mesh.Instant
 	// MayAcknowledge reports whether an applied entry may be acknowledged at this site.
 	MayAcknowledge(site mesh.Site, seq uint64) bool
+	// MayAcknowledgeDecisions is MayAcknowledge for every decision that is applied here.
+	MayAcknowledgeDecisions() bool
 	// MayChangeView reports whether a view change may yet bring in entries that this site has not seen.
 	MayChangeView() bool
 }
@@ -68,6 +75,7 @@ type Config struct {
 	PayloadWait  time.Duration // after which a large edit is logged, though its payload is not everywhere yet
 	PayloadBytes int           // of patches, from which an edit is large
 	MaxWaiting   int
+	MaxOutdated  int // suggestions that a document lists
 }
 
 // Output is what the Service's caller must pass on at the end of a turn. Its slices are valid until the next.
@@ -98,6 +106,10 @@ type Service struct {
 	couldWrite bool
 	unpaid     []pool.Request // of the waiting calls
 	steerSoon  bool
+
+	awaited     awaited
+	office      office
+	nominatedAt mesh.Moment
 }
 
 // call is a request on its way to an answer.
@@ -132,7 +144,10 @@ var (
 func New(config Config) *Service { return &Service{config: config} }
 
 // SetState is called at the start, and again after a snapshot.
-func (s *Service) SetState(m *state.Machine) { s.state, s.changed = m, true }
+func (s *Service) SetState(m *state.Machine) {
+	s.state, s.changed = m, true
+	s.expireAwaited(true)
+}
 
 // SetSecret gives the shard's secret, with which versions are signed and edits hashed.
 func (s *Service) SetSecret(secret Secret) { s.signer.secret = secret }
@@ -167,8 +182,10 @@ func (s *Service) Wake() { s.woken = true }
 // Woken reports whether Serve has something to do at once.
 func (s *Service) Woken() bool { return s.woken }
 
-// Busy reports whether any request has no answer yet.
-func (s *Service) Busy() bool { return len(s.waiting)+len(s.logged) > 0 }
+// Busy reports whether any request has no answer yet, or a suggestion may wait for the decider.
+func (s *Service) Busy() bool {
+	return len(s.waiting)+len(s.logged)+len(s.awaited.inOrder) > 0 || s.state.Decider.Waiting()
+}
 
 // eagerRetries is how many waiting calls are worth trying after every change, rather than at every tick.
 const eagerRetries = 64
@@ -180,13 +197,16 @@ func (s *Service) Serve(tick bool) {
 	if tick && writable {
 		s.steer()
 	}
+	if tick {
+		s.expireAwaited(false)
+	}
 	if tick || s.woken || writable != s.couldWrite || s.changed && len(s.waiting) <= eagerRetries {
 		s.retry()
 	}
 	s.couldWrite = writable
 	for _, c := range s.submitted {
 		c.arrived = s.now()
-		if len(s.waiting) >= s.config.MaxWaiting {
+		if len(s.waiting)+len(s.awaited.inOrder) >= s.config.MaxWaiting {
 			s.refuse(c, ErrOverloaded)
 		} else {
 			s.try(c)
@@ -197,6 +217,7 @@ func (s *Service) Serve(tick bool) {
 	if s.steerSoon && writable && s.steer() {
 		s.retry()
 	}
+	s.decide(tick)
 	if tick {
 		s.expireLogged()
 	}

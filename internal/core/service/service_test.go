@@ -36,6 +36,9 @@ func (r *rig) Unwritable() (*problem.Error, bool)    { return nil, false }
 func (r *rig) MaySpeculate() bool                    { return false }
 func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
 func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.appended, e) }
+func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
+func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
+func (r *rig) MayAcknowledgeDecisions() bool         { return true }
 func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) AwaitsOwn(entry.Kind) bool             { return false }
 func (r *rig) Crowded() bool                         { return false }

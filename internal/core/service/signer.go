@@ -27,6 +27,7 @@ const (
 	hashesCluster byte = iota
 	signsVersion
 	hashesEdit
+	hashesDigest
 	signsReceipt
 )
 
@@ -91,12 +92,22 @@ func (s *signer) parse(doc, spelt string) (v document.Version, ok bool) {
 
 // key is the same for every copy of a request, wherever it was logged.
 func (s *signer) key(e *Edit, base mesh.Vector) uint64 {
+	if e.Digest != "" {
+		w := s.begin(hashesDigest)
+		w.Text(e.ID)
+		w.Text(e.Author.Name)
+		w.Text(e.Digest)
+		return s.sum()
+	}
 	document.WriteBody(s.beginKey(e, base), e.body())
 	return s.sum()
 }
 
 // keyOfEncoded is key for large patches that are already encoded.
 func (s *signer) keyOfEncoded(e *Edit, base mesh.Vector, patches []byte) uint64 {
+	if e.Digest != "" {
+		return s.key(e, base)
+	}
 	hash := siphash.New(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.secret[0]), s.secret[1]))
 	hash.Write(*s.beginKey(e, base))
 	for piece := range slices.Chunk(patches, wire.Piece) {

@@ -3,6 +3,7 @@ package service
 import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -39,6 +40,11 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 		return s.settle(c, e, debt)
 	}
 	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, LoginOf(edit.Author.Name))})
+}
+
+// WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.
+func (s *Service) WaitsFor(absent mesh.Site) bool {
+	return s.state.Account.Short(s.PoolInputs()) || s.state.Decider.Waiting() && s.state.Decider.Site() == absent
 }
 
 // pay logs an entry together with its debit, or has its call wait for tokens.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/decider"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -29,6 +30,7 @@ type Machine struct {
 	Account *pool.Account
 	Records dedup.Recent
 	Archive *dedup.Archive
+	Decider decider.State
 
 	applied   mesh.Vector
 	seen      [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
@@ -67,6 +69,9 @@ func (m *Machine) Applied() mesh.Vector { return m.applied }
 
 // View is the number of the newest view that has begun.
 func (m *Machine) View() uint64 { return m.view }
+
+// Members is the sites of that view.
+func (m *Machine) Members() mesh.SiteSet { return m.members }
 
 func (m *Machine) Timeline() document.Timeline { return m.timeline }
 
@@ -134,6 +139,10 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Docs.Create(e.Doc, m)
 			m.documents++
 		}
+	case entry.Appoint:
+		m.Decider.Appoint(e.Members.First())
+	case entry.Decided:
+		m.Decider.Decided(e.Doc, e.Edit.Base)
 	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold:
 		return m.applyToDocument(site, e)
 	}
@@ -151,6 +160,7 @@ func (m *Machine) begin(e *entry.Entry) {
 	}
 	m.view, m.members, m.timeline = e.View, e.Members, e.Timeline
 	m.Account.Begin(e.View, e.Members)
+	m.Decider.BeginView(e.Members)
 }
 
 func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
@@ -206,6 +216,9 @@ func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
 		tag = e
 	}
 	m.Docs.Apply(d, &e.Edit, tag, m)
+	if e.Edit.Asks {
+		m.Decider.Ask(d.Name(), d.Version())
+	}
 }
 
 // Freeze begins a checkpoint of all but the documents, with the given floor. It returns a function that encodes that, on any goroutine.
@@ -215,7 +228,7 @@ func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
 	m.Records.Write(&records)
 	checkpoint := &pb.Checkpoint{
 		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
-		Documents: m.documents, DedupRecords: records,
+		Documents: m.documents, DedupRecords: records, Decider: m.Decider.Proto(),
 	}
 	for _, seen := range m.seen {
 		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
@@ -236,6 +249,7 @@ func (m *Machine) decode(data []byte) error {
 	}
 	m.applied, m.floor, m.documents = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor), checkpoint.Documents
 	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
+	m.Decider = decider.StateFrom(checkpoint.Decider)
 	for site, seen := range checkpoint.Seen {
 		m.seen[site] = pb.Vector(seen.GetEntries())
 	}

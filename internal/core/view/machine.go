@@ -26,9 +26,9 @@ type Config struct {
 	Health  *health.Detector
 	Peers   *peers.Table
 
-	Now        func() mesh.Instant
-	Random     func() uint64 // unguessable, and never zero
-	QuotaShort func() bool   // whether requests are waiting for tokens that an absent member holds
+	Now      func() mesh.Instant
+	Random   func() uint64               // unguessable, and never zero
+	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
 
 	SendPromises func(to mesh.SiteSet, promises *Promises)
 	SendRefusal  func(to mesh.SiteSet, ballot Ballot)

@@ -147,7 +147,7 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 }
 
 // shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
-// Writes go on without that, so there is no hurry unless its tokens are wanted or it is to be retired.
+// Writes go on without that, so there is no hurry unless its tokens or its decisions are wanted, or it is to be retired.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence := m.Absence(site)
 	if m.config.Health.Heard().Has(site) {
@@ -164,7 +164,7 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	case absence < m.config.Silence:
 		return false
 	}
-	return absence >= m.config.DropAfter || m.retirement.asked || m.config.QuotaShort()
+	return absence >= m.config.DropAfter || m.retirement.asked || m.config.WaitsFor(site)
 }
 
 // updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.

@@ -38,6 +38,12 @@ type Node interface {
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
 	WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error)
 	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
+	Propose(ctx context.Context, p node.Proposal) (node.Proposed, error)
+	Decide(ctx context.Context, d node.Decision) (node.Decided, error)
+	Suggestions(ctx context.Context, q node.ReviewListing) (node.Suggestions, error)
+	Comment(ctx context.Context, c node.Comment) (node.Ack, error)
+	Resolve(ctx context.Context, r node.Resolution) (node.Ack, error)
+	Comments(ctx context.Context, q node.ReviewListing) (node.Comments, error)
 	Erase(ctx context.Context, doc string) error
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)

@@ -27,8 +27,8 @@ func TestCreateEditRead(t *testing.T) {
 
 	edit := `{"id":"a \"b\":1","base":"v0","tokens":7,"unknown":{"at":[null]},"patches":[{"at":0,"delete":null,"insert":"é\ud83d\ude00\u0000<","x":1}]} `
 	r.want("POST /v1/docs/a.b_c-1/edits", edit, 200,
-		`{"id":"a \"b\":1","version":"v1","tokens":7,"day":"2027-01-04T00:00:00Z","duplicate":false}`)
-	r.want("POST /v1/docs/a.b_c-1/edits", edit, 200, `{"id":"a \"b\":1","version":"v1","duplicate":true}`)
+		`{"id":"a \"b\":1","version":"v1","tokens":7,"day":"2027-01-04T00:00:00Z","duplicate":false,"state":"applied"}`)
+	r.want("POST /v1/docs/a.b_c-1/edits", edit, 200, `{"id":"a \"b\":1","version":"v1","duplicate":true,"state":"applied"}`)
 	r.want("GET /v1/docs/a.b_c-1", "", 200, `{"text":"é😀\u0000<","length":4,"version":"v1","site":"east","stale":false,`)
 	r.want("GET /v1/docs/a.b_c-1?from=1&to=2", "", 200, `{"text":"😀","length":4,`)
 	r.want("GET /v1/docs/a.b_c-1?from=9223372036854775807", "", 200, `{"text":"","length":4,`)

@@ -70,7 +70,7 @@ func (b *backupWriter) write(ctx context.Context, today time.Time) error {
 		if err == nil {
 			err = b.addDoc(ctx, doc)
 		}
-		if err != nil && !hasCode(err, problem.NoSuchDocument) { // It may have been erased since it was listed.
+		if err != nil && !problem.Has(err, problem.NoSuchDocument) { // It may have been erased since it was listed.
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -20,6 +21,8 @@ type editTerms struct {
 	Tokens      int64  `json:"tokens,omitzero" jsonschema:"the edit's cost"`
 	Reservation string `json:"reservation,omitzero" jsonschema:"the hold that this edit settles"`
 	Author      string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+	Mode        string `json:"mode,omitzero" jsonschema:"merge, which is the default; suggest; or if_unchanged"`
+	Reason      string `json:"reason,omitzero" jsonschema:"why, for reviewers and the history"`
 }
 
 type editRequest struct {
@@ -28,12 +31,14 @@ type editRequest struct {
 }
 
 type ackAnswer struct {
-	ID        string `json:"id"`
-	Version   string `json:"version"`
-	Tokens    *int64 `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
-	Day       string `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
-	Duplicate bool   `json:"duplicate"`
-	Overlap   bool   `json:"overlap,omitzero" jsonschema:"a concurrent edit rewrote the same words, and both were kept"`
+	ID        string        `json:"id"`
+	Version   string        `json:"version"`
+	Tokens    *int64        `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
+	Day       string        `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
+	Duplicate bool          `json:"duplicate"`
+	Overlap   bool          `json:"overlap,omitzero" jsonschema:"a concurrent edit rewrote the same words, and both were kept"`
+	State     node.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
+	Current   *node.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
 }
 
 // edit is the main job.
@@ -55,9 +60,12 @@ func (s *server) edit(c *call) error {
 	if err != nil {
 		return err
 	}
+	if request.mode() != review.Merge {
+		return s.propose(c.r.Context(), c, proposalOf(edit, request.mode()))
+	}
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {
-		if hasCode(err, problem.Overloaded) {
+		if problem.Has(err, problem.Overloaded) {
 			s.shed.wait()
 		}
 		return err
@@ -106,11 +114,14 @@ func (who caller) newEdit(doc string, t editTerms) (node.Edit, error) {
 	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
 		return node.Edit{}, err
 	}
+	if err := who.checkMode(t); err != nil {
+		return node.Edit{}, err
+	}
 	author, err := who.author(t)
 	if err != nil {
 		return node.Edit{}, err
 	}
-	return node.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author}, nil
+	return node.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author, Reason: t.Reason}, nil
 }
 
 var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
@@ -119,14 +130,14 @@ var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
 func (c *call) acknowledge(id string, ack node.Ack) error {
 	buffer := ackBuffers.Get().(*[512]byte)
 	defer ackBuffers.Put(buffer)
-	b := appendAck(append(buffer[:0], '{'), id, ack)
+	b := appendAck(append(buffer[:0], '{'), id, ack, node.Applied)
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(append(b, "}\n"...))
 	return nil
 }
 
 // appendAck writes the fields of an ackAnswer, without the braces.
-func appendAck(b []byte, id string, ack node.Ack) []byte {
+func appendAck(b []byte, id string, ack node.Ack, state node.State) []byte {
 	b = appendQuoted(append(b, `"id":`...), id)
 	b = appendQuoted(append(b, `,"version":`...), ack.Version)
 	if !ack.Duplicate || !ack.Day.IsZero() {
@@ -138,7 +149,7 @@ func appendAck(b []byte, id string, ack node.Ack) []byte {
 	if ack.Overlap {
 		b = append(b, `,"overlap":true`...)
 	}
-	return b
+	return append(append(append(b, `,"state":"`...), state...), '"')
 }
 
 // appendQuoted is for strings known to be valid UTF-8.

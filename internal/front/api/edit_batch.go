@@ -2,13 +2,17 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -31,18 +35,20 @@ type batchedEdit struct {
 // batchAnswer describes what editBatch writes by hand.
 type batchAnswer struct {
 	Results []struct {
-		Status     int          `json:"status" jsonschema:"what the edit would have got alone: with 200 come the fields of an acknowledgement, and otherwise those of an error"`
-		ID         string       `json:"id,omitzero"`
-		Version    string       `json:"version,omitzero"`
-		Tokens     int64        `json:"tokens,omitzero"`
-		Day        string       `json:"day,omitzero"`
-		Duplicate  bool         `json:"duplicate,omitzero"`
-		Overlap    bool         `json:"overlap,omitzero"`
-		Type       string       `json:"type,omitzero"`
-		Title      string       `json:"title,omitzero"`
-		Code       problem.Code `json:"code,omitzero"`
-		Detail     string       `json:"detail,omitzero"`
-		RetryAfter int          `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
+		Status     int           `json:"status" jsonschema:"what the edit would have got alone: with 200 or 202 come the fields of an acknowledgement, and otherwise those of an error"`
+		ID         string        `json:"id,omitzero"`
+		Version    string        `json:"version,omitzero"`
+		Tokens     int64         `json:"tokens,omitzero"`
+		Day        string        `json:"day,omitzero"`
+		Duplicate  bool          `json:"duplicate,omitzero"`
+		Overlap    bool          `json:"overlap,omitzero"`
+		State      node.State    `json:"state,omitzero"`
+		Current    *node.Wording `json:"current,omitzero"`
+		Type       string        `json:"type,omitzero"`
+		Title      string        `json:"title,omitzero"`
+		Code       problem.Code  `json:"code,omitzero"`
+		Detail     string        `json:"detail,omitzero"`
+		RetryAfter int           `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
 	} `json:"results" jsonschema:"one for each edit, in the same order"`
 }
 
@@ -60,45 +66,69 @@ func (s *server) editBatch(c *call) error {
 	if err != nil {
 		return err
 	}
-	invalid := make([]error, len(items))
-	edits := make([]node.Edit, 0, len(items))
+	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]node.Edit, 0, len(items))}
 	paid, overRate := c.who.countBatch(len(items))
 	for i, item := range items {
 		if i >= paid {
-			invalid[i] = overRate
+			batch.outcomes[i].err = overRate
 			continue
 		}
-		edit, err := c.who.batchedEdit(item)
+		edit, mode, err := c.who.batchedEdit(item)
+		batch.outcomes[i] = outcome{id: edit.ID, err: err}
 		if err != nil {
 			s.recordRefusal(c, err)
-			invalid[i] = err
 		} else {
-			edits = append(edits, edit)
+			batch.add(c.r.Context(), s.node, i, edit, mode)
 		}
 	}
 	b.recycle()
 
-	outcomes := s.node.Edits(edits)
-	results := newResults(len(invalid))
-	next := 0
-	for _, err := range invalid {
-		if err != nil {
-			results.refuse(err)
-			continue
-		}
-		if outcome := &outcomes[next]; outcome.Err != nil {
-			results.refuse(outcome.Err)
+	results := newResults(len(items))
+	for _, o := range batch.finish(s.node) {
+		if o.err != nil {
+			results.refuse(o.err)
 		} else {
-			results.acknowledge(edits[next].ID, outcome.Ack)
+			results.acknowledge(o.id, o.Proposed)
 		}
-		next++
 	}
-	if results.overloaded == len(invalid) { // An acknowledgement is never held back.
+	if results.overloaded == len(items) { // An acknowledgement is never held back.
 		s.shed.waitFor((results.overloaded + shedPerRequest - 1) / shedPerRequest)
 	}
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(results.finish())
 	return nil
+}
+
+// batch makes its plain edits together, and meanwhile each of its suggestions apart.
+type batch struct {
+	outcomes  []outcome
+	plain     []node.Edit
+	places    []int // of the plain edits among the outcomes
+	proposing sync.WaitGroup
+}
+
+type outcome struct {
+	node.Proposed
+	id  string
+	err error
+}
+
+func (b *batch) add(ctx context.Context, n Node, place int, edit node.Edit, mode review.Mode) {
+	if mode == review.Merge {
+		b.plain, b.places = append(b.plain, edit), append(b.places, place)
+		return
+	}
+	o, proposal := &b.outcomes[place], proposalOf(edit, mode)
+	b.proposing.Go(func() { o.Proposed, o.err = n.Propose(ctx, proposal) })
+}
+
+func (b *batch) finish(n Node) []outcome {
+	for i, result := range n.Edits(b.plain) {
+		o := &b.outcomes[b.places[i]]
+		o.Ack, o.State, o.err = result.Ack, node.Applied, result.Err
+	}
+	b.proposing.Wait()
+	return b.outcomes
 }
 
 // countBatch counts edits against the credential's rate, and returns how many fit, with the refusal for the rest.
@@ -115,18 +145,19 @@ func (who caller) countBatch(edits int) (paid int, err error) {
 }
 
 // batchedEdit makes the checks that the route and the handler of a single edit make.
-func (who caller) batchedEdit(item []byte) (node.Edit, error) {
+func (who caller) batchedEdit(item []byte) (node.Edit, review.Mode, error) {
 	request, err := parseBatchedEdit(item)
+	if err == nil {
+		err = checkName("document", request.Doc)
+	}
+	if err == nil {
+		err = who.permit(toEdit, request.Doc)
+	}
 	if err != nil {
-		return node.Edit{}, err
+		return node.Edit{}, 0, err
 	}
-	if err := checkName("document", request.Doc); err != nil {
-		return node.Edit{}, err
-	}
-	if err := who.permit(toEdit, request.Doc); err != nil {
-		return node.Edit{}, err
-	}
-	return who.checkedEdit(request.Doc, request.editRequest)
+	edit, err := who.checkedEdit(request.Doc, request.editRequest)
+	return edit, request.mode(), err
 }
 
 // splitBatch returns the JSON of each edit, as parts of the body. It lets through
@@ -184,9 +215,10 @@ func (r *results) separate() {
 	}
 }
 
-func (r *results) acknowledge(id string, ack node.Ack) {
+func (r *results) acknowledge(id string, result node.Proposed) {
 	r.separate()
-	r.bytes = append(appendAck(append(r.bytes, `{"status":200,`...), id, ack), '}')
+	r.bytes = strconv.AppendInt(append(r.bytes, `{"status":`...), int64(statusOfState(result.State)), 10)
+	r.bytes = append(appendProposed(append(r.bytes, ','), id, result), '}')
 }
 
 func (r *results) refuse(err error) {

@@ -30,7 +30,7 @@ func (s *server) deleteVersion(c *call) error {
 		return err
 	}
 	err := s.node.Erase(ctx, c.doc+versionMark+name)
-	if hasCode(err, problem.NoSuchDocument) {
+	if problem.Has(err, problem.NoSuchDocument) {
 		return noSuchVersion(c.doc, name)
 	} else if err != nil {
 		return err

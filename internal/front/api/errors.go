@@ -23,6 +23,8 @@ var statusOf = map[problem.Code]int{
 	problem.NotFound:         http.StatusNotFound,
 	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
 	problem.IDReused:         http.StatusConflict,
+	problem.AlreadyDecided:   http.StatusConflict,
+	problem.Outdated:         http.StatusConflict,
 	problem.NameTaken:        http.StatusConflict,
 	problem.LegalHold:        http.StatusConflict,
 	problem.LimitTooLow:      http.StatusConflict,
@@ -96,11 +98,6 @@ func asProblem(err error) *problem.Error {
 	}
 	slog.Error("request failed", "error", err)
 	return problem.New(problem.Internal, "this node failed, and has logged why: send the same request again, to any site")
-}
-
-func hasCode(err error, code problem.Code) bool {
-	p, ok := errors.AsType[*problem.Error](err)
-	return ok && p.Code == code
 }
 
 // breakOff abandons a response that has begun, so that no client can take it for a whole one.

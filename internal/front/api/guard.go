@@ -15,12 +15,13 @@ import (
 
 // right is what a route needs of its caller. A route about a document also needs that in scope.
 type right struct {
-	roles     []auth.Role // none for a route that is open to all
-	everyDoc  bool        // the answer names or affects documents beyond any narrower scope
-	ownScope  bool        // a share is not enough
-	early     bool        // needed to mend a node that cannot read the revocations yet
-	risky     bool        // and while early, only for a credential too new to have been revoked long ago
-	tokenURLs bool        // the credential may come in the URL
+	roles       []auth.Role // none for a route that is open to all
+	everyDoc    bool        // the answer names or affects documents beyond any narrower scope
+	ownScope    bool        // a share is not enough
+	early       bool        // needed to mend a node that cannot read the revocations yet
+	risky       bool        // and while early, only for a credential too new to have been revoked long ago
+	tokenURLs   bool        // the credential may come in the URL
+	changesText bool        // so it is not for a credential that may only suggest
 }
 
 var (
@@ -34,6 +35,7 @@ var (
 	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
+	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
 	toSetBudget  = right{roles: administrators}
 	toRestore    = right{roles: administrators}
@@ -98,6 +100,8 @@ func (who caller) permit(needs right, doc string) error {
 	case c == nil:
 	case !slices.Contains(needs.roles, c.Role):
 		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.roles)
+	case needs.changesText && c.SuggestOnly:
+		return problem.New(problem.Forbidden, "this credential may only suggest: ask an editor to do this")
 	case needs.everyDoc && !c.CoversAll():
 		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
 	case needs.everyDoc && len(who.walledOff()) > 0:
@@ -199,6 +203,18 @@ func (who caller) author(t editTerms) (node.Author, error) {
 }
 
 var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}
+
+// actor says who does something that costs no tokens. Without security, that is whoever the request names.
+func (who caller) actor(named string) (node.Author, error) {
+	c := who.credential
+	switch {
+	case c == nil:
+		return node.Author{Name: named}, checkPerson("author", named)
+	case named != "" && named != c.Name:
+		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
+	}
+	return node.Author{Name: c.Name, Agent: c.Role == auth.Agent}, nil
+}
 
 type meAnswer struct {
 	Name   string    `json:"name" jsonschema:"with which the caller's IDs must begin; empty without security"`

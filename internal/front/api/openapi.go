@@ -31,7 +31,17 @@ var (
 		{"at", "string", "the exact version wanted"},
 		{"fresh", "boolean", "include every edit acknowledged anywhere before now"},
 	}
-	watchParameters = []parameter{
+	reviewParameters = []parameter{
+		{"from", "integer", "only those that begin here or later"},
+		{"to", "integer", "only those that begin here or earlier"},
+		{"after", "string", "the next of the page before, or a version that the list must include"},
+		{"at", "string", "the exact version wanted"},
+		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
+		{"limit", "integer", "at most 1,000; 100 if absent"},
+	}
+	suggestionsParameters = slices.Concat(reviewParameters, []parameter{{"author", "string", "only this author's"}})
+	actorParameters       = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
+	watchParameters       = []parameter{
 		{"since", "string", "the version to start from; without it a reset comes first"},
 		{"from", "integer", "the start of a range to follow, in code points; its events then have from, and their offsets count from there"},
 		{"to", "integer", "the end of that range"},
@@ -119,6 +129,9 @@ func (r route) operation() object {
 	case createAnswer:
 		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
 		responses["200"] = object{"description": "It existed", "content": contentOf(r.answer)}
+	case ackAnswer:
+		responses["200"] = object{"description": "Applied", "content": contentOf(r.answer)}
+		responses["202"] = object{"description": "Recorded as a suggestion", "content": contentOf(r.answer)}
 	default:
 		responses["200"] = object{"description": "OK", "content": contentOf(r.answer)}
 	}

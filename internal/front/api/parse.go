@@ -57,6 +57,10 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 			edit.Reservation = p.text("reservation")
 		case "author":
 			edit.Author = p.text("author")
+		case "mode":
+			edit.Mode = p.text("mode")
+		case "reason":
+			edit.Reason = p.text("reason")
 		case "patches":
 			for p.open('[', "patches must be an array"); p.more(']'); {
 				edit.Patches = append(edit.Patches, p.patch())

@@ -5,6 +5,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -47,6 +48,13 @@ func (s *server) routes() []route {
 		{"POST /v1/docs/{doc}/replace", toEdit, unaudited, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
 		{"POST /v1/docs/{doc}/reservations", toReserve, unaudited, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
 		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, unaudited, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
+
+		{"GET /v1/docs/{doc}/suggestions", toRead, opens, s.suggestions, "listSuggestions", "List the undecided suggestions, in pages", suggestionsParameters, nil, suggestionsAnswer{}},
+		{"POST /v1/docs/{doc}/suggestions/{id}/accept", toDecide, unaudited, s.decide(review.Accepted), "accept", "Accept a suggestion, at most once", actorParameters, nil, decisionAnswer{}},
+		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toDecide, unaudited, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, nil, decisionAnswer{}},
+		{"GET /v1/docs/{doc}/comments", toRead, opens, s.comments, "listComments", "List comments with their replies, in pages", reviewParameters, nil, commentsAnswer{}},
+		{"POST /v1/docs/{doc}/comments", toEdit, unaudited, s.comment, "comment", "Comment on a range, or reply to a comment, exactly once", nil, commentRequest{}, commentAnswer{}},
+		{"POST /v1/docs/{doc}/comments/{id}/resolve", toEdit, unaudited, s.resolve, "resolve", "Mark a comment as dealt with", actorParameters, nil, resolvedAnswer{}},
 
 		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
 		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},

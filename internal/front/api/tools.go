@@ -5,6 +5,7 @@ import (
 	"math"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -109,13 +110,16 @@ func (s *server) replace(c *call) error {
 
 	ctx, cancel := c.deadline()
 	defer cancel()
+	if request.mode() != review.Merge {
+		return s.proposeReplacement(ctx, c, edit, request)
+	}
 	var ack node.Ack
 	at, err := s.locate(ctx, c.who, c.doc, request)
 	switch {
 	case err == nil:
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
 		ack, err = s.editInTime(ctx, edit)
-	case hasCode(err, problem.VersionTooOld):
+	case problem.Has(err, problem.VersionTooOld):
 		ack, err = s.recall(ctx, edit, err)
 	}
 	if err != nil {
@@ -140,10 +144,10 @@ func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node
 	edit.Tokens, edit.Hold, edit.Patches = 0, "", []node.Patch{{At: maxOffset, Delete: 1}}
 	ack, err := s.editInTime(ctx, edit)
 	switch {
-	case hasCode(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
+	case problem.Has(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
 		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
 		return node.Ack{Version: text.Version, Duplicate: true}, err
-	case hasCode(err, problem.OutOfRange):
+	case problem.Has(err, problem.OutOfRange):
 		return node.Ack{}, tooOld
 	}
 	return ack, err

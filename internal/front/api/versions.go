@@ -64,7 +64,7 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 		read.Fresh = true
 		stored, err = s.node.Read(ctx, read)
 	}
-	if hasCode(err, problem.NoSuchDocument) || err == nil && stored.Length == 0 {
+	if problem.Has(err, problem.NoSuchDocument) || err == nil && stored.Length == 0 {
 		return versionAnswer{}, noSuchVersion(doc, name)
 	} else if err != nil {
 		return versionAnswer{}, err
@@ -125,11 +125,11 @@ func (s *server) nameVersionAs(c *call, author string) error {
 
 	// Look first, so that a retry succeeds even when its version has grown too old to read.
 	named, err := s.readVersion(ctx, c.doc, wanted.Name, false)
-	if hasCode(err, problem.NoSuchVersion) {
+	if problem.Has(err, problem.NoSuchVersion) {
 		if err = s.writeVersion(ctx, c.who, c.doc, wanted); err == nil {
 			named, err = s.readVersion(ctx, c.doc, wanted.Name, false)
 		}
-		if hasCode(err, problem.NoSuchVersion) {
+		if problem.Has(err, problem.NoSuchVersion) {
 			err = problem.New(problem.Behind, "someone else is taking this name: ask again")
 		}
 	}
@@ -177,10 +177,10 @@ func (s *server) writeVersion(ctx context.Context, who caller, doc string, l lab
 		return err
 	}
 	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+original.Text)
-	if hasCode(err, problem.IDReused) {
+	if problem.Has(err, problem.IDReused) {
 		return nil
 	}
-	if hasCode(err, problem.NoSuchDocument) {
+	if problem.Has(err, problem.NoSuchDocument) {
 		return problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
 	}
 	if err == nil {
@@ -223,7 +223,7 @@ func (s *server) versions(c *call) error {
 		version, err := s.readVersion(ctx, c.doc, name, false)
 		if err == nil {
 			answer.Versions = append(answer.Versions, version.label)
-		} else if !hasCode(err, problem.NoSuchVersion) {
+		} else if !problem.Has(err, problem.NoSuchVersion) {
 			return err
 		}
 	}
@@ -238,7 +238,7 @@ func (s *server) eachVersion(ctx context.Context, doc string) iter.Seq2[versionA
 			if err == nil {
 				version, err = s.readVersion(ctx, doc, strings.TrimPrefix(hidden, doc+versionMark), true)
 			}
-			if !hasCode(err, problem.NoSuchVersion) && !yield(version, err) {
+			if !problem.Has(err, problem.NoSuchVersion) && !yield(version, err) {
 				return
 			}
 		}

@@ -51,6 +51,8 @@ type Grant struct {
 	Reads []string `json:"reads,omitempty"`
 	// Groups are for shares and walls.
 	Groups []string `json:"groups,omitempty"`
+	// SuggestOnly lets the holder record suggestions and comments, but change no text.
+	SuggestOnly bool `json:"suggest_only,omitempty"`
 	// Rate is in requests a second, with bursts of as many. Connections bounds the open requests.
 	Rate        int `json:"rate,omitempty"`
 	Connections int `json:"connections,omitempty"`

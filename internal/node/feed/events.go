@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -89,11 +90,32 @@ func appendHead(b []byte, event, version string) []byte {
 	return appendString(append(b, "\ndata: {\"version\":"...), version)
 }
 
+// appendSubject names an edit, and the lists that it changed. An accepted suggestion goes by its own ID.
+// What only records or decides something gives that as its subject instead, so that an ID still stands for one change of the text.
+func appendSubject(b []byte, e *Edit) []byte {
+	act, id := review.ParseID(e.ID)
+	field := `"id":`
+	if act != review.Accepted && e.PinKinds&review.Kinds != 0 && len(e.Patches) == 0 {
+		field = `"subject":`
+	}
+	if id != "" {
+		b = append(appendString(append(b, field...), id), ',')
+	}
+	if act != "" {
+		b = append(appendString(append(b, `"act":`...), string(act)), ',')
+	}
+	if e.PinKinds&review.SuggestionKinds != 0 {
+		b = append(b, `"suggestions":true,`...)
+	}
+	if e.PinKinds&review.CommentKinds != 0 {
+		b = append(b, `"comments":true,`...)
+	}
+	return b
+}
+
 func appendEdit(b []byte, e *Edit) []byte {
 	b = append(b, '{')
-	if e.ID != "" {
-		b = append(appendString(append(b, `"id":`...), e.ID), ',')
-	}
+	b = appendSubject(b, e)
 	if e.Author.Name != "" {
 		b = append(appendString(append(b, `"author":`...), e.Author.Name), ',')
 	}

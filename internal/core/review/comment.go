@@ -1,0 +1,152 @@
+package review
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Remark is what one person said: a comment, or a reply to one.
+type Remark struct {
+	ID     string
+	Author text.Author
+	UnixMS int64
+	Text   string
+	Extra  string // means nothing here. It keeps what a Word file said of the remark.
+}
+
+// Comment is a remark about a range of the text.
+type Comment struct {
+	Remark
+	Range           // empty once its words are gone
+	Quote    string // the words as its author saw them
+	Replies  []Remark
+	Resolved bool
+}
+
+// MaxQuote is how many code points of a comment's words are kept with it.
+const MaxQuote = 16 << 10
+
+// Quote returns what a comment on a range keeps of it.
+func (t Text) Quote(r Range) string { return t.slice(t.at, r.From, min(r.To, r.From+MaxQuote)) }
+
+// Pins records a comment, with any replies. They must be added by one edit, one after the other.
+func (c *Comment) Pins() []text.Pin {
+	bounds := around(c.Range, commentStart, commentEnd)
+	bounds[0].Data = c.encode(c.ID, c.Quote)
+	pins := bounds[:]
+	for _, reply := range c.Replies {
+		pins = append(pins, ReplyPin(c.ID, reply))
+	}
+	if c.Resolved {
+		pins = append(pins, ResolvedPin(c.ID))
+	}
+	return pins
+}
+
+// ReplyPin records a reply. Replies are listed by their times, and those that one edit adds at one time stay in order.
+func ReplyPin(comment string, reply Remark) text.Pin {
+	return text.Pin{Kind: commentReply, Data: reply.encode(comment, "")}
+}
+
+// ResolvedPin marks a comment as resolved.
+func ResolvedPin(comment string) text.Pin {
+	var w wire.Writer
+	writeShort(&w, comment)
+	return text.Pin{Kind: commentResolved, Data: string(w)}
+}
+
+// Thread is what a reply or a resolution needs to know of a comment.
+type Thread struct {
+	Comment  string
+	Replies  int
+	Resolved bool
+}
+
+// Thread finds the comment that has an ID, or that has a reply with that ID.
+func (t Text) Thread(id string) (thread Thread, found bool) {
+	for start := range t.pinsFrom(0, commentStart) {
+		found = found || commentOf(start) == id
+	}
+	thread.Comment = id
+	if !found {
+		thread.Comment, found = t.commentOfReply(id)
+	}
+	for pin := range t.replies() {
+		if commentOf(pin) != thread.Comment {
+			continue
+		}
+		if pin.Kind == commentResolved {
+			thread.Resolved = true
+		} else {
+			thread.Replies++
+		}
+	}
+	return thread, found
+}
+
+func (t Text) commentOfReply(id string) (comment string, found bool) {
+	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentReply)) {
+		reply, _ := decodeRemark(pin.Data)
+		if reply.ID == id {
+			return commentOf(pin), true
+		}
+	}
+	return "", false
+}
+
+// replies yields the pins of all replies and resolutions.
+func (t Text) replies() iter.Seq[text.PlacedPin] {
+	return t.pins(t.at, 0, 0, text.KindsOf(commentReply, commentResolved))
+}
+
+func commentOf(pin text.PlacedPin) string {
+	comment, _ := cutShort(pin.Data)
+	return comment
+}
+
+// Comments lists a page of the comments, in the order of the text.
+func (t Text) Comments(page *Page) (list []*Comment) {
+	byEnd, byID := map[text.PinID]*Comment{}, map[string]*Comment{}
+	for start := range t.pins(t.at, page.Within.From, page.Within.To, text.KindsOf(commentStart)) {
+		taken := page.takes(start)
+		if page.More {
+			break
+		}
+		if !taken {
+			continue
+		}
+		c := &Comment{Range: Range{start.At, start.At}}
+		c.Remark, c.Quote = decodeRemark(start.Data)
+		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c
+	}
+	for end := range t.pinsFrom(page.Within.From, commentEnd) {
+		if c := byEnd[end.ID]; c != nil {
+			c.To = max(c.From, end.At)
+		}
+	}
+	t.addReplies(byID, page)
+	return list
+}
+
+func (t Text) addReplies(comments map[string]*Comment, page *Page) {
+	pins := slices.Collect(t.replies())
+	slices.SortFunc(pins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID, b.ID) })
+	for _, pin := range pins {
+		switch c := comments[commentOf(pin)]; {
+		case c == nil:
+		case pin.Kind == commentResolved:
+			c.Resolved = true
+		default:
+			reply, _ := decodeRemark(pin.Data)
+			c.Replies = append(c.Replies, reply)
+			page.Bytes += len(pin.Data)
+		}
+	}
+	for _, c := range comments {
+		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Compare(a.UnixMS, b.UnixMS) })
+	}
+}

@@ -1,0 +1,206 @@
+package review
+
+import (
+	"cmp"
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Request waits for the deciding site.
+type Request struct {
+	ID   text.PinID
+	Span Range // of its suggestion
+	data string
+}
+
+// A suggestion's own request has no data, and the suggestion's pins follow its own. A person's names what they want.
+const requestPins = 2
+
+// RequestPins asks, in a person's name, for the verdict Accepted or Rejected.
+func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
+	var w wire.Writer
+	w.Text(string(verdict))
+	w.Text(s.ID)
+	w.Text(reviewer.Name)
+	w.Bool(reviewer.Agent)
+	pins := around(s.Span(), requestStart, requestEnd)
+	pins[0].Data = string(w)
+	return pins[:]
+}
+
+// Requests lists those that no merged decision has answered.
+func (t Text) Requests() []Request {
+	var requests []Request
+	ends := map[text.PinID]int{}
+	for pin := range t.pinsFrom(0, requestStart, requestEnd) {
+		if pin.Kind == requestStart {
+			requests = append(requests, Request{pin.ID, Range{From: pin.At}, pin.Data})
+		} else {
+			ends[pin.ID] = pin.At
+		}
+	}
+	for i := range requests {
+		requests[i].Span.To = ends[requests[i].ID+1]
+	}
+	return requests
+}
+
+// Decision is the edit that answers a request. It lacks its Site, Seen and Key.
+type Decision struct {
+	text.Edit
+	Verdict Act    // Accepted, Rejected, Outdated or Cleared
+	Subject string // the ID of the suggestion
+	Reason  string // of one that is accepted
+	Settles bool   // it is about a conflict
+}
+
+// Decide answers a request, from the newest text alone. So the caller must see to it that the text has every earlier decision
+// that is about the same suggestion, or that accepts words which touch the request's. Usable says whether an edit may have some base.
+func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision {
+	t := TextOf(d, d.Version())
+	if r.data == "" {
+		return t.decideUnasked(d, r, usable)
+	}
+	fields := wire.NewReader([]byte(r.data))
+	wanted, id := Act(fields.Text()), fields.Text()
+	reviewer := text.Author{Name: fields.Text(), Agent: fields.Bool()}
+
+	s := t.Find(id, Everywhere)
+	var decision Decision
+	switch {
+	case s == nil, wanted == Accepted && s.head.Kind == outdatedHead:
+		decision = Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}
+	case wanted == Rejected:
+		decision = s.decision(Rejected)
+		decision.Author = reviewer
+	case s.Outdated:
+		decision = s.outdate()
+	default:
+		decision = s.accept()
+	}
+	return decision.answering(r, t.at)
+}
+
+// decideUnasked answers the request that came with a suggestion.
+func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision {
+	s := t.suggestionOf(r)
+	if s == nil {
+		return Decision{Verdict: Cleared}.answering(r, t.at) // A person has decided it meanwhile.
+	}
+	hasBase := usable(s.Base)
+	old := s.atBase()
+	switch {
+	case s.Outdated, hasBase && slices.ContainsFunc(old.Guards, func(g Guard) bool { return !d.Unchanged(s.Base, g.From, g.To) }):
+		return s.outdate().answering(r, t.at) // Words that were changed and changed back count as changed.
+	case hasBase:
+		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
+		return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+	}
+	return s.accept().answering(r, t.at)
+}
+
+func (t Text) suggestionOf(r Request) *Suggestion {
+	for head := range t.pins(t.at, r.Span.From, r.Span.From, text.KindsOf(openHead)) {
+		if head.ID == r.ID+requestPins {
+			s := decodeSuggestion(head)
+			t.place(s)
+			return s
+		}
+	}
+	return nil
+}
+
+// atBase is the suggestion as its author placed it.
+func (s *Suggestion) atBase() *Suggestion {
+	old := *s
+	old.Guards = slices.Clone(s.Guards)
+	for i := range old.Guards {
+		g := &old.Guards[i]
+		g.Range = Range{g.atBase, g.atBase + utf8.RuneCountInString(g.Words)}
+	}
+	old.head.At = old.Span().From
+	return &old
+}
+
+// decision removes the suggestion, and does nothing else yet.
+func (s *Suggestion) decision(verdict Act) Decision {
+	return Decision{Verdict: verdict, Subject: s.ID, Settles: s.Mode == Settle, Edit: text.Edit{Author: s.Author, Unpins: s.unpins()}}
+}
+
+func (s *Suggestion) unpins() []text.Unpin {
+	unpins := []text.Unpin{{ID: s.head.ID, At: s.head.At}}
+	for i, g := range s.Guards {
+		unpins = append(unpins, text.Unpin{ID: s.boundID(i), At: g.From}, text.Unpin{ID: s.boundID(i) + 1, At: g.To})
+	}
+	return unpins
+}
+
+// accept applies the patches in the name of their author.
+func (s *Suggestion) accept() Decision {
+	decision := s.decision(Accepted)
+	decision.Reason = s.Reason
+	growth, end := 0, 0
+	for _, g := range s.Guards {
+		for _, pin := range g.Pins {
+			pin.At += g.From + growth
+			decision.Pins = append(decision.Pins, pin)
+		}
+		for _, p := range g.Patches {
+			p.At += g.From
+			if p.At < end {
+				return s.outdate() // Its guards have come to overlap, and the log takes no such edit.
+			}
+			decision.Patches = append(decision.Patches, p)
+			growth += utf8.RuneCountInString(p.Insert) - p.Delete
+			end = p.At + p.Delete
+		}
+	}
+	return decision
+}
+
+func (s *Suggestion) outdate() Decision {
+	decision := s.decision(Outdated)
+	decision.Pins = s.pinsAs(outdatedHead, outdatedBound)
+	return decision
+}
+
+// answering completes a decision, given its request as it lies in the text at base.
+func (d Decision) answering(r Request, base mesh.Vector) Decision {
+	d.Base = base
+	d.Unpins = append(d.Unpins, text.Unpin{ID: r.ID, At: r.Span.From}, text.Unpin{ID: r.ID + 1, At: r.Span.To})
+	return d
+}
+
+// Expire removes the oldest outdated suggestions, so that no more than keep are left. They stay in the document's history.
+func (t Text) Expire(keep int) (decision Decision, tooMany bool) {
+	heads := slices.Collect(t.pinsFrom(0, outdatedHead))
+	if len(heads) <= keep {
+		return Decision{}, false
+	}
+	type dated struct {
+		index  int
+		unixMS int64
+	}
+	byAge := make([]dated, len(heads))
+	for i, head := range heads {
+		byAge[i] = dated{i, timeOf(head.Data)}
+	}
+	slices.SortStableFunc(byAge, func(a, b dated) int { return cmp.Compare(a.unixMS, b.unixMS) })
+	oldest := byAge[:len(heads)-keep]
+	slices.SortFunc(oldest, func(a, b dated) int { return a.index - b.index })
+
+	var expired []*Suggestion
+	for _, head := range oldest {
+		expired = append(expired, decodeSuggestion(heads[head.index]))
+	}
+	t.place(expired...)
+	decision = Decision{Verdict: Cleared, Edit: text.Edit{Base: t.at}}
+	for _, s := range expired {
+		decision.Unpins = append(decision.Unpins, s.unpins()...)
+	}
+	return decision, true
+}

@@ -1,0 +1,114 @@
+package review
+
+import (
+	"encoding/binary"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// The data of a pin was written by this package, so it is read without checks. Each record ends with an extension, for later fields.
+
+// header begins the data of a suggestion's head, so that a search need not decode the rest.
+type header struct {
+	mode       Mode
+	id, author string
+}
+
+// maxShort is the longest ID or name. Longer ones are cut, which only an imported file can cause.
+const maxShort = 255
+
+func headerOf(data string) header {
+	h := header{mode: Mode(data[0])}
+	h.id, data = cutShort(data[1:])
+	h.author, _ = cutShort(data)
+	return h
+}
+
+func (h header) length() int { return 3 + len(h.id) + len(h.author) }
+
+func cutShort(data string) (short, rest string) {
+	end := 1 + int(data[0])
+	return data[1:end], data[end:]
+}
+
+func writeShort(w *wire.Writer, s string) {
+	for len(s) > maxShort {
+		s = s[:bytesOf(s, maxShort/4)]
+	}
+	w.Byte(byte(len(s)))
+	*w = append(*w, s...)
+}
+
+func (s *Suggestion) encode() string {
+	w := wire.Writer{byte(s.Mode)}
+	writeShort(&w, s.ID)
+	writeShort(&w, s.Author.Name)
+	w.Bool(s.Author.Agent)
+	w.Int(s.UnixMS)
+	w.Text(s.Reason)
+	w.Text(s.Extra)
+	w.Vector(s.Base)
+	w.Text(s.Conflict)
+	w.Count(len(s.Guards))
+	for _, g := range s.Guards {
+		w.Count(g.atBase)
+		w.Text(g.Words)
+		w.Bool(g.AtStart)
+		w.Bool(g.AtEnd)
+		w.Bool(len(g.Pins) > 0)
+		document.WriteBody(&w, &text.Edit{Patches: g.Patches, Pins: g.Pins})
+	}
+	w.EmptyExtension()
+	return string(w)
+}
+
+// timeOf reads only the time from the data of a suggestion's head.
+func timeOf(data string) int64 {
+	rest := data[headerOf(data).length():]
+	r := wire.NewReader([]byte(rest[:min(len(rest), 1+binary.MaxVarintLen64)]))
+	r.Bool()
+	return r.Int()
+}
+
+// decodeSuggestion leaves the guards without their ranges.
+func decodeSuggestion(head text.PlacedPin) *Suggestion {
+	h := headerOf(head.Data)
+	r := wire.NewReader([]byte(head.Data[h.length():]))
+	s := &Suggestion{
+		ID: h.id, Mode: h.mode, Author: text.Author{Name: h.author, Agent: r.Bool()}, UnixMS: r.Int(),
+		Reason: r.Text(), Extra: r.Text(), Base: r.Vector(), Conflict: r.Text(), head: head,
+	}
+	s.Guards = make([]Guard, r.Count())
+	for i := range s.Guards {
+		g := Guard{atBase: int(r.Uint()), Words: r.Text(), AtStart: r.Bool(), AtEnd: r.Bool()}
+		var body text.Edit
+		document.ReadBody(r, &body, r.Bool())
+		g.Patches, g.Pins = body.Patches, body.Pins
+		s.Guards[i] = g
+	}
+	return s
+}
+
+// encode begins with the ID of the comment that the remark belongs to, so that a search need not decode the rest.
+func (m *Remark) encode(comment, quote string) string {
+	var w wire.Writer
+	writeShort(&w, comment)
+	w.Text(m.ID)
+	w.Text(m.Author.Name)
+	w.Bool(m.Author.Agent)
+	w.Int(m.UnixMS)
+	w.Text(m.Text)
+	w.Text(m.Extra)
+	w.Text(quote)
+	w.EmptyExtension()
+	return string(w)
+}
+
+func decodeRemark(data string) (m Remark, quote string) {
+	_, rest := cutShort(data)
+	r := wire.NewReader([]byte(rest))
+	m = Remark{ID: r.Text(), Author: text.Author{Name: r.Text(), Agent: r.Bool()}, UnixMS: r.Int(), Text: r.Text(), Extra: r.Text()}
+	return m, r.Text()
+}

@@ -1,0 +1,46 @@
+package review
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Act is what one of this package's own edits does to a suggestion or a comment. It is part of that edit's ID.
+// IDs are remembered for ever, so they also say how a suggestion was decided, long after its pins are gone.
+type Act string
+
+const (
+	// Each of these verdicts is logged at most once for a suggestion. Only Rejected may follow another, and only Outdated.
+	Accepted Act = "accepted"
+	Rejected Act = "rejected"
+	Outdated Act = "outdated"
+
+	AskedToAccept Act = "accept"
+	AskedToReject Act = "reject"
+	Resolved      Act = "resolved"
+	// Cleared removes a request that came too late, or the oldest outdated suggestions.
+	Cleared Act = "cleared"
+)
+
+// separator is in no ID that a client may choose.
+const separator = "\x1f"
+
+// VerdictID is the ID of the edit that gives a verdict. It ends as the suggestion's does, so that counted IDs are still remembered as ranges.
+func VerdictID(verdict Act, suggestion string) string {
+	return string(verdict) + separator + suggestion
+}
+
+// UniqueID is for an act that several sites may log at once, each with its own content.
+func UniqueID(act Act, subject string, nonce uint64) string {
+	return string(act) + separator + subject + separator + strconv.FormatUint(nonce, 36)
+}
+
+// ParseID gives the act of an edit, and the ID by which clients know its subject. A client's own edit has no act, and is its own subject.
+func ParseID(id string) (act Act, subject string) {
+	name, rest, found := strings.Cut(id, separator)
+	if !found {
+		return "", id
+	}
+	subject, _, _ = strings.Cut(rest, separator)
+	return Act(name), subject
+}

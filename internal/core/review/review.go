@@ -1,0 +1,109 @@
+// Package review keeps suggestions and comments as pins in a document's text. It has no state of its own:
+// it turns a request into pins, and the pins at a version back into lists.
+//
+// A suggestion leaves the text as it is. It guards some ranges, and holds the patches that would change them:
+//
+//	head     at the start of the first range, with all that the suggestion says
+//	bounds   a start and an end for each range, whose IDs follow the head's
+//
+// A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
+// That site answers each request with one edit, a decision, which removes the request (decision.go).
+//
+// A comment is a pair of pins. Replies, and the marks that resolve a comment, are pins at the start of the text.
+package review
+
+import (
+	"iter"
+	"math"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	openHead text.PinKind = 4 + iota
+	openBound
+	outdatedHead // These have kinds of their own because they pile up in busy clauses, where the others must stay quick to find.
+	outdatedBound
+	requestStart
+	requestEnd
+	commentStart
+	commentEnd
+	commentReply
+	commentResolved
+)
+
+var (
+	// SuggestionKinds and CommentKinds are the pins on which each list depends.
+	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
+	CommentKinds    = text.KindsOf(commentStart, commentReply, commentResolved)
+	// Kinds is all of this package's.
+	Kinds = text.KindsOf(commentResolved+1) - text.KindsOf(openHead)
+	// RequestKinds are the pins that the deciding site must act on.
+	RequestKinds = text.KindsOf(requestStart, requestEnd)
+)
+
+// Text is a document at one version.
+type Text struct {
+	at     mesh.Vector
+	pins   func(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
+	slice  func(at mesh.Vector, from, to int) string
+	length func(at mesh.Vector) int
+}
+
+// TextOf is for the goroutine that owns the document.
+func TextOf(d *text.Doc, at mesh.Vector) Text { return Text{at, d.Pins, d.Slice, d.Len} }
+
+// FrozenTextOf is for any goroutine.
+func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text { return Text{at, f.Pins, f.Text, f.Len} }
+
+// pinsFrom yields the pins of some kinds, from an offset to the end of the text.
+func (t Text) pinsFrom(offset int, kinds ...text.PinKind) iter.Seq[text.PlacedPin] {
+	return t.pins(t.at, offset, Everywhere.To, text.KindsOf(kinds...))
+}
+
+// Range is the code points in [From, To).
+type Range struct{ From, To int }
+
+// Everywhere is a range that has all of any text.
+var Everywhere = Range{0, math.MaxInt32}
+
+// Touches reports whether two ranges overlap or meet.
+func (r Range) Touches(other Range) bool { return r.From <= other.To && other.From <= r.To }
+
+// around returns pins that stay with a range's first and last characters, so that typing beside it stays outside.
+// Those of an empty range both stay with the next character, so that they can never cross.
+func around(r Range, start, end text.PinKind) [2]text.Pin {
+	pins := [2]text.Pin{{At: r.From, Side: text.Right, Kind: start}, {At: r.To, Side: text.Left, Kind: end}}
+	if r.From == r.To {
+		pins[1].Side = text.Right
+	}
+	return pins
+}
+
+// Page picks part of a list, and is told how that turned out.
+type Page struct {
+	Within      Range // only those that begin here count
+	Skip, Limit int
+	MaxBytes    int // ends a page early, though never before its first item
+
+	More  bool // the list goes on
+	Bytes int  // of the page's items
+
+	seen int
+}
+
+// Whole returns the page that has all of a list.
+func Whole() *Page { return &Page{Within: Everywhere, Limit: math.MaxInt, MaxBytes: math.MaxInt} }
+
+// takes reports whether the list's next item is on the page. After the page's last, it sets More.
+func (p *Page) takes(item text.PlacedPin) bool {
+	taken := p.seen - p.Skip
+	p.seen++
+	p.More = taken >= p.Limit || taken > 0 && p.Bytes >= p.MaxBytes
+	if taken < 0 || p.More {
+		return false
+	}
+	p.Bytes += len(item.Data)
+	return true
+}

@@ -1,0 +1,223 @@
+package review
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Mode says how an edit meets the changes that its author has not seen.
+type Mode uint8
+
+const (
+	Merge       Mode = iota // It is applied at once. This package has no part in it.
+	Suggest                 // It waits for a person.
+	IfUnchanged             // The deciding site applies it, unless its words have changed.
+	Settle                  // The deciding site applies it and closes a conflict, unless another edit has closed that.
+)
+
+// Suggestion is an edit that has been recorded and not applied.
+type Suggestion struct {
+	ID     string
+	Author text.Author
+	UnixMS int64
+	Reason string
+	Mode   Mode
+	Guards []Guard // in order
+	Extra  string  // means nothing here. It keeps what a Word file said of a tracked change.
+
+	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
+	Outdated bool
+
+	// Base is the version that its author read, and Conflict is what it settles. They are for the deciding site.
+	Base     mesh.Vector
+	Conflict string
+
+	head text.PlacedPin
+}
+
+// Guard is some words that must not have changed if a suggestion is to be applied, and what it does to them.
+type Guard struct {
+	Range
+	Words string // as the author saw them
+	// Patches and Pins are what acceptance adds. Their offsets count from the start of the range.
+	Patches []text.Patch
+	Pins    []text.Pin
+
+	// A pure insert guards its neighbours. Where it has none, it guards the start or the end of the text.
+	AtStart, AtEnd bool
+
+	atBase int // where the range began in the text at Base
+}
+
+// GuardOf guards the words that a patch replaces, or the two neighbours of a pure insert. It is given the length of the text, and a way to read it.
+func GuardOf(p text.Patch, length int, slice func(from, to int) string) Guard {
+	g := Guard{Range: Range{p.At, p.At + p.Delete}}
+	if p.Delete == 0 {
+		g.AtStart, g.AtEnd = p.At == 0, p.At == length
+		g.Range = Range{max(p.At-1, 0), min(p.At+1, length)}
+	}
+	g.Words = slice(g.From, g.To)
+	g.Patches = []text.Patch{{At: p.At - g.From, Delete: p.Delete, Insert: p.Insert}}
+	return g
+}
+
+// Guards is GuardOf for each of an edit's patches.
+func (t Text) Guards(patches []text.Patch) []Guard {
+	length, slice := t.length(t.at), func(from, to int) string { return t.slice(t.at, from, to) }
+	guards := make([]Guard, len(patches))
+	for i, p := range patches {
+		guards[i] = GuardOf(p, length, slice)
+	}
+	return guards
+}
+
+// Span reaches over all the guards.
+func (s *Suggestion) Span() Range {
+	span := s.Guards[0].Range
+	for _, g := range s.Guards[1:] {
+		span = Range{min(span.From, g.From), max(span.To, g.To)}
+	}
+	return span
+}
+
+// Pins records a new suggestion. Unless it waits for a person, it comes with its own request.
+// They must be added by one edit, one after the other.
+func (s *Suggestion) Pins() []text.Pin {
+	for i := range s.Guards {
+		s.Guards[i].atBase = s.Guards[i].From
+	}
+	pins := s.pinsAs(openHead, openBound)
+	if s.Mode == Suggest {
+		return pins
+	}
+	request := around(s.Span(), requestStart, requestEnd)
+	return append(request[:], pins...)
+}
+
+func (s *Suggestion) pinsAs(head, bound text.PinKind) []text.Pin {
+	pins := make([]text.Pin, 1, 1+2*len(s.Guards))
+	for _, g := range s.Guards {
+		bounds := around(g.Range, bound, bound)
+		if g.AtStart {
+			bounds[0].Side = text.Left
+		}
+		if g.AtEnd {
+			bounds[1].Side = text.Right
+		}
+		pins = append(pins, bounds[:]...)
+	}
+	// The head lies with the bound that comes first, so that a search from the head finds them all.
+	first := slices.MinFunc(pins[1:], func(a, b text.Pin) int { return 2*(a.At-b.At) + int(a.Side) - int(b.Side) })
+	pins[0] = text.Pin{At: first.At, Side: first.Side, Kind: head, Data: s.encode()}
+	return pins
+}
+
+// Change is one patch of a suggestion, as a person reads it.
+type Change struct {
+	At       int
+	Old, New string
+}
+
+// Changes lists the patches, at the version from which the suggestion was read. If it is outdated, their offsets only say roughly where.
+func (s *Suggestion) Changes() []Change {
+	var changes []Change
+	for _, g := range s.Guards {
+		rest, passed := g.Words, 0
+		for _, p := range g.Patches {
+			rest = rest[bytesOf(rest, p.At-passed):]
+			passed = p.At
+			changes = append(changes, Change{min(g.From+p.At, g.To), rest[:bytesOf(rest, p.Delete)], p.Insert})
+		}
+	}
+	return changes
+}
+
+// bytesOf measures the first n code points of s.
+func bytesOf(s string, n int) (bytes int) {
+	for ; n > 0 && bytes < len(s); n-- {
+		_, size := utf8.DecodeRuneInString(s[bytes:])
+		bytes += size
+	}
+	return bytes
+}
+
+// Suggestions lists a page of the undecided suggestions in the order of the text. Unless author is empty, it lists only theirs.
+func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
+	for head := range t.pins(t.at, page.Within.From, page.Within.To, SuggestionKinds) {
+		h := headerOf(head.Data)
+		if h.mode != Settle && (author == "" || h.author == author) && page.takes(head) {
+			list = append(list, decodeSuggestion(head))
+		}
+		if page.More {
+			break
+		}
+	}
+	t.place(list...)
+	return list
+}
+
+// Find returns the undecided suggestion that has an ID and begins within a range, or nil. It looks at every suggestion there.
+func (t Text) Find(id string, within Range) *Suggestion {
+	for head := range t.pins(t.at, within.From, within.To, SuggestionKinds) {
+		if h := headerOf(head.Data); h.id == id && h.mode != Settle {
+			s := decodeSuggestion(head)
+			t.place(s)
+			return s
+		}
+	}
+	return nil
+}
+
+// place finds the guards of some suggestions, which are in the order of the text, and compares their words.
+func (t Text) place(list ...*Suggestion) {
+	if len(list) == 0 {
+		return
+	}
+	wanted := map[text.PinID]*int{}
+	var kinds []text.PinKind
+	for _, s := range list {
+		kinds = append(kinds, s.head.Kind+1)
+		for i := range s.Guards {
+			start := s.boundID(i)
+			wanted[start], wanted[start+1] = &s.Guards[i].From, &s.Guards[i].To
+		}
+	}
+	for bound := range t.pinsFrom(list[0].head.At, kinds...) {
+		if offset := wanted[bound.ID]; offset != nil {
+			*offset = bound.At
+			delete(wanted, bound.ID)
+		}
+		if len(wanted) == 0 {
+			break
+		}
+	}
+	for _, s := range list {
+		s.Outdated = s.head.Kind == outdatedHead || slices.ContainsFunc(s.Guards, t.differs)
+	}
+}
+
+// boundID names the pin at the start of a guard. The next ID is that of its end.
+func (s *Suggestion) boundID(guard int) text.PinID { return s.head.ID + 1 + 2*text.PinID(guard) }
+
+func (t Text) differs(g Guard) bool {
+	return g.To-g.From != utf8.RuneCountInString(g.Words) || t.slice(t.at, g.From, g.To) != g.Words
+}
+
+// Counts is how many suggestions wait for a decision, leaving out those that the deciding site has found outdated.
+type Counts struct {
+	All      int
+	ByAuthor map[string]int
+}
+
+// CountOpen looks at every such suggestion.
+func (t Text) CountOpen() Counts {
+	counts := Counts{ByAuthor: map[string]int{}}
+	for head := range t.pinsFrom(0, openHead) {
+		counts.All++
+		counts.ByAuthor[headerOf(head.Data).author]++
+	}
+	return counts
+}

@@ -1,0 +1,207 @@
+package service
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/decider"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// This file is the work of the deciding site. Package decider says why one decision never contradicts another.
+
+const (
+	// decisionsPerTurn keeps one document's requests from holding up the loop.
+	decisionsPerTurn = 64
+	// restAfter is how long a document has no requests before the log is told so. It is also the least time between nominations.
+	restAfter = time.Second
+	// The outdated suggestions are counted after one in this many of them.
+	expireEvery = 256
+)
+
+// office is what this site remembers while it is the decider. It is forgotten when the term ends.
+type office struct {
+	view, term uint64
+	resigned   bool         // it has logged the appointment of another site
+	nominee    mesh.SiteSet // the site that another member would rather have
+	dockets    map[string]*docket
+	due        []string  // the documents whose requests may have changed
+	rulings    []*ruling // made, and not yet logged
+}
+
+type docket struct {
+	*decider.Docket
+	busyAt mesh.Instant // when it last held a request, or the log was told that it held none
+}
+
+// ruling is a decision on its way to the log. It waits only to look up its ID, or for its payload if it is large.
+type ruling struct {
+	decider.Ruling
+	docket *docket
+	edit   Edit
+	call   call
+}
+
+// decide does the decider's work, if that is this site.
+func (s *Service) decide(tick bool) {
+	o, state := &s.office, &s.state.Decider
+	if o.view != s.state.View() || o.term != state.Term() {
+		*o = office{view: s.state.View(), term: state.Term()}
+	}
+	if state.Site() != s.config.Site || o.resigned || !s.config.Log.Serving() || !s.config.Log.Writable() {
+		o.due = nil
+		return
+	}
+	if successor := o.nominee & s.state.Members() & s.config.Log.Heard(); successor != 0 {
+		s.config.Log.Append(&entry.Entry{Kind: entry.Appoint, Members: successor})
+		o.resigned = true
+		return
+	}
+	due := o.due
+	if tick && (state.Waiting() || len(o.dockets) > 0) {
+		due = state.Docs()
+		maps.DeleteFunc(o.dockets, func(doc string, _ *docket) bool { return !state.Asked(doc) })
+	}
+	o.due, o.nominee = nil, 0
+	for _, doc := range due {
+		if state.Asked(doc) {
+			s.decideFor(doc)
+		}
+	}
+	o.rulings = slices.DeleteFunc(o.rulings, s.logRuling)
+}
+
+// noteRequests is called when a document's requests have changed.
+func (s *Service) noteRequests(doc string) {
+	if !slices.Contains(s.office.due, doc) {
+		s.office.due = append(s.office.due, doc)
+	}
+}
+
+func (s *Service) decideFor(doc string) {
+	d := s.state.Docs.Get(doc)
+	k := s.docketOf(doc, d)
+	if d == nil { // It has been erased.
+		s.rest(doc, k, mesh.Vector{math.MaxInt64, math.MaxInt64, math.MaxInt64})
+		return
+	}
+	t, _ := s.state.Docs.Text(d, k.Since())
+	if t == nil || !t.Version().Includes(k.Since()) {
+		s.noteRequests(doc)
+		return
+	}
+	usable := func(base mesh.Vector) bool { return d.Admits(base) && !t.IsCold(base) }
+	rulings, requests := k.Decide(t, usable, decisionsPerTurn)
+	if requests == 0 {
+		s.rest(doc, k, t.Version())
+		return
+	}
+	k.busyAt = s.now()
+	if len(rulings) == decisionsPerTurn {
+		s.noteRequests(doc)
+	}
+	for _, r := range rulings {
+		s.addRuling(doc, k, r)
+		if r.Verdict == review.Outdated && s.config.Random()>>1%expireEvery == 0 {
+			s.expire(doc, k, t)
+		}
+	}
+}
+
+// docketOf keeps a docket until the document has had no request for a while.
+func (s *Service) docketOf(doc string, d *document.Document) *docket {
+	o := &s.office
+	if o.dockets[doc] == nil {
+		var applied mesh.Vector
+		if d != nil {
+			applied = d.Version()
+		}
+		if o.dockets == nil {
+			o.dockets = map[string]*docket{}
+		}
+		o.dockets[doc] = &docket{decider.NewDocket(applied), s.now()}
+	}
+	return o.dockets[doc]
+}
+
+// rest tells the log that a version holds no request, so that no decider need load the document again.
+func (s *Service) rest(doc string, k *docket, version mesh.Vector) {
+	if s.now().Sub(k.busyAt) < restAfter {
+		return
+	}
+	k.busyAt = s.now()
+	e := &entry.Entry{Kind: entry.Decided, Doc: doc}
+	e.Edit.Base = version
+	s.config.Log.Append(e)
+}
+
+func (s *Service) expire(doc string, k *docket, t *text.Doc) {
+	decision, tooMany := review.TextOf(t, t.Version()).Expire(s.config.MaxOutdated)
+	if tooMany {
+		s.addRuling(doc, k, decider.Ruling{Decision: decision})
+	}
+}
+
+func (s *Service) addRuling(doc string, k *docket, r decider.Ruling) {
+	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Reason}
+	edit.setBody(&r.Edit)
+	if r.Verdict == review.Cleared {
+		edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
+	}
+	s.office.rulings = append(s.office.rulings, &ruling{Ruling: r, docket: k, edit: edit})
+}
+
+// logRuling reports whether it is done with a ruling.
+func (s *Service) logRuling(r *ruling) (done bool) {
+	c, edit, d := &r.call, &r.edit, s.state.Docs.Get(r.edit.Doc)
+	if d == nil || !d.Admits(r.Base) {
+		r.docket.Withdraw(r.Request)
+		return true
+	}
+	if c.key == 0 && c.large == nil {
+		if r.Verdict != review.Cleared {
+			logged, _, sure := s.lookUp(edit.Doc, edit.ID)
+			if !sure {
+				return false
+			}
+			if logged { // Two suggestions have one ID, as when a site was lost while they raced. A second content would be an ID conflict.
+				edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
+			}
+		}
+		c.size = document.SizeOf(edit.body())
+		if c.size.Bytes() >= s.config.PayloadBytes {
+			s.pack(c, edit, r.Base)
+		} else {
+			c.key = s.signer.key(edit, r.Base)
+		}
+	}
+	if s.travelling(c) {
+		return false
+	}
+	if c.large != nil && !c.large.pushed() {
+		s.push(c, edit)
+		return false
+	}
+	s.config.Log.AppendDecision(s.entryOf(c, d, edit, r.Base))
+	return true
+}
+
+// nominate is called when this site has logged a request. If the third site is much nearer than the decider, it asks for that one.
+// Each such change lengthens the link that avoids the decider, so the office comes to rest at the site between the other two.
+func (s *Service) nominate() {
+	current := s.state.Decider.Site()
+	if current == s.config.Site || s.now().Since(s.nominatedAt) < restAfter || !s.config.Log.Writable() {
+		return
+	}
+	third := mesh.Third(s.config.Site, current)
+	if s.state.Members().Has(third) && s.config.Log.MuchNearer(third, current) {
+		s.nominatedAt = mesh.At(s.now())
+		s.config.Log.Append(&entry.Entry{Kind: entry.Nominate, Members: mesh.SiteSetOf(third)})
+	}
+}

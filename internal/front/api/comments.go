@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+type commentRequest struct {
+	ID      string `json:"id" jsonschema:"chosen as an edit's is, and not that of any edit"`
+	Text    string `json:"text"`
+	Base    string `json:"base,omitzero" jsonschema:"the version that from and to refer to; not for a reply"`
+	From    *int   `json:"from,omitzero"`
+	To      *int   `json:"to,omitzero"`
+	ReplyTo string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
+	Author  string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+type commentAnswer struct {
+	ID        string `json:"id"`
+	Version   string `json:"version"`
+	Duplicate bool   `json:"duplicate"`
+}
+
+func (s *server) comment(c *call) error {
+	var request commentRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	comment, err := c.checkedComment(request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	ack, err := s.node.Comment(ctx, comment)
+	if err != nil {
+		return err
+	}
+	return c.reply(commentAnswer{comment.ID, ack.Version, ack.Duplicate})
+}
+
+func (c *call) checkedComment(r commentRequest) (node.Comment, error) {
+	author, err := c.who.actor(r.Author)
+	author.Name = cmp.Or(author.Name, writerOf(r.ID))
+	comment := node.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo}
+	if err := cmp.Or(checkID(r.ID), err, c.who.checkOwns(r.ID)); err != nil {
+		return comment, err
+	}
+	switch {
+	case r.Text == "":
+		return comment, problem.New(problem.BadRequest, "a comment needs some text")
+	case r.ReplyTo != "":
+		return comment, nil
+	case r.Base == "" || r.From == nil || r.To == nil || *r.From < 0 || *r.To < *r.From:
+		return comment, problem.New(problem.BadRequest, "a comment needs base, from and to, with from not beyond to; a reply needs reply_to")
+	}
+	comment.Base, comment.Range = r.Base, review.Range{From: min(*r.From, maxOffset), To: min(*r.To, maxOffset)}
+	return comment, nil
+}
+
+type resolvedAnswer struct {
+	Resolved bool   `json:"resolved"`
+	Version  string `json:"version"`
+}
+
+func (s *server) resolve(c *call) error {
+	id, actor, err := c.subjectAndActor()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	ack, err := s.node.Resolve(ctx, node.Resolution{Doc: c.doc, Comment: id, Author: actor})
+	if err != nil {
+		return err
+	}
+	return c.reply(resolvedAnswer{true, ack.Version})
+}
+
+type commentsAnswer struct {
+	reviewPage
+	Comments []node.Thread `json:"comments"`
+}
+
+func (s *server) comments(c *call) error {
+	listing, err := c.reviewListing()
+	if err != nil {
+		return err
+	}
+	found, err := s.node.Comments(c.r.Context(), listing)
+	if err == nil {
+		err = c.chargeAnswer(found.Bytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(commentsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+}

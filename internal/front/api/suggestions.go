@@ -1,0 +1,206 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const maxReason = 2000 // bytes
+
+var modes = map[string]review.Mode{"": review.Merge, "merge": review.Merge, "suggest": review.Suggest, "if_unchanged": review.IfUnchanged}
+
+// mode is for terms that newEdit has checked.
+func (t editTerms) mode() review.Mode { return modes[t.Mode] }
+
+func (who caller) checkMode(t editTerms) error {
+	mode, known := modes[t.Mode]
+	switch {
+	case !known:
+		return problem.New(problem.BadRequest, "mode must be merge, suggest or if_unchanged")
+	case len(t.Reason) > maxReason:
+		return problem.New(problem.BadRequest, "reason must be at most %d bytes", maxReason)
+	case who.credential != nil && who.credential.SuggestOnly && mode != review.Suggest:
+		return problem.New(problem.Forbidden, `this credential may only suggest: send "mode": "suggest"`)
+	}
+	return nil
+}
+
+// proposalOf is for an edit that is given by its patches.
+func proposalOf(edit node.Edit, mode review.Mode) node.Proposal {
+	edit.Digest = node.Digest(mode, edit.Base, edit.Patches)
+	return node.Proposal{Edit: edit, Mode: mode}
+}
+
+// proposeReplacement guards all the quoted words, and changes only those that differ.
+func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit, request replaceRequest) error {
+	at, err := s.locate(ctx, c.who, c.doc, request)
+	if problem.Has(err, problem.VersionTooOld) {
+		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
+	}
+	if err != nil {
+		return err
+	}
+	edit.Digest = node.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
+	edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+	return s.propose(ctx, c, node.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(request.Old, *request.New)})
+}
+
+// trimWithin bounds the search for small differences. Larger ones are as exact.
+const trimWithin = 20 * time.Millisecond
+
+// trimmed returns patches that turn old into new, in whole words. They always change something inside the old words,
+// so that a rival which quotes the same words is outdated, even if this one only adds to their end or leaves them as they are.
+func trimmed(old, new string) []node.Patch {
+	var patches []node.Patch
+	length := utf8.RuneCountInString(old)
+	for _, c := range redline.Compare(old, new, 0, time.Now().Add(trimWithin)) {
+		p := node.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
+		patches = append(patches, p)
+	}
+	for _, p := range patches {
+		if p.Delete > 0 || 0 < p.At && p.At < length {
+			return patches
+		}
+	}
+	// All that is left is inserts at the two ends, or nothing.
+	if len(patches) == 1 && patches[0].At == length {
+		last := old[strings.LastIndexByte(old[:len(old)-1], ' ')+1:]
+		words := utf8.RuneCountInString(last)
+		return []node.Patch{{At: length - words, Delete: words, Insert: last + patches[0].Insert}}
+	}
+	if len(patches) == 1 {
+		first, _, _ := strings.Cut(old, " ")
+		first = cmp.Or(first, " ")
+		return []node.Patch{{Delete: utf8.RuneCountInString(first), Insert: patches[0].Insert + first}}
+	}
+	return []node.Patch{{Delete: length, Insert: new}}
+}
+
+func (s *server) propose(ctx context.Context, c *call, proposal node.Proposal) error {
+	result, err := s.node.Propose(ctx, proposal)
+	if err != nil {
+		return err
+	}
+	c.begin()
+	c.w.WriteHeader(statusOfState(result.State))
+	c.w.Write(append(appendProposed([]byte{'{'}, proposal.Edit.ID, result), "}\n"...))
+	return nil
+}
+
+func statusOfState(state node.State) int {
+	if state == node.Applied {
+		return http.StatusOK
+	}
+	return http.StatusAccepted
+}
+
+// appendProposed writes the fields of an ackAnswer, without the braces.
+func appendProposed(b []byte, id string, result node.Proposed) []byte {
+	b = appendAck(b, id, result.Ack, result.State)
+	if current := result.Current; current != nil {
+		b = strconv.AppendInt(append(b, `,"current":{"from":`...), int64(current.From), 10)
+		b = strconv.AppendInt(append(b, `,"to":`...), int64(current.To), 10)
+		b = append(appendQuoted(append(b, `,"text":`...), current.Text), '}')
+	}
+	return b
+}
+
+// reviewPage begins a page of suggestions or comments.
+type reviewPage struct {
+	Version     string `json:"version" jsonschema:"that the offsets refer to; the same for all the pages of a list"`
+	Stale       bool   `json:"stale"`
+	StalenessMS int64  `json:"staleness_ms"`
+	Next        string `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+}
+
+// reviewListing reads the query of such a list. Its after is a version, as for a read, or else a version and a place in its list.
+func (c *call) reviewListing() (node.ReviewListing, error) {
+	q := c.query()
+	read := q.read(c.doc)
+	listing := node.ReviewListing{
+		Doc: c.doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(),
+		Limit: q.number("limit", 100, 1, 1000), Range: review.Everywhere, Author: q.Get("author"),
+	}
+	if read.Range != nil {
+		listing.Range = review.Range(*read.Range)
+	}
+	if version, place, isNext := strings.Cut(read.After, "."); isNext {
+		skip, err := strconv.Atoi(place)
+		if err != nil || skip < 0 || version == "" {
+			q.refuse("after must be the next of the page before, or a version")
+		}
+		listing.After, listing.At, listing.Skip = "", version, skip
+	}
+	return listing, q.err
+}
+
+func pageOf(listing node.ReviewListing, page node.ReviewPage, items int) reviewPage {
+	seen := stateOf(node.Text{Staleness: page.Staleness}, 0)
+	answer := reviewPage{Version: page.Version, Stale: seen.Stale, StalenessMS: seen.StalenessMS}
+	if page.More {
+		answer.Next = page.Version + "." + strconv.Itoa(listing.Skip+items)
+	}
+	return answer
+}
+
+type suggestionsAnswer struct {
+	reviewPage
+	Suggestions []node.Suggestion `json:"suggestions"`
+}
+
+func (s *server) suggestions(c *call) error {
+	listing, err := c.reviewListing()
+	if err != nil {
+		return err
+	}
+	found, err := s.node.Suggestions(c.r.Context(), listing)
+	if err == nil {
+		err = c.chargeAnswer(found.Bytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(suggestionsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+}
+
+type decisionAnswer struct {
+	State   string `json:"state" jsonschema:"accepted or rejected"`
+	Version string `json:"version"`
+}
+
+// decide serves the route that asks for one of the two verdicts.
+func (s *server) decide(verdict review.Act) func(*call) error {
+	return func(c *call) error {
+		id, reviewer, err := c.subjectAndActor()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := c.deadline()
+		defer cancel()
+		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer})
+		if err != nil {
+			return err
+		}
+		return c.reply(decisionAnswer{string(verdict), decided.Version})
+	}
+}
+
+// subjectAndActor is for a route that acts on the {id} in its path, and has no body.
+func (c *call) subjectAndActor() (id string, actor node.Author, err error) {
+	id = c.r.PathValue("id")
+	if err := checkID(id); err != nil {
+		return "", actor, err
+	}
+	actor, err = c.who.actor(c.r.URL.Query().Get("author"))
+	return id, actor, err
+}

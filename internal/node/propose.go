@@ -1,0 +1,258 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Proposal is an edit that is recorded as a suggestion, and applied only by a decision.
+type Proposal struct {
+	Edit Edit // with its Digest
+	Mode review.Mode
+	// Trimmed is set for a replace by quotation. The edit's one patch then gives the words to guard,
+	// and these patches, whose offsets count from its start, change only those that differ.
+	Trimmed []Patch
+}
+
+// State is what has become of a Proposal.
+type State string
+
+const (
+	Applied  State = "applied"
+	Pending  State = "pending"
+	Outdated State = "outdated"
+	Rejected State = "rejected"
+)
+
+// Proposed says that a suggestion is charged and on two sites' disks.
+type Proposed struct {
+	Ack     Ack
+	State   State
+	Current *Wording // of one that is outdated, if its base is still usable
+}
+
+// Wording is what now stands in the place of a suggestion's words.
+type Wording struct {
+	From int    `json:"from"`
+	To   int    `json:"to"`
+	Text string `json:"text" jsonschema:"cut to 65,536 characters"`
+}
+
+const (
+	// A suggestion keeps the words that it guards, and the deciding site compares them on the node's loop.
+	maxGuards       = 2000
+	maxGuardedBytes = 4 << 20
+	maxWording      = 64 << 10
+
+	maxOpenByAuthor = 5000
+	maxOpen         = 50_000
+
+	// verdictWithin leaves time to answer before a node that passed the request on gives up.
+	verdictWithin = 3 * time.Second
+)
+
+var (
+	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, maxGuardedBytes)
+	errManyByAuthor   = problem.New(problem.TooLarge, "this author has %d suggestions waiting in this document: have a person decide some first", maxOpenByAuthor)
+	errManyOpen       = problem.New(problem.TooLarge, "this document has %d suggestions waiting: have a person decide some first", maxOpen)
+)
+
+// Propose records a suggestion. In the mode IfUnchanged it also waits a while for the decision.
+func (n *Node) Propose(ctx context.Context, p Proposal) (Proposed, error) {
+	if err := p.Edit.resolveHold(); err != nil {
+		return Proposed{}, err
+	}
+	return methodPropose.on(ctx, n, mesh.ShardOf(p.Edit.Doc), p)
+}
+
+func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
+	began, edit := time.Now(), p.Edit
+	var span *review.Range // at the base
+	ack, err := n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+		s, err := n.suggestionOf(p, view)
+		if err != nil {
+			return nil, err
+		}
+		span = new(s.Span())
+		return s.Pins(), nil
+	})
+	if err != nil {
+		return Proposed{}, err
+	}
+
+	result := Proposed{Ack: ack, State: Pending}
+	if p.Mode == review.IfUnchanged {
+		n.awaitState(ctx, edit, &result, verdictWithin-time.Since(began))
+	} else if ack.Duplicate {
+		n.awaitState(ctx, edit, &result, 0)
+	}
+	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
+		n.compareWords(ctx, edit, *span, &result)
+	}
+	return result, nil
+}
+
+// Digest hashes the parts of a request, for an Edit.
+func Digest(parts ...any) string {
+	var w wire.Writer
+	writeJSON(&w, parts)
+	sum := sha256.Sum256(w)
+	return string(sum[:])
+}
+
+// record makes an edit of pins alone, which it builds from the text at the edit's base. The edit must have its Digest.
+// A retry is acknowledged even if they can no longer be built.
+func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Reading) ([]text.Pin, error)) (Ack, error) {
+	a, refusal := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base})
+	if refusal == nil {
+		edit.Patches = nil
+		edit.Pins, refusal = build(a.Reading)
+		a.Reading.Text.Release()
+	} else if !problem.Has(refusal, problem.VersionTooOld) {
+		return Ack{}, refusal
+	}
+	if refusal == nil {
+		return n.editHere(ctx, edit)
+	}
+	// This edit lies beyond any text, and so can only be refused. But its ID is looked at first.
+	edit.Patches = []Patch{{At: review.Everywhere.To, Delete: 1}}
+	ack, err := n.editHere(ctx, edit)
+	if problem.Has(err, problem.OutOfRange) {
+		return Ack{}, refusal
+	}
+	return ack, err
+}
+
+func (n *Node) suggestionOf(p Proposal, view *replica.Reading) (*review.Suggestion, error) {
+	edit, bytes := &p.Edit, 0
+	for _, patch := range edit.Patches {
+		bytes += min(patch.Delete, maxGuardedBytes+1) + len(patch.Insert)
+	}
+	last, length := edit.Patches[len(edit.Patches)-1], view.Text.Len(view.At)
+	switch {
+	case last.At+last.Delete > length:
+		return nil, problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: count offsets in code points of that version", length)
+	case len(edit.Patches) > maxGuards || bytes > maxGuardedBytes:
+		return nil, errHugeSuggestion
+	}
+	if err := n.openSuggestions.admit(edit, p.Mode, view.Text); err != nil {
+		return nil, err
+	}
+	s := &review.Suggestion{
+		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
+		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
+	}
+	if p.Trimmed != nil {
+		s.Guards[0].Patches = p.Trimmed
+	}
+	return s, nil
+}
+
+// awaitState leaves the suggestion pending if no verdict can be had in time.
+func (n *Node) awaitState(ctx context.Context, edit Edit, result *Proposed, wait time.Duration) {
+	verdicts, version, err := n.verdicts(ctx, edit.Doc, edit.ID, wait, review.Accepted, review.Outdated, review.Rejected)
+	switch {
+	case err != nil || len(verdicts) == 0:
+		return
+	case slices.Contains(verdicts, review.Accepted):
+		result.State = Applied
+	case slices.Contains(verdicts, review.Outdated):
+		result.State = Outdated
+	default:
+		result.State = Rejected
+	}
+	result.Ack.Version = version
+}
+
+// verdicts says how a suggestion has been decided, once it has one of the awaited verdicts or the wait is over.
+func (n *Node) verdicts(ctx context.Context, doc, id string, wait time.Duration, awaited ...review.Act) ([]review.Act, string, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Verdict{Doc: doc, ID: id, Awaited: awaited, Wait: max(wait, 0)})
+	return a.Verdicts, a.Version, err
+}
+
+// compareWords finds out whether a pending suggestion is outdated already, and gives an outdated one the present wording.
+// The suggestion is safe whatever happens here, so a failure only leaves the result as it is.
+func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range, result *Proposed) {
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true})
+	if err != nil {
+		return
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	from, to := view.Text.Follow(view.Since, view.At, atBase.From, atBase.To)
+	if result.State == Pending {
+		s := review.FrozenTextOf(view.Text, view.At).Find(edit.ID, review.Range{From: from, To: to})
+		if s == nil || !s.Outdated {
+			return
+		}
+	}
+	result.State, result.Ack.Version = Outdated, a.Version
+	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
+}
+
+// openSuggestions bounds the suggestions that wait in each document. Counting them takes a look at each, so a count serves for a second.
+// Within that second, each site adds only its own.
+type openSuggestions struct {
+	mu    sync.Mutex
+	since time.Time
+	byDoc map[string]*openCount
+}
+
+type openCount struct {
+	once sync.Once
+	review.Counts
+}
+
+func (o *openSuggestions) admit(edit *Edit, mode review.Mode, t *text.Frozen) error {
+	count := o.countOf(edit.Doc)
+	count.once.Do(func() { count.Counts = review.FrozenTextOf(t, t.Version()).CountOpen() })
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch author := edit.Author.Name; {
+	case count.All >= maxOpen:
+		return errManyOpen
+	case author != "" && count.ByAuthor[author] >= maxOpenByAuthor:
+		return errManyByAuthor
+	case mode == review.Suggest: // The others are decided within moments, unless the deciding site is lost.
+		count.All++
+		count.ByAuthor[author]++
+	}
+	return nil
+}
+
+func (o *openSuggestions) countOf(doc string) *openCount {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if time.Since(o.since) > time.Second {
+		o.since, o.byDoc = time.Now(), map[string]*openCount{}
+	}
+	if o.byDoc[doc] == nil {
+		o.byDoc[doc] = new(openCount)
+	}
+	return o.byDoc[doc]
+}
+
+func (p *Proposal) write(w *wire.Writer, origin time.Time) {
+	p.Edit.write(w, origin)
+	w.Byte(byte(p.Mode))
+	writePatches(w, p.Trimmed)
+}
+
+func (p *Proposal) read(r *wire.Reader, origin time.Time) {
+	p.Edit.read(r, origin)
+	p.Mode = review.Mode(r.Byte())
+	if trimmed := readPatches(r); len(trimmed) > 0 {
+		p.Trimmed = trimmed
+	}
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// ReviewListing asks for a page of a document's suggestions or comments. It chooses a version as a Read does.
+type ReviewListing struct {
+	Doc         string
+	After, At   string
+	Fresh       bool
+	Caller      string // whose other heavy work this may have to wait for
+	Skip, Limit int
+	Range       review.Range // in which they begin
+	Author      string       // of suggestions, if it is set
+}
+
+// ReviewPage says where a page of such a list is from.
+type ReviewPage struct {
+	Version   string
+	Staleness time.Duration
+	More      bool
+	Bytes     int // about, of its text
+}
+
+type Suggestions struct {
+	ReviewPage
+	List []Suggestion
+}
+
+type Comments struct {
+	ReviewPage
+	List []Thread
+}
+
+// Byline says who made a suggestion or a remark, and when.
+type Byline struct {
+	ID     string    `json:"id"`
+	Author string    `json:"author"`
+	Agent  bool      `json:"agent"`
+	Time   time.Time `json:"time"`
+}
+
+func bylineOf(id string, author Author, unixMS int64) Byline {
+	return Byline{id, author.Name, author.Agent, time.UnixMilli(unixMS).UTC()}
+}
+
+type Suggestion struct {
+	Byline
+	State   State            `json:"state" jsonschema:"pending, or outdated if its words have changed"`
+	Reason  string           `json:"reason"`
+	Patches []SuggestedPatch `json:"patches"`
+}
+
+type SuggestedPatch struct {
+	At  int    `json:"at"`
+	Old string `json:"old"`
+	New string `json:"new"`
+}
+
+type Reply struct {
+	Byline
+	Text string `json:"text"`
+}
+
+type Thread struct {
+	Reply
+	From     int     `json:"from"`
+	To       int     `json:"to" jsonschema:"equal to from once its words are gone"`
+	Quote    string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
+	Resolved bool    `json:"resolved"`
+	Replies  []Reply `json:"replies"`
+}
+
+// Suggestions lists the undecided ones, in the order of the text.
+func (n *Node) Suggestions(ctx context.Context, q ReviewListing) (Suggestions, error) {
+	return listReview(ctx, n, methodSuggestions, q, func(s *Suggestions) *ReviewPage { return &s.ReviewPage })
+}
+
+// Comments lists them all, in the order of the text.
+func (n *Node) Comments(ctx context.Context, q ReviewListing) (Comments, error) {
+	return listReview(ctx, n, methodComments, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
+}
+
+// listReview adds the time of the whole call to the staleness, which is then a bound whichever node answered.
+func listReview[A any](ctx context.Context, n *Node, m method[ReviewListing, A], q ReviewListing, page func(*A) *ReviewPage) (A, error) {
+	asked := time.Now()
+	answer, _, err := m.byAnyWay(ctx, n, mesh.ShardOf(q.Doc), q)
+	page(&answer).Staleness += time.Since(asked)
+	return answer, err
+}
+
+// pageBytes is about the most text in a page, beyond its first item.
+const pageBytes = 1 << 20
+
+// readReview runs list on the chosen version, as heavy work of the caller's.
+func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
+	if err != nil {
+		return ReviewPage{}, inTime(err)
+	}
+	defer a.Reading.Text.Release()
+	page := ReviewPage{Version: a.Version, Staleness: time.Since(n.clock.timeOf(a.FreshAt))}
+	endTurn, err := n.heavyWork.take(ctx, q.Caller)
+	defer endTurn()
+	if err == nil {
+		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, MaxBytes: pageBytes}
+		list(review.FrozenTextOf(a.Reading.Text, a.Reading.At), &filled)
+		page.More, page.Bytes = filled.More, filled.Bytes
+	}
+	return page, err
+}
+
+func (n *Node) suggestionsHere(ctx context.Context, q ReviewListing) (result Suggestions, err error) {
+	result.ReviewPage, err = n.readReview(ctx, q, func(t review.Text, page *review.Page) {
+		for _, s := range t.Suggestions(page, q.Author) {
+			item := Suggestion{Byline: bylineOf(s.ID, s.Author, s.UnixMS), State: Pending, Reason: s.Reason}
+			if s.Outdated {
+				item.State = Outdated
+			}
+			for _, c := range s.Changes() {
+				item.Patches = append(item.Patches, SuggestedPatch(c))
+			}
+			result.List = append(result.List, item)
+		}
+	})
+	return result, err
+}
+
+func (n *Node) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
+	replyOf := func(m review.Remark) Reply { return Reply{bylineOf(m.ID, m.Author, m.UnixMS), m.Text} }
+	result.ReviewPage, err = n.readReview(ctx, q, func(t review.Text, page *review.Page) {
+		for _, c := range t.Comments(page) {
+			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved}
+			for _, reply := range c.Replies {
+				item.Replies = append(item.Replies, replyOf(reply))
+			}
+			result.List = append(result.List, item)
+		}
+	})
+	return result, err
+}
