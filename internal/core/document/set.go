@@ -118,6 +118,8 @@ type Document struct {
 	unindexed  []Segment // copied from another site, and not yet listed in the history
 	oldImages  bool      // the disk may hold chunks of images that the manifest no longer names
 
+	inflow *inflow // nil unless it has more usable versions than it keeps in any case
+
 	usedAt                  mesh.Instant
 	isActive, isDirty, busy bool // busy: a checkpoint is writing its record
 	erased                  bool // it has left its Set, and only jobs that were under way still refer to it

@@ -41,6 +41,7 @@ var (
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
 	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
 	errFlooded    = problem.New(problem.Overloaded, "this document's recent edits have filled its share of the node's memory: send this one again in a minute or two")
+	errTooFast    = problem.New(problem.Overloaded, "this document's edits come faster than the node's memory could keep their versions: send this one again shortly")
 	errHugeEdit   = problem.New(problem.TooLarge, "one edit, or the text of one named version, may be up to %d bytes: split the document", maxEditBytes)
 	errLogsFull   = problem.New(problem.Overloaded, "this node's memory is full of edits that have yet to reach every site: send this one again shortly")
 	errDiskFull   = problem.New(problem.Overloaded, "this node's disk is nearly full, so it takes no new edits: try another site, and tell the operator")
@@ -198,6 +199,10 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		}
 		return false, s.refuseOnceFresh(c, errTooHeavy)
 	}
+	if !c.admitted && !s.state.Docs.TakeInflow(d) {
+		return false, s.refuse(c, errTooFast)
+	}
+	c.admitted = true
 	return true, nil
 }
 

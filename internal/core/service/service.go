@@ -121,6 +121,7 @@ type call struct {
 	logged   bool // an entry stands for it
 	recalled bool // one did, so its ID was new here
 	unpaid   bool // it has had to wait for tokens
+	admitted bool // its document's rate limit has counted it
 	done     bool
 
 	key     uint64        // of an edit, once it has been worked out

@@ -1,0 +1,86 @@
+package document
+
+import (
+	"math"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A text holds every edit of the last WindowTime, so its share of memory allows only so many edits in that time. If a flood
+// could take them all at once, the document would then take none until they had expired. So edits are rate limited while
+// the room that is left could not keep up reservedShare of the rate that the memory allows for ever.
+// A shorter burst, or any steady rate that fits, is never limited.
+
+const (
+	reservedShare = 0.75
+	// inflowBurst is how much of its rate a limited document may take at once.
+	inflowBurst = 250 * time.Millisecond
+)
+
+// inflow is the rate limit of one document at one site. Each site may always take a third of the rate, and
+// more while all three together take less than the whole. The other sites' edits are counted as they are applied here.
+type inflow struct {
+	rate    float64 // in edits a second; infinite if there is no need for a limit
+	ratedAt mesh.Instant
+
+	own, common float64 // the edits that this site may take now, and that all may. The second can be a debt.
+	fromAfar    uint64  // the other sites' edits that have been counted
+	earnedAt    mesh.Instant
+}
+
+// TakeInflow reports whether a document may take another edit from this site now, and if so counts it.
+func (s *Set) TakeInflow(d *Document) bool {
+	if d.version.Sum()-d.window.watermark.Sum() <= s.tuning.WindowEdits {
+		d.inflow = nil
+		return true
+	}
+	now, fromAfar := s.now.Instant, d.version.Sum()-d.version[s.site]
+	if d.inflow == nil {
+		d.inflow = &inflow{rate: math.Inf(1), ratedAt: now.Add(-inflowBurst)}
+	}
+	f := d.inflow
+	if math.IsInf(f.rate, 1) {
+		f.own, f.common, f.fromAfar, f.earnedAt = 1, 0, fromAfar, now
+	}
+	if now.Sub(f.ratedAt) >= inflowBurst {
+		f.rate, f.ratedAt = s.allowedRate(d), now
+	}
+	return math.IsInf(f.rate, 1) || f.take(fromAfar, now)
+}
+
+func (f *inflow) take(fromAfar uint64, now mesh.Instant) bool {
+	earned, burst := f.rate*now.Sub(f.earnedAt).Seconds(), max(mesh.Sites, f.rate*inflowBurst.Seconds())
+	f.own = min(f.own+earned/mesh.Sites, burst/mesh.Sites)
+	// The debt is bounded, so that it does not outlast its flood.
+	f.common = min(max(f.common+earned-float64(fromAfar-f.fromAfar), -4*burst), burst)
+	f.fromAfar, f.earnedAt = fromAfar, now
+	switch {
+	case f.own >= 1:
+		f.own--
+	case f.common < 1:
+		return false
+	}
+	f.common--
+	return true
+}
+
+// allowedRate is infinite while a text has room to grow at the reserved rate, whenever its present versions expire. Otherwise it is that rate.
+func (s *Set) allowedRate(d *Document) float64 {
+	edits := d.version.Sum()
+	usable := edits - d.window.watermark.Sum()
+	fit := float64(usable) * float64(s.node.MaxWeight(Size{})) / float64(max(d.weight, 1)) // edits, if they all weigh alike
+	// An edit's memory is freed some time after it expires: it waits for every site's promise, and then for a sweep.
+	delay := s.tuning.WindowTime / 6
+	reserved := reservedShare * fit / (s.tuning.WindowTime + delay).Seconds()
+	held := usable // until the next candidate expires
+	for _, c := range d.window.candidates {
+		left := s.tuning.WindowTime - s.now.Instant.Sub(c.at)
+		// The newest WindowEdits are kept at any age, so waiting would not free those.
+		if left > 0 && held > s.tuning.WindowEdits && float64(held)+reserved*(left+delay).Seconds() > fit {
+			return reserved
+		}
+		held = edits - c.version.Sum()
+	}
+	return math.Inf(1)
+}
