@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
@@ -69,10 +71,14 @@ func (d directoryIO) Introduce(p *directory.Peer) { d.node.links.Add(p.ID, "") }
 func (d directoryIO) Lost(p *directory.Peer)      { d.node.calls.Abandon(p.ID) }
 func (d directoryIO) TableChanged()               { d.node.disk.tableChanged() }
 
-func (d directoryIO) Probed(shard mesh.Shard, site mesh.Site, status replica.Status, asked mesh.Instant) {
-	if h := d.node.replicas.Running(shard); h != nil {
-		h.Do(func(r *replica.Replica) { r.Probed(site, status, asked) })
+func (d directoryIO) Probed(site mesh.Site, asked mesh.Instant, statuses iter.Seq2[mesh.Shard, *replica.Status]) {
+	probes := make([]loop.Probe, 0, mesh.Shards)
+	for shard, status := range statuses {
+		if h := d.node.replicas.Running(shard); h != nil {
+			probes = append(probes, loop.Probe{Host: h, Status: status})
+		}
 	}
+	d.node.runner.Probed(site, asked, probes)
 }
 
 func (d directoryIO) Foreign(p *directory.Peer, outvoted bool) {

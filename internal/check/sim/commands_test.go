@@ -22,6 +22,7 @@ var commands = map[string]func(*scenario, command){
 	"midnight": (*scenario).midnight,
 	"show":     each(func(s *scenario, name string) { s.say("%s: %s", name, strings.Join(facts(s.named(name)), ", ")) }),
 	"audit":    (*scenario).auditAll,
+	"sleepers": (*scenario).sleepers,
 
 	"send":    func(s *scenario, c command) { s.send(c) },
 	"edit":    func(s *scenario, c command) { s.await(s.send(c)) },
@@ -351,4 +352,19 @@ func (s *scenario) takeOver(c command) {
 		site.predecessors[s.shards[0]].HandOff(mesh.Vector{})
 	}
 	s.register(site.learner)
+}
+
+// sleepers says who sleeps, and whose own claim is to be less than half a second stale.
+func (s *scenario) sleepers(command) {
+	for _, site := range s.sites {
+		h := site.process.hosted[0]
+		state, freshness := "is awake", "stale"
+		if h.asleep {
+			state = "sleeps"
+		}
+		if s.now-h.freshAt < 500*time.Millisecond {
+			freshness = "fresh"
+		}
+		s.say("%s %s, and is %s", site.process.name(), state, freshness)
+	}
 }

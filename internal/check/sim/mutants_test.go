@@ -52,6 +52,7 @@ var mutants = []mutant{
 	one("novotersballot", "core/view/proposal.go", "if p.Voters.Since.Less(state.Voters.Since) {", "if state.Voters.Sites == p.Members || p.Voters.Sites != p.Members && p.Voters.Since.Less(state.Voters.Since) {"),
 	one("noinherit", "core/view/state.go", "} else if p.Voters.Sites == p.Members {", "} else if false {"),
 	one("probeanyone", "core/replica/fresh.go", "if !r.view.IsQuorumWith(site, &status.State) {", "if false {"),
+	one("sleeps-through-news", "core/replica/sleep.go", "status == last.status || *status == *last.status", "true"),
 	one("probenoowntail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.committed.Join(peer.voted)"),
 	one("probenopeertail", "core/freshness/freshness.go", "own.voted.Join(peer.voted)", "own.voted.Join(peer.committed)"),
 	one("todayonly", "core/pool/calendar.go", "sum(r.quota), 0", "sum(c.runs[len(c.runs)-1].quota), 0"),

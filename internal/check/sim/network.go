@@ -139,9 +139,9 @@ func (p *process) answerProbe(prober *process, address replica.Address, sentAt m
 		for _, report := range reports {
 			to.board.Merge(report)
 		}
+		clock := to.Clock()
 		for i, h := range to.hosted {
-			h.Probed(p.site.id, statuses[i], sentAt)
-			h.slot.Wake()
+			h.slot.Probed(&clock, p.site.id, &statuses[i], sentAt)
 		}
 		to.turn()
 	}})

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -122,10 +123,12 @@ func (n *node) HeardClock(asked, now mesh.Instant, site mesh.Site, wall time.Tim
 	n.gate.Heard(asked, now, site, wall)
 }
 
-func (n *node) Probed(shard mesh.Shard, site mesh.Site, status replica.Status, asked mesh.Instant) {
-	if m := n.replicas.Running(shard); m != nil && m.err == nil {
-		m.Probed(site, status, asked)
-		m.slot.Wake()
+func (n *node) Probed(site mesh.Site, asked mesh.Instant, statuses iter.Seq2[mesh.Shard, *replica.Status]) {
+	clock := n.Clock()
+	for shard, status := range statuses {
+		if m := n.replicas.Running(shard); m != nil && m.err == nil {
+			m.slot.Probed(&clock, site, status, asked)
+		}
 	}
 }
 

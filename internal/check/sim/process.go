@@ -64,6 +64,7 @@ type hosted struct {
 	slot      *loop.Slot
 	shard     mesh.Shard
 	status    replica.Status
+	asleep    bool
 	freshAt   time.Duration
 	textsAt   time.Duration          // the freshness of its most stale text, which is what readers are told
 	shown     map[string]mesh.Vector // the newest version of each document that it has shown
@@ -281,12 +282,20 @@ func (h *hosted) Publish(ready *replica.Ready) {
 	if p.dead {
 		return
 	}
+	h.asleep = ready.Asleep
 	h.show(ready)
 	for _, ask := range ready.Asks {
 		p.ask(ask)
 	}
 	if ready.Probe {
 		p.probe()
+	}
+}
+
+// Freshen holds a sleeper's claim against the acknowledgements, as it would that of a step.
+func (h *hosted) Freshen(at mesh.Instant) {
+	if !h.process.dead {
+		h.show(&replica.Ready{FreshAt: at})
 	}
 }
 

@@ -10,6 +10,12 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 		return
 	}
 	r.health.Answered(site, health.Answer{SentAt: sentAt, Saving: status.Saving, Up: status.Up})
+	r.sleep.answers[site] = answer{status, sentAt}
+	r.learnFrom(site, status, sentAt)
+}
+
+// learnFrom takes in what an answer says of the view, and what it proves of freshness.
+func (r *Replica) learnFrom(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	r.fail(r.view.Probed(site, &status.Progress, &status.State, sentAt))
 	r.probedForFreshness(site, status, sentAt)
 }

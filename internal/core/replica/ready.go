@@ -57,6 +57,8 @@ type Ready struct {
 	Overloaded bool
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
+	// Asleep means that the replica has nothing to do, and takes most answers to probes without a step: see Reassure.
+	Asleep bool
 	// Wake is how soon Ready wants to be called again, even without input.
 	Wake time.Duration
 }

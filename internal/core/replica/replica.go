@@ -72,6 +72,7 @@ type Replica struct {
 	sender  *replication.Sender
 	fetcher *replication.Fetcher
 	fresh   *freshness.Tracker
+	sleep   sleep
 
 	// The parts that apply the logs, answer clients, and copy the result.
 	state       *state.Machine
@@ -178,10 +179,10 @@ func (r *Replica) Step(from Address, data []byte) error {
 }
 
 // Probed hands over another site's Status, which it read after a probe that was sent at sentAt.
-// The caller probes each site several times a second.
-func (r *Replica) Probed(site mesh.Site, status Status, sentAt mesh.Instant) {
+// The caller probes each site several times a second. The replica keeps status, which must never change.
+func (r *Replica) Probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if r.config.Shared.follows() {
-		r.inputs = append(r.inputs, func() { r.probed(site, &status, sentAt) })
+		r.inputs = append(r.inputs, func() { r.probed(site, status, sentAt) })
 	}
 }
 
@@ -208,6 +209,9 @@ func (r *Replica) MayFound(may bool) { r.view.SetMayFound(may) }
 // Ready processes the inputs and the time, and returns what is to be done.
 func (r *Replica) Ready(clock Clock) *Ready {
 	r.begin(clock)
+	if r.sleep.asleep {
+		r.wake()
+	}
 	for i := 0; i < len(r.inputs) && r.out.Err == nil; i++ {
 		r.inputs[i]()
 	}
@@ -280,6 +284,9 @@ func (r *Replica) advance(tick bool) {
 	r.trim()
 	r.startJobs()
 	r.report()
+	if tick {
+		r.fallAsleepIfSettled()
+	}
 }
 
 // report completes the turn's Ready.

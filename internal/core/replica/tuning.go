@@ -10,10 +10,11 @@ import (
 // Tuning holds a replica's timeouts and sizes. None bears on safety, though the
 // window's are promised by the contract. The simulator shrinks them to reach rare states.
 type Tuning struct {
-	Tick     time.Duration // between timer checks, while anything is under way
-	IdleTick time.Duration
-	Patience time.Duration // of a request
-	Beat     time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
+	Tick      time.Duration // between timer checks, while anything is under way
+	IdleTick  time.Duration
+	SleepTick time.Duration // short enough that a sleeper which hears nobody is awake before the Silence ends
+	Patience  time.Duration // of a request
+	Beat      time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
 
 	Silence           time.Duration // after which a site is not heard
 	FetchAfter        time.Duration // that entries known to exist may take to arrive unasked
@@ -38,7 +39,7 @@ type Tuning struct {
 
 // Standard is the tuning of every real node.
 var Standard = Tuning{
-	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, Patience: 3 * time.Second,
+	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, SleepTick: 900 * time.Millisecond, Patience: 3 * time.Second,
 	Beat: 5 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,

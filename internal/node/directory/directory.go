@@ -5,6 +5,7 @@
 package directory
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -45,8 +46,8 @@ type Environment interface {
 	Lost(*Peer)
 	// HeardClock gives a site's wall clock, as it was at some time between asked and now.
 	HeardClock(asked, now mesh.Instant, site mesh.Site, wall time.Time)
-	// Probed gives another site's status for this node's replica of a shard, if it runs one. It is called with the peer locked.
-	Probed(shard mesh.Shard, site mesh.Site, status replica.Status, asked mesh.Instant)
+	// Probed gives another site's statuses, which may be kept, for this node's replicas of some shards. It is called with the peer locked.
+	Probed(site mesh.Site, asked mesh.Instant, statuses iter.Seq2[mesh.Shard, *replica.Status])
 	// TableChanged asks for Layout to be saved.
 	TableChanged()
 	// Foreign says that a node runs on another cluster's disk. If outvoted, both other sites do, so the wrong disk is this node's.

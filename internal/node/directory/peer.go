@@ -105,6 +105,9 @@ func (p *Peer) Report(shard mesh.Shard, now mesh.Instant) (report Report, curren
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status, runs := p.tracker.Status(shard)
-	report = Report{status, p.tracker.Sent(), p.news.Leaving.Has(shard), p.news.Failing}
+	report = Report{Asked: p.tracker.Sent(), Leaving: p.news.Leaving.Has(shard), Failing: p.news.Failing}
+	if status != nil {
+		report.Status = *status
+	}
 	return report, runs && liveness.GradeOf(report.Asked, now) != liveness.Down
 }

@@ -169,11 +169,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 	if p.Site == d.site {
 		return
 	}
-	for shard := range (pong.Ping.For & layout.HostedBy(p)).Each() {
-		if status, runs := p.tracker.Status(shard); runs {
-			d.env.Probed(shard, p.Site, status, pong.Ping.Sent)
-		}
-	}
+	d.env.Probed(p.Site, pong.Ping.Sent, p.tracker.Statuses(pong.Ping.For&layout.HostedBy(p)))
 }
 
 // hearForeigner shuts out a node that runs on another cluster's disk.

@@ -75,6 +75,24 @@ func (r *Runner) Start(open func() (*replica.Replica, error), around Surrounding
 	return h
 }
 
+// Probe is another site's status for the replica of one Host.
+type Probe struct {
+	Host   *Host
+	Status *replica.Status
+}
+
+// Probed hands over the statuses in one answer to a probe, which was sent at sentAt.
+func (r *Runner) Probed(site mesh.Site, sentAt mesh.Instant, probes []Probe) {
+	r.post(func() {
+		clock := r.loop.env.Clock()
+		for _, p := range probes {
+			if slot := p.Host.owner.slot; slot != nil {
+				slot.Probed(&clock, site, p.Status, sentAt)
+			}
+		}
+	})
+}
+
 // Step hands over a message from another replica, and keeps it.
 func (h *Host) Step(from replica.Address, message []byte) { h.put(input{from: from, message: message}) }
 
@@ -247,11 +265,13 @@ func (o *owner) Publish(ready *replica.Ready) {
 	if ready.Probe {
 		o.around.Probe()
 	}
-	if !h.Condition().Serving || time.Since(o.describedAt) >= describeEvery {
+	if ready.Asleep || !h.Condition().Serving || time.Since(o.describedAt) >= describeEvery {
 		o.describedAt = time.Now()
 		h.condition.Store(new(o.replica.Condition()))
 	}
 }
+
+func (o *owner) Freshen(at mesh.Instant) { o.host.freshAt.Store(int64(at)) }
 
 // Stopped ends everything that waits on the replica.
 func (o *owner) Stopped(why error) {

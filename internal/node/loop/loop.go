@@ -48,6 +48,8 @@ type Environment interface {
 // Replica is what the loop needs of a *replica.Replica.
 type Replica interface {
 	Ready(replica.Clock) *replica.Ready
+	Probed(site mesh.Site, status *replica.Status, sentAt mesh.Instant)
+	Reassure(clock *replica.Clock, site mesh.Site, status *replica.Status, sentAt mesh.Instant) (freshAt mesh.Instant, ok bool)
 	Synced(write uint64)
 	Finish(job.Result)
 }
@@ -61,6 +63,8 @@ type Owner interface {
 	Send(replica.Envelope)
 	// Publish acts on the rest of a step: all but its status, write, messages and jobs.
 	Publish(*replica.Ready)
+	// Freshen says that the last Ready's FreshAt has moved on, though the replica has taken no step.
+	Freshen(at mesh.Instant)
 	// Stopped says that the replica will take no more steps.
 	Stopped(why error)
 	// Released follows Stopped, once none of the replica's writes or jobs can touch the disk any more.
@@ -106,6 +110,19 @@ func (l *Loop) Add(r Replica, owner Owner) *Slot {
 
 // Wake gives the replica a step in the next turn, because it has input.
 func (s *Slot) Wake() { s.woken = true }
+
+// Probed hands over another site's answer to a probe, between two turns. The replica gets a step, unless it can sleep on.
+func (s *Slot) Probed(clock *replica.Clock, site mesh.Site, status *replica.Status, sentAt mesh.Instant) {
+	s.protect(func() {
+		freshAt, asleep := s.replica.Reassure(clock, site, status, sentAt)
+		if asleep {
+			s.owner.Freshen(freshAt)
+			return
+		}
+		s.replica.Probed(site, status, sentAt)
+		s.Wake()
+	})
+}
 
 // dueAt is when the replica's next step is due.
 func (s *Slot) dueAt() mesh.Instant {

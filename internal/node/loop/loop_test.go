@@ -107,6 +107,13 @@ func (p *puppet) Feed(limit int) bool {
 	return len(p.inputs) > 0
 }
 
+func (p *puppet) Probed(mesh.Site, *replica.Status, mesh.Instant) { p.bench.note("%s probed", p.name) }
+func (p *puppet) Freshen(at mesh.Instant)                         { p.bench.note("%s fresh at %d", p.name, at) }
+
+func (p *puppet) Reassure(_ *replica.Clock, _ mesh.Site, _ *replica.Status, sentAt mesh.Instant) (mesh.Instant, bool) {
+	return sentAt, p.ready.Asleep
+}
+
 func (p *puppet) Ready(replica.Clock) *replica.Ready { return &p.ready }
 func (p *puppet) Synced(n uint64)                    { p.bench.note("synced %s%d", p.name, n) }
 func (p *puppet) Finish(job.Result)                  { p.bench.note("finish %s", p.name) }
@@ -268,4 +275,15 @@ func TestAStoppedReplicaHoldsTheDiskUntilItsWritesAndJobsEnd(t *testing.T) {
 	b.turn("")
 	b.jobs[0]()
 	b.turn("released a")
+}
+
+func TestAnAnswerToAProbeStepsOnlyThoseAwake(t *testing.T) {
+	b := newBench(t)
+	p := b.add("a", "b")
+	p[0].give(func(r *replica.Ready) { r.Asleep = true })
+	b.turn("step a")
+	for _, each := range p {
+		each.slot.Probed(new(b.Clock()), 1, new(replica.Status), 7)
+	}
+	b.turn("a fresh at 7, b probed, step b")
 }

@@ -8,6 +8,7 @@ package probe
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -88,7 +89,7 @@ type Tracker struct {
 	at       Place
 	copied   placement.Set
 	hosted   placement.Set
-	statuses [mesh.Shards]replica.Status
+	statuses [mesh.Shards]*replica.Status
 }
 
 // NewTracker takes the random run of the node that asks.
@@ -120,7 +121,7 @@ func (t *Tracker) Take(pong Pong) bool {
 	t.sent, t.at, t.hosted = ping.Sent, pong.At, pong.Hosted
 	next := pong.Statuses
 	for shard := range pong.Changed.Each() {
-		t.statuses[shard], next = next[0], next[1:]
+		t.statuses[shard], next = new(next[0]), next[1:]
 	}
 	return true
 }
@@ -128,9 +129,22 @@ func (t *Tracker) Take(pong Pong) bool {
 // Sent is a moment before the copy was read.
 func (t *Tracker) Sent() mesh.Instant { return t.sent }
 
-// Status is a replica's status, if the other node runs it and was asked about it.
-func (t *Tracker) Status(shard mesh.Shard) (replica.Status, bool) {
-	return t.statuses[shard], (t.copied & t.hosted).Has(shard)
+// Status is a replica's last known status, or nil. It never changes. It is current if the other node runs the replica, and was asked about it.
+func (t *Tracker) Status(shard mesh.Shard) (status *replica.Status, current bool) {
+	status = t.statuses[shard]
+	return status, status != nil && (t.copied & t.hosted).Has(shard)
+}
+
+// Statuses yields the current statuses among those of some shards.
+func (t *Tracker) Statuses(shards placement.Set) iter.Seq2[mesh.Shard, *replica.Status] {
+	return func(yield func(mesh.Shard, *replica.Status) bool) {
+		for shard := range shards.Each() {
+			status, current := t.Status(shard)
+			if current && !yield(shard, status) {
+				return
+			}
+		}
+	}
 }
 
 func (p Ping) Proto() *pb.Ping {
