@@ -29,7 +29,9 @@ func (s *Set) imageIsDue(d *Document) bool {
 		worthwhile += 10*s.tuning.MinReplay + decode
 	}
 	if s.now.Instant < d.settlesAt {
-		worthwhile *= 4 // At a start, the images of the first texts to be loaded would hold up the loading of the rest.
+		// At a start, the images of the first texts to be loaded would hold up the loading of the rest.
+		// And a hot document would get a new image every second or two.
+		worthwhile *= 4
 	}
 	due := d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
 	return due && !d.imaging && s.node.Disk.HasRoom(d.weight)
@@ -214,6 +216,7 @@ func (s *Set) imageIfDue(d *Document) {
 		refs, lastErr := w.Finish()
 		return job.Result{Err: errors.Join(err, lastErr), Then: func() {
 			d.imaging, d.oldImages, d.untidy = false, true, d.text != nil
+			d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 4)
 			s.activate(d)
 			if !d.lacksText() {
 				d.manifest = Manifest{version, refs, beyond(version, d.manifest.Tail), max(0, d.manifest.Replay-replayed)}

@@ -22,7 +22,7 @@ type residence struct {
 	oldBase *mesh.Vector // one does, for a version that the text keeps encoded
 	failure error        // why it cannot be loaded or merged
 
-	settlesAt mesh.Instant // until when it counts as just loaded for a client
+	settlesAt mesh.Instant // until when it counts as just loaded for a client, or as just imaged
 
 	queue  []Queued
 	merged mesh.Vector   // the version before the queue, if there is one
@@ -44,8 +44,11 @@ type Queued struct {
 }
 
 const (
-	// jobTime bounds a job that merges, unless one edit takes longer. The document's requests are served between jobs.
+	// jobTime is what counts as a short job.
 	jobTime = 4 * time.Millisecond
+	// mergeTime bounds a job that merges, unless one edit takes longer. The document's requests are served between jobs.
+	// It is long beside the wait for a core on a busy node. With shorter jobs, the merging would be starved just when it is behind.
+	mergeTime = 8 * jobTime
 	// One edit can take time in proportion to its document's weight, whatever its own size. Above inlineWeight
 	// that is too long to risk on the caller's goroutine.
 	inlineWeight = 128 << 20
@@ -253,7 +256,7 @@ func (s *Set) skipQueue(d *Document) {
 // startMerge does nothing while other jobs have the memory that this one needs.
 // If there is no room for what the text would grow to, it is unloaded instead.
 func (s *Set) startMerge(d *Document) {
-	n, expected := d.nextBatch(jobTime)
+	n, expected := d.nextBatch(mergeTime)
 	growth := 0
 	for _, q := range d.queue[:n] {
 		growth += q.size().Weight()
@@ -283,7 +286,7 @@ func (s *Set) startMerge(d *Document) {
 	t, chunks, name, stopwatch := d.text, s.tables.Chunks(), d.name, s.node.Stopwatch
 	d.text, d.inJob = nil, true
 	s.startJob(class, func() job.Result {
-		b.run(t, chunks, name, stopwatch, jobTime)
+		b.run(t, chunks, name, stopwatch, mergeTime)
 		if b.err == nil {
 			b.err = safely(func() { t.Tidy() })
 		}

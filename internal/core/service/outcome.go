@@ -83,6 +83,9 @@ func (s listener) Available() { s.Wake() }
 
 func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.Queued, changes []text.Change) {
 	change, watched := Change{Doc: d.Name(), Version: s.versionOf(d, at), At: at}, s.Wants(d.Name())
+	if watched {
+		change.Edits = make([]Edited, 0, len(edits))
+	}
 	for i, edit := range edits {
 		if changes[i].PinKinds&review.RequestKinds != 0 {
 			s.noteRequests(d.Name())

@@ -167,6 +167,9 @@ func (l *Logs[E]) Trim(site mesh.Site, seq uint64) {
 // Run copies out a site's entries in (after, through], and stops early once it has limit bytes.
 func (l *Logs[E]) Run(site mesh.Site, after, through uint64, limit int) Run {
 	run := Run{Site: site, After: after}
+	if limit == Unlimited && through > after {
+		run.Entries = make([][]byte, 0, through-after)
+	}
 	for seq := after + 1; seq <= through && limit > 0; seq++ {
 		data := l.logs[site].at(seq).Data
 		run.Entries = append(run.Entries, data)

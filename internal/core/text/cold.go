@@ -278,7 +278,7 @@ func (f *Frozen) takeSnapshot() snapshot {
 
 // purgedTo returns a copy of f, without its cold history, that has a later watermark and has been swept.
 func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
-	d := &Doc{version: f.version, watermark: watermark, metadata: f.metadata.frozen(), sweep: f.sweep, limits: f.limits}
+	d := &Doc{version: f.version, watermark: watermark, metadata: f.metadata, sweep: f.sweep, limits: f.limits}
 	d.weight.summarized = new(atomic.Int64)
 	// The copy owns none of f's leaves and pages, so it clones those that it changes.
 	d.generations = generations{now: f.lease.generation + 1, shared: f.lease.generation}

@@ -45,7 +45,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	}
 	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
-	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.frozen(), sweep: d.sweep, measured: at, length: lengths.length}
+	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.metadata, sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
 	f.summarized = d.weight.summarized
 	if d.coldHistory != nil {

@@ -118,11 +118,3 @@ func (r *metadata) forget(v mesh.Vector) {
 		r.copies.dropBefore(end)
 	}
 }
-
-func (r *metadata) frozen() metadata {
-	f := metadata{copies: r.copies.frozen(), names: r.names.frozen(), pinKinds: r.pinKinds}
-	for site := range f.records {
-		f.records[site] = r.records[site].frozen()
-	}
-	return f
-}

@@ -4,16 +4,17 @@ import "slices"
 
 const arrayPageSize = 512
 
-// pagedArray is an array that grows at one end, shrinks at the other, and is cheap
-// to freeze. Its indexes wrap as dots do.
+// pagedArray is an array that grows at one end, shrinks at the other, and is frozen
+// by copying the struct. Its indexes wrap as dots do.
 type pagedArray[T any] struct {
 	first uint32 // the index of pages[0].items[0]
 	count int
 	pages []arrayPage[T]
+	owner generation // of the list of pages
 }
 
 type arrayPage[T any] struct {
-	items []T
+	items []T // the last page has room for more
 	owner generation
 }
 
@@ -29,23 +30,33 @@ func (s *pagedArray[T]) at(i uint32) *T {
 
 func (s *pagedArray[T]) set(i uint32, item T, g *generations) {
 	i = (i - s.first) & dotMask
-	p := &s.pages[i/arrayPageSize]
-	if !g.owns(p.owner) {
-		p.items, p.owner = slices.Clone(p.items), g.now
+	n := int(i / arrayPageSize)
+	if !g.owns(s.pages[n].owner) {
+		s.copyPage(n, len(s.pages[n].items), g)
 	}
-	p.items[i%arrayPageSize] = item
+	s.pages[n].items[i%arrayPageSize] = item
+}
+
+// copyPage replaces a page with a copy of the given size, which no frozen array shares.
+func (s *pagedArray[T]) copyPage(n, size int, g *generations) {
+	if !g.owns(s.owner) {
+		s.pages, s.owner = slices.Clone(s.pages), g.now
+	}
+	items := make([]T, size)
+	copy(items, s.pages[n].items)
+	s.pages[n] = arrayPage[T]{items, g.now}
 }
 
 // push needs no copy, since a frozen array does not look past its own end.
 func (s *pagedArray[T]) push(item T, g *generations) {
-	if s.count%arrayPageSize == 0 {
-		s.pages = append(s.pages, arrayPage[T]{owner: g.now})
+	n, i := s.count/arrayPageSize, s.count%arrayPageSize
+	size := min(max(2*s.count, 1), arrayPageSize)
+	if i == 0 {
+		s.pages = append(s.pages, arrayPage[T]{make([]T, size), g.now})
+	} else if i == len(s.pages[n].items) {
+		s.copyPage(n, size, g)
 	}
-	p := &s.pages[len(s.pages)-1]
-	if len(p.items) == cap(p.items) && s.count >= 32 {
-		p.items = append(make([]T, 0, min(2*s.count, arrayPageSize)), p.items...)
-	}
-	p.items = append(p.items, item)
+	s.pages[n].items[i] = item
 	s.count++
 }
 
@@ -57,11 +68,8 @@ func (s *pagedArray[T]) dropBefore(i uint32) {
 		return
 	}
 	n -= n % arrayPageSize
-	s.pages = slices.Delete(s.pages, 0, n/arrayPageSize)
-	s.first, s.count = s.first+uint32(n), s.count-n
-}
-
-func (s pagedArray[T]) frozen() pagedArray[T] {
-	s.pages = slices.Clone(s.pages)
-	return s
+	if n > 0 {
+		s.pages = slices.Clone(s.pages[n/arrayPageSize:])
+		s.first, s.count = s.first+uint32(n), s.count-n
+	}
 }

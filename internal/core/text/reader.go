@@ -3,6 +3,7 @@ package text
 import (
 	"iter"
 	"math"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -55,12 +56,14 @@ func (p Piece) Offset() int { return p.reader.offsetOf(p.leaf) + p.skip }
 // Pieces yields a range of the text, in order.
 func (r *Reader) Pieces(from, to int) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
+		spare := r.borrowBuffer()
 		s, nonEmpty := r.stretchOf(from, to)
 		for a := s.first; nonEmpty && !r.stopped && !s.last.before(a); a = r.after(a) {
 			if !yield(r.piece(&s, a, a != s.first)) {
-				return
+				break
 			}
 		}
+		r.returnBuffer(spare) // not deferred, which would keep this function from being inlined
 	}
 }
 
@@ -70,6 +73,7 @@ func (r *Reader) PiecesWith(words string, from, to int) iter.Seq[Piece] {
 	folded := []byte(words)
 	Fold(folded)
 	return func(yield func(Piece) bool) {
+		defer r.returnBuffer(r.borrowBuffer())
 		s, nonEmpty := r.stretchOf(from, to)
 		unsent := s.first // no leaf from here on has been yielded
 		matched := 0      // the most bytes of the words that may end the text so far
@@ -193,6 +197,20 @@ func (r *Reader) piece(s *stretch, a address, follows bool) Piece {
 		r.spend(len(p.Text))
 	}
 	return p
+}
+
+var readerBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrowBuffer swaps the reader's buffer for one that has already grown, until returnBuffer swaps it back.
+func (r *Reader) borrowBuffer() *[]byte {
+	spare := readerBuffers.Get().(*[]byte)
+	r.buffer, *spare = *spare, r.buffer
+	return spare
+}
+
+func (r *Reader) returnBuffer(spare *[]byte) {
+	r.buffer, *spare = *spare, r.buffer
+	readerBuffers.Put(spare)
 }
 
 // render returns part of a leaf's text, in the reader's buffer.

@@ -84,12 +84,22 @@ func (r *Reader) summaryOf(l *leaf) *summary {
 		built = r.summarizeNewest(l)
 	} else {
 		r.spend(len(l.data) + segmentWork*len(l.segments))
-		built = l.summarizeSince(&r.version)
+		built = l.summarizeSince(r.farBack())
 	}
 	if slot.CompareAndSwap(old, built) {
 		r.frozen.summarized.Add(int64(built.weight() - old.weight()))
 	}
 	return built
+}
+
+// farBack is twice as far behind the newest version as the reader's. A summary from there on
+// also serves most readers of older bases, who would otherwise each build it again.
+func (r *Reader) farBack() *versionSet {
+	from, f := r.version.vector, r.frozen
+	for site, seq := range from {
+		from[site] -= min(f.version[site]-seq, seq-min(seq, f.watermark[site]))
+	}
+	return new(versionSetOf(from))
 }
 
 func (r *Reader) summarizeNewest(l *leaf) *summary {

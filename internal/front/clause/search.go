@@ -3,6 +3,7 @@ package clause
 import (
 	"bytes"
 	"iter"
+	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -78,6 +79,16 @@ type window struct {
 	counted int // an index
 }
 
+var windows = sync.Pool{New: func() any { return new(window) }}
+
+// recycle keeps the window's memory for another search, unless a long quotation has made it large.
+func (w *window) recycle() {
+	if cap(w.bytes) <= 64<<10 {
+		*w = window{bytes: w.bytes[:0]}
+		windows.Put(w)
+	}
+}
+
 // offset is where the place is in the text.
 func (w *window) offset() int {
 	w.count()
@@ -103,7 +114,8 @@ func (t *scan) occurrences(words string, matchCase bool, step, from, to int) ite
 		text.Fold(wanted)
 	}
 	return func(yield func(*window) bool) {
-		var w window
+		w := windows.Get().(*window)
+		defer w.recycle()
 		drain := func() bool {
 			for {
 				i := bytes.Index(w.bytes[w.at:], wanted)
@@ -113,7 +125,7 @@ func (t *scan) occurrences(words string, matchCase bool, step, from, to int) ite
 					return true
 				}
 				w.at += i
-				if !yield(&w) {
+				if !yield(w) {
 					return false
 				}
 				w.at += step
@@ -124,7 +136,7 @@ func (t *scan) occurrences(words string, matchCase bool, step, from, to int) ite
 				if !drain() {
 					return
 				}
-				w = window{bytes: w.bytes[:0], first: piece}
+				*w = window{bytes: w.bytes[:0], first: piece}
 			}
 			end := len(w.bytes)
 			w.bytes = append(w.bytes, piece.Text...)
