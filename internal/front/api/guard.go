@@ -187,11 +187,12 @@ func (who caller) checkOwns(id string) error {
 // author says who an edit is by, if the caller may make it on these terms.
 func (who caller) author(t editTerms) (node.Author, error) {
 	c, namesCall := who.credential, t.Reservation != "" && node.NamesCall(t.Reservation)
+	actor, err := who.actor(t.Author)
 	switch {
+	case err != nil:
+		return node.Author{}, err
 	case c == nil:
-		return node.Author{Name: cmp.Or(t.Author, writerOf(t.ID)), Agent: t.Tokens > 0 || namesCall}, checkPerson("author", t.Author)
-	case t.Author != "" && t.Author != c.Name && t.Author != c.Signature():
-		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
+		actor.Name = cmp.Or(actor.Name, writerOf(t.ID))
 	case c.GatewayOnly && !namesCall:
 		return node.Author{}, errGatewayOnly
 	case c.Role == auth.Agent && t.Tokens == 0 && !namesCall:
@@ -199,21 +200,21 @@ func (who caller) author(t editTerms) (node.Author, error) {
 	case c.Role == auth.Editor && t.Tokens > 0:
 		return node.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
 	}
-	return node.Author{Name: c.Signature(), Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
+	return node.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
 }
 
 var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}
 
-// actor says who does something that costs no tokens. Without security, that is whoever the request names.
+// actor says who does something. Without security, that is whoever the request names.
 func (who caller) actor(named string) (node.Author, error) {
 	c := who.credential
 	switch {
 	case c == nil:
 		return node.Author{Name: named}, checkPerson("author", named)
-	case named != "" && named != c.Name:
+	case named != "" && named != c.Name && named != c.Signature():
 		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
 	}
-	return node.Author{Name: c.Name, Agent: c.Role == auth.Agent}, nil
+	return node.Author{Name: c.Signature(), Agent: c.Role == auth.Agent}, nil
 }
 
 type meAnswer struct {
