@@ -25,6 +25,7 @@ To take one, run "disk save" for every node of every site. To restore one, stop 
 The edits since the backup are then gone, and so are their charges. A version from that lost
 time gets 410, and credentials revoked in it work until revoked again.`,
 	}
+	var file backupFile
 	save := addClientCommand(&cobra.Command{
 		Use: "save FILE.tar.zst", Short: "Copy the disk of the node at --url, as of one instant", Args: cobra.ExactArgs(1),
 		Long: `Copy the disk of the node at --url, as of one instant, while it runs. A full backup needs this for every node.
@@ -36,23 +37,27 @@ If the node is still catching up with the others, the command waits for it, unti
 			return nil
 		},
 	}, 0, func(ctx context.Context, c *client.Client, args []string) error {
-		return saveWhole(ctx, args[0], c.CopyDisk)
+		return file.save(ctx, args[0], c.CopyDisk)
 	})
 	root.RemoveCommand(save)
-	disk.AddCommand(save, &cobra.Command{
+	file.addFlag(save)
+	var key backupKey
+	restore := &cobra.Command{
 		Use: "restore FILE.tar.zst DATA_DIR", Short: "Check a copy, and unpack it for the same node to start on", Args: cobra.ExactArgs(2),
 		Long: `Check a copy, and unpack it into DATA_DIR for the same node to start on. DATA_DIR must not hold a store.
 
 A copy made by version 0.1 is converted to this build's format. In place of the file you may give the data
 directory of a node that is stopped, or the store from it. That is only read, so it is the way to upgrade from 0.1.`,
 		RunE: func(_ *cobra.Command, args []string) error {
-			return restoreDisk(args[0], args[1])
+			return restoreDisk(args[0], args[1], &key)
 		},
-	})
+	}
+	key.addFlag(restore)
+	disk.AddCommand(save, restore)
 	root.AddCommand(disk)
 }
 
-func restoreDisk(source, dir string) error {
+func restoreDisk(source, dir string, key *backupKey) error {
 	converter := store.Converter{Format: format2.Format, Convert: format2.Convert}
 	backup, err := os.Open(source)
 	if err != nil {
@@ -66,5 +71,12 @@ func restoreDisk(source, dir string) error {
 	if info.IsDir() {
 		return store.RestoreFrom(dir, source, converter)
 	}
-	return store.Restore(dir, backup, converter)
+	if !info.Mode().IsRegular() && key.file == "" {
+		return store.Restore(dir, backup, converter) // A pipe, such as from a program that decrypts.
+	}
+	plain, err := key.open(backup)
+	if err != nil {
+		return err
+	}
+	return store.Restore(dir, plain, converter)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"strings"
 
@@ -17,7 +18,8 @@ import (
 )
 
 func init() {
-	addClientCommand(&cobra.Command{
+	var key backupKey
+	key.addFlag(addClientCommand(&cobra.Command{
 		Use: "restore FILE.zip", Short: "Load a zip's texts and named versions into a new cluster", Args: cobra.ExactArgs(1),
 		Long: `Load a zip's texts and named versions into a new cluster. If it is interrupted, run it again.
 
@@ -26,25 +28,35 @@ credential, or from a zip made by version 0.1, they all become the work of whoev
 
 History, edit IDs, revocations and the ledger are not restored: "quillmesh disk restore" keeps those. So revoke
 again what was revoked, and lower the pool's limit for the day by what was already spent.`,
-	}, 0, restoreBackup)
+	}, 0, func(ctx context.Context, c *client.Client, args []string) error {
+		return restoreBackup(ctx, c, args[0], &key)
+	}))
 }
 
 // largestText is in bytes: 268 million characters, of four each.
 const largestText = 1 << 30
 
-func restoreBackup(ctx context.Context, c *client.Client, args []string) error {
-	archive, err := zip.OpenReader(args[0])
+func restoreBackup(ctx context.Context, c *client.Client, name string, key *backupKey) error {
+	backup, err := os.Open(name)
 	if err != nil {
-		return fmt.Errorf("%s: %w", args[0], err)
+		return err
 	}
-	defer archive.Close()
+	defer backup.Close()
+	plain, err := key.open(backup)
+	if err != nil {
+		return err
+	}
+	archive, err := zip.NewReader(plain, plain.Size())
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
 	if _, err := fs.Stat(archive, "manifest.json"); err != nil {
-		return fmt.Errorf("%s is not a Quillmesh backup: %w", args[0], err)
+		return fmt.Errorf("%s is not a Quillmesh backup: %w", name, err)
 	}
 	for _, file := range archive.File {
 		// The reader holds each file to the size that it declares. Ledgers are never read.
 		if file.UncompressedSize64 > largestText && !strings.HasPrefix(file.Name, "ledger/") {
-			return fmt.Errorf("%s is not a Quillmesh backup: %q is larger than any document", args[0], file.Name)
+			return fmt.Errorf("%s is not a Quillmesh backup: %q is larger than any document", name, file.Name)
 		}
 	}
 	docs, _ := fs.Glob(archive, "docs/*") // fails only for a bad pattern
