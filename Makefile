@@ -1,4 +1,4 @@
-.PHONY: generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
+.PHONY: release test-alerts test-package generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -8,7 +8,7 @@ CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/benc
 
 # First the tests that only compute, side by side. Then those that wait for real processes.
 test: lint
-	$(MAKE) -j3 --output-sync test-web test-race test-random
+	$(MAKE) -j3 --output-sync test-web test-race test-random test-alerts test-package
 	$(MAKE) -j2 --output-sync test-browser test-clustered
 
 test-race:
@@ -33,6 +33,25 @@ internal/front/%/testdata/node_modules/.package-lock.json: internal/front/%/test
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk
+
+# Static binaries, the TypeScript client's package and their checksums, in out/VERSION. For a release, give VERSION=0.2.0.
+VERSION ?= 0.0.0-g$(shell git rev-parse --short HEAD)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
+release: web/node_modules/.package-lock.json
+	deploy/release.sh $(VERSION) out/$(VERSION) $(PLATFORMS)
+
+test-package: web/node_modules/.package-lock.json
+	mkdir -p .bin && node web/package-client.mjs 0.0.0 .bin
+
+PROMTOOL ?= $(or $(shell command -v promtool),.bin/promtool)
+test-alerts: $(PROMTOOL)
+	$(PROMTOOL) test rules deploy/alerts_test.yml
+
+# Unpacks promtool from Debian's package. Installing that would start a server.
+.bin/promtool:
+	mkdir -p .bin/prometheus && apt-get update -qq
+	cd .bin/prometheus && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg -x *.deb .
+	mv .bin/prometheus/usr/bin/promtool $@ && rm -r .bin/prometheus
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
 soak:

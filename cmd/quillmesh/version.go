@@ -17,8 +17,14 @@ func init() {
 	})
 }
 
-// build is the tag or commit that Go stamped, or "(devel)" if it was built outside a checkout.
+// release is set by `make release`.
+var release string
+
+// build is the release, or else the tag or commit that Go stamped, or "(devel)" if it was built outside a checkout.
 func build() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}

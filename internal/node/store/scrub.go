@@ -43,6 +43,14 @@ func (s *Store) scrubUntilClosed(ctx context.Context) {
 	}
 }
 
+// Scrubbing is how long a scrub has been under way or failing, or 0.
+func (s *Store) Scrubbing() time.Duration {
+	if since := s.scrubbingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 type keyRange struct{ from, to string }
 
 // scrub carries out the requests that have been committed. The files of large values are left to sweep.
@@ -51,9 +59,12 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 	if !s.scrubWanted.Swap(false) {
 		return nil
 	}
+	s.scrubbingSince.CompareAndSwap(nil, new(time.Now()))
 	defer func() {
 		if err != nil {
 			s.scrubWanted.Store(true)
+		} else {
+			s.scrubbingSince.Store(nil)
 		}
 	}()
 	done := s.db.NewBatch()

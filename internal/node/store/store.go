@@ -45,9 +45,10 @@ type Store struct {
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
 
-	logs        *logFS
-	copyingLogs sync.RWMutex // a backup holds it for reading
-	scrubWanted atomic.Bool
+	logs           *logFS
+	copyingLogs    sync.RWMutex // a backup holds it for reading
+	scrubWanted    atomic.Bool
+	scrubbingSince atomic.Pointer[time.Time]
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup

@@ -1,0 +1,211 @@
+# For `make test-alerts`. Each rule must fire for the node that is in trouble, and stay quiet for the one that is well.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="quillmesh",instance="well"}', values: '1x20'}
+      - {series: 'up{job="quillmesh",instance="troubled"}', values: '0x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshNodeDown, eval_time: 30s}
+      - alertname: QuillmeshNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical, job: quillmesh}
+            exp_annotations:
+              summary: Prometheus cannot reach this node. Start it. Until then, one more fault may stop writes.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_ready{instance="well"}', values: '1x20'}
+      - {series: 'quillmesh_ready{instance="troubled"}', values: '0x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshNotReady, eval_time: 30s}
+      - alertname: QuillmeshNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical}
+            exp_annotations:
+              summary: This node cannot answer. quillmesh status says what it is waiting for.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_replicas{state="waiting",instance="well"}', values: '0x20'}
+      - {series: 'quillmesh_replicas{state="waiting",instance="troubled"}', values: '3x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshCannotAcknowledge, eval_time: 30s}
+      - alertname: QuillmeshCannotAcknowledge
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical, state: waiting}
+            exp_annotations:
+              summary: Some of this node's shards cannot acknowledge edits. quillmesh status says what they are waiting for.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_peer_up{peer="northmoor/n1",instance="well"}', values: '1x20'}
+      - {series: 'quillmesh_peer_up{peer="northmoor/n1",instance="troubled"}', values: '0x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshPeerDown, eval_time: 30s}
+      - alertname: QuillmeshPeerDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, peer: northmoor/n1}
+            exp_annotations:
+              summary: Another node does not answer this one. Check that node and the link. One more fault may stop writes.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_peer_relayed{peer="northmoor/n1",instance="well"}', values: '0x20'}
+      - {series: 'quillmesh_peer_relayed{peer="northmoor/n1",instance="troubled"}', values: '1x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshLinkDown, eval_time: 30s}
+      - alertname: QuillmeshLinkDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, peer: northmoor/n1}
+            exp_annotations:
+              summary: Another node is reached only through a third. Check the link between the two.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_replicas{state="backfilling",instance="well"}', values: '0x20'}
+      - {series: 'quillmesh_replicas{state="backfilling",instance="troubled"}', values: '3x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshCopyIncomplete, eval_time: 30s}
+      - alertname: QuillmeshCopyIncomplete
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, state: backfilling}
+            exp_annotations:
+              summary: This node does not yet hold a full copy. Restart no other site until it does.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_staleness_seconds{instance="well"}', values: '0.3x20'}
+      - {series: 'quillmesh_staleness_seconds{instance="troubled"}', values: '1.5x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshStale, eval_time: 30s}
+      - alertname: QuillmeshStale
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: This node's readers are told that the text is stale. Check its links and its load.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="0.01",instance="well"}', values: '0+999x20'}
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="0.01",instance="troubled"}', values: '0+950x20'}
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="0.02",instance="well"}', values: '0+1000x20'}
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="0.02",instance="troubled"}', values: '0+1000x20'}
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="+Inf",instance="well"}', values: '0+1000x20'}
+      - {series: 'quillmesh_log_sync_seconds_bucket{le="+Inf",instance="troubled"}', values: '0+1000x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshSlowDisk, eval_time: 30s}
+      - alertname: QuillmeshSlowDisk
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: This node's disk is slowing acknowledgements. Check the disk, and what else uses it.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="0.02",instance="well"}', values: '0+999x20'}
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="0.02",instance="troubled"}', values: '0+950x20'}
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="0.1",instance="well"}', values: '0+1000x20'}
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="0.1",instance="troubled"}', values: '0+1000x20'}
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="+Inf",instance="well"}', values: '0+1000x20'}
+      - {series: 'quillmesh_loop_turn_seconds_bucket{le="+Inf",instance="troubled"}', values: '0+1000x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshLoopOverloaded, eval_time: 30s}
+      - alertname: QuillmeshLoopOverloaded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: This node's loop is overloaded, and all its shards wait for it. Add a node to the site.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_http_refusals_total{code="overloaded",instance="well"}', values: '0x5 40x14'}
+      - {series: 'quillmesh_http_refusals_total{code="overloaded",instance="troubled"}', values: '0+10x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshSheddingLoad, eval_time: 30s}
+      - alertname: QuillmeshSheddingLoad
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, code: overloaded}
+            exp_annotations:
+              summary: This node keeps refusing requests as overloaded. Find the client that floods it, or add a node to the site.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_pool_spent_tokens{instance="well"}', values: '800x20'}
+      - {series: 'quillmesh_pool_spent_tokens{instance="troubled"}', values: '800x20'}
+      - {series: 'quillmesh_pool_held_tokens{instance="well"}', values: '50x20'}
+      - {series: 'quillmesh_pool_held_tokens{instance="troubled"}', values: '150x20'}
+      - {series: 'quillmesh_pool_limit_tokens{instance="well"}', values: '1000x20'}
+      - {series: 'quillmesh_pool_limit_tokens{instance="troubled"}', values: '1000x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshPoolNearlySpent, eval_time: 30s}
+      - alertname: QuillmeshPoolNearlySpent
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: Over nine tenths of today's pool is spent or held. See quillmesh pool and quillmesh holds, or raise it with quillmesh limit.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_http_refusals_total{code="no_headroom",instance="well"}', values: '7x20'}
+      - {series: 'quillmesh_http_refusals_total{code="no_headroom",instance="troubled"}', values: '0+10x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshNoHeadroom, eval_time: 30s}
+      - alertname: QuillmeshNoHeadroom
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, code: no_headroom}
+            exp_annotations:
+              summary: Agents keep being refused for lack of tokens. See quillmesh pool, and the budgets of their documents.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_disk_free_bytes{instance="well"}', values: '500x20'}
+      - {series: 'quillmesh_disk_free_bytes{instance="troubled"}', values: '300x20'}
+      - {series: 'quillmesh_disk_reserve_bytes{instance="well"}', values: '100x20'}
+      - {series: 'quillmesh_disk_reserve_bytes{instance="troubled"}', values: '100x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshDiskFilling, eval_time: 30s}
+      - alertname: QuillmeshDiskFilling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical}
+            exp_annotations:
+              summary: This node will soon refuse edits for lack of room. Give it a larger disk.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_memory_used_bytes{share="documents",instance="well"}', values: '50x20'}
+      - {series: 'quillmesh_memory_used_bytes{share="documents",instance="troubled"}', values: '95x20'}
+      - {series: 'quillmesh_memory_limit_bytes{share="documents",instance="well"}', values: '100x20'}
+      - {series: 'quillmesh_memory_limit_bytes{share="documents",instance="troubled"}', values: '100x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshMemoryShort, eval_time: 30s}
+      - alertname: QuillmeshMemoryShort
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning, share: documents}
+            exp_annotations:
+              summary: Texts are being loaded again and again. Raise --memory at every node.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_scrub_seconds{instance="well"}', values: '2x20'}
+      - {series: 'quillmesh_scrub_seconds{instance="troubled"}', values: '0+60x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshErasureLate, eval_time: 30s}
+      - alertname: QuillmeshErasureLate
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: critical}
+            exp_annotations:
+              summary: Erased text is still in this node's files. Look for a slow backup of its disk, and for errors in its log.
+  - interval: 1m
+    input_series:
+      - {series: 'quillmesh_certificate_expiry_timestamp_seconds{instance="well"}', values: '2700000x20'}
+      - {series: 'quillmesh_certificate_expiry_timestamp_seconds{instance="troubled"}', values: '2500000x20'}
+    alert_rule_test:
+      - {alertname: QuillmeshCertificateExpiring, eval_time: 30s}
+      - alertname: QuillmeshCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: troubled, severity: warning}
+            exp_annotations:
+              summary: This node's certificate expires within 30 days. Renew it with quillmesh init --renew.
