@@ -30,6 +30,7 @@ func (b *backupFile) parseRecipients() (all []age.Recipient, err error) {
 		if err != nil { // It is not repeated, since it may be a secret key given by mistake.
 			return nil, errors.New("--encrypt-to takes a public key that begins with age1, or a readable file of those: make one with age-keygen")
 		}
+		//lint:ignore SA1019 The age-keygen of many distributions makes only keys that are not post-quantum, and those are better than none.
 		recipients, err := age.ParseRecipients(strings.NewReader(string(keys)))
 		if err != nil {
 			return nil, fmt.Errorf("--encrypt-to: %w", err)

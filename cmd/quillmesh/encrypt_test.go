@@ -14,7 +14,7 @@ import (
 
 // newKey writes a secret key, and returns the public one.
 func (t terminal) newKey(file string) string {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	t.check(err)
 	t.write(file, identity.String()+"\n")
 	return identity.Recipient().String()
