@@ -73,15 +73,16 @@ func (e *erasure) keepEditing(ctx context.Context, c *client.Client, doc, words 
 	}
 }
 
-// await searches the nodes' files until it likes what each has. The limit is the contract's.
-func (e *erasure) await(what string, nodes lab.Group, words string, good func(residue.Found) bool) {
+// await searches the nodes' files until each has the words in so many forms: none, or at least that many. The limit is the contract's.
+func (e *erasure) await(what string, nodes lab.Group, words string, forms int) {
 	e.Helper()
 	began := time.Now()
 	for _, n := range nodes {
 		for ; ; time.Sleep(500 * time.Millisecond) {
-			found, err := residue.Search(n.Data, words)
+			enough := max(forms, somewhere)
+			found, err := residue.Search(n.Data, words, enough)
 			e.check(err)
-			if good(found) {
+			if min(len(found), enough) == forms {
 				break
 			} else if time.Since(began) > 5*time.Minute {
 				e.Fatalf("%s: %s has %v", what, n, found)
@@ -91,8 +92,7 @@ func (e *erasure) await(what string, nodes lab.Group, words string, good func(re
 	e.Logf("%s: %v after %v", what, nodes, time.Since(began).Round(100*time.Millisecond))
 }
 
-func nowhere(found residue.Found) bool   { return len(found) == 0 }
-func somewhere(found residue.Found) bool { return len(found) > 0 }
+const nowhere, somewhere = 0, 1
 
 func (e *erasure) checkLedger(n *lab.Node) {
 	e.Helper()
@@ -151,7 +151,7 @@ func TestErasureUnderLoadWithASiteAway(test *testing.T) {
 			load.Go(func() { e.keepEditing(loading, c, neighbourOf(doc), "OrdinaryClause") })
 		}
 	}
-	e.await("found in every form", lab.Group{second}, privileged, func(found residue.Found) bool { return len(found) == 4 })
+	e.await("found in every form", lab.Group{second}, privileged, residue.Forms)
 
 	// One store is set aside as damaged, one disk is backed up, and the shard moves from one node to its neighbour.
 	away.Kill()
@@ -160,8 +160,8 @@ func TestErasureUnderLoadWithASiteAway(test *testing.T) {
 	e.at(away).eventually("holds a full copy", "status")
 	e.check(away.SaveDisk("old"))
 	host := slices.IndexFunc(group, func(n *lab.Node) bool {
-		found, _ := residue.Search(n.Data, privileged)
-		return somewhere(found)
+		found, _ := residue.Search(n.Data, privileged, somewhere)
+		return len(found) > 0
 	})
 	e.check(e.clientAt(group[host]).Drain(ctx, true))
 	e.await("found before", lab.Group{group[1-host], second, away}, privileged, somewhere)

@@ -31,10 +31,21 @@ const (
 // Found lists the files that hold the words, by form.
 type Found map[Form][]string
 
-// Search looks through all the files under dir. The node may be running.
-func Search(dir, words string) (Found, error) {
-	s := search{words: words, found: Found{}}
-	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+// Forms counts them.
+const Forms = 4
+
+// Search looks through the files under dir, until it has found the words in so many forms. The node may be running.
+func Search(dir, words string, forms int) (Found, error) {
+	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return nil, err
+	}
+	defer unpacker.Close()
+	s := search{words: words, found: Found{}, unpacker: unpacker}
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if len(s.found) >= forms {
+			return fs.SkipAll
+		}
 		if err == nil && !entry.IsDir() {
 			err = s.file(path)
 		}
@@ -47,9 +58,10 @@ func Search(dir, words string) (Found, error) {
 }
 
 type search struct {
-	words string
-	found Found
-	path  string
+	words    string
+	found    Found
+	path     string
+	unpacker *zstd.Decoder
 }
 
 func (s *search) note(form Form) {
@@ -99,7 +111,7 @@ func (s *search) value(data []byte, form Form) {
 	}
 	for rest := data; bytes.Contains(rest, zstdMagic); rest = rest[len(zstdMagic):] {
 		rest = rest[bytes.Index(rest, zstdMagic):]
-		if bytes.Contains(unzstd(rest), []byte(s.words)) {
+		if bytes.Contains(s.unzstd(rest), []byte(s.words)) {
 			s.note(InZstd)
 		}
 	}
@@ -112,12 +124,10 @@ func (s *search) value(data []byte, form Form) {
 }
 
 // unzstd gives as much as can be had of a frame that may be broken off, or followed by something else.
-func unzstd(frame []byte) []byte {
-	r, err := zstd.NewReader(bytes.NewReader(frame), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
-	if err != nil {
+func (s *search) unzstd(frame []byte) []byte {
+	if s.unpacker.Reset(bytes.NewReader(frame)) != nil {
 		return nil
 	}
-	defer r.Close()
-	raw, _ := io.ReadAll(r)
+	raw, _ := io.ReadAll(s.unpacker)
 	return raw
 }

@@ -52,7 +52,7 @@ func TestSeeds(t *testing.T) {
 
 func TestErasingUnderFaults(t *testing.T) {
 	t.Parallel()
-	eachSeedWithCoverage(t, *seeds/5, 20, RunWithErasures)
+	eachSeedWithCoverage(t, *seeds/5, 50, RunWithErasures)
 }
 
 // eachSeedWithCoverage also fails if there were enough seeds to reach all that the runs count, and they did not.
