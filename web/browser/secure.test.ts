@@ -1,55 +1,9 @@
 // The editor with security on: TLS, credentials and roles.
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
-import { tmpdir } from "node:os";
-import { test, type TestContext } from "node:test";
-import { binary } from "./cluster";
+import { test } from "node:test";
 import { eventually, launch, Person } from "./person";
-
-async function freePorts(count: number): Promise<number[]> {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const ports = servers.map((server) => (server.address() as AddressInfo).port);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
-  return ports;
-}
-
-async function stop(node: ChildProcess): Promise<void> {
-  if (node.kill("SIGKILL")) await once(node, "exit");
-}
-
-/** Three nodes, set up as an operator would. */
-async function startSecure(t: TestContext) {
-  const cwd = mkdtempSync(`${tmpdir()}/quillmesh-secure-`);
-  const run = (...args: string[]) => execFileSync(binary, args, { cwd, encoding: "utf8", stdio: "pipe" }).trim();
-  const ports = await freePorts(6);
-  const sites = ["east", "north", "west"];
-  const urls = sites.map((_, i) => `https://127.0.0.1:${ports[i]}`);
-  run("init", ".", ...sites.map((site, i) => `--node=${site}/${site}1=127.0.0.1:${ports[i + 3]},${urls[i]}`));
-  const serve = (site: string) => [
-    "serve",
-    `--cluster=nodes/${site}/${site}1/cluster.toml`,
-    `--site=${site}`,
-    `--node=${site}1`,
-    `--data=${site}`,
-  ];
-  const nodes = sites.map((site) => spawn(binary, serve(site), { cwd, stdio: "ignore" }));
-  t.after(async () => {
-    await Promise.all(nodes.map(stop));
-    rmSync(cwd, { recursive: true });
-  });
-  const admin = ["--ca=ca.pem", "--credential-file=admin.credential", "--timeout=90s", `--url=${urls[2]}`];
-  return {
-    urls,
-    nodes,
-    issue: (name: string, role: string) => run("credential", name, `--role=${role}`, "--docs=*"),
-    revoke: (name: string) => run("revoke", `--name=${name}`, ...admin),
-  };
-}
+import { startSecure, stop } from "./secure";
 
 async function signIn({ page }: Person, credential: string): Promise<void> {
   await page.fill(".question input", credential);

@@ -1,3 +1,4 @@
+import { showAccess } from "./pages/access";
 import { showCluster } from "./pages/cluster";
 import { connect } from "./pages/connect";
 import { showDocuments } from "./pages/documents";
@@ -10,6 +11,7 @@ async function start(): Promise<void> {
   const doc = location.pathname.match(/^\/d\/(.+)/)?.[1];
   if (doc) await showEditor(visit, doc);
   else if (location.pathname === "/cluster") showCluster(visit);
+  else if (location.pathname === "/access") showAccess(visit);
   else await showDocuments(visit);
 }
 

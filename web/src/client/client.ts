@@ -1,7 +1,7 @@
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link } from "./link";
-import { type Ack, type Edit, isRefusal, type Node, type RangeEvent, type Reading, type WatchEvent } from "./protocol";
+import { type Ack, type Edit, isRefusal, type Node, type RangeEvent, type Reading, type Share, type WatchEvent } from "./protocol";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */
@@ -92,6 +92,30 @@ export class Client {
 
   create(doc: string): Promise<{ version: string }> {
     return this.call(`/v1/docs/${doc}`, { method: "PUT" });
+  }
+
+  share(doc: string, share: Share): Promise<void> {
+    return this.call(`/v1/docs/${doc}/shares/${share.id}`, { method: "PUT", body: share });
+  }
+
+  unshare(doc: string, id: string): Promise<void> {
+    return this.call(`/v1/docs/${doc}/shares/${id}`, { method: "DELETE" });
+  }
+
+  shares(doc: string): Promise<Share[]> {
+    return this.listAll(`/v1/docs/${doc}/shares`, "shares");
+  }
+
+  /** Fetches every page of a list, whose items are under `key`. */
+  async listAll<T>(path: string, key: string): Promise<T[]> {
+    const all: T[] = [];
+    let after: string | undefined;
+    do {
+      const page = await this.call<{ next?: string; [key: string]: unknown }>(path, { query: { after, limit: 1000 } });
+      all.push(...((page[key] ?? []) as T[]));
+      after = page.next;
+    } while (after);
+    return all;
   }
 
   /**

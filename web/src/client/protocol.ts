@@ -108,6 +108,19 @@ export interface Me {
   name: string;
   role: "reader" | "editor" | "agent" | "administrator";
   secure: boolean;
+  real_name?: string;
+  /** The author of this caller's edits. */
+  author?: string;
+  /** Given if the request named a `doc`. */
+  may_edit?: boolean;
+}
+
+/** Lets a name or a group have one document. The ID is the caller's choice, and cannot be used again. */
+export interface Share {
+  id: string;
+  name?: string;
+  group?: string;
+  role: "reader" | "editor";
 }
 
 export interface Node {

@@ -2,6 +2,7 @@ import { Client, isRefusal, type Me, type Node } from "../client";
 import { discardDrafts, draftedDocuments } from "../editor/drafts";
 import { h } from "./dom";
 import { ask, showPage } from "./frame";
+import { endSignOn, goToProvider, hasTriedSignOn, offersSignOn, onSharedCredential, returnFromProvider, sharedCredential } from "./sign-on";
 
 /** Who is here, and their way to the cluster. */
 export interface Visit {
@@ -9,24 +10,27 @@ export interface Visit {
   me: Me;
 }
 
+const whoAmI = (client: Client) => client.call<Me>("/v1/me", { query: { doc: location.pathname.match(/^\/d\/(.+)/)?.[1] } });
+
 /** Finds a node that answers, and signs in if it asks for that. */
 export async function connect(): Promise<Visit> {
-  const client = new Client({ urls: [location.origin], credential: sessionStorage.getItem("credential") ?? undefined });
+  const client = new Client({ urls: [location.origin], credential: sessionStorage.getItem("credential") ?? sharedCredential() });
   // The list is remembered for the day when this page's own node is the one that is down.
   const known: Node[] = JSON.parse(localStorage.getItem("nodes") ?? "[]");
   if (known.some((node) => node.url === location.origin)) {
     client.nodes = known.toSorted((a, b) => Number(b.url === location.origin) - Number(a.url === location.origin));
   }
 
+  const complaint = await returnFromProvider(client);
   const slow = setTimeout(() => showPage("Quillmesh", h("p", { class: "lede" }, "Looking for a site that answers…")), 1500);
-  const me = await client
-    .call<Me>("/v1/me")
+  const me = await whoAmI(client)
     .finally(() => clearTimeout(slow))
     .catch((error) => {
       if (!isRefusal(error) || error.status !== 401) throw error;
       showPage("Sign in · Quillmesh");
-      return signIn(client);
+      return signIn(client, undefined, complaint);
     });
+  onSharedCredential((credential) => !credential && !sessionStorage.getItem("credential") && location.assign("/"));
   const discover = async () => {
     await client.discover();
     if (client.nodes[0].url === location.origin) localStorage.setItem("nodes", JSON.stringify(client.nodes));
@@ -36,34 +40,68 @@ export async function connect(): Promise<Visit> {
   return { client, me };
 }
 
-/** The credential lasts as long as the tab, so a shared computer does not keep it. */
-export function signIn(client: Client, sameAs?: Me): Promise<Me> {
-  const detail = sameAs
-    ? "Your credential is no longer accepted. What you typed is kept, and will be saved once you sign in."
-    : "Paste the credential that your administrator gave you.";
-  return ask({ title: "Sign in", detail, label: "Credential", action: "Sign in", secret: true }, async (credential) => {
-    if (!/^[!-~]+$/.test(credential)) throw new Error("That is not a credential: it has spaces or unusual characters.");
-    const trial = new Client({ urls: client.nodes.map((node) => node.url), credential });
-    const me = await trial.call<Me>("/v1/me");
-    if (sameAs && me.name !== sameAs.name) throw new Error(`This page is open as ${sameAs.name}. Use a credential in that name.`);
-    sessionStorage.setItem("credential", (client.credential = credential));
+/** Tells whom a credential is for. It throws if that is not the person who has this page open. */
+async function tryCredential(client: Client, credential: string, sameAs?: Me): Promise<Me> {
+  if (!/^[!-~]+$/.test(credential)) throw new Error("That is not a credential: it has spaces or unusual characters.");
+  const me = await whoAmI(new Client({ urls: client.nodes.map((node) => node.url), credential }));
+  if (sameAs && me.name !== sameAs.name) throw new Error(`This page is open as ${sameAs.name}. Use a credential in that name.`);
+  client.credential = credential;
+  return me;
+}
+
+/** A page that holds typing must not leave, so it has the sign-in done in another tab. */
+function signOnControl(client: Client, inNewTab: boolean, complaint = ""): HTMLElement {
+  const label = "Sign in with your firm's account";
+  const says = h("p", { class: "complaint", role: "alert" }, complaint);
+  const go = () => goToProvider(client, false).catch((error) => (says.textContent = error.message));
+  const onclick = inNewTab ? () => open("/", "_blank", "noopener") : go;
+  return h("div", { class: "sign-on" }, h("button", { class: "primary", type: "button", onclick }, label), says);
+}
+
+/** Waits for a sign-in, here or in another tab. A pasted credential lasts as long as the tab, so a shared computer does not keep it. */
+export async function signIn(client: Client, sameAs?: Me, complaint?: string): Promise<Me> {
+  const offered = await offersSignOn(client);
+  if (offered && !sameAs && !hasTriedSignOn()) complaint = await goToProvider(client, true).catch((error) => error.message);
+
+  const done = new AbortController();
+  const inOtherTab = new Promise<Me>((resolve) => {
+    const take = (credential?: string) => credential && tryCredential(client, credential, sameAs).then(resolve, () => {});
+    onSharedCredential(take, done.signal);
+    if (sharedCredential() !== client.credential) take(sharedCredential());
+  });
+  const question = {
+    title: "Sign in",
+    detail: sameAs
+      ? "Your credential is no longer accepted. What you typed is kept, and will be saved once you sign in."
+      : `${offered ? "Use your firm's account, or paste" : "Paste"} the credential that your administrator gave you.`,
+    first: offered && signOnControl(client, sameAs !== undefined, complaint),
+    label: "Credential",
+    action: offered ? "Use this credential" : "Sign in",
+    secret: true,
+    signal: done.signal,
+  };
+  const pasted = ask(question, async (credential) => {
+    const me = await tryCredential(client, credential, sameAs);
+    sessionStorage.setItem("credential", credential);
     return me;
   });
+  return Promise.race([pasted, inOtherTab]).finally(() => done.abort());
 }
 
 /** Drafts quote the document, so they must not stay behind on a shared computer. They are also the only copy, so it asks first. */
-export function signOut(me: Me): void {
+export async function signOut({ client, me }: Visit): Promise<void> {
   const unsaved = draftedDocuments(me);
   const warning = `You have unsaved changes in: ${unsaved.join(", ")}. To keep them, cancel and open each document.\n\nSign out and delete them?`;
   if (unsaved.length > 0 && !confirm(warning)) return;
   discardDrafts(me);
   sessionStorage.clear();
+  if (!(await endSignOn(client))) alert("No site could confirm that you have signed out. Log out of your firm's account too.");
   location.assign("/");
 }
 
 /** The name that others see. Without security, people choose their own. */
 export function displayName(me: Me): string {
-  if (me.secure) return me.name;
+  if (me.secure) return me.real_name ?? me.name;
   if (!localStorage.getItem("name")) localStorage.setItem("name", `Guest ${100 + Math.floor(Math.random() * 900)}`);
   return localStorage.getItem("name")!;
 }
@@ -83,4 +121,4 @@ export function chooseName(me: Me): Promise<string> {
   });
 }
 
-export const mayEdit = (me: Me) => me.role === "editor" || me.role === "administrator";
+export const mayEdit = (me: Me) => me.may_edit !== false && (me.role === "editor" || me.role === "administrator");

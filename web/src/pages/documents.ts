@@ -1,5 +1,5 @@
 import { draftKeys } from "../editor/drafts";
-import { mayEdit, signOut, type Visit } from "./connect";
+import { displayName, mayEdit, signOut, type Visit } from "./connect";
 import { h } from "./dom";
 import { showPage } from "./frame";
 import { slug } from "./words";
@@ -24,7 +24,13 @@ export async function showDocuments(visit: Visit): Promise<void> {
 
   const account =
     me.secure &&
-    h("p", { class: "lede" }, `Signed in as ${me.name}. `, h("button", { class: "link", onclick: () => signOut(me) }, "Sign out"));
+    h(
+      "p",
+      { class: "lede" },
+      `Signed in as ${displayName(me)}. `,
+      h("button", { class: "link", onclick: () => signOut(visit) }, "Sign out"),
+      me.role === "administrator" && h("a", { class: "tab", href: "/access" }, "Walls, credentials and the audit log"),
+    );
   showPage(
     "Documents · Quillmesh",
     h("div", { class: "narrow" }, h("h1", {}, "Documents"), account, mayEdit(me) && creator(visit), list, more),

@@ -18,6 +18,7 @@ import { type Layout, TextView } from "../view/text-view";
 import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect";
 import { h } from "./dom";
 import { brand } from "./frame";
+import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
 const deletionRunMs = 600;
@@ -49,7 +50,7 @@ class EditorPage implements Host {
     private opened: Opened,
   ) {
     const layout: Layout = { blocks: (lines, text) => lines.map((line) => plainParagraph(line, text)) };
-    this.session = new Session(visit.client, doc, opened.sync, this, displayName(visit.me));
+    this.session = new Session(visit.client, doc, opened.sync, this, visit.me.secure ? visit.me.name : displayName(visit.me));
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.desk = new Desk(this.view, this.session);
     this.find = new Find(this.view);
@@ -170,6 +171,7 @@ class EditorPage implements Host {
     desk.addButton("Find", () => this.find.open());
     desk.addButton("Authors", flipAuthors, false);
     desk.addPanel("Versions", versions.dom, () => versions.refresh());
+    if (this.visit.me.secure) desk.tools.append(shareButton(this.visit, this.doc));
     desk.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }
 

@@ -22,6 +22,10 @@ interface Question {
   action: string;
   secret?: boolean;
   value?: string;
+  /** Shown above the line. */
+  first?: Child;
+  /** Takes the question away unanswered. */
+  signal?: AbortSignal;
 }
 
 /** Asks for one line of text until `accept` takes it, and shows what `accept` throws. */
@@ -38,9 +42,14 @@ export function ask<T>(question: Question, accept: (answer: string) => T | Promi
         complaint.textContent = (error as Error).message;
       }
     };
-    const fields = [h("label", {}, question.label, input), complaint, h("button", { class: "primary" }, question.action)];
-    const form = h("form", { onsubmit }, h("h2", {}, question.title), h("p", {}, question.detail), ...fields);
+    const fields = [
+      h("label", {}, question.label, input),
+      complaint,
+      h("button", { class: !question.first && "primary" }, question.action),
+    ];
+    const form = h("form", { onsubmit }, h("h2", {}, question.title), h("p", {}, question.detail), question.first, ...fields);
     const dialog: HTMLDialogElement = h("dialog", { class: "question", onclose: () => dialog.isConnected && dialog.showModal() }, form);
+    question.signal?.addEventListener("abort", () => dialog.remove());
     document.body.append(dialog);
     dialog.showModal();
   });

@@ -1,0 +1,154 @@
+// The administrator's page: ethical walls, credentials, and the audit log.
+
+import type { Client } from "../client";
+import type { Visit } from "./connect";
+import { type Child, h } from "./dom";
+import { showPage } from "./frame";
+
+interface Wall {
+  id: string;
+  docs: string[];
+  names?: string[];
+  groups?: string[];
+  reason?: string;
+  by: string;
+}
+
+interface Credential {
+  id: string;
+  name: string;
+  real_name?: string;
+  role: string;
+  docs?: string[];
+  expires: string;
+  revoked: boolean;
+}
+
+interface AuditLine {
+  time: string;
+  who: string;
+  action: string;
+  doc: string;
+  site: string;
+  detail?: string;
+  count?: number;
+  next: string;
+}
+
+const auditPage = 200;
+const when = (time: string) => new Date(time).toLocaleString();
+const field = (label: string, more = {}) => h("input", { "aria-label": label, placeholder: label, ...more });
+const row = (...cells: Child[]) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)));
+
+function items(input: HTMLInputElement): string[] {
+  const all = input.value.split(",").map((item) => item.trim());
+  return all.filter((item) => item !== "");
+}
+
+/** A titled table, and a way to run what changes it that shows any refusal. */
+function section(title: string, columns: string[]) {
+  const [body, complaint] = [h("tbody"), h("p", { class: "complaint", role: "alert" })];
+  const table = h("table", {}, h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column)))), body);
+  const dom = h("section", { class: "access" }, h("h2", {}, title), complaint, table);
+  const attempt = (work: () => Promise<unknown>) => (event?: Event) => {
+    event?.preventDefault();
+    complaint.textContent = "";
+    work().catch((error) => (complaint.textContent = error.message));
+  };
+  return { dom, body, table, attempt };
+}
+
+function walls(client: Client): HTMLElement {
+  const { dom, body, attempt } = section("Ethical walls", ["Documents", "Kept out", "Reason", "Raised by", ""]);
+  const [docs, names, groups, reason] = [
+    field("Documents, such as acme-*", { required: true }),
+    field("Names"),
+    field("Groups"),
+    field("Reason"),
+  ];
+
+  async function load(): Promise<void> {
+    const rows = (await client.listAll<Wall>("/v1/admin/walls", "walls")).map((wall) => {
+      const out = [...(wall.names ?? []), ...(wall.groups ?? []).map((group) => `the group ${group}`)].join(", ");
+      const lift = attempt(async () => {
+        if (confirm(`Let ${out} see these documents again?`)) await client.call(`/v1/admin/walls/${wall.id}`, { method: "DELETE" });
+        await load();
+      });
+      return row(wall.docs.join(", "), out, wall.reason, wall.by, h("button", { class: "link", onclick: lift }, "Lift"));
+    });
+    body.replaceChildren(...rows);
+  }
+
+  const onsubmit = attempt(async () => {
+    const wall = { docs: items(docs), names: items(names), groups: items(groups), reason: reason.value };
+    await client.call(`/v1/admin/walls/${crypto.randomUUID()}`, { method: "PUT", body: wall });
+    form.reset();
+    await load();
+  });
+  const form: HTMLFormElement = h(
+    "form",
+    { class: "row", onsubmit },
+    docs,
+    names,
+    groups,
+    reason,
+    h("button", { class: "primary" }, "Raise"),
+  );
+  dom.append(form);
+  attempt(load)();
+  return dom;
+}
+
+function credentials(client: Client): HTMLElement {
+  const { dom, body, attempt } = section("Credentials in force", ["Name", "Role", "Documents", "Expires", ""]);
+
+  async function load(): Promise<void> {
+    const all = await client.listAll<Credential>("/v1/admin/credentials", "credentials");
+    const rows = all
+      .filter((c) => !c.revoked && Date.parse(c.expires) > Date.now())
+      .map((c) => {
+        const revoke = attempt(async () => {
+          if (confirm(`Revoke this credential of ${c.name}?`)) await client.call("/v1/admin/revocations", { body: { id: c.id } });
+          await load();
+        });
+        const name = c.real_name ? `${c.real_name} (${c.name})` : c.name;
+        return row(name, c.role, c.docs?.join(", "), when(c.expires), h("button", { class: "link", onclick: revoke }, "Revoke"));
+      });
+    body.replaceChildren(...rows);
+  }
+
+  attempt(load)();
+  return dom;
+}
+
+function audit(client: Client): HTMLElement {
+  const { dom, body, table, attempt } = section("Audit log", ["Time", "Who", "Action", "Document", "Site", "Detail"]);
+  const [who, doc] = [field("Who"), field("Document")];
+  const since = field("Since", { type: "date", required: true, value: new Date().toISOString().slice(0, 10) });
+  let after: string | undefined;
+
+  async function loadMore(): Promise<void> {
+    const query = { who: who.value || undefined, doc: doc.value || undefined, since: `${since.value}T00:00:00Z`, after, limit: auditPage };
+    let text = "";
+    for await (const part of client.link.stream("/v1/admin/audit", { query, patienceMs: 60_000 })) text += part;
+    const lines = text.split("\n").flatMap((line): AuditLine[] => (line === "" ? [] : [JSON.parse(line)]));
+    body.append(...lines.map((l) => row(when(l.time), l.who, l.action, l.doc, l.site, l.count ? `${l.count} more like this` : l.detail)));
+    after = lines.at(-1)?.next;
+    more.hidden = lines.length < auditPage;
+  }
+
+  const search = attempt(() => {
+    after = undefined;
+    body.replaceChildren();
+    return loadMore();
+  });
+  const more = h("button", { hidden: true, onclick: attempt(loadMore) }, "Show more");
+  table.before(h("form", { class: "row", onsubmit: search }, who, doc, since, h("button", {}, "Show")));
+  dom.append(more);
+  search();
+  return dom;
+}
+
+export function showAccess({ client }: Visit): void {
+  showPage("Access · Quillmesh", h("h1", {}, "Access"), walls(client), credentials(client), audit(client));
+}

@@ -1,0 +1,64 @@
+import type { Share } from "../client";
+import type { Visit } from "./connect";
+import { h } from "./dom";
+
+/** Opens the list of a document's shares. */
+export function shareButton(visit: Visit, doc: string): HTMLElement {
+  return h("button", { class: "tab", onclick: () => showShares(visit, doc) }, "Share");
+}
+
+function showShares({ client }: Visit, doc: string): void {
+  const list = h("ul", { class: "shares" });
+  const complaint = h("p", { class: "complaint", role: "alert" });
+  const whom = h("input", { "aria-label": "Sign-in name or group", placeholder: "Sign-in name or group", required: true });
+  const kind = h(
+    "select",
+    { "aria-label": "Person or group" },
+    h("option", { value: "name" }, "Person"),
+    h("option", { value: "group" }, "Group"),
+  );
+  const role = h(
+    "select",
+    { "aria-label": "Role" },
+    h("option", { value: "reader" }, "may read"),
+    h("option", { value: "editor" }, "may edit"),
+  );
+
+  function row(share: Share): HTMLElement {
+    const text = `${share.name ?? `The group ${share.group}`} may ${share.role === "editor" ? "edit" : "read"}`;
+    const end = h("button", { class: "link", type: "button", onclick: () => change(client.unshare(doc, share.id)) }, "Remove");
+    return h("li", {}, h("span", {}, text), end);
+  }
+
+  async function change(request?: Promise<void>): Promise<void> {
+    try {
+      await request;
+      list.replaceChildren(...(await client.shares(doc)).map(row));
+      complaint.textContent = "";
+    } catch (error) {
+      complaint.textContent = (error as Error).message;
+    }
+  }
+
+  function onsubmit(event: Event): void {
+    event.preventDefault();
+    const share = { id: crypto.randomUUID(), [kind.value]: whom.value.trim(), role: role.value as Share["role"] };
+    void change(client.share(doc, share).then(() => void (whom.value = "")));
+  }
+
+  const form = h(
+    "form",
+    { onsubmit },
+    h("h2", {}, `Share ${doc}`),
+    h("p", {}, "These people have it besides those whose own role covers it. An ethical wall keeps people out all the same."),
+    list,
+    whom,
+    h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add")),
+    complaint,
+    h("button", { type: "button", onclick: () => dialog.close() }, "Done"),
+  );
+  const dialog: HTMLDialogElement = h("dialog", { class: "sharing", onclose: () => dialog.remove() }, form);
+  document.body.append(dialog);
+  dialog.showModal();
+  void change();
+}
