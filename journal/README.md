@@ -67,6 +67,9 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
 - [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
+- [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
+- [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
+- [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
 - [Revocations](revocations.md): they left the shards, where a client could stall them, for a set that every node keeps. Also DNS rebinding, and metrics for strangers.
 - [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.
 - [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.

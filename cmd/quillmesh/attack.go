@@ -17,7 +17,7 @@ func init() {
 	var o attack.Options
 	long := `Runs each attack, or those named, with one credential against a secure local cluster of its own, while a bystander
 edits another document of the same shard. It fails if the bystander has a gap over 500 ms, a node passes its budget,
-or the attacker cannot be revoked. See docs/security.md.
+or the attacker cannot be revoked. See docs/containment.md.
 `
 	for _, a := range attack.All {
 		long += fmt.Sprintf("\n  %-17s %s", a.Name, a.Summary)

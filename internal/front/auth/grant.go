@@ -85,6 +85,8 @@ func (g Grant) check() error {
 	switch {
 	case !slices.Contains(Roles, g.Role):
 		return fmt.Errorf("the role %q must be one of %v", g.Role, Roles)
+	case g.Role == Agent && g.RealName != "":
+		return errors.New("only people have real names: an agent writes and spends under its name")
 	case len(g.RealName) > MaxRealName || strings.ContainsFunc(g.RealName, func(r rune) bool { return !FitsRealName(r) }):
 		return fmt.Errorf("a real name must be at most %d bytes, with no brackets or control characters", MaxRealName)
 	case g.Rate < 0 || g.Connections < 0 || g.Holds < 0:
