@@ -71,6 +71,18 @@ describe("a long contract", { concurrency: true }, () => {
       await holds("\nx");
       await ada.press(...Array<string>(12).fill("Control+z"));
       await holds(text.replaceAll("Vendor", "Seller").slice(2));
+
+      // One very long paragraph is drawn in part too.
+      text = "😀 word ".repeat(20_000);
+      await ada.press("Control+a");
+      await page.evaluate((pasted) => {
+        const event = new ClipboardEvent("paste", { clipboardData: new DataTransfer(), bubbles: true, cancelable: true });
+        Object.defineProperty(event, "clipboardData", { value: { getData: (type: string) => (type === "text/plain" ? pasted : "") } });
+        document.activeElement!.dispatchEvent(event);
+      }, text);
+      await ada.press("Z", "Control+Home", "A");
+      await holds(`A${text}Z`);
+      assert.ok((await ada.text()).length < 20_000);
       assert.deepEqual(ada.troubles, []);
     });
   }

@@ -55,7 +55,7 @@ test("the view's text agrees with a string, and so do the positions in what is d
       assert.equal(text.slice(from, to), model.slice(from, to), `seed ${seed}`);
       text.replace({ from, to, insert });
       model = model.slice(0, from) + insert + model.slice(to);
-      const lines = text.lines(0, text.length);
+      const lines = text.lines(0, text.length + 1);
       assert.deepEqual([text.toString(), lines.map((line) => line.text)], [model, model.split("\n")], `seed ${seed}`);
       assert.deepEqual(
         text.lineAt(from),
@@ -180,7 +180,7 @@ test("headings keep their places as a long text changes", () => {
   const lines = Array.from({ length: 3000 }, (_, i) => (i % 50 === 0 ? `# Part ${i}` : i % 5 === 0 ? `${i}.1 Clause` : "2024 was a year."));
   const text = new FlatText(lines.join("\n"));
   assert.equal(headings(text).length, 600);
-  const { from } = text.lines(0, text.length)[1501];
+  const { from } = text.lines(0, text.length + 1)[1501];
   text.replace({ from, to: from, insert: "## New\n" });
   const found = headings(text);
   assert.equal(found.length, 601);

@@ -5,7 +5,7 @@ import { firstClauseRank, parseHeading } from "./headings";
 
 /** Draws a line of plain text, in which "#" marks begin a heading and a number begins a clause. */
 export function plainParagraph(line: Line, text: FlatText): Node {
-  const heading = parseHeading(line.text, line.from);
+  const heading = !line.cutStart && parseHeading(line.text, line.from);
   if (!heading) return paragraphNode(line, text.length, contentEnd(line, text.length) === line.from ? { class: "blank" } : {});
   const isClause = heading.rank >= firstClauseRank;
   const lead = {

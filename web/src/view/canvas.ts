@@ -19,7 +19,7 @@ export interface Selection {
 /** ProseMirror's view, showing some ranges of the flat text with gaps between them. */
 export class Canvas {
   readonly view: EditorView;
-  /** The ranges that are drawn. Each is of whole lines, with their line ends; the last line counts as having one. */
+  /** The ranges that are drawn. A line is drawn with its line end, and the last counts as having one. */
   ranges: Range[] = [];
 
   constructor(parent: HTMLElement, decorations: Decorations, props: Omit<DirectEditorProps, "state">) {

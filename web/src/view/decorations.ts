@@ -27,7 +27,7 @@ export interface ParagraphStyle {
 
 export type Decoration = Span | Widget | ParagraphStyle;
 
-/** Works out the decorations for a range of whole lines, each time that it is drawn. */
+/** Works out the decorations for a range, each time that it is drawn. */
 export type Decorator = (range: Range) => Decoration[];
 
 /** Named sets of decorations. A list moves with the text until it is replaced. */

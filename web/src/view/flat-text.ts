@@ -5,11 +5,13 @@ export interface Block {
   readonly text: string;
 }
 
-/** A line without its LF. */
+/** A line without its LF, or a part of a long one. */
 export interface Line {
   from: number;
   to: number;
   text: string;
+  cutStart?: boolean;
+  cutEnd?: boolean;
 }
 
 /** The text that the person sees, as blocks of whole lines. Positions count UTF-16 units. */
@@ -54,15 +56,19 @@ export class FlatText {
     return { from: start + from, to: start + to, text: text.slice(from, to) };
   }
 
-  /** The lines that hold `from`, `to` and all between. */
+  /** The lines from `from` up to `to`. The last line of the text counts as having an LF, so `to` may be one more than `length`. */
   lines(from: number, to: number): Line[] {
-    let start = this.lineAt(from).from;
-    const texts = this.slice(start, this.lineAt(to).to).split("\n");
-    return texts.map((text) => {
-      const line = { from: start, to: start + text.length, text };
-      start = line.to + 1;
+    const cutStart = from > 0 && this.slice(from - 1, from) !== "\n";
+    const cutEnd = to <= this.length && this.slice(to - 1, to) !== "\n";
+    const texts = this.slice(from, cutEnd ? to : to - 1).split("\n");
+    const lines = texts.map((text): Line => {
+      const line = { from, to: from + text.length, text };
+      from = line.to + 1;
       return line;
     });
+    if (cutStart) lines[0].cutStart = true;
+    if (cutEnd) lines.at(-1)!.cutEnd = true;
+    return lines;
   }
 
   replace({ from, to, insert }: Change): void {

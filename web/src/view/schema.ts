@@ -55,7 +55,7 @@ const standIn = (character: string) => (character < " " ? String.fromCharCode(0x
 
 /** The position at which a line's line end begins. A CR before the LF is part of it. */
 export function contentEnd(line: Line, textLength: number): number {
-  return line.to < textLength && line.text.endsWith("\r") ? line.to - 1 : line.to;
+  return line.to < textLength && !line.cutEnd && line.text.endsWith("\r") ? line.to - 1 : line.to;
 }
 
 /** Draws a line. The runs are sorted, and may reach beyond it. */
@@ -74,5 +74,5 @@ export function paragraphNode(line: Line, textLength: number, attributes: Attrib
     addUpTo(run.to, [schema.marks.run.create({ attributes: run.attributes })]);
   }
   addUpTo(end);
-  return schema.nodes.paragraph.create({ attributes, end: line.to + 1 - end }, content);
+  return schema.nodes.paragraph.create({ attributes, end: line.cutEnd ? 0 : line.to + 1 - end }, content);
 }

@@ -4,7 +4,7 @@ import { h } from "../pages/dom";
 import { type Place, Places } from "./places";
 import { lastIndex, type Range } from "./positions";
 
-/** A paragraph that must stay where it is on the screen while the text around it changes. */
+/** A position that must stay where it is on the screen while the text around it changes. */
 export interface Anchor {
   position: number;
   top: number;
@@ -47,21 +47,27 @@ export class Scroller {
     return this.positionAt(this.dom.getBoundingClientRect().top + edgePixels + 20);
   }
 
-  /** The paragraph at `preferred` if it is on the screen, or else the first that is, or the one that belongs at the top. */
-  anchor(preferred: number): Anchor {
+  /** `preferred` if it is on the screen, or else the first text that is, or the text that belongs at the top. */
+  anchor(preferred: number): Anchor | undefined {
+    if (this.dom.scrollTop === 0) return undefined;
     const screen = this.dom.getBoundingClientRect();
-    const index = this.indexAt(screen.top);
-    for (const place of [this.places.paragraphAt(preferred), ...this.places.all.slice(index, index + 3)]) {
-      const { top, bottom } = this.box(place);
-      if (place.node.isTextblock && bottom > screen.top && top < screen.bottom) return { position: place.from, top };
-    }
-    return { position: this.positionAt(screen.top), top: screen.top };
+    const top = this.coordsAt(preferred)?.top;
+    if (top !== undefined && screen.top <= top && top < screen.bottom) return { position: preferred, top };
+    const first = this.positionAt(screen.top);
+    const next = this.places.all[this.indexAt(screen.top) + 1];
+    const position = !this.places.isDrawn(first) && next && this.box(next).top < screen.bottom ? next.from : first;
+    return { position, top: this.coordsAt(position)?.top ?? screen.top };
   }
 
-  /** Browsers that anchor scrolling themselves leave nothing to do here, and so a smooth scroll is not cut short. */
+  /** Browsers that anchor scrolling themselves leave little to do here, and so a smooth scroll is not cut short. */
   restore({ position, top }: Anchor): void {
-    const shift = this.box(this.places.paragraphAt(position)).top - top;
+    const shift = (this.coordsAt(position)?.top ?? top) - top;
     if (Math.abs(shift) >= 1) this.dom.scrollTop += shift;
+  }
+
+  /** Where a position is in the browser's window, if it is drawn. */
+  coordsAt(position: number): { top: number; bottom: number; left: number } | undefined {
+    return this.places.isDrawn(position) ? this.view.coordsAtPos(this.places.toDoc(position)) : undefined;
   }
 
   /** Brings a drawn position into sight. */

@@ -10,8 +10,9 @@ import { History } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys } from "./input";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range } from "./positions";
-import { type Alignment, type Anchor, Scroller } from "./scroller";
+import { type Alignment, Scroller } from "./scroller";
 import { wholePoints } from "./typing";
+import { aroundCursor, TextWindow, toLines } from "./window";
 
 /** How the flat text looks, and what its structure allows. */
 export interface Layout {
@@ -33,8 +34,8 @@ export type Follower = (changes: readonly Change[], own: boolean) => void;
 /** Keys of one kind in quick succession are undone together. */
 type Kind = "type" | "delete";
 
-/** How much text is drawn beyond the screen. More is drawn when less than a third of that is left. */
-const marginUnits = 3000;
+/** Drawing a long paragraph is costly, and while people type another drawing is seldom further off than this. */
+const decorationMs = 100;
 const sameStepMs = 1000;
 /** ProseMirror may read an input method's last change this long after it has finished. */
 const afterCompositionMs = 30;
@@ -58,7 +59,8 @@ export class TextView {
   private selectionListeners: (() => void)[] = [];
   private keyHandlers = [keyHandler(standardKeys(this))];
   private selected: Selection = { anchor: 0, head: 0 };
-  private window: Range = { from: 0, to: 2 * marginUnits };
+  private window = new TextWindow();
+  private drawTimer?: ReturnType<typeof setTimeout>;
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
   private expected?: Change;
@@ -102,9 +104,10 @@ export class TextView {
     return cells ? flatRanges(this.canvas.view.state) : [{ from, to }];
   }
 
-  /** The whole lines that are on the screen or near it. */
+  /** The text that is on the screen or near it. */
   get viewport(): Range {
-    return { from: this.text.lineAt(this.window.from).from, to: this.text.lineAt(this.window.to).to };
+    const { from, to } = toLines(this.text, this.window);
+    return { from, to: Math.min(to, this.text.length) };
   }
 
   /** Roughly the position that the person is reading, a little below the top of the screen. */
@@ -131,9 +134,9 @@ export class TextView {
     this.keyHandlers.unshift(keyHandler(keys));
   }
 
-  /** Replaces the decorations that have this name. */
+  /** Replaces the decorations that have this name. They are drawn with the next change, or soon, or by `redraw`. */
   decorate(name: string, decorations: Decoration[] | Decorator): void {
-    if (this.decorations.set(name, decorations)) this.redraw();
+    if (this.decorations.set(name, decorations)) this.drawTimer ??= setTimeout(() => this.redraw(), decorationMs);
   }
 
   focus(): void {
@@ -148,17 +151,14 @@ export class TextView {
   }
 
   scrollTo(position: number, alignment: Alignment = "center"): void {
-    const far = position < this.window.from || position > this.window.to;
-    if (far) this.window = { from: position - marginUnits, to: position + marginUnits };
+    const far = this.window.include(position);
     this.draw();
     this.scroller.reveal(position, far && alignment === "nearest" ? "center" : alignment);
   }
 
   /** Where a position is in the browser's window, if it is drawn. */
   coordsAt(position: number): { top: number; bottom: number; left: number } | undefined {
-    const { view } = this.canvas;
-    const places = Places.of(view.state.doc);
-    return places.isDrawn(position) ? view.coordsAtPos(places.toDoc(position)) : undefined;
+    return this.scroller.coordsAt(position);
   }
 
   /** Makes sorted changes as the person, and puts the cursor after the first. Reports whether they were made. */
@@ -198,6 +198,7 @@ export class TextView {
       this.apply(changes, false);
       this.draw();
     }, changes);
+    this.followScreen();
   }
 
   /** Shows a text that has no known relation to the old one. The screen stays about where it was, and undo starts afresh. */
@@ -207,7 +208,6 @@ export class TextView {
     this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
     this.history = new History(this.text);
-    this.window = { from: cursor - marginUnits, to: cursor + marginUnits };
     this.select(cursor, cursor, "center");
   }
 
@@ -312,10 +312,7 @@ export class TextView {
   private apply(changes: readonly Change[], own: boolean): void {
     for (const change of changes) this.text.replace(change);
     this.selected = moveSelection(this.selected, changes);
-    this.window = { from: movePosition(this.window.from, changes, -1), to: movePosition(this.window.to, changes, 1) };
-    // A long insertion near the screen is not drawn whole.
-    const size = changes.reduce((total, change) => Math.max(total, change.insert.length), 0);
-    if (size > marginUnits) this.window.to = Math.min(this.window.to, this.window.from + 5 * marginUnits);
+    this.window.follow(changes);
     this.decorations.follow(changes);
     for (const follower of this.followers) follower(changes, own);
   }
@@ -333,16 +330,17 @@ export class TextView {
   /** Draws the text around the screen, if too little of it is. */
   private followScreen(): void {
     if (this.composing || !this.dom.isConnected) return;
-    const { from, to } = this.scroller.visible();
-    const old = this.window;
-    const enough = marginUnits / 3;
-    if (old.from <= Math.max(0, from - enough) && old.to >= Math.min(this.text.length, to + enough)) return;
+    const { window } = this;
+    const wanted = window.fit(this.scroller.visible(), this.text.length);
+    if (!wanted) return;
     this.readSelection();
     this.keepingPlace(() => {
       // One end at a time, or ProseMirror would lose track of the paragraphs between and draw them afresh.
-      this.window = { from: from - marginUnits, to: old.to };
-      if (old.from < to && from < old.to) this.draw();
-      this.window.to = to + marginUnits;
+      const slides = window.from < wanted.to && wanted.from < window.to;
+      const bothEnds = window.from !== wanted.from && window.to !== wanted.to;
+      window.from = wanted.from;
+      if (slides && bothEnds) this.draw();
+      window.to = wanted.to;
       this.draw();
     });
     requestAnimationFrame(() => this.followScreen());
@@ -350,27 +348,25 @@ export class TextView {
 
   /** Keeps what is on the screen where it is, while `work` makes `changes` and draws. */
   private keepingPlace(work: () => void, changes: readonly Change[] = []): void {
-    const anchor: Anchor | false = this.dom.isConnected && !this.composing && this.scroller.anchor(this.selected.head);
+    const anchor = this.dom.isConnected && !this.composing && this.scroller.anchor(this.selected.head);
     work();
-    if (!anchor) return;
-    const position = movePosition(anchor.position, changes, -1);
-    if (Places.of(this.canvas.view.state.doc).isDrawn(position)) this.scroller.restore({ ...anchor, position });
+    if (anchor) this.scroller.restore({ ...anchor, position: movePosition(anchor.position, changes, -1) });
   }
 
   private ranges(): Range[] {
     const { text } = this;
     const { anchor, head, from, to, cells } = this.selection;
-    // The arrow keys need a line to go to.
-    const around = (position: number) => ({ from: text.lineAt(position).from - 1, to: text.lineAt(position).to + 1 });
     const ends = [0, text.length].map((position) => ({ from: position, to: position }));
-    const wanted = [this.window, around(anchor), around(head), ...ends, ...(cells ? [{ from, to }] : [])];
+    const wanted = [this.window, aroundCursor(text, anchor), aroundCursor(text, head), ...ends, ...(cells ? [{ from, to }] : [])];
     const widened = wanted.map((range) => this.layout.widen?.(range) ?? range);
-    return joinRanges(widened.map((range) => ({ from: text.lineAt(range.from).from, to: text.lineAt(range.to).to + 1 })));
+    return joinRanges(widened.map((range) => toLines(text, range)));
   }
 
   private draw(base?: EditorState): void {
+    clearTimeout(this.drawTimer);
+    this.drawTimer = undefined;
     if (this.composing) return;
-    const blocks = ({ from, to }: Range) => this.layout.blocks(this.text.lines(from, to - 1), this.text);
+    const blocks = ({ from, to }: Range) => this.layout.blocks(this.text.lines(from, to), this.text);
     this.canvas.draw(this.ranges(), blocks, this.selected, base);
   }
 }
