@@ -96,6 +96,7 @@ type Replacement struct {
 	To          int    `json:"to,omitempty"`
 	Tokens      int64  `json:"tokens,omitempty"`
 	Reservation string `json:"reservation,omitempty"` // the Hold that it settles
+	Mode        string `json:"mode,omitempty"`        // "merge" if empty, "suggest" or "if_unchanged"
 	Author      string `json:"author,omitempty"`      // only without a credential
 }
 

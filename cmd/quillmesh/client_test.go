@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 // terminal runs commands as one person, at one node.
@@ -95,7 +97,10 @@ const agreement = "# Sale\n1. Zoë 😀 may sell.\n2. The Buyer shall pay, and m
 func TestClientCommandsOnASecureCluster(test *testing.T) {
 	test.Parallel()
 	t := terminal{T: test, dir: test.TempDir()}
-	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	provider, err := standin.Start(nil)
+	t.check(err)
+	defer provider.Close()
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true, Flags: provider.Flags(), Env: provider.Env()})
 	nodes := cluster.Nodes
 	t.write("ca.pem", string(cluster.CA))
 	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, "ca.pem"))
@@ -115,17 +120,19 @@ func TestClientCommandsOnASecureCluster(test *testing.T) {
 
 	example := bot.with("QUILLMESH_URL=https://127.0.0.1:1").command("go", "run", "../../examples/agent", "-url", nodes[0].URL, "-timeout", "1m")
 	example.Dir = ""
-	if out, err := example.CombinedOutput(); err != nil || !strings.Contains(string(out), "charged 17 of the 2000") {
+	out, err := example.CombinedOutput()
+	bill := provider.Bill()
+	if err != nil || len(bill) != 1 || !strings.Contains(string(out), fmt.Sprint("charged ", bill[0].Tokens, " tokens")) {
 		t.Fatalf("the example agent: %v\n%s", err, out)
 	}
 	ann.at(nodes[2]).says("", "export", "contract", "out.txt")
 	t.holds("out.txt", "# Sale\n1. Zoë 😀 sells.\n2. The Buyer must pay, and may complain.\n")
-	ann.at(nodes[2]).eventually(`"tokens":17`, "pool", "--ledger")
+	ann.at(nodes[2]).eventually(fmt.Sprint(`"tokens":`, bill[0].Tokens), "pool", "--ledger")
 
 	ann.refuses("forbidden", "limit", "5000")
 	admin.refuses("limit_too_low", "limit", "15")
 	admin.says("5000", "limit", "5000")
-	ann.at(nodes[1]).eventually(`"limit":5000,"spent":17,"held":0`, "pool", "--json")
+	ann.at(nodes[1]).eventually(fmt.Sprint(`"limit":5000,"spent":`, bill[0].Tokens, `,"held":0`), "pool", "--json")
 
 	agent, err := client.New(client.Config{URLs: nodes.URLs(), CA: cluster.CA, Credential: cluster.Credential("bot", auth.Agent)})
 	t.check(err)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/dev"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 type devOptions struct {
@@ -45,7 +48,28 @@ with a generated document named "contract". Ctrl-C stops them all.`,
 	for _, action := range dev.Actions {
 		cmd.AddCommand(o.command(action))
 	}
+	cmd.AddCommand(standInCommand())
 	root.AddCommand(cmd)
+}
+
+func standInCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "stand-in PORT", Short: "Run only the stand-in for a model provider, for a node on this machine", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			port, err := strconv.Atoi(args[0])
+			if err != nil {
+				return fmt.Errorf("%q is not a port", args[0])
+			}
+			provider, err := standin.StartOn(port, nil)
+			if err != nil {
+				return err
+			}
+			defer provider.Close()
+			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(provider.Env(), " "), "quillmesh serve", strings.Join(provider.Flags(), " "), "...")
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
 }
 
 func (o *devOptions) run(cmd *cobra.Command) (err error) {
@@ -67,7 +91,8 @@ func (o *devOptions) run(cmd *cobra.Command) (err error) {
 	o.print(cmd.OutOrStdout(), playground.State())
 	if !o.json {
 		url := playground.Cluster.Nodes[0].URL
-		fmt.Fprintf(cmd.OutOrStdout(), devHints, url, url, dev.Doc, o.portFlag(playground))
+		fmt.Fprintf(cmd.OutOrStdout(), devHints, url, url, dev.Doc, o.portFlag(playground), url)
+		fmt.Fprintln(cmd.OutOrStdout(), strings.Join(playground.Providers, "\n"))
 	}
 	playground.RunAgents(cmd.Context(), o.agents)
 	<-cmd.Context().Done()
@@ -78,7 +103,9 @@ const devHints = `
 Edit it      %s
 Read it      curl '%s/v1/docs/%s?to=300'
 Break it     quillmesh dev cut northmoor%s    (or heal, kill, restart, pause, resume, wipe)
+Ask a model  go run ./examples/agent -url %s
 Stop it      Ctrl-C
+
 `
 
 // portFlag is what another command must be given to find this playground.

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 // Doc is the name of the generated document.
@@ -25,7 +26,11 @@ type Playground struct {
 	Cluster *lab.Cluster
 	Control string // the control endpoint's URL
 
-	server *http.Server
+	// Providers says where each provider's calls go, a sentence each.
+	Providers []string
+
+	server  *http.Server
+	standIn *standin.Provider
 }
 
 // ControlPort is the control endpoint's port for a cluster whose clients' ports start at port.
@@ -39,10 +44,15 @@ func Start(ctx context.Context, config lab.Config, size int) (*Playground, error
 	}
 	p := &Playground{Control: "http://" + l.Addr().String()}
 	config.Env = append(config.Env, ControlVariable+"="+p.Control)
+	if err := p.startProviders(&config); err != nil {
+		l.Close()
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	if p.Cluster, err = lab.Start(ctx, config); err != nil {
 		l.Close()
+		p.standIn.Close()
 		return nil, err
 	}
 	p.server = &http.Server{Handler: control{p.Cluster, p.Control}, ReadHeaderTimeout: 5 * time.Second}
@@ -97,4 +107,5 @@ func (p *Playground) State() State { return control{p.Cluster, p.Control}.state(
 func (p *Playground) Close() {
 	p.server.Close()
 	p.Cluster.Close()
+	p.standIn.Close()
 }

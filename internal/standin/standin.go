@@ -6,6 +6,7 @@ package standin
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -48,9 +49,30 @@ type Provider struct {
 	bill []Billed
 }
 
+// Paced is a prompt that asks a stand-in with no conduct of its own for so many words, so far apart.
+func Paced(words int, gap time.Duration) string {
+	return fmt.Sprintf(pacedPrompt, words, gap.Microseconds())
+}
+
+const pacedPrompt = "say %d words, one every %d microseconds"
+
+func usualConduct(prompt string) Conduct {
+	var words, gap int
+	if _, err := fmt.Sscanf(prompt, pacedPrompt, &words, &gap); err != nil {
+		return Conduct{}
+	}
+	return Conduct{Words: min(words, 100_000), Gap: time.Duration(gap) * time.Microsecond}
+}
+
 // Start listens on a free port of loopback. conduct may be nil.
-func Start(conduct func(prompt string) Conduct) (*Provider, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func Start(conduct func(prompt string) Conduct) (*Provider, error) { return StartOn(0, conduct) }
+
+// StartOn is Start on a given port.
+func StartOn(port int, conduct func(prompt string) Conduct) (*Provider, error) {
+	if conduct == nil {
+		conduct = usualConduct
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +89,17 @@ func Start(conduct func(prompt string) Conduct) (*Provider, error) {
 
 func (p *Provider) Close() { p.server.Close() }
 
+// BaseURL is what the named provider's SDK would be given.
+func (p *Provider) BaseURL(provider string) string {
+	if provider == "openai" {
+		return p.URL + "/v1"
+	}
+	return p.URL
+}
+
 // Flags and Env are what "quillmesh serve" needs to use the stand-in as both providers.
 func (p *Provider) Flags() []string {
-	return []string{"--provider", "openai=" + p.URL + "/v1", "--provider", "anthropic=" + p.URL}
+	return []string{"--provider", "openai=" + p.BaseURL("openai"), "--provider", "anthropic=" + p.BaseURL("anthropic")}
 }
 
 func (p *Provider) Env() []string {
@@ -180,10 +210,7 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request, d dialect, key 
 		writeJSON(w, http.StatusBadRequest, d.refusal("the stand-in cannot read this request"))
 		return
 	}
-	var conduct Conduct
-	if p.conduct != nil {
-		conduct = p.conduct(asked.prompt())
-	}
+	conduct := p.conduct(asked.prompt())
 	line := Billed{Prompt: asked.prompt(), Model: asked.Model, Cap: cmp.Or(asked.MaxCompletionTokens, asked.MaxTokens, 1<<20), At: time.Now()}
 	if key != Key {
 		conduct.Refuse = http.StatusUnauthorized

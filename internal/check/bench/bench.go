@@ -22,6 +22,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 // Site is where one site's nodes take requests.
@@ -97,6 +98,14 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (*Report, err
 	options.Lab.PoolLimit = cmp.Or(options.Lab.PoolLimit, scenario.poolLimit, 1e15)
 	options.Lab.Nodes = cmp.Or(options.Lab.Nodes, scenario.nodes)
 	options.Lab.Secure = options.Lab.Secure || scenario.secure
+	if scenario.standIn {
+		provider, err := standin.Start(nil)
+		if err != nil {
+			return nil, err
+		}
+		defer provider.Close()
+		options.Lab.Flags, options.Lab.Env = append(options.Lab.Flags, provider.Flags()...), append(options.Lab.Env, provider.Env()...)
+	}
 	r, err := begin(ctx, options)
 	if err != nil {
 		return nil, err

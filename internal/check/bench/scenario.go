@@ -20,12 +20,13 @@ type Scenario struct {
 	poolLimit int64 // of a local cluster, if the scenario is about the limit
 	nodes     int   // a site, likewise
 	secure    bool  // a local cluster has TLS and credentials, whatever the options say
+	standIn   bool  // a local cluster has a stand-in for its model providers
 	play      func(context.Context, *run) error
 }
 
 // Scenarios returns them all, with their settings at the defaults. The first is Peak.
 func Scenarios() []*Scenario {
-	return []*Scenario{peak(), day(), hot(), ceiling(), overload(), firm(), catchUp(), starts(), refill(), dryPool(), siteFailure(), nodeFailure(), neighbours()}
+	return []*Scenario{peak(), day(), hot(), ceiling(), overload(), firm(), catchUp(), starts(), refill(), dryPool(), siteFailure(), nodeFailure(), neighbours(), streams()}
 }
 
 func newScenario(name, summary string) *Scenario {

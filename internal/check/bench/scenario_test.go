@@ -20,6 +20,7 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 		"refill":       {"--megabytes=6", "--named=2"},
 		"site-failure": {"--fault=cut"},
 		"node-failure": {"--scale=0.001"},
+		"streams":      {"--streams=50", "--length=500ms"},
 		"neighbours":   {"--only=replace-all,one-sentence"},
 	}
 	for _, s := range Scenarios() {

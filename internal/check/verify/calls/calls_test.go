@@ -1,0 +1,126 @@
+package calls
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+)
+
+var plant = flag.Bool("plant", false, "build programs with planted bugs, and check each: a few minutes")
+
+func finds(v Verdict, rule string) bool {
+	return slices.ContainsFunc(v.Findings, func(f Finding) bool { return f.Rule == rule })
+}
+
+func mustRun(t *testing.T, check Check) *Record {
+	check.Lab.Dir = t.TempDir()
+	record, err := check.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return record
+}
+
+// TestARealRunPassesAndADoctoredOneDoesNot changes one thing at a time in the record of a short run.
+func TestARealRunPassesAndADoctoredOneDoesNot(t *testing.T) {
+	real := mustRun(t, Check{
+		Lab: lab.Config{Binary: labtest.Binary(t), PoolPeriod: 2 * time.Second}, Seed: 1, Agents: 24, Duration: 6 * time.Second,
+		Faults: []string{"kill", "isolate"}, Longest: 2 * time.Second, Hasty: true,
+	})
+	verdict := Judge(real)
+	if t.Log(verdict); len(verdict.Findings) > 0 || verdict.Exact == 0 {
+		t.Fatal("the run broke a rule, or charged nothing")
+	}
+
+	// Each doctor is given a call that was charged exactly, and its row at the first site.
+	for rule, doctor := range map[string]func(r *Record, c *Call, row *Row){
+		"forgiven":       func(_ *Record, _ *Call, row *Row) { row.Tokens-- },
+		"overcharged":    func(r *Record, c *Call, row *Row) { row.Tokens, r.Faults, c.Released = row.Tokens+1, nil, false },
+		"charged-twice":  func(r *Record, _ *Call, row *Row) { r.Ledgers[lab.Varnholm] = append(r.Ledgers[lab.Varnholm], *row) },
+		"called-twice":   func(r *Record, _ *Call, _ *Row) { r.Bill = append(r.Bill, r.Bill...) },
+		"refusal-called": func(_ *Record, c *Call, _ *Row) { c.Status = 429 },
+		"wrong-day":      func(r *Record, _ *Call, row *Row) { row.Day = row.Day.Add(time.Hour) },
+		"wrong-charge":   func(_ *Record, c *Call, row *Row) { c.Edits = []Ack{{"another", row.Tokens}} },
+		"ledgers-differ": func(r *Record, _ *Call, _ *Row) { r.Ledgers[lab.Northmoor] = r.Ledgers[lab.Northmoor][1:] },
+		"over-limit":     func(r *Record, _ *Call, row *Row) { r.Limit = row.Tokens - 1 },
+		"over-budget":    func(r *Record, c *Call, row *Row) { r.Budgets[c.Doc] = Budget{Agent: row.Tokens - 1} },
+		"unheld": func(r *Record, _ *Call, row *Row) {
+			r.Samples = []Sample{{Asked: time.Now().Add(time.Minute), Day: row.Day}}
+		},
+	} {
+		var r Record
+		if encoded, err := json.Marshal(real); err != nil || json.Unmarshal(encoded, &r) != nil {
+			t.Fatal("the record cannot be copied", err)
+		}
+		call, row := exactlyCharged(&r)
+		if doctor(&r, call, row); !finds(Judge(&r), rule) {
+			t.Errorf("the judge misses %s", rule)
+		}
+	}
+}
+
+func exactlyCharged(r *Record) (*Call, *Row) {
+	rows := r.Ledgers[lab.Varnholm]
+	for _, line := range r.Bill {
+		if i := slices.IndexFunc(rows, func(row Row) bool { return row.Model == line.Model && row.Tokens == line.Tokens }); i >= 0 {
+			return r.Calls[slices.IndexFunc(r.Calls, func(c *Call) bool { return c.Model == line.Model })], &rows[i]
+		}
+	}
+	return nil, nil
+}
+
+var plantedBugs = []struct{ name, rule, file, from, to string }{
+	{"an expired debt is forgiven", "forgiven", "core/pool/debts.go", "append(t.ops, d.about(opPay))", "append(t.ops, Op{kind: opReport, Day: d.day, hold: d.id, frees: d.tokens})"},
+	{"a broken stream costs nothing", "forgiven", "front/gateway/gateway.go", "o.tokens = c.tokens()", "o.tokens = 0"},
+	{"cached tokens are not counted", "forgiven", "front/gateway/anthropic.go", "addUp(m.input, m.cacheWrite, m.cacheRead, m.output)", "addUp(m.input, m.output)"},
+	{"a stream is dropped with its agent", "overcharged", "front/gateway/relay.go", "for events.Scan() {", "for !a.gone && events.Scan() {"},
+	{"the provider is called without a hold", "refusal-called", "front/gateway/gateway.go", "\t\tc.withdraw(err)\n", "\t\tc.withdraw(err)\nc.send(g.life)\n"},
+	{"any site pays a debt", "charged-twice", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""},
+	{"a debt needs no quota", "over-limit", "core/pool/debts.go", "p.needs[today] = req.Tokens\n", ""},
+	{"a budget is not checked for an agent", "over-budget", "core/pool/budgets.go", "budget.Agent != NoLimit && s.agent != 0", "false"},
+	{"a past day's debts are not shown", "unheld", "node/totals.go", "sum.Held = sum.Owed", "sum.Held = 0"},
+}
+
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range plantedBugs {
+		path, _ := filepath.Abs(filepath.Join("../../..", bug.file))
+		source, err := os.ReadFile(path)
+		if err != nil || strings.Count(string(source), bug.from) != 1 {
+			t.Fatalf("%s: %s does not have %q just once: %v", bug.name, bug.file, bug.from, err)
+		}
+		if !*plant {
+			continue
+		}
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			binary := buildWith(t, path, strings.Replace(string(source), bug.from, bug.to, 1))
+			verdict := Judge(mustRun(t, Check{Lab: lab.Config{Binary: binary}, Seed: 1, Agents: 48, Duration: 15 * time.Second}))
+			if t.Log(verdict); !finds(verdict, bug.rule) {
+				t.Errorf("the judge misses %s", bug.rule)
+			}
+		})
+	}
+}
+
+// buildWith builds the program with another source in the place of one file.
+func buildWith(t *testing.T, path, source string) (binary string) {
+	dir := t.TempDir()
+	changed, overlay, binary := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "quillmesh")
+	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
+	if os.WriteFile(changed, []byte(source), 0o600) != nil || os.WriteFile(overlay, replacements, 0o600) != nil {
+		t.Fatal("cannot write to", dir)
+	}
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", binary, "../../../../cmd/quillmesh").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}

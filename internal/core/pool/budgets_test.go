@@ -1,0 +1,139 @@
+package pool
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// trio is one shard's three accounts, whose entries reach each other in any causal order. The pool is no bound.
+type trio struct {
+	accounts [mesh.Sites]*Account
+	logs     [mesh.Sites][]trioEntry
+	applied  [mesh.Sites]mesh.Vector
+	inputs   Inputs
+}
+
+type trioEntry struct {
+	op   Op
+	seen mesh.Vector
+}
+
+func newTrio() *trio {
+	const ample = 1e12
+	t := &trio{inputs: Inputs{Today: 5, Board: NewBoard(0, ample)}}
+	for site := range mesh.Everyone.All() {
+		t.accounts[site] = NewAccount(1, site, ample)
+	}
+	return t
+}
+
+func (t *trio) log(site mesh.Site, ops ...Op) {
+	for _, op := range ops {
+		t.logs[site] = append(t.logs[site], trioEntry{op, t.applied[site]})
+		t.accounts[site].Logged(op)
+	}
+}
+
+func (t *trio) deliver(from, to mesh.Site) bool {
+	next := t.applied[to][from]
+	if next == uint64(len(t.logs[from])) || !t.applied[to].Includes(t.logs[from][next].seen) {
+		return false
+	}
+	t.accounts[to].Apply(from, t.logs[from][next].op)
+	t.applied[to][from]++
+	return true
+}
+
+// try admits a request, or has its account work for it.
+func (t *trio) try(site mesh.Site, req Request) Verdict {
+	t.inputs.Now, t.inputs.Wall = t.inputs.Now.Add(50*time.Millisecond), t.inputs.Wall.Add(time.Millisecond)
+	op, verdict := t.accounts[site].Admit(t.inputs, req)
+	var waiting []Request
+	if verdict == Paid {
+		t.log(site, op)
+	} else {
+		waiting = append(waiting, req)
+	}
+	ops, asks := t.accounts[site].Steer(t.inputs, waiting)
+	t.log(site, ops...)
+	for _, ask := range asks {
+		if ask.To.Shard == 1 {
+			t.accounts[ask.To.Site].Asked(t.inputs.Now, ask)
+		}
+	}
+	return verdict
+}
+
+// insist tries a request until it is decided, with every entry delivered in between.
+func (t *trio) insist(site mesh.Site, req Request) (verdict Verdict) {
+	for range 50 {
+		for other := range mesh.Everyone.Without(site).All() {
+			t.try(other, Request{})
+		}
+		t.deliverAll()
+		if verdict = t.try(site, req); verdict == Paid || verdict == OverBudget {
+			break
+		}
+	}
+	return verdict
+}
+
+func (t *trio) deliverAll() {
+	for more := true; more; {
+		more = false
+		for i := range mesh.Site(mesh.Sites * mesh.Sites) {
+			more = t.deliver(i/mesh.Sites, i%mesh.Sites) || more
+		}
+	}
+}
+
+// A budget is set while all three sites are spending. No site that knows of it may take the total beyond it, and all of it can be spent.
+func TestABudgetThatIsSetAmidSpendingIsHard(t *testing.T) {
+	spender := SpenderOf("doc", "agent")
+	for seed := range uint64(500) {
+		w, random := newTrio(), rand.New(rand.NewPCG(seed, 0))
+		anySite := func() mesh.Site { return mesh.Site(random.IntN(mesh.Sites)) }
+		limit, setAt, spent := 50+random.Int64N(250), random.IntN(60), int64(0)
+		limits := []Limits{{limit, NoLimit}, {NoLimit, limit}, {2 * limit, limit}}[seed%3]
+		for step := range 400 {
+			site, tokens := anySite(), 1+random.Int64N(40)
+			switch knew := w.accounts[site].Budgeted(spender); {
+			case step == setAt:
+				w.try(site, Request{Kind: SetBudget, Spender: spender, Limits: limits})
+			case random.IntN(5) > 0:
+				w.deliver(anySite(), site)
+			case w.try(site, Request{Tokens: tokens, Spender: spender}) == Paid:
+				if spent += tokens; knew && spent > limit {
+					t.Fatalf("seed %d: site %d takes the total to %d of %d", seed, site, spent, limit)
+				}
+			}
+		}
+		site, left := anySite(), max(limit-spent, 0)
+		if w.insist(site, Request{Tokens: left + 1, Spender: spender}) != OverBudget || w.insist(site, Request{Tokens: left, Spender: spender}) != Paid {
+			t.Fatalf("seed %d: site %d cannot spend just the %d tokens that are left", seed, site, left)
+		}
+		if w.deliverAll(); !bytes.Equal(bytesOf(w.accounts[0]), bytesOf(w.accounts[2])) {
+			t.Fatalf("seed %d: the books differ", seed)
+		}
+	}
+}
+
+func TestADebtIsPaidOnItsOwnDayAndOnlyOnce(t *testing.T) {
+	w := newTrio()
+	w.insist(0, Request{Kind: Owe, Hold: "call", Tokens: 100, TTL: time.Minute})
+	if w.deliverAll(); w.try(1, Request{Kind: Settle, Hold: "call"}) != Running {
+		t.Error("an edit does not wait for the call's usage")
+	}
+	w.inputs.Today++
+	w.insist(0, Request{Kind: ReportUsage, Hold: "call", Tokens: 30, TTL: time.Minute})
+	w.insist(1, Request{Kind: Settle, Hold: "call"})
+	w.insist(2, Request{Kind: Release, Hold: "call"})
+	w.deliverAll()
+	if then, now := w.accounts[2].Totals(5), w.accounts[2].Totals(6); then.Spent != 30 || then.Held != 0 || now != (Totals{}) {
+		t.Errorf("its day has %+v, and the next %+v", then, now)
+	}
+}
