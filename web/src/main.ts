@@ -5,6 +5,7 @@ import { showDocuments } from "./pages/documents";
 import { h } from "./pages/dom";
 import { showEditor } from "./pages/editor";
 import { showPage } from "./pages/frame";
+import { showSpend } from "./pages/spend";
 
 async function start(): Promise<void> {
   const visit = await connect();
@@ -12,6 +13,7 @@ async function start(): Promise<void> {
   if (doc) await showEditor(visit, doc);
   else if (location.pathname === "/cluster") showCluster(visit);
   else if (location.pathname === "/access") showAccess(visit);
+  else if (location.pathname === "/spend") await showSpend(visit);
   else await showDocuments(visit);
 }
 

@@ -58,8 +58,11 @@ func (w *World) audit(bothMayBeKept bool) {
 		charged := map[charge]int64{}
 		for _, day := range w.dates() {
 			for _, row := range w.auditDay(s.process, day) {
-				if row.Debt != "" {
-					continue // auditSpend has checked it.
+				// auditSpend has checked the model calls. One also pays for a cheaper rival that was kept under the same ID.
+				if rival := owed[charge{row.Doc, row.ID}]; row.Debt != "" && (rival == 0 || rival > row.Tokens) {
+					continue
+				} else if row.Debt != "" {
+					row.Tokens = rival
 				}
 				if charged[charge{row.Doc, row.ID}] != 0 {
 					w.failf("%s charged %s twice", siteName(s.id), row.ID)

@@ -124,6 +124,9 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if request.Doc != "" && s.state.Docs.Get(request.Doc) == nil {
 		return s.refuseOnceFresh(c, errNoDocument)
 	}
+	if request.Kind == pool.Owe && !s.config.Resources.Disk.HasRoom(0) {
+		return s.refuse(c, errDiskFull) // The edit that the call is for would be refused.
+	}
 	if request.Kind == pool.Release && request.OfCall && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure)
 	}

@@ -166,7 +166,7 @@ func TestModelCalls(t *testing.T) {
 	t.Run("side by side", func(t *testing.T) {
 		for name, test := range map[string]func(firm){
 			"the providers' SDKs": testSDKs, "an edit is charged the usage": testEdit, "how a call ends": testEndings,
-			"revocation and erasing": testRevocation, "budgets": testBudgets, "reports": testReports,
+			"revocation and erasing": testRevocation, "budgets": testBudgets, "reports": testReports, "a suggestion": testSuggestion,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -209,7 +209,7 @@ func testSDKs(f firm) {
 
 func testEdit(f firm) {
 	base, other := f.create("edit"), f.create("other")
-	agent := f.issue(auth.Grant{Name: "a", RealName: "Drafter", Role: auth.Agent, Docs: []string{"edit", "other"}, GatewayOnly: true})
+	agent := f.issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"edit", "other"}, GatewayOnly: true})
 	f.want(403, f.do(0, agent, "POST /v1/docs/edit/edits", editing("a:1", base, `"tokens":1`)))
 	f.want(403, f.do(0, agent, "POST /v1/docs/edit/reservations", `{"id":"a:1","tokens":1}`))
 	f.want(404, f.do(0, f.admin, callTo("missing"), asking("edit", false)))
@@ -238,6 +238,21 @@ func testEdit(f firm) {
 	row := fmt.Sprintf(`{"doc":"edit","id":"a:1","tokens":%d,"call":"a/call-`, bill)
 	if ledger := f.do(2, f.admin, "GET /v1/pool/charges", "").body; !strings.Contains(ledger, row) || f.charged(2, "edit") != bill {
 		f.Errorf("the ledger has not just one row for %d tokens:\n%s", bill, ledger)
+	}
+}
+
+// A suggestion pays for its call as an edit does, and accepting it is free.
+func testSuggestion(f firm) {
+	base := f.create("suggestion")
+	agent := f.issue(auth.Grant{Name: "s", Role: auth.Agent, Docs: []string{"*"}, GatewayOnly: true})
+	call := f.want(200, f.do(0, agent, callTo("suggestion"), asking("suggestion", false)))
+	terms := fmt.Sprintf(`"mode":"suggest","reservation":%q`, call.reservation)
+	recorded := f.want(202, f.do(1, agent, "POST /v1/docs/suggestion/edits", editing("s:1", base, terms)))
+	f.want(202, f.do(2, agent, "POST /v1/docs/suggestion/edits", editing("s:1", base, terms)))
+	f.want(200, f.do(2, f.admin, "POST /v1/docs/suggestion/suggestions/s:1/accept", ""))
+	f.want(200, f.do(2, agent, "POST /v1/docs/suggestion/comments", fmt.Sprintf(`{"id":"s:2","base":%q,"from":0,"to":0,"text":"Why?"}`, base)))
+	if _, bill := f.billed("suggestion"); recorded.Tokens != bill || f.charged(2, "suggestion") != bill {
+		f.Errorf("billed %d: %s", bill, recorded.body)
 	}
 }
 

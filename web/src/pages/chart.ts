@@ -29,10 +29,7 @@ export function drawChart({ times, series, format, height, stacked }: Chart): HT
   const x = (time: number) => left + ((time - start) / (end - start)) * (width - left - right);
   const y = (value: number) => height - bottom - (value / (4 * step)) * (height - top - bottom);
 
-  const grid = [0, 1, 2, 3, 4].flatMap((n) => [
-    svg("line", { class: "grid", x1: left, x2: width - right, y1: y(n * step), y2: y(n * step) }),
-    svg("text", { x: left - 8, y: y(n * step) + 4, "text-anchor": "end" }, format(n * step)),
-  ]);
+  const grid = gridLines(step, y, format, left, width - right);
   const clock = (time: number, anchor: string) =>
     svg("text", { x: x(time), y: height - 5, "text-anchor": anchor }, new Date(time).toLocaleTimeString("en-GB"));
   const paths = plotted.map((values, n) => {
@@ -57,7 +54,15 @@ export function drawChart({ times, series, format, height, stacked }: Chart): HT
   return h("figure", { class: "chart" }, plot, h("ul", { class: "legend" }, ...legend));
 }
 
-function roundUp(value: number): number {
+/** Five labelled lines, from zero up. */
+export function gridLines(step: number, y: (value: number) => number, format: (value: number) => string, from: number, to: number) {
+  return [0, 1, 2, 3, 4].flatMap((n) => [
+    svg("line", { class: "grid", x1: from, x2: to, y1: y(n * step), y2: y(n * step) }),
+    svg("text", { x: from - 8, y: y(n * step) + 4, "text-anchor": "end" }, format(n * step)),
+  ]);
+}
+
+export function roundUp(value: number): number {
   const unit = 10 ** Math.floor(Math.log10(value));
   return unit * [1, 2, 2.5, 5, 10].find((factor) => unit * factor >= value)!;
 }

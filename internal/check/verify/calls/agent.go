@@ -98,21 +98,21 @@ func (a *agent) call(ctx context.Context, doc string) *Call {
 	return call
 }
 
-// edit sends one edit to two nodes at once, and returns the acknowledgements.
+// edit sends one edit to two nodes at once, and returns the answers.
 func (a *agent) edit(ctx context.Context, doc, terms string) (acks []Ack) {
 	body := fmt.Sprintf(`{"id":%q,"author":%q,"base":%q,%s,"patches":[{"at":0,"insert":"x"}]}`, a.nextID(), a.name, a.bases[doc], terms)
 	answers := make(chan Ack)
 	for _, n := range []*lab.Node{a.anyNode(), a.anyNode()} {
 		go func() {
 			var ack Ack
-			a.send(ctx, n, http.MethodPost, "/v1/docs/"+doc+"/edits", body, &ack)
+			if err := a.send(ctx, n, http.MethodPost, "/v1/docs/"+doc+"/edits", body, &ack); err != nil {
+				ack.Failure = err.Error()
+			}
 			answers <- ack
 		}()
 	}
 	for range 2 {
-		if ack := <-answers; ack.ID != "" {
-			acks = append(acks, ack)
-		}
+		acks = append(acks, <-answers)
 	}
 	return acks
 }
@@ -136,7 +136,8 @@ func (r *run) send(ctx context.Context, n *lab.Node, method, path, body string, 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s %s: %s", method, path, response.Status)
+		detail, _ := io.ReadAll(response.Body) // The status is what counts.
+		return fmt.Errorf("%s: %s", response.Status, detail)
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }

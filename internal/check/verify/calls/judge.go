@@ -41,9 +41,11 @@ type Call struct {
 	reservation string
 }
 
+// Ack is the answer to an edit.
 type Ack struct {
-	ID     string
-	Tokens int64
+	ID      string
+	Tokens  int64
+	Failure string // Begins with the status, if there was an answer.
 }
 
 // Sample is one answer about the pool, while the load ran.
@@ -165,6 +167,9 @@ func (j *judge) call(c *Call) {
 		j.find("wrong-day", "%s of %s was heard at %v, and charged to %s on %v", c.Model, c.Doc, line.At, row.Doc, row.Day)
 	}
 	for _, ack := range c.Edits {
+		if strings.HasPrefix(ack.Failure, "4") {
+			j.find("edit-refused", "an edit that names %s, and so is paid for, got %s", c.Model, ack.Failure)
+		}
 		if paysNothing := ack.Tokens == 0; !paysNothing && (ack.ID != row.ID || ack.Tokens != row.Tokens) {
 			j.find("wrong-charge", "the edit %s was told that it paid %d for %s, whose row is %v", ack.ID, ack.Tokens, c.Model, row)
 		}
