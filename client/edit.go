@@ -35,9 +35,10 @@ type Ack struct {
 	ID        string `json:"id"`
 	Version   string `json:"version"` // includes the edit
 	Tokens    int64  `json:"tokens"`
-	Day       string `json:"day"`       // the pool day that was charged
-	Duplicate bool   `json:"duplicate"` // the site already knew the ID; Tokens and Day may then be missing
-	Overlap   bool   `json:"overlap"`   // someone else rewrote the same words at the same time
+	Day       string `json:"day"`             // the pool day that was charged
+	State     string `json:"state,omitempty"` // with a mode: "applied", or else "pending" or "outdated" for a suggestion
+	Duplicate bool   `json:"duplicate"`       // the site already knew the ID; Tokens and Day may then be missing
+	Overlap   bool   `json:"overlap"`         // someone else rewrote the same words at the same time
 }
 
 // Create makes an empty document unless it exists, and returns a version of it.

@@ -122,7 +122,7 @@ func TestClientCommandsOnASecureCluster(test *testing.T) {
 	example.Dir = ""
 	out, err := example.CombinedOutput()
 	bill := provider.Bill()
-	if err != nil || len(bill) != 1 || !strings.Contains(string(out), fmt.Sprint("charged ", bill[0].Tokens, " tokens")) {
+	if err != nil || len(bill) != 1 || !strings.Contains(string(out), fmt.Sprint("applied, and charged ", bill[0].Tokens, " tokens")) {
 		t.Fatalf("the example agent: %v\n%s", err, out)
 	}
 	ann.at(nodes[2]).says("", "export", "contract", "out.txt")

@@ -89,7 +89,7 @@ func (a *agent) rewrite(ctx context.Context) error {
 	if err != nil {
 		return err // The call is charged all the same.
 	}
-	fmt.Printf("%s\n  was %q\n  new %q\ncharged %d tokens, as the provider reported\n", match.Heading, sentence, plain, ack.Tokens)
+	fmt.Printf("%s\n  was %q\n  new %q\n%s, and charged %d tokens, as the provider reported\n", match.Heading, sentence, plain, ack.State, ack.Tokens)
 	return nil
 }
 
