@@ -94,8 +94,10 @@ func (s *Set) Inherit(old *Set) {
 		if was.text != nil {
 			kept = &earlier{was.text, was.FreshAt(old.now.FreshAt)}
 		}
-		if kept != nil && s.gaps.text[was.name] {
-			d := s.Get(was.name)
+		if kept == nil || !s.gaps.text[was.name] {
+			continue
+		}
+		if d := s.Get(was.name); d.version != (mesh.Vector{}) { // An empty text is made at once, and must not stand beside an earlier one.
 			d.earlier, d.shown = kept, was.shown
 			s.activate(d)
 		}
