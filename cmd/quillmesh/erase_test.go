@@ -40,6 +40,16 @@ func (e *erasure) clientAt(nodes ...*lab.Node) *client.Client {
 	return c
 }
 
+func (e *erasure) post(n *lab.Node, path, body string, want int) {
+	e.Helper()
+	answer, err := http.Post(n.URL+"/v1/docs/"+path, "application/json", strings.NewReader(body))
+	e.check(err)
+	defer answer.Body.Close()
+	if said, _ := io.ReadAll(answer.Body); answer.StatusCode != want {
+		e.Fatalf("%s at %s: %d %s", path, n, answer.StatusCode, said)
+	}
+}
+
 func hasStatus(err error, status int) bool {
 	refusal, ok := errors.AsType[*client.Error](err)
 	return ok && refusal.Status == status
@@ -134,12 +144,16 @@ func TestErasureUnderLoadWithASiteAway(test *testing.T) {
 	present := cluster.Except(lab.Group{away})
 	admin := e.clientAt(nodes[0])
 
-	// The words get into large edits, a named version, the logs, history and images.
+	// The words get into large edits, a named version, a suggestion, a comment, the logs, history and images.
 	e.write("advice.txt", paragraphs(privileged, 12_000))
 	e.says("", "import", doc, "advice.txt")
 	imported, err := admin.Read(ctx, doc, client.ReadOptions{})
 	e.check(err)
 	e.check(admin.NameVersion(ctx, doc, "sent", imported.Version))
+	suggestion := fmt.Sprintf(`{"id": "clerk:1", "base": %q, "mode": "suggest", "tokens": 9, "reason": %[2]q, "patches": [{"at": 0, "insert": %[2]q}]}`, imported.Version, privileged)
+	e.post(second, doc+"/edits", suggestion, http.StatusAccepted)
+	e.acked[client.Charge{Doc: doc, ID: "clerk:1", Tokens: 9}] = true
+	e.post(second, doc+"/comments", fmt.Sprintf(`{"id": "clerk:2", "base": %q, "from": 0, "to": 19, "text": %q}`, imported.Version, privileged), http.StatusOK)
 	var load sync.WaitGroup
 	loading, stopLoad := context.WithCancel(ctx)
 	defer load.Wait()
@@ -201,10 +215,14 @@ func TestErasureUnderLoadWithASiteAway(test *testing.T) {
 	e.await("its neighbour is kept", lab.Group{second, away}, "OrdinaryClause", somewhere)
 	for _, n := range nodes {
 		e.checkLedger(n)
+		e.post(n, doc+"/edits", suggestion, http.StatusAccepted) // It was charged, so its retry must not be told otherwise.
 		at := e.at(n)
 		at.refuses("has been erased", "read", doc)
 		at.refuses("has been erased", "import", doc, "advice.txt")
 		at.refuses("no_such_version", "export", doc, "out.txt", "--named", "sent")
+		if _, err := e.clientAt(n).Reserve(ctx, doc, 1, time.Minute); !hasStatus(err, http.StatusNotFound) {
+			e.Errorf("%s holds tokens for an erased document: %v", n, err)
+		}
 		at.says("Erased", "erase", doc, "--yes")
 		if listed, _ := at.try("list"); strings.TrimSpace(listed) != neighbourOf(doc) {
 			e.Errorf("%s lists %q", n, listed)

@@ -75,7 +75,7 @@ func (n *Node) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 		}
 		request.RepeatOnly = refusal != nil // Only the replica can tell a retry, which adds nothing, from a new hold.
 	}
-	answer, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.PoolRequest{Request: request})
+	answer, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.PoolRequest{Request: request, For: r.Doc})
 	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.HoldLimit {
 		return Hold{}, refusal
 	}

@@ -118,7 +118,7 @@ func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Readin
 		edit.Patches = nil
 		edit.Pins, refusal = build(a.Reading)
 		a.Reading.Text.Release()
-	} else if !problem.Has(refusal, problem.VersionTooOld) {
+	} else if !problem.Has(refusal, problem.VersionTooOld) && !problem.Has(refusal, problem.NoSuchDocument) {
 		return Ack{}, refusal
 	}
 	if refusal == nil {

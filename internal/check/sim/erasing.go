@@ -228,6 +228,20 @@ func (w *World) traceOf(disk *disk, d *erasable) (trace string) {
 	return trace
 }
 
+// checkCleanedDisks holds each disk to its own word: once it has finished with an erasure, nothing of the document may come back.
+func (w *World) checkCleanedDisks() {
+	for _, m := range w.matters[max(0, len(w.matters)-3):] {
+		for _, s := range w.sites {
+			tables := replica.Documents(s.disk, mesh.ShardOf(m.doc.name))
+			tombstone, _ := s.disk.Get(tables.Tombstones.Named(m.doc.name))
+			unfinished, _ := s.disk.Get(tables.Erasing.Named(m.doc.name))
+			if tombstone != nil && unfinished == nil {
+				w.expectClean(s, m.doc)
+			}
+		}
+	}
+}
+
 // cleaningTakes is several times what a checkpoint and the jobs before it can take.
 const cleaningTakes = 3 * time.Second
 
@@ -255,7 +269,7 @@ func (w *World) eraseAlone() {
 }
 
 func (w *World) expectClean(s *site, d *erasable) {
-	if trace := w.traceOf(s.process.disk, d); trace != "" {
+	if trace := w.traceOf(s.disk, d); trace != "" {
 		w.failf("erased: %s still has %s in row %s", siteName(s.id), d.name, trace)
 	}
 }

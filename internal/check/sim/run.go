@@ -147,6 +147,7 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	every(pick(w, 15*time.Millisecond, 60*time.Millisecond), w.act)
 	if w.setup.Erases {
 		every(20*time.Millisecond, w.actOnMatter)
+		every(200*time.Millisecond, w.checkCleanedDisks)
 	}
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
 	if w.setup.Exits {

@@ -54,6 +54,9 @@ func (s *State) Decided(doc string, version mesh.Vector) {
 	}
 }
 
+// Forget ends the requests of a document that has been erased.
+func (s *State) Forget(doc string) { delete(s.asked, doc) }
+
 // Asked reports whether a document may hold requests, and Waiting whether any may.
 func (s *State) Asked(doc string) bool {
 	_, asked := s.asked[doc]

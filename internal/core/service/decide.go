@@ -2,7 +2,6 @@ package service
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -86,11 +85,10 @@ func (s *Service) noteRequests(doc string) {
 
 func (s *Service) decideFor(doc string) {
 	d := s.state.Docs.Get(doc)
-	k := s.docketOf(doc, d)
-	if d == nil { // It has been erased.
-		s.rest(doc, k, mesh.Vector{math.MaxInt64, math.MaxInt64, math.MaxInt64})
-		return
+	if d == nil {
+		return // It has been erased, and the entry that says so will end its requests.
 	}
+	k := s.docketOf(doc, d)
 	t, _ := s.state.Docs.Text(d, k.Since())
 	if t == nil || !t.Version().Includes(k.Since()) {
 		s.noteRequests(doc)
@@ -118,14 +116,10 @@ func (s *Service) decideFor(doc string) {
 func (s *Service) docketOf(doc string, d *document.Document) *docket {
 	o := &s.office
 	if o.dockets[doc] == nil {
-		var applied mesh.Vector
-		if d != nil {
-			applied = d.Version()
-		}
 		if o.dockets == nil {
 			o.dockets = map[string]*docket{}
 		}
-		o.dockets[doc] = &docket{decider.NewDocket(applied), s.now()}
+		o.dockets[doc] = &docket{decider.NewDocket(d.Version()), s.now()}
 	}
 	return o.dockets[doc]
 }

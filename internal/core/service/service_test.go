@@ -202,3 +202,12 @@ func TestOnlyTheOverdrawnClientIsRefused(t *testing.T) {
 		t.Errorf("mallory got %s, and alice %s", mallory, alice)
 	}
 }
+
+func TestErasingEndsADocumentsRequestsForADecision(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "Rent")
+	r.state.Decider.Ask("lease", r.state.Docs.Get("lease").Version())
+	if a := r.ask(&Erase{Doc: "lease"}); a.Err != nil || r.state.Decider.Waiting() {
+		t.Errorf("the decider would wait for ever: %v", a.Err)
+	}
+}

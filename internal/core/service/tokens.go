@@ -122,7 +122,10 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 		return s.awaitWritable(c, why, wait)
 	}
 	if request.Doc != "" && s.state.Docs.Get(request.Doc) == nil {
-		return s.refuseOnceFresh(c, errNoDocument)
+		return s.refuseMissing(c, request.Doc)
+	}
+	if request.For != "" && s.state.Docs.Erased(request.For) {
+		return s.refuse(c, errErased)
 	}
 	if request.Kind == pool.Owe && !s.config.Resources.Disk.HasRoom(0) {
 		return s.refuse(c, errDiskFull) // The edit that the call is for would be refused.
@@ -156,7 +159,7 @@ func (*Holds) try(s *Service, c *call) *problem.Error {
 
 func (b *Budget) try(s *Service, c *call) *problem.Error {
 	if s.state.Docs.Get(b.Doc) == nil {
-		return s.refuseOnceFresh(c, errNoDocument)
+		return s.refuseMissing(c, b.Doc)
 	}
 	use := s.state.Account.Budget(s.PoolInputs(), pool.SpenderOf(b.Doc, ""))
 	return s.answer(c, Answer{Budget: &use})

@@ -191,6 +191,7 @@ func (m *Machine) applyErasure(e *entry.Entry) bool {
 	e.Erased = m.Docs.Erased(e.Doc)
 	if e.Kind == entry.Erase || e.Redacted && !e.Erased {
 		m.Docs.Erase(e.Doc, m)
+		m.Decider.Forget(e.Doc)
 		e.Erased = true
 	}
 	if e.Erased && e.Record != nil {
