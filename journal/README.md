@@ -20,6 +20,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
 - [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
+- [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.
 
 ## The text
