@@ -28,4 +28,5 @@ The author is `Åsa Berg (asa)`, and a real name cannot have brackets. Someone w
 
 `web/browser/sign-on.test.ts` runs Chromium, three secure nodes and npm's `oidc-provider`, whose ID tokens it alters and signs again on their way to the node.
 Its first run showed that nobody with a real name could save: the editor sent the name that it displays as the edit's `author`, and the node refused it. No test of the API alone could have seen that.
+It also showed that after signing in again, keystrokes went nowhere: the text never got the focus back. Closing the dialog properly restored the focus but not the caret, and lost the first few keys. The editor now restores both itself.
 No other provider has been tried.

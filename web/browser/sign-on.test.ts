@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { pause } from "../src/client/client";
 import { eventually, launch, Person } from "./person";
 import { startProvider } from "./provider";
 import { freePorts, startSecure, stop } from "./secure";
@@ -30,8 +31,10 @@ group = [
   return { ...cluster, provider, arrive, request };
 }
 
-async function logIn({ page }: Person, login: string): Promise<void> {
-  await page.click("text=Sign in with your firm's account");
+const signOn = "text=Sign in with your firm's account";
+
+async function logIn({ page }: Pick<Person, "page">, login: string): Promise<void> {
+  await page.click(signOn);
   await page.fill("input[name=login]", login);
   await page.click("text=Log in");
 }
@@ -49,6 +52,16 @@ test("one sign-in serves every tab and site, outlasts the provider and a site, a
   await asa.indicates("saved");
   await asa.type("One");
   await asa.indicates("saved");
+
+  // When her credential ends, she signs in again in a new tab, and the first saves what it held.
+  await asa.page.route("**/edits", (route) => route.abort());
+  await asa.type("!");
+  administer("revoke", "--name=asa");
+  await pause(1000); // A login's time is in whole seconds, and one in the second of the revocation is revoked too.
+  const [popup] = await Promise.all([asa.computer.waitForEvent("page"), asa.page.click(signOn)]);
+  await logIn({ page: popup }, "asa");
+  await asa.page.unrouteAll();
+  await asa.indicates("saved");
   const headers = await credentialOf(asa);
   const elsewhere = await (await asa.newTab()).open(`${urls[1]}/d/lease`);
 
@@ -58,7 +71,7 @@ test("one sign-in serves every tab and site, outlasts the provider and a site, a
   await stop(nodes[0]);
   await asa.type(", two");
   await asa.indicates("saved");
-  await eventually(async () => assert.equal(await elsewhere.text(), "One, two"));
+  await eventually(async () => assert.equal(await elsewhere.text(), "One!, two"));
   const passages = await (await request.get(`${urls[1]}/v1/docs/lease/passages`, { headers })).text();
   assert.match(passages, /"author":"Åsa Berg \(asa\)"/);
   assert.equal((await request.put(`${urls[1]}/v1/docs/will`, { headers })).status(), 403, "she may only read outside her own group's");
@@ -71,7 +84,7 @@ test("one sign-in serves every tab and site, outlasts the provider and a site, a
   for (const url of urls.slice(1)) assert.equal((await request.get(`${url}/v1/me`, { headers })).status(), 401);
   await elsewhere.page.goto(urls[2]); // The provider still knows her.
   await elsewhere.page.waitForSelector(".question");
-  assert.equal(provider.logins, 1);
+  assert.equal(provider.logins, 2);
   await eventually(async () => assert.match(administer("audit", "--who=asa"), /"sign_in".*"open","doc":"lease".*"refused".*"sign_out"/s));
   assert.deepEqual(asa.troubles, []);
 });

@@ -158,6 +158,7 @@ class EditorPage implements Host {
     void signIn(this.visit.client, this.visit.me).then(() => {
       this.session.refusal = undefined;
       this.signingIn = false;
+      this.view.focus();
     });
   }
 
