@@ -1,0 +1,151 @@
+// Package structure gives a flat text its formatting, paragraphs, numbering and tables. All of them are pins.
+// It is pure: pins in and views out (Open), requests in and pins out (Plan), and a whole document in (Builder).
+// docs/structure.md describes the model.
+//
+// These terms are used throughout:
+//
+//	definition a set of properties that an import stored once, and that pins name by its number
+//	mark       the pin at a paragraph's \n, which holds the paragraph's properties
+//	layer      formatting that was applied at once, as a series of boundaries. The import's is the base layer
+//	item       something of no width within a paragraph: a footnote's reference, a bookmark, a part of a field
+//	stamp      orders changes to one property: causally, with ties broken by the edit's ID
+package structure
+
+import (
+	"bytes"
+	"iter"
+	"sort"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const (
+	kindMark text.PinKind = 16 + iota
+	kindBase
+	kindLayer
+	kindItem
+	kindLandmark // an item that matters far from where it is: a note, or a bookmark's start
+	kindRemoval  // names an item that an accepted suggestion has deleted
+	kindDefinitions
+	kindPackage
+)
+
+// Kinds are the kinds of pin that belong to this package.
+const Kinds text.PinKinds = 0xffff << 16
+
+// Text is one version of a text, with its pins.
+type Text interface {
+	Len() int
+	Text(from, to int) string
+	// Pins yields those with from <= At <= to, in the text's order.
+	Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
+	// Pieces yields the whole text. Each piece is valid until the next.
+	Pieces() iter.Seq[[]byte]
+}
+
+// Document is the structure of one version of a text. It reads what it needs when it is asked, and is for one goroutine.
+type Document struct {
+	text Text
+	defs *definitions
+
+	paragraphs []Paragraph // nil until they are needed
+	labels     []label
+	landmarks  []Item
+}
+
+// Open reads nothing yet.
+func Open(t Text) *Document { return &Document{text: t, defs: &definitions{text: t}} }
+
+// OpenFragment reads a piece that is not in the text yet, but uses its definitions.
+func (d *Document) OpenFragment(f Fragment) *Document {
+	return &Document{text: f.flat(), defs: d.defs}
+}
+
+// Text is the text that the document was opened on.
+func (d *Document) Text() Text { return d.text }
+
+// Has reports whether a text has any structure at all.
+func Has(t Text) bool {
+	for range t.Pins(0, t.Len(), text.KindsOf(kindMark, kindLayer)) {
+		return true
+	}
+	return false
+}
+
+// At returns a version of a frozen document.
+func At(f *text.Frozen, version mesh.Vector) Text { return frozen{f.Reader(version), f, version} }
+
+type frozen struct {
+	*text.Reader
+	doc     *text.Frozen
+	version mesh.Vector
+}
+
+func (f frozen) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return f.doc.Pins(f.version, from, to, kinds)
+}
+
+func (f frozen) Pieces() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for piece := range f.Reader.Pieces(0, f.Len()) {
+			if !yield(piece.Text) {
+				return
+			}
+		}
+	}
+}
+
+// lineEnds yields the offset of each \n, and then the text's length.
+func lineEnds(t Text) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		offset := 0
+		for piece := range t.Pieces() {
+			for line := range bytes.Lines(piece) {
+				offset += text.CountRunes(line)
+				if line[len(line)-1] == '\n' && !yield(offset-1) {
+					return
+				}
+			}
+		}
+		yield(offset)
+	}
+}
+
+// Fragment is a text with pins that no document holds yet. The pins are in the order of their offsets.
+type Fragment struct {
+	Text string
+	Pins []text.Pin
+}
+
+// Open reads the fragment as a document of its own.
+func (f Fragment) Open() *Document { return Open(f.flat()) }
+
+func (f Fragment) flat() Text { return flat{[]rune(f.Text), f} }
+
+type flat struct {
+	runes    []rune
+	fragment Fragment
+}
+
+func (f flat) Len() int { return len(f.runes) }
+
+func (f flat) Text(from, to int) string {
+	return string(f.runes[min(from, len(f.runes)):min(to, len(f.runes))])
+}
+
+func (f flat) Pieces() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) { yield([]byte(f.fragment.Text)) }
+}
+
+func (f flat) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return func(yield func(text.PlacedPin) bool) {
+		pins := f.fragment.Pins
+		first := sort.Search(len(pins), func(i int) bool { return pins[i].At >= from })
+		for i := first; i < len(pins) && pins[i].At <= to; i++ {
+			if kinds.Has(pins[i].Kind) && !yield(text.PlacedPin{Pin: pins[i], ID: text.PinID(i)}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package structure
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Field is a stretch of text that is more than its words.
+type Field struct {
+	From     int    `json:"from"`
+	To       int    `json:"to"`
+	Kind     string `json:"kind" jsonschema:"reference, link, control or field"`
+	Target   string `json:"target,omitzero"`
+	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the bookmark that it names is"`
+	Value    string `json:"value,omitzero" jsonschema:"what a reference should read, if its text is out of date"`
+
+	order int    // of the item that opens it
+	code  string // of a field proper
+}
+
+// fieldsOf matches the items that open and close fields. It leaves out any that lack one of them.
+func fieldsOf(items []Item) (found []Field) {
+	var open, wrappers []Field
+	for _, it := range items {
+		top := len(open) - 1
+		switch kind := it.Type(); {
+		case kind == FieldStart:
+			open = append(open, Field{From: -1, Kind: "field", order: it.Order})
+		case OpensWrapper(kind):
+			wrappers = append(wrappers, wrapperField(it))
+		case kind == WrapperEnd && len(wrappers) > 0:
+			f := wrappers[len(wrappers)-1]
+			wrappers = wrappers[:len(wrappers)-1]
+			if f.To = it.At; f.Kind != Wrapper {
+				found = append(found, f)
+			}
+		case top < 0:
+		case kind == FieldCode:
+			open[top].code += it.Props[ItemText]
+		case kind == FieldResult:
+			open[top].From = it.At
+		case kind == FieldEnd:
+			f := open[top]
+			open = open[:top]
+			if f.To = it.At; f.From >= 0 {
+				found = append(found, f)
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b Field) int { return a.From - b.From })
+	return found
+}
+
+func wrapperField(it Item) Field {
+	f := Field{From: it.At, Kind: it.Type(), Target: it.Props[ItemTarget], order: it.Order}
+	if f.Kind == SimpleField {
+		f.Kind, f.code = "field", f.Target
+	}
+	return f
+}
+
+// Fields returns the fields that some items make, with what each reference should now read.
+func (d *Document) Fields(items []Item) []Field {
+	found := fieldsOf(items)
+	if len(found) == 0 {
+		return nil
+	}
+	r := d.newResolver()
+	for i := range found {
+		r.resolve(&found[i])
+	}
+	return found
+}
+
+type resolver struct {
+	*Document
+	bookmarks map[string]int // index in the landmarks
+	notes     map[int]string
+	// stale has the references that did not read as we would have them when they were imported. They are left alone until that changes.
+	stale Props
+}
+
+func (d *Document) newResolver() resolver {
+	r := resolver{Document: d, bookmarks: map[string]int{}, notes: d.noteLabels()}
+	d.defs.named("stale", &r.stale)
+	for i, it := range d.allLandmarks() {
+		if it.Type() == Bookmark {
+			r.bookmarks[strings.ToLower(it.Props[ItemTarget])] = i
+		}
+	}
+	return r
+}
+
+// noteLabels numbers the notes, and gives their labels by Order.
+func (d *Document) noteLabels() map[int]string {
+	labels, counts := map[int]string{}, map[string]int{}
+	for _, it := range d.allLandmarks() {
+		switch {
+		case it.Type() == Bookmark:
+		case it.Props[ItemLabel] != "":
+			labels[it.Order] = it.Props[ItemLabel]
+		default:
+			counts[it.Type()]++
+			labels[it.Order] = numeral(counts[it.Type()], it.Props[ItemFormat])
+		}
+	}
+	return labels
+}
+
+func (r resolver) resolve(f *Field) {
+	words := strings.Fields(f.code)
+	verb := ""
+	if len(words) > 1 {
+		verb = strings.ToUpper(words[0])
+	}
+	bookmark := ""
+	switch {
+	case verb == "REF" || verb == "NOTEREF":
+		bookmark = strings.Trim(words[1], `"`)
+		f.Kind, f.Target = "reference", bookmark
+	case verb == "HYPERLINK" && words[1] != `\l`:
+		f.Kind, f.Target = Link, strings.Trim(words[1], `"`)
+	case f.Kind == "field":
+		f.Target = strings.TrimSpace(f.code)
+	case f.Kind == Link && strings.HasPrefix(f.Target, "#"):
+		bookmark = f.Target[1:]
+	}
+	i, found := r.bookmarks[strings.ToLower(bookmark)]
+	if bookmark == "" || !found {
+		return
+	}
+	at := r.landmarks[i].At
+	f.TargetAt = &at
+	if f.Kind != "reference" || f.From == f.To || f.To-f.From > longestReference {
+		return
+	}
+	var forms []string
+	isNumbered := func(word string) bool { return slices.Contains([]string{`\r`, `\n`, `\w`}, strings.ToLower(word)) }
+	if l := r.allLabels()[r.IndexAt(at)]; verb == "REF" && slices.ContainsFunc(words, isNumbered) && l.isNumber() {
+		forms = l.context()
+	} else if verb == "NOTEREF" {
+		forms = r.noteAfter(i)
+	}
+	value := rewritten(r.text.Text(f.From, f.To), forms)
+	if value != r.stale[strconv.Itoa(f.order)] {
+		f.Value = value
+	}
+}
+
+func (r resolver) noteAfter(bookmark int) []string {
+	for _, it := range r.landmarks[bookmark:] {
+		if it.At > r.landmarks[bookmark].At {
+			break
+		}
+		if it.Type() != Bookmark {
+			return []string{r.notes[it.Order]}
+		}
+	}
+	return nil
+}
+
+const longestReference = 48
+
+var (
+	token  = regexp.MustCompile(`[\pL\pN]+`)
+	number = regexp.MustCompile(`^(\d+|[ivxlc]+|[IVXLC]+|[a-z]{1,2}|[A-Z]{1,2})$`)
+	// leadingWords is what Word puts before a number, or a reference leaves out: marks of direction, and "Section ".
+	leadingWords = regexp.MustCompile(`^[\x{200e}\x{200f}]*(\pL{3,}[ \x{a0}]+)?`)
+)
+
+// shapeOf puts # for each number in a label.
+func shapeOf(s string) string {
+	return token.ReplaceAllStringFunc(s, func(t string) string {
+		if number.MatchString(t) {
+			return "#"
+		}
+		return t
+	})
+}
+
+// rewritten returns what a reference should read, or "" if it is right or somebody has written words over it.
+// Of the forms of its target's label, it takes the one that looks like the present text, or else the fullest.
+func rewritten(present string, forms []string) string {
+	lead := leadingWords.FindString(present)
+	bare := strings.TrimRight(present[len(lead):], ".")
+	shape := shapeOf(bare)
+	if len(forms) == 0 || !strings.Contains(shape, "#") || token.MatchString(shape) || strings.ContainsAny(shape, " \n") {
+		return ""
+	}
+	best := ""
+	for _, form := range forms {
+		best = form[len(leadingWords.FindString(form)):]
+		if shapeOf(best) == shape {
+			break
+		}
+	}
+	if best == bare {
+		return ""
+	}
+	return lead + best + present[len(lead)+len(bare):]
+}

@@ -1,0 +1,105 @@
+package structure
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// The properties of an item's definition that this package reads.
+const (
+	ItemType   = "type"
+	ItemText   = "text"   // an object's or a note's words, or a piece of a field's code
+	ItemTarget = "target" // a bookmark's name, a link's address, or a simple field's code
+	ItemLabel  = "label"  // a note's own mark, if it is not numbered
+	ItemFormat = "format" // of a note's number, as in Level
+)
+
+// The types of item that this package reads. Those in objectTypes are shown as objects, and any other is passed over.
+const (
+	Bookmark    = "bookmark" // its start
+	FieldStart  = "field_start"
+	FieldCode   = "field_code"
+	FieldResult = "field_result" // ends the code
+	FieldEnd    = "field_end"
+	Link        = "link" // this and the next three open a wrapper
+	Control     = "control"
+	SimpleField = "simple_field"
+	Wrapper     = "wrapper"
+	WrapperEnd  = "wrapper_end"
+	Footnote    = "footnote"
+	Endnote     = "endnote"
+)
+
+var objectTypes = []string{Footnote, Endnote, "page_break", "picture", "text_box", "equation", "symbol", "object"}
+
+// OpensWrapper reports whether an item of this type is ended by a WrapperEnd.
+func OpensWrapper(itemType string) bool {
+	return itemType == Link || itemType == Control || itemType == SimpleField || itemType == Wrapper
+}
+
+func kindOfItem(itemType string) text.PinKind {
+	if itemType == Bookmark || itemType == Footnote || itemType == Endnote {
+		return kindLandmark
+	}
+	return kindItem
+}
+
+// Item is something of no width in a paragraph.
+type Item struct {
+	At int
+	// Order is the item's place among all that the import held, and names it.
+	Order int
+	Props Props
+
+	pins []text.Unpin
+}
+
+// Type is the item's ItemType.
+func (it Item) Type() string { return it.Props[ItemType] }
+
+// Items returns those of the paragraphs that touch a range, in order.
+func (d *Document) Items(from, to int) []Item {
+	return d.items(from, to, text.KindsOf(kindItem, kindLandmark))
+}
+
+func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
+	all := d.Paragraphs()
+	first, last := indexAt(all, from), indexAt(all, to)
+	removed := d.Removed()
+	// The items of a deleted paragraph lie at the start of the next.
+	for _, a := range d.anchors(all[first].From, min(all[last].To+1, d.text.Len()), kinds) {
+		def, source := Def(a.data.int()), a.data.int()
+		i := indexAt(all, a.at)
+		if a.at == all[i].From && slices.Contains(all[i].deleted, source) {
+			// A paragraph without a mark was written in the deleted one's place, or split from it.
+			if i == 0 || all[i-1].marked {
+				continue
+			}
+			i--
+			a.at = all[i].To
+		}
+		if i <= last && i >= first && !removed[a.index] {
+			items = append(items, Item{At: a.at, Order: a.index, Props: d.defs.get(def), pins: a.pins})
+		}
+	}
+	slices.SortStableFunc(items, func(a, b Item) int { return a.At - b.At })
+	return items
+}
+
+// Removed is the set of items, by Order, that accepted suggestions have deleted. For a fragment, it is those that it would delete.
+func (d *Document) Removed() map[int]bool {
+	removed := map[int]bool{}
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindRemoval)) {
+		data := fields(pin.Data)
+		removed[data.int()] = true
+	}
+	return removed
+}
+
+func (d *Document) allLandmarks() []Item {
+	if d.landmarks == nil {
+		d.landmarks = append([]Item{}, d.items(0, d.text.Len(), text.KindsOf(kindLandmark))...)
+	}
+	return d.landmarks
+}

@@ -1,0 +1,303 @@
+package structure
+
+import (
+	"cmp"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Operation is one change of structure. docs/structure.md describes them.
+type Operation struct {
+	Op      string `json:"op"`
+	From    int    `json:"from,omitzero"`
+	To      int    `json:"to,omitzero"`
+	Set     Look   `json:"set,omitzero"`
+	Clear   bool   `json:"clear,omitzero"`
+	Columns int    `json:"columns,omitzero"`
+	At      int    `json:"at,omitzero"`
+	After   bool   `json:"after,omitzero"`
+	ID      string `json:"id,omitzero"`
+}
+
+// Request is a client's edit. Its patches are sorted and do not overlap, and its operations refer to the text with the patches applied.
+type Request struct {
+	ID         string
+	Patches    []text.Patch
+	Operations []Operation
+}
+
+// Edit is what a Request comes to.
+type Edit struct {
+	Patches []text.Patch
+	Pins    []text.Pin
+	Unpins  []text.Unpin
+}
+
+// Plan turns a request into an edit of the version that d was opened on. It depends on nothing
+// else, so every copy of a request becomes the same edit. The edit also removes the pins that are of no more use.
+func (d *Document) Plan(r Request) (Edit, error) {
+	hash := fnv.New64a()
+	hash.Write([]byte(r.ID))
+	p := &plan{Document: d, seed: hash.Sum64()}
+	p.survey()
+	var err error
+	if len(r.Operations) == 1 && len(r.Patches) == 0 && makesPatches(r.Operations[0].Op) {
+		err = p.applyAlone(r.Operations[0])
+	} else {
+		err = p.applyAll(r)
+	}
+	if err != nil {
+		return Edit{}, err
+	}
+	p.writeMarks()
+	slices.SortStableFunc(p.edit.Pins, func(a, b text.Pin) int { return a.At - b.At })
+	slices.SortFunc(p.edit.Unpins, func(a, b text.Unpin) int { return cmp.Or(a.At-b.At, cmp.Compare(a.ID, b.ID)) })
+	p.edit.Unpins = slices.Compact(p.edit.Unpins)
+	return p.edit, nil
+}
+
+type plan struct {
+	*Document
+	seed  uint64
+	stamp stamp // the last one seen or used
+	ids   uint64
+	edit  Edit
+
+	marks  map[int][]text.Unpin // the live ones, by the index of their paragraph at the base
+	tidied map[int]bool         // the paragraphs from which a dead mark is removed
+	drafts []draft
+	work   int
+}
+
+// A draft is a paragraph of the text as the edit leaves it.
+type draft struct {
+	Paragraph
+	base    int  // the index at the base of the paragraph whose \n it has, or -1
+	changed bool // it needs a new mark
+	// disturbed means that a mark is added to it or removed, so the paragraph before can no longer inherit from it.
+	disturbed bool
+}
+
+// survey finds the greatest stamp, and the pins that decide nothing.
+func (p *plan) survey() {
+	all, layers := p.Paragraphs(), p.layers()
+	p.edit.Unpins = uselessLayers(layers, p.text.Len())
+	if len(layers) > 0 {
+		p.stamp = layers[len(layers)-1].group
+	}
+	p.marks, p.tidied = map[int][]text.Unpin{}, map[int]bool{}
+	for pin := range p.text.Pins(0, p.text.Len(), text.KindsOf(kindMark)) {
+		m, i, unpin := decodeMark(fields(pin.Data)), indexAt(all, pin.At), text.Unpin{ID: pin.ID, At: pin.At}
+		for _, c := range m.changes {
+			p.stamp = max(p.stamp, c.stamp)
+		}
+		switch {
+		case !pin.Dead && pin.At == all[i].To:
+			p.marks[i] = append(p.marks[i], unpin)
+		case m.source == 0: // An imported mark stays, to say that its paragraph's items are gone.
+			p.edit.Unpins, p.tidied[i] = append(p.edit.Unpins, unpin), true
+		}
+	}
+	p.stamp = p.stamp&^(stampStep-1) | stamp(p.newID())&(stampStep-1)
+}
+
+func (p *plan) nextStamp() stamp {
+	p.stamp += stampStep
+	return p.stamp
+}
+
+// newID is a number that no other edit will choose.
+func (p *plan) newID() uint64 {
+	p.ids++
+	return uint64(text.PinIDOf(p.seed+p.ids*0x9e3779b97f4a7c15, 0))>>8 | firstNewID
+}
+
+var errBeyond = problem.New(problem.OutOfRange, "a patch or an operation reaches past the end of the text: read it again")
+
+func (p *plan) applyAll(r Request) error {
+	if err := p.patch(r.Patches); err != nil {
+		return err
+	}
+	for _, op := range r.Operations {
+		if err := p.apply(op); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patch makes the drafts.
+func (p *plan) patch(patches []text.Patch) error {
+	all := p.Paragraphs()
+	p.edit.Patches = patches
+	next, shift, lostMark := 0, 0, false
+	add := func(d draft) {
+		d.From = 0
+		if len(p.drafts) > 0 {
+			d.From = p.drafts[len(p.drafts)-1].To + 1
+		}
+		d.disturbed, lostMark = lostMark, false
+		p.drafts = append(p.drafts, d)
+	}
+	keepBefore := func(offset int) {
+		for ; next < len(all) && all[next].To < offset; next++ {
+			kept := draft{Paragraph: all[next], base: next}
+			kept.To += shift
+			lostMark = lostMark || p.tidied[next]
+			add(kept)
+		}
+	}
+	for _, patch := range patches {
+		if patch.At+patch.Delete > p.text.Len() {
+			return errBeyond
+		}
+		keepBefore(patch.At)
+		offset := patch.At + shift
+		for line := range strings.Lines(patch.Insert) {
+			offset += utf8.RuneCountInString(line)
+			if strings.HasSuffix(line, "\n") {
+				add(draft{Paragraph: Paragraph{To: offset - 1, mark: all[next].mark.inherited()}, base: -1, changed: true})
+			}
+		}
+		for ; all[next].To < patch.At+patch.Delete; next++ {
+			p.edit.Unpins, lostMark = append(p.edit.Unpins, p.marks[next]...), true
+		}
+		p.deleteItems(patch.At, patch.At+patch.Delete)
+		shift = offset - patch.At - patch.Delete
+	}
+	keepBefore(p.text.Len() + 1)
+	return nil
+}
+
+// deleteItems removes the items strictly inside a range, and those of the paragraphs that it wholly covers.
+func (p *plan) deleteItems(from, to int) {
+	if from == to {
+		return
+	}
+	for _, it := range p.Items(from, to) {
+		holder := p.paragraphAt(it.At)
+		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
+			p.edit.Unpins = append(p.edit.Unpins, it.pins...)
+		}
+	}
+}
+
+func (p *plan) draftAt(offset int) int {
+	return sort.Search(len(p.drafts)-1, func(i int) bool { return p.drafts[i].To >= offset })
+}
+
+// maxWork is how many paragraphs one request's operations may go through, counting each as often as they do.
+const maxWork = 200_000
+
+// covered returns the drafts that have a character in a range, or the one at its start.
+func (p *plan) covered(op Operation) ([]draft, error) {
+	drafts := p.drafts[p.draftAt(op.From) : p.draftAt(max(op.From, op.To-1))+1]
+	p.work += len(drafts)
+	if p.work > maxWork {
+		return nil, problem.New(problem.TooLarge, "one request may change up to %d paragraphs: split it into several", maxWork)
+	}
+	return drafts, nil
+}
+
+func (p *plan) apply(op Operation) error {
+	if op.From < 0 || op.To < op.From {
+		return problem.New(problem.BadRequest, "an operation's from must be from 0 to its to")
+	}
+	if op.To > p.drafts[len(p.drafts)-1].To {
+		return errBeyond
+	}
+	switch {
+	case op.Op == "format":
+		set, err := textProperties.parse(op.Set)
+		if err == nil {
+			p.paint(op.From, op.To, paint{covers: op.Clear, Format: Format{Changes: set}})
+		}
+		return err
+	case op.Op == "paragraph":
+		return p.setParagraphs(op)
+	case op.Op == "make_table":
+		return p.makeTable(op)
+	case op.Op == "remove_object":
+		return p.removeObject(op.ID)
+	case makesPatches(op.Op):
+		return problem.New(problem.BadRequest, "%s must be alone in its request, with no patches", op.Op)
+	}
+	return problem.New(problem.BadRequest, "there is no operation %.40q: docs/structure.md lists them", op.Op)
+}
+
+// paint adds a layer.
+func (p *plan) paint(from, to int, with paint) {
+	if from == to || with.keys() == 0 {
+		return
+	}
+	layer := p.nextStamp()
+	for i, b := range []anchor{{at: from, data: with.encode()}, {at: to, data: paint{}.encode()}} {
+		b.group, b.index = layer, i
+		p.edit.Pins = appendAnchor(p.edit.Pins, kindLayer, b, p.drafts[p.draftAt(b.at)].From != b.at)
+	}
+}
+
+func (p *plan) setParagraphs(op Operation) error {
+	set, err := paragraphProperties.parse(op.Set)
+	if err != nil {
+		return err
+	}
+	if list := set["list"]; list != "" && list != "none" && p.list(list) == nil {
+		return problem.New(problem.BadRequest, "the document has no list %q: its styles name those that it has", list)
+	}
+	drafts, err := p.covered(op)
+	if err != nil {
+		return err
+	}
+	for _, k := range paragraphProperties {
+		if _, given := set[k.name]; op.Clear && !given {
+			set[k.name] = ""
+		}
+	}
+	var changes []change
+	stamp := p.nextStamp()
+	for _, key := range slices.Sorted(maps.Keys(set)) {
+		changes = append(changes, change{key, set[key], stamp})
+	}
+	for i := range drafts {
+		drafts[i].set(changes...)
+	}
+	return nil
+}
+
+func (d *draft) set(changes ...change) { d.mark, d.changed = d.mark.with(changes...), true }
+
+func (p *plan) removeObject(id string) error {
+	p.work += len(p.drafts) / 10
+	if p.work > maxWork {
+		return problem.New(problem.TooLarge, "this request removes too many objects: split it into several")
+	}
+	for _, it := range p.Items(0, p.text.Len()) {
+		if strconv.Itoa(it.Order) == id && slices.Contains(objectTypes, it.Type()) {
+			p.edit.Unpins = append(p.edit.Unpins, it.pins...)
+			return nil
+		}
+	}
+	return problem.New(problem.OutOfRange, "the text at base has no object %.40q: read its structure again", id)
+}
+
+// writeMarks replaces the marks of the changed paragraphs. A paragraph without a mark has
+// the properties of the next one, so it is given its own if the next is added or removed.
+func (p *plan) writeMarks() {
+	for i, d := range p.drafts {
+		nextDiffers := i+1 < len(p.drafts) && (p.drafts[i+1].changed || p.drafts[i+1].disturbed)
+		lastLosesMark := i+1 == len(p.drafts) && d.disturbed && d.From < d.To
+		if d.changed || !d.marked && (nextDiffers || lastLosesMark) {
+			p.edit.Unpins = append(p.edit.Unpins, p.marks[d.base]...)
+			p.edit.Pins = append(p.edit.Pins, text.Pin{At: d.To, Side: text.Right, Kind: kindMark, Data: d.mark.encode()})
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package structure
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	maxColumns = 63 // Word's limit
+	maxPath    = 24 // containers: eight tables within each other
+)
+
+func makesPatches(op string) bool {
+	return slices.Contains([]string{"insert_row", "insert_column", "delete_row", "delete_column", "delete_table", "merge_cells", "update_references"}, op)
+}
+
+func (p *plan) move(d *draft, path []Container) {
+	d.set(change{pathKey, encodePath(path), p.stamp})
+}
+
+func (p *plan) makeTable(op Operation) error {
+	drafts, err := p.covered(op)
+	if err != nil {
+		return err
+	}
+	outer := drafts[0].Path()
+	liesElsewhere := func(d draft) bool { return !slices.Equal(d.Path(), outer) }
+	switch {
+	case op.Columns < 1 || op.Columns > maxColumns || len(drafts)%op.Columns != 0:
+		return problem.New(problem.BadRequest, "a table has 1 to %d columns, and as many paragraphs in each row; this range has %d", maxColumns, len(drafts))
+	case slices.ContainsFunc(drafts, liesElsewhere) || len(outer) >= maxPath:
+		return problem.New(problem.OutOfRange, "a table's paragraphs must all lie outside tables, or in one cell that is not too deep")
+	case drafts[len(drafts)-1].To == p.drafts[len(p.drafts)-1].To:
+		return problem.New(problem.OutOfRange, `a table's last paragraph needs a \n: insert one`)
+	}
+	p.nextStamp()
+	table, row := Container{Kind: Table, ID: p.newID()}, Container{Kind: Row}
+	for i := range drafts {
+		if i%op.Columns == 0 {
+			row.ID = p.newID()
+		}
+		p.move(&drafts[i], slices.Concat(outer, []Container{table, row, {Kind: Cell, ID: p.newID(), Line: LineOf(i % op.Columns)}}))
+	}
+	return nil
+}
+
+// A place is the innermost cell that holds an offset.
+type place struct {
+	table, row, cell *Block
+	outer            []Container // down to the table itself
+}
+
+func (p *plan) placeAt(offset int) (at place, err error) {
+	if offset < 0 || offset > p.text.Len() {
+		return at, errBeyond
+	}
+	i := p.IndexAt(offset)
+	var path []Container
+	for _, b := range p.treeAround(i, i).holding(i) {
+		path = append(path, b.Container)
+		switch b.Kind {
+		case Table:
+			at.table, at.outer = b, slices.Clone(path)
+		case Row:
+			at.row = b
+		case Cell:
+			at.cell = b
+		}
+	}
+	if at.table == nil || at.row == nil || at.cell == nil {
+		return at, problem.New(problem.OutOfRange, "offset %d is not in a table at base: read the structure again", offset)
+	}
+	return at, nil
+}
+
+func (p *plan) applyAlone(op Operation) error {
+	if op.Op == "update_references" {
+		return p.updateReferences()
+	}
+	at, err := p.placeAt(op.At)
+	if err != nil {
+		return err
+	}
+	p.nextStamp()
+	switch op.Op {
+	case "insert_row":
+		return p.insertRow(at, op.After)
+	case "insert_column":
+		return p.insertColumn(at, op.After)
+	case "merge_cells":
+		return p.mergeCells(at)
+	case "delete_row":
+		return p.deleteBlocks(at.row)
+	case "delete_column":
+		return p.deleteBlocks(at.column()...)
+	}
+	return p.deleteBlocks(at.table)
+}
+
+// column returns the cells that lie wholly within the columns of this one.
+func (at place) column() (cells []*Block) {
+	for _, row := range at.table.parts() {
+		for _, cell := range row.parts() {
+			if at.cell.Column <= cell.Column && cell.Column+cell.Span <= at.cell.Column+at.cell.Span {
+				cells = append(cells, cell)
+			}
+		}
+	}
+	return cells
+}
+
+// edge is the offset just before a block, or just after it.
+func (p *plan) edge(b *Block, after bool) int {
+	if after {
+		return p.paragraphs[b.Last].To + 1
+	}
+	return p.paragraphs[b.First].From
+}
+
+func (p *plan) deleteBlocks(blocks ...*Block) error {
+	var patches []text.Patch
+	for _, b := range blocks {
+		from, to := p.edge(b, false), min(p.edge(b, true), p.text.Len())
+		patches = append(patches, text.Patch{At: from, Delete: to - from})
+	}
+	return p.patch(patches)
+}
+
+// A newCell is an empty paragraph to insert, which looks like the first of some other cell.
+type newCell struct {
+	at    int
+	model *Block
+	path  []Container
+}
+
+func (p *plan) insertCells(cells []newCell) error {
+	var patches []text.Patch
+	for _, c := range cells {
+		if k := len(patches) - 1; k >= 0 && patches[k].At == c.at {
+			patches[k].Insert += "\n"
+		} else {
+			patches = append(patches, text.Patch{At: c.at, Insert: "\n"})
+		}
+	}
+	if err := p.patch(patches); err != nil {
+		return err
+	}
+	runs := p.Runs(p.edge(cells[0].model, false), min(p.edge(cells[len(cells)-1].model, true), p.text.Len()))
+	for i, c := range cells {
+		model := p.paragraphs[c.model.First]
+		d := &p.drafts[p.draftAt(c.at+i)]
+		d.mark = model.mark.inherited()
+		p.nextStamp()
+		p.move(d, c.path)
+		if k, _ := slices.BinarySearchFunc(runs, model.From, func(r Run, at int) int { return r.To - 1 - at }); k < len(runs) {
+			p.paint(d.To, d.To+1, paint{covers: true, Format: runs[k].Format})
+		}
+	}
+	return nil
+}
+
+func (p *plan) insertRow(at place, after bool) error {
+	row := Container{Kind: Row, ID: p.newID(), Def: at.row.Def}
+	var cells []newCell
+	for _, model := range at.row.parts() {
+		cell := model.Container
+		cell.ID = p.newID()
+		cells = append(cells, newCell{p.edge(at.row, after), model, slices.Concat(at.outer, []Container{row, cell})})
+	}
+	return p.insertCells(cells)
+}
+
+func (p *plan) insertColumn(at place, after bool) error {
+	column, lines := at.cell.Column, at.table.lines
+	if after {
+		column += at.cell.Span
+	}
+	low, high := uint64(0), lines[len(lines)-1]+lineStep
+	if column > 0 {
+		low = lines[column-1]
+	}
+	if column < len(lines) {
+		high = lines[column]
+	}
+	if len(lines) >= maxColumns || high-low < 4 {
+		return problem.New(problem.OutOfRange, "this table has no room for another column there")
+	}
+	// Columns that are inserted at one place concurrently get different lines.
+	line := low + (high-low)/4 + p.newID()%((high-low)/2)
+	var cells []newCell
+	for _, row := range at.table.parts() {
+		model, isAfter := neighbour(row.parts(), column, after)
+		if model == nil { // A cell spans the place, and grows.
+			continue
+		}
+		path := p.paragraphs[model.First].Path()
+		path = path[:slices.Index(path, row.Container)+1]
+		cell := Container{Kind: Cell, ID: p.newID(), Def: model.Def, Line: line}
+		cells = append(cells, newCell{p.edge(model, isAfter), model, append(path, cell)})
+	}
+	return p.insertCells(cells)
+}
+
+// neighbour finds a cell that ends or starts at a column, by preference as after says, and reports whether it ends there.
+func neighbour(cells []*Block, column int, after bool) (found *Block, ends bool) {
+	for _, cell := range cells {
+		if cell.Column+cell.Span == column {
+			found, ends = cell, true
+		}
+		if cell.Column == column && (found == nil || !after) {
+			return cell, false
+		}
+	}
+	return found, ends
+}
+
+func (p *plan) mergeCells(at place) error {
+	cells := at.row.parts()
+	i := slices.Index(cells, at.cell)
+	if i < 0 || i+1 == len(cells) {
+		return problem.New(problem.OutOfRange, "this cell has none to its right")
+	}
+	if err := p.patch(nil); err != nil {
+		return err
+	}
+	left, right := p.paragraphs[at.cell.First].Path(), cells[i+1]
+	left = left[:slices.Index(left, at.cell.Container)+1]
+	for k := right.First; k <= right.Last; k++ {
+		path := p.drafts[k].Path()
+		p.move(&p.drafts[k], slices.Concat(left, path[slices.Index(path, right.Container)+1:]))
+	}
+	return nil
+}
+
+// updateReferences replaces the text of each reference that is out of date. Words that replace others stay inside their field.
+func (p *plan) updateReferences() error {
+	var patches []text.Patch
+	end := 0
+	for _, f := range p.Fields(p.Items(0, p.text.Len())) {
+		if f.Value != "" && f.From >= end && !strings.Contains(f.Value, "\n") {
+			patches, end = append(patches, text.Patch{At: f.From, Delete: f.To - f.From, Insert: f.Value}), f.To
+		}
+	}
+	return p.patch(patches)
+}
