@@ -197,3 +197,6 @@ func (d *Document) effective(p *Paragraph, key string) string {
 	}
 	return d.style(d.own(p, "style")).Paragraph[key]
 }
+
+// Split returns the paragraph that a \n inserted into this one would end.
+func (p *Paragraph) Split() Paragraph { return Paragraph{mark: p.mark.inherited()} }

@@ -1,0 +1,190 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// changes lifts tracked changes out of the tokens, so that the text is what has been agreed.
+type changes struct {
+	*importer
+	comments    *importedComments
+	suggestions []*review.Suggestion
+	pins        []text.Pin
+	lastEnd     int // of the last suggestion
+}
+
+func (im *importer) build(tokens []token, comments *importedComments) *changes {
+	c := &changes{importer: im, comments: comments, lastEnd: -1}
+	for len(tokens) > 0 {
+		if tokens[0].tracking == (tracking{}) {
+			c.write(im.builder.Writer, tokens[0])
+			tokens = tokens[1:]
+			continue
+		}
+		who := *cmp.Or(tokens[0].inserted, tokens[0].deleted)
+		deleted := stretch(tokens, func(t token) bool { return t.inserted == nil && sameRevision(t.deleted, &who) })
+		inserted := stretch(tokens[deleted:], func(t token) bool { return sameRevision(t.inserted, &who) })
+		c.suggest(who, tokens[:deleted], tokens[deleted:deleted+inserted])
+		tokens = tokens[deleted+inserted:]
+	}
+	return c
+}
+
+// stretch counts the first tokens that belong to one change. Bookmarks and the like between them do not end it.
+func stretch(tokens []token, belongs func(token) bool) (n int) {
+	for i, t := range tokens {
+		isAside := t.kind == itemToken && t.tracking == (tracking{}) && (!t.inRun || t.itemType == commentReference)
+		if belongs(t) {
+			n = i + 1
+		} else if !isAside {
+			break
+		}
+	}
+	return n
+}
+
+// write adds a token to the text or to an insertion. It returns the Order of an item.
+func (c *changes) write(w *structure.Writer, t token) (order int) {
+	switch t.kind {
+	case textToken:
+		w.Text(t.text, t.format)
+	case itemToken:
+		c.comments.anchor(t, c.builder.Len())
+		return w.Item(t.def, t.itemType, t.opens, t.source)
+	case endToken:
+		path := make([]structure.Container, len(t.path))
+		for i, container := range t.path {
+			path[i] = container.Container
+		}
+		w.EndParagraph(t.def, t.source, path, t.format)
+	}
+	return 0
+}
+
+func (t token) characters() string {
+	if t.kind == endToken {
+		return "\n"
+	}
+	return t.text
+}
+
+// suggest makes one suggestion of a deletion and the insertion that follows it. Either may be empty.
+func (c *changes) suggest(who revision, deleted, inserted []token) {
+	from, atStart := c.builder.Len(), c.builder.AtStart()
+	var old strings.Builder
+	var removed []int
+	for _, t := range deleted {
+		old.WriteString(t.characters())
+		if order := c.write(c.builder.Writer, t); t.kind == itemToken && t.deleted != nil {
+			removed = append(removed, order)
+		}
+	}
+	var detail changeDetail
+	accepted, order := c.builder.Insertion(atStart)
+	detail.order = order
+	for _, order := range removed {
+		accepted.Remove(order)
+	}
+	for _, t := range inserted {
+		if t.deleted == nil {
+			c.write(accepted, t)
+		}
+	}
+	c.keepWithdrawn(&detail, inserted, atStart)
+
+	to, fragment := c.builder.Len(), accepted.Fragment()
+	guard := review.Guard{Range: review.Range{From: from, To: to}, Words: old.String(), Pins: fragment.Pins}
+	if to > from || fragment.Text != "" {
+		guard.Patches = []text.Patch{{Delete: to - from, Insert: fragment.Text}}
+	}
+	s := &review.Suggestion{
+		ID: "word-change:" + strconv.Itoa(len(c.suggestions)+1), Author: text.Author{Name: who.author}, UnixMS: who.unixMS,
+		Mode: review.Suggest, Guards: []review.Guard{guard}, Extra: detail.encode(),
+	}
+	pins := s.Pins()
+	// Changes that touch must not outdate each other, so an insertion guards no neighbours.
+	// It stays with the words before it, unless another change ends there, so that they keep their order.
+	for i := range pins {
+		if from == to && from != c.lastEnd {
+			pins[i].Side = text.Left
+		}
+	}
+	c.afford(tokenBytes)
+	c.suggestions, c.pins, c.lastEnd = append(c.suggestions, s), append(c.pins, pins...), to
+}
+
+// keepWithdrawn records an insertion as the file had it, if someone has deleted part of it. That part is in neither the old text nor the new.
+func (c *changes) keepWithdrawn(detail *changeDetail, inserted []token, atStart bool) {
+	if !slices.ContainsFunc(inserted, func(t token) bool { return t.deleted != nil }) {
+		return
+	}
+	c.kept["deletion within a tracked insertion"]++
+	whole, _ := c.builder.Insertion(atStart)
+	for _, t := range inserted {
+		at := whole.Len()
+		order := c.write(whole, t)
+		if t.deleted != nil {
+			detail.withdrawn = append(detail.withdrawn, withdrawal{at, at + utf8.RuneCountInString(t.characters()), order, *t.deleted})
+		}
+	}
+	detail.whole = whole.Fragment()
+}
+
+// changeDetail is what an export needs to know of an imported suggestion. It is kept as the suggestion's Extra.
+type changeDetail struct {
+	order     int // of the insertion among the items
+	withdrawn []withdrawal
+	whole     structure.Fragment // the insertion with what was withdrawn from it, if anything was
+}
+
+// A withdrawal is some characters or an item that were inserted and then deleted.
+type withdrawal struct {
+	from, to, item int
+	by             revision
+}
+
+func (d changeDetail) encode() string {
+	var w wire.Writer
+	w.Count(d.order)
+	w.Count(len(d.withdrawn))
+	for _, x := range d.withdrawn {
+		w.Count(x.from)
+		w.Count(x.to)
+		w.Count(x.item)
+		w.Text(x.by.author)
+		w.Int(x.by.unixMS)
+	}
+	w.Text(d.whole.Text)
+	w.Count(len(d.whole.Pins))
+	for _, pin := range d.whole.Pins {
+		w.Count(pin.At)
+		w.Byte(byte(pin.Side))
+		w.Byte(byte(pin.Kind))
+		w.Text(pin.Data)
+	}
+	return string(w)
+}
+
+func decodeDetail(extra string) (d changeDetail) {
+	r := wire.NewReader([]byte(extra))
+	d.order = readInt(r)
+	for range r.Count() {
+		d.withdrawn = append(d.withdrawn, withdrawal{readInt(r), readInt(r), readInt(r), revision{r.Text(), r.Int()}})
+	}
+	d.whole.Text = r.Text()
+	for range r.Count() {
+		d.whole.Pins = append(d.whole.Pins, text.Pin{At: readInt(r), Side: text.Side(r.Byte()), Kind: text.PinKind(r.Byte()), Data: r.Text()})
+	}
+	return d
+}
+
+func readInt(r *wire.Reader) int { return int(r.Below(1 << 31)) }

@@ -1,0 +1,389 @@
+package docx
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+)
+
+// A line is a paragraph as Word shows it, with the tracked changes in it.
+type line struct {
+	paragraph structure.Paragraph
+	pieces    []piece
+	mark      tracking // of its end
+}
+
+// A piece is some characters of one format, or an item.
+type piece struct {
+	tracking
+	text   string
+	format *structure.Format
+	item   structure.Props
+}
+
+// An alteration is one patch of a suggestion, or the new text of a reference.
+type alteration struct {
+	from, to int
+	inserted structure.Fragment
+	by       *revision     // nil for a reference
+	detail   *changeDetail // nil unless it was imported
+}
+
+// An event is something of no width in the agreed text. At one offset they go by rank, and then by order.
+type event struct {
+	at, rank, order int
+	item            structure.Props
+	insertion       *alteration
+}
+
+const (
+	rankCommentEnd = iota - 2
+	rankReplacement
+	rankImported
+	rankCommentStart
+)
+
+// composer weaves the suggestions and the comments into the agreed text.
+type composer struct {
+	doc         *structure.Document
+	alterations []*alteration // in order, and none overlaps another
+	removed     map[int]*revision
+	lines       []line
+	current     line
+}
+
+// alterationsOf returns those that Word can show. It cannot show rivals, so a suggestion that is
+// outdated, or that overlaps an older one, becomes a comment.
+func alterationsOf(suggestions []*review.Suggestion) (shown []*alteration, comments []*review.Comment) {
+	suggestions = slices.Clone(suggestions)
+	isNew := func(s *review.Suggestion) int64 { return s.UnixMS * int64(1-min(1, len(s.Extra))) }
+	slices.SortStableFunc(suggestions, func(a, b *review.Suggestion) int { return cmp.Compare(isNew(a), isNew(b)) })
+	for _, s := range suggestions {
+		own := ownAlterations(s)
+		if s.Outdated || slices.ContainsFunc(own, func(a *alteration) bool { return overlaps(shown, a) }) {
+			comments = append(comments, asComment(s))
+			continue
+		}
+		for _, a := range own {
+			shown = insertAlteration(shown, a)
+		}
+	}
+	return shown, comments
+}
+
+func ownAlterations(s *review.Suggestion) (own []*alteration) {
+	by := &revision{s.Author.Name, s.UnixMS}
+	for _, g := range s.Guards {
+		if s.Extra != "" {
+			detail := decodeDetail(s.Extra)
+			a := &alteration{from: g.From, to: g.To, inserted: structure.Fragment{Pins: g.Pins}, by: by, detail: &detail}
+			for _, p := range g.Patches {
+				a.inserted.Text = p.Insert
+			}
+			return []*alteration{a}
+		}
+		for _, p := range g.Patches {
+			own = append(own, &alteration{from: g.From + p.At, to: g.From + p.At + p.Delete, inserted: structure.Fragment{Text: p.Insert}, by: by})
+		}
+	}
+	return own
+}
+
+func overlaps(sorted []*alteration, a *alteration) bool {
+	i := sort.Search(len(sorted), func(i int) bool { return sorted[i].to > a.from })
+	return i < len(sorted) && sorted[i].from < a.to
+}
+
+func insertAlteration(sorted []*alteration, a *alteration) []*alteration {
+	i := sort.Search(len(sorted), func(i int) bool { return cmp.Or(sorted[i].from-a.from, sorted[i].to-a.to) > 0 })
+	return slices.Insert(sorted, i, a)
+}
+
+func asComment(s *review.Suggestion) *review.Comment {
+	lines := []string{"Suggested, but another suggestion changes the same words:"}
+	if s.Outdated {
+		lines[0] = "Suggested, but the words have changed since:"
+	}
+	for _, c := range s.Changes() {
+		lines = append(lines, fmt.Sprintf("replace “%s” with “%s”", c.Old, c.New))
+	}
+	if s.Reason != "" {
+		lines = append(lines, s.Reason)
+	}
+	return &review.Comment{Remark: review.Remark{ID: s.ID, Author: s.Author, UnixMS: s.UnixMS, Text: strings.Join(lines, "\n")}, Range: s.Span()}
+}
+
+// compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.
+func compose(doc *structure.Document, alterations []*alteration, remarks []*remark) []line {
+	c := &composer{doc: doc, alterations: alterations, removed: map[int]*revision{}}
+	length := doc.Text().Len()
+	items := doc.Items(0, length)
+	for _, f := range doc.Fields(items) {
+		reference := &alteration{from: f.From, to: f.To, inserted: structure.Fragment{Text: f.Value}}
+		if f.Value != "" && !overlaps(c.alterations, reference) {
+			c.alterations = insertAlteration(c.alterations, reference)
+		}
+	}
+	events := append(c.insertions(items), eventsOf(items)...)
+	events = c.withComments(events, remarks)
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(a.at-b.at, a.rank-b.rank, a.order-b.order) })
+
+	next := 0
+	c.walk(doc, events, func(at int) (t tracking, until int, hidden bool) {
+		for next < len(c.alterations) && c.alterations[next].to <= at {
+			next++
+		}
+		if next == len(c.alterations) {
+			return t, length, false
+		}
+		if a := c.alterations[next]; a.from <= at {
+			return tracking{deleted: a.by}, a.to, a.by == nil
+		}
+		return t, c.alterations[next].from, false
+	}, func(order int) tracking { return tracking{deleted: c.removed[order]} })
+
+	all := doc.Paragraphs()
+	last := &all[len(all)-1]
+	endsInTable := len(c.lines) > 0 && !doc.IsImported() && len(c.lines[len(c.lines)-1].paragraph.Path()) > 0
+	if len(c.current.pieces) > 0 || !doc.IsHidden(last) || endsInTable || len(c.lines) == 0 && !doc.IsImported() {
+		c.endLine(*last, tracking{})
+	}
+	c.dropComments(remarks)
+	balance(c.lines)
+	return c.lines
+}
+
+func eventsOf(items []structure.Item) (events []event) {
+	for _, it := range items {
+		events = append(events, event{at: it.At, order: it.Order, item: it.Props})
+	}
+	return events
+}
+
+// insertions places each alteration's new words after its old ones. A new one goes where its words would if it were accepted.
+func (c *composer) insertions(items []structure.Item) (events []event) {
+	for _, a := range c.alterations {
+		e := event{at: a.to, rank: rankReplacement, insertion: a}
+		if a.detail != nil {
+			e.rank, e.order = rankImported, a.detail.order
+			for order := range c.doc.OpenFragment(a.inserted).Removed() {
+				c.removed[order] = a.by
+			}
+		} else if a.from == a.to {
+			i := sort.Search(len(items), func(i int) bool { return items[i].At >= a.to })
+			for ; i < len(items) && items[i].At == a.to && items[i].Props[keyOpens] == ""; i++ {
+				e.rank, e.order = rankImported, items[i].Order+1
+			}
+		}
+		events = append(events, e)
+	}
+	return events
+}
+
+// withComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion.
+func (c *composer) withComments(events []event, remarks []*remark) []event {
+	anchored := map[string]bool{}
+	for _, e := range events {
+		items := []structure.Item{{Props: e.item}}
+		if a := e.insertion; a != nil && a.detail != nil && len(remarks) > 0 {
+			inserted := c.open(a)
+			items = inserted.Items(0, inserted.Text().Len())
+		}
+		for _, it := range items {
+			if it.Type() == commentReference {
+				anchored[it.Props[keyComment]] = true
+			}
+		}
+	}
+	text := c.doc.Text()
+	for _, r := range remarks {
+		if !r.isNew() && (anchored[r.id] || strings.HasPrefix(r.Extra, elsewhere)) {
+			continue
+		}
+		from, to := r.thread.From, r.thread.To
+		if to > 0 && (to > from || to == text.Len()) && text.Text(to-1, to) == "\n" {
+			from, to = min(from, to-1), to-1
+		}
+		start := event{at: from, rank: rankCommentStart, item: r.anchorItem(commentStart)}
+		end := event{at: to, rank: rankCommentEnd, item: r.anchorItem(commentEnd)}
+		if from == to {
+			end.rank = rankCommentStart
+		}
+		reference := end
+		reference.item = r.anchorItem(commentReference)
+		events, r.reanchored = append(events, start, end, reference), true
+	}
+	return events
+}
+
+// dropComments removes the file's own anchors of the comments that have been given others, or of all if there are to be none.
+func (c *composer) dropComments(remarks []*remark) {
+	stale := map[string]bool{}
+	for _, r := range remarks {
+		stale[r.id] = r.reanchored
+	}
+	for i := range c.lines {
+		c.lines[i].pieces = slices.DeleteFunc(c.lines[i].pieces, func(p piece) bool {
+			id := p.item[keyComment]
+			return id != "" && (stale[id] || len(remarks) == 0)
+		})
+	}
+}
+
+func (c *composer) open(a *alteration) *structure.Document {
+	if len(a.detail.withdrawn) > 0 {
+		return c.doc.OpenFragment(a.detail.whole)
+	}
+	return c.doc.OpenFragment(a.inserted)
+}
+
+// trackingAt says how the characters from an offset on are tracked, and how far that holds.
+type trackingAt func(at int) (t tracking, until int, hidden bool)
+
+// walk adds the agreed text, or an imported insertion.
+func (c *composer) walk(doc *structure.Document, events []event, track trackingAt, trackItem func(order int) tracking) {
+	length := doc.Text().Len()
+	runs, paragraphs, rest := doc.Runs(0, length), doc.Paragraphs(), doc.Text().Text(0, length)
+	formatAt := func(at int) *structure.Format {
+		i := sort.Search(len(runs), func(i int) bool { return runs[i].To > at })
+		if i == len(runs) {
+			return &structure.Format{}
+		}
+		return &runs[i].Format
+	}
+	for at := 0; ; {
+		for ; len(events) > 0 && events[0].at <= at; events = events[1:] {
+			e := events[0]
+			switch a := e.insertion; {
+			case a == nil:
+				c.current.pieces = append(c.current.pieces, piece{tracking: trackItem(e.order), item: e.item})
+			case a.detail != nil:
+				c.insertImported(a)
+			case a.from == a.to && at > paragraphs[0].From:
+				c.insertNew(a, formatAt(at-1), &paragraphs[0])
+			default:
+				c.insertNew(a, formatAt(a.from), &c.doc.Paragraphs()[c.doc.IndexAt(a.from)])
+			}
+		}
+		if at == length {
+			return
+		}
+		t, until, hidden := track(at)
+		if at == paragraphs[0].To {
+			c.endLine(paragraphs[0], t)
+			paragraphs, rest, at = paragraphs[1:], rest[1:], at+1
+			continue
+		}
+		run := &runs[sort.Search(len(runs), func(i int) bool { return runs[i].To > at })]
+		end := min(until, run.To, paragraphs[0].To)
+		if len(events) > 0 {
+			end = min(end, events[0].at)
+		}
+		words := head(rest, end-at)
+		if !hidden {
+			c.current.pieces = append(c.current.pieces, piece{tracking: t, text: words, format: &run.Format})
+		}
+		rest, at = rest[len(words):], end
+	}
+}
+
+// head is the first n code points of s.
+func head(s string, n int) string {
+	for i := range s {
+		if n == 0 {
+			return s[:i]
+		}
+		n--
+	}
+	return s
+}
+
+func (c *composer) endLine(p structure.Paragraph, mark tracking) {
+	c.current.paragraph, c.current.mark = p, mark
+	c.lines, c.current = append(c.lines, c.current), line{}
+}
+
+func (c *composer) insertNew(a *alteration, format *structure.Format, within *structure.Paragraph) {
+	t := tracking{inserted: a.by}
+	for words := range strings.Lines(a.inserted.Text) {
+		words, ends := strings.CutSuffix(words, "\n")
+		if words != "" {
+			c.current.pieces = append(c.current.pieces, piece{tracking: t, text: words, format: format})
+		}
+		if ends {
+			c.endLine(within.Split(), t)
+		}
+	}
+}
+
+func (c *composer) insertImported(a *alteration) {
+	inserted, withdrawn := c.open(a), a.detail.withdrawn
+	length, items := inserted.Text().Len(), map[int]*revision{}
+	for i, w := range withdrawn {
+		items[w.item] = &withdrawn[i].by
+	}
+	c.walk(inserted, eventsOf(inserted.Items(0, length)), func(at int) (tracking, int, bool) {
+		for len(withdrawn) > 0 && withdrawn[0].to <= at {
+			withdrawn = withdrawn[1:]
+		}
+		switch {
+		case len(withdrawn) == 0:
+			return tracking{inserted: a.by}, length, false
+		case withdrawn[0].from > at:
+			return tracking{inserted: a.by}, withdrawn[0].from, false
+		}
+		return tracking{a.by, &withdrawn[0].by}, withdrawn[0].to, false
+	}, func(order int) tracking { return tracking{a.by, items[order]} })
+}
+
+// balance drops the parts of fields and wrappers whose other parts are gone, since Word refuses a file that has them.
+// It also drops a reference whose text has been deleted, which Word would bring back.
+func balance(lines []line) {
+	type field struct {
+		parts    []*piece
+		code     string
+		hasWords bool
+	}
+	var fields []field
+	drop := func(parts ...*piece) {
+		for _, p := range parts {
+			*p = piece{}
+		}
+	}
+	for _, l := range lines {
+		var wrappers []*piece
+		for i := range l.pieces {
+			p, top := &l.pieces[i], len(fields)-1
+			switch kind := p.item[structure.ItemType]; {
+			case structure.OpensWrapper(kind):
+				wrappers = append(wrappers, p)
+			case kind == structure.WrapperEnd && len(wrappers) > 0:
+				wrappers = wrappers[:len(wrappers)-1]
+			case kind == structure.FieldStart:
+				fields = append(fields, field{parts: []*piece{p}})
+			case top >= 0 && (kind == structure.FieldCode || kind == structure.FieldResult):
+				fields[top].parts, fields[top].code = append(fields[top].parts, p), fields[top].code+p.item[structure.ItemText]
+			case top >= 0 && kind == structure.FieldEnd:
+				if f := fields[top]; !f.hasWords && strings.HasPrefix(strings.TrimSpace(f.code), "REF ") {
+					drop(append(f.parts, p)...)
+				} else if top > 0 {
+					fields[top-1].hasWords = true
+				}
+				fields = fields[:top]
+			case kind == structure.WrapperEnd || kind == structure.FieldCode || kind == structure.FieldResult || kind == structure.FieldEnd:
+				drop(p)
+			case top >= 0:
+				fields[top].hasWords = true
+			}
+		}
+		drop(wrappers...)
+	}
+	for _, f := range fields {
+		drop(f.parts...)
+	}
+}

@@ -1,0 +1,379 @@
+package docx
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+)
+
+// Document is one version of a document, with all its undecided suggestions and all its comments.
+type Document struct {
+	Structure   *structure.Document
+	Suggestions []*review.Suggestion
+	Comments    []*review.Comment
+}
+
+// Export writes a Word file. A clean one has the agreed text only: no tracked changes and no comments, in any of its parts.
+func Export(w io.Writer, doc Document, clean bool) error {
+	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
+	var err error
+	if doc.Structure.IsImported() {
+		origin, bytes, err = unpack(doc.Structure.Package())
+	}
+	if err != nil {
+		return err
+	}
+	f, err := openFile(bytes)
+	if err != nil {
+		return err
+	}
+	return newExporter(doc, f, origin, clean).write(w)
+}
+
+type exporter struct {
+	doc     *structure.Document
+	file    file
+	origin  *origin
+	clean   bool
+	decided bool // the file had tracked changes, and none is still pending
+	lines   []line
+	remarks []*remark
+
+	runXML     map[structure.Def]string
+	written    map[uint64]bool // containers, by ID
+	usedStyles map[string]bool // built-in ones
+	usedLists  []string        // built-in ones, which are numbered from firstList on
+	firstList  int
+	added      []string // the kinds of the parts that the file did not have
+	revisions  int      // the last ID given to one
+
+	out      *bufio.Writer
+	original io.Reader // the imported main part
+	passed   int       // bytes of that
+	buffer   []byte
+	err      error
+}
+
+// firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
+const firstRevision = 900_000_000
+
+func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
+	e := &exporter{
+		doc: doc.Structure, file: f, origin: origin, clean: clean, revisions: max(firstRevision, origin.lastRevision),
+		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{},
+	}
+	if clean {
+		doc.Suggestions, doc.Comments = nil, nil
+	}
+	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
+	alterations, rivals := alterationsOf(doc.Suggestions)
+	e.remarks = listRemarks(slices.Concat(doc.Comments, rivals))
+	e.lines = compose(e.doc, alterations, e.remarks)
+	return e
+}
+
+func (e *exporter) sourceOf(l *line) *source {
+	if number := l.paragraph.Source(); number > 0 && number <= len(e.origin.sources) {
+		return &e.origin.sources[number-1]
+	}
+	return &source{}
+}
+
+// hashSources records how each paragraph of a file that has just been imported would be written.
+func (e *exporter) hashSources() {
+	for i := range e.lines {
+		e.buffer = e.appendLine(e.buffer[:0], &e.lines[i])
+		e.sourceOf(&e.lines[i]).hash = xxhash.Sum64(e.buffer)
+	}
+}
+
+// revisedParts are the kinds of part, besides the main one, in which a clean export looks for tracked changes.
+var revisedParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
+
+func isAboutComments(kind string) bool { return strings.HasPrefix(kind, "comments") || kind == "people" }
+
+func (e *exporter) write(w io.Writer) error {
+	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
+		abstract, _ := n.Int("abstractNumId")
+		concrete, _ := n.Int("numId")
+		e.firstList = max(e.firstList, abstract, concrete)
+	})
+	e.firstList++
+	if !e.doc.IsImported() {
+		e.usedStyles["Normal"] = true
+	}
+	out := e.file.CopyTo(w)
+	out.Write(e.file.main, e.writeBody)
+	e.writeStyles(out)
+	e.writeLists(out)
+	err = cmp.Or(err, e.writeComments(out))
+	dropped := map[string]bool{}
+	for _, r := range e.file.related {
+		if e.clean && isAboutComments(r.Type) {
+			out.Drop(r.Target)
+			out.Drop(ooxml.RelationshipsOf(r.Target))
+			dropped[strings.ToLower("/"+r.Target)] = true
+		} else if e.clean && slices.Contains(revisedParts, r.Type) && e.file.Has(r.Target) {
+			out.Change(r.Target, "", ooxml.Change{Child: e.copyNode})
+		}
+	}
+	if len(e.added) > 0 || len(dropped) > 0 {
+		e.writeIndexes(out, dropped)
+	}
+	return cmp.Or(err, out.Close())
+}
+
+func (e *exporter) copyNode(n *ooxml.Node) string {
+	if !e.clean {
+		return n.Raw
+	}
+	var b strings.Builder
+	writeSettled(&b, n)
+	return b.String()
+}
+
+func (e *exporter) writeBody(w *bufio.Writer) error {
+	e.out = w
+	e.original, e.err = e.file.Open(e.file.main)
+	paragraphs := make([]structure.Paragraph, len(e.lines))
+	for i, l := range e.lines {
+		paragraphs[i] = l.paragraph
+	}
+	w.WriteString(e.origin.prologue)
+	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1), nil, 0)
+	end := strings.LastIndex(e.origin.epilogue, "body>")
+	end = strings.LastIndexByte(e.origin.epilogue[:max(0, end)], '<')
+	e.writeKept(e.origin.epilogue[:max(0, end)])
+	w.WriteString(e.origin.epilogue[max(0, end):])
+	return e.err
+}
+
+// writeKept writes whole elements.
+func (e *exporter) writeKept(xml string) {
+	if e.clean && mayHaveReview(xml) {
+		xml = settled(ooxml.Parse(xml))
+	}
+	e.out.WriteString(xml)
+}
+
+func mayHaveReview(xml string) bool {
+	return strings.Contains(xml, "author=") || strings.Contains(xml, "Range") || strings.Contains(xml, "Change") || strings.Contains(xml, "comment")
+}
+
+func (e *exporter) writeStrays(strays []stray, depth int) {
+	for _, s := range strays {
+		if s.depth == depth {
+			e.writeKept(s.xml)
+		}
+	}
+}
+
+// writeBlock writes what a container holds.
+func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
+	children := b.Children
+	for i := b.First; i <= b.Last && e.err == nil; i++ {
+		e.writeStrays(e.sourceOf(&e.lines[i]).before, depth)
+		if len(children) > 0 && children[0].First == i {
+			child, within := children[0], table
+			if child.Kind == structure.Table {
+				within = child
+			}
+			tag, head, end := e.tagsOf(child, within)
+			e.out.WriteString(tag)
+			e.writeKept(head)
+			e.writeBlock(child, within, depth+1)
+			e.out.WriteString(end)
+			i, children = child.Last, children[1:]
+			if b.Kind == structure.Cell && child.Kind == structure.Table && i == b.Last {
+				e.out.WriteString("<w:p" + e.origin.declare + "/>") // A cell must end with a paragraph.
+			}
+		} else {
+			e.writeLine(&e.lines[i])
+		}
+		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
+	}
+}
+
+// writeLine copies a paragraph from the file if nothing about it has changed.
+func (e *exporter) writeLine(l *line) {
+	source := e.sourceOf(l)
+	e.buffer = e.appendLine(e.buffer[:0], l)
+	isSame := source.length > 0 && source.hash == xxhash.Sum64(e.buffer) && !(source.stillTracked && e.decided)
+	if !isSame || source.offset < e.passed {
+		e.writeKept(e.withFreshIDs(string(e.buffer)))
+		return
+	}
+	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]
+	_, e.err = io.CopyN(io.Discard, e.original, int64(source.offset-e.passed))
+	if e.err == nil {
+		_, e.err = io.ReadFull(e.original, e.buffer)
+	}
+	e.passed = source.offset + source.length
+	if e.clean {
+		e.writeKept(string(e.buffer))
+	} else {
+		e.out.Write(e.buffer)
+	}
+}
+
+// withFreshIDs gives each tracked change an ID of its own, though one of the file's may have been split.
+func (e *exporter) withFreshIDs(xml string) string {
+	if strings.Contains(xml, "PrChange") {
+		xml = changeID.ReplaceAllString(xml, "${1}"+freshID+`"`)
+	}
+	var b strings.Builder
+	for {
+		before, after, found := strings.Cut(xml, freshID)
+		b.WriteString(before)
+		if !found {
+			return b.String()
+		}
+		e.revisions++
+		b.WriteString(strconv.Itoa(e.revisions))
+		xml = after
+	}
+}
+
+// numberOf is the number by which the file knows a list, or will.
+func (e *exporter) numberOf(list string) string {
+	if list == "none" {
+		return "0"
+	}
+	if structure.BuiltInList(list) == nil {
+		return list
+	}
+	if !slices.Contains(e.usedLists, list) {
+		e.usedLists = append(e.usedLists, list)
+	}
+	return strconv.Itoa(e.firstList + slices.Index(e.usedLists, list))
+}
+
+// partFor names a part that is about to be written, and arranges to add it if the file has none.
+func (e *exporter) partFor(kind string) string {
+	name := e.file.part(kind)
+	if name == "" {
+		name = e.newPart(kind)
+		e.added = append(e.added, kind)
+	}
+	return name
+}
+
+func (e *exporter) newPart(kind string) string { return path.Join(path.Dir(e.file.main), kind+".xml") }
+
+func (e *exporter) writeStyles(out *ooxml.Copy) {
+	if len(e.usedStyles) == 0 {
+		return
+	}
+	out.Change(e.partFor("styles"), xmlHeader+"<w:styles"+declareW+"/>", ooxml.Change{
+		Child: func(n *ooxml.Node) string {
+			delete(e.usedStyles, n.Attr("styleId"))
+			return e.copyNode(n)
+		},
+		End: func() (xml string) {
+			for _, id := range slices.Sorted(maps.Keys(e.usedStyles)) {
+				xml += styleXML(id)
+			}
+			return xml
+		},
+	})
+}
+
+// writeLists adds the built-in lists that are used. All abstract lists must come before the concrete ones.
+func (e *exporter) writeLists(out *ooxml.Copy) {
+	if len(e.usedLists) == 0 {
+		return
+	}
+	var all, concretes strings.Builder
+	for i, id := range e.usedLists {
+		abstract, concrete := listXML(id, e.firstList+i)
+		all.WriteString(abstract)
+		concretes.WriteString(concrete)
+	}
+	pending := all.String() + concretes.String()
+	take := func() (xml string) {
+		xml, pending = pending, ""
+		return xml
+	}
+	out.Change(e.partFor("numbering"), xmlHeader+"<w:numbering"+declareW+"/>", ooxml.Change{End: take, Child: func(n *ooxml.Node) string {
+		if n.Name == "num" || n.Name == "numIdMacAtCleanup" {
+			return take() + e.copyNode(n)
+		}
+		return e.copyNode(n)
+	}})
+}
+
+const (
+	contentTypes       = "[Content_Types].xml"
+	xmlHeader          = `<?xml version="1.0" encoding="UTF-8" standalone="yes"?>` + "\n"
+	declareTypes       = ` xmlns="http://schemas.openxmlformats.org/package/2006/content-types"`
+	declareRelations   = ` xmlns="http://schemas.openxmlformats.org/package/2006/relationships"`
+	officeRelationship = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
+	wordType           = "application/vnd.openxmlformats-officedocument.wordprocessingml."
+)
+
+// MediaType is that of a Word file.
+const MediaType = wordType + "document"
+
+// writeIndexes brings the lists of parts up to date.
+func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
+	types, relationships := "", ""
+	for _, kind := range e.added {
+		relation := officeRelationship + kind
+		if kind == "commentsExtended" {
+			relation = "http://schemas.microsoft.com/office/2011/relationships/" + kind
+		}
+		name := "/" + e.newPart(kind)
+		dropped[strings.ToLower(name)] = true
+		types += fmt.Sprintf(`<Override%s PartName="%s" ContentType="%s+xml"/>`, declareTypes, ooxml.Escape(name), wordType+kind)
+		relationships += fmt.Sprintf(`<Relationship%s Id="rIdAdded%s" Type="%s" Target="%s.xml"/>`, declareRelations, kind, relation, kind)
+	}
+	without := func(drop func(*ooxml.Node) bool, more string) ooxml.Change {
+		return ooxml.Change{End: func() string { return more }, Child: func(n *ooxml.Node) string {
+			if drop(n) {
+				return ""
+			}
+			return n.Raw
+		}}
+	}
+	out.Change(contentTypes, "", without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types))
+	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>",
+		without(func(n *ooxml.Node) bool { return e.clean && isAboutComments(path.Base(n.Attr("Type"))) }, relationships))
+}
+
+const (
+	blankPrologue = xmlHeader + "<w:document" + declareW + "><w:body>"
+	blankEpilogue = `<w:sectPr><w:pgSz w:w="12240" w:h="15840"/>` +
+		`<w:pgMar w:top="1440" w:right="1440" w:bottom="1440" w:left="1440" w:header="720" w:footer="720" w:gutter="0"/></w:sectPr></w:body></w:document>`
+)
+
+// blankFile stands in for the file of a document that never had one.
+var blankFile = sync.OnceValue(func() []byte {
+	var b bytes.Buffer
+	z := zip.NewWriter(&b)
+	for _, part := range [][2]string{
+		{contentTypes, "<Types" + declareTypes + `><Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
+			`<Default Extension="xml" ContentType="application/xml"/><Override PartName="/word/document.xml" ContentType="` + MediaType + `.main+xml"/></Types>`},
+		{"_rels/.rels", "<Relationships" + declareRelations + `><Relationship Id="rId1" Type="` + officeRelationship + `officeDocument" Target="word/document.xml"/></Relationships>`},
+		{"word/document.xml", strings.TrimPrefix(blankPrologue, xmlHeader) + blankEpilogue},
+	} {
+		w, _ := z.Create(part[0]) // A Buffer does not fail.
+		io.WriteString(w, xmlHeader+part[1])
+	}
+	z.Close()
+	return b.Bytes()
+})

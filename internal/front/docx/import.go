@@ -1,0 +1,262 @@
+// Package docx turns a Word file into a text with pins, and any text with pins into a Word file. docs/word.md says what it does.
+//
+// An import keeps the file itself, and for each paragraph a hash of the XML that an export would write for it.
+// An export writes every paragraph afresh, and wherever the hash is the same it copies the file's own bytes instead.
+// So what nobody has touched comes back exactly as it came, whether or not we understood it.
+package docx
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	mainNamespace   = "http://schemas.openxmlformats.org/wordprocessingml/2006/main"
+	strictNamespace = "http://purl.oclc.org/ooxml/wordprocessingml/main"
+	declareW        = ` xmlns:w="` + mainNamespace + `"`
+)
+
+// Imported is the one edit that makes an empty document into a file's.
+type Imported struct {
+	Text   string
+	Pins   []text.Pin
+	Report Report
+}
+
+// Report says what an import found.
+type Report struct {
+	Paragraphs  int              `json:"paragraphs"`
+	Suggestions int              `json:"suggestions" jsonschema:"made from tracked changes"`
+	Comments    int              `json:"comments"`
+	Kept        []structure.Kept `json:"kept" jsonschema:"what will be exported as it came, but cannot be shown or edited"`
+}
+
+// Reserve is asked for more memory as the work goes on. Its error ends the work.
+type Reserve func(bytes int) error
+
+// file is a Word file, with the relationships of its main part.
+type file struct {
+	*ooxml.Archive
+	main    string
+	related []ooxml.Relationship
+}
+
+func openFile(bytes []byte) (f file, err error) {
+	f.Archive, err = ooxml.OpenArchive(bytes)
+	if err != nil {
+		return f, err
+	}
+	top, err := f.Relationships("")
+	i := slices.IndexFunc(top, func(r ooxml.Relationship) bool { return r.Type == "officeDocument" })
+	if err != nil || i < 0 || !f.Has(top[i].Target) || !f.Has(contentTypes) {
+		return f, cmp.Or(err, errors.New("it is a zip archive, but has no Word document in it"))
+	}
+	f.main = top[i].Target
+	f.related, err = f.Relationships(f.main)
+	return f, err
+}
+
+// part names the main part's styles, numbering or the like, or is "" if it has none.
+func (f file) part(kind string) string {
+	for _, r := range f.related {
+		if r.Type == kind {
+			return r.Target
+		}
+	}
+	return ""
+}
+
+type importer struct {
+	file
+	builder *structure.Builder
+	catalog *catalogReader
+	links   map[string]string // addresses, by the ID of their relationship
+	notes   map[[2]string]string
+	formats map[string]string // of the notes' numbers, by their type
+	kept    map[string]int
+
+	reserve Reserve
+	spare   int // bytes reserved, and not yet used
+	refusal error
+}
+
+// Import reads a Word file. Its errors are problems that a client may be told.
+func Import(bytes []byte, reserve Reserve) (*Imported, error) {
+	im := &importer{
+		builder: structure.NewBuilder(), reserve: reserve,
+		links: map[string]string{}, notes: map[[2]string]string{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
+	}
+	imported, err := im.run(bytes)
+	switch {
+	case im.refusal != nil:
+		return nil, im.refusal
+	case errors.Is(err, ooxml.ErrTooLarge):
+		return nil, problem.New(problem.TooLarge, "this Word file cannot be taken: %v. Split it, or remove its largest pictures", err)
+	case err != nil:
+		return nil, problem.New(problem.BadRequest, "this is not a Word file that can be read: %v. Open it in Word, and save it as .docx", err)
+	}
+	return imported, nil
+}
+
+// afford reports whether there is the memory for something, and so whether to go on.
+func (im *importer) afford(bytes int) bool {
+	im.spare -= bytes
+	if im.spare < 0 && im.refusal == nil {
+		step := 1<<20 - im.spare
+		im.refusal = im.reserve(step)
+		im.spare += step
+	}
+	return im.refusal == nil
+}
+
+func (im *importer) run(bytes []byte) (_ *Imported, err error) {
+	im.file, err = openFile(bytes)
+	if err != nil || !im.afford(2*len(bytes)) {
+		return nil, err
+	}
+	err = cmp.Or(im.readCatalog(), im.readOtherParts())
+	if err != nil {
+		return nil, err
+	}
+	comments, err := im.readComments()
+	if err != nil {
+		return nil, err
+	}
+	body, err := im.readBody()
+	if err != nil || im.refusal != nil {
+		return nil, err
+	}
+	changes := im.build(body.tokens, comments)
+
+	catalog := im.catalog.catalog
+	for _, what := range slices.Sorted(maps.Keys(im.kept)) {
+		catalog.Kept = append(catalog.Kept, structure.Kept{What: what, Count: im.kept[what]})
+	}
+	whole := im.builder.Finish(catalog)
+	doc := Document{Structure: whole.Open(), Suggestions: changes.suggestions, Comments: comments.threads()}
+	body.origin.hadSuggestions = len(doc.Suggestions) > 0
+	newExporter(doc, im.file, &body.origin, false).hashSources()
+
+	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins)
+	for _, comment := range doc.Comments {
+		comment.Quote = doc.Structure.Text().Text(comment.From, min(comment.To, comment.From+review.MaxQuote))
+		if !im.afford(2 * len(comment.Quote)) {
+			return nil, nil
+		}
+		pins = append(pins, comment.Pins()...)
+	}
+	return &Imported{whole.Text, pins, Report{len(body.origin.sources), len(doc.Suggestions), len(doc.Comments), catalog.Kept}}, nil
+}
+
+// readOtherParts takes what the body needs from them, counts what they hold, and checks all that an export may have to rewrite.
+func (im *importer) readOtherParts() error {
+	seen := map[string]bool{}
+	for _, r := range im.related {
+		if r.Type == "hyperlink" {
+			im.links[r.ID] = r.Target
+		}
+		if !slices.Contains(revisedParts, r.Type) || r.Type == "styles" || r.Type == "numbering" || seen[strings.ToLower(r.Target)] {
+			continue
+		}
+		seen[strings.ToLower(r.Target)] = true
+		if r.Type == "header" || r.Type == "footer" {
+			im.kept[r.Type]++
+		}
+		err := im.Each(r.Target, func(n *ooxml.Node) {
+			im.countRevisions(n, "tracked change in a header, footer or note")
+			if n.Name == "footnote" || n.Name == "endnote" {
+				words := strings.TrimSpace(wordsOf(n))
+				if im.afford(tokenBytes + 2*len(words)) {
+					im.notes[[2]string{strings.Clone(n.Name), strings.Clone(n.Attr("id"))}] = strings.Clone(words)
+				}
+			}
+			if kind, ok := strings.CutSuffix(n.Name, "Pr"); ok && strings.HasSuffix(kind, "note") && n.Val("numFmt") != "" {
+				im.formats[strings.Clone(kind)] = strings.Clone(shorten(n.Val("numFmt")))
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return im.Each(contentTypes, func(*ooxml.Node) {})
+}
+
+func (im *importer) countRevisions(n *ooxml.Node, what string) {
+	n.Walk(func(n *ooxml.Node) bool {
+		if isInsertion(n.Name) || isDeletion(n.Name) {
+			im.kept[what]++
+		}
+		return true
+	})
+}
+
+func isInsertion(name string) bool { return name == "ins" || name == "moveTo" || name == "cellIns" }
+func isDeletion(name string) bool  { return name == "del" || name == "moveFrom" || name == "cellDel" }
+
+// wordsOf is the text of a note, a comment or an object, without its pending insertions.
+func wordsOf(holder *ooxml.Node) string {
+	var b strings.Builder
+	holder.Walk(func(n *ooxml.Node) bool {
+		if n.Name == "p" && b.Len() > 0 {
+			b.WriteByte('\n')
+		}
+		if n.Name == "br" {
+			b.WriteByte('\n')
+		} else if n.Name != "" && n.Local() == "t" {
+			b.WriteString(n.Text())
+		} else {
+			b.WriteString(charactersOf(n))
+		}
+		return n.Name != "pPr" && n.Name != "rPr" && !isInsertion(n.Name) && !strings.HasSuffix(n.Name, ":Fallback")
+	})
+	return b.String()
+}
+
+var lineEndsToSpaces = strings.NewReplacer("\r\n", " ", "\n", " ", "\r", " ")
+
+// charactersOf is what an element within a run stands for in the text, if anything.
+func charactersOf(n *ooxml.Node) string {
+	switch n.Name {
+	case "t", "delText":
+		s := n.Text()
+		if strings.ContainsAny(s, "\r\n") {
+			return lineEndsToSpaces.Replace(s)
+		}
+		return s
+	case "tab":
+		return "\t"
+	case "cr":
+		return "\v"
+	case "br":
+		if kind := n.Attr("type"); kind == "" || kind == "textWrapping" {
+			return "\v"
+		}
+	case "noBreakHyphen":
+		return "\u2011"
+	case "softHyphen":
+		return "\u00ad"
+	}
+	return ""
+}
+
+func checkRoot(root *ooxml.Node, prefix string) (namespace string, err error) {
+	for name, value := range root.Attrs() {
+		if name == strings.TrimSuffix("xmlns:"+prefix, ":") {
+			namespace = value
+		}
+	}
+	if root.Name != "document" || namespace != mainNamespace && namespace != strictNamespace {
+		return "", fmt.Errorf("its main part is not a Word document, but %.40q", root.Name)
+	}
+	return namespace, nil
+}

@@ -1,0 +1,215 @@
+package ooxml
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/flate"
+)
+
+const (
+	// MaxUnpacked is the most bytes that a file's parts may come to. Three million characters take 20 to 80 MB.
+	MaxUnpacked = 200 << 20
+	maxParts    = 5000
+	// A file that unpacks to more than suspectAbove may shrink by at most maxRatio. Real XML shrinks by 10 to 60, and zeros by 1,000.
+	suspectAbove = 32 << 20
+	maxRatio     = 500
+)
+
+// Archive is an Office file: a zip of parts.
+type Archive struct {
+	files  []*zip.File
+	byName map[string]*zip.File // in lower case
+}
+
+// OpenArchive unpacks nothing. It trusts the sizes that the zip declares, because reading a part fails if it is any larger.
+func OpenArchive(file []byte) (*Archive, error) {
+	z, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
+	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
+		return nil, errors.New("it is not a zip archive, as a .docx is (an old .doc or a file with a password is not)")
+	}
+	z.RegisterDecompressor(zip.Deflate, flate.NewReader)
+	a := &Archive{files: z.File, byName: map[string]*zip.File{}}
+	unpacked := uint64(0)
+	for _, f := range z.File {
+		name := strings.ToLower(f.Name)
+		if a.byName[name] != nil {
+			return nil, fmt.Errorf("it has two parts named %.80q", f.Name)
+		}
+		a.byName[name] = f
+		unpacked += min(f.UncompressedSize64, MaxUnpacked+1)
+	}
+	if len(z.File) > maxParts || unpacked > MaxUnpacked || unpacked > max(suspectAbove, maxRatio*uint64(len(file))) {
+		return nil, fmt.Errorf("%d parts that unpack to %d bytes or more are %w", len(z.File), unpacked, ErrTooLarge)
+	}
+	return a, a.checkBounds(len(file))
+}
+
+// checkBounds sees to it that every part can be copied, and that parts do not share their bytes, which a copy would multiply.
+func (a *Archive) checkBounds(size int) error {
+	packed := uint64(0)
+	for _, f := range a.files {
+		offset, err := f.DataOffset()
+		packed += min(f.CompressedSize64, uint64(size)+1)
+		if err != nil || packed > uint64(size) || uint64(offset)+f.CompressedSize64 > uint64(size) {
+			return fmt.Errorf("the part %.80q is damaged", f.Name)
+		}
+	}
+	return nil
+}
+
+// Has reports whether there is a part of some name.
+func (a *Archive) Has(name string) bool { return a.byName[strings.ToLower(name)] != nil }
+
+// Open returns a part's bytes. They need no closing.
+func (a *Archive) Open(name string) (io.Reader, error) {
+	f := a.byName[strings.ToLower(name)]
+	if f == nil {
+		return nil, fmt.Errorf("it has no part %.80q", name)
+	}
+	return f.Open()
+}
+
+// Each visits the elements directly within a part's root. A part that is not there has none.
+func (a *Archive) Each(name string, visit func(*Node)) error {
+	if !a.Has(name) {
+		return nil
+	}
+	return a.rewrite(name, io.Discard, Change{Child: func(n *Node) string {
+		if n.Name != "" {
+			visit(n)
+		}
+		return ""
+	}})
+}
+
+// Change alters the children of a part's root.
+type Change struct {
+	Child func(*Node) string // returns what to write in a child's place; nil keeps each
+	End   func() string      // returns what to add after them; may be nil
+}
+
+func (a *Archive) rewrite(name string, w io.Writer, c Change) error {
+	r, err := a.Open(name)
+	if err == nil {
+		err = Rewrite(r, w, c)
+	}
+	if err != nil {
+		return fmt.Errorf("%.80s: %w", name, err)
+	}
+	return nil
+}
+
+// Rewrite copies a part with a change. Errors in writing are left to w.
+func Rewrite(r io.Reader, w io.Writer, c Change) error {
+	s := NewStream(r)
+	prologue, root := s.Root()
+	io.WriteString(w, prologue+root.Open())
+	for s.Peek() != nil {
+		n := s.Next()
+		if c.Child == nil {
+			io.WriteString(w, n.Raw)
+		} else {
+			io.WriteString(w, c.Child(n))
+		}
+	}
+	if c.End != nil {
+		io.WriteString(w, c.End())
+	}
+	s.Leave()
+	io.WriteString(w, root.Close()+s.End())
+	return s.Err()
+}
+
+// Relationship is a reference from one part to another, or to something outside.
+type Relationship struct {
+	ID     string
+	Type   string // the last word of it, such as "styles"
+	Target string // a part's name, or an address
+}
+
+// RelationshipsOf names the part that holds another's relationships. The file's own are those of "".
+func RelationshipsOf(part string) string {
+	folder, name := path.Split(part)
+	return folder + "_rels/" + name + ".rels"
+}
+
+// Relationships returns those of a part.
+func (a *Archive) Relationships(part string) (all []Relationship, err error) {
+	err = a.Each(RelationshipsOf(part), func(n *Node) {
+		r := Relationship{strings.Clone(n.Attr("Id")), strings.Clone(path.Base(n.Attr("Type"))), strings.Clone(n.Attr("Target"))}
+		if name, isAbsolute := strings.CutPrefix(r.Target, "/"); isAbsolute {
+			r.Target = name
+		} else if n.Attr("TargetMode") != "External" {
+			r.Target = path.Join(path.Dir(part), r.Target)
+		}
+		if len(all) < maxRelationships {
+			all = append(all, r)
+		}
+	})
+	return all, err
+}
+
+const maxRelationships = 100_000
+
+// Copy is a new file in the making. Any part that it is not given is copied from the old one, still packed.
+type Copy struct {
+	from    *Archive
+	zip     *zip.Writer
+	handled map[string]bool
+	err     error
+}
+
+// CopyTo starts a copy.
+func (a *Archive) CopyTo(w io.Writer) *Copy {
+	c := &Copy{from: a, zip: zip.NewWriter(w), handled: map[string]bool{}}
+	c.zip.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, 5) })
+	return c
+}
+
+// Write replaces or adds a part, unless it has been written or dropped already.
+func (c *Copy) Write(name string, write func(*bufio.Writer) error) {
+	if c.err != nil || c.handled[strings.ToLower(name)] {
+		return
+	}
+	c.Drop(name)
+	w, err := c.zip.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, ModifiedDate: firstDay}) //lint:ignore SA1019 Modified adds a field that Word does not write.
+	if err != nil {
+		c.err = err
+		return
+	}
+	buffered := bufio.NewWriterSize(w, 64<<10)
+	c.err = errors.Join(write(buffered), buffered.Flush())
+}
+
+// firstDay is 1 January 1980. With one date, one version always exports as the same bytes.
+const firstDay = 1<<5 | 1
+
+// Change rewrites a part. If there is none, it starts from the empty one that is given.
+func (c *Copy) Change(name, empty string, change Change) {
+	c.Write(name, func(w *bufio.Writer) error {
+		if c.from.Has(name) {
+			return c.from.rewrite(name, w, change)
+		}
+		return Rewrite(strings.NewReader(empty), w, change)
+	})
+}
+
+// Drop leaves a part out.
+func (c *Copy) Drop(name string) { c.handled[strings.ToLower(name)] = true }
+
+// Close copies the other parts, and returns the first error.
+func (c *Copy) Close() error {
+	for _, f := range c.from.files {
+		if c.err == nil && !c.handled[strings.ToLower(f.Name)] && !strings.HasSuffix(f.Name, "/") {
+			c.err = c.zip.Copy(f)
+		}
+	}
+	return errors.Join(c.err, c.zip.Close())
+}

@@ -1,0 +1,323 @@
+package docx
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+)
+
+// A revision is who made a tracked change, and when.
+type revision struct {
+	author string
+	unixMS int64 // 0 if the file does not say
+}
+
+// tracking says whether something is a pending insertion or deletion. It is both if one author has deleted what another inserted.
+type tracking struct{ inserted, deleted *revision }
+
+func (t tracking) within(outer tracking) tracking {
+	return tracking{cmp.Or(t.inserted, outer.inserted), cmp.Or(t.deleted, outer.deleted)}
+}
+
+func sameRevision(a, b *revision) bool { return a == b || a != nil && b != nil && *a == *b }
+
+func (t tracking) same(u tracking) bool {
+	return sameRevision(t.inserted, u.inserted) && sameRevision(t.deleted, u.deleted)
+}
+
+func readRevision(n *ooxml.Node) *revision {
+	r := &revision{author: strings.Clone(cmp.Or(shorten(n.Attr("author")), "Unknown"))}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05"} {
+		if date, err := time.Parse(layout, n.Attr("date")); err == nil {
+			r.unixMS = date.UnixMilli()
+		}
+	}
+	return r
+}
+
+func (b *bodyReader) revision(n *ooxml.Node) *revision {
+	id, _ := n.Int("id")
+	b.origin.lastRevision = max(b.origin.lastRevision, id)
+	return readRevision(n)
+}
+
+// trackingOf reads the marks among the properties of a row, a cell or a paragraph's end.
+func (b *bodyReader) trackingOf(properties *ooxml.Node) (t tracking) {
+	for n := range properties.Children() {
+		if isInsertion(n.Name) {
+			t.inserted = b.revision(n)
+		} else if isDeletion(n.Name) {
+			t.deleted = b.revision(n)
+		}
+	}
+	return t
+}
+
+type tokenKind uint8
+
+const (
+	textToken tokenKind = iota
+	itemToken
+	endToken // of a paragraph
+)
+
+// A token is a piece of the body, with its tracked changes still in it.
+type token struct {
+	kind tokenKind
+	tracking
+	text   string
+	format structure.Def // of the text, or of the paragraph's end
+	def    structure.Def // of the item or the paragraph
+	source int           // the paragraph that it lies in
+
+	itemType, comment string
+	opens, inRun      bool
+	path              []*container
+}
+
+// tokenBytes is about what a token takes at the worst moment of an import: itself, its pins, and its piece in the hashing.
+const tokenBytes = 500
+
+func (b *bodyReader) add(t token) {
+	b.flushWords()
+	t.source = len(b.origin.sources)
+	if b.afford(tokenBytes) {
+		b.tokens = append(b.tokens, t)
+	}
+}
+
+// addWords joins runs that have one format.
+func (b *bodyReader) addWords(words string, format structure.Def, t tracking) {
+	if format != b.wordsToken.format || !t.same(b.wordsToken.tracking) {
+		b.flushWords()
+	}
+	b.wordsToken = token{kind: textToken, tracking: t, format: format}
+	b.words.WriteString(words)
+}
+
+// characterBytes is what a byte of text takes in its several copies.
+const characterBytes = 8
+
+func (b *bodyReader) flushWords() {
+	if b.words.Len() > 0 {
+		t := b.wordsToken
+		t.text = b.words.String()
+		b.words.Reset()
+		b.afford(characterBytes * len(t.text))
+		b.add(t)
+	}
+}
+
+func (b *bodyReader) paragraph() {
+	offset := b.stream.Offset()
+	p := b.stream.Next()
+	if b.stream.Err() != nil {
+		return
+	}
+	pPr := p.Child("pPr")
+	s := source{offset: offset, length: len(p.Raw), tag: strings.Clone(p.Open()), before: b.strays}
+	if section := pPr.Child("sectPr"); section != nil {
+		s.section = strings.Clone(section.Raw)
+	}
+	b.afford(tokenBytes + 2*len(s.tag) + 2*len(s.section) + 40*len(b.path))
+	b.origin.sources, b.strays = append(b.origin.sources, s), nil
+	for _, name := range b.bookmarks {
+		b.addItem(structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: name, keyOpens: "true"}, tracking{})
+	}
+	b.bookmarks = nil
+	b.countFormatChanges(p.Raw)
+	b.inline(p, b.tracked)
+	mark := pPr.Child("rPr")
+	b.add(token{kind: endToken, tracking: b.trackingOf(mark).within(b.tracked), def: b.paragraphDef(pPr), format: b.runDef(mark), path: slices.Clone(b.path)})
+}
+
+// freshID stands in the XML for the ID of a tracked change, which must differ each time that the XML is written.
+const freshID = "\x00"
+
+var changeID = regexp.MustCompile(`(PrChange\s(?:[^>]*\s)?\w+:id=")-?\d*"`)
+
+// withoutMarks is some properties without those that a token or a source holds.
+func withoutMarks(holder *ooxml.Node) string {
+	var xml strings.Builder
+	for n := range holder.Children() {
+		switch {
+		case n.Name == "" || n.Name == "sectPr" || isInsertion(n.Name) || isDeletion(n.Name):
+		case n.Name == "rPr":
+			xml.WriteString(n.Open() + withoutMarks(n) + n.Close())
+		default:
+			xml.WriteString(n.Raw)
+		}
+	}
+	return xml.String()
+}
+
+func (b *bodyReader) define(cache map[string]structure.Def, holder *ooxml.Node, read func(*ooxml.Node) structure.Props) structure.Def {
+	if holder == nil {
+		return 0
+	}
+	def, known := cache[holder.Raw]
+	if !known && b.afford(tokenBytes+4*len(holder.Raw)) {
+		def = b.builder.Define(read(holder).With(structure.Props{keyXML: withoutMarks(holder)}))
+		cache[strings.Clone(holder.Raw)] = def
+	}
+	return def
+}
+
+func (b *bodyReader) runDef(rPr *ooxml.Node) structure.Def {
+	return b.define(b.runDefs, rPr, readRunProperties)
+}
+
+func (b *bodyReader) paragraphDef(pPr *ooxml.Node) structure.Def {
+	return b.define(b.paragraphDefs, pPr, readParagraphProperties)
+}
+
+func (b *bodyReader) addItem(props structure.Props, t tracking) {
+	b.afford(4 * (len(props[keyXML]) + len(props[keyRunXML]) + len(props[structure.ItemText]) + len(props[structure.ItemTarget])))
+	b.add(token{
+		kind: itemToken, tracking: t, def: b.builder.Define(props), itemType: props[structure.ItemType],
+		comment: strings.Clone(props[keyComment]), opens: props[keyOpens] != "", inRun: props[keyRun] != "",
+	})
+}
+
+// The types of item that only this package reads.
+const (
+	commentStart     = "comment_start"
+	commentEnd       = "comment_end"
+	commentReference = "comment_reference"
+	markup           = "markup"
+)
+
+// inline reads the content of a paragraph, or of a wrapper within one.
+func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
+	for n := range holder.Children() {
+		item := structure.Props(nil)
+		switch name := n.Name; {
+		case b.refusal != nil:
+			return
+		case name == "r":
+			b.run(n, t)
+		case name == "" || name == "proofErr" || strings.HasSuffix(name, "Pr") || strings.HasPrefix(name, "move") && strings.Contains(name, "Range"):
+			// An edited paragraph does without these. A move becomes a deletion and an insertion.
+		case isInsertion(name):
+			b.inline(n, tracking{inserted: b.revision(n)}.within(t))
+		case isDeletion(name):
+			b.inline(n, tracking{deleted: b.revision(n)}.within(t))
+		case wrapperTypes[name] != "":
+			b.wrapper(n, t)
+		case name == "bookmarkStart":
+			item = structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: n.Attr("name"), keyOpens: "true"}
+		case name == "commentRangeStart":
+			item = structure.Props{structure.ItemType: commentStart, keyComment: n.Attr("id"), keyOpens: "true"}
+		case name == "commentRangeEnd":
+			item = structure.Props{structure.ItemType: commentEnd, keyComment: n.Attr("id")}
+		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
+			item = structure.Props{structure.ItemType: markup, keyOpens: flag(strings.HasSuffix(name, "Start"))}
+		default:
+			item = b.object(n)
+		}
+		if item != nil {
+			item[keyXML] = n.Raw
+			b.addItem(item, t)
+		}
+	}
+}
+
+var wrapperTypes = map[string]string{
+	"hyperlink": structure.Link, "sdt": structure.Control, "fldSimple": structure.SimpleField,
+	"smartTag": structure.Wrapper, "customXml": structure.Wrapper, "dir": structure.Wrapper, "bdo": structure.Wrapper,
+}
+
+func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
+	open, end, content := n.Open(), n.Close(), n
+	for c := range n.Children() {
+		if strings.HasSuffix(c.Name, "Pr") {
+			open += c.Raw
+		}
+	}
+	target := n.Attr("instr")
+	switch n.Name {
+	case "sdt":
+		content, target = n.Child("sdtContent"), n.Child("sdtPr").Val("alias")
+		if content != nil {
+			open, end = open+content.Open(), content.Close()+end
+		}
+	case "hyperlink":
+		target = b.links[n.Attr("id")]
+		if anchor := n.Attr("anchor"); anchor != "" {
+			target += "#" + anchor
+		}
+	}
+	b.addItem(structure.Props{structure.ItemType: wrapperTypes[n.Name], structure.ItemTarget: target, keyXML: open, keyClose: end, keyOpens: "true"}, t)
+	b.inline(content, t)
+	b.addItem(structure.Props{structure.ItemType: structure.WrapperEnd}, t)
+}
+
+var fieldParts = map[string]string{"begin": structure.FieldStart, "separate": structure.FieldResult, "end": structure.FieldEnd}
+
+func (b *bodyReader) run(r *ooxml.Node, t tracking) {
+	rPr := r.Child("rPr")
+	for n := range r.Children() {
+		if words := charactersOf(n); words != "" {
+			b.addWords(words, b.runDef(rPr), t)
+			continue
+		}
+		item := structure.Props{}
+		switch n.Name {
+		case "", "rPr", "t", "delText", "lastRenderedPageBreak":
+			continue
+		case "fldChar":
+			kind := cmp.Or(fieldParts[n.Attr("fldCharType")], markup)
+			item[structure.ItemType], item[keyOpens] = kind, flag(kind != structure.FieldEnd)
+		case "instrText", "delInstrText":
+			item[structure.ItemType], item[structure.ItemText], item[keyOpens] = structure.FieldCode, n.Text(), "true"
+		case "footnoteReference", "endnoteReference":
+			item = b.note(n)
+		case "commentReference":
+			item[structure.ItemType], item[keyComment] = commentReference, n.Attr("id")
+		case "br":
+			item[structure.ItemType] = "page_break"
+		default:
+			item = b.object(n)
+		}
+		item[keyRun], item[keyRunXML] = "true", wrapped("rPr", withoutMarks(rPr))
+		if item[structure.ItemType] != structure.FieldCode {
+			item[keyXML] = n.Raw
+		}
+		b.addItem(item, t)
+	}
+}
+
+func (b *bodyReader) note(reference *ooxml.Node) structure.Props {
+	kind := structure.Footnote
+	if reference.Name == "endnoteReference" {
+		kind = structure.Endnote
+	}
+	item := structure.Props{structure.ItemType: kind, structure.ItemText: b.notes[[2]string{kind, reference.Attr("id")}], structure.ItemFormat: b.formats[kind]}
+	if own := reference.Attr("customMarkFollows"); own == "1" || own == "true" {
+		item[structure.ItemLabel] = "*"
+	}
+	return item
+}
+
+// object describes something that we keep without understanding it.
+func (b *bodyReader) object(n *ooxml.Node) structure.Props {
+	kind := "object"
+	switch {
+	case strings.HasPrefix(n.Local(), "oMath"):
+		kind = "equation"
+	case n.Name == "sym":
+		kind = "symbol"
+	case strings.Contains(n.Raw, "txbxContent"):
+		kind = "text_box"
+	case n.Name == "drawing" || n.Name == "pict" || n.Local() == "AlternateContent":
+		kind = "picture"
+	}
+	b.kept[strings.ReplaceAll(kind, "_", " ")]++
+	b.countRevisions(n, "tracked change in an object")
+	return structure.Props{structure.ItemType: kind, structure.ItemText: wordsOf(n)}
+}
