@@ -105,7 +105,9 @@ func (e *exporter) hashSources() {
 // revisedParts are the kinds of part, besides the main one, in which a clean export looks for tracked changes.
 var revisedParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
 
-func isAboutComments(kind string) bool { return strings.HasPrefix(kind, "comments") || kind == "people" }
+func isAboutComments(kind string) bool {
+	return strings.HasPrefix(kind, "comments") || kind == "people"
+}
 
 func (e *exporter) write(w io.Writer) error {
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {

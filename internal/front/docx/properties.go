@@ -33,8 +33,8 @@ var (
 	paragraphOrder = strings.Fields(`pStyle keepNext keepLines pageBreakBefore framePr widowControl numPr suppressLineNumbers pBdr shd tabs suppressAutoHyphens kinsoku
 		wordWrap overflowPunct topLinePunct autoSpaceDE autoSpaceDN bidi adjustRightInd snapToGrid spacing ind contextualSpacing mirrorIndents suppressOverlap jc
 		textDirection textAlignment textboxTightWrap outlineLvl divId cnfStyle * rPr sectPr pPrChange`)
-	rowOrder   = strings.Fields(`gridBefore gridAfter * ins del trPrChange`)
-	cellOrder  = strings.Fields(`cnfStyle tcW gridSpan hMerge vMerge tcBorders shd noWrap tcMar textDirection tcFitText vAlign hideMark * cellIns cellDel cellMerge tcPrChange`)
+	rowOrder  = strings.Fields(`gridBefore gridAfter * ins del trPrChange`)
+	cellOrder = strings.Fields(`cnfStyle tcW gridSpan hMerge vMerge tcBorders shd noWrap tcMar textDirection tcFitText vAlign hideMark * cellIns cellDel cellMerge tcPrChange`)
 )
 
 // elements is a list of properties that is being changed.
