@@ -141,7 +141,10 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 
 func (c *Client) build(ctx context.Context, node string, r request) (*http.Request, error) {
 	var content bytes.Buffer
-	if r.body != nil {
+	contentType := "application/json"
+	if file, isFile := r.body.(wordFile); isFile {
+		content, contentType = *bytes.NewBuffer(file), wordType
+	} else if r.body != nil {
 		if err := encode(&content, r.body); err != nil {
 			return nil, err
 		}
@@ -152,7 +155,7 @@ func (c *Client) build(ctx context.Context, node string, r request) (*http.Reque
 	}
 	request.URL.RawQuery = r.query.Encode()
 	if r.body != nil {
-		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Content-Type", contentType)
 	}
 	if c.credential != "" {
 		request.Header.Set("Authorization", "Bearer "+c.credential)

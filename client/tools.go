@@ -11,6 +11,7 @@ import (
 // Heading opens a section of a document, which runs from From to To.
 type Heading struct {
 	Level int    `json:"level"`
+	Label string `json:"label,omitempty"` // its computed clause number, which is not in the text
 	Title string `json:"title"`
 	From  int    `json:"from"`
 	To    int    `json:"to"`
@@ -46,6 +47,7 @@ type Match struct {
 	Text    string `json:"text"`
 	After   string `json:"after"`
 	Heading string `json:"heading,omitempty"`
+	Label   string `json:"label,omitempty"` // the computed number of its paragraph
 }
 
 // Found is a page of matches.

@@ -24,8 +24,14 @@ func init() {
 		replace bool
 		base    string
 	)
-	command := &cobra.Command{Use: "import DOC FILE", Short: "Create a document from a UTF-8 file, or from standard input for -", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "import DOC FILE", Short: "Create a document from a .docx or a UTF-8 file, or from standard input for -", Args: cobra.ExactArgs(2)}
 	flags := addClientCommand(command, time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
+		if isWordFile(args[1]) && (replace || base != "") {
+			return errors.New("a Word file can only make a new document: leave out --replace and --base, and choose a new name")
+		}
+		if isWordFile(args[1]) {
+			return importWord(ctx, c, args[0], args[1])
+		}
 		if replace != (base != "") {
 			return errors.New("--replace and --base go together: give the version that export printed, so that what others have written since is kept")
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -57,10 +58,17 @@ func init() {
 
 func init() {
 	var name string
+	var clean bool
 	command := &cobra.Command{
-		Use: "export DOC FILE", Short: "Write a document to a file, with every edit acknowledged so far", Args: cobra.ExactArgs(2),
+		Use: "export DOC FILE", Short: "Write a document to a .docx or a text file, with every edit acknowledged so far", Args: cobra.ExactArgs(2),
 	}
-	addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if isWordFile(args[1]) && name != "" {
+			return errors.New("a named version keeps only its text: export it to a name that does not end in .docx")
+		}
+		if isWordFile(args[1]) {
+			return exportWord(ctx, c, args[0], args[1], clean)
+		}
 		var doc client.Document
 		if name != "" {
 			doc.Text, err = c.ReadNamed(ctx, args[0], name)
@@ -77,7 +85,9 @@ func init() {
 			fmt.Fprintf(os.Stderr, "To bring changes back, import the file with --replace --base %s\n", doc.Version)
 		}
 		return nil
-	}).Flags().StringVar(&name, "named", "", "export this named version instead")
+	}).Flags()
+	flags.StringVar(&name, "named", "", "export this named version instead")
+	flags.BoolVar(&clean, "clean", false, "leave tracked changes and comments out of a .docx, to send it to the other side")
 }
 
 func init() {

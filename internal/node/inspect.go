@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -61,7 +62,7 @@ func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error)
 	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}}
 	endTurn := func() {}
 	defer func() { endTurn() }()
-	result.Answer, err = clause.Ask(reader, q.Question, func() (err error) {
+	result.Answer, err = clause.Ask(reader, structure.At(a.Reading.Text, a.Reading.At), q.Question, func() (err error) {
 		endTurn, err = n.heavyWork.take(ctx, q.Caller)
 		return err
 	})

@@ -59,6 +59,11 @@ var (
 	methodSetBudget = method[budgetChange, struct{}]{61, (*Node).setBudgetHere}
 	methodBudget    = method[string, Budget]{62, (*Node).budgetHere}
 
+	methodImport        = method[importing, string]{90, (*Node).importHere}
+	methodExport        = method[WordExport, WordFile]{91, (*Node).exportHere}
+	methodStructure     = method[StructureQuery, Structure]{92, (*Node).structureHere}
+	methodEditStructure = method[StructureEdit, Ack]{93, (*Node).editStructureHere}
+
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
 	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
@@ -76,6 +81,7 @@ var methods = []servable{
 	methodCallStep, methodSetBudget, methodBudget,
 	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments,
 	methodReserve, methodUsage, methodHolds,
+	methodImport, methodExport, methodStructure, methodEditStructure,
 	methodErase, methodLegalHold, methodReleaseAll,
 }
 

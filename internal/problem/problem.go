@@ -32,6 +32,7 @@ const (
 	NotFound         Code = "not_found"
 	NoSuchVersion    Code = "no_such_version"
 	MethodNotAllowed Code = "method_not_allowed"
+	Exists           Code = "exists"
 	NameTaken        Code = "name_taken"
 	LimitTooLow      Code = "limit_too_low"
 	HoldLimit        Code = "hold_limit"

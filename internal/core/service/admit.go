@@ -72,17 +72,10 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if why := s.checkCall(edit); why != nil {
 		return s.refuse(c, why)
 	}
-	if c.key == 0 {
-		c.size = document.SizeOf(edit.body())
-		if why := s.tooDearToHash(edit, c.size); why != nil {
-			return s.refuse(c, why)
-		}
-		if c.size.Bytes() >= s.config.PayloadBytes {
-			return s.pack(c, edit, base.Vector)
-		}
-		c.key = s.hash(edit, base.Vector, c.size)
+	if ready, why := s.prepare(c, edit, base.Vector); !ready {
+		return why
 	}
-	if known, why := s.recognise(c, d, edit); known {
+	if known, why := s.recognise(c, d, edit, errReused); known {
 		return why
 	}
 	if erased {
@@ -99,6 +92,22 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return s.push(c, edit)
 	}
 	return s.logEdit(c, d, edit, base.Vector)
+}
+
+// prepare gives a call its edit's key. If that is not ready, the call has been refused or must wait.
+func (s *Service) prepare(c *call, edit *Edit, base mesh.Vector) (ready bool, why *problem.Error) {
+	if c.key != 0 {
+		return true, nil
+	}
+	c.size = document.SizeOf(edit.body())
+	if why := s.tooDearToHash(edit, c.size); why != nil {
+		return false, s.refuse(c, why)
+	}
+	if c.size.Bytes() >= s.config.PayloadBytes {
+		return false, s.pack(c, edit, base)
+	}
+	c.key = s.hash(edit, base, c.size)
+	return true, nil
 }
 
 // tooDearToHash refuses an edit before any time is spent on its patches. A retry of an applied edit may meet a 503 here, and never the 413.
@@ -124,8 +133,8 @@ func (s *Service) hash(edit *Edit, base mesh.Vector, size document.Size) uint64 
 	return s.signer.key(edit, base)
 }
 
-// recognise answers a call whose ID is in use, or has it wait until that can be told.
-func (s *Service) recognise(c *call, d *document.Document, edit *Edit) (known bool, why *problem.Error) {
+// recognise answers a call whose ID is in use, or has it wait until that can be told. Reused is its error if the ID is another edit's.
+func (s *Service) recognise(c *call, d *document.Document, edit *Edit, reused *problem.Error) (known bool, why *problem.Error) {
 	log, records := s.config.Log, &s.state.Records
 	key, content := dedup.Key{Doc: d.Name(), ID: edit.ID}, entry.Content(c.key, edit.Tokens)
 	applied, same := false, false
@@ -154,7 +163,7 @@ func (s *Service) recognise(c *call, d *document.Document, edit *Edit) (known bo
 	case applied && why == nil && log.MayChangeView():
 		return true, errUncommitted // The next view may yet keep this very edit.
 	case applied && why == nil:
-		return true, s.refuseOnceFresh(c, errReused) // A view change without this site may have kept both.
+		return true, s.refuseOnceFresh(c, reused) // A view change without this site may have kept both.
 	case known && log.Heard() == 0:
 		return true, s.refuse(c, errUncommitted)
 	case known:

@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Verdict, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;

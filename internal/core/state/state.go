@@ -134,11 +134,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Records.AddPayment(site, m.applied[site], e.Op)
 		}
 	case entry.Create:
-		e.Duplicate = m.Docs.Get(e.Doc) != nil
-		if !e.Duplicate {
-			m.Docs.Create(e.Doc, m)
-			m.documents++
-		}
+		e.Duplicate = !m.create(e.Doc)
 	case entry.Appoint:
 		m.Decider.Appoint(e.Members.First())
 	case entry.Decided:
@@ -163,7 +159,20 @@ func (m *Machine) begin(e *entry.Entry) {
 	m.Decider.BeginView(e.Members)
 }
 
+// create reports whether the document is new.
+func (m *Machine) create(doc string) bool {
+	if m.Docs.Get(doc) != nil {
+		return false
+	}
+	m.Docs.Create(doc, m)
+	m.documents++
+	return true
+}
+
 func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
+	if e.Kind == entry.Edit && e.Edit.Seen == (mesh.Vector{}) {
+		m.create(e.Doc) // An import has no Create before it.
+	}
 	d := m.Docs.Get(e.Doc)
 	switch {
 	case d == nil || !d.Version().Includes(e.Edit.Base.Join(e.Edit.Seen)):

@@ -149,3 +149,15 @@ func (f flat) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 		}
 	}
 }
+
+// ParagraphBytes is about the memory that a Document takes for each paragraph.
+const ParagraphBytes = 400
+
+// CountParagraphs goes through the whole text, and keeps nothing.
+func CountParagraphs(t Text) int {
+	n := 1
+	for piece := range t.Pieces() {
+		n += bytes.Count(piece, []byte{'\n'})
+	}
+	return n
+}

@@ -202,21 +202,20 @@ func inWords(n int, ordinal bool) string {
 
 // Heading is a paragraph that opens a section: one with an outline level, or a numbered one.
 type Heading struct {
-	From, To int // of the paragraph
-	// Rank is greater for a heading that lies deeper. Numbered paragraphs lie under those with an outline level.
-	Rank  int
-	Label string
+	Rank     int  // from 1, and greater for a heading that lies deeper
+	IsClause bool // it has no outline level, so its Rank is its level in a list
+	Label    string
 }
 
-// Heading reports whether the paragraph with some index is one.
-func (d *Document) Heading(index int) (Heading, bool) {
-	p, l := &d.Paragraphs()[index], d.allLabels()[index]
-	h := Heading{From: p.From, To: p.To}
+// Heading reports whether the paragraph that holds an offset is one.
+func (d *Document) Heading(offset int) (h Heading, isHeading bool) {
+	i := d.IndexAt(offset)
+	p, l := &d.paragraphs[i], d.allLabels()[i]
 	h.Rank, _ = strconv.Atoi(d.effective(p, "outline"))
 	if l.isNumber() {
 		h.Label = l.String()
-		if h.Rank == 0 {
-			h.Rank = maxLevels + 1 + l.level
+		if h.Rank <= 0 {
+			h.Rank, h.IsClause = l.level+1, true
 		}
 	}
 	return h, h.Rank > 0 && (p.From < p.To || h.Label != "")

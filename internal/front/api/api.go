@@ -48,6 +48,11 @@ type Node interface {
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
 
+	ImportWord(ctx context.Context, doc string, author node.Author, file []byte) (node.Imported, error)
+	ExportWord(ctx context.Context, q node.WordExport) (node.WordFile, error)
+	Structure(ctx context.Context, q node.StructureQuery) (node.Structure, error)
+	EditStructure(ctx context.Context, edit node.StructureEdit) (node.Ack, error)
+
 	Pool(ctx context.Context, day time.Time) (node.Pool, error)
 	Charges(ctx context.Context, day time.Time, visit func(node.Charge) error) error
 	Period() time.Duration

@@ -25,6 +25,7 @@ var statusOf = map[problem.Code]int{
 	problem.IDReused:         http.StatusConflict,
 	problem.AlreadyDecided:   http.StatusConflict,
 	problem.Outdated:         http.StatusConflict,
+	problem.Exists:           http.StatusConflict,
 	problem.NameTaken:        http.StatusConflict,
 	problem.LegalHold:        http.StatusConflict,
 	problem.LimitTooLow:      http.StatusConflict,

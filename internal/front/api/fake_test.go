@@ -187,7 +187,7 @@ func (n *fakeNode) Inspect(_ context.Context, q node.Inspection) (node.Inspected
 	doc := text.New()
 	doc.Apply(&text.Edit{Patches: []text.Patch{{Insert: whole}}})
 	reader := doc.Freeze().Reader(doc.Version())
-	answer, err := clause.Ask(reader, q.Question, func() error { return nil })
+	answer, err := clause.Ask(reader, nil, q.Question, func() error { return nil })
 	return node.Inspected{Of: node.Text{Version: version, Length: reader.Len(), Staleness: n.staleness}, Answer: answer}, err
 }
 

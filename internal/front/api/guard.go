@@ -34,6 +34,8 @@ var (
 	toReadAll    = right{roles: auth.Roles, everyDoc: true}
 	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
+	toImport     = right{roles: toCreate.roles, changesText: true}
+	toFormat     = right{roles: toEdit.roles, changesText: true}
 	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
 	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}

@@ -129,6 +129,8 @@ func (r route) operation() object {
 	case createAnswer:
 		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
 		responses["200"] = object{"description": "It existed", "content": contentOf(r.answer)}
+	case importAnswer:
+		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
 	case ackAnswer:
 		responses["200"] = object{"description": "Applied", "content": contentOf(r.answer)}
 		responses["202"] = object{"description": "Recorded as a suggestion", "content": contentOf(r.answer)}

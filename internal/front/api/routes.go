@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -55,6 +56,12 @@ func (s *server) routes() []route {
 		{"GET /v1/docs/{doc}/comments", toRead, opens, s.comments, "listComments", "List comments with their replies, in pages", reviewParameters, nil, commentsAnswer{}},
 		{"POST /v1/docs/{doc}/comments", toEdit, unaudited, s.comment, "comment", "Comment on a range, or reply to a comment, exactly once", nil, commentRequest{}, commentAnswer{}},
 		{"POST /v1/docs/{doc}/comments/{id}/resolve", toEdit, unaudited, s.resolve, "resolve", "Mark a comment as dealt with", actorParameters, nil, resolvedAnswer{}},
+
+		{"PUT /v1/docs/{doc}/docx", toImport, "import", s.importWord, "importWord", "Create a document from a Word file", actorParameters, wordMedia, importAnswer{}},
+		{"GET /v1/docs/{doc}/docx", toRead, "export", s.exportWord, "exportWord", "Write any document as a Word file", exportParameters, nil, wordMedia},
+		{"GET /v1/docs/{doc}/structure", toRead, opens, s.structure, "readStructure", "Read paragraphs with their formatting, labels and tables, in pages", structureParameters, nil, structureAnswer{}},
+		{"POST /v1/docs/{doc}/structure", toFormat, unaudited, s.editStructure, "editStructure", "Change formatting, lists and tables, exactly once", nil, structureRequest{}, ackAnswer{}},
+		{"GET /v1/docs/{doc}/styles", toRead, unaudited, s.styles, "styles", "List a document's styles and lists", choiceParameters, nil, structure.Styles{}},
 
 		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
 		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},

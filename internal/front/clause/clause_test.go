@@ -38,7 +38,7 @@ func written(s string) version {
 func (v version) ask(q Question) Answer {
 	f := v.doc.FreezeFor(v.at)
 	defer f.Release()
-	answer, err := Ask(f.Reader(v.at), q, func() error { return nil })
+	answer, err := Ask(f.Reader(v.at), nil, q, func() error { return nil })
 	if err != nil {
 		panic(err)
 	}
@@ -129,7 +129,7 @@ func TestOnlyHeavyQuestionsWaitAndARefusalEndsThem(t *testing.T) {
 	for words, want := range map[string]error{"needle in the hay": nil, "the buyer": refused} {
 		calls := 0
 		question := Question{To: math.MaxInt, Search: &SearchQuery{Words: words, Limit: 1}}
-		_, err := Ask(v.doc.Freeze().Reader(v.at), question, func() error { calls++; return refused })
+		_, err := Ask(v.doc.Freeze().Reader(v.at), nil, question, func() error { calls++; return refused })
 		if err != want || calls > 1 {
 			t.Errorf("%q: %v after %d calls", words, err, calls)
 		}

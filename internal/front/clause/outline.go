@@ -21,6 +21,7 @@ type Outline struct {
 // Heading opens a section. Its level counts the sections that hold it, itself included.
 type Heading struct {
 	Level int    `json:"level"`
+	Label string `json:"label,omitzero" jsonschema:"its computed clause number, which is not in the text"`
 	Title string `json:"title"`
 	From  int    `json:"from"`
 	To    int    `json:"to"`
@@ -50,13 +51,15 @@ func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 	}
 	marked := 0 // the rank of the last heading with marks, under which numbered ones nest
 	for offset, line := range t.lines(0, t.Len()) {
-		rank, title := markedHeading(line)
-		if rank > 0 {
-			marked = rank
-		} else if rank, title = numberedHeading(line); rank > 0 {
-			rank += marked
-		} else {
+		h := t.headingOf(offset, line)
+		rank := h.rank
+		switch {
+		case rank == 0:
 			continue
+		case h.numbered:
+			rank += marked
+		default:
+			marked = rank
 		}
 		end(rank, offset)
 		pageEnded := page.Next != 0 || offset >= to
@@ -70,7 +73,7 @@ func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 			page.Next = offset
 		default:
 			opened.heading = len(page.Headings)
-			page.Headings = append(page.Headings, Heading{Level: level, Title: shortTitle(title), From: offset})
+			page.Headings = append(page.Headings, Heading{Level: level, Label: h.label, Title: shortTitle(h.title), From: offset})
 			unended++
 		}
 		open = append(open, opened)
@@ -101,13 +104,13 @@ func (t *scan) nameSections(matches []Match) {
 // lastTitle is that of the last heading that starts in [from, to).
 func (t *scan) lastTitle(from, to int) (title string, found bool) {
 	var last []byte
-	for _, line := range t.lines(from, to) {
-		rank, title := markedHeading(line)
-		if rank == 0 {
-			rank, title = numberedHeading(line)
-		}
-		if rank > 0 {
-			last, found = append(last[:0], title...), true
+	for offset, line := range t.lines(from, to) {
+		if h := t.headingOf(offset, line); h.rank > 0 {
+			last, found = last[:0], true
+			if h.label != "" {
+				last = append(last, h.label+" "...)
+			}
+			last = append(last, h.title...)
 		}
 	}
 	return shortTitle(last), found

@@ -25,6 +25,7 @@ type Match struct {
 	Text    string `json:"text"`
 	After   string `json:"after"`
 	Heading string `json:"heading,omitzero"`
+	Label   string `json:"label,omitzero" jsonschema:"the computed number of the paragraph in which it starts"`
 }
 
 // Found is a page of matches.
@@ -49,6 +50,9 @@ func (t *scan) search(q SearchQuery, from, to int) (found Found) {
 	}
 	for i := range found.Matches {
 		t.quote(&found.Matches[i], q.Context)
+		if t.structure != nil {
+			found.Matches[i].Label = t.structure.Label(found.Matches[i].From)
+		}
 	}
 	t.nameSections(found.Matches)
 	return found

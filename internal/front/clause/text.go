@@ -5,6 +5,7 @@ package clause
 import (
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -41,13 +42,17 @@ const lightWork = 256 << 10
 
 // Ask answers a question about a text. Most questions look at very little of it. One that turns
 // out to be heavy calls beginHeavy, once, which may make it wait, or end it with an error.
-func Ask(r *text.Reader, q Question, beginHeavy func() error) (Answer, error) {
+// The same text with its pins gives the labels. It may be nil.
+func Ask(r *text.Reader, pinned structure.Text, q Question, beginHeavy func() error) (Answer, error) {
 	if err := CheckLength(r.Len()); err != nil && q.Quotation == "" {
 		return Answer{}, err
 	}
 	t := &scan{Reader: r, beginHeavy: beginHeavy}
 	r.Meter(t.spend)
 	from, to := min(q.From, r.Len()), min(q.To, r.Len())
+	if q.Quotation == "" {
+		t.useStructure(pinned)
+	}
 	var a Answer
 	switch {
 	case q.Outline != nil:
@@ -66,6 +71,7 @@ func Ask(r *text.Reader, q Question, beginHeavy func() error) (Answer, error) {
 // A scan is the work on one question.
 type scan struct {
 	*text.Reader
+	structure  *structure.Document // nil for plain text
 	beginHeavy func() error
 	work       int
 	err        error

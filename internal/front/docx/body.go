@@ -240,7 +240,7 @@ func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 			}
 		}
 		c.column, c.props[structure.TableWidths] = len(widths), strings.Join(widths, " ")
-		c.props[structure.TableBorders] = flag(b.catalog.tableHasBorders(head.Child("tblPr")))
+		c.props[structure.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
 	case structure.Row:
 		properties = head.Child("trPr")
 		c.column = count(properties, "gridBefore")
@@ -253,14 +253,14 @@ func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 		b.afford(16 * span)
 		c.column, c.Line, row.column = row.column, structure.LineOf(row.column), row.column+span
 		c.props[keySpan], c.props[structure.CellShade] = strconv.Itoa(span), hexColor.FindString(properties.Child("shd").Attr("fill"))
-		c.props[structure.CellMerged] = flag(properties.Child("vMerge") != nil && properties.Val("vMerge") != "restart")
+		c.props[structure.CellMerged] = trueIf(properties.Child("vMerge") != nil && properties.Val("vMerge") != "restart")
 	}
 	if own := b.trackingOf(properties); own != (tracking{}) {
 		b.tracked, c.props[keyTracked] = own.within(b.tracked), "true"
 	}
 }
 
-func flag(b bool) string {
+func trueIf(b bool) string {
 	if b {
 		return "true"
 	}

@@ -134,7 +134,7 @@ func listRemarks(threads []*review.Comment) (all []*remark) {
 // anchorItem is one of the three marks that place a comment.
 func (r *remark) anchorItem(kind string) structure.Props {
 	element := map[string]string{commentStart: "commentRangeStart", commentEnd: "commentRangeEnd", commentReference: "commentReference"}[kind]
-	return structure.Props{structure.ItemType: kind, keyXML: "<w:" + element + ` w:id="` + ooxml.Escape(r.id) + `"/>`, keyRun: flag(kind == commentReference)}
+	return structure.Props{structure.ItemType: kind, keyXML: "<w:" + element + ` w:id="` + ooxml.Escape(r.id) + `"/>`, keyRun: trueIf(kind == commentReference)}
 }
 
 func (r revision) attributes() string {

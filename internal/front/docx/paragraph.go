@@ -216,7 +216,7 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 		case name == "commentRangeEnd":
 			item = structure.Props{structure.ItemType: commentEnd, keyComment: n.Attr("id")}
 		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
-			item = structure.Props{structure.ItemType: markup, keyOpens: flag(strings.HasSuffix(name, "Start"))}
+			item = structure.Props{structure.ItemType: markup, keyOpens: trueIf(strings.HasSuffix(name, "Start"))}
 		default:
 			item = b.object(n)
 		}
@@ -272,7 +272,7 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 			continue
 		case "fldChar":
 			kind := cmp.Or(fieldParts[n.Attr("fldCharType")], markup)
-			item[structure.ItemType], item[keyOpens] = kind, flag(kind != structure.FieldEnd)
+			item[structure.ItemType], item[keyOpens] = kind, trueIf(kind != structure.FieldEnd)
 		case "instrText", "delInstrText":
 			item[structure.ItemType], item[structure.ItemText], item[keyOpens] = structure.FieldCode, n.Text(), "true"
 		case "footnoteReference", "endnoteReference":

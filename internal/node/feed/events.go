@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -106,6 +107,9 @@ func appendSubject(b []byte, e *Edit) []byte {
 	}
 	if e.PinKinds&review.SuggestionKinds != 0 {
 		b = append(b, `"suggestions":true,`...)
+	}
+	if e.PinKinds&structure.Kinds != 0 {
+		b = append(b, `"structure":true,`...)
 	}
 	if e.PinKinds&review.CommentKinds != 0 {
 		b = append(b, `"comments":true,`...)

@@ -13,7 +13,7 @@ import (
 
 // Node is an element, or the text or comment between two. A nil Node is empty, so lookups may be chained.
 type Node struct {
-	// Name is without its prefix if that is the root element's, and "" for anything but an element.
+	// Name is without its prefix if that is w or the root element's, and "" for anything but an element.
 	Name string
 	Raw  string // all of it, as it was written
 	Tag  string // its start tag

@@ -211,7 +211,7 @@ func (s *Stream) node(t token) *Node {
 	s.slab = s.slab[1:]
 	n.Raw = t.raw
 	if t.kind != other {
-		n.Name, n.Tag = strings.TrimPrefix(t.name, s.prefix), t.raw
+		n.Name, n.Tag = strings.TrimPrefix(strings.TrimPrefix(t.name, s.prefix), "w:"), t.raw
 	}
 	return n
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func isWordFile(path string) bool { return strings.EqualFold(filepath.Ext(path), ".docx") }
+
+func importWord(ctx context.Context, c *client.Client, doc, path string) error {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	report, err := c.ImportWord(ctx, doc, file)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s is at version %s. Paragraphs: %d. Tracked changes, now suggestions: %d. Comments: %d.\n",
+		doc, report.Version, report.Paragraphs, report.Suggestions, report.Comments)
+	if len(report.Kept) > 0 {
+		fmt.Println("These will be exported as they came, but cannot be shown or edited here:")
+	}
+	for _, kept := range report.Kept {
+		fmt.Printf("  %s: %d\n", kept.What, kept.Count)
+	}
+	return nil
+}
+
+// exportWord leaves any earlier file alone unless it has the whole of the new one.
+func exportWord(ctx context.Context, c *client.Client, doc, path string, clean bool) error {
+	var file bytes.Buffer
+	if err := c.ExportWord(ctx, doc, clean, &file); err != nil {
+		return err
+	}
+	return os.WriteFile(path, file.Bytes(), 0o600)
+}

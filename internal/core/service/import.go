@@ -1,0 +1,67 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Import makes a document and fills it, in one entry: an edit of the empty text, which creates its document when it is applied.
+// So a crash or a refusal leaves nothing behind. Imports all have one ID, so of several that race, at most one is applied.
+type Import struct {
+	Doc    string
+	Author text.Author
+	Text   string
+	Pins   []text.Pin
+}
+
+const importID = "import"
+
+var errExists = problem.New(problem.Exists, "a document of this name exists: choose another name. If an earlier attempt got no answer, that attempt may have made it")
+
+func (im *Import) try(s *Service, c *call) *problem.Error {
+	log, resources := s.config.Log, s.config.Resources
+	edit := &Edit{Doc: im.Doc, ID: importID, Author: im.Author, Pins: im.Pins}
+	if im.Text != "" {
+		edit.Patches = []text.Patch{{Insert: im.Text}}
+	}
+	exists := s.state.Docs.Get(im.Doc) != nil
+	switch {
+	case log.Overloaded():
+		return s.refuse(c, ErrOverloaded)
+	case s.travelling(c):
+		return errTravelling
+	case s.state.Docs.Erased(im.Doc):
+		return s.refuse(c, errErased)
+	case exists && !c.recalled:
+		return s.refuse(c, errExists)
+	}
+	if ready, why := s.prepare(c, edit, mesh.Vector{}); !ready {
+		return why
+	}
+	blank := document.Blank(im.Doc)
+	if known, why := s.recognise(c, blank, edit, errExists); known {
+		return why
+	}
+	if why, wait := log.Unwritable(); why != nil {
+		return s.awaitWritable(c, why, wait)
+	}
+	switch {
+	case exists:
+		return s.refuse(c, errExists)
+	case !s.sureFor(c): // Another site may have made it.
+		return s.awaitNews(c, errUnsure)
+	case c.size.Weight() > resources.MaxWeightBesideTyping():
+		return s.refuse(c, errImportTooHeavy)
+	case s.state.Documents() >= uint64(resources.MaxDocuments()):
+		return s.refuse(c, errTooMany)
+	case !c.large.pushed() && !resources.Disk.HasRoom(c.size.Bytes()):
+		return s.refuse(c, errDiskFull)
+	case c.large != nil && !c.large.pushed():
+		return s.push(c, edit)
+	}
+	return s.logEdit(c, blank, edit, mesh.Vector{})
+}
+
+var errImportTooHeavy = problem.New(problem.TooLarge, "this document would take too much of a node's memory: split it, or have the operator raise --memory")

@@ -1,0 +1,305 @@
+package structure_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var seeds = flag.Int("seeds", 20, "random runs")
+
+type (
+	op   = structure.Operation
+	look = structure.Look
+)
+
+// story is a document whose places are named by quoting them.
+type story struct {
+	*testing.T
+	*structuretest.Sites
+}
+
+func begin(t *testing.T, content string) story { return story{t, structuretest.Start(content, nil)} }
+
+func (s story) find(site mesh.Site, words string) (from, to int) {
+	s.Helper()
+	before, _, found := strings.Cut(s.Text(site), words)
+	if !found {
+		s.Fatalf("%q is not in %q", words, s.Text(site))
+	}
+	from = utf8.RuneCountInString(before)
+	return from, from + utf8.RuneCountInString(words)
+}
+
+func (s story) do(site mesh.Site, words string, o op) {
+	s.Helper()
+	o.From, o.To = s.find(site, words)
+	o.At = o.From
+	if err := s.Request(site, nil, o); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s story) replace(site mesh.Site, old, new string) {
+	s.Helper()
+	from, to := s.find(site, old)
+	s.Patch(site, from, to-from, new)
+}
+
+func (s story) insertAfter(site mesh.Site, words, new string) {
+	s.Helper()
+	_, to := s.find(site, words)
+	s.Patch(site, to, 0, new)
+}
+
+// want compares every site with a sketch: {bold|words} for a run, and before a paragraph its label, style, and [column+span] if it is in a cell.
+func (s story) want(lines ...string) {
+	s.Helper()
+	s.Sync()
+	for site := range mesh.Site(mesh.Sites) {
+		if got := sketch(s.Open(site).View(0, 1<<30, 1000)); got != strings.Join(lines, "\n") {
+			s.Fatalf("site %d has\n%s\nwant\n%s", site, got, strings.Join(lines, "\n"))
+		}
+	}
+}
+
+func sketch(v structure.View) string {
+	var lines []string
+	for _, p := range v.Paragraphs {
+		line, words, at := "", []rune(p.Text), 0
+		for _, c := range p.Cells {
+			line += fmt.Sprintf("[%d+%d]", c.Column, c.ColumnSpan)
+		}
+		if p.Label != "" {
+			line += p.Label + " "
+		}
+		if style, ok := p.Format["style"]; ok {
+			line += fmt.Sprintf("<%s>", style)
+		}
+		for _, r := range p.Runs {
+			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Format)), func(key string) bool { return r.Format[key] == false })
+			line += string(words[at:r.From-p.From]) + "{" + strings.Join(keys, ",") + "|" + string(words[r.From-p.From:r.To-p.From]) + "}"
+			at = r.To - p.From
+		}
+		lines = append(lines, line+string(words[at:]))
+	}
+	return strings.TrimSuffix(strings.Join(lines, "\n"), "\n")
+}
+
+var (
+	bold   = op{Op: "format", Set: look{"bold": true}}
+	unbold = op{Op: "format", Set: look{"bold": nil}}
+)
+
+func level(n float64) op { return op{Op: "paragraph", Set: look{"list": "legal", "level": n}} }
+
+func TestConcurrentFormatsOfDifferentPropertiesBothHold(t *testing.T) {
+	s := begin(t, "The Buyer shall pay\n")
+	s.do(0, "The Buyer", bold)
+	s.do(1, "Buyer shall", op{Op: "format", Set: look{"italic": true}})
+	s.do(2, "shall pay", bold)
+	s.want("{bold|The }{bold,italic|Buyer}{italic| }{bold,italic|shall}{bold| pay}")
+}
+
+func TestTheCausallyLaterChangeWins(t *testing.T) {
+	s := begin(t, "The Buyer shall pay\n")
+	for i := range 20 { // whatever the hashes of the IDs are
+		s.do(mesh.Site(i%3), "Buyer shall", bold)
+		s.do(mesh.Site(i%3), "pay", op{Op: "paragraph", Set: look{"style": "Title"}})
+		s.want("<Title>The {bold|Buyer shall} pay")
+		s.do(mesh.Site((i+1)%3), "shall", unbold)
+		s.do(mesh.Site((i+2)%3), "pay", op{Op: "paragraph", Set: look{"style": nil}})
+		s.want("The {bold|Buyer }shall pay")
+	}
+}
+
+func TestPlainEditsKeepTheFormattingAroundThem(t *testing.T) {
+	start := func() story {
+		s := begin(t, "The Buyer pays\nSeller\n")
+		s.do(0, "Buyer", bold)
+		s.do(0, "Seller", bold)
+		return s
+	}
+	s := start()
+	s.replace(0, "Buyer", "Purchaser")
+	s.want("The {bold|Purchaser} pays", "{bold|Seller}")
+	s.Age(0, 0)
+	s.replace(0, "Purchaser", "Lessee")
+	s.replace(0, "pays", "owes")
+	s.want("The {bold|Lessee} owes", "{bold|Seller}")
+
+	s = start()
+	s.replace(0, " pays", " owes")
+	s.replace(0, "The ", "A ")
+	s.want("A {bold|Buyer} owes", "{bold|Seller}")
+
+	s = start()
+	s.insertAfter(0, "The ", "first ")
+	s.insertAfter(0, "Buyer", "s")
+	s.insertAfter(0, "pays\n", "A ")
+	s.want("The first {bold|Buyers} pays", "{bold|A Seller}")
+
+	s = start()
+	s.replace(0, "The Buyer", "He")
+	s.insertAfter(0, "Sel", "\n")
+	s.want("He pays", "{bold|Sel}", "{bold|ler}")
+}
+
+func TestSplitsAndJoins(t *testing.T) {
+	s := begin(t, "intro\nmore\nPrice\nPay now. Pay later.\nTerm\n")
+	s.do(0, "Price", level(0))
+	s.do(0, "Pay now", level(1))
+	s.do(0, "Term", level(0))
+	s.want("intro", "more", "1. Price", "1.1 Pay now. Pay later.", "2. Term")
+
+	s.insertAfter(1, "Pay now.", "\n")
+	s.insertAfter(2, "Price", "\nTax")
+	s.want("intro", "more", "1. Price", "2. Tax", "2.1 Pay now.", "2.2  Pay later.", "3. Term")
+
+	// The half that had the mark goes, and the other half still has its properties.
+	s.replace(0, " Pay later.\n", "")
+	s.replace(1, "more\n", "")
+	s.want("intro", "1. Price", "2. Tax", "2.1 Pay now.", "3. Term")
+
+	// So it does when an edit of structure has cleared the dead marks away.
+	s.do(0, "Tax", level(1))
+	s.replace(1, "Term\n", "Notice\n")
+	s.want("intro", "1. Price", "1.1 Tax", "1.2 Pay now.", "2. Notice")
+}
+
+func TestTables(t *testing.T) {
+	start := func() story {
+		s := begin(t, "a\nb\nc\nd\nend\n")
+		s.do(0, "a\nb\nc\nd\n", op{Op: "make_table", Columns: 2})
+		s.want("[0+1]a", "[1+1]b", "[0+1]c", "[1+1]d", "end")
+		return s
+	}
+	s := start()
+	s.do(0, "a", op{Op: "insert_column", After: true})
+	s.do(1, "d", op{Op: "insert_row", After: true})
+	s.want("[0+1]a", "[1+1]", "[2+1]b", "[0+1]c", "[1+1]", "[2+1]d", "[0+2]", "[2+1]", "end")
+
+	s = start()
+	s.do(0, "a", op{Op: "delete_column"})
+	s.insertAfter(1, "b", "\nb2")
+	s.want("[0+1]b", "[0+1]b2", "[0+1]d", "end")
+
+	s = start()
+	s.do(0, "a", op{Op: "merge_cells"})
+	s.want("[0+2]a", "[0+2]b", "[0+1]c", "[1+1]d", "end")
+	s.do(0, "c", op{Op: "delete_row"})
+	s.want("[0+1]a", "[0+1]b", "end")
+	s.do(0, "a", op{Op: "delete_table"})
+	s.Patch(0, 0, 0, "first\n")
+	s.want("first", "end")
+}
+
+func TestUselessPinsDoNotPileUp(t *testing.T) {
+	s := begin(t, "The Buyer shall pay\nin full\n")
+	r := rand.New(rand.NewPCG(1, 1))
+	for i := range 300 {
+		site, from := mesh.Site(i%3), r.IntN(15)
+		s.Request(site, nil, op{Op: "format", From: from, To: from + 1 + r.IntN(5), Set: look{"bold": i%2 == 0}})
+		s.do(site, "full", level(float64(i%3)))
+		s.Request(site, []text.Patch{{At: 20, Insert: "gone\n"}}, op{Op: "format", From: 21, To: 23, Set: look{"italic": true}})
+		s.replace(site, "gone\n", "")
+		if i%2 == 0 {
+			s.Sync()
+		}
+	}
+	s.Sync()
+	d := s.Docs[0]
+	// A layer has up to four pins, and is of use only if it decides one of the 20 characters.
+	if pins := len(slices.Collect(d.Pins(d.Version(), 0, 100, structure.Kinds))); pins > 4*20+20 {
+		t.Errorf("900 edits left %d pins", pins)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	s := begin(t, "a\nb\nc")
+	for _, c := range []struct {
+		op   op
+		code problem.Code
+	}{
+		{op{Op: "dance"}, problem.BadRequest},
+		{op{Op: "format", To: 1, Set: look{"bold": "yes"}}, problem.BadRequest},
+		{op{Op: "format", To: 1, Set: look{"xml": "<w:b/>"}}, problem.BadRequest},
+		{op{Op: "format", To: 6, Set: look{"bold": true}}, problem.OutOfRange},
+		{op{Op: "paragraph", Set: look{"level": 9.0}}, problem.BadRequest},
+		{op{Op: "paragraph", Set: look{"list": "7"}}, problem.BadRequest},
+		{op{Op: "make_table", To: 4, Columns: 3}, problem.BadRequest},
+		{op{Op: "make_table", To: 5, Columns: 3}, problem.OutOfRange},
+		{op{Op: "insert_row"}, problem.OutOfRange},
+		{op{Op: "remove_object", ID: "1"}, problem.OutOfRange},
+	} {
+		if err := s.Request(0, nil, c.op); !problem.Has(err, c.code) {
+			t.Errorf("%+v: %v, want %s", c.op, err, c.code)
+		}
+	}
+}
+
+func TestRandomEditsConverge(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		s := structuretest.Start(strings.Repeat("The Buyer shall pay.\n", 8), nil)
+		s.Storm(rand.New(rand.NewPCG(seed, 0)), 200)
+		whole := s.Open(0).View(0, 1<<30, 5000)
+		for site := range mesh.Site(mesh.Sites) {
+			if other := s.Open(site).View(0, 1<<30, 5000); !reflect.DeepEqual(whole, other) {
+				t.Fatalf("seed %d: site 0 has\n%s\nand site %d\n%s", seed, sketch(whole), site, sketch(other))
+			}
+		}
+		if err := checkGrids(whole); err != nil {
+			t.Fatalf("seed %d: %v in\n%s", seed, err, sketch(whole))
+		}
+		d := s.Open(1)
+		for _, p := range whole.Paragraphs {
+			alone := d.View(p.From, p.To, 1).Paragraphs[0]
+			for i := range alone.Cells { // The parts of a table that was cut in two are named within one answer.
+				alone.Cells[i].Table = p.Cells[i].Table
+			}
+			if !reflect.DeepEqual(alone, p) {
+				t.Fatalf("seed %d: read alone a paragraph is\n%+v\nand with the rest\n%+v", seed, alone, p)
+			}
+		}
+	}
+}
+
+// checkGrids wants each row's cells to lie side by side, and to fill their table.
+func checkGrids(v structure.View) error {
+	var before []structure.CellView
+	for _, p := range v.Paragraphs {
+		shared := 0
+		for shared < min(len(before), len(p.Cells)) && before[shared] == p.Cells[shared] {
+			shared++
+		}
+		sameRow := shared < min(len(before), len(p.Cells)) && before[shared].Table == p.Cells[shared].Table && before[shared].Row == p.Cells[shared].Row
+		for i := shared; i < len(before); i++ {
+			if c := before[i]; !(i == shared && sameRow) && c.Column+c.ColumnSpan != len(v.Tables[c.Table].Widths) {
+				return fmt.Errorf("a row stops short, before %d", p.From)
+			}
+		}
+		for i := shared; i < len(p.Cells); i++ {
+			column := 0
+			if i == shared && sameRow {
+				column = before[i].Column + before[i].ColumnSpan
+			}
+			if c := p.Cells[i]; c.Column != column || c.ColumnSpan < 1 {
+				return fmt.Errorf("the cell at %d is misplaced", p.From)
+			}
+		}
+		before = p.Cells
+	}
+	return nil
+}

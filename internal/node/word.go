@@ -1,0 +1,275 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/docx"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Imported answers ImportWord.
+type Imported struct {
+	Version string
+	Report  docx.Report
+}
+
+// ImportWord creates a document from a Word file, whole or not at all. The file is read here, in the memory for large answers.
+func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file []byte) (Imported, error) {
+	answers, owner, held := n.budget.answers, memory.Owner(ctx), 0
+	defer func() { answers.Give(owner, held) }()
+	reserve := func(bytes int) error {
+		if held+bytes > answers.Largest() {
+			return problem.New(problem.TooLarge, "this Word file needs more than the %d bytes that this node has for reading one: "+
+				"split it, or have the operator raise --memory", answers.Largest())
+		}
+		// One piece may be larger than several, so it is all taken anew.
+		answers.Give(owner, held)
+		wanted := held + bytes
+		held = 0
+		if !answers.Take(owner, wanted) {
+			<-memory.Collect()
+			if !answers.Take(owner, wanted) {
+				return errNoRoomToRead
+			}
+		}
+		held = wanted
+		return ctx.Err()
+	}
+	endTurn, err := n.heavyWork.take(ctx, owner)
+	var content *docx.Imported
+	if err == nil {
+		content, err = docx.Import(file, reserve)
+	}
+	endTurn()
+	if err != nil {
+		return Imported{}, err
+	}
+	version, err := methodImport.on(ctx, n, mesh.ShardOf(doc), importing{Doc: doc, Author: author, Text: content.Text, Pins: content.Pins})
+	return Imported{version, content.Report}, err
+}
+
+type importing service.Import
+
+func (n *Node) importHere(ctx context.Context, im importing) (string, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(im.Doc), (*service.Import)(&im))
+	return a.Version, err
+}
+
+func (im *importing) write(w *wire.Writer, _ time.Time) {
+	w.Text(im.Doc)
+	writeAuthor(w, im.Author)
+	w.Text(im.Text)
+	document.WriteBody(w, &text.Edit{Pins: im.Pins})
+}
+
+func (im *importing) read(r *wire.Reader, _ time.Time) {
+	*im = importing{Doc: r.Text(), Author: readAuthor(r), Text: r.Text()}
+	var body text.Edit
+	document.ReadBody(r, &body, true)
+	im.Pins = body.Pins
+}
+
+// Choice picks a version of a document, as a Read does.
+type Choice struct {
+	Doc       string
+	After, At string
+	Fresh     bool
+	Caller    string // whose other heavy work this may have to wait for
+}
+
+// withReading runs some heavy work on the chosen version, and describes that version.
+func (n *Node) withReading(ctx context.Context, q Choice, work func(context.Context, *replica.Reading) error) (Text, error) {
+	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, q.Caller), readWithin)
+	defer cancel()
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
+	if err != nil {
+		return Text{}, inTime(err)
+	}
+	defer a.Reading.Text.Release()
+	endTurn, err := n.heavyWork.take(ctx, q.Caller)
+	defer endTurn()
+	if err == nil {
+		err = work(ctx, a.Reading)
+	}
+	return n.describeReading(&a), inTime(err)
+}
+
+func (n *Node) describeReading(a *loop.Answer) Text {
+	return Text{Length: a.Reading.Text.Len(a.Reading.At), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
+}
+
+// withStructure counts the memory that the work takes, which is about in proportion to the paragraphs and the pins.
+func (n *Node) withStructure(ctx context.Context, r *replica.Reading, perWeight int, work func(*structure.Document) []memory.Piece) error {
+	t := structure.At(r.Text, r.At)
+	mostBytes := perWeight*r.Text.Weight() + structure.ParagraphBytes*structure.CountParagraphs(t)
+	if mostBytes > 4*n.budget.answers.Largest() {
+		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, or have the operator raise --memory")
+	}
+	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, func() []memory.Piece { return work(structure.Open(t)) })
+}
+
+// WordExport asks for a Word file.
+type WordExport struct {
+	Choice
+	Clean bool
+}
+
+// WordFile answers a WordExport.
+type WordFile struct {
+	Of    Text // without the text itself
+	Bytes []byte
+}
+
+// ExportWord writes the file at the node that hosts the document.
+func (n *Node) ExportWord(ctx context.Context, q WordExport) (WordFile, error) {
+	file, _, err := methodExport.byAnyWay(ctx, n, mesh.ShardOf(q.Doc), q)
+	file.Of.Staleness = time.Since(file.Of.asOf)
+	return file, err
+}
+
+// exportPerWeight is the memory that an export takes, for each byte of its document's weight.
+const exportPerWeight = 6
+
+func (n *Node) exportHere(ctx context.Context, q WordExport) (file WordFile, err error) {
+	var failure error
+	file.Of, err = n.withReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		return n.withStructure(ctx, r, exportPerWeight, func(d *structure.Document) []memory.Piece {
+			var out bytes.Buffer
+			reviewed := review.FrozenTextOf(r.Text, r.At)
+			failure = docx.Export(&out, docx.Document{Structure: d, Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}, q.Clean)
+			file.Bytes = out.Bytes()
+			return file.pieces()
+		})
+	})
+	return file, cmp.Or(err, failure)
+}
+
+func (f *WordFile) pieces() []memory.Piece { return []memory.Piece{memory.Slice(f.Bytes, 0)} }
+
+func (f *WordFile) write(w *wire.Writer, origin time.Time) {
+	f.Of.write(w, origin)
+	w.Bytes(f.Bytes)
+}
+
+func (f *WordFile) read(r *wire.Reader, origin time.Time) {
+	f.Of.read(r, origin)
+	f.Bytes = bytes.Clone(r.Bytes())
+}
+
+// StructureQuery asks for some paragraphs, or for the styles.
+type StructureQuery struct {
+	Choice
+	From, To, Limit int
+	Styles          bool
+}
+
+// Structure answers a StructureQuery.
+type Structure struct {
+	Of     Text // without the text itself
+	View   structure.View
+	Styles structure.Styles
+}
+
+// Structure answers at the node that hosts the document.
+func (n *Node) Structure(ctx context.Context, q StructureQuery) (Structure, error) {
+	answer, _, err := methodStructure.byAnyWay(ctx, n, mesh.ShardOf(q.Doc), q)
+	answer.Of.Staleness = time.Since(answer.Of.asOf)
+	return answer, err
+}
+
+func (n *Node) structureHere(ctx context.Context, q StructureQuery) (answer Structure, err error) {
+	answer.Of, err = n.withReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		if q.Styles {
+			answer.Styles = structure.Open(structure.At(r.Text, r.At)).Styles()
+			return nil
+		}
+		return n.withStructure(ctx, r, 1, func(d *structure.Document) []memory.Piece {
+			answer.View = d.View(q.From, q.To, q.Limit)
+			return nil
+		})
+	})
+	return answer, err
+}
+
+func (s *Structure) write(w *wire.Writer, origin time.Time) {
+	s.Of.write(w, origin)
+	writeJSON(w, s.View)
+	writeJSON(w, s.Styles)
+}
+
+func (s *Structure) read(r *wire.Reader, origin time.Time) {
+	s.Of.read(r, origin)
+	readJSON(r, &s.View)
+	readJSON(r, &s.Styles)
+}
+
+// StructureEdit is an Edit with operations, which the node that hosts the document turns into pins.
+type StructureEdit struct {
+	Edit
+	Caller     string
+	Operations []structure.Operation
+}
+
+// EditStructure is like Edit.
+func (n *Node) EditStructure(ctx context.Context, edit StructureEdit) (Ack, error) {
+	if err := edit.resolveHold(); err != nil {
+		return Ack{}, err
+	}
+	ack, twice, err := methodEditStructure.byAnyWay(ctx, n, mesh.ShardOf(edit.Doc), edit)
+	if twice {
+		return ofSecondCopy(ack, err)
+	}
+	return ack, err
+}
+
+func (n *Node) editStructureHere(ctx context.Context, q StructureEdit) (Ack, error) {
+	var request wire.Writer
+	request.Text(q.Base)
+	writePatches(&request, q.Patches)
+	writeJSON(&request, q.Operations)
+	digest := sha256.Sum256(request)
+
+	var planned structure.Edit
+	var refusal error
+	_, err := n.withReading(ctx, Choice{Doc: q.Doc, At: q.Base, Caller: q.Caller}, func(ctx context.Context, r *replica.Reading) error {
+		return n.withStructure(ctx, r, 1, func(d *structure.Document) []memory.Piece {
+			planned, refusal = d.Plan(structure.Request{ID: q.ID, Patches: q.Patches, Operations: q.Operations})
+			return nil
+		})
+	})
+	// With a base that is too old, the edit has no content. It is recognised by its digest if it is a retry, and otherwise refused.
+	if refusal != nil || err != nil && !problem.Has(err, problem.VersionTooOld) {
+		return Ack{}, cmp.Or(err, refusal)
+	}
+	edit := q.Edit
+	edit.Patches, edit.Pins, edit.Unpins, edit.Digest = planned.Patches, planned.Pins, planned.Unpins, hex.EncodeToString(digest[:16])
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), (*replica.Edit)(&edit))
+	return n.ackOf(&a), err
+}
+
+func (e *StructureEdit) write(w *wire.Writer, origin time.Time) {
+	e.Edit.write(w, origin)
+	w.Text(e.Caller)
+	writeJSON(w, e.Operations)
+}
+
+func (e *StructureEdit) read(r *wire.Reader, origin time.Time) {
+	e.Edit.read(r, origin)
+	e.Caller = r.Text()
+	readJSON(r, &e.Operations)
+}
