@@ -150,13 +150,11 @@ func (b *Builder) Finish(c Catalog) Fragment {
 	}
 	name("kept", c.Kept)
 
-	d, stale := b.assemble(index).Open(), Props{}
+	d, labels := b.assemble(index).Open(), Props{}
 	for _, f := range d.Fields(d.Items(0, b.length)) {
-		if f.Value != "" {
-			stale[strconv.Itoa(f.order)] = f.Value
-		}
+		labels[f.targetKey] = f.targetLabel
 	}
-	name("stale", stale)
+	name("labels", labels)
 	return b.assemble(index)
 }
 

@@ -29,6 +29,7 @@ const (
 	kindRemoval  // names an item that an accepted suggestion has deleted
 	kindDefinitions
 	kindPackage
+	kindUpdated // says that the references have been updated since the import
 )
 
 // Kinds are the kinds of pin that belong to this package.

@@ -3,8 +3,9 @@ package structure
 import (
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Field is a stretch of text that is more than its words.
@@ -16,8 +17,8 @@ type Field struct {
 	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the bookmark that it names is"`
 	Value    string `json:"value,omitzero" jsonschema:"what a reference should read, if its text is out of date"`
 
-	order int    // of the item that opens it
-	code  string // of a field proper
+	code                   string // of a field proper
+	targetKey, targetLabel string // of a reference to a number
 }
 
 // fieldsOf matches the items that open and close fields. It leaves out any that lack one of them.
@@ -27,7 +28,7 @@ func fieldsOf(items []Item) (found []Field) {
 		top := len(open) - 1
 		switch kind := it.Type(); {
 		case kind == FieldStart:
-			open = append(open, Field{From: -1, Kind: "field", order: it.Order})
+			open = append(open, Field{From: -1, Kind: "field"})
 		case OpensWrapper(kind):
 			wrappers = append(wrappers, wrapperField(it))
 		case kind == WrapperEnd && len(wrappers) > 0:
@@ -54,7 +55,7 @@ func fieldsOf(items []Item) (found []Field) {
 }
 
 func wrapperField(it Item) Field {
-	f := Field{From: it.At, Kind: it.Type(), Target: it.Props[ItemTarget], order: it.Order}
+	f := Field{From: it.At, Kind: it.Type(), Target: it.Props[ItemTarget]}
 	if f.Kind == SimpleField {
 		f.Kind, f.code = "field", f.Target
 	}
@@ -67,7 +68,10 @@ func (d *Document) Fields(items []Item) []Field {
 	if len(found) == 0 {
 		return nil
 	}
-	r := d.newResolver()
+	return d.newResolver().resolveAll(found)
+}
+
+func (r resolver) resolveAll(found []Field) []Field {
 	for i := range found {
 		r.resolve(&found[i])
 	}
@@ -78,19 +82,29 @@ type resolver struct {
 	*Document
 	bookmarks map[string]int // index in the landmarks
 	notes     map[int]string
-	// stale has the references that did not read as we would have them when they were imported. They are left alone until that changes.
-	stale Props
+	// imported has the label that each bookmark had at the import. While it has that label, the references to it
+	// are left as they read, right or wrong, unless somebody has asked for them all to be updated.
+	imported Props
 }
 
 func (d *Document) newResolver() resolver {
 	r := resolver{Document: d, bookmarks: map[string]int{}, notes: d.noteLabels()}
-	d.defs.named("stale", &r.stale)
+	if !d.referencesUpdated() {
+		d.defs.named("labels", &r.imported)
+	}
 	for i, it := range d.allLandmarks() {
 		if it.Type() == Bookmark {
 			r.bookmarks[strings.ToLower(it.Props[ItemTarget])] = i
 		}
 	}
 	return r
+}
+
+func (d *Document) referencesUpdated() bool {
+	for range d.text.Pins(0, 0, text.KindsOf(kindUpdated)) {
+		return true
+	}
+	return false
 }
 
 // noteLabels numbers the notes, and gives their labels by Order.
@@ -143,9 +157,12 @@ func (r resolver) resolve(f *Field) {
 	} else if verb == "NOTEREF" {
 		forms = r.noteAfter(i)
 	}
-	value := rewritten(r.text.Text(f.From, f.To), forms)
-	if value != r.stale[strconv.Itoa(f.order)] {
-		f.Value = value
+	if len(forms) == 0 {
+		return
+	}
+	f.targetKey, f.targetLabel = verb+" "+bookmark, forms[len(forms)-1]
+	if f.targetLabel != r.imported[f.targetKey] {
+		f.Value = rewritten(r.text.Text(f.From, f.To), forms)
 	}
 }
 
@@ -186,7 +203,7 @@ func rewritten(present string, forms []string) string {
 	lead := leadingWords.FindString(present)
 	bare := strings.TrimRight(present[len(lead):], ".")
 	shape := shapeOf(bare)
-	if len(forms) == 0 || !strings.Contains(shape, "#") || token.MatchString(shape) || strings.ContainsAny(shape, " \n") {
+	if !strings.Contains(shape, "#") || token.MatchString(shape) || strings.ContainsAny(shape, " \n") {
 		return ""
 	}
 	best := ""

@@ -239,7 +239,11 @@ func (p *plan) mergeCells(at place) error {
 func (p *plan) updateReferences() error {
 	var patches []text.Patch
 	end := 0
-	for _, f := range p.Fields(p.Items(0, p.text.Len())) {
+	r := p.newResolver()
+	if r.imported != nil {
+		r.imported, p.edit.Pins = nil, append(p.edit.Pins, text.Pin{Kind: kindUpdated})
+	}
+	for _, f := range r.resolveAll(fieldsOf(p.Items(0, p.text.Len()))) {
 		if f.Value != "" && f.From >= end && !strings.Contains(f.Value, "\n") {
 			patches, end = append(patches, text.Patch{At: f.From, Delete: f.To - f.From, Insert: f.Value}), f.To
 		}

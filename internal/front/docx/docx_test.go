@@ -203,13 +203,15 @@ func stormy(t *testing.T, file []byte, seed uint64) []byte {
 		o.suggest("bot", text.Patch{At: at, Delete: min(r.IntN(30), length-at), Insert: "better\nwords"})
 	}
 	o.Sync()
+	o.Request(0, nil, structure.Operation{Op: "update_references"})
+	o.Sync()
 	for _, clean := range []bool{true, false} {
 		file = o.export(clean)
 		if !bytes.Equal(file, o.exportAt(1, clean)) || !bytes.Equal(file, o.exportAt(2, clean)) {
 			t.Fatal("the sites export different files")
 		}
-		// Numbers may differ, because references are brought up to date, and so may empty paragraphs.
-		words := func(s string) string { return regexp.MustCompile(`\(\w+\)|[\d.\n]`).ReplaceAllString(s, "") }
+		// An export adds an empty paragraph where Word needs one.
+		words := func(s string) string { return strings.TrimSpace(regexp.MustCompile(`\n+`).ReplaceAllString(s, "\n")) }
 		if was, now := words(o.Text(0)), words(open(t, file).Text(0)); was != now {
 			t.Fatal(difference(was, now))
 		}

@@ -74,7 +74,7 @@ func (s *Stream) Prefix() string { return s.prefix }
 func (s *Stream) Root() (prologue string, root *Node) {
 	for n := s.Peek(); n != nil; n = s.Peek() {
 		if n.Name != "" {
-			s.prefix = prefixOf(n.Name)
+			s.prefix = prefixOf(n.Tag[1 : 1+nameLength(n.Tag[1:])])
 			return prologue, s.Enter()
 		}
 		if len(prologue) > readSize {
