@@ -24,6 +24,10 @@ const (
 	busyRoom = 512 << 20
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
 	starvedPercent = 300
+	// A start replays and loads at full speed, which looks both busy and starved. So at first
+	// neither lets the heap grow past startHeap.
+	startTime = 15 * time.Second
+	startHeap = 240 << 20
 )
 
 var busy, starved atomic.Bool
@@ -48,7 +52,7 @@ func Pace(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var allocated, lately, sustained uint64
-	set := 100
+	set, began := 100, time.Now()
 	for ticks := time.Tick(adjustEvery); ; {
 		select {
 		case <-ticks:
@@ -63,21 +67,23 @@ func Pace(ctx context.Context) {
 		perSecond := min(lately, sustained)
 		allocated = total
 		// A change stops the world for a moment, so small ones are not made, but for the last step down.
-		if want := percent(live, perSecond); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
+		if want := percent(live, perSecond, time.Since(began)); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
 			set = want
 			debug.SetGCPercent(set)
 		}
 	}
 }
 
-func percent(live, perSecond uint64) int {
-	room := min(max(perSecond, minRoom), maxRoom)
+func percent(live, perSecond uint64, age time.Duration) int {
+	room, extra := min(max(perSecond, minRoom), maxRoom), uint64(0)
 	if busy.Load() {
-		room = busyRoom
+		extra = busyRoom
 	}
-	least := uint64(leastPercent)
 	if starved.Load() {
-		least = starvedPercent
+		extra = max(extra, live*starvedPercent/100)
 	}
-	return int(min(max(100*room/max(live, 1), least), 800))
+	if age < startTime {
+		extra = min(extra, startHeap-min(live, startHeap))
+	}
+	return int(min(max(100*max(room, extra)/max(live, 1), leastPercent), 800))
 }

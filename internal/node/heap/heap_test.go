@@ -1,16 +1,32 @@
 package heap
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // The figures are those of a node during an overload: 80 MB of heap and stacks, and 15 MB allocated a second.
 func TestAStarvedNodeCollectsNoMoreOftenAsItsHeapGrows(t *testing.T) {
 	const live, perSecond = 80 << 20, 15 << 20
-	if got := percent(live, perSecond); got != leastPercent {
+	if got := percent(live, perSecond, time.Hour); got != leastPercent {
 		t.Errorf("a node with CPU to spare lets its heap grow by %d%%", got)
 	}
 	Starved(true)
 	defer Starved(false)
-	if got := percent(live, perSecond); got != starvedPercent {
+	if got := percent(live, perSecond, time.Hour); got != starvedPercent {
 		t.Errorf("a starved node lets its heap grow by %d%%", got)
+	}
+}
+
+func TestAStartGetsExtraRoomOnlyIfItsHeapIsSmall(t *testing.T) {
+	Starved(true)
+	Busy(true)
+	defer Starved(false)
+	defer Busy(false)
+	if got := percent(280<<20, 15<<20, 2*time.Second); got != leastPercent {
+		t.Errorf("a starting node lets a large heap grow by %d%%", got)
+	}
+	if got := percent(60<<20, 15<<20, 2*time.Second); got != starvedPercent {
+		t.Errorf("a starting node lets a small heap grow by %d%%", got)
 	}
 }
