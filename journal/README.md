@@ -98,6 +98,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
 - [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot.
 - [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
+- [A flood is slowed](flood-rate-limit.md): a rate limit from the memory that the last two minutes need, in place of a stall.
 - [Hot and overload after the rebuild](hot-and-overload.md): the targets that are missed, what images cost, and a 413 that should have been a 503.
 
 ## How we know

@@ -83,6 +83,7 @@ With that change, three runs of three minutes met no 413 and stayed within 865 M
 At 512 MB, one run of 100 s passed its checks in 445 MB, but was not back to normal in the 10 s that followed.
 
 **So a long overload on a small budget misses the 5 s.** The document takes no edits until those versions expire, whether or not the load has ended: 72 to 89 s in those three runs. A shorter window would avoid that, and break the promise that it exists for. The default budget on these machines, 8 GiB, allows about nine times the weight.
+The stall was [mended](flood-rate-limit.md) later.
 
 ## Watchers of ranges: missed
 

@@ -115,3 +115,17 @@ So the extra round trip costs nothing that shows, and we changed nothing here. O
 | 2.35 | the client has read 3 MB |
 
 The longest replay that we saw was 17,278 edits, in 0.12 s.
+
+## A start that passed for starvation
+
+A later run of `bench starts --documents 100` had a blank node peak at 1,118 MB, where the table above has 413 to 484. A [starved node](starved-nodes.md) had since been allowed four times its live heap, and a start is short of CPU.
+For its first 15 s, a node's heap now gets that extra room only up to 240 MB.
+
+| | one restarts, s; MB | all restart, s; MB | blank, s; MB |
+| --- | --- | --- | --- |
+| before | 1.6; 320 | 3.2; 399 | 2.6; 1,118 |
+| after, the worse of two rounds | 1.9; 317 | 3.5; 358 | 4.2; 518 |
+| the same on another machine | 1.8; 305 | 3.2; 356 | 2.8; 503 |
+
+So the memory is back near what it was, a blank start may be slower for it, and **the targets of 300 MB and 3 s are still missed**.
+Of 190 MB of live heap after a restart, a heap profile has about 50 in the byte slices that we take for the texts' encoded old versions, and no other part above 15. Leaving those on the disk is still the one large saving.

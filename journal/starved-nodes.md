@@ -51,3 +51,18 @@ On five cores of a crowded machine, which other work also used, the final build 
 
 On four cores the check still has thousands of late answers. Its clients then take up to half of the machine, and the nodes do not control their dialling.
 This moves the point at which a machine is overloaded, and does not remove it. Nothing sheds new connections or requests because CPU is short.
+
+## Shedding does not help, because the requests do not wait in the node
+
+We later counted where the late answers wait, with the same 40 s on four cores of a separate machine. We also tried two cures, neither of which was kept: answering 503 at once while a starved node has over 200 requests open, and taking away the limit on TLS handshakes.
+
+| the nodes | late answers | requests that spent over 4 s in a node | longest wait for a handshake's turn, ms | refused by the new rule |
+| --- | --- | --- | --- | --- |
+| as they are | 2; 34,995 | 0; 2 | 709; 772 | |
+| 503 beyond 200 open requests | 9,310; 15,179 | 0; 1 | 427; 470 | 12,955; 3,673 |
+| no limit on handshakes | 26,057; 29,254 | 1; 0 | 3; 3 | |
+
+Each run had about 170,000 requests, and none had a wrong answer. Runs of one build differ more than the builds do, so the first column ranks nothing.
+The second decides it: **in a run with 35,000 late answers, two requests were late inside a node**, and no node had more than 500 open.
+The rest of the time passes before a handler has the request or after it has answered: in the checker's clients, which share the four cores, in the kernel's queues, or in a node's reading of its connections. We did not tell those apart.
+A handler has nothing there to shed, and the first run that shed also refused 550 reads that a cut-off site must serve. The next step would be to run the checker on cores of its own.

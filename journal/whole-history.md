@@ -47,3 +47,6 @@ But a replica that copies history ahead of an install has not yet entered its sn
 
 The scenarios `bug-learner-gives-up-history` and `history-outlives-its-donor` lose history without the change: 11 of 12 edits, and 14 of 31. The three tests in `transfer/history_test.go` fail without it too.
 The second scenario took five tries to write, because a site that can enter the next view learns that its entries were committed, and saves their history in time. That may be why no seed had found it.
+
+With the change, 39,200 more seeds of the ordinary kinds and of those with large edits, reported exits, slow texts, a dry pool and two wrong clocks lost no history, and all converged.
+Two of them, 302425 and 312868, failed the check that a day goes back only if two clocks were wrong together. They do so without the change too.

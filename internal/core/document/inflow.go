@@ -71,7 +71,7 @@ func (s *Set) allowedRate(d *Document) float64 {
 	usable := edits - d.window.watermark.Sum()
 	fit := float64(usable) * float64(s.node.MaxWeight(Size{})) / float64(max(d.weight, 1)) // edits, if they all weigh alike
 	// An edit's memory is freed some time after it expires: it waits for every site's promise, and then for a sweep.
-	delay := s.tuning.WindowTime / 6
+	delay := s.tuning.WindowTime / 4
 	reserved := reservedShare * fit / (s.tuning.WindowTime + delay).Seconds()
 	held := usable // until the next candidate expires
 	for _, c := range d.window.candidates {
