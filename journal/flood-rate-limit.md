@@ -39,6 +39,7 @@ That offers 26,000 edits a second, and then 6,500. Each run had an 8-core virtua
 | | batched, 100 s, `--rate 25000`, so 12,500 afterwards | 7,586 | **never** | 854 | passed |
 | 30 s allowance | batched | 6,483 | 0.3 s | 834 | passed |
 | | batched | 6,629 | 0.7 s | 837 | passed |
+| | batched | 6,702 | 0.3 s | 838 | passed |
 | | single | 6,517 | 0 s | 835 | passed |
 
 Nodes hold more memory than in the run before the change, probably because they stay busy, and a busy node gives its collector more room.
