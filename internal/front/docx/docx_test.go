@@ -210,8 +210,11 @@ func stormy(t *testing.T, file []byte, seed uint64) []byte {
 		if !bytes.Equal(file, o.exportAt(1, clean)) || !bytes.Equal(file, o.exportAt(2, clean)) {
 			t.Fatal("the sites export different files")
 		}
-		// An export adds an empty paragraph where Word needs one.
-		words := func(s string) string { return strings.TrimSpace(regexp.MustCompile(`\n+`).ReplaceAllString(s, "\n")) }
+		// An export adds an empty paragraph where Word needs one. A pending \n that has come to end a cell or precede a table comes back as a real one.
+		between := map[bool]string{true: "\n", false: ""}[clean]
+		words := func(s string) string {
+			return strings.TrimSpace(regexp.MustCompile(`\n+`).ReplaceAllString(s, between))
+		}
 		if was, now := words(o.Text(0)), words(open(t, file).Text(0)); was != now {
 			t.Fatal(difference(was, now))
 		}

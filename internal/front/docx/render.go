@@ -148,14 +148,14 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 	e.written[b.ID] = true
 	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
-		if isCopy || props[keyTracked] != "" && e.lines[b.Last].mark == (tracking{}) {
+		if isCopy || props[keyTracked] != "" && !e.isPending(b) {
 			head = settled(ooxml.Parse(head))
 		}
 		return props[keyOpen], head, props[keyClose]
 	}
 
 	head := ooxml.Parse(props[keyXML])
-	if isCopy || e.lines[b.Last].mark == (tracking{}) {
+	if isCopy || !e.isPending(b) {
 		head = ooxml.Parse(settled(head))
 	}
 	name := map[structure.ContainerKind]string{structure.Table: "tbl", structure.Row: "tr", structure.Cell: "tc"}[b.Kind]
@@ -175,6 +175,12 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 		all.set("tcPr", cellProperties(all.get("tcPr"), b, table))
 	}
 	return "<w:" + name + e.origin.declare + ">", all.String(), "</w:" + name + ">"
+}
+
+// isPending reports whether all that a container holds is a tracked change. Only then may Word take it away with one.
+func (e *exporter) isPending(b *structure.Block) bool {
+	isAgreed := func(p piece) bool { return p.text != "" && p.tracking == tracking{} }
+	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return l.mark == tracking{} || slices.ContainsFunc(l.pieces, isAgreed) })
 }
 
 func positive(n int) string {

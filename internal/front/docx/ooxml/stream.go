@@ -179,7 +179,7 @@ func (s *Stream) retry(err error) {
 		return
 	}
 	var b strings.Builder
-	wanted := max(readSize, len(s.window))
+	wanted := max(readSize, min(len(s.window), maxElementBytes+1-len(s.window)))
 	b.Grow(len(s.window) + wanted)
 	b.WriteString(s.window)
 	_, err = io.CopyN(&b, s.source, int64(wanted))

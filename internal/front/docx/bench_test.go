@@ -1,0 +1,125 @@
+package docx
+
+import (
+	"encoding/xml"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+)
+
+// contract has three million characters.
+var contract = sync.OnceValue(func() []byte {
+	return prose.New(1).WordContract(prose.WordOptions{Size: 3_000_000, Choppy: true, Negotiated: true})
+})
+
+const mb = 1e6
+
+func BenchmarkImport(b *testing.B) {
+	file, reserved := contract(), 0
+	b.ReportAllocs()
+	for b.Loop() {
+		reserved = 0
+		if _, err := Import(file, func(bytes int) error { reserved += bytes; return nil }); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(file))/mb, "file-MB")
+	b.ReportMetric(float64(reserved)/mb, "reserved-MB")
+}
+
+func BenchmarkExport(b *testing.B) {
+	o := open(b, contract())
+	for name, clean := range map[string]bool{"tracked": false, "clean": true} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				o.exportAt(0, clean)
+			}
+		})
+	}
+}
+
+// BenchmarkView is what an editor asks for: 60,000 characters around its screen.
+func BenchmarkView(b *testing.B) {
+	o := open(b, contract())
+	b.ReportAllocs()
+	for b.Loop() {
+		o.Open(0).View(1_500_000, 1_560_000, 500)
+	}
+}
+
+func BenchmarkLabel(b *testing.B) {
+	o := open(b, contract())
+	b.ReportAllocs()
+	for b.Loop() {
+		o.Open(0).Label(1_500_000)
+	}
+}
+
+func BenchmarkPlan(b *testing.B) {
+	o := open(b, contract())
+	for b.Loop() {
+		o.Open(0).Plan(structure.Request{Operations: []structure.Operation{{Op: "format", From: 1000, To: 1010, Set: structure.Look{"bold": true}}}})
+	}
+}
+
+// BenchmarkMemory compares the heap that a loaded document holds with that of its plain text.
+func BenchmarkMemory(b *testing.B) {
+	imported, _ := Import(contract(), unlimited)
+	held := func(pins []text.Pin) (megabytes float64, weight, image int) {
+		d := text.New()
+		d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins})
+		encoded := d.Freeze().Encode()
+		before := liveHeap()
+		loaded, _ := text.Decode(encoded)
+		megabytes = (liveHeap() - before) / mb
+		runtime.KeepAlive(d)
+		return megabytes, loaded.Weight(), len(encoded)
+	}
+	for b.Loop() {
+		plain, _, _ := held(nil)
+		word, weight, image := held(imported.Pins)
+		b.ReportMetric(word-plain, "extra-MB")
+		b.ReportMetric(float64(weight)/mb, "weight-MB")
+		b.ReportMetric(float64(image)/mb, "image-MB")
+		b.ReportMetric(float64(len(imported.Pins)), "pins")
+	}
+}
+
+func liveHeap() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkReadXML compares our reader, which builds each paragraph's tree, with the standard library's tokens alone.
+func BenchmarkReadXML(b *testing.B) {
+	part := partsOf(b, contract())[mainPart]
+	b.Run("ooxml", func(b *testing.B) {
+		b.SetBytes(int64(len(part)))
+		for b.Loop() {
+			s := ooxml.NewStream(strings.NewReader(part))
+			s.Root()
+			for s.Enter(); s.Peek() != nil; {
+				s.Next()
+			}
+		}
+	})
+	b.Run("encoding-xml", func(b *testing.B) {
+		b.SetBytes(int64(len(part)))
+		for b.Loop() {
+			d := xml.NewDecoder(strings.NewReader(part))
+			for _, err := d.RawToken(); err != io.EOF; _, err = d.RawToken() {
+			}
+		}
+	})
+}
