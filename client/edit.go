@@ -28,6 +28,10 @@ type Edit struct {
 	Tokens int64 `json:"tokens,omitempty"`
 	// Reservation is the Hold that the edit settles, if any.
 	Reservation string `json:"reservation,omitempty"`
+	// Mode is Merge if it is empty. With another, look at the Ack's State.
+	Mode Mode `json:"mode,omitempty"`
+	// Reason is for reviewers, and for the history.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Ack says that an edit is charged, and on the disks of two sites.
@@ -35,10 +39,12 @@ type Ack struct {
 	ID        string `json:"id"`
 	Version   string `json:"version"` // includes the edit
 	Tokens    int64  `json:"tokens"`
-	Day       string `json:"day"`             // the pool day that was charged
-	State     string `json:"state,omitempty"` // with a mode: "applied", or else "pending" or "outdated" for a suggestion
-	Duplicate bool   `json:"duplicate"`       // the site already knew the ID; Tokens and Day may then be missing
-	Overlap   bool   `json:"overlap"`         // someone else rewrote the same words at the same time
+	Day       string `json:"day"`       // the pool day that was charged
+	Duplicate bool   `json:"duplicate"` // the site already knew the ID; Tokens and Day may then be missing
+	Overlap   bool   `json:"overlap"`   // someone else rewrote the same words at the same time
+	State     State  `json:"state,omitempty"`
+	// Current is what now stands in the place of the words of an edit that is outdated, at Version.
+	Current *Wording `json:"current,omitempty"`
 }
 
 // Create makes an empty document unless it exists, and returns a version of it.

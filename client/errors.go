@@ -20,6 +20,8 @@ const (
 	HoldLimit      = "hold_limit"
 	NoMatch        = "no_match"
 	Ambiguous      = "ambiguous"
+	AlreadyDecided = "already_decided"
+	WordsChanged   = "outdated"
 )
 
 // Error is a node's refusal.

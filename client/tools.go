@@ -98,8 +98,9 @@ type Replacement struct {
 	To          int    `json:"to,omitempty"`
 	Tokens      int64  `json:"tokens,omitempty"`
 	Reservation string `json:"reservation,omitempty"` // the Hold that it settles
-	Mode        string `json:"mode,omitempty"`        // "merge" if empty, "suggest" or "if_unchanged"
-	Author      string `json:"author,omitempty"`      // only without a credential
+	Mode        Mode   `json:"mode,omitempty"`        // Merge if it is empty
+	Reason      string `json:"reason,omitempty"`
+	Author      string `json:"author,omitempty"` // only without a credential
 }
 
 // Replace is Edit for a Replacement. An Ambiguous refusal lists the places in its Matches.

@@ -41,6 +41,12 @@ type Applied struct {
 	Agent   bool    `json:"agent"`
 	Overlap bool    `json:"overlap"`
 	Patches []Patch `json:"patches"`
+
+	// What only records or decides a suggestion or a comment has no Patches, and names that as its Subject instead of having an ID.
+	Subject     string `json:"subject,omitempty"`
+	Act         string `json:"act,omitempty"`
+	Suggestions bool   `json:"suggestions,omitempty"` // that list has changed
+	Comments    bool   `json:"comments,omitempty"`
 }
 
 var errSiteStale = errors.New("the site is stale")

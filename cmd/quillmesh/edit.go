@@ -30,6 +30,8 @@ func init() {
 	flags.IntVar(&patch.At, "at", 0, "the offset to edit at, instead of --old")
 	flags.IntVar(&patch.Delete, "delete", 0, "how many characters to delete there")
 	flags.Int64Var(&r.Tokens, "tokens", 0, "what the edit costs the pool")
+	flags.StringVar((*string)(&r.Mode), "mode", "merge", "merge, suggest or if_unchanged")
+	flags.StringVar(&r.Reason, "reason", "", "why, for reviewers and the history")
 	flags.StringVar(&r.Base, "base", "", "the version that you read (default: the newest); needed with --delete")
 	flags.StringVar(&r.ID, "id", "", "the edit's ID, to send an earlier edit again")
 	command.MarkFlagsOneRequired("old", "at")
@@ -56,7 +58,7 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 	if patch.Insert = r.New; r.Old != "" {
 		ack, err = c.Replace(ctx, doc, r)
 	} else {
-		ack, err = c.Edit(ctx, doc, client.Edit{ID: r.ID, Base: r.Base, Tokens: r.Tokens, Patches: []client.Patch{patch}})
+		ack, err = c.Edit(ctx, doc, client.Edit{ID: r.ID, Base: r.Base, Tokens: r.Tokens, Mode: r.Mode, Reason: r.Reason, Patches: []client.Patch{patch}})
 	}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:

@@ -84,7 +84,7 @@ func (a *agent) rewrite(ctx context.Context) error {
 	// the sentence while the model was thinking, the edit waits as a suggestion for a person.
 	ack, err := a.quillmesh.Replace(ctx, a.doc, client.Replacement{
 		Base: found.Version, From: from, To: from + utf8.RuneCountInString(sentence), Old: sentence, New: plain,
-		Reservation: reservation, Mode: "if_unchanged",
+		Reservation: reservation, Mode: client.IfUnchanged,
 	})
 	if err != nil {
 		return err // The call is charged all the same.

@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/check/lab"
@@ -17,6 +17,7 @@ import (
 
 const (
 	excerptLength = 400
+	suggestEvery  = 40   // of an agent's rewrites waits for a person
 	firstScreen   = 4000 // half of all edits fall here, where someone who opens the editor sees them
 )
 
@@ -61,30 +62,40 @@ func (a *agent) revise(ctx context.Context) {
 		return
 	}
 	a.length = doc.Length
-	if patch, ok := rewording(a.prose, doc.Text); ok {
-		patch.At += from
-		a.client.Edit(ctx, Doc, client.Edit{Base: doc.Version, Patches: []client.Patch{patch}, Tokens: 60 + a.prose.Int64N(241)})
+	r, found := rewording(a.prose, doc.Text)
+	if !found {
+		return
+	}
+	r.Base, r.From, r.To, r.Tokens = doc.Version, from, from+excerptLength, 60+a.prose.Int64N(241)
+	r.Mode = client.IfUnchanged
+	if a.prose.IntN(suggestEvery) == 0 {
+		r.Mode = client.Suggest
+	}
+	ack, err := a.client.Replace(ctx, Doc, r)
+	if err == nil && ack.State == client.StateOutdated {
+		a.client.Reject(ctx, Doc, ack.ID) // The playground has no security, and nobody else would clear these away.
 	}
 }
 
-// rewording swaps one of the excerpt's words for another of its kind or, now and then, rewrites a whole sentence.
-func rewording(w prose.Writer, excerpt string) (client.Patch, bool) {
-	if sentences := strings.SplitAfter(excerpt, ". "); w.IntN(5) == 0 && len(sentences) > 2 {
-		if old := sentences[1]; strings.HasPrefix(old, "The ") && !strings.Contains(old, "\n") {
-			return replacement(sentences[:1], old, w.Sentence()+" "), true
-		}
+// rewording quotes one of the excerpt's sentences. It swaps a word for another of its kind or, now and then, writes a new sentence.
+func rewording(w prose.Writer, excerpt string) (r client.Replacement, found bool) {
+	sentences := wholeSentence.FindAllStringSubmatch(excerpt, -1)
+	if len(sentences) == 0 {
+		return r, false
 	}
-	words := strings.SplitAfter(excerpt, " ")
+	old := sentences[w.IntN(len(sentences))][1]
+	if w.IntN(5) == 0 {
+		return client.Replacement{Old: old, New: w.Sentence(), Reason: "Restate the obligation."}, true
+	}
+	words := strings.Fields(strings.TrimSuffix(old, "."))
 	for _, i := range w.Perm(len(words)) {
-		old := strings.TrimRight(words[i], ". ")
-		// The first and last words may be parts of longer ones.
-		if next := w.Alternative(old); next != "" && next != old && i > 0 && i < len(words)-1 {
-			return replacement(words[:i], old, next), true
+		if next := w.Alternative(words[i]); next != "" && next != words[i] {
+			reason := fmt.Sprintf("Prefer %q to %q.", next, words[i])
+			words[i] = next
+			return client.Replacement{Old: old, New: strings.Join(words, " ") + ".", Reason: reason}, true
 		}
 	}
-	return client.Patch{}, false
+	return r, false
 }
 
-func replacement(before []string, old, next string) client.Patch {
-	return client.Patch{At: utf8.RuneCountInString(strings.Join(before, "")), Delete: utf8.RuneCountInString(old), Insert: next}
-}
+var wholeSentence = regexp.MustCompile(`\s(The [^\n]+?\.)\s`)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -63,10 +64,15 @@ func TestNpmClientRewritesAClauseAndIsChargedOnce(t *testing.T) {
 	}
 	ledger, err := c.Charges(ctx, "")
 	check(t, err)
-	if len(ledger) != 2 || ledger[0].Tokens != 180 || ledger[1].Tokens != 180 {
+	var charges []int64
+	for _, row := range ledger {
+		charges = append(charges, row.Tokens)
+	}
+	slices.Sort(charges)
+	if !slices.Equal(charges, []int64{90, 90, 180, 180}) { // each agent's outdated rival, and its edit
 		t.Errorf("ledger: %v", ledger)
 	}
-	for pool := (client.Pool{}); pool.Spent != 360 || pool.Held != 0; time.Sleep(20 * time.Millisecond) {
+	for pool := (client.Pool{}); pool.Spent != 540 || pool.Held != 0; time.Sleep(20 * time.Millisecond) {
 		pool, err = c.Pool(ctx, "")
 		check(t, err)
 	}

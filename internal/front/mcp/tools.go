@@ -37,8 +37,14 @@ func (s server) addTools() {
 		sdk.ToolAnnotations{DestructiveHint: new(false)}), reserve)
 	add(s, tool("release", "Return a reservation that you will not use.",
 		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), release)
-	add(s, tool("replace", "Replace quoted words with new ones, and pay for it. Repeating the very same call is safe: it is applied and charged once.",
+	add(s, tool("rewrite", "Rewrite quoted words, and pay for it. Quote whole sentences: only the words that differ are changed. "+
+		"If someone has changed them meanwhile, nothing is mixed: the state is outdated, and current has the new wording. Repeating the very same call is safe.",
+		sdk.ToolAnnotations{IdempotentHint: true}), rewrite)
+	add(s, tool("replace", "Replace quoted words at once, whoever else has changed them, and pay for it. Prefer rewrite. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{IdempotentHint: true}), replace)
+	add(s, tool("review", "List the suggestions and comments that begin in a range of a document.", reads), review)
+	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text. Repeating the very same call is safe.",
+		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), comment)
 }
 
 type listInput struct {
@@ -148,17 +154,36 @@ type replaceInput struct {
 	Reservation string `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
 }
 
-// replace takes its ID from its content, because a model cannot be trusted to count, or to
-// keep an ID when it repeats a call. The content holds the base, so a later edit differs.
 func replace(ctx context.Context, c *client.Client, in replaceInput) (client.Ack, error) {
-	name, err := c.Name(ctx)
+	return in.send(ctx, c, client.Merge, "")
+}
+
+type rewriteInput struct {
+	replaceInput
+	Mode   client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
+	Reason string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
+}
+
+func rewrite(ctx context.Context, c *client.Client, in rewriteInput) (client.Ack, error) {
+	return in.send(ctx, c, cmp.Or(in.Mode, client.IfUnchanged), in.Reason)
+}
+
+func (in replaceInput) send(ctx context.Context, c *client.Client, mode client.Mode, reason string) (client.Ack, error) {
+	id, author, err := identify(ctx, c, fmt.Sprintf("%q %d %d %q %q %s", in.Base, in.From, in.To, in.Old, in.New, mode))
 	if err != nil {
 		return client.Ack{}, err
 	}
-	name = cmp.Or(name, "mcp")
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %q %q", in.Base, in.From, in.To, in.Old, in.New))
 	return c.Replace(ctx, in.Doc, client.Replacement{
-		ID: fmt.Sprintf("%s/%x", name, sum[:16]), Author: name,
+		ID: id, Author: author, Mode: mode, Reason: reason,
 		Base: in.Base, Old: in.Old, New: in.New, From: in.From, To: in.To, Tokens: in.Tokens, Reservation: in.Reservation,
 	})
+}
+
+// identify takes an ID from a call's content, because a model cannot be trusted to count, or to
+// keep an ID when it repeats a call. The content holds the base, so a later edit differs.
+func identify(ctx context.Context, c *client.Client, content string) (id, author string, err error) {
+	author, err = c.Name(ctx)
+	author = cmp.Or(author, "mcp")
+	sum := sha256.Sum256([]byte(content))
+	return fmt.Sprintf("%s/%x", author, sum[:16]), author, err
 }

@@ -51,5 +51,13 @@ assert.deepEqual([first.tokens, first.duplicate], [180, false], JSON.stringify(f
 const again = await call(there, "replace", { ...edit, old: "may terminate" });
 assert.equal(again.id, first.id, JSON.stringify(again));
 
+const bytesForOneEdit = bytesRead;
+
+const rival = await call(here, "rewrite", { doc, base: version, from, to, old: "may terminate", new: "must terminate", tokens: 90, reason: "Firmer." });
+assert.deepEqual([rival.state, rival.current?.text], ["outdated", "shall not terminate"], JSON.stringify(rival));
+await call(here, "comment", { doc, base: version, from, to, text: "Who may terminate?" });
+const { suggestions, comments } = await call(here, "review", { doc, from, to: to + 20 });
+assert.deepEqual([suggestions[0].reason, comments[0].text], ["Firmer.", "Who may terminate?"]);
+
 await Promise.all([here.close(), there.close()]);
-console.log(bytesRead);
+console.log(bytesForOneEdit);

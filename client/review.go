@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Mode says how an edit meets the changes that its author has not seen.
+type Mode string
+
+const (
+	Merge       Mode = "merge"        // It is applied at once. This is the default.
+	Suggest     Mode = "suggest"      // It waits for a person.
+	IfUnchanged Mode = "if_unchanged" // It is applied unless its words have changed since its base.
+)
+
+// State is what has become of an edit. Only one that is applied has changed the text.
+type State string
+
+const (
+	StateApplied  State = "applied"
+	StatePending  State = "pending"
+	StateOutdated State = "outdated"
+	StateRejected State = "rejected"
+)
+
+// Wording is a range of a document, and its text.
+type Wording struct {
+	From int    `json:"from"`
+	To   int    `json:"to"`
+	Text string `json:"text"`
+}
+
+// Byline says who made a suggestion or a remark, and when.
+type Byline struct {
+	ID     string    `json:"id"`
+	Author string    `json:"author"`
+	Agent  bool      `json:"agent"`
+	Time   time.Time `json:"time"`
+}
+
+// Suggestion is an edit that waits for a person.
+type Suggestion struct {
+	Byline
+	State   State            `json:"state"`
+	Reason  string           `json:"reason"`
+	Patches []SuggestedPatch `json:"patches"`
+}
+
+type SuggestedPatch struct {
+	At  int    `json:"at"`
+	Old string `json:"old"`
+	New string `json:"new"`
+}
+
+// Remark is a comment or a reply.
+type Remark struct {
+	Byline
+	Text string `json:"text"`
+}
+
+// Comment is a remark about a range, which is empty once its words are gone.
+type Comment struct {
+	Remark
+	From     int      `json:"from"`
+	To       int      `json:"to"`
+	Quote    string   `json:"quote"`
+	Resolved bool     `json:"resolved"`
+	Replies  []Remark `json:"replies"`
+}
+
+// Page is part of a list. All the pages of a list show the same version, to which their offsets refer.
+type Page[T any] struct {
+	Items   []T
+	Version string
+	Stale   bool
+}
+
+// pageHead is what the answers of all such lists have.
+type pageHead struct {
+	Version string `json:"version"`
+	Stale   bool   `json:"stale"`
+	Next    string `json:"next"`
+}
+
+func (h *pageHead) head() *pageHead { return h }
+
+// pages yields a list's pages until the last, or an error. Items takes them out of an answer of type A.
+func pages[A any, T any, P interface {
+	*A
+	head() *pageHead
+}](ctx context.Context, c *Client, doc, list string, options ReadOptions, query url.Values, items func(P) []T) iter.Seq2[Page[T], error] {
+	return func(yield func(Page[T], error) bool) {
+		answer := P(new(A))
+		err := c.look(ctx, doc, list, options, query, answer, &answer.head().Version)
+		for {
+			head := answer.head()
+			if !yield(Page[T]{items(answer), head.Version, head.Stale}, err) || err != nil || head.Next == "" {
+				return
+			}
+			next := ReadOptions{Range: options.Range, After: head.Next}.query()
+			maps.Copy(next, query)
+			answer = new(A)
+			err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + list, query: next}, answer)
+		}
+	}
+}
+
+// All gathers the items of every page.
+func All[T any](list iter.Seq2[Page[T], error]) (whole Page[T], err error) {
+	for page, err := range list {
+		if err != nil {
+			return Page[T]{}, err
+		}
+		whole = Page[T]{append(whole.Items, page.Items...), page.Version, whole.Stale || page.Stale}
+	}
+	return whole, nil
+}
+
+// Suggestions lists the undecided suggestions that begin in the options' range. Unless author is empty, it lists only theirs.
+func (c *Client) Suggestions(ctx context.Context, doc, author string, options ReadOptions) iter.Seq2[Page[Suggestion], error] {
+	type answer struct {
+		pageHead
+		Suggestions []Suggestion
+	}
+	query := url.Values{"author": {author}}
+	return pages(ctx, c, doc, "/suggestions", options, query, func(a *answer) []Suggestion { return a.Suggestions })
+}
+
+// Comments lists the comments that begin in the options' range.
+func (c *Client) Comments(ctx context.Context, doc string, options ReadOptions) iter.Seq2[Page[Comment], error] {
+	type answer struct {
+		pageHead
+		Comments []Comment
+	}
+	return pages(ctx, c, doc, "/comments", options, nil, func(a *answer) []Comment { return a.Comments })
+}
+
+// Accept applies a suggestion, at most once, and returns a version that has it. Its refusals include AlreadyDecided and WordsChanged.
+func (c *Client) Accept(ctx context.Context, doc, suggestion string) (version string, err error) {
+	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/accept", nil)
+}
+
+// Reject discards a suggestion. It refunds nothing.
+func (c *Client) Reject(ctx context.Context, doc, suggestion string) (version string, err error) {
+	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/reject", nil)
+}
+
+// NewComment is about a range of the text at Base, or else it is a reply.
+type NewComment struct {
+	// ID makes a retry harmless. The client numbers a comment that has none.
+	ID      string `json:"id"`
+	Text    string `json:"text"`
+	Base    string `json:"base,omitempty"`
+	From    int    `json:"from"`
+	To      int    `json:"to"`
+	ReplyTo string `json:"reply_to,omitempty"`
+	Author  string `json:"author,omitempty"` // only without a credential
+}
+
+// Comment adds a comment or a reply exactly once, and returns its ID.
+func (c *Client) Comment(ctx context.Context, doc string, comment NewComment) (id string, err error) {
+	if comment.ID == "" {
+		if comment.ID, err = c.NextID(ctx); err != nil {
+			return "", err
+		}
+	}
+	_, err = c.act(ctx, doc, "/comments", comment)
+	return comment.ID, err
+}
+
+// Resolve marks a comment as dealt with.
+func (c *Client) Resolve(ctx context.Context, doc, comment string) error {
+	_, err := c.act(ctx, doc, "/comments/"+url.PathEscape(comment)+"/resolve", nil)
+	return err
+}
+
+// act posts a request that makes a new version of a document, and has later reads include that.
+func (c *Client) act(ctx context.Context, doc, path string, body any) (version string, err error) {
+	ack, err := c.write(ctx, doc, "", func(node string) (ack Ack, err error) {
+		err = c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + path, body: body}, &ack)
+		return ack, err
+	})
+	return ack.Version, err
+}

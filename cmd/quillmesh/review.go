@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	var author string
+	var asJSON bool
+	flags := addClientCommand(&cobra.Command{
+		Use: "suggestions DOC", Short: "List the suggestions that wait for a decision", Args: cobra.ExactArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(c.Suggestions(ctx, args[0], author, client.ReadOptions{}), asJSON, func(s client.Suggestion) {
+			fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
+			for _, p := range s.Patches {
+				fmt.Printf("  at %d: %q becomes %q\n", p.At, p.Old, p.New)
+			}
+			if s.Reason != "" {
+				fmt.Printf("  because: %q\n", s.Reason)
+			}
+		})
+	}).Flags()
+	flags.StringVar(&author, "author", "", "only this author's")
+	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
+
+	addDecision("accept", "Accept suggestions, which changes the text", (*client.Client).Accept)
+	addDecision("reject", "Reject suggestions", (*client.Client).Reject)
+}
+
+func addDecision(verb, short string, decide func(*client.Client, context.Context, string, string) (string, error)) {
+	var author string
+	addClientCommand(&cobra.Command{
+		Use: verb + " DOC [ID...]", Short: short, Args: cobra.MinimumNArgs(1),
+	}, 10*time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
+		doc, ids := args[0], args[1:]
+		if (author == "") == (len(ids) == 0) {
+			return errors.New(`give either the IDs that "quillmesh suggestions" lists, or --all-by`)
+		}
+		if author != "" {
+			list, err := client.All(c.Suggestions(ctx, doc, author, client.ReadOptions{Fresh: true}))
+			if err != nil {
+				return err
+			}
+			for _, s := range list.Items {
+				ids = append(ids, s.ID)
+			}
+		}
+		var failures []error
+		for _, id := range ids {
+			if _, err := decide(c, ctx, doc, id); err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", id, err))
+			}
+		}
+		fmt.Printf("%d of %d %sed.\n", len(ids)-len(failures), len(ids), verb)
+		return errors.Join(failures...)
+	}).Flags().StringVar(&author, "all-by", "", "all the suggestions of this `author`")
+}
+
+func init() {
+	var asJSON bool
+	addClientCommand(&cobra.Command{
+		Use: "comments DOC", Short: "List the comments, with their replies", Args: cobra.ExactArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		return printList(c.Comments(ctx, args[0], client.ReadOptions{}), asJSON, func(comment client.Comment) {
+			resolved := map[bool]string{true: ", resolved"}[comment.Resolved]
+			fmt.Printf("%s, on %q at %d%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, resolved, comment.Text)
+			for _, reply := range comment.Replies {
+				fmt.Printf("  %s: %q\n", byline(reply.Byline), reply.Text)
+			}
+		})
+	}).Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
+
+	var on string
+	var comment client.NewComment
+	command := &cobra.Command{
+		Use: "comment DOC TEXT", Short: "Comment on some words, or reply to a comment", Args: cobra.ExactArgs(2),
+		Example: `  quillmesh comment contract --on "within 30 days" "Is this long enough?"`,
+	}
+	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		comment.Text = args[1]
+		return addComment(ctx, c, args[0], on, comment)
+	}).Flags()
+	flags.StringVar(&on, "on", "", "the `words` to comment on, which must occur once")
+	flags.StringVar(&comment.ReplyTo, "reply-to", "", "the `ID` of a comment")
+	command.MarkFlagsOneRequired("on", "reply-to")
+	command.MarkFlagsMutuallyExclusive("on", "reply-to")
+
+	addClientCommand(&cobra.Command{
+		Use: "resolve DOC ID", Short: "Mark a comment as dealt with", Args: cobra.ExactArgs(2),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		return c.Resolve(ctx, args[0], args[1])
+	})
+}
+
+func addComment(ctx context.Context, c *client.Client, doc, on string, comment client.NewComment) error {
+	if on != "" {
+		found, err := c.Search(ctx, doc, on, client.SearchOptions{MatchCase: true, Limit: 2})
+		if err != nil {
+			return err
+		}
+		if len(found.Matches) != 1 {
+			return errors.New("the words of --on must occur exactly once: check them, or quote more")
+		}
+		comment.Base, comment.From, comment.To = found.Version, found.Matches[0].From, found.Matches[0].To
+	}
+	id, err := c.Comment(ctx, doc, comment)
+	if err == nil {
+		fmt.Println(id)
+	}
+	return err
+}
+
+func byline(b client.Byline) string {
+	return fmt.Sprintf("%q by %q at %s", b.ID, b.Author, b.Time.Format(time.RFC3339))
+}
+
+// printList prints every item of a list, as a line of JSON or for a person.
+func printList[T any](list iter.Seq2[client.Page[T], error], asJSON bool, print func(T)) error {
+	stale := false
+	for page, err := range list {
+		if err != nil {
+			return err
+		}
+		stale = stale || page.Stale
+		for _, item := range page.Items {
+			if !asJSON {
+				print(item)
+			} else if err := printJSONLine(item); err != nil {
+				return err
+			}
+		}
+	}
+	if stale {
+		fmt.Fprintln(os.Stderr, "This site is stale: the list may have changed elsewhere.")
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+)
+
+func TestReviewingFromTheCommandLine(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	t.write("sale.txt", agreement)
+	t.says("", "import", "sale", "sale.txt")
+
+	t.says(`"state":"pending"`, "edit", "sale", "--id", "bot:1", "--old", "may sell", "--new", "shall sell", "--mode", "suggest", "--reason", "Firmer.")
+	t.says(`"state":"pending"`, "edit", "sale", "--id", "bot:2", "--old", "Buyer", "--new", "Purchaser", "--mode", "suggest")
+	t.says(`"state":"pending"`, "edit", "sale", "--id", "ann:1", "--old", "complain", "--new", "object", "--mode", "suggest")
+	t.says("at 16: \"may\" becomes \"shall\"\n  because: \"Firmer.\"", "suggestions", "sale")
+	t.says("2 of 2 accepted", "accept", "sale", "--all-by", "bot")
+	t.says("1 of 1 rejected", "reject", "sale", "ann:1")
+	t.refuses("already_decided", "accept", "sale", "ann:1")
+	t.says("shall sell.\n2. The Purchaser shall pay, and may complain.", "read", "sale")
+
+	id, err := t.try("comment", "sale", "--on", "shall pay", "When?")
+	t.check(err)
+	id = strings.TrimSpace(id)
+	t.says("", "comment", "sale", "--reply-to", id, "On delivery.")
+	t.says("", "resolve", "sale", id)
+	t.says("on \"shall pay\" at 45, resolved\n  \"When?\"", "comments", "sale")
+	t.says(`"text":"On delivery."`, "comments", "sale", "--json")
+}
