@@ -76,5 +76,5 @@ func policy(origins []string) string {
 	}
 	return "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; " +
 		"img-src 'self' data:; connect-src " + connect + "; base-uri 'none'; form-action 'none'; " +
-		"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types offline"
+		"frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types offline clipboard"
 }

@@ -2,13 +2,15 @@ import { showAccess } from "./pages/access";
 import { showCluster } from "./pages/cluster";
 import { connect } from "./pages/connect";
 import { showDocuments } from "./pages/documents";
-import { h } from "./pages/dom";
+import { h, trusted } from "./pages/dom";
 import { showEditor } from "./pages/editor";
 import { showPage } from "./pages/frame";
 import { showSpend } from "./pages/spend";
+import { acceptWordFiles } from "./pages/word-files";
 
 async function start(): Promise<void> {
   const visit = await connect();
+  acceptWordFiles(visit);
   const doc = location.pathname.match(/^\/d\/(.+)/)?.[1];
   if (doc) await showEditor(visit, doc);
   else if (location.pathname === "/cluster") showCluster(visit);
@@ -18,10 +20,9 @@ async function start(): Promise<void> {
 }
 
 function keepForOffline(): void {
-  type Policies = { createPolicy(name: string, rules: object): { createScriptURL(url: string): string } };
-  const policy = (window as { trustedTypes?: Policies }).trustedTypes?.createPolicy("offline", { createScriptURL: () => "/offline.js" });
+  const scriptURL = trusted("offline", "createScriptURL", () => "/offline.js");
   // Browsers offer service workers only over TLS or on loopback. Without one, everything else still works.
-  navigator.serviceWorker?.register(policy?.createScriptURL("") ?? "/offline.js").catch(() => {});
+  navigator.serviceWorker?.register(scriptURL("")).catch(() => {});
 }
 
 start().then(keepForOffline, (error) =>

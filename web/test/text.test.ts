@@ -138,7 +138,7 @@ test("undo takes back only the person's own text, even from around someone else'
   owned.type({ from: 0, to: 0, insert: "mine" });
   owned.receive({ from: 2, to: 2, insert: "THEIRS" });
   owned.receive({ from: 11, to: 11, insert: "!" });
-  owned.apply(owned.history.undo());
+  owned.apply(owned.history.undo().changes);
   assert.equal(owned.text.toString(), "THEIRS.!");
 });
 
@@ -151,7 +151,11 @@ test("undo and redo delete only what the person typed, deleted or brought back, 
       const action = random.below(4);
       if (action === 0) owned.type(change, step % 2 === 0);
       else if (action === 1) owned.receive(change);
-      else assert.ok(!owned.apply(action === 2 ? owned.history.undo() : owned.history.redo()).includes("others"), `seed ${seed}`);
+      else
+        assert.ok(
+          !owned.apply(action === 2 ? owned.history.undo().changes : owned.history.redo().changes).includes("others"),
+          `seed ${seed}`,
+        );
     }
   }
 });
@@ -168,7 +172,7 @@ test("alone, undo and redo go through exactly the texts that there were", () => 
         owned.type(owned.randomChange(random, String(step).repeat(random.below(2))));
         texts.splice(++now, Infinity, owned.text.toString());
       } else {
-        owned.apply(action === 1 ? owned.history.undo() : owned.history.redo());
+        owned.apply(action === 1 ? owned.history.undo().changes : owned.history.redo().changes);
         now = action === 1 ? Math.max(0, now - 1) : Math.min(texts.length - 1, now + 1);
       }
       assert.equal(owned.text.toString(), texts[now], `seed ${seed}`);

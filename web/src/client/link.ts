@@ -5,6 +5,7 @@ export type Query = Record<string, string | number | boolean | undefined>;
 export interface Call {
   method?: string;
   query?: Query;
+  /** Sent as JSON, unless it is a file. */
   body?: unknown;
   /** How long the node may stay silent. */
   patienceMs?: number;
@@ -13,6 +14,8 @@ export interface Call {
 
 /** A node answers every request within 5 seconds. */
 const answerMs = 6000;
+/** A whole file has this long to go either way. */
+const fileMs = 120_000;
 
 /** The way to one node, for as long as it is the one in use. */
 export class Link {
@@ -32,26 +35,14 @@ export class Link {
   /** Yields the answer as it arrives. Patience runs out only on silence, so a slow line can still fetch 3 MB. */
   async *stream(path: string, call: Call = {}, signal?: AbortSignal): AsyncGenerator<string> {
     const stop = new AbortController();
-    const body = call.body === undefined ? undefined : JSON.stringify(call.body);
     let timer: ReturnType<typeof setTimeout> | undefined;
     const allow = (ms: number) => {
       clearTimeout(timer);
       timer = setTimeout(() => stop.abort(new Error(`${this.node.url} does not answer`)), ms);
     };
     try {
-      allow(answerMs);
-      const response = await fetch(this.url(path, call.query), {
-        method: call.method ?? (body ? "POST" : "GET"),
-        headers: {
-          ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
-          ...(body && { "Content-Type": "application/json" }),
-        },
-        body,
-        cache: "no-store",
-        keepalive: call.keepalive,
-        signal: AbortSignal.any([stop.signal, this.signal, signal].filter((s) => s !== undefined)),
-      });
-      if (!response.ok) throw await toProblem(response);
+      allow(call.body instanceof Blob ? fileMs : answerMs);
+      const response = await this.request(path, call, [stop.signal, signal]);
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       while (reader) {
@@ -66,6 +57,28 @@ export class Link {
       clearTimeout(timer);
       stop.abort();
     }
+  }
+
+  async file(path: string, call: Call = {}): Promise<Blob> {
+    return (await this.request(path, call, [AbortSignal.timeout(fileMs)])).blob();
+  }
+
+  private async request(path: string, call: Call, signals: (AbortSignal | undefined)[]): Promise<Response> {
+    const json = call.body === undefined || call.body instanceof Blob ? undefined : JSON.stringify(call.body);
+    const body = json ?? (call.body as Blob | undefined);
+    const response = await fetch(this.url(path, call.query), {
+      method: call.method ?? (body ? "POST" : "GET"),
+      headers: {
+        ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
+        ...(json && { "Content-Type": "application/json" }),
+      },
+      body,
+      cache: "no-store",
+      keepalive: call.keepalive,
+      signal: AbortSignal.any([this.signal, ...signals].filter((s) => s !== undefined)),
+    });
+    if (!response.ok) throw await toProblem(response);
+    return response;
   }
 
   private url(path: string, query: Query = {}): URL {

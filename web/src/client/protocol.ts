@@ -43,7 +43,7 @@ export interface Reading extends Snapshot, Status {
 export interface ChangeEvent {
   version: string;
   /** An edit without an ID is a catch-up: the sum of any number of edits. */
-  edits: { id?: string; patches: Patch[] | null }[];
+  edits: { id?: string; patches: Patch[] | null; structure?: boolean }[];
 }
 
 export interface CatchUpRequest {

@@ -3,7 +3,7 @@ import type { Overlap } from "../sync/overlap";
 import type { SetAside } from "../sync/set-aside";
 import { type Draft, Sync } from "../sync/sync";
 import { type Client, pause } from "./client";
-import type { Ack, CatchUp, CatchUpRequest, Cursor, Snapshot, Status, WatchEvent } from "./protocol";
+import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Snapshot, Status, WatchEvent } from "./protocol";
 import { isRefusal, isUnknownVersion } from "./protocol";
 
 /** What a session needs from the page that shows it. */
@@ -18,6 +18,8 @@ export interface Host {
   keep(draft: Draft | undefined): void;
   /** Calls `flush` soon. Events wait for it, so that a burst costs one redraw. */
   schedule(flush: () => void): void;
+  /** Is told of the edits that the view has taken in. One without an ID stands for any number of edits. */
+  heard?(edits: ChangeEvent["edits"]): void;
   cursor?(cursor: Cursor): void;
 }
 
@@ -195,6 +197,7 @@ export class Session {
       });
     }
     this.heard = performance.now();
+    host.heard?.([{ patches: null }]);
     this.keep();
   }
 
@@ -233,6 +236,7 @@ export class Session {
       const merge = this.sync.receive(event.data);
       changes.push(merge.changes);
       if (merge.overlaps.length > 0) this.host.show(changes.splice(0).flat(), merge.overlaps);
+      if (!this.sync.adrift) this.host.heard?.(event.data.edits);
       this.live = true;
     }
     this.host.show(changes.flat(), []);

@@ -1,9 +1,13 @@
-import type { Session } from "../client";
+import type { ChangeEvent, Session } from "../client";
+import { pause } from "../client/client";
 import type { Query } from "../client/link";
 import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
 import type { Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import { inNextLull } from "./lull";
+
+const savingPatienceMs = 3000;
 
 /** An answer of the API, and how to turn its offsets into positions in the view. Do that before the next `await`. */
 export interface Placed<T> {
@@ -17,6 +21,8 @@ export class Desk {
   readonly tools = h("nav", { "aria-label": "Tools" });
   /** What stands to the right of the text or, on a narrow screen, below it. */
   readonly panels = h("div", { class: "panels" });
+
+  private editListeners: ((edits: ChangeEvent["edits"]) => void)[] = [];
 
   constructor(
     readonly view: TextView,
@@ -44,6 +50,25 @@ export class Desk {
       return !panel.hidden;
     };
     return this.addButton(label, toggle, false);
+  }
+
+  /** The listener gets the stream's edits as the view takes them in. One without an ID stands for any number of edits. */
+  onEdits(listener: (edits: ChangeEvent["edits"]) => void): void {
+    this.editListeners.push(listener);
+  }
+
+  hear(edits: ChangeEvent["edits"]): void {
+    for (const listener of this.editListeners) listener(edits);
+  }
+
+  /** Waits a little for the typing, and whatever else is `unsaved`, to be saved. If it is not, it tells the person so. */
+  async whenSaved(unsaved: () => boolean): Promise<boolean> {
+    const { sync } = this.session;
+    for (const deadline = performance.now() + savingPatienceMs; performance.now() < deadline; await pause(20)) {
+      if (sync.settled && !sync.adrift && !unsaved()) return true;
+    }
+    tell("That needs a connection. Try again when everything is saved.");
+    return false;
   }
 
   /** Does some work so often, between keystrokes, while the page can be seen. */

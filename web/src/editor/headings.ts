@@ -6,6 +6,8 @@ export interface Heading {
   rank: number;
   /** The "#" marks or the clause number, with the space around them. */
   lead: string;
+  /** The clause number, whether it is typed or computed. */
+  label: string;
   title: string;
 }
 
@@ -18,7 +20,7 @@ export function parseHeading(line: string, from: number): Heading | undefined {
   if (!match) return undefined;
   const [lead, marks, clause] = match;
   const rank = marks ? marks.length : firstClauseRank - 1 + clause.split(".").filter(Boolean).length;
-  return { from, rank, lead, title: line.slice(lead.length, lead.length + 80) };
+  return { from, rank, lead, label: clause ?? "", title: line.slice(lead.length, lead.length + 80) };
 }
 
 // Untouched blocks outlive an edit, so only the changed ones are read again.

@@ -13,7 +13,11 @@ export class Indicator {
   /** Whether the browser had room for the unsaved text. */
   stored = true;
 
-  constructor(private session: Session) {}
+  /** `formatting` says whether there is formatting on its way, which is kept only in this page. */
+  constructor(
+    private session: Session,
+    private formatting: () => boolean,
+  ) {}
 
   refresh(): void {
     const [state, headline, detail] = this.describe();
@@ -24,12 +28,14 @@ export class Indicator {
 
   private describe(): [State, string, string] {
     const { client, sync, refusal, stalenessMs, silentMs } = this.session;
-    const kept = this.stored ? "Your changes are kept on this computer" : "Keep this page open: your changes are too large to store";
+    const unsaved = sync.unsaved || this.formatting();
+    const danger = this.formatting() ? "your formatting is not stored" : !this.stored && "your changes are too large to store";
+    const kept = danger ? `Keep this page open: ${danger}` : "Your changes are kept on this computer";
     const site = siteName(client.link.node.site);
-    if (refusal) return ["refused", sync.unsaved ? "Not saved" : "Disconnected", refusal.message];
+    if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];
     if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
-    if (silentMs > 2500) return ["offline", "Offline", sync.unsaved ? kept : "You can keep typing"];
-    if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, sync.unsaved ? kept : `${site} cannot hear the other sites`];
-    return sync.unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];
+    if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
+    if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];
+    return unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];
   }
 }

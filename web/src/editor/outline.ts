@@ -1,6 +1,6 @@
 import { h } from "../pages/dom";
 import type { TextView } from "../view/text-view";
-import { firstClauseRank, type Heading, headings } from "./headings";
+import type { Heading } from "./headings";
 
 interface Row extends Heading {
   depth: number;
@@ -23,12 +23,15 @@ export class Outline {
   /** The row that has the focus, or gets it from Tab. The outline is one stop, and the arrow keys move within it. */
   private focused = 0;
 
-  constructor(private view: TextView) {}
+  constructor(
+    private view: TextView,
+    private headings: () => Heading[],
+  ) {}
 
   refresh(): void {
     const { view, dom } = this;
     const top = view.text.lineAt(view.positionNearTop).from;
-    this.rows = openRows(headings(view.text), top);
+    this.rows = openRows(this.headings(), top);
     this.list.style.height = `${this.rows.length * rowHeight}px`;
 
     const current = this.rows.findLastIndex((row) => row.from <= top);
@@ -53,13 +56,13 @@ export class Outline {
   private draw(): void {
     const first = Math.max(0, Math.floor(this.dom.scrollTop / rowHeight) - 10);
     const rows = this.rows.slice(first, first + Math.ceil(this.dom.clientHeight / rowHeight) + 20);
-    const key = JSON.stringify([first, this.current, this.focused, rows.map((row) => [row.lead, row.title, row.depth])]);
+    const key = JSON.stringify([first, this.current, this.focused, rows.map((row) => [row.label, row.title, row.depth])]);
     if (key === this.drawn) return;
     this.drawn = key;
     const hadFocus = this.dom.contains(document.activeElement);
     this.list.replaceChildren(...rows.map((row, i) => this.button(row, first + i)));
     if (hadFocus) this.list.querySelector<HTMLElement>("[tabindex='0']")?.focus({ preventScroll: true });
-    if (rows.length === 0) this.list.append(h("p", { class: "empty" }, "Lines that begin with # or a clause number appear here."));
+    if (rows.length === 0) this.list.append(h("p", { class: "empty" }, "Headings and numbered clauses appear here."));
   }
 
   private button(row: Row, index: number): HTMLElement {
@@ -71,13 +74,13 @@ export class Outline {
       "aria-current": index === this.current && "location",
       onclick: () => this.go(row, index),
     };
-    return h("button", attributes, row.rank >= firstClauseRank && h("b", {}, row.lead.trim()), row.title);
+    return h("button", attributes, row.label !== "" && h("b", {}, row.label), row.title);
   }
 
   /** The text may have moved since the row was drawn, so the heading is looked up again. */
   private go(row: Row, index: number): void {
     const near = this.rows[index]?.from ?? row.from;
-    const alike = headings(this.view.text).filter((heading) => heading.lead === row.lead && heading.title === row.title);
+    const alike = this.headings().filter((heading) => heading.label === row.label && heading.title === row.title);
     const from = alike.sort((a, b) => Math.abs(a.from - near) - Math.abs(b.from - near))[0]?.from ?? Math.min(near, this.view.text.length);
     this.view.select(from, from, "start");
     this.view.focus();

@@ -2,6 +2,7 @@ import { draftKeys } from "../editor/drafts";
 import { displayName, mayEdit, signOut, type Visit } from "./connect";
 import { h } from "./dom";
 import { showPage } from "./frame";
+import { chooseWordFile } from "./word-files";
 import { slug } from "./words";
 
 /** The list of documents, a page at a time. */
@@ -38,7 +39,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
   await load();
 }
 
-function creator({ client }: Visit): HTMLElement {
+function creator(visit: Visit): HTMLElement {
   const input = h("input", { placeholder: "Name of a new document", "aria-label": "Name of a new document", required: true });
   input.oninput = () => input.setCustomValidity("");
   async function onsubmit(event: Event): Promise<void> {
@@ -46,12 +47,13 @@ function creator({ client }: Visit): HTMLElement {
     try {
       const name = slug(input.value);
       if (name === "") throw new Error("A name needs at least one Latin letter or digit.");
-      await client.create(name);
+      await visit.client.create(name);
       location.assign(`/d/${name}`);
     } catch (error) {
       input.setCustomValidity((error as Error).message);
       input.reportValidity();
     }
   }
-  return h("form", { class: "row", onsubmit }, input, h("button", { class: "primary" }, "Create"));
+  const opener = h("button", { type: "button", onclick: () => chooseWordFile(visit) }, "Open a Word file…");
+  return h("form", { class: "row", onsubmit }, input, h("button", { class: "primary" }, "Create"), opener);
 }

@@ -28,3 +28,10 @@ export const setting = (name: string) => document.querySelector<HTMLMetaElement>
 export function setText(element: Element, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
+
+/** Makes one of the Trusted Types policies that the page's security policy names. Without Trusted Types, the rule applies all the same. */
+export function trusted(name: string, kind: "createHTML" | "createScriptURL", rule: (input: string) => string): (input: string) => string {
+  type Policies = { createPolicy(name: string, rules: object): Record<string, typeof rule> };
+  const policy = (globalThis as { trustedTypes?: Policies }).trustedTypes?.createPolicy(name, { [kind]: rule });
+  return policy ? (input) => policy[kind](input) : rule;
+}

@@ -12,6 +12,9 @@ import { Review } from "../editor/review";
 import { SetAsidePanel } from "../editor/set-aside";
 import { plainParagraph } from "../editor/typography";
 import { Versions } from "../editor/versions";
+import { StructureTools } from "../structure";
+import { noStyles } from "../structure/looks";
+import type { Styles } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
 import { type Layout, TextView } from "../view/text-view";
@@ -24,7 +27,8 @@ import { shareButton } from "./sharing";
 const deletionRunMs = 600;
 
 export async function showEditor(visit: Visit, doc: string): Promise<void> {
-  new EditorPage(visit, doc, await open(visit, doc)).start();
+  const styles = visit.client.call<Styles>(`/v1/docs/${doc}/styles`).catch(() => noStyles);
+  await new EditorPage(visit, doc, await open(visit, doc)).start(styles);
 }
 
 /** Puts the editor's parts together, and hosts their session. */
@@ -33,6 +37,7 @@ class EditorPage implements Host {
   private view: TextView;
   private desk: Desk;
   private find: Find;
+  private structure: StructureTools;
   private indicator: Indicator;
   private outline: Outline;
   private presence: Presence;
@@ -54,8 +59,9 @@ class EditorPage implements Host {
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.desk = new Desk(this.view, this.session);
     this.find = new Find(this.view);
-    this.indicator = new Indicator(this.session);
-    this.outline = new Outline(this.view);
+    this.structure = new StructureTools(this.desk, visit);
+    this.indicator = new Indicator(this.session, () => this.structure.unsaved);
+    this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.desk);
     this.review = new Review(this.view);
@@ -63,12 +69,13 @@ class EditorPage implements Host {
     this.versions = new Versions(this.session, mayEdit(visit.me));
   }
 
-  start(): void {
+  async start(styles: Promise<Styles>): Promise<void> {
     const { session, view, desk, doc } = this;
     document.title = `${doc} · Quillmesh`;
     desk.panels.append(this.setAside.dom, this.review.dom);
     this.addTools();
-    const column = h("div", { class: "column" }, this.find.dom, view.dom);
+    await this.structure.start(styles);
+    const column = h("div", { class: "column" }, this.structure.dom, this.find.dom, view.dom);
     document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, desk.panels));
     view.focus();
     this.resumeDraft();
@@ -83,7 +90,7 @@ class EditorPage implements Host {
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
-    addEventListener("beforeunload", (event) => this.indicator.stored || event.preventDefault());
+    addEventListener("beforeunload", (event) => (this.indicator.stored && !this.structure.unsaved) || event.preventDefault());
     finishDrafts(this.visit, doc, this.opened.key, session.author!, {
       overlaps: (overlaps) => this.review.add(overlaps),
       adopt: (changes) => {
@@ -101,6 +108,7 @@ class EditorPage implements Host {
 
   startOver(text: string): void {
     this.view.startOver(text);
+    this.structure.startOver();
     this.review.clear();
   }
 
@@ -119,6 +127,8 @@ class EditorPage implements Host {
   schedule(flush: () => void): void {
     inNextLull(() => this.guard(flush));
   }
+
+  heard: Host["heard"] = (edits) => this.desk.hear(edits);
 
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
 
@@ -169,6 +179,7 @@ class EditorPage implements Host {
       void this.authors.refresh();
       return this.view.dom.classList.toggle("with-authors", this.authors.shown);
     };
+    desk.addButton("Outline", () => this.outline.dom.classList.toggle("asked"), false).classList.add("outline-switch");
     desk.addButton("Find", () => this.find.open());
     desk.addButton("Authors", flipAuthors, false);
     desk.addPanel("Versions", versions.dom, () => versions.refresh());

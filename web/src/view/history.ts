@@ -3,9 +3,26 @@
 
 import type { Change } from "../sync/change";
 import type { FlatText } from "./flat-text";
+import type { Range } from "./positions";
+
+/** A step that changes no characters, such as formatting. */
+export interface Action {
+  undo(): void;
+  redo(): void;
+}
+
+/** Gives a text that has been brought back, at a position, the look that it had. */
+export type Restorer = (position: number) => void;
+
+/** Sorted changes for the caller to make, and what to call once it has. */
+export interface Travel {
+  changes: Change[];
+  finish(): void;
+}
 
 interface Step {
   undone: boolean;
+  action?: Action;
 }
 
 interface Piece {
@@ -14,6 +31,7 @@ interface Piece {
   removed?: Step;
   /** Present while the piece is hidden. */
   text?: string;
+  restore?: Restorer;
 }
 
 const mostSteps = 200;
@@ -26,7 +44,10 @@ export class History {
   private steps: Step[] = [];
 
   /** The caller changes `text`, after it has told the history. */
-  constructor(private text: FlatText) {
+  constructor(
+    private text: FlatText,
+    private remember: (range: Range) => Restorer | undefined = () => undefined,
+  ) {
     this.pieces = [{ length: text.length }];
   }
 
@@ -40,11 +61,16 @@ export class History {
       let at = from;
       for (const piece of this.pieces.slice(start, end).filter(shown)) {
         piece.removed = step;
-        piece.text = this.text.slice(at, (at += piece.length));
+        this.hide(piece, at);
+        at += piece.length;
       }
       this.pieces.splice(start, 0, { length: insert.length, added: step });
     }
     this.tidy();
+  }
+
+  recordAction(action: Action): void {
+    this.begin().action = action;
   }
 
   /** Takes in others' changes, each to the result of the one before. What they deleted never comes back. */
@@ -58,36 +84,48 @@ export class History {
     }
   }
 
-  /** The sorted changes that take back the last step. The caller makes them. */
-  undo(): Change[] {
+  undo(): Travel {
     return this.flip(this.steps.findLast((step) => !step.undone));
   }
 
-  redo(): Change[] {
+  redo(): Travel {
     return this.flip(this.steps.find((step) => step.undone));
   }
 
-  private flip(step: Step | undefined): Change[] {
-    if (!step) return [];
-    step.undone = !step.undone;
+  private flip(step: Step | undefined): Travel {
+    if (step) step.undone = !step.undone;
     const changes: Change[] = [];
-    let at = 0;
+    const restored: [Restorer, number][] = [];
+    let [before, after] = [0, 0];
     for (const piece of this.pieces) {
-      const from = at;
-      at += shown(piece);
+      const from = before;
+      before += shown(piece);
       const belongsHidden = !!piece.added?.undone || (!!piece.removed && !piece.removed.undone);
-      if (belongsHidden === !shown(piece)) continue;
-      if (changes.at(-1)?.to !== from) changes.push({ from, to: from, insert: "" });
-      changes.at(-1)!.to = at;
-      changes.at(-1)!.insert += piece.text ?? "";
-      piece.text = belongsHidden ? this.text.slice(from, at) : undefined;
+      if (belongsHidden !== !shown(piece)) {
+        if (changes.at(-1)?.to !== from) changes.push({ from, to: from, insert: "" });
+        changes.at(-1)!.to = before;
+        changes.at(-1)!.insert += piece.text ?? "";
+        if (piece.restore) restored.push([piece.restore, after]);
+        if (belongsHidden) this.hide(piece, from);
+        else piece.text = piece.restore = undefined;
+      }
+      after += shown(piece);
     }
-    return changes;
+    const finish = () => {
+      for (const [restore, position] of restored) restore(position);
+      step?.action?.[step.undone ? "undo" : "redo"]();
+    };
+    return { changes, finish };
+  }
+
+  private hide(piece: Piece, from: number): void {
+    piece.text = this.text.slice(from, from + piece.length);
+    piece.restore = this.remember({ from, to: from + piece.length });
   }
 
   /** Starts a step. Those that were undone can no longer be redone, and the oldest can no longer be undone. */
   private begin(): Step {
-    const step = { undone: false };
+    const step: Step = { undone: false };
     this.steps = [...this.steps.filter((other) => !other.undone), step].slice(-mostSteps);
     const kept = new Set<Step | undefined>(this.steps);
     this.pieces = this.pieces.filter((piece) => shown(piece) || (kept.has(piece.removed) && !piece.added?.undone));

@@ -3,6 +3,7 @@
 // checks spelling as it does so.
 
 import { keydownHandler } from "prosemirror-keymap";
+import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
 import { Places } from "./places";
 import type { Range, Side } from "./positions";
@@ -15,6 +16,9 @@ export type Keys = Record<string, () => unknown>;
 export function keyHandler(keys: Keys): (view: EditorView, event: KeyboardEvent) => boolean {
   return keydownHandler(Object.fromEntries(Object.entries(keys).map(([name, run]) => [name, () => run() !== false])));
 }
+
+/** From the last cell, Tab leaves the text. */
+export const tableKeys = keydownHandler({ Tab: goToNextCell(1), "Shift-Tab": goToNextCell(-1) });
 
 function erase(view: TextView, side: Side, unit: "character" | "word"): void {
   const { from, to } = view.selection;

@@ -24,12 +24,13 @@ export const schema = new Schema({
     },
     gap: { atom: true, selectable: false, attrs: { length: {}, height: {} }, toDOM: () => ["div"] },
     text: { group: "inline" },
+    line_break: { group: "inline", inline: true, selectable: false, toDOM: () => ["br"] },
     table: {
       ...tables.table,
-      attrs: { widths: { default: [] } },
+      attrs: { attributes, widths: { default: [] } },
       toDOM: (node) => {
         const columns = node.attrs.widths.map((width: string) => ["col", { style: `width: ${width}` }]);
-        return ["table", ["colgroup", ...columns], ["tbody", 0]];
+        return ["table", node.attrs.attributes, ["colgroup", ...columns], ["tbody", 0]];
       },
     },
     table_row: { ...tables.table_row, content: "table_cell*" },
@@ -50,7 +51,7 @@ export interface Run {
 }
 
 /** Characters that would be invisible, reorder their neighbours or be altered by the browser. */
-const special = /[\0-\x08\x0a-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028\u2029\u202a-\u202e\u2066-\u2069\ufeff\ufff9-\ufffb]/g;
+const special = /[\0-\x08\x0c-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028\u2029\u202a-\u202e\u2066-\u2069\ufeff\ufff9-\ufffb]/g;
 const standIn = (character: string) => (character < " " ? String.fromCharCode(0x2400 + character.charCodeAt(0)) : "•");
 
 /** The position at which a line's line end begins. A CR before the LF is part of it. */
@@ -66,7 +67,9 @@ export function paragraphNode(line: Line, textLength: number, attributes: Attrib
   let done = line.from;
   const addUpTo = (position: number, marks?: Mark[]) => {
     const to = Math.min(position, end);
-    if (to > done) content.push(schema.text(text.slice(done - line.from, to - line.from), marks));
+    for (const [part] of text.slice(done - line.from, Math.max(done, to) - line.from).matchAll(/\v|[^\v]+/g)) {
+      content.push(part === "\v" ? schema.nodes.line_break.create(null, null, marks) : schema.text(part, marks));
+    }
     done = Math.max(done, to);
   };
   for (const run of runs) {

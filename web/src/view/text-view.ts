@@ -6,8 +6,8 @@ import { type Change, growth, snap } from "../sync/change";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { FlatText, type Line } from "./flat-text";
-import { History } from "./history";
-import { inputHandlers, keyHandler, type Keys, standardKeys } from "./input";
+import { type Action, History, type Restorer, type Travel } from "./history";
+import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range } from "./positions";
 import { type Alignment, Scroller } from "./scroller";
@@ -22,6 +22,8 @@ export interface Layout {
   widen?(range: Range): Range;
   /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
   restrict?(changes: Change[]): Change[];
+  /** Notes how a range that is about to be deleted looks, for undo. */
+  remember?(range: Range): Restorer | undefined;
   /** Adds to the plain text that is being copied. */
   copy?(data: DataTransfer): void;
   /** Reports whether it has dealt with what is pasted. */
@@ -57,7 +59,7 @@ export class TextView {
   private decorations = new Decorations();
   private followers: Follower[] = [];
   private selectionListeners: (() => void)[] = [];
-  private keyHandlers = [keyHandler(standardKeys(this))];
+  private keyHandlers = [tableKeys, keyHandler(standardKeys(this))];
   private selected: Selection = { anchor: 0, head: 0 };
   private window = new TextWindow();
   private drawTimer?: ReturnType<typeof setTimeout>;
@@ -75,7 +77,7 @@ export class TextView {
     private typed: (changes: Change[]) => void,
   ) {
     this.text = new FlatText(text);
-    this.history = new History(this.text);
+    this.history = this.newHistory();
     const attributes = { role: "textbox", "aria-multiline": "true", "aria-label": "Document", tabindex: "0", spellcheck: "true" };
     this.canvas = new Canvas(this.dom, this.decorations, {
       attributes: { ...attributes, "aria-readonly": String(!editable) },
@@ -144,7 +146,7 @@ export class TextView {
   }
 
   select(anchor: number, head = anchor, scroll?: Alignment): void {
-    this.selected = { anchor: this.cursorAt(anchor), head: this.cursorAt(head) };
+    this.selected = { anchor, head };
     if (scroll) this.scrollTo(this.selected.head, scroll);
     else this.keepingPlace(() => this.draw());
     this.announceSelection();
@@ -182,6 +184,12 @@ export class TextView {
     this.replace(this.selectedRanges, insert);
   }
 
+  /** Makes something that changed no characters a step of undo. */
+  addStep(action: Action): void {
+    this.lastKey = undefined;
+    this.history.recordAction(action);
+  }
+
   undo(): void {
     this.travel(this.history.undo());
   }
@@ -207,7 +215,7 @@ export class TextView {
     // The cursor is no longer by the words that the person put it by, so their next key must not land there.
     this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
-    this.history = new History(this.text);
+    this.history = this.newHistory();
     this.select(cursor, cursor, "center");
   }
 
@@ -294,10 +302,14 @@ export class TextView {
     this.lastKey = { kind, cursor: from + insert.length, time };
   }
 
-  private travel(changes: Change[]): void {
-    if (changes.length === 0) return;
+  private newHistory(): History {
+    return new History(this.text, (range) => this.layout.remember?.(range));
+  }
+
+  private travel({ changes, finish }: Travel): void {
     this.lastKey = undefined;
-    this.applyOwn(changes);
+    if (changes.length > 0) this.applyOwn(changes);
+    finish();
     this.scrollTo(this.selected.head, "nearest");
   }
 
@@ -319,12 +331,6 @@ export class TextView {
 
   private announceSelection(): void {
     for (const listener of this.selectionListeners) listener();
-  }
-
-  /** The nearest position that is in the text, and not inside a CR LF. */
-  private cursorAt(position: number): number {
-    const clamped = Math.max(0, Math.min(position, this.text.length));
-    return this.text.slice(clamped - 1, clamped + 1) === "\r\n" && clamped > 0 ? clamped - 1 : clamped;
   }
 
   /** Draws the text around the screen, if too little of it is. */
@@ -368,6 +374,8 @@ export class TextView {
     if (this.composing) return;
     const blocks = ({ from, to }: Range) => this.layout.blocks(this.text.lines(from, to), this.text);
     this.canvas.draw(this.ranges(), blocks, this.selected, base);
+    // A key acts on the selection that the person sees, which cannot be everywhere: inside a CR LF, for one.
+    this.selected = toFlatSelection(this.canvas.view.state);
   }
 }
 

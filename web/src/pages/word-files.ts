@@ -1,0 +1,59 @@
+// Word files in and out of the browser.
+
+import { isRefusal } from "../client";
+import { mayEdit, type Visit } from "./connect";
+import { h } from "./dom";
+import { tell } from "./frame";
+import { slug } from "./words";
+
+const mostNamesakes = 20;
+
+/** Lets a Word file be dropped anywhere on the page. It becomes a new document. */
+export function acceptWordFiles(visit: Visit): void {
+  const hasFiles = (event: DragEvent) => !!event.dataTransfer?.types.includes("Files");
+  addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
+  addEventListener("drop", (event) => {
+    const [file] = event.dataTransfer?.files ?? [];
+    if (!file) return;
+    event.preventDefault();
+    void openWordFile(visit, file);
+  });
+}
+
+export function chooseWordFile(visit: Visit): void {
+  const input: HTMLInputElement = h("input", { type: "file", accept: ".docx", onchange: () => openWordFile(visit, input.files![0]) });
+  input.click();
+}
+
+async function openWordFile(visit: Visit, file: File): Promise<void> {
+  if (!mayEdit(visit.me)) return tell("Your credential does not let you add documents.");
+  if (!/\.docx$/i.test(file.name)) return tell(`${file.name} is not a Word file. Save it as .docx first.`);
+  tell(`Reading ${file.name}…`);
+  try {
+    location.assign(`/d/${await importFile(visit, file)}`);
+  } catch (error) {
+    tell(`${file.name} could not be opened: ${(error as Error).message}`);
+  }
+}
+
+/** A file never replaces a document. If its name is taken, it gets a number. */
+async function importFile({ client }: Visit, file: File): Promise<string> {
+  const base = slug(file.name.replace(/\.docx$/i, "")).slice(0, 120) || "document";
+  for (let n = 1; ; n++) {
+    const name = n === 1 ? base : `${base}-${n}`;
+    try {
+      await client.call(`/v1/docs/${name}/docx`, { method: "PUT", body: file });
+      return name;
+    } catch (error) {
+      if (!isRefusal(error) || error.code !== "exists" || n === mostNamesakes) throw error;
+    }
+  }
+}
+
+/** The file has at least what `version` has. A clean one has no tracked changes and no comments. */
+export async function downloadWordFile({ client }: Visit, doc: string, version: string, clean: boolean): Promise<void> {
+  const file = await client.link.file(`/v1/docs/${doc}/docx`, { query: { after: version, clean: clean || undefined } });
+  const href = URL.createObjectURL(file);
+  h("a", { href, download: `${doc}${clean ? " (clean)" : ""}.docx` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,48 @@
+import type { Desk } from "../editor/desk";
+import { type Heading, headings } from "../editor/headings";
+import { movePosition } from "../view/positions";
+import type { OutlinePage } from "./protocol";
+import type { Structured } from "./structured";
+
+/** An outline reads the whole document, so a long one is asked for less often. */
+const leastMs = 1000;
+const unitsPerMs = 300;
+const mostHeadings = 10_000;
+
+/** The outline's headings. Only the cluster knows those of a document with structure; a plain text's are read here. */
+export class Clauses {
+  private known?: Heading[];
+  private askedAt = -Infinity;
+  private renumberings = -1;
+
+  constructor(
+    private desk: Desk,
+    private structured: Structured,
+  ) {
+    desk.view.follow((changes) => {
+      for (const heading of this.known ?? []) heading.from = movePosition(heading.from, changes, -1);
+    });
+  }
+
+  list(): Heading[] {
+    if (this.structured.hasStructure || this.known) void this.refresh();
+    return this.known ?? (this.structured.looks.styles.word ? [] : headings(this.desk.view.text));
+  }
+
+  private async refresh(): Promise<void> {
+    const { renumberings } = this.structured.feed;
+    const isDue = performance.now() - this.askedAt > leastMs + this.desk.view.text.length / unitsPerMs;
+    if (!isDue || renumberings === this.renumberings) return;
+    this.askedAt = performance.now();
+    const placed = await this.desk.read<OutlinePage>("outline", undefined, { limit: mostHeadings });
+    if (!placed) return;
+    this.renumberings = renumberings;
+    this.known = (placed.answer.headings ?? []).map(({ level, title, from, label = "" }) => ({
+      from: placed.position(from),
+      rank: level,
+      lead: "",
+      label,
+      title,
+    }));
+  }
+}

@@ -1,0 +1,160 @@
+import { type Change, growth, snap } from "../sync/change";
+import type { FlatText } from "../view/flat-text";
+import { lastIndex, movePosition, moveRange, type Range } from "../view/positions";
+import type { Cell, Embedded, Field, Operation, ParagraphFormat, Run, Settings, Structure, Table, TextFormat } from "./protocol";
+
+/** A paragraph's properties. They belong to its LF, at `end`. */
+export interface Properties {
+  end: number;
+  label?: string;
+  format: ParagraphFormat;
+  cells: Cell[];
+}
+
+/** Stands for a clause number until the cluster has worked it out. */
+const unknownLabel = "…";
+
+/**
+ * The structure of a stretch of the text, in the view's positions. Between two answers of the cluster it follows
+ * the text by the cluster's own rules, roughly: it is only drawn, and the next answer replaces it.
+ */
+export class StructureExcerpt {
+  range: Range = { from: 0, to: -1 };
+  paragraphs: Properties[] = [];
+  runs: Run[] = [];
+  fields: Field[] = [];
+  objects: Embedded[] = [];
+  tables = new Map<string, Table>();
+
+  constructor(private text: FlatText) {}
+
+  /** Takes in consecutive pages of one answer. `position` puts an offset before any unsaved text there. */
+  load(pages: Structure[], position: (offset: number) => number): this {
+    const { text } = this;
+    const paragraphs = pages.flatMap((page) => page.paragraphs ?? []);
+    if (paragraphs.length === 0) return this;
+    const afterUnsaved = (offset: number) => {
+      if (offset >= pages[0].length) return text.length;
+      const [before, next] = [position(offset), position(offset + 1)];
+      return next - before <= 1 ? before : before + snap(text.slice(before, next), next - before - 1);
+    };
+    this.range = { from: position(paragraphs[0].from), to: afterUnsaved(paragraphs.at(-1)!.to) };
+    for (const { from, to, label, format = {}, runs, fields, objects, cells = [] } of paragraphs) {
+      for (const run of runs ?? []) {
+        this.runs.push({ ...run, from: run.from === from ? position(from) : afterUnsaved(run.from), to: afterUnsaved(run.to) });
+      }
+      for (const field of fields ?? []) {
+        const target_at = field.target_at === undefined ? undefined : position(field.target_at);
+        this.fields.push({ ...field, from: afterUnsaved(field.from), to: position(field.to), target_at });
+      }
+      for (const object of objects ?? []) this.objects.push({ ...object, at: position(object.at) });
+      const endIsDeleted = to < pages[0].length && position(to + 1) === position(to);
+      if (!endIsDeleted) this.paragraphs.push({ end: afterUnsaved(to), label, format, cells });
+    }
+    for (const [id, table] of pages.flatMap((page) => Object.entries(page.tables ?? {}))) {
+      this.tables.set(id, { ...table, from: position(table.from), to: afterUnsaved(table.to) });
+    }
+    this.splitAtLineEnds();
+    return this;
+  }
+
+  /** Whether there is anything here but plain text. */
+  get isFormatted(): boolean {
+    return this.runs.length > 0 || this.paragraphs.some((paragraph) => paragraph.label || paragraph.cells.length > 0);
+  }
+
+  covers({ from, to }: Range): boolean {
+    return this.range.from <= from && to <= this.range.to;
+  }
+
+  paragraphAt(position: number): Properties | undefined {
+    return position < this.range.from ? undefined : this.paragraphs[this.indexAt(position)];
+  }
+
+  /** The paragraphs that have a character in a range, or the one at an empty range, each with its start. */
+  paragraphsIn({ from, to }: Range): (Properties & { start: number })[] {
+    const first = this.indexAt(from);
+    const found = this.paragraphs.slice(first, this.indexAt(Math.max(from, to - 1)) + 1);
+    return found.map((paragraph, i) => ({ ...paragraph, start: (this.paragraphs[first + i - 1]?.end ?? this.range.from - 1) + 1 }));
+  }
+
+  /** Runs that cover a range exactly. Where the text has no formatting of its own, the format is empty. */
+  runsIn({ from, to }: Range): Run[] {
+    const found: Run[] = [];
+    let done = from;
+    const addUpTo = (end: number, format: TextFormat) => {
+      if (Math.min(end, to) > done) found.push({ from: done, to: (done = Math.min(end, to)), format });
+    };
+    for (let i = lastIndex(this.runs, (run) => run.to <= from) + 1; i < this.runs.length && done < to; i++) {
+      addUpTo(this.runs[i].from, {});
+      addUpTo(this.runs[i].to, this.runs[i].format);
+    }
+    addUpTo(to, {});
+    return found;
+  }
+
+  /** Takes in changes that the text already has. */
+  follow(changes: readonly Change[]): void {
+    for (const change of changes) this.followOne(change);
+    if (changes.some((change) => change.insert.includes("\n"))) this.splitAtLineEnds();
+  }
+
+  /** Shows an operation that the cluster has yet to confirm. */
+  apply(operation: Operation): void {
+    if (operation.op === "format") {
+      const { from, to, set, clear } = operation;
+      const changed = this.runsIn(operation).map((run) => ({ ...run, format: withSettings(clear ? {} : run.format, set) }));
+      const before = this.runs.filter((run) => run.from < from).map((run) => (run.to > from ? { ...run, to: from } : run));
+      const after = this.runs.filter((run) => run.to > to).map((run) => (run.from < to ? { ...run, from: to } : run));
+      this.runs = [...before, ...changed, ...after];
+    } else if (operation.op === "paragraph" && operation.to >= this.range.from) {
+      const { from, to, set, clear } = operation;
+      for (const paragraph of this.paragraphs.slice(this.indexAt(from), this.indexAt(Math.max(from, to - 1)) + 1)) {
+        const old = paragraph.format;
+        paragraph.format = withSettings(clear ? {} : old, set);
+        const { list, level } = paragraph.format;
+        if (list !== old.list || level !== old.level) paragraph.label = list && list !== "none" ? unknownLabel : undefined;
+      }
+    }
+  }
+
+  private indexAt(position: number): number {
+    return lastIndex(this.paragraphs, (paragraph) => paragraph.end < position) + 1;
+  }
+
+  private followOne(change: Change): void {
+    const { from, to } = change;
+    if (from > this.range.to && this.tables.size === 0) return;
+    const one = [change];
+    const move = (position: number) => (position > to ? position + growth(change) : movePosition(position, one, 1));
+    // Words that are typed at a paragraph's start look like the character after them, and elsewhere like the one before.
+    const atStart = from === this.range.from || this.paragraphs[this.indexAt(from) - 1]?.end === from - 1;
+    const moveEdge = (position: number) => (atStart && position === from ? from : move(position));
+    for (const run of this.runs) [run.from, run.to] = [moveEdge(run.from), moveEdge(run.to)];
+    for (const table of this.tables.values()) [table.from, table.to] = [moveEdge(table.from), move(table.to)];
+    for (const field of this.fields) Object.assign(field, moveRange(field, one));
+    for (const object of this.objects) object.at = movePosition(object.at, one, -1);
+    const first = this.indexAt(from);
+    this.paragraphs.splice(first, this.indexAt(to) - first);
+    for (let i = first; i < this.paragraphs.length; i++) this.paragraphs[i].end += growth(change);
+    this.range = { from: movePosition(this.range.from, one, -1), to: move(this.range.to) };
+  }
+
+  /** A new LF takes the properties of the paragraph that it splits. The label stays with the first part. */
+  private splitAtLineEnds(): void {
+    const { from } = this.range;
+    const text = this.text.slice(from, this.range.to);
+    let start = 0;
+    this.paragraphs = this.paragraphs.flatMap((paragraph) => {
+      const ends: number[] = [];
+      for (let at = text.indexOf("\n", start); at >= 0 && from + at < paragraph.end; at = text.indexOf("\n", at + 1)) ends.push(from + at);
+      start = paragraph.end + 1 - from;
+      const laterLabel = paragraph.label && (/[\p{L}\p{N}]/u.test(paragraph.label) ? unknownLabel : paragraph.label);
+      return [...ends, paragraph.end].map((end, i) => ({ ...paragraph, end, label: i === 0 ? paragraph.label : laterLabel }));
+    });
+  }
+}
+
+function withSettings<Format extends object>(format: Format, set: Settings<Format>): Format {
+  return Object.fromEntries(Object.entries({ ...format, ...set }).filter(([, value]) => value !== null)) as Format;
+}

@@ -1,0 +1,163 @@
+import { isRefusal } from "../client";
+import type { Desk } from "../editor/desk";
+import { tell } from "../pages/frame";
+import type { Change } from "../sync/change";
+import type { Range } from "../view/positions";
+import type { StructureExcerpt } from "./excerpt";
+import { moveOperations } from "./pending";
+import type { Command, Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
+import { newList, type Structured } from "./structured";
+
+export type Emphasis = "bold" | "italic" | "underline";
+
+/** As many as undo keeps. */
+const mostSteps = 200;
+const mostLevel = 8;
+const indentPoints = 36;
+
+/** What the toolbar and the formatting keys do to the selection. */
+export class Formatter {
+  /** The operations of undo's steps, in both directions. They move with the text. */
+  private steps: Operation[][] = [];
+  /** What was chosen at a cursor, for the words that are typed there next. */
+  private ahead?: { at: number; set: TextFormat };
+
+  constructor(
+    private desk: Desk,
+    private structured: Structured,
+  ) {
+    desk.view.follow((changes, own) => this.follow(changes, own));
+    desk.view.onSelect(() => {
+      if (this.ahead?.at !== desk.view.selection.head) this.ahead = undefined;
+    });
+  }
+
+  /** Formatting cannot be suggested, so it is off while typing is. */
+  get enabled(): boolean {
+    return this.desk.view.editable && !this.desk.view.intercept;
+  }
+
+  /** The paragraph at the selection's start, with what its style adds. */
+  get paragraph() {
+    const { excerpt, looks } = this.structured;
+    const { label = "", format = {}, cells = [] } = excerpt.paragraphAt(this.desk.view.selection.from) ?? {};
+    return { ...looks.paragraphFormat(format), style: looks.styleOf(format)?.id, label, inTable: cells.length > 0 };
+  }
+
+  /** Whether all of the selection has an emphasis or, at a cursor, whether the next word would. */
+  has(emphasis: Emphasis): boolean {
+    const { view } = this.desk;
+    const { excerpt, looks } = this.structured;
+    const { from, to, cells } = view.selection;
+    const neighbour = view.text.lineAt(from).from === from ? from : from - 1;
+    const ranges = from < to || cells ? view.selectedRanges : [{ from: neighbour, to: neighbour + 1 }];
+    const looksOf = ranges.flatMap((range) =>
+      excerpt.paragraphsIn(range).flatMap(({ start, end, format }) => {
+        const runs = excerpt.runsIn({ from: Math.max(start, range.from), to: Math.min(end, range.to) });
+        return runs.map((run) => looks.textFormat(run.format, format));
+      }),
+    );
+    return this.ahead?.set[emphasis] ?? (looksOf.length > 0 && looksOf.every((format) => format[emphasis]));
+  }
+
+  toggle(emphasis: Emphasis): void {
+    const { view } = this.desk;
+    view.readSelection();
+    const set = { [emphasis]: !this.has(emphasis) };
+    const { from, to, cells } = view.selection;
+    if (from === to && !cells) this.ahead = this.enabled ? { at: from, set: { ...this.ahead?.set, ...set } } : undefined;
+    else void this.change((range) => ({ op: "format", ...range, set }));
+  }
+
+  clearText(): void {
+    void this.change((range) => ({ op: "format", ...range, set: {}, clear: true }));
+  }
+
+  setParagraph(set: Settings<ParagraphFormat>): void {
+    void this.change((range) => ({ op: "paragraph", ...range, set }));
+  }
+
+  /** Numbers the paragraphs with the clauses before them, or bullets them; or takes that away. */
+  toggleList(bulleted: boolean): void {
+    const { excerpt, looks } = this.structured;
+    const isKind = (label = "") => label !== "" && /[\p{L}\p{N}…]/u.test(label) !== bulleted;
+    const indents = { indent: null, first_line: null };
+    if (isKind(this.paragraph.label)) return this.setParagraph({ list: "none", level: null, ...indents });
+    const { from } = this.desk.view.selection;
+    const earlier = excerpt.paragraphs.findLast((paragraph) => paragraph.end < from && isKind(paragraph.label));
+    const { list = bulleted ? "bullet" : newList("legal"), level = 0 } = earlier ? looks.paragraphFormat(earlier.format) : {};
+    this.setParagraph({ list, level, ...indents });
+  }
+
+  /** Moves each clause one level down or up, and indents other paragraphs. */
+  indent(step: 1 | -1): void {
+    void this.change((range, excerpt) =>
+      excerpt.paragraphsIn(range).map(({ start, end, label, format }): Operation => {
+        const { list, level = 0, indent = 0 } = this.structured.looks.paragraphFormat(format);
+        const deeper = { list, level: Math.min(Math.max(level + step, 0), mostLevel), indent: null, first_line: null };
+        return { op: "paragraph", from: start, to: end, set: label ? deeper : { indent: Math.max(0, indent + step * indentPoints) } };
+      }),
+    );
+  }
+
+  insertTable(rows: number, columns: number): void {
+    const { view } = this.desk;
+    const cells = rows * columns;
+    const operations: Operation[] = [
+      { op: "paragraph", from: 0, to: cells, set: {}, clear: true },
+      { op: "make_table", from: 0, to: cells, columns },
+    ];
+    const { from, to } = view.text.lineAt(view.selection.to);
+    view.select(to);
+    this.structured.insert({ text: "\n".repeat(cells), operations });
+    view.select(from === to ? to : to + 1);
+  }
+
+  /** Has the cluster change the table at the cursor, or the references. It acts on the text that is there when it is sent, so it is never kept for later. */
+  async command(command: Command): Promise<void> {
+    const { view, session } = this.desk;
+    const { pending } = this.structured;
+    if (!(await this.desk.whenSaved(() => !pending.isInText))) return;
+    const at = command.op === "update_references" ? undefined : session.sync.toOffset(view.selection.from);
+    await pending.post([{ ...command, at }]).catch((error) => (isRefusal(error) ? tell(error.message) : reportError(error)));
+  }
+
+  /** Formats the selection as one step of undo. */
+  private async change(make: (range: Range, excerpt: StructureExcerpt) => Operation | Operation[]): Promise<void> {
+    const { view } = this.desk;
+    if (!this.enabled) return;
+    view.readSelection();
+    const ranges = view.selectedRanges;
+    const done = await this.structured.feed.withRange({ from: ranges[0].from, to: ranges.at(-1)!.to }, (excerpt, whole) => {
+      const forward = (ranges.length === 1 ? [whole] : ranges).flatMap((range) => make(range, excerpt));
+      const back = forward.flatMap((operation) => inverse(operation, excerpt));
+      this.steps = [...this.steps, [...forward, ...back]].slice(-mostSteps);
+      view.addStep({ undo: () => this.structured.perform(back), redo: () => this.structured.perform(forward) });
+      this.structured.perform(forward);
+      view.redraw();
+    });
+    if (!done) tell("So much cannot be formatted without a connection.");
+  }
+
+  private follow(changes: readonly Change[], own: boolean): void {
+    for (const operations of this.steps) moveOperations(operations, changes);
+    const { ahead } = this;
+    if (!ahead) return;
+    if (!own) return void (ahead.at = this.desk.view.selection.head);
+    const [{ from, insert }] = changes;
+    this.ahead = undefined;
+    if (from === ahead.at && insert !== "") this.structured.perform([{ op: "format", from, to: from + insert.length, set: ahead.set }]);
+  }
+}
+
+/** Operations that put back only the properties that one is about to change, so that others' formatting stays. */
+function inverse(operation: Operation, excerpt: StructureExcerpt): Operation[] {
+  if (operation.op === "make_table") return [];
+  const before = (format: object) => {
+    const keys = Object.keys({ ...operation.set, ...(operation.clear && format) });
+    return Object.fromEntries(keys.map((key) => [key, (format as Record<string, unknown>)[key] ?? null]));
+  };
+  if (operation.op === "format")
+    return excerpt.runsIn(operation).map(({ from, to, format }) => ({ op: "format", from, to, set: before(format) }));
+  return excerpt.paragraphsIn(operation).map(({ end, format }) => ({ op: "paragraph", from: end, to: end, set: before(format) }));
+}

@@ -1,0 +1,81 @@
+import type { Desk } from "../editor/desk";
+import { tell } from "../pages/frame";
+import type { Heading } from "../editor/headings";
+import { h } from "../pages/dom";
+import { menu } from "../pages/menu";
+import { chooseWordFile, downloadWordFile } from "../pages/word-files";
+import type { Visit } from "../pages/connect";
+import { Clauses } from "./clauses";
+import { Formatter } from "./formatter";
+import { Notes } from "./notes";
+import { Printer } from "./print";
+import type { Styles } from "./protocol";
+import { Structured } from "./structured";
+import { Toolbar } from "./toolbar";
+
+/** All that the editor's page has for structure and Word files. */
+export class StructureTools {
+  readonly dom = h("div", { class: "toolbar" });
+
+  private structured: Structured;
+  private clauses: Clauses;
+  private toolbar?: Toolbar;
+
+  constructor(
+    private desk: Desk,
+    private visit: Visit,
+  ) {
+    const { view } = desk;
+    this.structured = new Structured(desk);
+    this.clauses = new Clauses(desk, this.structured);
+    const printer = new Printer(desk, this.structured);
+    const fileMenu = menu("File", () => ({
+      ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
+      "Download for Word, with changes and comments": () => void this.download(false),
+      "Download for Word, clean": () => void this.download(true),
+      Print: () => void printer.print(),
+    }));
+    this.dom.append(fileMenu);
+    view.addKeys({ "Mod-Enter": () => this.followReference() });
+    if (!view.editable) return;
+    this.toolbar = new Toolbar(desk, this.structured, new Formatter(desk, this.structured));
+    this.dom.append(this.toolbar.dom);
+  }
+
+  /** Whether some formatting is not yet on two sites' disks. */
+  get unsaved(): boolean {
+    return this.structured.pending.unsaved;
+  }
+
+  start(styles: Promise<Styles>): Promise<void> {
+    return this.structured.start(styles, () => {
+      this.toolbar?.listStyles();
+      if (this.structured.looks.styles.word) new Notes(this.desk, this.structured);
+    });
+  }
+
+  headings(): Heading[] {
+    return this.clauses.list();
+  }
+
+  /** Forgets what was tied to positions in a text that has been replaced. */
+  startOver(): void {
+    if (this.unsaved) tell("Your latest formatting was not saved: the document has changed too much since.");
+    this.structured.pending.clear();
+    this.structured.feed.askWithin(0);
+  }
+
+  private async download(clean: boolean): Promise<void> {
+    const { sync, doc } = this.desk.session;
+    if (!(await this.desk.whenSaved(() => !this.structured.pending.isInText))) return;
+    await downloadWordFile(this.visit, doc, sync.version, clean).catch((error) => tell(`The download failed: ${error.message}`));
+  }
+
+  private followReference(): boolean {
+    const { view } = this.desk;
+    const { head } = view.selection;
+    const target = this.structured.excerpt.fields.find(({ from, to, target_at }) => from <= head && head <= to && target_at !== undefined);
+    if (target) view.select(target.target_at!, target.target_at, "start");
+    return !!target;
+  }
+}

@@ -1,0 +1,36 @@
+import type { Desk } from "../editor/desk";
+import { h } from "../pages/dom";
+import { plural } from "../pages/words";
+import { drawNotes, isNote } from "./objects";
+import type { Structured } from "./structured";
+
+/** A panel with the footnotes of the text around the screen, and what the Word file has that cannot be shown. */
+export class Notes {
+  private list = h("div");
+  private dom = h("aside", { class: "panel", "aria-label": "Notes" }, h("h2", {}, "Notes"), this.list);
+  private drawn?: string;
+
+  constructor(
+    private desk: Desk,
+    private structured: Structured,
+  ) {
+    const kept = structured.looks.styles.kept ?? [];
+    const items = kept.map(({ what, count }) => h("li", {}, plural(count, what.replaceAll("_", " "))));
+    const explanation = "These are not shown here. They are in every download, just as they came.";
+    if (kept.length > 0) this.dom.append(h("h2", {}, "Also in the Word file"), h("p", {}, explanation), h("ul", {}, ...items));
+    const button = desk.addPanel("Notes", this.dom, () => this.refresh());
+    desk.every(470, () => this.dom.hidden || this.refresh());
+    desk.view.dom.addEventListener("click", ({ target }) => (target as Element).closest(".note-mark") && this.dom.hidden && button.click());
+  }
+
+  private refresh(): void {
+    const { from, to } = this.desk.view.viewport;
+    const notes = this.structured.excerpt.objects.filter((object) => isNote(object) && from <= object.at && object.at <= to);
+    const key = JSON.stringify(notes.map(({ id, label }) => [id, label]));
+    if (key === this.drawn) return;
+    this.drawn = key;
+    this.list.replaceChildren(
+      ...(notes.length > 0 ? drawNotes(notes) : [h("p", { class: "empty" }, "This part of the text has no notes.")]),
+    );
+  }
+}

@@ -1,0 +1,50 @@
+// Fields, footnotes and what is kept but cannot be shown, as decorations.
+
+import { h } from "../pages/dom";
+import type { Decoration } from "../view/decorations";
+import type { FlatText } from "../view/flat-text";
+import type { Range } from "../view/positions";
+import type { StructureExcerpt } from "./excerpt";
+import type { Embedded, Field } from "./protocol";
+
+export const isNote = ({ kind }: Embedded) => kind === "footnote" || kind === "endnote";
+
+/** Whether a cross-reference's words are not those of its clause's present number. */
+export const isOutdated = (field: Field, text: FlatText) => field.value !== undefined && field.value !== text.slice(field.from, field.to);
+
+export function decorateObjects({ from, to }: Range, text: FlatText, excerpt: StructureExcerpt): Decoration[] {
+  const fields = excerpt.fields.filter((field) => field.to > from && field.from < to);
+  const objects = excerpt.objects.filter((object) => from <= object.at && object.at < to);
+  const widgets = objects.map((object): Decoration => {
+    const key = JSON.stringify([object.id, object.label]);
+    return { at: object.at, key, side: -1, draw: () => drawObject(object) };
+  });
+  return [...fields.flatMap((field) => decorateField(field, text)), ...widgets];
+}
+
+/** The old words stay in sight beside the new number: they are in the text, and nobody may delete what they cannot see. */
+function decorateField(field: Field, text: FlatText): Decoration[] {
+  const { from, to, kind, target = "", value = "" } = field;
+  if (isOutdated(field, text)) {
+    const title = "The clause has a new number. “Update references” writes it into the text.";
+    const draw = () => h("span", { class: "reference-value", title }, value);
+    return [
+      { from, to, attributes: { class: "reference outdated", title } },
+      { at: to, key: `value ${value}`, side: -1, draw },
+    ];
+  }
+  if (kind === "reference")
+    return [{ from, to, attributes: { class: "reference", title: "Cross-reference. Ctrl-Enter goes to its clause." } }];
+  return kind === "link" ? [{ from, to, attributes: { title: target } }] : [];
+}
+
+function drawObject(object: Embedded): HTMLElement {
+  const { kind, label = "*", text } = object;
+  if (isNote(object)) return h("sup", { class: "note-mark", title: text }, label);
+  const name = kind.replace("_", " ");
+  const title = kind === "page_break" ? undefined : `Kept in the Word file, but not shown here. ${text ?? ""}`;
+  return h("span", { class: "object", "data-kind": kind, title }, name);
+}
+
+export const drawNotes = (notes: Embedded[]) =>
+  notes.map(({ label = "*", text = "" }) => h("p", { class: "footnote" }, h("sup", {}, label), text));

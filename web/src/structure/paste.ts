@@ -1,0 +1,199 @@
+// Reads the HTML that Word, or another program, puts on the clipboard. Emphasis, headings, numbering and tables are
+// kept. Fonts, sizes and colours are not: pasted words should look like the contract that they go into.
+
+import { trusted } from "../pages/dom";
+import type { Clip } from "./clip";
+import type { Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
+
+/** Names the list for pasted items. Those with the same `source` were one list. */
+export type ListChooser = (bulleted: boolean, source: string) => string;
+
+const blockTags = /^(P|DIV|H[1-6]|LI|UL|OL|BLOCKQUOTE|PRE|DT|DD|SECTION|ARTICLE|TR|TD|TH|TABLE)$/;
+const skippedTags = /^(HEAD|SCRIPT|TEMPLATE|NOSCRIPT|DEL|svg|XML)$/;
+const skippedStyles =
+  /display:\s*none|mso-list:\s*ignore|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
+const tagFormats: Record<string, TextFormat> = {
+  B: { bold: true },
+  STRONG: { bold: true },
+  I: { italic: true },
+  EM: { italic: true },
+  U: { underline: true },
+  S: { strike: true },
+  STRIKE: { strike: true },
+  SUP: { script: "super" },
+  SUB: { script: "sub" },
+};
+
+/** The document that this makes has no window, so nothing in it runs or loads. Its nodes are only read. */
+const inertHTML = trusted("clipboard", "createHTML", (html) =>
+  // The page's policy forbids styles even there, and would report each one.
+  html.replace(/<style\b[^]*?<\/style>/gi, "").replace(/<[a-z][^<>]*>/gi, (tag) => tag.replace(/\sstyle\s*=/i, " data-style=")),
+);
+
+const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";
+
+export function parseHTML(html: string, chooseList: ListChooser): Clip {
+  const reader = new Reader(chooseList);
+  reader.children(new DOMParser().parseFromString(inertHTML(html), "text/html").body, {});
+  return reader.finish();
+}
+
+class Reader {
+  private text = "";
+  private operations: Operation[] = [];
+  /** Where the paragraph that is being read starts. */
+  private start = 0;
+  private paragraph: Settings<ParagraphFormat> = {};
+  /** A space is due, unless the paragraph ends first. */
+  private space?: TextFormat;
+  /** In a cell, paragraphs become lines of one. */
+  private inCell = false;
+  private lists: Element[] = [];
+
+  constructor(private chooseList: ListChooser) {}
+
+  /** A single paragraph is pasted as words, into the paragraph that has the cursor. */
+  finish(): Clip {
+    this.endParagraph();
+    const isWords = this.text.indexOf("\n") === this.text.length - 1;
+    if (!isWords) return { text: this.text, operations: this.operations };
+    return { text: this.text.slice(0, -1), operations: this.operations.filter(({ op }) => op === "format") };
+  }
+
+  children(parent: Node, format: TextFormat): void {
+    for (const node of parent.childNodes) {
+      if (node.nodeType === Node.TEXT_NODE) this.words(node as Text, format);
+      else if (node.nodeType === Node.ELEMENT_NODE) this.element(node as Element, format);
+    }
+  }
+
+  private element(element: Element, inherited: TextFormat): void {
+    const { tagName } = element;
+    const style = styleOf(element);
+    if (skippedTags.test(tagName) || skippedStyles.test(style) || /^mso(Del|CommentRef)/i.test(element.className)) return;
+    const format = { ...inherited, ...tagFormats[tagName], ...styleFormat(style) };
+    if (tagName === "BR") this.add("\v", format);
+    else if (/mso-tab-count/.test(style)) this.add("\t", format);
+    else if (tagName === "TABLE" && !this.inCell) this.table(element as HTMLTableElement, format);
+    else if (blockTags.test(tagName)) this.block(element, format);
+    else this.children(element, format);
+  }
+
+  private block(element: Element, format: TextFormat): void {
+    const isList = element.tagName === "UL" || element.tagName === "OL";
+    this.endParagraph();
+    if (isList) this.lists.push(element);
+    this.paragraph = { ...this.paragraph, ...this.paragraphFormat(element) };
+    this.children(element, format);
+    this.endParagraph();
+    if (!this.inCell) this.paragraph = {};
+    if (isList) this.lists.pop();
+  }
+
+  private paragraphFormat(element: Element): ParagraphFormat {
+    const style = styleOf(element);
+    const format: ParagraphFormat = {};
+    const heading = /^H([1-4])$/.exec(element.tagName);
+    if (heading || element.className === "MsoTitle") format.style = heading ? `Heading${heading[1]}` : "Title";
+    const align = /text-align:\s*(center|right|justify)/.exec(style)?.[1] as ParagraphFormat["align"];
+    if (align) format.align = align;
+
+    // Word writes a numbered paragraph's label into it, marked to be ignored.
+    const numbered = /mso-list:\s*(l\d+) level([1-9])/.exec(style);
+    if (numbered) {
+      const label = [...element.querySelectorAll("span")].find((span) => /mso-list:\s*ignore/i.test(styleOf(span)))?.textContent ?? "";
+      const bulleted = !/\d|\p{L}[.)]/u.test(label);
+      return { ...format, list: this.chooseList(bulleted, numbered[1]), level: Number(numbered[2]) - 1 };
+    }
+    if (element.tagName !== "LI" || this.lists.length === 0) return format;
+    const source = String([...element.ownerDocument.querySelectorAll("ol, ul")].indexOf(this.lists[0]));
+    return { ...format, list: this.chooseList(this.lists.at(-1)!.tagName === "UL", source), level: Math.min(this.lists.length - 1, 8) };
+  }
+
+  private table({ rows }: HTMLTableElement, format: TextFormat): void {
+    this.endParagraph();
+    const from = this.text.length;
+    const grid = toGrid([...rows]);
+    const columns = grid.reduce((most, row) => Math.max(most, row.length), 0);
+    this.inCell = true;
+    for (const cell of grid.flatMap((row) => Array.from({ length: columns }, (_, column) => row[column]))) {
+      if (cell) this.children(cell, cell.tagName === "TH" ? { ...format, bold: true } : format);
+      this.closeParagraph();
+    }
+    this.inCell = false;
+    if (columns > 0) this.operations.push({ op: "make_table", from, to: this.text.length, columns });
+  }
+
+  private words(node: Text, format: TextFormat): void {
+    const keepsSpaces = node.parentElement?.closest("pre, [data-style*='white-space: pre'], [data-style*='white-space:pre']");
+    if (keepsSpaces) return this.add(node.data.replace(/\r?\n/g, "\v"), format);
+    const collapsed = node.data.replace(/[ \t\r\n]+/g, " ");
+    if (collapsed.startsWith(" ")) this.space ??= format;
+    const trimmed = collapsed.replace(/^ | $/g, "");
+    // Word fills an empty paragraph, and pads a run of spaces, with no-break spaces.
+    const isPadding = node.parentElement?.tagName === "O:P" || /mso-spacerun/.test(styleOf(node.parentElement!));
+    this.add(isPadding ? trimmed.replaceAll("\u00a0", " ") : trimmed, format);
+    if (collapsed.endsWith(" ")) this.space ??= format;
+  }
+
+  private add(words: string, format: TextFormat): void {
+    if (words === "") return;
+    const { space } = this;
+    this.space = undefined;
+    if (space && this.text.length > this.start && !this.text.endsWith("\v")) this.add(" ", space);
+    const from = this.text.length;
+    this.text += words;
+    const last = this.operations.at(-1);
+    const continues = last?.op === "format" && last.to === from && JSON.stringify(last.set) === JSON.stringify(format);
+    if (continues) last.to = this.text.length;
+    else this.operations.push({ op: "format", from, to: this.text.length, set: format, clear: true });
+  }
+
+  private endParagraph(): void {
+    this.space = undefined;
+    if (this.text.length === this.start) return;
+    if (!this.inCell) this.closeParagraph();
+    else if (!this.text.endsWith("\v")) this.text += "\v";
+  }
+
+  private closeParagraph(): void {
+    const end = this.start + this.text.slice(this.start).replace(/[ \v]+$/, "").length;
+    this.text = `${this.text.slice(0, end)}\n`;
+    for (let i = this.operations.length - 1; i >= 0 && this.operations[i].to > end; i--) {
+      this.operations[i].from = Math.min(this.operations[i].from, end);
+      this.operations[i].to = end;
+    }
+    this.operations.push({ op: "paragraph", from: end, to: end + 1, set: this.paragraph, clear: true });
+    this.start = this.text.length;
+    this.paragraph = {};
+    this.space = undefined;
+  }
+}
+
+function styleFormat(style: string): TextFormat {
+  const value = (name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
+  const [weight, slant, lines] = [value("font-weight"), value("font-style"), value("text-decoration")];
+  return {
+    ...(weight && { bold: /bold|[6-9]00/.test(weight) }),
+    ...(slant && { italic: slant.includes("italic") }),
+    ...(lines?.includes("underline") && { underline: true }),
+    ...(lines?.includes("line-through") && { strike: true }),
+    ...(value("text-transform")?.includes("uppercase") && { caps: true }),
+  };
+}
+
+/** Each cell at its row and column. The other places that a merged cell takes up are null. */
+function toGrid(rows: HTMLTableRowElement[]): (HTMLTableCellElement | null)[][] {
+  const grid = rows.map((): (HTMLTableCellElement | null)[] => []);
+  rows.forEach((row, y) => {
+    let x = 0;
+    for (const cell of row.cells) {
+      while (grid[y][x] !== undefined) x++;
+      for (const spanned of grid.slice(y, y + Math.max(1, cell.rowSpan))) {
+        for (let i = 0; i < Math.min(cell.colSpan, 63); i++) spanned[x + i] = null;
+      }
+      grid[y][x] = cell;
+    }
+  });
+  return grid;
+}

@@ -1,0 +1,152 @@
+import type { Desk } from "../editor/desk";
+import { tell } from "../pages/frame";
+import type { Change } from "../sync/change";
+import type { FlatText, Line } from "../view/flat-text";
+import type { Range } from "../view/positions";
+import type { Layout } from "../view/text-view";
+import { drawBlocks, sparingCells, wholeRows } from "./blocks";
+import { type Clip, formattingOf, shift, toHTML } from "./clip";
+import type { StructureExcerpt } from "./excerpt";
+import { StructureFeed } from "./feed";
+import { Looks, noStyles } from "./looks";
+import { decorateObjects } from "./objects";
+import { parseHTML } from "./paste";
+import { PendingOperations } from "./pending";
+import type { Operation, Styles } from "./protocol";
+
+const clipType = "application/x-quillmesh-clip";
+/** How long the page waits for the structure before it shows the text without. */
+const firstPatienceMs = 1500;
+
+/** A name for a list that counts by itself. */
+export const newList = (look: string) => `${look}:${Math.random().toString(36).slice(2, 8)}`;
+
+/** Gives the view a document's structure: it is the view's layout, and carries the person's formatting to the cluster. */
+export class Structured implements Layout {
+  looks = new Looks(noStyles);
+  readonly feed: StructureFeed;
+  readonly pending: PendingOperations;
+
+  constructor(private desk: Desk) {
+    const { view, session } = desk;
+    this.pending = new PendingOperations(session, (error) => {
+      tell(`The formatting was not saved: ${error.message}`);
+      this.feed.askWithin(0);
+    });
+    this.feed = new StructureFeed(view, session, this.pending, () => this.hasStructure);
+    view.layout = this;
+    view.follow((changes) => {
+      this.feed.follow(changes);
+      this.pending.follow(changes);
+    });
+    desk.onEdits((edits) => {
+      for (const { id } of edits) this.pending.heard(id);
+      this.feed.heard({ edits });
+    });
+    view.decorate("objects", (range) => decorateObjects(range, view.text, this.excerpt));
+    view.addKeys({ "Shift-Enter": () => this.hasStructure && view.replaceSelection("\v") });
+  }
+
+  get excerpt(): StructureExcerpt {
+    return this.feed.excerpt;
+  }
+
+  get hasStructure(): boolean {
+    return this.looks.styles.word || this.excerpt.isFormatted;
+  }
+
+  /** Resolves when the first screen can be drawn as it should look, or has waited long enough. */
+  async start(styles: Promise<Styles>, styled: () => void): Promise<void> {
+    const { view } = this.desk;
+    const applied = styles.then((answer) => {
+      this.looks = new Looks(answer);
+      view.dom.classList.toggle("word", answer.word);
+      view.redraw();
+      styled();
+    });
+    const refresh = () => void (document.hidden || this.feed.refresh());
+    setInterval(refresh, 110);
+    await Promise.race([Promise.all([applied, this.feed.refresh()]), new Promise((resolve) => setTimeout(resolve, firstPatienceMs))]);
+  }
+
+  /** Shows operations at once, and sends them when it can. */
+  perform(operations: readonly Operation[]): void {
+    for (const operation of operations) this.excerpt.apply(operation);
+    this.pending.add(operations);
+  }
+
+  blocks(lines: Line[], text: FlatText) {
+    return drawBlocks(lines, text, this.excerpt, this.looks);
+  }
+
+  widen(range: Range): Range {
+    // The empty line that ends a Word file's text is not drawn.
+    const isHidden = this.looks.styles.word && range.from >= this.desk.view.text.length;
+    return wholeRows(isHidden ? { from: this.desk.view.text.length - 1, to: range.to } : range, this.excerpt);
+  }
+
+  restrict(changes: Change[]): Change[] {
+    const { length } = this.desk.view.text;
+    const last = this.looks.styles.word && this.desk.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
+    const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
+    return inside.flatMap((change) => sparingCells(change, this.excerpt));
+  }
+
+  remember(range: Range): ((position: number) => void) | undefined {
+    if (!this.hasStructure || !this.excerpt.covers(range)) return undefined;
+    const operations = formattingOf(range, this.excerpt);
+    return (position) => this.perform(shift(operations, position));
+  }
+
+  copy(data: DataTransfer): void {
+    const { selection, text } = this.desk.view;
+    if (!this.hasStructure || selection.cells || !this.excerpt.covers(selection)) return;
+    const clip = {
+      doc: this.desk.session.doc,
+      text: text.slice(selection.from, selection.to),
+      operations: formattingOf(selection, this.excerpt),
+    };
+    data.setData(clipType, JSON.stringify(clip));
+    data.setData("text/html", toHTML(selection, text, this.excerpt, this.looks));
+  }
+
+  paste(data: DataTransfer): boolean {
+    const clip = this.readClip(data);
+    if (!clip || clip.text === "") return false;
+    this.insert(clip);
+    return true;
+  }
+
+  /** Puts formatted text in the place of the selection. A table is made only outside other tables, and from a paragraph's start. */
+  insert({ text, operations }: Clip): void {
+    const { view } = this.desk;
+    const [{ from }] = view.selectedRanges;
+    const inTable = !!this.excerpt.paragraphAt(from)?.cells.length;
+    const kept = operations.filter(({ op }) => op !== "make_table" || !inTable);
+    const startsTable = kept.some((operation) => operation.op === "make_table" && operation.from === 0);
+    const lead = startsTable && view.text.lineAt(from).from < from ? "\n" : "";
+    if (!view.replace(view.selectedRanges, lead + text)) return;
+    const saysAnything = kept.some((operation) => operation.op === "make_table" || Object.keys(operation.set).length > 0);
+    if (saysAnything || this.hasStructure) this.perform(shift(kept, from + lead.length));
+    view.redraw();
+  }
+
+  /** Styles and lists have names only within one document, so between two the HTML is used. */
+  private readClip(data: DataTransfer): Clip | undefined {
+    const own = JSON.parse(data.getData(clipType) || "null");
+    if (own?.doc === this.desk.session.doc) return own;
+    const html = data.getData("text/html");
+    if (html === "") return undefined;
+    // Clauses that are pasted among clauses are numbered with them.
+    const here = this.excerpt.paragraphAt(this.desk.view.selection.from);
+    const joined = /\d/.test(here?.label ?? "") ? this.looks.paragraphFormat(here!.format).list : undefined;
+    const lists = new Map<string, string>();
+    const clip = parseHTML(html, (bulleted, source) => {
+      if (!lists.has(source)) lists.set(source, joined ?? newList("legal"));
+      return bulleted ? "bullet" : lists.get(source)!;
+    });
+    // A plain text has line ends, and no line breaks.
+    const isPlain = !this.hasStructure && clip.operations.every((operation) => operation.op !== "make_table");
+    return isPlain ? { ...clip, text: clip.text.replaceAll("\v", "\n") } : clip;
+  }
+}
