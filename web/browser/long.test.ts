@@ -75,11 +75,7 @@ describe("a long contract", { concurrency: true }, () => {
       // One very long paragraph is drawn in part too.
       text = "😀 word ".repeat(20_000);
       await ada.press("Control+a");
-      await page.evaluate((pasted) => {
-        const event = new ClipboardEvent("paste", { clipboardData: new DataTransfer(), bubbles: true, cancelable: true });
-        Object.defineProperty(event, "clipboardData", { value: { getData: (type: string) => (type === "text/plain" ? pasted : "") } });
-        document.activeElement!.dispatchEvent(event);
-      }, text);
+      await ada.paste({ "text/plain": text });
       await ada.press("Z", "Control+Home", "A");
       await holds(`A${text}Z`);
       assert.ok((await ada.text()).length < 20_000);

@@ -7,11 +7,11 @@ const patienceMs = 90_000;
 
 const installed = (command: string) => execFileSync("which", [command], { encoding: "utf8" }).trim();
 
-export function launch(engine: "Chromium" | "Firefox" = "Chromium"): Promise<Browser> {
+export function launch(engine: "Chromium" | "Firefox" = "Chromium", downloadsPath?: string): Promise<Browser> {
   // This channel drives an ordinary Firefox, by WebDriver BiDi. Playwright 1.66 asks more of that than Firefox 153 has.
   if (engine === "Firefox")
-    return firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX ?? installed("firefox-esr") });
-  return chromium.launch({ executablePath: process.env.CHROMIUM ?? installed("chromium"), args: ["--disable-quic"] });
+    return firefox.launch({ downloadsPath, channel: "moz-firefox", executablePath: process.env.FIREFOX ?? installed("firefox-esr") });
+  return chromium.launch({ downloadsPath, executablePath: process.env.CHROMIUM ?? installed("chromium"), args: ["--disable-quic"] });
 }
 
 /** Repeats a check until it stops throwing. */
@@ -84,6 +84,15 @@ export class Person {
 
   async press(...keys: string[]): Promise<void> {
     for (const key of keys) await this.page.keyboard.press(key);
+  }
+
+  /** Pastes as if another program had put these types of data on the clipboard. */
+  paste(data: Record<string, string>): Promise<void> {
+    return this.page.evaluate((types) => {
+      const event = new ClipboardEvent("paste", { bubbles: true, cancelable: true });
+      Object.defineProperty(event, "clipboardData", { value: { getData: (type: string) => types[type] ?? "" } });
+      document.activeElement!.dispatchEvent(event);
+    }, data);
   }
 
   type(text: string): Promise<void> {

@@ -38,7 +38,8 @@ function drawParagraph(line: Line, text: FlatText, properties: Properties, excer
       own.filter((run) => run.attributes.style !== ""),
     );
   }
-  const attributes = looks.paragraph(line.cutStart ? { ...properties, label: undefined } : properties, runs[0]?.format ?? {});
+  const [longest] = runs.toSorted((a, b) => b.to - b.from - (a.to - a.from));
+  const attributes = looks.paragraph(line.cutStart ? { ...properties, label: undefined } : properties, longest?.format ?? {});
   const drawn = runs.map(({ from, to, format }) => ({ from, to, attributes: looks.run(format, properties.format) }));
   return paragraphNode(line, text.length, attributes, drawn);
 }

@@ -1,4 +1,3 @@
-import { isRefusal } from "../client";
 import type { Desk } from "../editor/desk";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
@@ -119,7 +118,7 @@ export class Formatter {
     const { pending } = this.structured;
     if (!(await this.desk.whenSaved(() => !pending.isInText))) return;
     const at = command.op === "update_references" ? undefined : session.sync.toOffset(view.selection.from);
-    await pending.post([{ ...command, at }]).catch((error) => (isRefusal(error) ? tell(error.message) : reportError(error)));
+    await pending.command({ ...command, at });
   }
 
   /** Formats the selection as one step of undo. */

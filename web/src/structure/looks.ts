@@ -53,10 +53,10 @@ export class Looks {
     return !this.styles.word && isDefault && !label && cells.length === 0 && !format.align && !format.indent;
   }
 
-  /** The label, and an empty paragraph's height, take after `first`, the format of its first character. */
-  paragraph({ label, format }: Properties, first: TextFormat): Attributes {
+  /** The label and the spacing of lines take after `main`, the format of its longest run. */
+  paragraph({ label, format }: Properties, main: TextFormat): Attributes {
     const { align, indent = 0, first_line = 0, before = 0, after = 0, outline } = this.paragraphFormat(format);
-    const { size, font, color, bold } = this.textFormat(first, format);
+    const { size, font, color, bold } = this.textFormat(main, format);
     const start = Math.max(0, indent);
     const style = css({
       "text-align": word(align),

@@ -26,8 +26,8 @@ const tagFormats: Record<string, TextFormat> = {
 
 /** The document that this makes has no window, so nothing in it runs or loads. Its nodes are only read. */
 const inertHTML = trusted("clipboard", "createHTML", (html) =>
-  // The page's policy forbids styles even there, and would report each one.
-  html.replace(/<style\b[^]*?<\/style>/gi, "").replace(/<[a-z][^<>]*>/gi, (tag) => tag.replace(/\sstyle\s*=/i, " data-style=")),
+  // The page's policy forbids styles and event handlers even there, and would report each one.
+  html.replace(/<style\b[^]*?<\/style>/gi, "").replace(/<[a-z][^<>]*>/gi, (tag) => tag.replace(/\s(style|on[a-z]+)\s*=/gi, " data-$1=")),
 );
 
 const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";

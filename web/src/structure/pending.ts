@@ -2,12 +2,13 @@ import { isRefusal, type Session } from "../client";
 import { pause } from "../client/client";
 import type { Change } from "../sync/change";
 import { movePosition } from "../view/positions";
-import type { Operation } from "./protocol";
+import type { Command, Operation } from "./protocol";
 
 /** Operations that are on their way, under one edit ID. */
 interface Batch {
   id: string;
   operations: Operation[];
+  saved?: boolean;
   /** The stream has carried it back, or has had time to. */
   arrived?: boolean;
 }
@@ -41,7 +42,7 @@ export class PendingOperations {
   ) {}
 
   get unsaved(): boolean {
-    return this.sending;
+    return this.sending || this.sent.some((batch) => !batch.saved && !batch.arrived);
   }
 
   /** Whether the session's version has them all. */
@@ -79,14 +80,9 @@ export class PendingOperations {
     return () => (this.sent = this.sent.filter((batch) => !included.includes(batch)));
   }
 
-  /** Sends operations whose offsets are at the session's version, and repeats the request until it is answered. */
-  async post(operations: object[], id = this.nextID()): Promise<void> {
-    const { client, doc, sync, author } = this.session;
-    await client.call(`/v1/docs/${doc}/structure`, { body: { id, base: sync.version, author, operations } });
-  }
-
-  private nextID(): string {
-    return `${this.session.sync.writer}/format:${++this.count}`;
+  /** Sends a command whose offset is at the session's version. */
+  command(command: Command & { at?: number }): Promise<void> {
+    return this.post([], [command]);
   }
 
   private async sendAll(): Promise<void> {
@@ -96,21 +92,30 @@ export class PendingOperations {
     while (this.waiting.length > 0) {
       // A batch's base must have the one before it, or the two would be concurrent and either might win.
       const ready = session.sync.settled && !session.sync.adrift && this.sent.every((batch) => batch.arrived);
-      await (ready ? this.send({ id: this.nextID(), operations: this.waiting.splice(0, mostOperations) }) : pause(20));
+      await (ready ? this.send(this.waiting.splice(0, mostOperations)) : pause(20));
     }
     this.sending = false;
   }
 
-  private async send(batch: Batch): Promise<void> {
+  private async send(operations: Operation[]): Promise<void> {
     const { sync } = this.session;
-    const inOffsets = batch.operations.filter(({ op, from, to }) => op === "paragraph" || from < to);
-    if (inOffsets.length === 0) return;
+    const effective = operations.filter(({ op, from, to }) => op === "paragraph" || from < to);
+    const inOffsets = effective.map((operation) => ({
+      ...operation,
+      from: sync.toOffset(operation.from),
+      to: sync.toOffset(operation.to),
+    }));
+    if (effective.length > 0) await this.post(effective, inOffsets);
+  }
+
+  /** Repeats the request until it is answered. `shown` is what the view shows for it meanwhile. */
+  private async post(shown: Operation[], operations: object[]): Promise<void> {
+    const { client, doc, sync, author } = this.session;
+    const batch: Batch = { id: `${sync.writer}/format:${++this.count}`, operations: shown };
     this.sent.push(batch);
     try {
-      await this.post(
-        inOffsets.map((operation) => ({ ...operation, from: sync.toOffset(operation.from), to: sync.toOffset(operation.to) })),
-        batch.id,
-      );
+      await client.call(`/v1/docs/${doc}/structure`, { body: { id: batch.id, base: sync.version, author, operations } });
+      batch.saved = true;
       setTimeout(() => (batch.arrived = true), echoMs);
     } catch (error) {
       if (!isRefusal(error)) throw error;

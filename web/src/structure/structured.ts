@@ -30,7 +30,7 @@ export class Structured implements Layout {
   constructor(private desk: Desk) {
     const { view, session } = desk;
     this.pending = new PendingOperations(session, (error) => {
-      tell(`The formatting was not saved: ${error.message}`);
+      tell(`That change was not saved: ${error.message}`);
       this.feed.askWithin(0);
     });
     this.feed = new StructureFeed(view, session, this.pending, () => this.hasStructure);

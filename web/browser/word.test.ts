@@ -1,0 +1,182 @@
+// Formatting, tables, Word files and printing, in both browsers, against three real nodes.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { after, before, describe, test, type TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import type { Paragraph } from "../src/structure/protocol";
+import { type Cluster, createDocument, startCluster } from "./cluster";
+import { eventually, launch, Person } from "./person";
+
+let cluster: Cluster;
+
+before(async () => (cluster = await startCluster("--size=20000")));
+after(() => cluster?.stop());
+
+/** What Word puts on the clipboard, shortened. It has a tracked deletion, a comment's mark and things that must not run. */
+const fromWord = `<html xmlns:o="urn:schemas-microsoft-com:office:office"><head><style><!-- p.MsoNormal {margin:0} --></style></head><body>
+<!--StartFragment--><p class=MsoListParagraph style='text-indent:-.25in;mso-list:l0 level1 lfo1'><![if !supportLists]><span
+style='mso-list:Ignore'>7.<span style='font:7.0pt "Times New Roman"'>&nbsp;&nbsp; </span></span><![endif]><b>Fees</b><o:p></o:p></p>
+<p class=MsoListParagraph style='mso-list:l0 level2 lfo1'><![if !supportLists]><span style='mso-list:Ignore'>7.1</span><![endif]>They
+are <span class=msoDel><del>not </del></span><i style='mso-bidi-font-style:normal'>fixed</i>.<span class=MsoCommentReference>[AB1]</span><o:p></o:p></p>
+<table><tr><td><p>Item</p></td><td><p>Fee</p></td></tr><tr><td><p>Set-up</p></td><td><p><o:p>&nbsp;</o:p></p></td></tr></table>
+<img src=x onerror="alert(1)"><script>alert(2)</script><!--EndFragment--></body></html>`;
+
+/** The cluster's paragraphs, one to a line, as in "1.1 The *Buyer* pays", with "row,column|" before a cell's. */
+async function sketch(doc: string): Promise<string[]> {
+  const { paragraphs } = await cluster.sites[2].client.call<{ paragraphs: (Paragraph & { text: string })[] }>(`/v1/docs/${doc}/structure`);
+  const rows = [...new Set(paragraphs.flatMap(({ cells }) => cells?.[0].row ?? []))];
+  return paragraphs.map(({ from, text, label, runs = [], cells }) => {
+    for (const run of runs.toReversed()) {
+      const mark = (run.format.bold ? "*" : "") + (run.format.italic ? "/" : "") + (run.format.underline ? "_" : "");
+      text = text.slice(0, run.from - from) + mark + text.slice(run.from - from, run.to - from) + mark + text.slice(run.to - from);
+    }
+    return (cells ? `${rows.indexOf(cells[0].row)},${cells[0].column ?? 0}|` : "") + (label ? `${label} ` : "") + text;
+  });
+}
+
+const holds = (doc: string, ...lines: string[]) => eventually(async () => assert.deepEqual(await sketch(doc), lines));
+
+const labels = ({ page }: Person, within = ".sheet") => page.$$eval(`${within} [data-label]`, (all) => all.map((p) => p.dataset.label));
+
+// Firefox moves the cursor only in the window that has the focus, so one browser runs one test at a time.
+function testIn(engine: "Chromium" | "Firefox"): void {
+  describe(`in ${engine}`, { concurrency: false }, () => {
+    let browser: Browser;
+    const downloads = mkdtempSync(`${tmpdir()}/quillmesh-downloads-`);
+    before(async () => (browser = await launch(engine, downloads)));
+    after(async () => {
+      await browser?.close();
+      rmSync(downloads, { recursive: true, force: true });
+    });
+
+    async function arrive(t: TestContext, name: string, site: number, doc: string): Promise<Person> {
+      const person = await Person.arrive(browser, name);
+      t.after(async () => {
+        await person.computer.close();
+        assert.deepEqual(person.troubles, []);
+      });
+      return person.open(`${cluster.sites[site].url}/d/${doc}`);
+    }
+
+    test("a lawyer formats and numbers clauses, undoes that, and a colleague at another site sees it", async (t) => {
+      const doc = `format-${engine.toLowerCase()}`;
+      await createDocument(cluster, doc, "Price\nThe Buyer pays.\nLaw\n");
+      const [ada, bo] = await Promise.all([arrive(t, "Ada", 0, doc), arrive(t, "Bo", 1, doc)]);
+      await ada.page.bringToFront();
+      await ada.select("The ", "Buyer");
+      await ada.press("Control+b");
+      await ada.select("pays");
+      await ada.press("Control+i");
+      await ada.type(" now");
+      await ada.press("Control+i");
+      await ada.type(" too");
+      await ada.press("Control+a", "Shift+ArrowLeft");
+      await ada.page.click("[aria-label=Numbering]");
+      await ada.select("Buyer");
+      await ada.press("Control+]");
+      const numbered = ["1. Price", "1.1 The *Buyer* pays/ now/ too.", "2. Law", ""];
+      await holds(doc, ...numbered);
+      await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "1.1", "2."]));
+      assert.equal(await bo.page.$eval("span:text-is('Buyer')", (word) => getComputedStyle(word).fontWeight), "700");
+
+      // Undo brings back a deleted clause with its number and its formatting, and then takes back its level.
+      await ada.select("Price");
+      await ada.press("ArrowRight", "Shift+End", "Shift+ArrowRight", "Delete");
+      await holds(doc, "1. Price", "2. Law", "");
+      await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "2."]));
+      await ada.press("Control+z");
+      await holds(doc, ...numbered);
+      await ada.select("Law");
+      await ada.press("Enter", "Tab", "x");
+      await holds(doc, ...numbered.slice(0, 3), "2.1 x", "");
+      await ada.press("Control+z", "Control+z");
+      await holds(doc, ...numbered.slice(0, 3), "3. ", "");
+    });
+
+    test("what is pasted from Word keeps its numbering and table, which can be edited, downloaded, dropped in and printed", async (t) => {
+      const doc = `table-${engine.toLowerCase()}`;
+      await createDocument(cluster, doc, "End.\n");
+      const ada = await arrive(t, "Ada", 0, doc);
+      const { page } = ada;
+      const choose = async (menu: string, item: string) => {
+        await page.click(`.toolbar button:text-is("${menu}")`);
+        await page.click(`.menu >> text=${item}`);
+      };
+      await ada.paste({ "text/html": fromWord, "text/plain": "wrong" });
+      const clauses = ["1. *Fees*", "1.1 They are /fixed/."];
+      await holds(doc, ...clauses, "0,0|Item", "0,1|Fee", "1,0|Set-up", "1,1|", "End.", "");
+
+      // No key moves words from one cell into another.
+      await page.waitForSelector(".sheet td");
+      await ada.select("Set-up");
+      await ada.press("Delete", "Tab", "Backspace", "9");
+      await ada.select("", "End");
+      await ada.press("ArrowLeft", "Backspace");
+      await ada.select("Set-up");
+      await choose("Table", "Insert a row below");
+      await choose("Table", "Insert a column to the right");
+      await holds(doc, ...clauses, "0,0|Item", "0,1|", "0,2|Fee", "1,0|Set-up", "1,1|", "1,2|9", "2,0|", "2,1|", "2,2|", "End.", "");
+      await ada.select("Item");
+      await choose("Table", "Delete the row");
+      const final = [...clauses, "0,0|Set-up", "0,1|", "0,2|9", "1,0|", "1,1|", "1,2|", "End.", ""];
+      await holds(doc, ...final);
+      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
+
+      await choose("File", "Download for Word, clean");
+      const file = await eventually(async () => {
+        const bytes = readFileSync(`${downloads}/${readdirSync(downloads)[0]}`);
+        assert.ok(bytes.includes("PK\x05\x06"), "the archive has no end yet");
+        return bytes;
+      });
+      await page.evaluate(
+        ([bytes, name]) => {
+          const dataTransfer = new DataTransfer();
+          dataTransfer.items.add(new File([new Uint8Array(bytes)], name));
+          document.querySelector(".ProseMirror p")!.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+        },
+        [[...file], `${doc}.docx`] as const,
+      );
+      await page.waitForURL(`**/d/${doc}-2`);
+      await holds(`${doc}-2`, ...final);
+      await page.waitForSelector(".sheet.word td");
+
+      // A printout has the clauses that are far from the screen, with their numbers.
+      await ada.select("fixed.");
+      await ada.paste({ "text/plain": "\nThe Supplier shall keep proper records of all of its charges.".repeat(600) });
+      await ada.indicates("saved");
+      await page.evaluate(() => void (window.print = () => {}));
+      await eventually(async () => {
+        await ada.press("Control+p");
+        assert.deepEqual(await labels(ada, ".printout"), ["1.", ...Array.from({ length: 601 }, (_, i) => `1.${i + 1}`)]);
+      });
+    });
+
+    test("on a phone nothing is cut off, and Tab goes through the controls to the text and out again", async (t) => {
+      const { page } = await arrive(t, "Ada", 0, "contract");
+      await page.setViewportSize({ width: 390, height: 800 });
+      await page.click("text=Outline");
+      await page.click("text=Versions");
+      await page.click("text=Find");
+      const outside = await page.$$eval(":is(.bar, .toolbar, .find, .panel) :is(button, a, select, input), .sheet, .outline", (all) =>
+        all
+          .filter((element) => element.getBoundingClientRect().left < 0 || element.getBoundingClientRect().right > 390)
+          .map((e) => e.outerHTML),
+      );
+      assert.deepEqual(outside, []);
+      await page.focus(".brand");
+      let presses = 0;
+      for (; presses < 50 && !(await page.evaluate(() => document.activeElement!.matches(".ProseMirror"))); presses++)
+        await page.keyboard.press("Tab");
+      assert.ok(presses < 50);
+      await page.keyboard.press("Tab");
+      assert.ok(await page.evaluate(() => !!document.activeElement!.closest(".panels")));
+    });
+  });
+}
+
+describe("a contract with structure", { concurrency: true }, () => {
+  testIn("Chromium");
+  testIn("Firefox");
+});
