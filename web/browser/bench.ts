@@ -1,6 +1,7 @@
 // How long the 3 MB contract takes to open, and a keystroke to be painted, while `quillmesh bench` plays Peak on it.
 //
 //     make bench-editor    # RATE, KEYS, OPENS and SLOWDOWN (of the browser's CPU) change the run
+//     WORD=1 make bench-editor    # the same, in a Word file with numbering, bold names and tables
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -12,12 +13,12 @@ import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { binary, type Site, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
+import { importWordContract } from "./word-contract";
 
 const setting = (name: string, otherwise: number) => Number(process.env[name] ?? otherwise);
 const [rate, keys, opens, slowdown] = [setting("RATE", 2000), setting("KEYS", 600), setting("OPENS", 10), setting("SLOWDOWN", 1)];
 const doc = "bench";
-/** The article that begins with Peak's hottest clause, which is the worst place to type. */
-const article = Number(process.env.ARTICLE ?? 61);
+const word = !!process.env.WORD;
 
 /** What the page's probes have measured, in milliseconds. */
 declare const measured: { opened?: number; keys: number[] };
@@ -107,17 +108,31 @@ async function moveCursors(stop: AbortSignal): Promise<void> {
   }
 }
 
+/** Goes to Peak's hottest clause, which is the worst place to type. By now it is the longest. */
+async function goToHottest({ page }: Person): Promise<void> {
+  const { text } = await observer.client.read(doc);
+  const [longest] = text.split("\n").sort((a, b) => b.length - a.length);
+  const share = (text.indexOf(longest) + longest.length / 2) / text.length;
+  await page.$eval(".sheet", (sheet, share) => (sheet.scrollTop = share * sheet.scrollHeight - sheet.clientHeight / 2), share);
+  await pause(1000);
+  await page.mouse.click(700, 500);
+  const drawn = await page.evaluate(() => getSelection()!.focusNode!.parentElement!.closest("p")!.textContent!.length);
+  assert.ok(drawn > 4000, `the cursor is in a paragraph of only ${drawn} characters`);
+}
+
 async function wholeText(page: Page): Promise<string> {
   await page.keyboard.press("Control+a");
-  return page.evaluate(() => {
+  const copied = await page.evaluate(() => {
     const clipboardData = new DataTransfer();
     document.querySelector(".ProseMirror")!.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true }));
     return clipboardData.getData("text/plain");
   });
+  return word ? `${copied}\n` : copied;
 }
 
-const [browser, cluster] = await Promise.all([launch(), startCluster("--size=1000", "--pool-limit=1000000000000")]);
+const [browser, cluster] = await Promise.all([launch(), startCluster(`--size=${word ? 3_000_000 : 1000}`, "--pool-limit=1000000000000")]);
 const [site, observer] = cluster.sites;
+if (word) await importWordContract(cluster, "contract", doc);
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
@@ -138,10 +153,7 @@ try {
   });
 
   const [typist] = await open(site);
-  await typist.page.$eval(".outline", (outline, n) => (outline.scrollTop = 28 * (n - 5)), article);
-  await typist.page.click(`.outline button:text-matches("^${article}[.] ")`);
-  await typist.page.keyboard.press("ArrowDown");
-  await typist.page.keyboard.press("End");
+  await goToHottest(typist);
   await report("keystroke to paint", observer, () => typeKeys(typist.page));
   await typist.page.click("text=Authors");
   await typist.page.focus(".ProseMirror");

@@ -6,8 +6,11 @@ import { tmpdir } from "node:os";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Paragraph } from "../src/structure/protocol";
+import { Random } from "../test/model";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
+
+type Paragraphs = { paragraphs: (Paragraph & { text: string })[] };
 
 let cluster: Cluster;
 
@@ -25,7 +28,7 @@ are <span class=msoDel><del>not </del></span><i style='mso-bidi-font-style:norma
 
 /** The cluster's paragraphs, one to a line, as in "1.1 The *Buyer* pays", with "row,column|" before a cell's. */
 async function sketch(doc: string): Promise<string[]> {
-  const { paragraphs } = await cluster.sites[2].client.call<{ paragraphs: (Paragraph & { text: string })[] }>(`/v1/docs/${doc}/structure`);
+  const { paragraphs } = await cluster.sites[2].client.call<Paragraphs>(`/v1/docs/${doc}/structure`);
   const rows = [...new Set(paragraphs.flatMap(({ cells }) => cells?.[0].row ?? []))];
   return paragraphs.map(({ from, text, label, runs = [], cells }) => {
     for (const run of runs.toReversed()) {
@@ -81,7 +84,7 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "1.1", "2."]));
       assert.equal(await bo.page.$eval("span:text-is('Buyer')", (word) => getComputedStyle(word).fontWeight), "700");
 
-      // Undo brings back a deleted clause with its number and its formatting, and then takes back its level.
+      // Undo brings back a deleted clause with its number and its formatting.
       await ada.select("Price");
       await ada.press("ArrowRight", "Shift+End", "Shift+ArrowRight", "Delete");
       await holds(doc, "1. Price", "2. Law", "");
@@ -93,6 +96,12 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await holds(doc, ...numbered.slice(0, 3), "2.1 x", "");
       await ada.press("Control+z", "Control+z");
       await holds(doc, ...numbered.slice(0, 3), "3. ", "");
+
+      // A clause that takes in a deeper one stays at its own level, and undo parts them as they were.
+      await ada.press("Tab", "x", "ArrowLeft", "Backspace");
+      await holds(doc, ...numbered.slice(0, 2), "2. Lawx", "");
+      await ada.press("Control+z");
+      await holds(doc, ...numbered.slice(0, 3), "2.1 x", "");
     });
 
     test("what is pasted from Word keeps its numbering and table, which can be edited, downloaded, dropped in and printed", async (t) => {
@@ -150,6 +159,35 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await eventually(async () => {
         await ada.press("Control+p");
         assert.deepEqual(await labels(ada, ".printout"), ["1.", ...Array.from({ length: 601 }, (_, i) => `1.${i + 1}`)]);
+      });
+    });
+
+    test("after random keys, with an agent writing in the same cells, the screen has the cluster's text, labels and table", async (t) => {
+      const doc = `random-${engine.toLowerCase()}`;
+      const { client } = cluster.sites[1];
+      await createDocument(cluster, doc, "End 😀.\n");
+      const ada = await arrive(t, "Ada", 0, doc);
+      await ada.paste({ "text/html": fromWord });
+      await eventually(async () => assert.equal((await sketch(doc)).length, 8));
+      const moves = ["ArrowLeft", "ArrowRight", "ArrowUp", "ArrowDown", "Home", "End", "Shift+ArrowLeft", "Shift+ArrowDown", "Shift+End"];
+      const keys = [...moves, ..."abc ", "Enter", "Shift+Enter", "Backspace", "Delete", ...[..."bzy]"].map((key) => `Control+${key}`)];
+      const random = new Random(Number(process.env.SEED ?? 1));
+      const rewrites: Promise<unknown>[] = [];
+      for (let n = 0; n < 150; n++) {
+        await ada.press(keys[random.below(keys.length)]);
+        if (n % 10 !== 0) continue;
+        const { version: base, length } = await client.read(doc);
+        rewrites.push(client.edit(doc, { base, patches: [{ at: random.below(length), insert: "7" }] }));
+      }
+      await Promise.all(rewrites);
+      await eventually(async () => {
+        await ada.indicates("saved");
+        const { paragraphs } = await client.call<Paragraphs>(`/v1/docs/${doc}/structure`, { query: { fresh: true } });
+        const drawn = await ada.page.$$eval(".sheet p", (all) => all.map((p) => [p.dataset.label ?? "", p.textContent, !!p.closest("td")]));
+        assert.deepEqual(
+          drawn,
+          paragraphs.map(({ label = "", text, cells }) => [label, text.replaceAll("\v", ""), !!cells]),
+        );
       });
     });
 

@@ -1,4 +1,4 @@
-import { h, setText } from "../pages/dom";
+import { h, onShortcut, setText } from "../pages/dom";
 import { number } from "../pages/words";
 import type { Span } from "../view/decorations";
 import type { Range } from "../view/positions";
@@ -29,8 +29,8 @@ export class Find {
         h("button", { class: "close", onclick: () => this.close() }, "Close"),
       ),
     );
+    onShortcut("f", () => this.open());
     view.addKeys({
-      "Mod-f": () => this.open(),
       "Mod-g": () => this.go(1),
       "Shift-Mod-g": () => this.go(-1),
       F3: () => this.go(1),
@@ -59,7 +59,6 @@ export class Find {
     if (event.key === "Escape") this.close();
     else if (event.key === "Enter" && event.target === this.query) this.go(event.shiftKey ? -1 : 1);
     else if (event.key === "Enter" && event.target === this.replacement) this.replaceOne();
-    else if (event.key === "f" && (event.ctrlKey || event.metaKey)) this.open();
     else return;
     event.preventDefault();
   }

@@ -35,3 +35,12 @@ export function trusted(name: string, kind: "createHTML" | "createScriptURL", ru
   const policy = (globalThis as { trustedTypes?: Policies }).trustedTypes?.createPolicy(name, { [kind]: rule });
   return policy ? (input) => policy[kind](input) : rule;
 }
+
+/** Takes one of the browser's own Ctrl keys, wherever the focus is, unless a dialog is open. */
+export function onShortcut(key: string, action: () => void): void {
+  addEventListener("keydown", (event) => {
+    if (event.key !== key || !(event.ctrlKey || event.metaKey) || document.querySelector("dialog[open]")) return;
+    event.preventDefault();
+    action();
+  });
+}

@@ -17,6 +17,8 @@ interface Item {
 
 /** Word allows no more. */
 const mostColumns = 63;
+/** A longer row is drawn only in part. */
+const rowUnits = 12_000;
 
 export function drawBlocks(lines: Line[], text: FlatText, excerpt: StructureExcerpt, looks: Looks): Node[] {
   // A Word file's last paragraph ends with an LF like any other, and no paragraph follows it.
@@ -88,7 +90,9 @@ export function wholeRows({ from, to }: Range, excerpt: StructureExcerpt): Range
   const rowAt = (position: number) => {
     const [cell] = excerpt.paragraphAt(position)?.cells ?? [];
     if (!cell) return [];
-    return excerpt.paragraphsIn(excerpt.range).filter(({ cells }) => cells[0]?.table === cell.table && cells[0].row === cell.row);
+    const near = excerpt.paragraphsIn({ from: position - rowUnits, to: position + rowUnits });
+    const row = near.filter(({ cells }) => cells[0]?.table === cell.table && cells[0].row === cell.row);
+    return row.at(-1)!.end - row[0].start <= rowUnits ? row : [];
   };
   return { from: rowAt(from)[0]?.start ?? from, to: rowAt(to).at(-1)?.end ?? to };
 }

@@ -4,7 +4,7 @@ import type { FlatText } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import type { StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
-import type { Operation } from "./protocol";
+import type { Operation, ParagraphFormat, Settings } from "./protocol";
 
 /** The operations give the text its formatting. Their positions count from its start. */
 export interface Clip {
@@ -15,12 +15,28 @@ export interface Clip {
 export const shift = (operations: readonly Operation[], by: number): Operation[] =>
   operations.map((operation) => ({ ...operation, from: operation.from + by, to: operation.to + by }));
 
+/** Sets all that the editor knows of a paragraph. Unlike `clear`, it leaves what else a Word file has put there. */
+export function exactly(format: ParagraphFormat): Settings<ParagraphFormat> {
+  const unset = {
+    style: null,
+    align: null,
+    list: null,
+    level: null,
+    indent: null,
+    first_line: null,
+    before: null,
+    after: null,
+    outline: null,
+  };
+  return { ...unset, ...format };
+}
+
 /** The operations that make plain text look like a range. A paragraph's properties go with its LF. */
 export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation[] {
   const paragraphs = excerpt.paragraphsIn(range).filter(({ end }) => end < range.to);
   const operations: Operation[] = [
     ...excerpt.runsIn(range).map(({ from, to, format }): Operation => ({ op: "format", from, to, set: format, clear: true })),
-    ...paragraphs.map(({ end, format }): Operation => ({ op: "paragraph", from: end, to: end + 1, set: format, clear: true })),
+    ...paragraphs.map(({ end, format }): Operation => ({ op: "paragraph", from: end, to: end + 1, set: exactly(format) })),
   ];
   for (const [id, { from, to, widths = [] }] of excerpt.tables) {
     // The API makes only tables that have one paragraph in each cell.

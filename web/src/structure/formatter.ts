@@ -112,12 +112,12 @@ export class Formatter {
     view.select(from === to ? to : to + 1);
   }
 
-  /** Has the cluster change the table at the cursor, or the references. It acts on the text that is there when it is sent, so it is never kept for later. */
+  /** Has the cluster change the table at the cursor, the references or a note. It acts on the text that is there when it is sent, so it is never kept for later. */
   async command(command: Command): Promise<void> {
     const { view, session } = this.desk;
     const { pending } = this.structured;
     if (!(await this.desk.whenSaved(() => !pending.isInText))) return;
-    const at = command.op === "update_references" ? undefined : session.sync.toOffset(view.selection.from);
+    const at = command.op === "update_references" || command.id ? undefined : session.sync.toOffset(view.selection.from);
     await pending.command({ ...command, at });
   }
 

@@ -18,6 +18,7 @@ export class StructureTools {
   readonly dom = h("div", { class: "toolbar" });
 
   private structured: Structured;
+  private formatter: Formatter;
   private clauses: Clauses;
   private toolbar?: Toolbar;
 
@@ -27,6 +28,7 @@ export class StructureTools {
   ) {
     const { view } = desk;
     this.structured = new Structured(desk);
+    this.formatter = new Formatter(desk, this.structured);
     this.clauses = new Clauses(desk, this.structured);
     const printer = new Printer(desk, this.structured);
     const fileMenu = menu("File", () => ({
@@ -38,7 +40,7 @@ export class StructureTools {
     this.dom.append(fileMenu);
     view.addKeys({ "Mod-Enter": () => this.followReference() });
     if (!view.editable) return;
-    this.toolbar = new Toolbar(desk, this.structured, new Formatter(desk, this.structured));
+    this.toolbar = new Toolbar(desk, this.structured, this.formatter);
     this.dom.append(this.toolbar.dom);
   }
 
@@ -50,7 +52,7 @@ export class StructureTools {
   start(styles: Promise<Styles>): Promise<void> {
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();
-      if (this.structured.looks.styles.word) new Notes(this.desk, this.structured);
+      if (this.structured.looks.styles.word) new Notes(this.desk, this.structured, this.formatter);
     });
   }
 

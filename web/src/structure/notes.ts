@@ -1,7 +1,9 @@
 import type { Desk } from "../editor/desk";
 import { h } from "../pages/dom";
 import { plural } from "../pages/words";
-import { drawNotes, isNote } from "./objects";
+import type { Formatter } from "./formatter";
+import { drawNote, isNote } from "./objects";
+import type { Embedded } from "./protocol";
 import type { Structured } from "./structured";
 
 /** A panel with the footnotes of the text around the screen, and what the Word file has that cannot be shown. */
@@ -13,6 +15,7 @@ export class Notes {
   constructor(
     private desk: Desk,
     private structured: Structured,
+    private formatter: Formatter,
   ) {
     const kept = structured.looks.styles.kept ?? [];
     const items = kept.map(({ what, count }) => h("li", {}, plural(count, what.replaceAll("_", " "))));
@@ -23,6 +26,12 @@ export class Notes {
     desk.view.dom.addEventListener("click", ({ target }) => (target as Element).closest(".note-mark") && this.dom.hidden && button.click());
   }
 
+  private draw(note: Embedded): HTMLElement {
+    const remove = () =>
+      confirm("Remove this note? Undo cannot bring it back.") && this.formatter.command({ op: "remove_object", id: note.id });
+    return h("div", {}, drawNote(note), this.desk.view.editable && h("button", { class: "link", onclick: remove }, "Remove"));
+  }
+
   private refresh(): void {
     const { from, to } = this.desk.view.viewport;
     const notes = this.structured.excerpt.objects.filter((object) => isNote(object) && from <= object.at && object.at <= to);
@@ -30,7 +39,7 @@ export class Notes {
     if (key === this.drawn) return;
     this.drawn = key;
     this.list.replaceChildren(
-      ...(notes.length > 0 ? drawNotes(notes) : [h("p", { class: "empty" }, "This part of the text has no notes.")]),
+      ...(notes.length > 0 ? notes.map((note) => this.draw(note)) : [h("p", { class: "empty" }, "This part of the text has no notes.")]),
     );
   }
 }

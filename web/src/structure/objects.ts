@@ -46,5 +46,4 @@ function drawObject(object: Embedded): HTMLElement {
   return h("span", { class: "object", "data-kind": kind, title }, name);
 }
 
-export const drawNotes = (notes: Embedded[]) =>
-  notes.map(({ label = "*", text = "" }) => h("p", { class: "footnote" }, h("sup", {}, label), text));
+export const drawNote = ({ label = "*", text = "" }: Embedded) => h("p", { class: "footnote" }, h("sup", {}, label), text);

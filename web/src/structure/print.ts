@@ -2,12 +2,12 @@
 
 import type { Desk } from "../editor/desk";
 import { tell } from "../pages/frame";
-import { h } from "../pages/dom";
+import { h, onShortcut } from "../pages/dom";
 import { Canvas } from "../view/canvas";
 import { Decorations } from "../view/decorations";
 import { drawBlocks } from "./blocks";
 import type { StructureExcerpt } from "./excerpt";
-import { decorateObjects, drawNotes, isNote } from "./objects";
+import { decorateObjects, drawNote, isNote } from "./objects";
 import type { Structured } from "./structured";
 
 export class Printer {
@@ -19,11 +19,7 @@ export class Printer {
   ) {
     addEventListener("beforeprint", () => this.printFromBrowserMenu());
     addEventListener("afterprint", () => this.discard());
-    addEventListener("keydown", (event) => {
-      if (event.key !== "p" || !(event.ctrlKey || event.metaKey) || document.querySelector("dialog[open]")) return;
-      event.preventDefault();
-      void this.print();
-    });
+    onShortcut("p", () => void this.print());
   }
 
   async print(): Promise<void> {
@@ -55,7 +51,7 @@ export class Printer {
     const whole = { from: 0, to: text.length + 1 };
     canvas.draw([whole], () => drawBlocks(text.lines(whole.from, whole.to), text, excerpt, looks), { anchor: 0, head: 0 });
     const notes = excerpt.objects.filter(isNote);
-    if (notes.length > 0) dom.append(h("section", { class: "footnotes" }, ...drawNotes(notes)));
+    if (notes.length > 0) dom.append(h("section", { class: "footnotes" }, ...notes.map(drawNote)));
     document.body.append(dom);
     this.printout = { dom, canvas };
   }

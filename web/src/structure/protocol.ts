@@ -111,7 +111,17 @@ export type Operation = Range &
 
 /** An operation for which the cluster works out the patches. */
 export interface Command {
-  op: "insert_row" | "insert_column" | "delete_row" | "delete_column" | "delete_table" | "merge_cells" | "update_references";
+  op:
+    | "insert_row"
+    | "insert_column"
+    | "delete_row"
+    | "delete_column"
+    | "delete_table"
+    | "merge_cells"
+    | "update_references"
+    | "remove_object";
+  /** The object to remove. */
+  id?: string;
   after?: boolean;
 }
 

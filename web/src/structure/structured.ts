@@ -5,7 +5,7 @@ import type { FlatText, Line } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import type { Layout } from "../view/text-view";
 import { drawBlocks, sparingCells, wholeRows } from "./blocks";
-import { type Clip, formattingOf, shift, toHTML } from "./clip";
+import { type Clip, exactly, formattingOf, shift, toHTML } from "./clip";
 import type { StructureExcerpt } from "./excerpt";
 import { StructureFeed } from "./feed";
 import { Looks, noStyles } from "./looks";
@@ -35,9 +35,11 @@ export class Structured implements Layout {
     });
     this.feed = new StructureFeed(view, session, this.pending, () => this.hasStructure);
     view.layout = this;
-    view.follow((changes) => {
+    view.follow((changes, own) => {
+      const sequel = own && changes.length === 1 ? this.sequelTo(changes[0]) : undefined;
       this.feed.follow(changes);
       this.pending.follow(changes);
+      if (sequel) this.perform([sequel]);
     });
     desk.onEdits((edits) => {
       for (const { id } of edits) this.pending.heard(id);
@@ -95,6 +97,10 @@ export class Structured implements Layout {
   remember(range: Range): ((position: number) => void) | undefined {
     if (!this.hasStructure || !this.excerpt.covers(range)) return undefined;
     const operations = formattingOf(range, this.excerpt);
+    // Deleting an LF may give the paragraph after it other properties.
+    const [first, last] = [this.excerpt.paragraphAt(range.from), this.excerpt.paragraphAt(range.to)];
+    const length = range.to - range.from;
+    if (last && last !== first) operations.push({ op: "paragraph", from: length, to: length, set: exactly(last.format) });
     return (position) => this.perform(shift(operations, position));
   }
 
@@ -129,6 +135,20 @@ export class Structured implements Layout {
     const saysAnything = kept.some((operation) => operation.op === "make_table" || Object.keys(operation.set).length > 0);
     if (saysAnything || this.hasStructure) this.perform(shift(kept, from + lead.length));
     view.redraw();
+  }
+
+  /**
+   * What Word does besides, for a change that the excerpt has yet to follow. A paragraph that takes in the next keeps
+   * its own properties, though it is its LF that went. And the paragraph that Enter starts after a heading is body text.
+   */
+  private sequelTo({ from, to, insert }: Change): Operation | undefined {
+    const [first] = this.excerpt.paragraphsIn({ from, to: from });
+    const last = this.excerpt.paragraphAt(to);
+    if (!first || !last || first.start >= from) return undefined;
+    const joinsUnlike = !insert.includes("\n") && JSON.stringify(first.format) !== JSON.stringify(last.format);
+    if (joinsUnlike) return { op: "paragraph", from, to: from, set: exactly(first.format) };
+    const endsHeading = insert === "\n" && from === first.end && !first.label && this.looks.paragraphFormat(first.format).outline;
+    return endsHeading ? { op: "paragraph", from: from + 1, to: from + 1, set: exactly({}) } : undefined;
   }
 
   /** Styles and lists have names only within one document, so between two the HTML is used. */
