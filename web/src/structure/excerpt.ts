@@ -20,6 +20,8 @@ const unknownLabel = "…";
  */
 export class StructureExcerpt {
   range: Range = { from: 0, to: -1 };
+  /** Whether the document, anywhere, is more than plain text. */
+  structured = false;
   paragraphs: Properties[] = [];
   runs: Run[] = [];
   fields: Field[] = [];
@@ -32,6 +34,7 @@ export class StructureExcerpt {
   load(pages: Structure[], position: (offset: number) => number): this {
     const { text } = this;
     const paragraphs = pages.flatMap((page) => page.paragraphs ?? []);
+    this.structured = pages[0].structured;
     if (paragraphs.length === 0) return this;
     const afterUnsaved = (offset: number) => {
       if (offset >= pages[0].length) return text.length;
@@ -56,11 +59,6 @@ export class StructureExcerpt {
     }
     this.splitAtLineEnds();
     return this;
-  }
-
-  /** Whether there is anything here but plain text. */
-  get isFormatted(): boolean {
-    return this.runs.length > 0 || this.paragraphs.some((paragraph) => paragraph.label || paragraph.cells.length > 0);
   }
 
   covers({ from, to }: Range): boolean {
@@ -101,6 +99,7 @@ export class StructureExcerpt {
 
   /** Shows an operation that the cluster has yet to confirm. */
   apply(operation: Operation): void {
+    this.structured = true;
     if (operation.op === "format") {
       const { from, to, set, clear } = operation;
       const changed = this.runsIn(operation).map((run) => ({ ...run, format: withSettings(clear ? {} : run.format, set) }));

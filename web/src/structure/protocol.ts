@@ -77,6 +77,8 @@ export interface Paragraph extends Range {
 
 export interface Structure {
   length: number;
+  /** False if the whole document is plain text. */
+  structured: boolean;
   next?: number;
   paragraphs: Paragraph[] | null;
   tables?: Record<string, Table>;

@@ -54,7 +54,7 @@ export class Structured implements Layout {
   }
 
   get hasStructure(): boolean {
-    return this.looks.styles.word || this.excerpt.isFormatted;
+    return this.looks.styles.word || this.excerpt.structured;
   }
 
   /** Resolves when the first screen can be drawn as it should look, or has waited long enough. */
