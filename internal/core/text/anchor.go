@@ -1,7 +1,6 @@
 package text
 
 import (
-	"math"
 	"slices"
 )
 
@@ -30,18 +29,28 @@ func (s slot) isPurged() bool { return s.part() == purgedBefore }
 
 // anchors are all that is tied to a leaf's characters. They move when its characters do.
 type anchors struct {
-	pins pinList
+	claims   claimList
+	brackets []bracket // in no particular order
+	pins     pinList
 }
 
-func (a *anchors) isEmpty() bool { return len(a.pins.pins) == 0 }
+func (a *anchors) isEmpty() bool { return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() }
 
 func (a *anchors) clone() anchors {
 	c := *a
-	c.pins.pins = slices.Clone(a.pins.pins)
+	c.pins.pins, c.brackets = slices.Clone(a.pins.pins), slices.Clone(a.brackets)
+	c.claims = claimList{cloneWithRoom(a.claims.spread, 2*bit(len(a.claims.spread) > 0)), slices.Clone(a.claims.piles)}
 	return c
 }
 
-func (a *anchors) weight() int { return a.pins.weight() }
+func (a *anchors) weight() int {
+	return a.pins.weight() + a.claims.weight() + weighBrackets(a.brackets)
+}
+
+func (a *anchors) prefetchAnchors() {
+	prefetch(a.claims.spread)
+	prefetch(a.brackets)
+}
 
 // makeRoomAt moves a leaf's anchors for count characters that are about to be inserted at p.
 func (l *leaf) makeRoomAt(p place, count int) {
@@ -50,18 +59,36 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	}
 	at, distance := slotOf(storedChars(l.segments[:p.segment]), purgedBefore), slotOf(count, 0)
 	l.pins.makeRoom(at, distance)
+	l.claims.makeRoom(at, distance)
+	for i := range l.brackets {
+		l.brackets[i].slot += slot(bit(l.brackets[i].slot >= at)) * distance
+	}
 }
 
-// take appends those of b's anchors that lie in [from, to), moved by a distance.
-func (a *anchors) take(b *anchors, from, to, distance slot) {
+// takePoints appends those of b's pins and brackets that lie in [from, to), moved by a distance.
+func (a *anchors) takePoints(b *anchors, from, to, distance slot) {
 	a.pins.take(&b.pins, from, to, distance)
+	for _, x := range b.brackets {
+		if from <= x.slot && x.slot < to {
+			x.slot += distance
+			a.brackets = append(a.brackets, x)
+		}
+	}
 }
 
 // move puts each anchor where a function that never decreases says.
 func (a *anchors) move(to func(slot) slot) {
 	for i := range a.pins.pins {
-		p := &a.pins.pins[i]
-		p.slot = to(p.slot)
+		a.pins.pins[i].slot = to(a.pins.pins[i].slot)
+	}
+	for i := range a.brackets {
+		a.brackets[i].slot = to(a.brackets[i].slot)
+	}
+	for i, c := range a.claims.spread {
+		a.claims.spread[i] = claim{to(c.from), to(c.to), c.claimant}
+	}
+	for i := range a.claims.piles {
+		a.claims.piles[i].slot = to(a.claims.piles[i].slot)
 	}
 }
 
@@ -80,19 +107,21 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 	}
 	from, start := startSlot, slot(0)
 	for i, l := range pieces {
-		to := start + slotOf(storedChars(l.segments), 0)
+		to := start + slotOf(l.stored, 0)
 		if i == len(pieces)-1 {
-			to = math.MaxInt32
+			to = endSlot
 		}
-		l.anchors.take(a, from, to, -start)
+		l.takePoints(a, from, to, -start)
+		l.claims = a.claims.share(from, to)
 		from, start = to, to
 	}
 }
 
 // joinedAnchors are the anchors of two neighbouring leaves, as one.
 func joinedAnchors(l, r *leaf) anchors {
-	joined := l.anchors.clone()
-	joined.take(&r.anchors, startSlot, math.MaxInt32, slotOf(storedChars(l.segments), 0))
+	joined, start := l.anchors.clone(), slotOf(l.stored, 0)
+	joined.takePoints(&r.anchors, startSlot, endSlot, start)
+	joined.claims.join(&r.claims, start)
 	return joined
 }
 

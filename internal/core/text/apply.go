@@ -10,14 +10,13 @@ type merge struct {
 	base, seen versionSet
 	partial    *partialMerge // if it is made in a partition
 
-	change    Change
-	growth    int        // of the newest text, by the patches so far
-	author    authorID   // set once the edit has added text
-	original  dots       // set once the edit proves to be a copy: the copies that came before
-	conflicts []dot      // concurrent edits that deleted some of the same text
-	overfull  []overfull // in order
-	dense     bool
-	bookmark  bookmark
+	change   Change
+	growth   int        // of the newest text, by the patches so far
+	author   authorID   // set once the edit has added text
+	original dots       // set once the edit proves to be a copy: the copies that came before
+	overfull []overfull // in order
+	dense    bool
+	bookmark bookmark
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.
@@ -42,7 +41,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	d.records[e.Site].push(record{}, &d.generations)
 	d.weight.estimated += estimateWeight(e)
 	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: versionSetOf(e.Base), seen: versionSetOf(seen)}
-	m.conflicts, m.change.Rejected = d.conflicts[:0], !fits
+	m.change.Rejected = !fits
 	if m.dense = d.isDense(e); m.dense {
 		m.change.Patches = make([]Patch, 0, len(e.Patches))
 	}
@@ -59,15 +58,15 @@ func (d *Doc) Apply(e *Edit) Change {
 	} else {
 		m.split()
 	}
+	m.claimPatches()
+	if e.Settles != nil {
+		m.settleConflict()
+	}
 	if len(e.Unpins) > 0 {
 		m.removePins()
 	}
 	if len(e.Pins) > 0 {
 		m.addPins()
-	}
-	m.markOverlaps()
-	if cap(m.conflicts) <= 64 {
-		d.conflicts = m.conflicts
 	}
 	return m.change
 }
@@ -258,22 +257,21 @@ func (m *merge) deleteSpans(spans []leafSpan) (done int) {
 // deleteSpan deletes the first count code points of the base text in the leaf that begins at c.
 func (m *merge) deleteSpan(c cursor, count int) (done int) {
 	if m.leafAt(c.address).deletedFor.Has(m.edit.Site) {
-		m.noteConflict(m.dot) // The other side has its marks already.
 		return count
 	}
 	if m.deletePasted(c, count) {
 		return count
 	}
 	done = m.deleteInLeaf(&c, count)
-	// A short span is cheap to delete again. While edits are merged in parallel, their records are incomplete.
-	if count >= m.limits.leafSegments/8 && !m.pinned {
+	// A short span is cheap to delete again.
+	if count >= m.limits.leafSegments/8 {
 		m.noteDeleted(c.address)
 	}
 	return done
 }
 
 // noteDeleted lets this site's later edits skip a leaf, if deleting any of it again would change nothing:
-// the site has seen every segment deleted, and the first deleters need no more overlap marks.
+// the site has seen every segment deleted.
 // Otherwise a tiny edit on an old base could walk a million deleted segments, any number of times.
 func (m *merge) noteDeleted(a address) {
 	l := m.leafAt(a)
@@ -285,21 +283,12 @@ func (m *merge) noteDeleted(a address) {
 		if s.length() == 0 || watermark.has(l.dots[s.del]) {
 			continue
 		}
-		who := m.record(l.dots[s.del]).who
-		needsMark := who != 0 && who&overlapped == 0
-		if needsMark || !m.seen.hasAny(l.dots.deletions(s, body)) {
+		if !m.seen.hasAny(l.dots.deletions(s, body)) {
 			return
 		}
 	}
 	l = m.ownLeaf(a)
 	l.deletedFor = l.deletedFor.With(m.edit.Site)
-}
-
-func (m *merge) noteConflict(d dot) {
-	if k := len(m.conflicts); k == 0 || m.conflicts[k-1] != d {
-		m.conflicts = append(m.conflicts, d)
-		m.prefetchRecord(d)
-	}
 }
 
 // deleteInLeaf deletes up to count code points of the base text, and returns how many.
@@ -326,7 +315,6 @@ func (m *merge) deleteInLeaf(c *cursor, count int) (done int) {
 			m.growth -= n
 			continue
 		}
-		m.noteConflict(l.dots[s.del])
 		// If this site had seen another deletion, no version has this one without it.
 		if m.seen.has(l.dots[s.del]) {
 			continue
@@ -414,16 +402,4 @@ func (m *merge) split() {
 			}
 		}
 	}
-}
-
-// markOverlaps marks both sides, so that the marks do not depend on the order of arrival.
-func (m *merge) markOverlaps() {
-	if len(m.conflicts) == 0 || m.isCopy() {
-		return
-	}
-	for _, d := range m.conflicts {
-		m.markOverlap(d, &m.generations)
-	}
-	m.markOverlap(m.dot, &m.generations)
-	m.change.Overlap = m.author != 0
 }

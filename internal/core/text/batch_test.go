@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -127,6 +128,9 @@ func (w *twins) compare() {
 		}
 		if !slices.Equal(slices.Collect(got.Pins(v, 0, 1<<30, AllPinKinds)), slices.Collect(want.Pins(v, 0, 1<<30, AllPinKinds))) {
 			w.Fatalf("the twins' pins differ at %v", v)
+		}
+		if !reflect.DeepEqual(slices.Collect(got.Conflicts(v, 0)), slices.Collect(want.Conflicts(v, 0))) {
+			w.Fatalf("the twins' conflicts differ at %v", v)
 		}
 	}
 	for _, b := range w.twin.blocks {

@@ -23,8 +23,7 @@ type coldHistory struct {
 	watermark mesh.Vector // the document's true watermark
 	snapshot  snapshot
 	log       editLog
-	marks     []overlapMark // of the text at Doc.watermark, whose edits have lost their records
-	pinKinds  PinKinds      // has those of every version from the true watermark to Doc.watermark
+	pinKinds  PinKinds // has those of every version from the true watermark to Doc.watermark
 
 	// Edits are counted off in periods, to tell which versions are recent.
 	periodStart, previousStart mesh.Vector
@@ -106,8 +105,8 @@ func (d *Doc) restoreVersions() {
 		return
 	}
 	*d = *a.restore(d.version, d.limits)
-	d.whole, d.part = layout{}, layout{}
-	d.coldHistory, a.marks = a, nil
+	d.whole, d.part, d.sweep.folder = layout{}, layout{}, nil
+	d.coldHistory = a
 }
 
 // restore returns the document, at the given newest version, with every usable version in memory.
@@ -190,9 +189,6 @@ func (d *Doc) raiseWatermark(h mesh.Vector) {
 	h = h.Join(d.watermark)
 	if d.coldHistory != nil {
 		d.coldHistory.pinKinds |= d.pinKinds
-		f := d.Freeze()
-		d.coldHistory.marks = f.marksAt(h)
-		f.Release()
 	}
 	d.watermark = h
 }
@@ -201,7 +197,7 @@ func (a *coldHistory) weight() int {
 	if a == nil {
 		return 0
 	}
-	n := capacity(a.snapshot.image) + capacity(a.log.data) + capacity(a.marks)
+	n := capacity(a.snapshot.image) + capacity(a.log.data)
 	if next := a.next.Load(); next != nil {
 		n += capacity(next.image)
 	}
@@ -248,7 +244,6 @@ func (f *Frozen) forEncoding() *Frozen {
 	recent := *f
 	if !f.watermark.Includes(a.previousStart) {
 		watermark := f.watermark.Join(a.previousStart)
-		a.marks = f.marksAt(watermark)
 		a.pinKinds |= f.pinKinds
 		recent = *f.purgedTo(watermark)
 	}
@@ -309,12 +304,11 @@ func (a *coldHistory) encode(out *columnWriter) []byte {
 	w.Count(a.snapshot.weight)
 	w.Count(a.log.weight)
 	w.Uint(uint64(a.pinKinds))
-	writeMarks(&out.columns[1], a.marks)
 	out.columns[2] = append(out.columns[2], a.log.data...)
 	return out.pack(0, coldColumns)
 }
 
-const coldColumns = 3
+const coldColumns = 3 // The second is empty, and ignored in images before format 3.
 
 // decodeColdHistory reads the rest of a cold history, and keeps the snapshot's image as it is.
 func (d *Doc) decodeColdHistory(image []byte, p part, imageFormat byte) error {
@@ -322,7 +316,6 @@ func (d *Doc) decodeColdHistory(image []byte, p part, imageFormat byte) error {
 	a := &coldHistory{watermark: r.Vector(), periodStart: r.Vector(), next: new(atomic.Pointer[nextSnapshot])}
 	a.snapshot = snapshot{image, r.Vector(), r.Vector(), int(r.Below(1 << 31))}
 	a.log = editLog{bytes.Clone(p[2].Rest()), int(r.Below(1 << 31))}
-	a.marks = readMarks(p[1])
 	if imageFormat > 2 {
 		a.pinKinds = PinKinds(r.Below(1 << 32))
 	}
@@ -331,5 +324,5 @@ func (d *Doc) decodeColdHistory(image []byte, p part, imageFormat byte) error {
 		return wire.ErrMalformed
 	}
 	d.coldHistory = a
-	return p[:2].end()
+	return p[:1].end()
 }

@@ -121,6 +121,7 @@ func (r *imageReader) decodePart(columns int, decode func(part) error) {
 // decodeAnchors reads all that follows the leaves.
 func (d *Doc) decodeAnchors(r *imageReader, leaves []*leaf) {
 	r.decodePart(pinColumns, func(p part) error { return decodePins(p, leaves) })
+	d.decodeConflicts(r, leaves)
 }
 
 func (d *Doc) decodeNames(p part) error {
@@ -138,7 +139,6 @@ func (d *Doc) decodeRecords(p part, site mesh.Site, from, to uint64) error {
 			key = p[colKeys].Fixed64()
 		}
 		rec := recordOf(key, authorID(who>>recordFlags))
-		rec.who |= who & overlapped
 		d.records[site].push(rec, &d.generations)
 		if who&wasCopied != 0 {
 			second, third := d.dotAged(p[colCopies].Below(maxAge<<2)), d.dotAged(p[colCopies].Below(maxAge<<2))

@@ -56,7 +56,7 @@ func TestDecodeReadsFormat1(t *testing.T) {
 		}
 	}
 	got := fmt.Sprint(d.Freeze().Passages(d.Version(), 0, 22))
-	if want := "[{0 13 {ann false} false} {13 17 {bob false} true} {17 21 {clerk true} true} {21 22 {ann false} false}]"; got != want {
+	if want := "[{0 13 {ann false} false} {13 17 {bob false} false} {17 21 {clerk true} false} {21 22 {ann false} false}]"; got != want {
 		t.Errorf("the passages are %s, want %s", got, want)
 	}
 }

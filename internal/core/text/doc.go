@@ -43,8 +43,8 @@ type Doc struct {
 	blocks        []*block
 	history       history // of the blocks
 	whole, part   layout  // the last ones computed: of that history, and of a block's
-	conflicts     []dot   // a buffer that each merge reuses
-	pinned        bool    // while edits are merged in parallel: no block may split
+	meeting       meeting // its buffers are reused by each merge
+	inParallel    bool    // while edits are merged in parallel: no block may split
 	sweep         sweep
 	tidiedAt      uint64 // edits, at the last Tidy
 	longestWindow uint64 // the longest window, in edits, since the leaves were repacked
@@ -60,6 +60,7 @@ func New() *Doc { return newDoc(mesh.Vector{}, &defaultLimits) }
 func newDoc(start mesh.Vector, limits *limits) *Doc {
 	d := &Doc{version: start, watermark: start, generations: generations{now: borrowed + 1}, limits: limits}
 	d.sweep = sweep{previous: start, done: start, target: start}
+	d.patches.records.first, d.patches.log.last.first = uint32(start[0])&patchIDMask, patchID(start[0])&patchIDMask // any will do
 	d.names.first, d.weight.summarized = 1, new(atomic.Int64)
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
@@ -91,17 +92,20 @@ func (d *Doc) Slice(at mesh.Vector, from, to int) string {
 	if from >= to {
 		return ""
 	}
-	out := make([]byte, 0, to-from)
+	return string(d.appendSlice(make([]byte, 0, to-from), &v, from, to))
+}
+
+func (d *Doc) appendSlice(out []byte, v *versionSet, from, to int) []byte {
 	for left := to - from; left > 0; {
 		// A leaf that adds nothing may begin a long stretch of them, so ask the index again.
-		c, skip := d.locate(&v, to-left)
+		c, skip := d.locate(v, to-left)
 		for before := left + 1; 0 < left && left < before; skip = 0 {
 			before = left
-			out, left = d.appendText(out, d.leafAt(c.address), &v, c.place, skip, left)
+			out, left = d.appendText(out, d.leafAt(c.address), v, c.place, skip, left)
 			d.nextLeaf(&c)
 		}
 	}
-	return string(out)
+	return out
 }
 
 // Size is a rough guess at the length of the document's encoding.

@@ -133,7 +133,7 @@ func TestDeletedLeavesAreSkippedUntilTextIsAdded(t *testing.T) {
 	d := fragmented(length / 2)
 	base := d.Version()
 	rewrite := func(base mesh.Vector, key uint64) Change {
-		return d.Apply(&Edit{Site: 1, Base: base, Key: key, Patches: []Patch{{Delete: d.Len(base), Insert: "x"}}})
+		return d.Apply(&Edit{Site: 1, Base: base, Key: key, Author: Author{Name: string(rune(key))}, Patches: []Patch{{Delete: d.Len(base), Insert: "x"}}})
 	}
 	for key := range uint64(3) {
 		rewrite(base, key)

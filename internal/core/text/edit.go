@@ -24,7 +24,9 @@ type Edit struct {
 	// Seen is what Site had applied when it logged this copy. Its own earlier edits are implied.
 	Seen mesh.Vector
 	// Key is a hash of the request. It orders concurrent inserts at one place, and identifies copies.
-	Key    uint64
+	Key uint64
+	// ID is the client's name for the edit, by which a conflict lists it.
+	ID     string
 	Author Author
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
@@ -32,13 +34,15 @@ type Edit struct {
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
 	Pins   []Pin
 	Unpins []Unpin
+	// Settles, if it is not nil, closes a conflict. A rival that Base lacks stays in conflict, with this edit too.
+	Settles *Settlement
 }
 
 // Change is what an edit did to the newest text.
 type Change struct {
 	// Patches are sorted, do not overlap, and all refer to the text before the edit.
 	Patches []Patch
-	// Overlap means that the edit rewrote words that a concurrent edit had rewritten too.
+	// Overlap means that the edit conflicts with one that was applied before it.
 	Overlap bool
 	// Rejected means that the edit did not fit (see Doc.Fits). It took its dot, and changed no text.
 	Rejected bool
@@ -50,6 +54,6 @@ type Change struct {
 type Passage struct {
 	From, To int
 	Author   Author
-	// Overlap marks one of several concurrent rewrites of the same words.
+	// Overlap marks text that is in a conflict.
 	Overlap bool
 }

@@ -18,7 +18,7 @@ type editLog struct {
 func (l *editLog) append(e *Edit, version mesh.Vector) {
 	l.weight += estimateWeight(e)
 	w := &l.data
-	hasExtras := len(e.Pins)+len(e.Unpins) > 0
+	hasExtras := len(e.ID)+len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil
 	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras)
 	seen := e.Seen.Meet(version)
 	for site := range version {
@@ -43,6 +43,11 @@ func (l *editLog) append(e *Edit, version mesh.Vector) {
 const withExtras = 4
 
 func writeExtras(w *wire.Writer, e *Edit) {
+	w.Text(e.ID)
+	w.Bool(e.Settles != nil)
+	if e.Settles != nil {
+		e.Settles.Write(w)
+	}
 	w.Count(len(e.Pins))
 	numbers := map[string]int{}
 	for _, p := range e.Pins {
@@ -61,6 +66,10 @@ func writeExtras(w *wire.Writer, e *Edit) {
 }
 
 func readExtras(r *wire.Reader, e *Edit) {
+	e.ID = r.Text()
+	if r.Bool() {
+		e.Settles = ReadSettlement(r)
+	}
 	var data []string
 	for range r.Count() {
 		e.Pins = append(e.Pins, Pin{int(r.Uint()), Side(r.Byte()), PinKind(r.Byte()), readUse(r, &data, r.Text)})

@@ -23,6 +23,7 @@ import (
 //	records      for each site, a part for every recordsInPart edits since previous
 //	leaves       a count, and that many parts
 //	pins         one part
+//	conflicts    see conflictParts
 //	checksum     CRC-32C of all the above
 //
 // A part is a set of compressed columns that can be written and read by itself. Its length comes
@@ -135,7 +136,7 @@ func (f *Frozen) parts() (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodeLeaves(w, leaves) })
 	}
-	return append(parts, f.encodePins)
+	return append(append(parts, f.encodePins), f.conflictParts(groups)...)
 }
 
 // summingWriter counts and sums what it writes. It does nothing after an error.
@@ -250,7 +251,7 @@ func (f *Frozen) encodeRecords(out *columnWriter, site mesh.Site, from, to uint6
 	for n := from + 1; n <= to; n++ {
 		d := dotOf(site, n)
 		rec := f.record(d)
-		spread(columns[colWho:colKeys], uint64(f.authorOf(d))<<recordFlags|uint64(rec.who&(overlapped|wasCopied)))
+		spread(columns[colWho:colKeys], uint64(f.authorOf(d))<<recordFlags|uint64(rec.who&wasCopied))
 		if rec.who != 0 && n > f.watermark[site] { // a settled insert has no more siblings to be ordered against
 			columns[colKeys].Fixed64(rec.key())
 		}

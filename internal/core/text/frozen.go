@@ -47,7 +47,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.metadata, sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
-	f.summarized = d.weight.summarized
+	f.summarized, f.sweep.folder = d.weight.summarized, nil
 	if d.coldHistory != nil {
 		a := *d.coldHistory
 		f.coldHistory, f.restored = &a, sync.OnceValue(f.restore)
@@ -215,11 +215,10 @@ func (w *patchWriter) finish() []Patch {
 	return w.patches
 }
 
-// Passages says who wrote a range of the text at a version. Overlaps are those
-// known when the document was frozen, and an edit's mark lapses when the watermark passes it.
+// Passages says who wrote a range of the text at a version. It divides passages where conflicts begin and end.
 func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 	f = f.holding(at)
-	v, watermark := versionSetOf(at), versionSetOf(f.watermark)
+	v := versionSetOf(at)
 	for l, start := range f.between(&v, from, to) {
 		for s, body := range l.all() {
 			end := start + f.lengthAt(&v, l.dots, s, body)
@@ -227,16 +226,11 @@ func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 			if start = end; p.From >= p.To {
 				continue
 			}
-			in := l.dots.insertion(s)
-			p.Author = f.names.get(uint32(f.authorOf(in.dot)))
-			p.Overlap = !f.inserted(&watermark, in) && f.record(in.dot).who&overlapped != 0
+			p.Author = f.names.get(uint32(f.authorOf(l.dots[s.ins])))
 			passages = appendPassage(passages, p)
 		}
 	}
-	if f.coldHistory != nil && len(f.coldHistory.marks) > 0 {
-		return withMarks(passages, f.marksAt(at))
-	}
-	return passages
+	return f.markConflicts(at, passages)
 }
 
 // appendPassage extends the last passage instead, if nothing tells the two apart.

@@ -17,6 +17,7 @@ type content struct {
 	stale      int32        // segments purged since the table was compacted
 	deletedFor mesh.SiteSet // sites whose deletions can change nothing here; see noteDeleted
 	newest     int          // its length in the newest text
+	stored     int          // its characters, deleted or not
 	touched    latest       // at a version with all of these, it reads as in the newest text
 	minDots    minDots
 	anchors
@@ -63,6 +64,7 @@ func newLeaf(segments []segment, data []byte, t table, owner generation) *leaf {
 
 func (l *leaf) summarize() {
 	l.newest, l.touched, l.minDots = 0, noLatest, noMinDots
+	l.stored = storedChars(l.segments)
 	offset := 0
 	for i := range l.segments {
 		s := &l.segments[i]
@@ -85,6 +87,7 @@ func (l *leaf) prefetch() {
 	prefetch(l.dots)
 	prefetch(l.segments)
 	prefetch(l.data)
+	l.prefetchAnchors()
 }
 
 // cut splits the segment at p after k code points, unless that is its end.
@@ -124,6 +127,7 @@ func (l *leaf) insert(p *place, in insertion, left, right dot, text string, limi
 	l.segments = insertSpace(l.segments, p.segment, len(pieces))
 	p.segment += copy(l.segments[p.segment:], pieces)
 	l.newest += length
+	l.stored += length
 	return length
 }
 

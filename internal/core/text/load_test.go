@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sort"
+	"strconv"
 
 	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -108,6 +109,7 @@ func (m *mix) prepare(now int) {
 	deleted = min(deleted, length)
 	patch := Patch{from + r.IntN(length-deleted+1), deleted, string(m.words.AppendWords(nil, inserted))}
 	e := &Edit{Site: s, Base: m.docs[s].Version(), Key: r.Uint64(), Author: m.names[writer], Patches: []Patch{patch}}
+	e.ID = e.Author.Name + ":" + strconv.Itoa(now/m.writers)
 	m.due[now+wait] = append(m.due[now+wait], e)
 	if wait > m.perSecond && r.IntN(700) == 0 {
 		retry := *e

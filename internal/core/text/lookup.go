@@ -43,7 +43,7 @@ func (d *Doc) findBlocks(group []*lookup) {
 		func(s *lookup) {
 			s.whole.findReplays(&s.base)
 			p := &s.edit.Patches[0]
-			s.whole.aim = max(0, p.At-bit(p.Insert != ""))
+			s.whole.aim = max(0, p.At-1)
 		})
 	for n := len(d.blocks); n > 1; n -= n / 2 {
 		for _, s := range group {
@@ -62,7 +62,7 @@ func (s *lookup) findBlocks() {
 		return
 	}
 	s.last, s.at = whole.seek(whole.aim)
-	if p.At > 0 || p.Insert == "" {
+	if p.At > 0 {
 		s.first = s.last
 	}
 	left := s.at + p.At + p.Delete - whole.aim
@@ -117,7 +117,7 @@ func (s *lookup) listLeaves() {
 	}
 	rank, skip := s.part.seek(s.at)
 	p := &s.edit.Patches[0]
-	for left := skip + p.Delete + bit(p.Insert != ""); left > 0 && rank < len(s.block.leaves) && len(s.leaves) < len(s.room); rank++ {
+	for left := skip + p.Delete + 2; left > 0 && rank < len(s.block.leaves) && len(s.leaves) < len(s.room); rank++ {
 		if n := s.part.lengthOf(rank); n > 0 {
 			s.leaves, left = append(s.leaves, s.block.leaves[rank]), left-n
 			prefetchAt(s.block.leaves[rank])
@@ -129,6 +129,7 @@ func (s *lookup) fetchLeaves() {
 	for i, l := range s.leaves {
 		prefetch(l.dots)
 		prefetch(l.segments)
+		l.prefetchAnchors()
 		if i == 0 {
 			prefetch(l.data)
 		}

@@ -8,6 +8,7 @@ type metadata struct {
 	copies  pagedArray[copySet]
 	names   pagedArray[Author] // by authorID
 
+	patches  patchTable
 	pinKinds PinKinds // has those of every stored pin
 }
 
@@ -18,9 +19,8 @@ type record struct {
 }
 
 const (
-	overlapped = 1 << iota
-	wasCopied
-	recordFlags = iota
+	wasCopied   = 2 // Images before format 3 may have the other flag set, for a mark that is no longer kept.
+	recordFlags = 2
 )
 
 func recordOf(key uint64, a authorID) record {
@@ -37,8 +37,6 @@ type copySet struct {
 }
 
 func (r *metadata) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
-
-func (r *metadata) prefetchRecord(d dot) { prefetchAt(r.records[d.site()].at(uint32(d >> 2))) }
 
 func (r *metadata) setRecord(d dot, rec record, g *generations) {
 	r.records[d.site()].set(uint32(d>>2), rec, g)
@@ -76,16 +74,9 @@ func (r *metadata) setCopies(ds dots, version mesh.Vector, g *generations) {
 	}
 	set.upTo[first.site()] = max(set.upTo[first.site()], version[first.site()]-first.age(version))
 	rec := r.record(first)
-	rec.who = r.copies.end()<<recordFlags | wasCopied | rec.who&overlapped
+	rec.who = r.copies.end()<<recordFlags | wasCopied
 	r.copies.push(set, g)
 	r.setRecord(first, rec, g)
-}
-
-func (r *metadata) markOverlap(d dot, g *generations) {
-	if rec := r.record(d); rec.who != 0 && rec.who&overlapped == 0 {
-		rec.who |= overlapped
-		r.setRecord(d, rec, g)
-	}
 }
 
 // reach widens v until it has the name of every insert that it includes only

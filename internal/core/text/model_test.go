@@ -10,11 +10,11 @@ import (
 // model is the merge rule as the textbook has it: an item for each character,
 // origins that name characters and are compared by position, and no purging.
 type model struct {
-	version    mesh.Vector
-	items      []*item
-	inserts    map[uint64][]*item // by key
-	overlapped map[uint64]bool    // by key
-	pins       map[PinID]*modelPin
+	version mesh.Vector
+	items   []*item
+	inserts map[uint64][]*item // by key
+	applied []*modelPatch
+	pins    map[PinID]*modelPin
 }
 
 type item struct {
@@ -32,7 +32,7 @@ type stamp struct {
 }
 
 func newModel(start mesh.Vector) *model {
-	return &model{version: start, inserts: map[uint64][]*item{}, overlapped: map[uint64]bool{}, pins: map[PinID]*modelPin{}}
+	return &model{version: start, inserts: map[uint64][]*item{}, pins: map[PinID]*modelPin{}}
 }
 
 func anyIn(stamps []stamp, v mesh.Vector) bool {
@@ -57,9 +57,10 @@ func (m *model) text(v mesh.Vector) string {
 	return text.String()
 }
 
-func (m *model) passages(v, watermark mesh.Vector, from, to int) (passages []Passage) {
+func (m *model) passages(v mesh.Vector, from, to int) (passages []Passage) {
+	conflicts := m.conflictsAt(v)
 	for i, x := range m.visible(v) {
-		p := Passage{i, i + 1, x.edit.Author, m.overlapped[x.edit.Key] && !anyIn(x.ins, watermark)}
+		p := Passage{i, i + 1, x.edit.Author, slices.ContainsFunc(conflicts, func(c modelConflict) bool { return c.from <= i && i < c.to })}
 		if i < from || i >= to {
 			continue
 		} else if k := len(passages) - 1; k >= 0 && passages[k].Author == p.Author && passages[k].Overlap == p.Overlap {
@@ -76,15 +77,11 @@ func (m *model) apply(e *Edit) (overlap bool) {
 	me := stamp{e.Site, m.version[e.Site], e.Key}
 	base := m.visible(e.Base)
 	defer m.applyPins(e, me, base)
+	overlap = m.applyPatches(e, me, base)
 	inserts := map[int]string{}
 	for _, p := range e.Patches {
 		inserts[p.At] += p.Insert
 		for _, x := range base[p.At : p.At+p.Delete] {
-			for _, other := range x.del {
-				if other.key != e.Key {
-					m.overlapped[other.key], m.overlapped[e.Key] = true, true
-				}
-			}
 			x.del = append(x.del, me)
 		}
 	}
@@ -92,7 +89,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		for _, x := range earlier {
 			x.ins = append(x.ins, me)
 		}
-		return false
+		return overlap
 	}
 	for _, p := range e.Patches {
 		var left *item
@@ -102,7 +99,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		m.insert(e, me, left, inserts[p.At])
 		delete(inserts, p.At)
 	}
-	return m.overlapped[e.Key] && len(m.inserts[e.Key]) > 0
+	return overlap
 }
 
 func (m *model) insert(e *Edit, me stamp, left *item, text string) {

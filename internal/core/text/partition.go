@@ -22,8 +22,9 @@ type partition struct {
 
 // partialMerge is a merge that is done within its blocks, and nowhere else.
 type partialMerge struct {
-	dot  dot
-	seen versionSet
+	dot   dot
+	patch patchID // unless it is rejected
+	seen  versionSet
 
 	rejected  bool
 	done      bool
@@ -33,24 +34,23 @@ type partialMerge struct {
 	added     int
 	author    authorID // if it has text here already
 	changes   []rootChange
-	overlaps  bool
-	conflicts []dot // that may lack their marks
+	meeting   meeting
 }
 
 func (m *partialMerge) reset() partialMerge {
-	return partialMerge{changes: m.changes[:0], conflicts: m.conflicts[:0]}
+	return partialMerge{changes: m.changes[:0], meeting: m.meeting.reset()}
 }
 
 func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []Change {
 	d.generations.reclaim()
-	before, group := versionSetOf(d.version), min(lookupGroup, (len(lookups)+7)/8)
-	d.pinned = true
+	group := min(lookupGroup, (len(lookups)+7)/8)
+	d.inParallel = true
 	c := workers{
 		firsts:  (len(lookups) + group - 1) / group,
 		first:   func(i int) { d.findBlocks(lookups[i*group : min(len(lookups), (i+1)*group)]) },
 		between: func() { b.distribute(d, lookups) },
 		seconds: partitions,
-		second:  func(i int) { b.partitions[i].run(d, &before) },
+		second:  func(i int) { b.partitions[i].run(d) },
 	}
 	c.run()
 	swept := d.sweep.next
@@ -62,7 +62,7 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 	for _, s := range lookups {
 		changes = append(changes, d.complete(s))
 	}
-	d.pinned = false
+	d.inParallel = false
 
 	// Backwards, since a split moves the blocks after it.
 	next := len(d.blocks)
@@ -85,6 +85,10 @@ func (d *Doc) assignDot(s *lookup) {
 	d.version[e.Site]++
 	s.partial.dot, s.partial.seen = dotOf(e.Site, d.version[e.Site]), versionSetOf(seen)
 	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
+	if !s.partial.rejected {
+		m := s.merge(d)
+		s.partial.patch = m.recordPatch(0)
+	}
 }
 
 // distribute gives the edits their dots, gives each group that overlaps to the lightest partition,
@@ -118,7 +122,7 @@ func (b *batch) distribute(d *Doc, lookups []*lookup) {
 func byWeight(x, y *partition) int { return cmp.Compare(x.weight, y.weight) }
 
 // run stops at a copy, and leaves that and the rest to complete.
-func (l *partition) run(d *Doc, before *versionSet) {
+func (l *partition) run(d *Doc) {
 	whole, part := l.doc.whole, l.doc.part
 	l.newest = append(l.newest[:0], d.history.newest...)
 	l.doc = *d
@@ -128,14 +132,14 @@ func (l *partition) run(d *Doc, before *versionSet) {
 		d.findLeaves(group)
 		for _, s := range group {
 			l.doc.blocks = d.blocks[:s.last+1] // so that nothing asks for the document's last leaf
-			if l.mergePartly(s, before); !s.partial.done {
+			if l.mergePartly(s); !s.partial.done {
 				return
 			}
 		}
 	}
 }
 
-func (l *partition) mergePartly(s *lookup, before *versionSet) {
+func (l *partition) mergePartly(s *lookup) {
 	d, partial := &l.doc, &s.partial
 	s.whole.of = &d.history
 	s.giveLayouts(d)
@@ -144,18 +148,17 @@ func (l *partition) mergePartly(s *lookup, before *versionSet) {
 	m.partial = partial
 	m.patch(s.edit.Patches[0])
 	m.split()
-	partial.done, partial.patches, partial.overlaps = !partial.abandoned, m.change.Patches, len(m.conflicts) > 0
+	partial.done, partial.patches = !partial.abandoned, m.change.Patches
+	if partial.done {
+		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
+	}
 	if partial.added > 0 {
 		partial.author = d.authors.recent[s.edit.Author]
 	}
-	partial.conflicts = slices.DeleteFunc(m.conflicts, func(conflict dot) bool {
-		who := d.record(conflict).who
-		return who&overlapped != 0 || who == 0 && before.has(conflict)
-	})
 }
 
 func (s *lookup) merge(d *Doc) merge {
-	return merge{Doc: d, edit: s.edit, dot: s.partial.dot, base: s.base, seen: s.partial.seen, conflicts: s.partial.conflicts[:0]}
+	return merge{Doc: d, edit: s.edit, dot: s.partial.dot, base: s.base, seen: s.partial.seen}
 }
 
 // complete does what a partition left undone of an edit. The root then has all the edits up to this one.
@@ -168,7 +171,8 @@ func (d *Doc) complete(s *lookup) Change {
 		}
 		m.patch(s.edit.Patches[0])
 		m.split()
-		m.markOverlaps()
+		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
+		m.tellRivals(&partial.meeting, partial.patch, 0, s.edit.Patches[0])
 		return m.change
 	}
 	shift := d.history.newestBefore(s.first) - partial.origin
@@ -181,9 +185,7 @@ func (d *Doc) complete(s *lookup) Change {
 	if m.author = partial.author; partial.added > 0 {
 		m.attribute(partial.added)
 	}
-	if m.change.Patches = partial.patches; partial.overlaps {
-		m.conflicts = append(partial.conflicts, m.dot) // never empty
-		m.markOverlaps()
-	}
+	m.change.Patches = partial.patches
+	m.tellRivals(&partial.meeting, partial.patch, 0, s.edit.Patches[0])
 	return m.change
 }

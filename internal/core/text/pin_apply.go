@@ -70,7 +70,7 @@ func (m *merge) removePinsOfLeaf(a address, start int, wanted map[Unpin]bool) {
 // addPins ties each of the edit's pins to a character. The patches must have been merged.
 func (m *merge) addPins() {
 	pins := m.newPins()
-	finder := charFinder{merge: m, rest: m.edit.Patches, length: m.whole.take(&m.history, &m.base).length, leaf: address{block: -1}}
+	finder := charFinder{charWalk: m.newCharWalk(), rest: m.edit.Patches}
 	var leaf address
 	first := 0 // of the pins that go in that leaf
 	for i := range pins {
@@ -111,94 +111,4 @@ func (m *merge) newPins() []storedPin {
 	}
 	slices.SortFunc(pins, comparePins)
 	return pins
-}
-
-// charFinder finds characters of the text that an edit's author has after the edit. It only goes forwards.
-type charFinder struct {
-	*merge
-	length int     // of the base text
-	rest   []Patch // that have not been reached
-	patch  Patch   // the last that has
-	// The insert of that patch is [from, to) in the author's text.
-	from, to int
-	inInsert bool // the walk counts that insert's characters, and not the base text's
-
-	// The walk is before a segment of this leaf.
-	leaf address
-	place
-	char  int // how many stored characters of the leaf come before it
-	count int // how many of the characters that the walk counts do
-}
-
-// find returns the leaf of character k, and its index among those stored there.
-// The document's start is character -1, and its end the one after the last.
-func (f *charFinder) find(k int) (address, int) {
-	for len(f.rest) > 0 && k >= f.to+f.rest[0].At-f.patch.At-f.patch.Delete {
-		f.from = f.to + f.rest[0].At - f.patch.At - f.patch.Delete
-		f.patch, f.rest = firstPatch(f.rest)
-		f.to = f.from + utf8.RuneCountInString(f.patch.Insert)
-		f.leaveInsert()
-	}
-	switch inBase := k - f.to + f.patch.At + f.patch.Delete; {
-	case k < 0:
-		return address{}, -1
-	case k < f.to:
-		return f.findInserted(k - f.from)
-	case inBase == f.length:
-		return f.lastLeaf(), storedChars(f.leafAt(f.lastLeaf()).segments)
-	default:
-		return f.findInBase(inBase)
-	}
-}
-
-func (f *charFinder) leaveInsert() {
-	if f.inInsert {
-		f.inInsert, f.leaf = false, address{block: -1}
-	}
-}
-
-func (f *charFinder) findInBase(k int) (address, int) {
-	f.leaveInsert()
-	if f.leaf.block < 0 || !f.walk(k) {
-		c, rest := f.locate(&f.base, k)
-		f.leaf, f.place, f.count = c.address, c.place, k-rest
-		f.char = storedChars(f.leafAt(c.address).segments[:c.segment])
-	}
-	return f.leaf, f.char + k - f.count
-}
-
-func (f *charFinder) findInserted(k int) (address, int) {
-	if !f.inInsert {
-		if f.patch.At > 0 {
-			f.findInBase(f.patch.At - 1)
-		} else {
-			f.leaf, f.place, f.char = address{}, place{}, 0
-		}
-		f.inInsert, f.count = true, 0
-	}
-	for !f.walk(k) {
-		f.leaf, f.place, f.char = f.following(f.leaf), place{}, 0
-	}
-	return f.leaf, f.char + k - f.count
-}
-
-// walk goes on to the segment that holds character k of those that it counts, if that is in its leaf.
-func (f *charFinder) walk(k int) bool {
-	name := f.dot
-	if f.isCopy() {
-		name = f.original[0]
-	}
-	for l := f.leafAt(f.leaf); f.segment < len(l.segments); {
-		s := &l.segments[f.segment]
-		n := s.length() * bit(l.dots[s.ins] == name)
-		if !f.inInsert {
-			n = f.lengthAt(&f.base, l.dots, s, l.data[f.offset:])
-		}
-		if k < f.count+n {
-			return true
-		}
-		f.place = place{f.segment + 1, f.offset + int(s.size)}
-		f.char, f.count = f.char+s.length(), f.count+n
-	}
-	return false
 }

@@ -72,7 +72,7 @@ func unzigzag(n uint64) int32 { return int32(n>>1) ^ -int32(n&1) }
 // readSlot reads the distance from one slot of a leaf to a later one, which is at most last.
 func readSlot(r *wire.Reader, from, last slot) slot { return from + slot(r.Below(uint64(last-from)+1)) }
 
-func (l *leaf) lastSlot() slot { return slotOf(storedChars(l.segments), leftSide) }
+func (l *leaf) lastSlot() slot { return slotOf(l.stored, leftSide) }
 
 func decodePins(p part, leaves []*leaf) error {
 	var values []*pinValue

@@ -90,9 +90,7 @@ func (d *Doc) addressesAround(v *versionSet, from, to int) iter.Seq2[address, in
 			return
 		}
 		if from > 0 {
-			a.block, start = d.whole.seek(from - 1)
-			a.leaf, start = d.part.take(&d.blocks[a.block].history, v).seek(start)
-			start = from - 1 - start
+			a, start = d.leafOf(v, from-1)
 		}
 		for ; a.block < len(d.blocks) && start <= to && yield(a, start); a = d.following(a) {
 			start += d.part.take(&d.blocks[a.block].history, v).lengthOf(a.leaf)

@@ -163,6 +163,7 @@ func (p *purge) rewrite(l *leaf) {
 	}
 	out.addAll(l.segments[read.segment:], l.data[read.offset:])
 	l.segments, l.data, l.dots = shrinkToFit(out.segments), shrinkToFit(out.data), out.dots
+	l.stored = storedChars(l.segments)
 }
 
 // settle writes what must be kept of a segment that every usable version has inserted.

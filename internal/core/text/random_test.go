@@ -85,7 +85,7 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, seed % 2 << 19, 1 + int(seed%7), coldLimits{}}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), seed % 2 << 19, 1 + int(seed%7), coldLimits{}}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
 	}
@@ -163,7 +163,9 @@ func (w *world) request(s mesh.Site) Edit {
 		e.Patches = append(e.Patches, p)
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
+	e.ID = fmt.Sprint("edit-", len(w.requests))
 	w.addPins(s, &e)
+	w.sometimesSettle(s, &e)
 	return sometimesMalformed(e, length)
 }
 
@@ -284,7 +286,7 @@ func (w *world) read(s mesh.Site) {
 	chars, newerText := []rune(m.text(older)), m.text(newer)
 	from := w.IntN(len(chars) + 1)
 	to := from + w.IntN(len(chars)-from+3)
-	want, passages := string(chars[from:min(to, len(chars))]), m.passages(older, d.Watermark(), from, to)
+	want, passages := string(chars[from:min(to, len(chars))]), m.passages(older, from, to)
 	if got := d.Slice(older, from, to); got != want {
 		w.Fatalf("Slice(%v, %d, %d) = %s, want %s", older, from, to, got, want)
 	}
@@ -292,7 +294,11 @@ func (w *world) read(s mesh.Site) {
 	ownKey := m.keyOfSomeInsert(older, newer)
 	split := m.splitDiff(older, newer, ownKey)
 	checkPins := w.readPins(s, older, from, to)
+	checkConflicts := w.readConflicts(s, older, from)
 	check := func() error {
+		if err := checkConflicts(f); err != nil {
+			return err
+		}
 		if err := checkPins(f); err != nil {
 			return err
 		}
@@ -340,16 +346,19 @@ func (w *world) converge() {
 		}
 	}
 	m := w.sites[0].model
-	for _, s := range w.sites {
+	for i, s := range w.sites {
 		s.doc.Settle(m.version)
 		tidyAll(s.doc)
 		f := s.doc.Freeze()
-		passages := m.passages(m.version, m.version, 0, 1<<30)
+		passages := m.passages(m.version, 0, 1<<30)
 		if f.Text(m.version, 0, 1<<30) != m.text(m.version) || !slices.Equal(f.Passages(m.version, 0, 1<<30), passages) {
 			w.Fatal("the sites did not converge")
 		}
 		if !slices.Equal(slices.Collect(f.Pins(m.version, 0, 1<<30, AllPinKinds)), m.pinsAt(m.version, 0, 1<<30, AllPinKinds)) {
 			w.Fatal("the sites' pins did not converge")
+		}
+		if err := w.readConflicts(mesh.Site(i), m.version, 0)(f); err != nil {
+			w.Fatal(err)
 		}
 		checkAtRest(w.TB, s.doc, passages)
 	}
@@ -378,7 +387,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	if !maps.Equal(stored, names) || d.coldHistory != nil {
 		t.Fatalf("the names are %v, want %v; the cold history is %v", stored, names, d.coldHistory)
 	}
-	left := d.copies.count + d.authors.total - d.Len(d.version)
+	left := d.patches.records.count + len(d.patches.log.last.data) + d.copies.count + d.authors.total - d.Len(d.version)
 	for site := range d.records {
 		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {
@@ -386,7 +395,10 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	for l := range d.Freeze().leaves() {
-		left += bit(l.pins.hasRemoved)
+		left += bit(l.pins.hasRemoved) + bit(!l.claims.isEmpty())
+		for _, b := range l.brackets {
+			left += bit(b.when != nil)
+		}
 		for s := range l.all() {
 			if l.dots[s.ins].real() || s.del != refNever || s.textAt() > 0 {
 				left++

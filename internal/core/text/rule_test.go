@@ -106,7 +106,7 @@ func TestManyRivalsAreAllKeptInOrder(t *testing.T) {
 	const rivals = 30_000 // enough for several blocks
 	for i, key := range r.Perm(rivals) {
 		patch := Patch{At: 1, Delete: 3, Insert: fmt.Sprint(key, " ")}
-		change := d.Apply(&Edit{Site: 1, Base: mesh.Vector{1}, Key: uint64(key), Patches: []Patch{patch}})
+		change := d.Apply(&Edit{Site: 1, Base: mesh.Vector{1}, Key: uint64(key), Author: Author{Name: patch.Insert}, Patches: []Patch{patch}})
 		if change.Overlap != (i > 0) {
 			t.Fatalf("rival %d has overlap %v", i, change.Overlap)
 		}

@@ -9,9 +9,10 @@ type sweep struct {
 	done     mesh.Vector
 	target   mesh.Vector
 	next     address
-	behind   dot  // what the leaves from next on call the last settled segment before them
-	ahead    dot  // the same for the first one after them, or never if that is not known
-	repacks  bool // it moves every leaf and page in memory
+	behind   dot     // what the leaves from next on call the last settled segment before them
+	ahead    dot     // the same for the first one after them, or never if that is not known
+	repacks  bool    // it moves every leaf and page in memory
+	folder   *folder // nil until a step needs it
 }
 
 const longWindow = 1 << 20
@@ -49,12 +50,16 @@ func (d *Doc) sweepStep() (more bool) {
 		s.target, s.behind, s.ahead = d.watermark, near, never
 		s.repacks = d.hasShrunk()
 	}
+	if s.folder == nil {
+		s.folder = &folder{end: d.patches.log.endOf(s.target), details: d.patches.log.newReader()}
+	}
 	p := d.newPurge()
 	for work := 0; work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
 			d.forget(s.done)
+			d.forgetPatches()
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
 			d.weigh()
 			return d.worthSweeping()
@@ -103,6 +108,7 @@ func (p *purge) nextLeaf() (work int) {
 	} else {
 		p.sweep.behind, p.sweep.ahead = near, never
 	}
+	work += p.settleClaims(a)
 	if l := p.leafAt(a); l.pins.hasRemoved {
 		work += len(l.pins.pins) / 4
 		p.ownLeaf(a).pins.dropRemoved(p.sweep.target)

@@ -17,6 +17,10 @@ type limits struct {
 	shortBlocks   int // in a document that is too short for prefetching to pay
 	parallelEdits int // in a batch that is worth waking other cores for
 
+	solidDelete    int // A deletion of more code points has a solid claim. All sites must agree on this.
+	pileFrom       int // claims in a leaf
+	patchPageBytes int
+
 	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 
 	recentAuthors int // that can always be found by name
@@ -26,8 +30,8 @@ type limits struct {
 var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
-	recentAuthors: 8000,
-	coldHistory:   coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 32 << 20, maxLogWeight: 4 << 20},
+	solidDelete: 1000, pileFrom: 256, patchPageBytes: 16 << 10, recentAuthors: 8000,
+	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 32 << 20, maxLogWeight: 4 << 20},
 }
 
 // fill is how full a leaf of this size is, in percent.
@@ -103,7 +107,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
-	if len(pieces) > d.limits.blockLeaves && !d.pinned {
+	if len(pieces) > d.limits.blockLeaves && !d.inParallel {
 		d.splitBlock(a.block, func(from, to int) *changeSet { return d.changesOfLeaves(b.leaves[from:to]...) })
 		return
 	}
@@ -116,7 +120,7 @@ func (d *Doc) splitLeaf(a address, p paste) {
 }
 
 func (d *Doc) splitIfFull(rank int) {
-	if b := d.blocks[rank]; len(b.leaves) > d.limits.blockLeaves && !d.pinned {
+	if b := d.blocks[rank]; len(b.leaves) > d.limits.blockLeaves && !d.inParallel {
 		d.splitBlock(rank, func(from, to int) *changeSet { return d.changesOfChildren(&b.history, from, to) })
 	}
 }
@@ -156,6 +160,7 @@ func (d *Doc) splitBlock(rank int, changesOf func(from, to int) *changeSet) {
 		changeSets.Put(t)
 	}
 	d.blocks = slices.Replace(d.blocks, rank, rank+1, blocks...)
+	d.part.of = nil // It may point into the old block, and would keep its leaves alive.
 
 	if next := &d.sweep.next; next.block > rank {
 		next.block += count - 1

@@ -21,7 +21,8 @@ type weight struct {
 // Rough growth in bytes, apart from the text itself.
 const (
 	bytesPerEdit   = 16
-	bytesPerPatch  = 32
+	bytesPerPatch  = 96
+	bytesPerClaim  = 12
 	bytesPerEvent  = 12 // in the histories of a block and of the root
 	bytesPerAuthor = 96
 
@@ -121,7 +122,7 @@ func (h *history) weight() int {
 }
 
 func (r *metadata) weight() int {
-	n := r.copies.weight() + r.names.weight()
+	n := r.copies.weight() + r.names.weight() + r.patches.weight()
 	for site := range r.records {
 		n += r.records[site].weight()
 	}

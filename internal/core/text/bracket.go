@@ -1,0 +1,178 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// bracket is what lasts of the ends of claims that were in conflict, once their patches have settled.
+//
+// A slot is in conflict if more claims open before it than close. So brackets need no names, and a
+// sweep can fold a leaf's brackets together without a look at any other leaf. What is left is bounded by the text.
+type bracket struct {
+	slot   slot
+	depth  int32      // how many claims open here, or if it is negative, close
+	when   *condition // nil if every usable version counts it
+	rivals string     // a packed rivalSet, which belongs to the conflict that the bracket is in
+}
+
+// condition says which versions count a bracket. It never changes.
+type condition struct {
+	rivals  firsts // a version must have one of these, unless there are none
+	settled firsts // and none of these
+}
+
+func (c *condition) holdsAt(v mesh.Vector) bool {
+	return c == nil || (c.rivals == firsts{} || c.rivals.anyIn(v)) && !c.settled.anyIn(v)
+}
+
+// lastsFrom reports whether the condition holds at a version and all later ones, as far as is known.
+func (c *condition) lastsFrom(v mesh.Vector) bool {
+	return c == nil || c.settled == firsts{} && c.holdsAt(v)
+}
+
+// compareBrackets puts an opening first, since one claim's two ends may have been purged to the same slot.
+func compareBrackets(a, b bracket) int {
+	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(b.depth, a.depth))
+}
+
+// folder is the state that one sweep needs for turning claims into brackets.
+type folder struct {
+	end     patchID // no patch from here on has settled
+	details *patchLogReader
+	set     rivalSet
+	room    wire.Writer
+}
+
+// settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
+func (p *purge) settleClaims(a address) (work int) {
+	l, f, target := p.leafAt(a), p.sweep.folder, p.sweep.target
+	isDue := func(b bracket) bool {
+		return b.when != nil && (b.when.lastsFrom(target) || b.when.settled.anyIn(target))
+	}
+	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, isDue) {
+		return 0
+	}
+	own := p.ownAnchors(a)
+	own.brackets = slices.DeleteFunc(own.brackets, func(b bracket) bool { return b.when != nil && b.when.settled.anyIn(target) })
+	own.claims.remove(f.end, func(c claim) bool {
+		work += 2
+		notes := p.patches.notesOf(c.patch())
+		// Until all its copies have settled, a patch ranks differently in different versions.
+		if slices.ContainsFunc(notes.copies[:], func(d dot) bool { return d != never && !p.target.has(d) }) {
+			return false
+		}
+		if !notes.settled.anyIn(target) {
+			own.brackets = p.appendBrackets(own.brackets, c, notes.settled)
+		}
+		return true
+	})
+	work += 16 * len(own.brackets)
+	own.brackets = f.fold(own.brackets, target)
+	return work
+}
+
+// appendBrackets adds the ends of a settled claim, if its patch has rivals. It can get no more now.
+func (p *purge) appendBrackets(brackets []bracket, c claim, settled firsts) []bracket {
+	rivals := p.patches.record(c.patch()).rivals
+	if rivals == noDots || !c.is(opens|closes) {
+		return brackets
+	}
+	var when *condition
+	if !p.target.hasAny(rivals) || settled != (firsts{}) {
+		when = &condition{settled: settled}
+		for site, d := range rivals {
+			if d != never {
+				when.rivals[site] = p.version[site] - d.age(p.version)
+			}
+		}
+	}
+	if c.is(opens) {
+		f := p.sweep.folder
+		f.set.reset()
+		f.set.add(p.patches.rivalAt(&p.target, c.patch(), f.details))
+		brackets = append(brackets, bracket{c.from, 1, when, f.set.pack(&f.room)})
+	}
+	if c.is(closes) {
+		brackets = append(brackets, bracket{c.to, -1, when, ""})
+	}
+	return brackets
+}
+
+// fold leaves at most two brackets for each stretch that the lasting ones show to be in conflict.
+func (f *folder) fold(brackets []bracket, target mesh.Vector) []bracket {
+	var lasting, folded []bracket
+	for _, b := range brackets {
+		if b.when.lastsFrom(target) {
+			lasting = append(lasting, b)
+		} else {
+			folded = append(folded, b)
+		}
+	}
+	slices.SortFunc(lasting, compareBrackets)
+	// At least this many claims are open at the leaf's start, since they close in it.
+	var sum, atStart int32
+	for _, b := range lasting {
+		sum += b.depth
+		atStart = max(atStart, -sum)
+	}
+	depth, first := atStart, 0
+	for i, b := range lasting {
+		depth += b.depth
+		if depth > 0 && i < len(lasting)-1 {
+			continue
+		}
+		start, rivals := lasting[first].slot, f.joinRivals(lasting[first:i+1])
+		switch {
+		case first == 0 && atStart > 0:
+			folded = append(folded, bracket{b.slot, -atStart, nil, rivals})
+		case depth > 0:
+			folded = append(folded, bracket{start, depth, nil, rivals})
+		default:
+			folded = append(folded, bracket{start, 1, nil, rivals}, bracket{b.slot, -1, nil, ""})
+		}
+		first = i + 1
+	}
+	return shrinkToFit(folded)
+}
+
+func (f *folder) joinRivals(brackets []bracket) (packed string) {
+	count := 0
+	for _, b := range brackets {
+		if b.rivals != "" {
+			packed, count = b.rivals, count+1
+		}
+	}
+	if count <= 1 {
+		return packed
+	}
+	f.set.reset()
+	for _, b := range brackets {
+		f.set.addPacked(b.rivals)
+	}
+	f.set.trim()
+	return f.set.pack(&f.room)
+}
+
+// forgetPatches drops the records of the patches that have no claims left.
+func (d *Doc) forgetPatches() {
+	oldest := d.patches.end()
+	for _, b := range d.blocks {
+		for _, l := range b.leaves {
+			oldest = l.claims.oldest(oldest)
+		}
+	}
+	d.patches.forgetBefore(oldest, &d.generations)
+}
+
+func weighBrackets(brackets []bracket) int {
+	const bytesPerCondition = 48
+	n := capacity(brackets)
+	for _, b := range brackets {
+		n += len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil)
+	}
+	return n
+}

@@ -1,0 +1,231 @@
+package text
+
+import (
+	"hash/crc32"
+	"slices"
+	"unicode/utf8"
+)
+
+// meeting is what one patch finds where it lies. Its slices are reused from patch to patch.
+type meeting struct {
+	runs    []run
+	deleted []byte    // up to maxQuoted
+	rivals  []patchID // enough to tell which versions have a conflict; see meet
+	copies  []patchID // of the patch itself
+	isBorn  bool
+	isKnown bool // the patch's site had seen one of those copies
+}
+
+func (x *meeting) reset() meeting {
+	return meeting{runs: x.runs[:0], deleted: x.deleted[:0], rivals: x.rivals[:0], copies: x.copies[:0]}
+}
+
+// claimPatches has each of an edit's patches, which have been merged, find its rivals and leave its claim.
+func (m *merge) claimPatches() {
+	x := &m.Doc.meeting
+	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
+		var p Patch
+		p, rest = firstPatch(rest)
+		if p.Delete == 0 && p.Insert == "" {
+			continue
+		}
+		id := m.recordPatch(index)
+		m.claim(x, id, p)
+		m.tellRivals(x, id, index, p)
+		index++
+	}
+	if cap(x.runs)+cap(x.rivals)+cap(x.deleted)/8 > 256 {
+		*x = meeting{}
+	}
+}
+
+func (m *merge) recordPatch(index int) patchID {
+	id, idLow := m.patches.end(), uint32(PinIDOf(m.edit.Key, index))
+	author := crc32.Checksum(readOnly(m.edit.Author.Name), castagnoli)
+	if m.edit.Settles != nil {
+		author = settlingAuthor(idLow) // A late rival must meet it, even one by the same author.
+	}
+	m.patches.records.push(patchRecord{m.dot, author, idLow, noDots}, &m.generations)
+	return id
+}
+
+// claim changes only leaves, so that a partition may call it.
+func (m *merge) claim(x *meeting, id patchID, p Patch) {
+	*x = x.reset()
+	flags := claimant(id) << claimFlags
+	if p.Delete > m.limits.solidDelete {
+		flags |= solid
+		m.findSolidRun(x, p)
+	} else {
+		m.findRuns(x, p)
+	}
+	m.meet(x, id, p)
+	if x.isKnown {
+		return // No version has this copy without an earlier one.
+	}
+	ends := opens | closes
+	if len(x.copies) > 0 {
+		ends = 0 // The first copy has the ends. This one is only for later rivals to find.
+	} else if x.isBorn {
+		flags |= born
+	}
+	for i, r := range x.runs {
+		own := ends & (opens*claimant(bit(i == 0)) | closes*claimant(bit(i == len(x.runs)-1)))
+		m.ownAnchors(r.leaf).claims.add(claim{r.from, r.to, flags | own}, m.limits.pileFrom)
+	}
+	m.weight.estimated += len(x.runs)*bytesPerClaim + len(x.deleted)/2
+}
+
+// ownAnchors is ownLeaf for a change to the anchors alone, which leaves a paste's text where it is.
+func (d *Doc) ownAnchors(a address) *anchors {
+	l := d.leafAt(a)
+	if l.owner == borrowed {
+		l = &leaf{content: l.content}
+		l.anchors = l.anchors.clone()
+		d.ownBlock(a.block).leaves[a.leaf] = l
+	} else if !d.generations.owns(l.owner) {
+		l = d.ownLeaf(a)
+	}
+	return &l.anchors
+}
+
+func (x *meeting) addRun(r run) {
+	if k := len(x.runs) - 1; k >= 0 && x.runs[k].leaf == r.leaf && x.runs[k].to == slotOf(r.from.char()-1, rightSide) {
+		x.runs[k].to = r.to
+		return
+	}
+	x.runs = append(x.runs, r)
+}
+
+// findRuns lists the slots that a patch claims, and quotes what it deletes.
+func (m *merge) findRuns(x *meeting, p Patch) {
+	w := m.newCharWalk()
+	a, char := w.findInBase(p.At - 1)
+	x.addRun(run{a, slotOf(char, rightSide), slotOf(char, rightSide)})
+	for k, end := p.At, p.At+p.Delete; k < end; {
+		a, char = w.findInBase(k)
+		l := m.leafAt(a)
+		s, skip := &l.segments[w.segment], k-w.count
+		n, text := min(end-k, s.length()-skip), s.text(l.data[w.offset:])
+		x.deleted = append(x.deleted, text[byteOffset(text, s.length(), skip):byteOffset(text, s.length(), skip+n)]...)
+		x.addRun(run{a, slotOf(char, leftSide), slotOf(char+n-1, rightSide)})
+		k += n
+	}
+	a, char = w.findInBase(p.At + p.Delete)
+	x.addRun(run{a, slotOf(char, leftSide), slotOf(char, leftSide)})
+}
+
+// findSolidRun is findRuns for a solid claim.
+func (m *merge) findSolidRun(x *meeting, p Patch) {
+	w := m.newCharWalk()
+	first, left := w.findInBase(p.At - 1)
+	last, right := w.findInBase(p.At + p.Delete)
+	for a := first; !last.before(a); a = m.following(a) {
+		x.runs = append(x.runs, run{a, startSlot, slotOf(m.leafAt(a).stored, purgedBefore)})
+	}
+	x.runs[0].from, x.runs[len(x.runs)-1].to = slotOf(left, rightSide), slotOf(right, leftSide)
+	x.deleted = m.appendSlice(x.deleted, &m.base, p.At, p.At+min(p.Delete, maxQuoted+1))
+}
+
+// meet finds a patch's copies and its rivals. Once it has a rival that its site had seen, the patch is born in
+// conflict, and it passes over rivals that are too: neither has anything to learn. So a crowd costs each patch little.
+func (m *merge) meet(x *meeting, id patchID, p Patch) {
+	// Every version must be told apart for a patch with copies, and only its claims show whether a deletion has any.
+	thorough := m.isCopy() || p.Insert == ""
+	own, oldest := m.patches.record(id), m.patches.log.firstOutside(m.base.vector)
+	visit := func(c claimant) (goOn bool) {
+		if x.isBorn && c.is(born) && !thorough {
+			return false
+		}
+		m.judgeClaim(x, own, c.patch())
+		return true
+	}
+	for rest := x.runs; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].leaf == rest[0].leaf {
+			n++
+		}
+		m.leafAt(rest[0].leaf).claims.search(rest[:n], p.Delete > m.limits.solidDelete, oldest, visit)
+		rest = rest[n:]
+	}
+}
+
+// search visits the claims that meet some runs, newest first and back to a patch. If visit refuses one of a pile, it skips the pile.
+func (l *claimList) search(runs []run, areSolid bool, oldest patchID, visit func(claimant) bool) {
+	from, to := runs[0].from, runs[len(runs)-1].to
+	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(oldest); i-- {
+		if c := l.spread[i]; bit(c.from <= to)&bit(c.to >= from) != 0 && c.meets(runs, areSolid) {
+			visit(c.claimant)
+		}
+	}
+	for _, p := range l.piles {
+		if !(claim{from: p.slot, to: p.slot}).meets(runs, areSolid) {
+			continue
+		}
+		for _, c := range slices.Backward(p.claimants) {
+			if c.patch().before(oldest) || !visit(c) {
+				break
+			}
+		}
+	}
+}
+
+// judgeClaim notes another patch that this one meets, if it is a rival or a copy.
+func (m *merge) judgeClaim(x *meeting, own patchRecord, id patchID) {
+	other := m.patches.record(id)
+	isCopy := other.author == own.author && other.idLow == own.idLow
+	switch {
+	case m.base.has(other.dot):
+	case isCopy:
+		x.isKnown = x.isKnown || m.seen.has(other.dot)
+		if !slices.Contains(x.copies, id) {
+			x.copies = append(x.copies, id)
+		}
+	case other.author == own.author || m.base.hasAny(m.patches.copiesOf(id)):
+	case len(x.rivals) == 0 || x.rivals[len(x.rivals)-1] != id:
+		x.rivals = append(x.rivals, id)
+		x.isBorn = x.isBorn || m.seen.has(other.dot)
+	}
+}
+
+// tellRivals records on both sides that the patch has rivals, so that the result does not depend on the order of arrival.
+func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
+	m.patches.log.append(m.edit, m.seen.vector, index, p, x.deleted)
+	m.patches.log.compressIfFull(m.limits.patchPageBytes)
+	if x.isKnown {
+		return
+	}
+	if len(x.copies) > 0 {
+		x.rivals = m.withoutSuccessors(x.rivals, x.copies)
+		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), &m.generations)
+	}
+	for _, rival := range x.rivals {
+		m.patches.noteRival(id, m.patches.record(rival).dot, &m.generations)
+		m.patches.noteRival(rival, m.dot, &m.generations)
+	}
+	m.change.Overlap = m.change.Overlap || len(x.rivals) > 0 && len(x.copies) == 0
+}
+
+// withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
+func (m *merge) withoutSuccessors(patches, copies []patchID) []patchID {
+	earlier, details := m.patches.copiesOf(copies[0]), m.patches.log.newReader()
+	return slices.DeleteFunc(patches, func(id patchID) bool {
+		base := versionSetOf(details.get(id).base)
+		return base.hasAny(earlier)
+	})
+}
+
+// maxQuoted is the most bytes that a conflict keeps of what one patch deleted, or inserted.
+const maxQuoted = 64 << 10
+
+// quoted cuts a text that is too long to keep, and marks the cut.
+func quoted(text []byte) []byte {
+	if len(text) <= maxQuoted {
+		return text
+	}
+	n := maxQuoted
+	for !utf8.RuneStart(text[n]) {
+		n--
+	}
+	return append(text[:n:n], "…"...)
+}

@@ -1,0 +1,310 @@
+package text
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Two patches are rivals if their authors' names differ, neither's base has the other, and their claims meet (claim.go).
+// A version has a conflict wherever it has a patch and one of its rivals, unless it also has an edit that settled that
+// patch. The conflict covers all that lies between the patch's two neighbours in its base text, and those that touch are one.
+
+// ConflictID names a conflict after one of its patches.
+type ConflictID uint64
+
+func (id ConflictID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseConflictID undoes String.
+func ParseConflictID(s string) (id ConflictID, ok bool) {
+	n, err := strconv.ParseUint(s, 16, 64)
+	return ConflictID(n), err == nil && len(s) == 16
+}
+
+// Conflict is a place where edits met that had not seen each other. It is the same at every site that has its version.
+type Conflict struct {
+	ID       ConflictID
+	From, To int
+	Original string  // what the rivals deleted
+	Rivals   []Rival // the latest 20, earliest first
+}
+
+// Rival is one of the edits in a conflict.
+type Rival struct {
+	ID     string
+	Author string
+	Text   string // what it inserted there
+}
+
+// Settlement names a conflict exactly as an edit's Base lists it.
+type Settlement struct {
+	ID       ConflictID
+	From, To int
+}
+
+func (s *Settlement) Write(w *wire.Writer) {
+	w.Fixed64(uint64(s.ID))
+	w.Count(s.From)
+	w.Count(s.To)
+}
+
+// ReadSettlement undoes Write.
+func ReadSettlement(r *wire.Reader) *Settlement {
+	return &Settlement{ConflictID(r.Fixed64()), int(r.Below(1 << 40)), int(r.Below(1 << 40))}
+}
+
+// Conflicts yields those of a version that begin at an offset or later, in order.
+func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
+	return func(yield func(Conflict) bool) {
+		r := f.newConflictReader(at)
+		for s := range r.extents(from, math.MaxInt) {
+			if s.from >= from && !yield(r.describe(s)) {
+				return
+			}
+		}
+	}
+}
+
+// FindConflict returns the conflict of a version that answers to an ID. It searches the whole document.
+func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
+	r := f.newConflictReader(at)
+	for s := range r.extents(0, math.MaxInt) {
+		if r.mayAnswerTo(s, id) && slices.Contains(r.gather(s).ids(), id) {
+			return r.describe(s), true
+		}
+	}
+	return Conflict{}, false
+}
+
+// extent is a conflict without its details.
+type extent struct {
+	from, to int // from is -1 if it begins before the part that was read
+	patches  []patchID
+	packed   []string
+}
+
+type conflictReader struct {
+	*Frozen
+	at      versionSet
+	details *patchLogReader
+	set     rivalSet
+}
+
+func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
+	f = f.holding(at)
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.log.newReader()}
+}
+
+// end is a bracket, or an end of a claim.
+type end struct {
+	bracket
+	index int // in the leaf's brackets, or -1 for a claim
+	patch patchID
+}
+
+// openEnds yields the ends that a version counts in a leaf, in no particular order.
+func (r *metadata) openEnds(l *leaf, v *versionSet) iter.Seq[end] {
+	return func(yield func(end) bool) {
+		for i, b := range l.brackets {
+			if b.when.holdsAt(v.vector) && !yield(end{bracket: b, index: i}) {
+				return
+			}
+		}
+		for c := range l.claims.all {
+			if !c.is(opens|closes) || !r.patches.isOpenAt(v, c.patch()) {
+				continue
+			}
+			if c.is(opens) && !yield(end{bracket{slot: c.from, depth: 1}, -1, c.patch()}) {
+				return
+			}
+			if c.is(closes) && !yield(end{bracket{slot: c.to, depth: -1}, -1, c.patch()}) {
+				return
+			}
+		}
+	}
+}
+
+// placedEnds yields the ends that a version counts in a leaf that starts at an offset, in order, each with its offset.
+func (r *metadata) placedEnds(l *leaf, v *versionSet, start int) iter.Seq2[end, int] {
+	return func(yield func(end, int) bool) {
+		slots := r.readSlots(l, v, start)
+		for _, e := range slices.SortedFunc(r.openEnds(l, v), func(a, b end) int { return compareBrackets(a.bracket, b.bracket) }) {
+			at, _ := slots.read(e.slot)
+			if !yield(e, at) {
+				return
+			}
+		}
+	}
+}
+
+// extents yields the conflicts that reach into the offsets from to to, and perhaps a few more.
+// One that goes on beyond to may be cut short there. Each holds only until the next.
+func (r *conflictReader) extents(from, to int) iter.Seq[*extent] {
+	return func(yield func(*extent) bool) {
+		s, depth, begun := &extent{from: -1}, 0, false
+		isFirst := true
+		for l, start := range r.around(&r.at, from, to) {
+			if isFirst {
+				depth, isFirst = r.depthBefore(l), false
+				begun = depth > 0
+			}
+			for e, at := range r.placedEnds(l, &r.at, start) {
+				if begun && depth <= 0 && at > s.to {
+					if !yield(s) {
+						return
+					}
+					begun = false
+				}
+				if !begun {
+					*s, begun = extent{from: at, patches: s.patches[:0], packed: s.packed[:0]}, true
+				}
+				s.add(e, at)
+				depth += int(e.depth)
+			}
+		}
+		if depth > 0 {
+			s.to = to
+		}
+		if begun {
+			yield(s)
+		}
+	}
+}
+
+func (s *extent) add(e end, at int) {
+	s.to = at
+	if e.index < 0 && e.depth > 0 {
+		s.patches = append(s.patches, e.patch)
+	} else if e.rivals != "" {
+		s.packed = append(s.packed, e.rivals)
+	}
+}
+
+// depthBefore counts the claims that are open at the start of a leaf.
+func (r *conflictReader) depthBefore(first *leaf) (depth int) {
+	for l := range r.leaves() {
+		if l == first {
+			break
+		}
+		for e := range r.openEnds(l, &r.at) {
+			depth += int(e.depth)
+		}
+	}
+	return depth
+}
+
+// mayAnswerTo spares FindConflict from reading the details of most patches.
+func (r *conflictReader) mayAnswerTo(s *extent, id ConflictID) bool {
+	return slices.ContainsFunc(s.packed, id.isSpelledIn) || slices.ContainsFunc(s.patches, func(p patchID) bool {
+		rec := r.patches.record(p)
+		return rec.idLow == uint32(id) || rec.isSettling()
+	})
+}
+
+// gather's result holds until its next call.
+func (r *conflictReader) gather(s *extent) *rivalSet {
+	r.set.reset()
+	for _, packed := range s.packed {
+		r.set.addPacked(packed)
+	}
+	for _, id := range s.patches {
+		r.set.add(r.patches.rivalAt(&r.at, id, r.details))
+	}
+	r.set.trim()
+	return &r.set
+}
+
+func (r *conflictReader) describe(s *extent) Conflict {
+	set := r.gather(s)
+	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals()}
+	if ids := set.ids(); len(ids) > 0 {
+		c.ID = ids[0]
+	}
+	return c
+}
+
+// markConflicts divides passages where conflicts begin and end, and sets Overlap within them.
+func (f *Frozen) markConflicts(at mesh.Vector, passages []Passage) (marked []Passage) {
+	if len(passages) == 0 {
+		return nil
+	}
+	// take moves what lies before an offset from passages to marked.
+	take := func(to int, overlap bool) {
+		for len(passages) > 0 && passages[0].From < to {
+			p := passages[0]
+			p.To, p.Overlap = min(p.To, to), overlap
+			marked, passages[0].From = appendPassage(marked, p), p.To
+			if passages[0].From == passages[0].To {
+				passages = passages[1:]
+			}
+		}
+	}
+	for s := range f.newConflictReader(at).extents(passages[0].From, passages[len(passages)-1].To) {
+		if s.from < s.to {
+			take(s.from, false)
+			take(s.to, true)
+		}
+	}
+	take(math.MaxInt, false)
+	return marked
+}
+
+// endsWithin yields the ends that a version counts at offsets from to to, each with its leaf.
+func (d *Doc) endsWithin(v *versionSet, from, to int) iter.Seq2[end, address] {
+	return func(yield func(end, address) bool) {
+		for a, start := range d.addressesAround(v, from, to) {
+			for e, at := range d.placedEnds(d.leafAt(a), v, start) {
+				if from <= at && at <= to && !yield(e, a) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// settlersOf returns the edits that have settled the patch of an end in a leaf.
+func (d *Doc) settlersOf(e end) firsts {
+	if e.index < 0 {
+		return d.patches.notesOf(e.patch).settled
+	}
+	if e.when == nil {
+		return firsts{}
+	}
+	return e.when.settled
+}
+
+// SettledSince reports whether a later edit has settled any part of the conflict that base lists from one offset to another.
+func (d *Doc) SettledSince(base mesh.Vector, from, to int) bool {
+	d.use(base)
+	v := versionSetOf(base)
+	for e := range d.endsWithin(&v, from, to) {
+		if d.settlersOf(e) != (firsts{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// settleConflict closes the patches that the edit's base lists in its conflict.
+func (m *merge) settleConflict() {
+	site := m.edit.Site
+	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {
+		settled := m.settlersOf(e).with(site, m.version[site])
+		if e.index < 0 {
+			notes := m.patches.notesOf(e.patch)
+			notes.settled = settled
+			m.patches.ownNotes(&m.generations)[e.patch] = notes
+			continue
+		}
+		when := condition{settled: settled}
+		if e.when != nil {
+			when.rivals = e.when.rivals
+		}
+		m.ownAnchors(a).brackets[e.index].when = &when
+	}
+}

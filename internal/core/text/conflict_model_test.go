@@ -1,0 +1,178 @@
+package text
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const modelSolidDelete = 3
+
+// modelPatch names its characters, and is compared with every other patch.
+type modelPatch struct {
+	edit  *Edit
+	index int
+	Patch
+	left, right *item
+	deleted     []*item
+	copies      []stamp
+	stamps      []uint64 // of each of copies
+	rivals      []*modelPatch
+	settlers    []stamp
+}
+
+// sides lists, as ranks, the sides of characters that a patch claims.
+func (m *model) sides(p *modelPatch) (ranks []int) {
+	from, to := m.ends(p)
+	for rank := from; rank <= to; rank++ {
+		if rank == from || rank == to || p.Delete > modelSolidDelete || slices.Contains(p.deleted, m.items[rank/2]) {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks
+}
+
+func (m *model) ends(p *modelPatch) (from, to int) {
+	return 2*indexOr(p.left, -1) + 1, 2 * indexOr(p.right, len(m.items))
+}
+
+func (m *model) areRivals(p, q *modelPatch) bool {
+	sameAuthor := p.edit.Author.Name == q.edit.Author.Name && p.edit.Settles == nil && q.edit.Settles == nil
+	if sameAuthor || p.edit.Key == q.edit.Key || anyIn(p.copies, q.edit.Base) || anyIn(q.copies, p.edit.Base) {
+		return false
+	}
+	theirs := m.sides(q)
+	return slices.ContainsFunc(m.sides(p), func(rank int) bool { return slices.Contains(theirs, rank) })
+}
+
+// applyPatches reports whether a new edit has rivals.
+func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
+	if e.Settles != nil {
+		for _, c := range m.conflictsAt(e.Base) {
+			for _, p := range c.patches {
+				if c.from == e.Settles.From {
+					p.settlers = append(p.settlers, me)
+				}
+			}
+		}
+	}
+	isCopy := false
+	for _, p := range m.applied {
+		if p.edit.Key == e.Key {
+			p.copies, p.stamps, isCopy = append(p.copies, me), append(p.stamps, e.Seen.Sum()), true
+		}
+	}
+	for index, rest := 0, e.Patches; len(rest) > 0 && !isCopy; {
+		p := &modelPatch{edit: e, index: index, copies: []stamp{me}, stamps: []uint64{e.Seen.Sum()}}
+		p.Patch, rest = firstPatch(rest)
+		if p.Delete == 0 && p.Insert == "" {
+			continue
+		}
+		padded := slices.Concat([]*item{nil}, base, []*item{nil})[p.At:]
+		p.left, p.deleted, p.right = padded[0], padded[1:1+p.Delete], padded[1+p.Delete]
+		for _, q := range m.applied {
+			if m.areRivals(p, q) {
+				p.rivals, q.rivals, overlap = append(p.rivals, q), append(q.rivals, p), true
+			}
+		}
+		m.applied, index = append(m.applied, p), index+1
+	}
+	return overlap
+}
+
+type modelConflict struct {
+	from, to int
+	patches  []*modelPatch
+}
+
+func (m *model) conflictsAt(v mesh.Vector) (conflicts []modelConflict) {
+	visible := m.visible(v)
+	var each []modelConflict
+	for _, p := range m.applied {
+		hasRival := slices.ContainsFunc(p.rivals, func(q *modelPatch) bool { return anyIn(q.copies, v) })
+		if hasRival && anyIn(p.copies, v) && !anyIn(p.settlers, v) {
+			from, to := m.ends(p)
+			each = append(each, modelConflict{offsetOfRank(visible, from), offsetOfRank(visible, to), []*modelPatch{p}})
+		}
+	}
+	slices.SortFunc(each, func(a, b modelConflict) int { return a.from - b.from })
+	for _, c := range each {
+		if k := len(conflicts) - 1; k >= 0 && c.from <= conflicts[k].to {
+			conflicts[k].to, conflicts[k].patches = max(conflicts[k].to, c.to), append(conflicts[k].patches, c.patches...)
+		} else {
+			conflicts = append(conflicts, c)
+		}
+	}
+	return conflicts
+}
+
+// describe gives all of a conflict's patches to a rivalSet at once. A Doc folds them a few at a time.
+func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
+	var set rivalSet
+	for _, p := range c.patches {
+		e := p.edit
+		r := rival{id: ConflictID(PinIDOf(e.Key, p.index)), index: p.index, stamp: 1<<64 - 1, base: e.Base, at: p.At}
+		r.editID, r.author, r.inserted = e.ID, e.Author.Name, p.Insert
+		for _, x := range p.deleted {
+			r.deleted += string(x.char)
+		}
+		for i := range p.copies {
+			if anyIn(p.copies[i:i+1], v) {
+				r.stamp = min(r.stamp, p.stamps[i])
+			}
+		}
+		if e.Settles != nil && p.index == 0 {
+			r.isSettling, r.reopens = true, e.Settles.ID
+		}
+		set.latest = append(set.latest, r)
+	}
+	set.trim()
+	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals()}
+	for _, r := range set.latest {
+		if !strings.Contains(described.Original, r.deleted) {
+			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.deleted))
+		}
+	}
+	return described, set.ids()
+}
+
+func (w *world) sometimesSettle(s mesh.Site, e *Edit) {
+	if w.IntN(12) > 0 {
+		return
+	}
+	if conflicts := w.sites[s].model.conflictsAt(e.Base); len(conflicts) > 0 {
+		c, _ := conflicts[w.IntN(len(conflicts))].describe(e.Base)
+		e.Settles, e.Pins = &Settlement{c.ID, c.From, c.To}, nil
+		e.Patches = []Patch{{c.From, c.To - c.From, "settled"[:w.IntN(3)]}}
+	}
+}
+
+// readConflicts checks what a Doc says of a version's conflicts, and returns a check for a Frozen.
+func (w *world) readConflicts(s mesh.Site, v mesh.Vector, from int) func(*Frozen) error {
+	var want []Conflict
+	var lastIDs []ConflictID
+	for _, c := range w.sites[s].model.conflictsAt(v) {
+		settled := slices.ContainsFunc(c.patches, func(p *modelPatch) bool { return len(p.settlers) > 0 })
+		if w.sites[s].doc.SettledSince(v, c.from, c.to) != settled {
+			w.Fatalf("SettledSince(%v, %d, %d) is not %v", v, c.from, c.to, settled)
+		}
+		if c.from >= from/2 {
+			described, ids := c.describe(v)
+			want, lastIDs = append(want, described), append(lastIDs, ids[len(ids)-1])
+		}
+	}
+	return func(f *Frozen) error {
+		if got := slices.Collect(f.Conflicts(v, from/2)); !reflect.DeepEqual(got, want) {
+			return fmt.Errorf("Conflicts(%v, %d) =\n%+v, want\n%+v", v, from/2, got, want)
+		}
+		for i, id := range lastIDs {
+			if got, _ := f.FindConflict(v, id); !reflect.DeepEqual(got, want[i]) {
+				return fmt.Errorf("FindConflict(%v, %v) = %+v, want %+v", v, id, got, want[i])
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,142 @@
+package text
+
+import (
+	"maps"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// patchID counts the patches that a document has applied, modulo 2^28. Sites do not agree on it.
+type patchID uint32
+
+const patchIDMask = 1<<(32-claimFlags) - 1
+
+func (p patchID) plus(n int) patchID    { return (p + patchID(n)) & patchIDMask }
+func (p patchID) compare(q patchID) int { return int(int32((p-q)<<claimFlags) >> claimFlags) }
+func (p patchID) before(q patchID) bool { return p.compare(q) < 0 }
+
+// patchTable holds what is true of each patch that has claims.
+type patchTable struct {
+	records pagedArray[patchRecord]
+	log     patchLog
+	notes   map[patchID]patchNotes // of the few that have any
+	owner   generation             // of notes
+}
+
+// patchRecord is what a merge needs to know of another patch.
+type patchRecord struct {
+	dot    dot
+	author uint32 // a hash of the name
+	idLow  uint32 // half of the ID that it would give a conflict
+	rivals dots   // by site, the first edit that it conflicts with
+}
+
+// settlingAuthor stands for the author of a patch that settles a conflict. It is nobody else's.
+func settlingAuthor(idLow uint32) uint32 { return idLow }
+
+func (r patchRecord) isSettling() bool { return r.author == settlingAuthor(r.idLow) }
+
+var noDots = dots{never, never, never}
+
+// patchNotes are for a patch that has copies, or whose conflict has been settled.
+// Copies have a record each, and the first to arrive speaks for all.
+type patchNotes struct {
+	first   patchID
+	copies  dots
+	stamps  [mesh.Sites]uint64 // of each of copies but the first; see rival
+	settled firsts
+}
+
+func (t *patchTable) first() patchID { return patchID(t.records.first) & patchIDMask }
+func (t *patchTable) end() patchID   { return t.first().plus(t.records.count) }
+
+func (t *patchTable) index(id patchID) uint32 {
+	return (t.records.first + uint32(id.compare(t.first()))) & dotMask
+}
+
+func (t *patchTable) record(id patchID) patchRecord { return t.records.get(t.index(id)) }
+
+func (t *patchTable) notesOf(id patchID) patchNotes {
+	if notes, ok := t.notes[id]; ok {
+		return notes
+	}
+	return patchNotes{first: id, copies: only(t.record(id).dot)}
+}
+
+func (t *patchTable) copiesOf(id patchID) dots { return t.notesOf(id).copies }
+
+func (t *patchTable) ownNotes(g *generations) map[patchID]patchNotes {
+	if t.notes == nil || !g.owns(t.owner) {
+		own := maps.Clone(t.notes)
+		if own == nil {
+			own = map[patchID]patchNotes{}
+		}
+		t.notes, t.owner = own, g.now
+	}
+	return t.notes
+}
+
+// addCopy links a patch to all its earlier copies.
+func (t *patchTable) addCopy(id patchID, earlier []patchID, stamp uint64, g *generations) {
+	first := t.notesOf(earlier[0]).first
+	notes := t.notesOf(first)
+	notes.stamps[len(earlier)] = stamp
+	notes.copies = notes.copies.with(t.record(id).dot)
+	own := t.ownNotes(g)
+	for _, other := range earlier {
+		own[other] = notes
+	}
+	own[id] = notes
+}
+
+func (t *patchTable) noteRival(id patchID, rival dot, g *generations) {
+	id = t.notesOf(id).first
+	rec := t.record(id)
+	if known := rec.rivals[rival.site()]; known == never || known.after(rival) {
+		rec.rivals[rival.site()] = rival
+		t.records.set(t.index(id), rec, g)
+	}
+}
+
+// isOpenAt reports whether a version has a patch and one of its rivals, and has not settled their conflict.
+func (t *patchTable) isOpenAt(v *versionSet, id patchID) bool {
+	if !v.hasAny(t.record(id).rivals) {
+		return false
+	}
+	notes := t.notesOf(id)
+	return v.hasAny(notes.copies) && !notes.settled.anyIn(v.vector)
+}
+
+// rivalAt returns a patch's details. It ranks as the earliest of its copies that a version has.
+func (t *patchTable) rivalAt(v *versionSet, id patchID, details *patchLogReader) rival {
+	r, notes := details.get(id), t.notesOf(id)
+	notes.stamps[0], r.stamp = r.stamp, 1<<64-1
+	for i, d := range notes.copies {
+		if v.has(d) {
+			r.stamp = min(r.stamp, notes.stamps[i])
+		}
+	}
+	return r
+}
+
+// forgetBefore frees what it can of the patches before one.
+func (t *patchTable) forgetBefore(id patchID, g *generations) {
+	t.records.dropBefore(t.index(id))
+	t.log.dropBefore(id)
+	if len(t.notes) > 0 {
+		maps.DeleteFunc(t.ownNotes(g), func(other patchID, _ patchNotes) bool { return other.before(id) })
+	}
+	if len(t.notes) == 0 {
+		t.notes = nil
+	}
+}
+
+func (t patchTable) frozen() patchTable {
+	t.records = t.records.frozen()
+	return t
+}
+
+func (t *patchTable) weight() int {
+	const bytesPerNotes = 128
+	return t.records.weight() + t.log.weight() + len(t.notes)*bytesPerNotes
+}

@@ -1,0 +1,250 @@
+package text
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// rival is all that a conflict may show of one patch.
+type rival struct {
+	id    ConflictID
+	index int    // among its edit's patches
+	stamp uint64 // how many edits its site had applied: an order in time that every site agrees on
+	base  mesh.Vector
+	at    int
+
+	editID, author    string
+	deleted, inserted string
+
+	isSettling bool
+	reopens    ConflictID // the one that it settled
+}
+
+func (r *rival) write(w *wire.Writer) {
+	w.Fixed64(uint64(r.id))
+	w.Count(r.index<<1 | bit(r.isSettling))
+	if r.isSettling {
+		w.Fixed64(uint64(r.reopens))
+	}
+	w.Vector(r.base)
+	w.Uint(r.stamp - r.base.Sum())
+	w.Count(r.at)
+	for _, s := range [...]string{r.author, r.editID, r.deleted, r.inserted} {
+		w.Text(s)
+	}
+}
+
+// readRival's strings lie in the reader's bytes.
+func readRival(in *wire.Reader) (r rival) {
+	r.id = ConflictID(in.Fixed64())
+	index := in.Below(1 << 31)
+	r.index, r.isSettling = int(index>>1), index&1 != 0
+	if r.isSettling {
+		r.reopens = ConflictID(in.Fixed64())
+	}
+	r.base = in.Vector()
+	r.stamp, r.at = r.base.Sum()+in.Uint(), int(in.Below(1<<40))
+	r.author, r.editID, r.deleted, r.inserted = view(in.Bytes()), view(in.Bytes()), view(in.Bytes()), view(in.Bytes())
+	return r
+}
+
+// isSpelledIn is false if a packed rivalSet does not answer to the ID.
+func (id ConflictID) isSpelledIn(packed string) bool {
+	return strings.Contains(packed, string(binary.BigEndian.AppendUint64(nil, uint64(id))))
+}
+
+// edit is the same for all the patches of an edit.
+func (r *rival) edit() ConflictID { return r.id - ConflictID(r.index) }
+
+func compareRivals(a, b rival) int {
+	if a.stamp != b.stamp {
+		return cmp.Compare(a.stamp, b.stamp)
+	}
+	return cmp.Or(cmp.Compare(a.edit(), b.edit()), cmp.Compare(a.index, b.index))
+}
+
+// A conflict keeps the latest rivals whole. Of the others it keeps the IDs of the earliest,
+// and all that they deleted from the earliest bases.
+const (
+	maxRivals = 20
+	maxNames  = 32
+	maxBases  = 16
+)
+
+// rivalSet is what a conflict remembers of its patches. It is bounded, yet it is
+// the same in whatever order and groups they were added, so sites can fold them at different times.
+type rivalSet struct {
+	latest []rival
+	names  []conflictName
+	quotes []quote
+}
+
+type conflictName struct {
+	stamp uint64 // 0 for the ID of a conflict that has been opened again, which therefore comes first
+	id    ConflictID
+}
+
+// quote is some of the text of a version.
+type quote struct {
+	base mesh.Vector
+	at   int
+	text string
+}
+
+func (s *rivalSet) reset() { *s = rivalSet{s.latest[:0], s.names[:0], s.quotes[:0]} }
+
+// add keeps the set small as it grows. Call trim after the last.
+func (s *rivalSet) add(r rival) {
+	s.latest = append(s.latest, r)
+	if n := len(s.latest); n >= 256 && n&(n-1) == 0 {
+		s.trim()
+	}
+}
+
+// trim puts the set in order, and drops what need not be kept.
+func (s *rivalSet) trim() {
+	slices.SortFunc(s.latest, compareRivals)
+	first := len(s.latest)
+	for edits := 0; first > 0; first-- {
+		edits += bit(first == len(s.latest) || s.latest[first].edit() != s.latest[first-1].edit())
+		if edits > maxRivals {
+			break
+		}
+	}
+	for i := range s.latest[:first] {
+		s.names, s.quotes = s.latest[i].appendNames(s.names), s.latest[i].appendQuote(s.quotes)
+	}
+	s.latest = slices.Delete(s.latest, 0, first)
+	s.names = sortedNames(s.names)
+	s.names = s.names[:min(len(s.names), maxNames)]
+	s.quotes = joinQuotes(s.quotes, maxBases)
+}
+
+func (r *rival) appendNames(names []conflictName) []conflictName {
+	if r.isSettling {
+		names = append(names, conflictName{0, r.reopens})
+	}
+	return append(names, conflictName{r.stamp + 1, r.id})
+}
+
+func sortedNames(names []conflictName) []conflictName {
+	slices.SortFunc(names, func(a, b conflictName) int { return cmp.Or(cmp.Compare(a.stamp, b.stamp), cmp.Compare(a.id, b.id)) })
+	return slices.Compact(names)
+}
+
+func (r *rival) appendQuote(quotes []quote) []quote {
+	if r.deleted == "" {
+		return quotes
+	}
+	return append(quotes, quote{r.base, r.at, r.deleted})
+}
+
+// joinQuotes sorts quotes, joins those of one base that overlap or touch, and keeps those of the earliest bases.
+func joinQuotes(quotes []quote, bases int) []quote {
+	slices.SortFunc(quotes, func(a, b quote) int {
+		if a.base == b.base {
+			return cmp.Or(cmp.Compare(a.at, b.at), strings.Compare(a.text, b.text))
+		}
+		return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), slices.Compare(a.base[:], b.base[:]))
+	})
+	joined := quotes[:0]
+	for _, q := range quotes {
+		k := len(joined) - 1
+		if k < 0 || joined[k].base != q.base {
+			if bases == 0 {
+				break
+			}
+			bases--
+		} else if shared := joined[k].at + utf8.RuneCountInString(joined[k].text) - q.at; shared >= 0 {
+			joined[k].text += q.text[byteOffset(readOnly(q.text), -1, shared):]
+			continue
+		}
+		joined = append(joined, q)
+	}
+	return joined
+}
+
+// pack encodes a set that has been trimmed.
+func (s *rivalSet) pack(room *wire.Writer) string {
+	*room = (*room)[:0]
+	room.Count(len(s.latest))
+	for i := range s.latest {
+		s.latest[i].write(room)
+	}
+	room.Count(len(s.names))
+	for _, n := range s.names {
+		room.Uint(n.stamp)
+		room.Fixed64(uint64(n.id))
+	}
+	room.Count(len(s.quotes))
+	for _, q := range s.quotes {
+		room.Vector(q.base)
+		room.Count(q.at)
+		room.Text(q.text)
+	}
+	return string(*room)
+}
+
+// addPacked adds a set that pack encoded, or nothing for an empty string.
+func (s *rivalSet) addPacked(packed string) {
+	r := wire.NewReader(readOnly(packed))
+	for range r.Count() {
+		s.add(readRival(r))
+	}
+	for range r.Count() {
+		s.names = append(s.names, conflictName{r.Uint(), ConflictID(r.Fixed64())})
+	}
+	for range r.Count() {
+		s.quotes = append(s.quotes, quote{r.Vector(), int(r.Below(1 << 40)), view(r.Bytes())})
+	}
+}
+
+// ids lists the IDs that a trimmed set answers to. The first is the one that it goes by.
+func (s *rivalSet) ids() (ids []ConflictID) {
+	names := slices.Clone(s.names)
+	for i := range s.latest {
+		names = s.latest[i].appendNames(names)
+	}
+	for _, n := range sortedNames(names) {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+// original joins what a trimmed set's patches deleted. Pieces that were not next to each other have an ellipsis between them.
+func (s *rivalSet) original() string {
+	quotes := slices.Clone(s.quotes)
+	for i := range s.latest {
+		quotes = s.latest[i].appendQuote(quotes)
+	}
+	var pieces []string
+	for _, q := range joinQuotes(quotes, len(quotes)) {
+		if !slices.ContainsFunc(pieces, func(piece string) bool { return strings.Contains(piece, q.text) }) {
+			pieces = append(slices.DeleteFunc(pieces, func(piece string) bool { return strings.Contains(q.text, piece) }), q.text)
+		}
+	}
+	return strings.Clone(strings.Join(pieces, ellipsis))
+}
+
+const ellipsis = " … "
+
+// rivals lists a trimmed set's edits, earliest first.
+func (s *rivalSet) rivals() (rivals []Rival) {
+	var texts []string
+	for i, r := range s.latest {
+		if r.inserted != "" {
+			texts = append(texts, r.inserted)
+		}
+		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
+			rivals = append(rivals, Rival{strings.Clone(r.editID), strings.Clone(r.author), strings.Clone(strings.Join(texts, ellipsis))})
+			texts = texts[:0]
+		}
+	}
+	return rivals
+}
