@@ -76,22 +76,6 @@ func (a *anchors) takePoints(b *anchors, from, to, distance slot) {
 	}
 }
 
-// move puts each anchor where a function that never decreases says.
-func (a *anchors) move(to func(slot) slot) {
-	for i := range a.pins.pins {
-		a.pins.pins[i].slot = to(a.pins.pins[i].slot)
-	}
-	for i := range a.brackets {
-		a.brackets[i].slot = to(a.brackets[i].slot)
-	}
-	for i, c := range a.claims.spread {
-		a.claims.spread[i] = claim{to(c.from), to(c.to), c.claimant}
-	}
-	for i := range a.claims.piles {
-		a.claims.piles[i].slot = to(a.claims.piles[i].slot)
-	}
-}
-
 // storedChars counts the characters of some segments, deleted or not.
 func storedChars(segments []segment) (n int) {
 	for i := range segments {
@@ -125,25 +109,40 @@ func joinedAnchors(l, r *leaf) anchors {
 	return joined
 }
 
-// purgedRun is a range of a leaf's stored characters that is being purged.
+// purgedRun is a range of a leaf's slots, all of whose characters are being purged.
 type purgedRun struct {
-	from, to int
-	before   int // how many of the leaf's earlier characters go too
+	from, to slot
+	before   slot // how many of the leaf's earlier slots go too
+}
+
+// purgedRuns are in order. The first is empty, and lies before every slot.
+type purgedRuns []purgedRun
+
+// after returns where a slot is once the characters have gone.
+func (runs purgedRuns) after(s slot) slot {
+	i := 0
+	for n := len(runs); n > 1; n -= n / 2 {
+		i += n / 2 &^ int((s-runs[i+n/2].from)>>31)
+	}
+	r := &runs[i]
+	return max(s-r.to, 0) + r.from - r.before
 }
 
 // closeUp moves the anchors for characters that are purged.
-func (a *anchors) closeUp(runs []purgedRun) {
-	a.move(func(s slot) slot {
-		next, _ := slices.BinarySearchFunc(runs, s.char()+1, func(r purgedRun, char int) int { return r.from - char })
-		if next == 0 {
-			return s
-		}
-		r := runs[next-1]
-		if s.char() < r.to {
-			return slotOf(r.from-r.before, purgedBefore)
-		}
-		return s - slotOf(r.before+r.to-r.from, 0)
-	})
+func (a *anchors) closeUp(runs purgedRuns) {
+	for i := range a.pins.pins {
+		a.pins.pins[i].slot = runs.after(a.pins.pins[i].slot)
+	}
+	for i := range a.brackets {
+		a.brackets[i].slot = runs.after(a.brackets[i].slot)
+	}
+	for i := range a.claims.spread {
+		c := &a.claims.spread[i]
+		c.from, c.to = runs.after(c.from), runs.after(c.to)
+	}
+	for i := range a.claims.piles {
+		a.claims.piles[i].slot = runs.after(a.claims.piles[i].slot)
+	}
 }
 
 // slotReader turns a leaf's slots, which it must be given in order, into offsets in the text at a version.

@@ -11,7 +11,7 @@ import (
 // bracket is what lasts of the ends of claims that were in conflict, once their patches have settled.
 //
 // A slot is in conflict if more claims open before it than close. So brackets need no names, and a
-// sweep can fold a leaf's brackets together without a look at any other leaf. What is left is bounded by the text.
+// sweep can fold them together a leaf at a time. What is left is bounded by the text.
 type bracket struct {
 	slot   slot
 	depth  int32      // how many claims open here, or if it is negative, close
@@ -39,21 +39,45 @@ func compareBrackets(a, b bracket) int {
 	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(b.depth, a.depth))
 }
 
-// folder is the state that one sweep needs for turning claims into brackets.
+// folder is the state that one sweep needs for turning claims into brackets. It can be made anew at any step.
 type folder struct {
 	end     patchID // no patch from here on has settled
+	depth   int32   // the sum of the lasting brackets in the leaves that have been swept
 	details *patchLogReader
 	set     rivalSet
+	lasting []bracket
 	room    wire.Writer
+}
+
+func (d *Doc) newFolder() *folder {
+	f := &folder{end: d.patches.log.endOf(d.sweep.target), details: d.patches.newReader()}
+	for a := (address{}); a.before(d.sweep.next); a = d.following(a) {
+		f.pass(d.leafAt(a), d.sweep.target)
+	}
+	return f
+}
+
+func (f *folder) pass(l *leaf, target mesh.Vector) {
+	for _, b := range l.brackets {
+		if b.when.lastsFrom(target) {
+			f.depth += b.depth
+		}
+	}
+}
+
+// needsFolding is true of rivals that have been carried here, and of a condition that no longer matters.
+func (b bracket) needsFolding(target mesh.Vector) bool {
+	if b.when == nil {
+		return b.depth == 0
+	}
+	return b.when.lastsFrom(target) || b.when.settled.anyIn(target)
 }
 
 // settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
 func (p *purge) settleClaims(a address) (work int) {
 	l, f, target := p.leafAt(a), p.sweep.folder, p.sweep.target
-	isDue := func(b bracket) bool {
-		return b.when != nil && (b.when.lastsFrom(target) || b.when.settled.anyIn(target))
-	}
-	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, isDue) {
+	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.needsFolding(target) }) {
+		f.pass(l, target)
 		return 0
 	}
 	own := p.ownAnchors(a)
@@ -71,7 +95,12 @@ func (p *purge) settleClaims(a address) (work int) {
 		return true
 	})
 	work += 16 * len(own.brackets)
-	own.brackets = f.fold(own.brackets, target)
+	var carried string
+	own.brackets, carried = f.fold(own.brackets, target)
+	if next := p.following(a); carried != "" && next.block < len(p.blocks) {
+		own = p.ownAnchors(next)
+		own.brackets = append(own.brackets, bracket{slot: slotOf(0, purgedBefore), rivals: carried})
+	}
 	return work
 }
 
@@ -102,9 +131,11 @@ func (p *purge) appendBrackets(brackets []bracket, c claim, settled firsts) []br
 	return brackets
 }
 
-// fold leaves at most two brackets for each stretch that the lasting ones show to be in conflict.
-func (f *folder) fold(brackets []bracket, target mesh.Vector) []bracket {
-	var lasting, folded []bracket
+// fold leaves at most two lasting brackets for each conflict in a leaf. A conflict's rivals go to the one that ends it.
+// Those of a conflict that goes on are returned, for the next leaf.
+func (f *folder) fold(brackets []bracket, target mesh.Vector) (folded []bracket, carried string) {
+	lasting := f.lasting[:0]
+	folded = brackets[:0]
 	for _, b := range brackets {
 		if b.when.lastsFrom(target) {
 			lasting = append(lasting, b)
@@ -113,30 +144,28 @@ func (f *folder) fold(brackets []bracket, target mesh.Vector) []bracket {
 		}
 	}
 	slices.SortFunc(lasting, compareBrackets)
-	// At least this many claims are open at the leaf's start, since they close in it.
-	var sum, atStart int32
-	for _, b := range lasting {
-		sum += b.depth
-		atStart = max(atStart, -sum)
-	}
-	depth, first := atStart, 0
+	first, before := 0, f.depth // the first bracket of the conflict in hand, and the depth before it
 	for i, b := range lasting {
-		depth += b.depth
-		if depth > 0 && i < len(lasting)-1 {
+		f.depth += b.depth
+		if f.depth > 0 && i < len(lasting)-1 {
 			continue
 		}
 		start, rivals := lasting[first].slot, f.joinRivals(lasting[first:i+1])
 		switch {
-		case first == 0 && atStart > 0:
-			folded = append(folded, bracket{b.slot, -atStart, nil, rivals})
-		case depth > 0:
-			folded = append(folded, bracket{start, depth, nil, rivals})
+		case f.depth > 0 && f.depth == before:
+			carried = rivals
+		case f.depth > 0:
+			folded, carried = append(folded, bracket{start, f.depth - before, nil, ""}), rivals
+		case before > 0:
+			folded = append(folded, bracket{b.slot, -before, nil, rivals})
 		default:
-			folded = append(folded, bracket{start, 1, nil, rivals}, bracket{b.slot, -1, nil, ""})
+			folded = append(folded, bracket{start, 1, nil, ""}, bracket{b.slot, -1, nil, rivals})
 		}
-		first = i + 1
+		first, before = i+1, 0
 	}
-	return shrinkToFit(folded)
+	f.lasting = lasting
+	clear(brackets[min(len(folded), len(brackets)):])
+	return shrinkToFit(folded), carried
 }
 
 func (f *folder) joinRivals(brackets []bracket) (packed string) {

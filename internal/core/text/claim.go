@@ -111,7 +111,12 @@ func (l *claimList) oldest(than patchID) patchID {
 
 // remove drops the claims, of patches before end, for which a function returns true.
 func (l *claimList) remove(end patchID, goes func(claim) bool) {
-	l.spread = shrinkToFit(slices.DeleteFunc(l.spread, func(c claim) bool { return c.patch().before(end) && goes(c) }))
+	n := 0
+	for n < len(l.spread) && l.spread[n].patch().before(end) {
+		n++
+	}
+	kept := slices.DeleteFunc(l.spread[:n], goes)
+	l.spread = shrinkToFit(append(kept, l.spread[n:]...))
 	for i := range l.piles {
 		p := &l.piles[i]
 		p.claimants = slices.DeleteFunc(slices.Clone(p.claimants), func(c claimant) bool {

@@ -208,7 +208,7 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 
 // withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
 func (m *merge) withoutSuccessors(patches, copies []patchID) []patchID {
-	earlier, details := m.patches.copiesOf(copies[0]), m.patches.log.newReader()
+	earlier, details := m.patches.copiesOf(copies[0]), m.patches.newReader()
 	return slices.DeleteFunc(patches, func(id patchID) bool {
 		base := versionSetOf(details.get(id).base)
 		return base.hasAny(earlier)

@@ -97,7 +97,7 @@ type conflictReader struct {
 
 func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	f = f.holding(at)
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.log.newReader()}
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader()}
 }
 
 // end is a bracket, or an end of a claim.
@@ -191,11 +191,27 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 		if l == first {
 			break
 		}
-		for e := range r.openEnds(l, &r.at) {
-			depth += int(e.depth)
+		for _, b := range l.brackets {
+			depth += int(b.depth) * bit(b.when.holdsAt(r.at.vector))
 		}
+		// Most patches have both their ends in one leaf, and need no look at their records.
+		own, last := 0, patchID(0)
+		for c := range l.claims.all {
+			if c.patch() != last {
+				depth, own, last = depth+r.depthIfOpen(last, own), 0, c.patch()
+			}
+			own += bit(c.is(opens)) - bit(c.is(closes))
+		}
+		depth += r.depthIfOpen(last, own)
 	}
 	return depth
+}
+
+func (r *conflictReader) depthIfOpen(id patchID, depth int) int {
+	if depth != 0 && r.patches.isOpenAt(&r.at, id) {
+		return depth
+	}
+	return 0
 }
 
 // mayAnswerTo spares FindConflict from reading the details of most patches.
@@ -293,6 +309,7 @@ func (d *Doc) SettledSince(base mesh.Vector, from, to int) bool {
 // settleConflict closes the patches that the edit's base lists in its conflict.
 func (m *merge) settleConflict() {
 	site := m.edit.Site
+	m.sweep.folder = nil // Its depth counts brackets that no longer last.
 	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {

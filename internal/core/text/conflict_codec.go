@@ -33,7 +33,7 @@ const (
 )
 
 // pagesInPart keeps a part of the patch log to about half a megabyte.
-const pagesInPart = 64
+const pagesInPart = 24
 
 // conflictParts is a head, and then the patch log, the patch records, and the claims and brackets of each group of leaves.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
@@ -262,7 +262,7 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 // decodePages appends pages to the log. The last one that it is given is the one that is not compressed.
 func (l *patchLog) decodePages(r *wire.Reader, isFirst bool) error {
 	for ; len(r.Rest()) > 0; isFirst = false {
-		page := patchPage{patchID(r.Below(patchIDMask + 1)), int32(r.Below(maxPatchPage)), r.Vector(), bytes.Clone(r.Bytes())}
+		page := patchPage{patchID(r.Below(patchIDMask + 1)), int32(r.Below(maxPagePatches)), r.Vector(), bytes.Clone(r.Bytes())}
 		if !isFirst && page.first != l.end() {
 			r.Fail()
 		}

@@ -1,13 +1,9 @@
 package text
 
 import (
-	"bytes"
 	"slices"
 	"sort"
-	"sync"
 	"unsafe"
-
-	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -25,16 +21,8 @@ type patchPage struct {
 	first patchID
 	count int32
 	upTo  mesh.Vector // includes the edits of this page and all earlier ones
-	data  wire.Writer
+	data  wire.Writer // rows, or once it is full, columns
 }
-
-// maxPatchPage bounds what a forged page can claim.
-const maxPatchPage = 1 << 20
-
-var pageWriters = sync.Pool{New: func() any {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithWindowSize(1<<16), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
-}}
 
 func (l *patchLog) end() patchID { return l.last.first.plus(int(l.last.count)) }
 
@@ -58,10 +46,8 @@ func (l *patchLog) compressIfFull(size int) {
 	if len(l.last.data) < size {
 		return
 	}
-	w := pageWriters.Get().(*zstd.Encoder)
-	defer pageWriters.Put(w)
 	page := l.last
-	page.data = bytes.Clone(w.EncodeAll(page.data, make([]byte, 0, len(page.data))))
+	page.data = compressPage(page.rows())
 	l.full, l.last = append(l.full, page), patchPage{first: l.end(), upTo: page.upTo}
 	if len(l.full) > 16 {
 		l.last.data = make([]byte, 0, size+size/8) // The document is busy enough to fill it.
@@ -117,47 +103,28 @@ func (l *patchLog) weight() int {
 
 // patchLogReader keeps the pages that it has read.
 type patchLogReader struct {
-	log   *patchLog
-	pages map[patchID][][]byte // by a page's first patch, the page from each patch on
+	table *patchTable
+	pages map[patchID][]rival // by each page's first patch
 }
 
-func (l *patchLog) newReader() *patchLogReader { return &patchLogReader{log: l} }
+func (t *patchTable) newReader() *patchLogReader {
+	return &patchLogReader{t, map[patchID][]rival{}}
+}
 
 // get returns a patch's details. Their strings lie in the page, so whoever keeps them must copy them.
 func (r *patchLogReader) get(id patchID) rival {
-	i := r.log.pageOf(id)
-	page := r.log.page(i)
+	log := &r.table.log
+	i := log.pageOf(id)
+	page := log.page(i)
 	k := id.compare(page.first)
 	if k >= len(r.pages[page.first]) {
-		data := []byte(page.data)
-		if i < len(r.log.full) {
-			data = decompressPage(data)
+		if i < len(log.full) {
+			r.pages[page.first] = decompressPage(page)
+		} else {
+			r.pages[page.first] = page.rows()
 		}
-		if r.pages == nil {
-			r.pages = map[patchID][][]byte{}
-		}
-		r.pages[page.first] = splitPage(data, page.count)
 	}
-	return readRival(wire.NewReader(r.pages[page.first][k]))
-}
-
-// decompressPage gives nothing for a page that was forged, whose patches then have empty details.
-func decompressPage(data []byte) []byte {
-	u := columnReaders.Get().(*columnReader)
-	defer columnReaders.Put(u)
-	var header zstd.Header
-	if header.Decode(data) != nil || header.FrameContentSize > maxPatchPage {
-		return nil
-	}
-	plain, _ := u.zstd.DecodeAll(data, make([]byte, 0, max(header.FrameContentSize, 256)+16)) // A short frame omits its size.
-	return plain
-}
-
-func splitPage(data []byte, count int32) [][]byte {
-	starts, r := make([][]byte, count), wire.NewReader(data)
-	for i := range starts {
-		starts[i] = r.Rest()
-		readRival(r)
-	}
-	return starts
+	details := r.pages[page.first][k]
+	details.id |= ConflictID(r.table.record(id).idLow)
+	return details
 }

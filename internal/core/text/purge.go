@@ -12,7 +12,7 @@ type purge struct {
 	names []dot      // of the settled segments, with those on either side of the leaf
 	heads []openHead // the heads that stay
 	due   []place    // the segments that may change
-	runs  []purgedRun
+	runs  purgedRuns
 }
 
 type openHead struct {
@@ -125,7 +125,7 @@ func (p *purge) moveAnchors(l *leaf) {
 	if l.anchors.isEmpty() {
 		return
 	}
-	p.runs = p.runs[:0]
+	p.runs = append(p.runs[:0], purgedRun{from: startSlot, to: startSlot})
 	char, counted, gone := 0, 0, 0
 	for _, at := range p.due {
 		s := &l.segments[at.segment]
@@ -133,7 +133,7 @@ func (p *purge) moveAnchors(l *leaf) {
 			continue
 		}
 		char, counted = char+storedChars(l.segments[counted:at.segment]), at.segment
-		p.runs = append(p.runs, purgedRun{char, char + s.length(), gone})
+		p.runs = append(p.runs, purgedRun{slotOf(char, 0), slotOf(char+s.length(), 0), slotOf(gone, 0)})
 		gone += s.length()
 	}
 	if gone > 0 {

@@ -35,9 +35,13 @@ func (r *rival) write(w *wire.Writer) {
 	w.Vector(r.base)
 	w.Uint(r.stamp - r.base.Sum())
 	w.Count(r.at)
-	for _, s := range [...]string{r.author, r.editID, r.deleted, r.inserted} {
-		w.Text(s)
-	}
+	// An edit's ID usually begins with its author's name, and then the two share their bytes.
+	ownStart := len(r.author) * bit(!strings.HasPrefix(r.editID, r.author))
+	w.Count(len(r.author)<<1 | bit(ownStart > 0))
+	w.Count(ownStart + len(r.editID))
+	*w = append(append(*w, r.author[:ownStart]...), r.editID...)
+	w.Text(r.deleted)
+	w.Text(r.inserted)
 }
 
 // readRival's strings lie in the reader's bytes.
@@ -50,7 +54,10 @@ func readRival(in *wire.Reader) (r rival) {
 	}
 	r.base = in.Vector()
 	r.stamp, r.at = r.base.Sum()+in.Uint(), int(in.Below(1<<40))
-	r.author, r.editID, r.deleted, r.inserted = view(in.Bytes()), view(in.Bytes()), view(in.Bytes()), view(in.Bytes())
+	author, names := in.Uint(), view(in.Bytes())
+	r.author = names[:min(author>>1, uint64(len(names)))]
+	r.editID = names[len(r.author)*int(author&1):]
+	r.deleted, r.inserted = view(in.Bytes()), view(in.Bytes())
 	return r
 }
 

@@ -51,7 +51,7 @@ func (d *Doc) sweepStep() (more bool) {
 		s.repacks = d.hasShrunk()
 	}
 	if s.folder == nil {
-		s.folder = &folder{end: d.patches.log.endOf(s.target), details: d.patches.log.newReader()}
+		s.folder = d.newFolder()
 	}
 	p := d.newPurge()
 	for work := 0; work < budget; {
