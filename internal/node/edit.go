@@ -26,6 +26,7 @@ type Edit struct {
 	Patches []Patch // kept by the node: the caller must not reuse them
 	Pins    []text.Pin
 	Unpins  []text.Unpin
+	Settles *text.Settlement
 	Digest  string // of a suggestion or a comment: see service.Edit
 }
 
@@ -35,7 +36,7 @@ type Ack struct {
 	Tokens    int64
 	Day       time.Time // start of the pool day charged; zero if a duplicate's is not known
 	Duplicate bool
-	Overlap   bool // a concurrent edit rewrote the same words, and both were kept
+	Overlap   bool // it conflicts with an edit that this site had applied
 }
 
 // Created answers Create.
@@ -96,7 +97,7 @@ func (e *Edit) write(w *wire.Writer, _ time.Time) {
 	}
 	w.Int(e.Tokens)
 	writeAuthor(w, e.Author)
-	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins}
+	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles}
 	w.Bool(document.HasPins(&body))
 	document.WriteBody(w, &body)
 }
@@ -105,7 +106,7 @@ func (e *Edit) read(r *wire.Reader, _ time.Time) {
 	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: readAuthor(r)}
 	var body text.Edit
 	document.ReadBody(r, &body, r.Bool())
-	e.Patches, e.Pins, e.Unpins = body.Patches, body.Pins, body.Unpins
+	e.Patches, e.Pins, e.Unpins, e.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
 }
 
 func writePatches(w *wire.Writer, patches []Patch) {

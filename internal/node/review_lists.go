@@ -6,10 +6,11 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// ReviewListing asks for a page of a document's suggestions or comments. It chooses a version as a Read does.
+// ReviewListing asks for a page of a document's suggestions, comments or conflicts. It chooses a version as a Read does.
 type ReviewListing struct {
 	Doc         string
 	After, At   string
@@ -98,8 +99,17 @@ func listReview[A any](ctx context.Context, n *Node, m method[ReviewListing, A],
 // pageBytes is about the most text in a page, beyond its first item.
 const pageBytes = 1 << 20
 
-// readReview runs list on the chosen version, as heavy work of the caller's.
+// readReview is readPage for a list that is made of pins.
 func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
+	return n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
+		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, MaxBytes: pageBytes}
+		list(review.FrozenTextOf(f, at), &filled)
+		page.More, page.Bytes = filled.More, filled.Bytes
+	})
+}
+
+// readPage runs fill on the chosen version, as heavy work of the caller's.
+func (n *Node) readPage(ctx context.Context, q ReviewListing, fill func(*text.Frozen, mesh.Vector, *ReviewPage)) (ReviewPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
@@ -111,9 +121,7 @@ func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review
 	endTurn, err := n.heavyWork.take(ctx, q.Caller)
 	defer endTurn()
 	if err == nil {
-		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, MaxBytes: pageBytes}
-		list(review.FrozenTextOf(a.Reading.Text, a.Reading.At), &filled)
-		page.More, page.Bytes = filled.More, filled.Bytes
+		fill(a.Reading.Text, a.Reading.At, &page)
 	}
 	return page, err
 }

@@ -51,6 +51,7 @@ var (
 	methodComment     = method[Comment, Ack]{73, (*Node).commentHere}
 	methodResolve     = method[Resolution, Ack]{74, (*Node).resolveHere}
 	methodComments    = method[ReviewListing, Comments]{75, (*Node).commentsHere}
+	methodConflicts   = method[ReviewListing, Conflicts]{80, (*Node).conflictsHere}
 	methodReserve     = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage       = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds       = method[holdListing, holdsFound]{22, (*Node).holdsHere}
@@ -79,7 +80,7 @@ var methods = []servable{
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodCallStep, methodSetBudget, methodBudget,
-	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments,
+	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments, methodConflicts,
 	methodReserve, methodUsage, methodHolds,
 	methodImport, methodExport, methodStructure, methodEditStructure,
 	methodErase, methodLegalHold, methodReleaseAll,

@@ -31,6 +31,8 @@ type reading struct {
 	at      mesh.Vector
 	text    []rune
 	givenUp bool // it holds an edit that an operator gave up
+
+	conflicts []text.Conflict // only if there are several authors
 }
 
 // pendingRequest is a request in flight.
@@ -107,7 +109,7 @@ func (w *World) newEdit(base *reading, at, end int, inserts []rune, request repl
 	for _, c := range inserts {
 		w.byRune[c] = e
 	}
-	e.request.Base, e.request.Author = base.version, text.Author{Name: "w", Agent: request.Tokens > 0}
+	e.request.Base, e.request.Author = base.version, text.Author{Name: w.authorOf(request.ID, request.Tokens), Agent: request.Tokens > 0}
 	e.request.Patches = []text.Patch{{At: at, Delete: end - at, Insert: string(inserts)}}
 	w.docs[request.Doc].edits = append(w.docs[request.Doc].edits, e)
 	return e

@@ -209,6 +209,10 @@ var mutants = []mutant{
 	one("bug-fenced-by-a-failed-view-change", "core/view/proposal.go", "round = max(round, theirs+1)", ""),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 
+	one("conflict-tells-one-side", "core/text/claim_apply.go", "\t\tm.patches.noteRival(rival, m.dot, &m.generations)\n", ""),
+	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots || ", "if true || "),
+	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author == own.author || ", "case "),
+
 	one("erase-hold-before-stable", "core/document/legal_hold.go", "placed <= stable[site]", "(placed <= stable[site] || true)"),
 	one("erase-behind-own-hold", "core/service/erase.go", "if s.config.Log.AwaitsOwn(entry.PlaceLegalHold) {", "if false {"),
 	one("erase-applies-redacted-edit", "core/state/state.go", " || e.Redacted && !e.Erased", ""),

@@ -30,8 +30,9 @@ type oracle struct {
 	fastest      [mesh.Sites]time.Duration // the most that each has been ahead
 	rewinds      int64                     // the most that any process has counted
 
-	committed [mesh.Shards]mesh.Vector // by anybody
-	newest    [mesh.Shards]view.Ballot // of the views that have opened
+	committed     [mesh.Shards]mesh.Vector // by anybody
+	newest        [mesh.Shards]view.Ballot // of the views that have opened
+	conflictsSeen ConflictCoverage
 	Coverage
 	spending
 }
@@ -262,6 +263,9 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	if d.texts[r.version] == nil {
 		d.texts[r.version], d.readings = r, append(d.readings, r)
 		w.checkText(r)
+	}
+	if w.setup.Authors {
+		w.checkConflicts(request.Doc, r, view.Text)
 	}
 	if request.At != "" {
 		return

@@ -55,6 +55,11 @@ func TestErasingUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/5, 50, RunWithErasures)
 }
 
+func TestConflictsAreListedUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/10, 10, RunWithAuthors)
+}
+
 // eachSeedWithCoverage also fails if there were enough seeds to reach all that the runs count, and they did not.
 func eachSeedWithCoverage[Counts any](t *testing.T, count, enough uint64, run func(uint64, io.Writer) (Counts, error)) {
 	var (

@@ -47,6 +47,7 @@ type Setup struct {
 	Erases    bool     // clients also make, hold and erase documents of their own
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
+	Authors   bool     // edits have several authors, and every reading's conflicts are checked
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

@@ -8,20 +8,23 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// The body of an edit is what it changes: its patches, and the pins that it adds and removes.
+// The body of an edit is what it changes: its patches, the pins that it adds and removes, and the conflict that it settles.
 
 // Size is what can be told of an edit's cost without its document.
 type Size struct {
 	Patches  int
 	Inserted int // bytes
 	Deleted  int // code points
-	Pins     int // added or removed
+	Pins     int // added or removed, and one more for a conflict that it settles
 	PinBytes int // of their data, counting equal data once
 }
 
 // SizeOf measures an edit's body.
 func SizeOf(e *text.Edit) Size {
 	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins)}
+	if e.Settles != nil {
+		size.Pins++
+	}
 	for _, p := range e.Patches {
 		size.Inserted += len(p.Insert)
 		size.Deleted += p.Delete
@@ -59,8 +62,8 @@ func (s Size) worstTime() time.Duration {
 // timePerByte is what it takes to insert a byte, and also to load a byte of a document's weight from an image.
 const timePerByte = 6 * time.Nanosecond
 
-// HasPins reports whether an edit adds or removes any pin. Whoever encodes its body must record that for ReadBody.
-func HasPins(e *text.Edit) bool { return len(e.Pins)+len(e.Unpins) > 0 }
+// HasPins reports whether an edit adds or removes any pin, or settles a conflict. Whoever encodes its body must record that for ReadBody.
+func HasPins(e *text.Edit) bool { return len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil }
 
 // WriteBody encodes an edit's body. One without pins is encoded as in version 0.1, since its key is a hash of these bytes.
 func WriteBody(w *wire.Writer, e *text.Edit) {
@@ -119,6 +122,7 @@ func writePins(w *wire.Writer, e *text.Edit) {
 		w.Fixed64(uint64(u.ID))
 		w.Count(u.At)
 	}
+	text.WriteSettlement(w, e.Settles)
 }
 
 func readPins(r *wire.Reader, e *text.Edit) {
@@ -134,6 +138,7 @@ func readPins(r *wire.Reader, e *text.Edit) {
 	for range r.Count() {
 		e.Unpins = append(e.Unpins, text.Unpin{ID: text.PinID(r.Fixed64()), At: readLength(r)})
 	}
+	e.Settles = text.ReadSettlement(r)
 }
 
 func readLength(r *wire.Reader) int { return int(r.Below(1 << 40)) }

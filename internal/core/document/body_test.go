@@ -15,6 +15,7 @@ func TestAnEditKeepsItsPinsAndSpellsEqualDataOnce(t *testing.T) {
 		Patches: []text.Patch{{At: 1, Insert: "x"}},
 		Pins:    []text.Pin{{At: 3, Side: text.Right, Kind: 31, Data: bold}, {At: 1, Kind: 4}, {At: 2, Kind: 16, Data: bold}},
 		Unpins:  []text.Unpin{{ID: 1 << 63, At: 7}},
+		Settles: &text.Settlement{ID: 9, From: 1, To: 4},
 	}}
 	var w wire.Writer
 	edit.Write(&w)

@@ -113,7 +113,7 @@ func (r *rig) edit(doc, id string, patch text.Patch) *Edit {
 		d = r.Create(doc, r)
 	}
 	r.applied[0]++
-	return &Edit{ID: id, Edit: text.Edit{Base: d.version, Seen: d.version, Key: r.applied[0], Patches: []text.Patch{patch}}}
+	return &Edit{Edit: text.Edit{ID: id, Base: d.version, Seen: d.version, Key: r.applied[0], Patches: []text.Patch{patch}}}
 }
 
 func (r *rig) apply(doc, id string, patch text.Patch) {
@@ -383,8 +383,8 @@ func TestAMissingChunkOpensAGapInThatDocumentAlone(t *testing.T) {
 
 func FuzzHistory(f *testing.F) {
 	var s openSegment
-	s.add(&Edit{ID: "w:1", Edit: text.Edit{Patches: []text.Patch{{Insert: "§ 1"}}}})
-	s.add(&Edit{ID: "w:2", Edit: text.Edit{Base: mesh.Vector{1}, Seen: mesh.Vector{1}, Patches: []text.Patch{{At: 9, Delete: 2}}}})
+	s.add(&Edit{Edit: text.Edit{ID: "w:1", Patches: []text.Patch{{Insert: "§ 1"}}}})
+	s.add(&Edit{Edit: text.Edit{ID: "w:2", Base: mesh.Vector{1}, Seen: mesh.Vector{1}, Patches: []text.Patch{{At: 9, Delete: 2}}}})
 	f.Add([]byte(s.edits))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		l := load{chunks: chunk.Store{Disk: kvtest.NewDisk(), Table: kv.Table("k")}, target: mesh.Vector{9, 9, 9}}

@@ -11,7 +11,6 @@ import (
 // Edit is one logged copy of a client's edit.
 type Edit struct {
 	text.Edit
-	ID     string
 	Tokens int64
 	UnixMS int64 // when it was logged. It is for people to read, and decides nothing.
 	Reason string

@@ -72,7 +72,7 @@ func (e *Entry) HasWords() bool { return e.Kind == Edit && !e.Redacted }
 
 // Redact leaves only what the shard needs of an edit of an erased document: its place, its ID and its charge.
 func (e *Entry) Redact() {
-	kept := document.Edit{Edit: text.Edit{Site: e.Edit.Site, Key: e.Edit.Key}, ID: e.Edit.ID}
+	kept := document.Edit{Edit: text.Edit{Site: e.Edit.Site, Key: e.Edit.Key, ID: e.Edit.ID}}
 	*e = Entry{Kind: Edit, Seen: e.Seen, Op: e.Op, Doc: e.Doc, Edit: kept, Redacted: true, Local: e.Local}
 }
 

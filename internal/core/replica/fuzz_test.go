@@ -25,7 +25,8 @@ import (
 
 func sampleEntry() *entry.Entry {
 	edit := text.Edit{Base: mesh.Vector{1, 2, 3}, Seen: mesh.Vector{2, 2, 4}, Key: 9, Patches: []text.Patch{{At: 1, Delete: 2, Insert: "§"}}}
-	return &entry.Entry{Kind: entry.Edit, Seen: mesh.Vector{4, 5, 6}, Doc: "contract", Edit: document.Edit{Edit: edit, ID: "agent:7"}}
+	edit.ID = "agent:7"
+	return &entry.Entry{Kind: entry.Edit, Seen: mesh.Vector{4, 5, 6}, Doc: "contract", Edit: document.Edit{Edit: edit}}
 }
 
 func sampleRuns() []shardlog.Run {

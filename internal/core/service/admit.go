@@ -252,12 +252,13 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 // entryOf makes an edit's entry, which is free until it is given an Op.
 func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: *edit.body(), ID: edit.ID, Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(),
+		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(),
 		Asks: slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) }),
 	}}
 	if c.large != nil {
 		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload
 	}
+	e.Edit.ID = edit.ID
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
 	return e
 }

@@ -28,18 +28,19 @@ type Edit struct {
 	Patches []text.Patch
 	Pins    []text.Pin
 	Unpins  []text.Unpin
+	Settles *text.Settlement
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string
 }
 
 func (edit *Edit) setBody(body *text.Edit) {
-	edit.Patches, edit.Pins, edit.Unpins = body.Patches, body.Pins, body.Unpins
+	edit.Patches, edit.Pins, edit.Unpins, edit.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
 }
 
 // body is what the edit changes.
 func (edit *Edit) body() *text.Edit {
-	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins}
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles}
 }
 
 // Create makes an empty document, unless it exists.

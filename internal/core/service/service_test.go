@@ -83,7 +83,8 @@ func (r *rig) apply(site mesh.Site, e *entry.Entry) {
 func (r *rig) applyRemote(insert string) {
 	v := r.state.Docs.Get("lease").Version()
 	edit := text.Edit{Site: 1, Base: v, Seen: v, Key: v.Sum() + 1, Patches: []text.Patch{{Insert: insert}}}
-	r.apply(1, &entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: edit, ID: fmt.Sprint("remote:", v.Sum())}})
+	edit.ID = fmt.Sprint("remote:", v.Sum())
+	r.apply(1, &entry.Entry{Kind: entry.Edit, Doc: "lease", Edit: document.Edit{Edit: edit}})
 }
 
 // turn runs the jobs that the last turn started, if it is told to.

@@ -43,10 +43,6 @@ func (a *anchors) clone() anchors {
 	return c
 }
 
-func (a *anchors) weight() int {
-	return a.pins.weight() + a.claims.weight() + weighBrackets(a.brackets)
-}
-
 func (a *anchors) prefetchAnchors() {
 	prefetch(a.claims.spread)
 	prefetch(a.brackets)

@@ -36,9 +36,9 @@ type Conflict struct {
 
 // Rival is one of the edits in a conflict.
 type Rival struct {
-	ID     string
-	Author string
-	Text   string // what it inserted there
+	ID     string `json:"id"`
+	Author string `json:"author"`
+	Text   string `json:"text"` // what it inserted there
 }
 
 // Settlement names a conflict exactly as an edit's Base lists it.
@@ -47,14 +47,22 @@ type Settlement struct {
 	From, To int
 }
 
-func (s *Settlement) Write(w *wire.Writer) {
+// WriteSettlement encodes one, which may be nil.
+func WriteSettlement(w *wire.Writer, s *Settlement) {
+	w.Bool(s != nil)
+	if s == nil {
+		return
+	}
 	w.Fixed64(uint64(s.ID))
 	w.Count(s.From)
 	w.Count(s.To)
 }
 
-// ReadSettlement undoes Write.
+// ReadSettlement undoes WriteSettlement.
 func ReadSettlement(r *wire.Reader) *Settlement {
+	if !r.Bool() {
+		return nil
+	}
 	return &Settlement{ConflictID(r.Fixed64()), int(r.Below(1 << 40)), int(r.Below(1 << 40))}
 }
 

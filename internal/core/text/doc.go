@@ -9,6 +9,9 @@
 // and keeps only the text and the author of what it inserted. A document that is
 // mostly history keeps its older versions in encoded form until they are needed (cold.go).
 //
+// Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the claims by which
+// a patch finds its rivals (claim.go), and the brackets that keep their conflicts once they have settled (bracket.go).
+//
 // A Reader (reader.go) searches the text where it lies. It passes over most leaves by their
 // summaries (summary.go), which say what bytes can be adjacent in them (filter.go).
 //
@@ -110,5 +113,5 @@ func (d *Doc) appendSlice(out []byte, v *versionSet, from, to int) []byte {
 
 // Size is a rough guess at the length of the document's encoding.
 func (d *Doc) Size() int {
-	return 100 + d.coldHistory.size() + d.authors.total/2 + 12*int(d.version.Sum()-d.sweep.done.Sum())
+	return 100 + d.coldHistory.size() + d.authors.total/2 + d.weight.lasting/3 + 76*int(d.version.Sum()-d.sweep.done.Sum())
 }

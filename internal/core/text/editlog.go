@@ -44,10 +44,7 @@ const withExtras = 4
 
 func writeExtras(w *wire.Writer, e *Edit) {
 	w.Text(e.ID)
-	w.Bool(e.Settles != nil)
-	if e.Settles != nil {
-		e.Settles.Write(w)
-	}
+	WriteSettlement(w, e.Settles)
 	w.Count(len(e.Pins))
 	numbers := map[string]int{}
 	for _, p := range e.Pins {
@@ -66,10 +63,7 @@ func writeExtras(w *wire.Writer, e *Edit) {
 }
 
 func readExtras(r *wire.Reader, e *Edit) {
-	e.ID = r.Text()
-	if r.Bool() {
-		e.Settles = ReadSettlement(r)
-	}
+	e.ID, e.Settles = r.Text(), ReadSettlement(r)
 	var data []string
 	for range r.Count() {
 		e.Pins = append(e.Pins, Pin{int(r.Uint()), Side(r.Byte()), PinKind(r.Byte()), readUse(r, &data, r.Text)})

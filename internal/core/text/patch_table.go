@@ -131,11 +131,6 @@ func (t *patchTable) forgetBefore(id patchID, g *generations) {
 	}
 }
 
-func (t patchTable) frozen() patchTable {
-	t.records = t.records.frozen()
-	return t
-}
-
 func (t *patchTable) weight() int {
 	const bytesPerNotes = 128
 	return t.records.weight() + t.log.weight() + len(t.notes)*bytesPerNotes

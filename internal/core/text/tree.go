@@ -31,7 +31,7 @@ var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
 	solidDelete: 1000, pileFrom: 256, patchPageBytes: 64 << 10, recentAuthors: 8000,
-	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 32 << 20, maxLogWeight: 4 << 20},
+	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 80 << 20, maxLogWeight: 8 << 20},
 }
 
 // fill is how full a leaf of this size is, in percent.

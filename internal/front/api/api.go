@@ -43,6 +43,7 @@ type Node interface {
 	Suggestions(ctx context.Context, q node.ReviewListing) (node.Suggestions, error)
 	Comment(ctx context.Context, c node.Comment) (node.Ack, error)
 	Resolve(ctx context.Context, r node.Resolution) (node.Ack, error)
+	Conflicts(ctx context.Context, q node.ReviewListing) (node.Conflicts, error)
 	Comments(ctx context.Context, q node.ReviewListing) (node.Comments, error)
 	Erase(ctx context.Context, doc string) error
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)

@@ -36,7 +36,7 @@ type ackAnswer struct {
 	Tokens    *int64        `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
 	Day       string        `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
 	Duplicate bool          `json:"duplicate"`
-	Overlap   bool          `json:"overlap,omitzero" jsonschema:"a concurrent edit rewrote the same words, and both were kept"`
+	Overlap   bool          `json:"overlap,omitzero" jsonschema:"it conflicts with an edit that the site had already"`
 	State     node.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
 	Current   *node.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
 }

@@ -81,6 +81,7 @@ var endpoints = []endpoint{
 	{"GET /v1/docs/{doc}/suggestions", "", "", "ream"},
 	{"POST /v1/docs/{doc}/suggestions/{id}/accept", "", "", "em"},
 	{"POST /v1/docs/{doc}/suggestions/{id}/reject", "", "", "em"},
+	{"GET /v1/docs/{doc}/conflicts", "", "", "ream"},
 	{"GET /v1/docs/{doc}/comments", "", "", "ream"},
 	{"POST /v1/docs/{doc}/comments", "", `{"id":"$ID:5","base":"v1","from":0,"to":1,"text":"Why?"}`, "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},

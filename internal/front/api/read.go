@@ -115,7 +115,7 @@ type passage struct {
 	To      int    `json:"to"`
 	Author  string `json:"author"`
 	Agent   bool   `json:"agent,omitzero"`
-	Overlap bool   `json:"overlap,omitzero" jsonschema:"kept beside a concurrent rewrite of the same words"`
+	Overlap bool   `json:"overlap,omitzero" jsonschema:"in a conflict that nobody has settled"`
 }
 
 func (s *server) passages(c *call) error {

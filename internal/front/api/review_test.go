@@ -30,6 +30,10 @@ func (n *fakeNode) Comment(context.Context, node.Comment) (node.Ack, error) { re
 func (n *fakeNode) Resolve(context.Context, node.Resolution) (node.Ack, error) {
 	return node.Ack{}, nil
 }
+func (n *fakeNode) Conflicts(context.Context, node.ReviewListing) (node.Conflicts, error) {
+	return node.Conflicts{}, nil
+}
+
 func (n *fakeNode) Comments(context.Context, node.ReviewListing) (node.Comments, error) {
 	return node.Comments{}, nil
 }
@@ -100,6 +104,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
+		"conflicts": checkConflicts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

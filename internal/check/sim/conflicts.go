@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// ConflictCoverage counts what the check of promise 8 reached.
+type ConflictCoverage struct {
+	Pairs          int // of edits that had to be listed together
+	PairsPurged    int // of those, the ones that had left the window
+	ListsCompared  int // with another reading of the same version
+	SameAuthorsMet int // pairs that would have been rivals, had their authors differed
+}
+
+// RunWithAuthors is Run with three authors, whose edits can therefore conflict.
+func RunWithAuthors(seed uint64, trace io.Writer) (ConflictCoverage, error) {
+	setup := drawSetup(seed%2*payloadSeeds + seed)
+	setup.Authors, setup.AllShards = true, false
+	w := NewWorld(seed, setup, trace)
+	_, err := w.runSeed(seed)
+	return w.conflictsSeen, err
+}
+
+// authorOf goes by the ID, so that all the contents sent under one have the same author. Only w holds reservations.
+func (w *World) authorOf(id string, tokens int64) string {
+	if !w.setup.Authors || tokens > 0 {
+		return "w"
+	}
+	return [...]string{"u", "v", "w"}[id[len(id)-1]%3]
+}
+
+// sides lists the sides of characters that an edit touches: c for the right side of c, and -c-1 for its left.
+// The document's start has a right side, and its end a left one.
+func (e *edit) sides() []rune {
+	sides := []rune{e.left, -e.right - 1}
+	for _, c := range e.deletes {
+		sides = append(sides, c, -c-1)
+	}
+	return sides
+}
+
+func (e *edit) meets(other *edit) bool {
+	theirs := other.sides()
+	return slices.ContainsFunc(e.sides(), func(side rune) bool { return slices.Contains(theirs, side) })
+}
+
+// checkConflicts holds a reading to promise 8. The first reading of a version is judged, and the rest must equal it.
+func (w *World) checkConflicts(doc string, r *reading, f *text.Frozen) {
+	r.conflicts = slices.Collect(f.Conflicts(r.at, 0))
+	first := w.docs[doc].texts[r.version]
+	if first != r {
+		w.conflictsSeen.ListsCompared++
+		if !reflect.DeepEqual(r.conflicts, first.conflicts) {
+			w.failf("conflict: %v has the list %+v, and had %+v", r.at, r.conflicts, first.conflicts)
+		}
+		return
+	}
+	w.checkNoneMissing(r, f.Watermark())
+	for _, c := range r.conflicts {
+		for _, rival := range c.Rivals {
+			w.checkRival(w.docs[doc], c, rival)
+		}
+	}
+}
+
+// checkNoneMissing looks at every two characters of the text. One that the other's author did not have in their base was unseen.
+func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
+	for i, x := range r.text {
+		for k, y := range r.text[:i] {
+			a, b := w.byRune[x], w.byRune[y]
+			if a == b || slices.Contains(a.base.text, y) || slices.Contains(b.base.text, x) || !a.meets(b) {
+				continue
+			}
+			if a.request.Author.Name == b.request.Author.Name {
+				w.conflictsSeen.SameAuthorsMet++
+				continue
+			}
+			w.conflictsSeen.Pairs++
+			if !a.base.at.Includes(watermark) && !b.base.at.Includes(watermark) {
+				w.conflictsSeen.PairsPurged++
+			}
+			if !slices.ContainsFunc(r.conflicts, func(c text.Conflict) bool { return c.From <= k && i < c.To }) {
+				w.failf("garble: edits %s and %s met unseen at %d to %d of %v, and the list is %+v", a.request.ID, b.request.ID, k, i, r.at, r.conflicts)
+			}
+		}
+	}
+}
+
+// checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
+func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
+	i := slices.IndexFunc(d.edits, func(e *edit) bool {
+		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts)}
+	})
+	if i < 0 {
+		w.failf("conflict: nobody sent %+v", rival)
+		return
+	}
+	e := d.edits[i]
+	if !strings.Contains(c.Original, string(e.deletes)) {
+		w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
+	}
+	couldBeRival := func(other *edit) bool {
+		return other.request.Author.Name != rival.Author && e.meets(other) && !e.sawAnyOf(other) && !other.sawAnyOf(e)
+	}
+	if !slices.ContainsFunc(d.edits, couldBeRival) {
+		w.failf("conflict: edit %s is listed, and has no rival", rival.ID)
+	}
+}
+
+func (e *edit) sawAnyOf(other *edit) bool {
+	return slices.ContainsFunc(other.inserts, func(c rune) bool { return slices.Contains(e.base.text, c) })
+}

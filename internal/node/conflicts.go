@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+type Conflicts struct {
+	ReviewPage
+	List []Conflict
+}
+
+type Conflict struct {
+	ID       string       `json:"id"`
+	From     int          `json:"from"`
+	To       int          `json:"to"`
+	Original string       `json:"original" jsonschema:"the words that the rivals deleted, with an ellipsis between pieces"`
+	Rivals   []text.Rival `json:"rivals" jsonschema:"the latest 20 edits, earliest first, with what each inserted"`
+}
+
+// Conflicts lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
+func (n *Node) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error) {
+	return listReview(ctx, n, methodConflicts, q, func(c *Conflicts) *ReviewPage { return &c.ReviewPage })
+}
+
+func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
+	result.ReviewPage, err = n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
+		for c := range f.Conflicts(at, q.Range.From) {
+			if c.From > q.Range.To {
+				return
+			}
+			if len(result.List) == q.Limit || page.Bytes > pageBytes {
+				page.More = true
+				return
+			}
+			result.List = append(result.List, Conflict{c.ID.String(), c.From, c.To, c.Original, c.Rivals})
+			page.Bytes += len(c.Original)
+			for _, r := range c.Rivals {
+				page.Bytes += len(r.ID) + len(r.Author) + len(r.Text)
+			}
+		}
+	})
+	return result, err
+}
