@@ -50,7 +50,7 @@ func (s Size) Weight() int { return 50 + 100*s.Patches + 50*s.Pins + s.Inserted 
 
 // Time is about how long the edit takes to merge, unless it deletes much or its document is badly fragmented.
 func (s Size) Time() time.Duration {
-	const perEdit, perPatch, perPin = 8 * time.Microsecond, 4 * time.Microsecond, time.Microsecond
+	const perEdit, perPatch, perPin = 8 * time.Microsecond, 8 * time.Microsecond, time.Microsecond
 	return perEdit + time.Duration(s.Patches)*perPatch + time.Duration(s.Pins)*perPin + time.Duration(s.Inserted+s.PinBytes)*timePerByte
 }
 

@@ -14,7 +14,7 @@ const leaseLength = 100_000
 
 // newFloodRig has a document that can take about 150 edits a second for ever.
 func newFloodRig(t *testing.T) *rig {
-	r := newRig(t, 3<<20)
+	r := newRig(t, 6<<20)
 	r.tuning.WindowEdits, r.tuning.CandidateEdits, r.tuning.MinReplay, r.tuning.MaxBacklog = 1000, 2, time.Hour, 1000
 	r.apply("lease", "first:1", text.Patch{Insert: strings.Repeat("x", leaseLength)})
 	r.read("lease")

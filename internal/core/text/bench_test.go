@@ -130,7 +130,6 @@ func measure(b *testing.B, l load, edits []*Edit) {
 	b.ReportMetric(fastest(func() { encoded = f.Encode() }), "encode-ms")
 	b.ReportMetric(fastest(func() { must(Decode(encoded)) }), "decode-ms")
 	b.ReportMetric(float64(len(encoded))/1e6, "encoded-MB")
-	b.ReportMetric(float64(d.Size())/1e6, "guessed-MB")
 	b.ReportMetric(float64(d.Len(d.Version()))/1e6, "text-MB")
 	runtime.KeepAlive(edits)
 }

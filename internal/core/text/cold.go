@@ -204,14 +204,6 @@ func (a *coldHistory) weight() int {
 	return n
 }
 
-// size is about the length of a cold history's encoding.
-func (a *coldHistory) size() int {
-	if a == nil {
-		return 0
-	}
-	return len(a.snapshot.image) + len(a.log.data)/2
-}
-
 // holding returns f, or if v is cold, the same document with every usable version in memory.
 func (f *Frozen) holding(v mesh.Vector) *Frozen {
 	if f.coldHistory == nil || v.Includes(f.watermark) {

@@ -110,8 +110,3 @@ func (d *Doc) appendSlice(out []byte, v *versionSet, from, to int) []byte {
 	}
 	return out
 }
-
-// Size is a rough guess at the length of the document's encoding.
-func (d *Doc) Size() int {
-	return 100 + d.coldHistory.size() + d.authors.total/2 + d.weight.lasting/3 + 76*int(d.version.Sum()-d.sweep.done.Sum())
-}

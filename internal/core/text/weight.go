@@ -14,8 +14,6 @@ type weight struct {
 	estimated int         // growth since then
 	pastes    map[dot]int // sizes of the long inserts whose strings leaves may still borrow
 
-	lasting int // the pins and brackets, when last measured
-
 	summaries  int           // the leaves' summaries, when last measured
 	summarized *atomic.Int64 // those that readers have built since then
 }
@@ -88,13 +86,12 @@ func (d *Doc) weigh() {
 	}
 	// One leaf that borrows from a paste keeps the whole string alive.
 	alive := map[dot]bool{}
-	d.weight.summaries, d.weight.lasting, d.pinKinds = 0, 0, 0
+	d.weight.summaries, d.pinKinds = 0, 0
 	d.weight.summarized.Store(0)
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight()
 		for _, l := range b.leaves {
-			n += int(unsafe.Sizeof(*l)) + l.claims.weight()
-			d.weight.lasting += l.pins.weight() + weighBrackets(l.brackets)
+			n += int(unsafe.Sizeof(*l)) + l.claims.weight() + l.pins.weight() + weighBrackets(l.brackets)
 			d.pinKinds |= l.pins.kinds
 			d.weight.summaries += l.summaries.weight()
 			if l.owner == borrowed {
@@ -109,7 +106,7 @@ func (d *Doc) weigh() {
 	for _, size := range d.weight.pastes {
 		n += size
 	}
-	d.weight.measured, d.weight.estimated = n+d.weight.lasting, 0
+	d.weight.measured, d.weight.estimated = n, 0
 }
 
 func (h *history) weight() int {
