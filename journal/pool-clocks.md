@@ -67,6 +67,14 @@ A report shows only committed gives, and a claim opens its date, so no later tak
 
 The model catches two more weakened rules, and the mutant `bug-unclaimed-advance` puts the bug back.
 
+## Two clocks that were wrong one after the other
+
+Seeds 302425 and 312868 took the day back though no two clocks were ever wrong together. In both, a gate had heard a slow clock, and then nothing more from that site, whose clock was put right.
+Just under two seconds later the reading still counted, and a second clock had gone wrong. Nothing was overspent, but charges would have gone to a date long past.
+
+We could have let the simulator's rule allow two seconds between the faults. We kept the rule and changed the gate: each of the two clocks must have been read after the other was first seen to be behind.
+That costs a true rewind at most one more probe. Two clocks that take turns to be wrong between probes can still deceive it, and no gate could tell. The mutant `bug-rewind-by-an-old-reading` puts the bug back.
+
 ## What is left
 
 - Holds that are open when the clocks jump lapse, and their tokens stay held on that date.

@@ -160,6 +160,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		clockSeeds + 1403274, // bug-fenced-by-a-failed-view-change
 		payloadSeeds + 8348,  // bug-write-after-install
 		clockSeeds + 300574,  // bug-unclaimed-advance
+		302425,               // bug-rewind-by-an-old-reading
 	} {
 		if _, err := Run(seed, nil); err != nil {
 			t.Error(err)

@@ -40,15 +40,15 @@ type reading struct {
 // A peak is the latest of a site's clocks, over the last one to two seconds in which it was heard. A site
 // has a clock on each node, and if the day went back for one that is slow, the next would bring it forward again.
 type peak struct {
-	since             mesh.Instant
+	first, since      mesh.Instant // When its first reading came, and the first of this second.
 	current, previous time.Time // What the latest clock showed at the zero Instant, in this second and the one before.
 }
 
 func (p *peak) note(r reading) {
 	if age := r.at.Sub(p.since); age > readingLife {
-		*p = peak{since: r.at}
+		*p = peak{first: r.at, since: r.at}
 	} else if age >= readingLife/2 {
-		*p = peak{since: r.at, previous: p.current}
+		*p = peak{first: p.since, since: r.at, previous: p.current}
 	}
 	if origin := r.wall.Add(r.trip - r.at.Sub(0)); origin.After(p.current) {
 		p.current = origin
@@ -116,15 +116,24 @@ func (g *Gate) counts(r reading, now mesh.Instant) bool {
 	return r.recent(now) && r.at.Add(-r.trip) >= g.toldAt
 }
 
-// mayRewind reports whether all the clocks of two sites have lately been well before the open day.
+// mayRewind reports whether all the clocks of two sites have lately been well before the open day, at the same time.
+// A clock that was last heard before the other was set back may have been put right by then.
 func (g *Gate) mayRewind(now mesh.Instant) bool {
-	bound, sites := g.day.Start(g.period).Add(-rewindMargin), 0
-	for site, r := range g.readings {
-		if g.counts(r, now) && g.peaks[site].before(now, bound) {
-			sites++
+	bound := g.day.Start(g.period).Add(-rewindMargin)
+	behind := func(site mesh.Site) bool { return g.counts(g.readings[site], now) && g.peaks[site].before(now, bound) }
+	for spared := range mesh.Everyone.All() {
+		a, b := (spared+1)%mesh.Sites, (spared+2)%mesh.Sites
+		if behind(a) && behind(b) && g.readSince(a, b) && g.readSince(b, a) {
+			return g.day.Rewinds() < maxRewinds
 		}
 	}
-	return sites >= 2 && g.day.Rewinds() < maxRewinds
+	return false
+}
+
+// readSince reports whether a site's clock has been read since the other's peak began.
+func (g *Gate) readSince(site, other mesh.Site) bool {
+	r := g.readings[site]
+	return r.at.Add(-r.trip) >= g.peaks[other].first
 }
 
 // Wall is the time by which holds expire: the middle one of the sites' clocks, or of two the earlier.

@@ -111,3 +111,23 @@ func TestOneFastClockDoesNotSetTheTimeOfHolds(t *testing.T) {
 		t.Errorf("with three clocks: %v", got)
 	}
 }
+
+func TestAClockThatFellSilentTeamsUpWithNoOther(t *testing.T) {
+	g, right, slow := NewGate(0, 10*time.Second), time.Unix(1005, 0), time.Unix(500, 0)
+	var now mesh.Instant
+	g.Heard(now, now, 2, right)
+	g.Heard(now, now, 1, slow)
+	today := g.Today(now, right)
+
+	now = now.Add(time.Second)
+	g.Heard(now, now, 1, slow)
+	now = now.Add(1500 * time.Millisecond) // Site 1's clock may have been put right by the time that site 2's goes wrong.
+	g.Heard(now, now, 2, slow)
+	if got := g.Today(now, right); got != today {
+		t.Errorf("the day went from %d to %d", today, got)
+	}
+	g.Heard(now, now, 1, slow)
+	if got := g.Today(now, right); got != dayOf(1, 50) {
+		t.Errorf("both are now known to be slow, and the day is %d", got)
+	}
+}
