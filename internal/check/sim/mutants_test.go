@@ -198,7 +198,7 @@ var mutants = []mutant{
 	one("bug-sent-after-promise", "core/view/rights.go", "if peer.Active || ", "if true || "),
 	one("bug-early-409", "core/service/admit.go", "applied && why == nil && log.MayChangeView():", "false:"),
 	one("bug-no-op-settlement", "core/entry/entry.go", ", Op: e.Op.ForNoOp()", ""),
-	one("bug-stale-409", "core/service/admit.go", "s.refuseOnceFresh(c, errReused)", "s.refuse(c, errReused)"),
+	one("bug-stale-409", "core/service/admit.go", "s.refuseOnceFresh(c, reused)", "s.refuse(c, reused)"),
 	one("bug-forgotten-votes", "core/shardlog/votes.go", "own: old.own, ", ""),
 	one("bug-ack-without-dedup-record", "core/service/admit.go", "same && c.recalled && ", "false && "),
 	one("bug-reregistered-voter", "core/view/promises.go", "Installed.Less(p.Proposal.Registrations[site].Since)", "Installed.IsZero()"),
