@@ -41,7 +41,7 @@ type reading struct {
 // has a clock on each node, and if the day went back for one that is slow, the next would bring it forward again.
 type peak struct {
 	first, since      mesh.Instant // When its first reading came, and the first of this second.
-	current, previous time.Time // What the latest clock showed at the zero Instant, in this second and the one before.
+	current, previous time.Time    // What the latest clock showed at the zero Instant, in this second and the one before.
 }
 
 func (p *peak) note(r reading) {
