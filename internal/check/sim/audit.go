@@ -51,6 +51,9 @@ func (w *World) audit(bothMayBeKept bool) {
 				w.failf("two contents of %s were applied, though no site was lost", e.request.ID)
 			}
 		}
+		if w.setup.Reviews && w.failure == nil {
+			w.auditReviews(doc, owed)
+		}
 	}
 	maps.DeleteFunc(owed, func(_ charge, tokens int64) bool { return tokens == 0 })
 

@@ -23,6 +23,8 @@ type edit struct {
 	attempts, refusals int // refusals are 4xx
 	composed, acked    time.Duration
 	shown              bool
+	shownIn            int       // the number of the first read that showed it
+	proposal           *proposal // if it is sent as a suggestion
 }
 
 // reading is one answer to a read.
@@ -83,15 +85,26 @@ func (w *World) call(p *process, doc string, e *pendingRequest) (answer replica.
 
 // compose makes an edit of a text that some site has shown, more often a recent one.
 func (w *World) compose(doc, id string, tokens int64) *edit {
-	readings := w.docs[doc].readings
-	return w.composeOn(readings[len(readings)-1-w.rand.IntN(min(len(readings), 1<<w.rand.IntN(7)))], doc, id, tokens)
+	return w.composeOn(w.recentReading(doc), doc, id, tokens)
+}
+
+func (w *World) recentReading(doc string) *reading { return recent(w, w.docs[doc].readings) }
+
+// recent picks from the last 64, more often a late one.
+func recent[T any](w *World, from []T) T {
+	return from[len(from)-1-w.rand.IntN(min(len(from), 1<<w.rand.IntN(7)))]
 }
 
 func (w *World) composeOn(base *reading, doc, id string, tokens int64) *edit {
 	at := w.rand.IntN(len(base.text) + 1)
 	end := min(len(base.text), at+w.rand.IntN(2+len(base.text)/8))
-	inserts := []rune{firstRune + rune(len(w.byRune)), firstRune + rune(len(w.byRune)) + 1}
-	return w.newEdit(base, at, end, inserts[:1+w.rand.IntN(2)], replica.Edit{Doc: doc, ID: id, Tokens: tokens})
+	return w.newEdit(base, at, end, w.newRunes(), replica.Edit{Doc: doc, ID: id, Tokens: tokens})
+}
+
+// newRunes returns one or two characters that no edit has inserted.
+func (w *World) newRunes() []rune {
+	next := firstRune + rune(len(w.byRune))
+	return []rune{next, next + 1}[:1+w.rand.IntN(2)]
 }
 
 // newEdit completes a request so that it replaces a range of base.
@@ -148,6 +161,8 @@ func (w *World) act() {
 			read.After = d.acks[len(d.acks)-1].version
 		}
 		w.submit(w.anyProcess(), doc, &pendingRequest{request: read})
+	case w.setup.Reviews && w.chance(w.reviewShare):
+		w.actOnReview(doc)
 	case w.setup.Calls && n >= 60 && n < 85:
 		w.spend(doc)
 	case w.setup.Dry && n < 40:
@@ -175,6 +190,10 @@ func (w *World) sendConflict(doc string) {
 }
 
 func (w *World) sendEdit(e *edit) {
+	if e.proposal != nil {
+		w.propose(w.anyProcess(), e.proposal)
+		return
+	}
 	w.submit(w.anyProcess(), e.request.Doc, e.pending())
 	if w.chance(0.1) {
 		w.afterInChaos(w.spread(time.Second), func() { w.submit(w.anyProcess(), e.request.Doc, e.pending()) })

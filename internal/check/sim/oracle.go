@@ -35,6 +35,7 @@ type oracle struct {
 	conflictsSeen ConflictCoverage
 	Coverage
 	spending
+	reviewing
 }
 
 // history is what clients have sent to and seen of one document.
@@ -45,6 +46,7 @@ type history struct {
 	texts    map[string]*reading // by version
 	created  time.Duration
 	watching
+	reviews
 }
 
 type ack struct {
@@ -66,6 +68,7 @@ func (o *oracle) init(setup Setup) {
 	o.calls, o.budgets = map[string]*modelCall{}, map[string][]*budgetChange{}
 	for _, doc := range setup.Docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
+		o.docs[doc].lists = map[string]string{}
 	}
 }
 
@@ -168,6 +171,8 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 	switch request := e.request.(type) {
 	case *replica.Edit:
 		w.edited(e, answer)
+	case *replica.Verdict:
+		w.judgeVerdict(e.edit.proposal, answer)
 	case *replica.PoolRequest:
 		if answer.Hold != nil && !answer.Hold.Owed {
 			w.granted(request.Hold, *answer.Hold)
@@ -267,6 +272,11 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	if w.setup.Authors {
 		w.checkConflicts(request.Doc, r, view.Text)
 	}
+	if w.setup.Reviews && request.At == "" {
+		w.checkLists(request.Doc, r, view.Text, freshAt)
+	} else if w.setup.Reviews {
+		w.checkLists(request.Doc, r, view.Text, 0)
+	}
 	if request.At != "" {
 		return
 	}
@@ -312,7 +322,9 @@ func (w *World) checkText(r *reading) {
 	}
 	for i, c := range r.text {
 		e := w.byRune[c]
-		e.shown = true
+		if !e.shown {
+			e.shown, e.shownIn = true, w.Reads
+		}
 		left, hasLeft := place[e.left]
 		right, hasRight := place[e.right]
 		if hasLeft && left > i || hasRight && right < i {

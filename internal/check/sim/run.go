@@ -205,6 +205,9 @@ func (w *World) healthy() bool {
 func (w *World) loseOne() {
 	lost := w.sites[w.anySite()]
 	others := mesh.Everyone.Without(lost.id)
+	if w.setup.Reviews {
+		w.proposeEverywhere()
+	}
 	w.tracef("%s is lost", siteName(lost.id))
 	w.block(mesh.SiteSetOf(lost.id), others, 1)
 	w.block(others, mesh.SiteSetOf(lost.id), 1)
@@ -239,6 +242,11 @@ func (w *World) expectBack(p *process) {
 }
 
 func (w *World) expectProgress(sites mesh.SiteSet) {
+	for _, doc := range w.setup.Docs {
+		if w.setup.Reviews && w.failure == nil {
+			w.expectDecisions(sites, doc)
+		}
+	}
 	for s := range sites.All() {
 		for _, doc := range w.setup.Docs {
 			if w.failure != nil {

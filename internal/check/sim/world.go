@@ -48,6 +48,7 @@ type Setup struct {
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
 	Authors   bool     // edits have several authors, and every reading's conflicts are checked
+	Reviews   bool     // clients also propose, decide and comment
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

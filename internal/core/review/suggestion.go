@@ -94,6 +94,7 @@ func (s *Suggestion) Pins() []text.Pin {
 		return pins
 	}
 	request := around(s.Span(), requestStart, requestEnd)
+	request[0].Side = pins[0].Side // The deciding site looks for the head where the request starts, whatever is inserted there.
 	return append(request[:], pins...)
 }
 
