@@ -73,6 +73,22 @@ type Comment struct {
 	Replies  []Remark `json:"replies"`
 }
 
+// Conflict is a place where edits met that had not seen each other.
+type Conflict struct {
+	ID       string  `json:"id"`
+	From     int     `json:"from"`
+	To       int     `json:"to"`
+	Original string  `json:"original"`
+	Rivals   []Rival `json:"rivals"`
+}
+
+// Rival is what one of those edits inserted.
+type Rival struct {
+	ID     string `json:"id"`
+	Author string `json:"author"`
+	Text   string `json:"text"`
+}
+
 // Page is part of a list. All the pages of a list show the same version, to which their offsets refer.
 type Page[T any] struct {
 	Items   []T
@@ -138,6 +154,24 @@ func (c *Client) Comments(ctx context.Context, doc string, options ReadOptions) 
 		Comments []Comment
 	}
 	return pages(ctx, c, doc, "/comments", options, nil, func(a *answer) []Comment { return a.Comments })
+}
+
+// Conflicts lists those that nobody has settled, in the options' range.
+func (c *Client) Conflicts(ctx context.Context, doc string, options ReadOptions) iter.Seq2[Page[Conflict], error] {
+	type answer struct {
+		pageHead
+		Conflicts []Conflict
+	}
+	return pages(ctx, c, doc, "/conflicts", options, nil, func(a *answer) []Conflict { return a.Conflicts })
+}
+
+// Settle puts a text in the place of a conflict, as the version base lists it. If someone else was first, the refusal is AlreadyDecided.
+func (c *Client) Settle(ctx context.Context, doc, conflict, base, text string) (version string, err error) {
+	id, err := c.NextID(ctx)
+	if err != nil {
+		return "", err
+	}
+	return c.act(ctx, doc, "/conflicts/"+url.PathEscape(conflict)+"/settle", map[string]string{"id": id, "base": base, "text": text})
 }
 
 // Accept applies a suggestion, at most once, and returns a version that has it. Its refusals include AlreadyDecided and WordsChanged.

@@ -101,6 +101,35 @@ func init() {
 	})
 }
 
+func init() {
+	var asJSON bool
+	addClientCommand(&cobra.Command{
+		Use: "conflicts DOC", Short: "List the places where rival edits met", Args: cobra.ExactArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		now, err := c.Read(ctx, args[0], client.ReadOptions{Range: &client.Range{}})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "To settle one, give --base", now.Version)
+		return printList(c.Conflicts(ctx, args[0], client.ReadOptions{At: now.Version}), asJSON, func(conflict client.Conflict) {
+			fmt.Printf("%s, from %d to %d, was %q\n", conflict.ID, conflict.From, conflict.To, conflict.Original)
+			for _, rival := range conflict.Rivals {
+				fmt.Printf("  %q wrote %q\n", rival.Author, rival.Text)
+			}
+		})
+	}).Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
+
+	var base string
+	command := addClientCommand(&cobra.Command{
+		Use: "settle DOC CONFLICT TEXT", Short: "Put a text in the place of a conflict, and close it", Args: cobra.ExactArgs(3),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		_, err := c.Settle(ctx, args[0], args[1], base, args[2])
+		return err
+	})
+	command.Flags().StringVar(&base, "base", "", `the version that "quillmesh conflicts" named`)
+	command.MarkFlagRequired("base")
+}
+
 func addComment(ctx context.Context, c *client.Client, doc, on string, comment client.NewComment) error {
 	if on != "" {
 		found, err := c.Search(ctx, doc, on, client.SearchOptions{MatchCase: true, Limit: 2})

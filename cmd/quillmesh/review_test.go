@@ -31,4 +31,17 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says("", "resolve", "sale", id)
 	t.says("on \"shall pay\" at 45, resolved\n  \"When?\"", "comments", "sale")
 	t.says(`"text":"On delivery."`, "comments", "sale", "--json")
+
+	versionNow := func() string {
+		listed, err := t.try("conflicts", "sale")
+		t.check(err)
+		return strings.Fields(listed)[5]
+	}
+	base := versionNow()
+	t.says("", "edit", "sale", "--id", "bob:1", "--base", base, "--old", "complain", "--new", "sue")
+	t.says("", "edit", "sale", "--id", "cy:1", "--base", base, "--old", "complain", "--new", "leave")
+	t.says(`"bob" wrote "sue"`, "conflicts", "sale")
+	listed, _ := t.try("conflicts", "sale")
+	t.says("", "settle", "sale", strings.TrimSuffix(strings.Fields(listed)[6], ","), "sue", "--base", versionNow())
+	t.says("and may sue.", "read", "sale")
 }

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -35,7 +37,11 @@ func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Confl
 				page.More = true
 				return
 			}
-			result.List = append(result.List, Conflict{c.ID.String(), c.From, c.To, c.Original, c.Rivals})
+			rivals := slices.Clone(c.Rivals)
+			for i := range rivals {
+				_, rivals[i].ID = review.ParseID(rivals[i].ID)
+			}
+			result.List = append(result.List, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals})
 			page.Bytes += len(c.Original)
 			for _, r := range c.Rivals {
 				page.Bytes += len(r.ID) + len(r.Author) + len(r.Text)

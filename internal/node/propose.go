@@ -22,6 +22,8 @@ type Proposal struct {
 	// Trimmed is set for a replace by quotation. The edit's one patch then gives the words to guard,
 	// and these patches, whose offsets count from its start, change only those that differ.
 	Trimmed []Patch
+	// Conflict is for the mode Settle. The edit then has one patch, which gives only the text.
+	Conflict text.ConflictID
 }
 
 // State is what has become of a Proposal.
@@ -64,10 +66,11 @@ const (
 var (
 	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, maxGuardedBytes)
 	errManyByAuthor   = problem.New(problem.TooLarge, "this author has %d suggestions waiting in this document: have a person decide some first", maxOpenByAuthor)
+	errNotListed      = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
 	errManyOpen       = problem.New(problem.TooLarge, "this document has %d suggestions waiting: have a person decide some first", maxOpen)
 )
 
-// Propose records a suggestion. In the mode IfUnchanged it also waits a while for the decision.
+// Propose records a suggestion. Unless that is for a person, it also waits a while for the decision.
 func (n *Node) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 	if err := p.Edit.resolveHold(); err != nil {
 		return Proposed{}, err
@@ -91,7 +94,7 @@ func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 
 	result := Proposed{Ack: ack, State: Pending}
-	if p.Mode == review.IfUnchanged {
+	if p.Mode != review.Suggest {
 		n.awaitState(ctx, edit, &result, verdictWithin-time.Since(began))
 	} else if ack.Duplicate {
 		n.awaitState(ctx, edit, &result, 0)
@@ -134,6 +137,14 @@ func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Readin
 }
 
 func (n *Node) suggestionOf(p Proposal, view *replica.Reading) (*review.Suggestion, error) {
+	if p.Mode == review.Settle {
+		conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
+		if !listed {
+			return nil, errNotListed
+		}
+		p.Conflict = conflict.ID
+		p.Edit.Patches = []Patch{{At: conflict.From, Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}}
+	}
 	edit, bytes := &p.Edit, 0
 	for _, patch := range edit.Patches {
 		bytes += min(patch.Delete, maxGuardedBytes+1) + len(patch.Insert)
@@ -149,8 +160,12 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading) (*review.Suggesti
 		return nil, err
 	}
 	s := &review.Suggestion{
-		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
+		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At, Conflict: p.Conflict,
 		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
+	}
+	if p.Mode == review.Settle && edit.Patches[0].Delete == 0 { // Its range must be the conflict's, without the neighbours.
+		at := edit.Patches[0].At
+		s.Guards[0] = review.Guard{Range: review.Range{From: at, To: at}, Patches: []Patch{{Insert: edit.Patches[0].Insert}}}
 	}
 	if p.Trimmed != nil {
 		s.Guards[0].Patches = p.Trimmed
@@ -246,12 +261,13 @@ func (o *openSuggestions) countOf(doc string) *openCount {
 func (p *Proposal) write(w *wire.Writer, origin time.Time) {
 	p.Edit.write(w, origin)
 	w.Byte(byte(p.Mode))
+	w.Uint(uint64(p.Conflict))
 	writePatches(w, p.Trimmed)
 }
 
 func (p *Proposal) read(r *wire.Reader, origin time.Time) {
 	p.Edit.read(r, origin)
-	p.Mode = review.Mode(r.Byte())
+	p.Mode, p.Conflict = review.Mode(r.Byte()), text.ConflictID(r.Uint())
 	if trimmed := readPatches(r); len(trimmed) > 0 {
 		p.Trimmed = trimmed
 	}

@@ -50,7 +50,7 @@ func (k *Docket) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit i
 			continue
 		}
 		decision := review.Decide(d, r, usable)
-		f := flight{decision.Subject, decision.Verdict == review.Accepted, decision.Settles}
+		f := flight{decision.Subject, decision.Verdict == review.Accepted, decision.Settles != nil}
 		if busy.subjects[f.subject] || f.settles && busy.settling {
 			continue
 		}
@@ -77,8 +77,8 @@ func (c *claims) add(r review.Request, f flight) {
 	}
 	if f.accepts {
 		c.words = append(c.words, r.Span)
-		c.settling = c.settling || f.settles
 	}
+	c.settling = c.settling || f.settles
 }
 
 // land forgets the decisions that have reached the text, and returns the claims of the others.

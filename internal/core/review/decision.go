@@ -55,11 +55,11 @@ type Decision struct {
 	Verdict Act    // Accepted, Rejected, Outdated or Cleared
 	Subject string // the ID of the suggestion
 	Reason  string // of one that is accepted
-	Settles bool   // it is about a conflict
 }
 
 // Decide answers a request, from the newest text alone. So the caller must see to it that the text has every earlier decision
-// that is about the same suggestion, or that accepts words which touch the request's. Usable says whether an edit may have some base.
+// that is about the same suggestion, that accepts words which touch the request's, or, if this one settles a conflict, that does so too.
+// Usable says whether an edit may have some base.
 func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision {
 	t := TextOf(d, d.Version())
 	if r.data == "" {
@@ -94,6 +94,13 @@ func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector
 	hasBase := usable(s.Base)
 	old := s.atBase()
 	switch {
+	case s.Mode == Settle && (!hasBase || d.SettledSince(s.Base, old.Span().From, old.Span().To)):
+		return s.decision(Rejected).answering(r, t.at)
+	case s.Mode == Settle:
+		// On the settler's own base, so that a rival which they had not seen opens the conflict again.
+		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+		decision.Settles = &text.Settlement{ID: s.Conflict, From: old.Span().From, To: old.Span().To}
+		return decision
 	case s.Outdated, hasBase && slices.ContainsFunc(old.Guards, func(g Guard) bool { return !d.Unchanged(s.Base, g.From, g.To) }):
 		return s.outdate().answering(r, t.at) // Words that were changed and changed back count as changed.
 	case hasBase:
@@ -128,7 +135,7 @@ func (s *Suggestion) atBase() *Suggestion {
 
 // decision removes the suggestion, and does nothing else yet.
 func (s *Suggestion) decision(verdict Act) Decision {
-	return Decision{Verdict: verdict, Subject: s.ID, Settles: s.Mode == Settle, Edit: text.Edit{Author: s.Author, Unpins: s.unpins()}}
+	return Decision{Verdict: verdict, Subject: s.ID, Edit: text.Edit{Author: s.Author, Unpins: s.unpins()}}
 }
 
 func (s *Suggestion) unpins() []text.Unpin {

@@ -50,7 +50,7 @@ func (s *Suggestion) encode() string {
 	w.Text(s.Reason)
 	w.Text(s.Extra)
 	w.Vector(s.Base)
-	w.Text(s.Conflict)
+	w.Uint(uint64(s.Conflict))
 	w.Count(len(s.Guards))
 	for _, g := range s.Guards {
 		w.Count(g.atBase)
@@ -78,7 +78,7 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 	r := wire.NewReader([]byte(head.Data[h.length():]))
 	s := &Suggestion{
 		ID: h.id, Mode: h.mode, Author: text.Author{Name: h.author, Agent: r.Bool()}, UnixMS: r.Int(),
-		Reason: r.Text(), Extra: r.Text(), Base: r.Vector(), Conflict: r.Text(), head: head,
+		Reason: r.Text(), Extra: r.Text(), Base: r.Vector(), Conflict: text.ConflictID(r.Uint()), head: head,
 	}
 	s.Guards = make([]Guard, r.Count())
 	for i := range s.Guards {

@@ -33,7 +33,7 @@ type Suggestion struct {
 
 	// Base is the version that its author read, and Conflict is what it settles. They are for the deciding site.
 	Base     mesh.Vector
-	Conflict string
+	Conflict text.ConflictID
 
 	head text.PlacedPin
 }

@@ -3,7 +3,10 @@ package api
 import (
 	"strconv"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type conflictsAnswer struct {
@@ -30,4 +33,54 @@ func (s *server) conflicts(c *call) error {
 		page.Next = found.Version + "." + strconv.Itoa(found.List[len(found.List)-1].To+1)
 	}
 	return c.reply(conflictsAnswer{page, found.List})
+}
+
+type settleRequest struct {
+	ID     string  `json:"id" jsonschema:"of this edit"`
+	Base   string  `json:"base" jsonschema:"the version at which the conflict was listed"`
+	Text   *string `json:"text" jsonschema:"takes the place of the conflict's range"`
+	Reason string  `json:"reason,omitzero"`
+	Author string  `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+var (
+	errNoConflict = problem.New(problem.NotFound, "that is not the ID of a conflict: list them")
+	errSettled    = problem.New(problem.AlreadyDecided, "someone else has settled this conflict: list the conflicts again, and use a new ID for any that is left")
+	errUnsettled  = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
+)
+
+func (s *server) settle(c *call) error {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	var request settleRequest
+	if err := unmarshal(b.bytes, &request); err != nil {
+		return err
+	}
+	edit, err := c.who.newEdit(c.doc, editTerms{ID: request.ID, Base: request.Base, Reason: request.Reason, Author: request.Author})
+	conflict, isID := text.ParseConflictID(c.r.PathValue("id"))
+	switch {
+	case err != nil:
+		return err
+	case request.Text == nil:
+		return problem.New(problem.BadRequest, "text is required, though it may be empty")
+	case !isID:
+		return errNoConflict
+	}
+	edit.Patches, edit.Digest = []node.Patch{{Insert: *request.Text}}, node.Digest(review.Settle, conflict, request.Base, request.Text)
+
+	ctx, cancel := c.deadline()
+	defer cancel()
+	result, err := s.node.Propose(ctx, node.Proposal{Edit: edit, Mode: review.Settle, Conflict: conflict})
+	switch {
+	case err != nil:
+		return err
+	case result.State == node.Pending:
+		return errUnsettled
+	case result.State != node.Applied:
+		return errSettled
+	}
+	return c.acknowledge(edit.ID, result.Ack)
 }

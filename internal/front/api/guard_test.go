@@ -82,6 +82,7 @@ var endpoints = []endpoint{
 	{"POST /v1/docs/{doc}/suggestions/{id}/accept", "", "", "em"},
 	{"POST /v1/docs/{doc}/suggestions/{id}/reject", "", "", "em"},
 	{"GET /v1/docs/{doc}/conflicts", "", "", "ream"},
+	{"POST /v1/docs/{doc}/conflicts/{id}/settle", "", `{"id":"$ID:6","base":"v1","text":"30"}`, "em"},
 	{"GET /v1/docs/{doc}/comments", "", "", "ream"},
 	{"POST /v1/docs/{doc}/comments", "", `{"id":"$ID:5","base":"v1","from":0,"to":1,"text":"Why?"}`, "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},
@@ -148,6 +149,7 @@ var endpoints = []endpoint{
 var mcpHeaders = []string{"Content-Type: application/json", "Accept: application/json, text/event-stream"}
 
 func fill(pattern, body, name, cost string) (request, filled string) {
+	pattern = strings.Replace(pattern, "/conflicts/{id}", "/conflicts/0123456789abcdef", 1)
 	return pathParameter.ReplaceAllString(pattern, "contract"), strings.NewReplacer("$ID", name, "$COST", cost).Replace(body)
 }
 

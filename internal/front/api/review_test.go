@@ -11,13 +11,17 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
 // The fake node only lets the routes be called. What they do is tested on real sites.
 
-func (n *fakeNode) Propose(context.Context, node.Proposal) (node.Proposed, error) {
+func (n *fakeNode) Propose(_ context.Context, p node.Proposal) (node.Proposed, error) {
+	if p.Mode == review.Settle {
+		return node.Proposed{State: node.Applied}, nil
+	}
 	return node.Proposed{State: node.Pending}, nil
 }
 func (n *fakeNode) Decide(context.Context, node.Decision) (node.Decided, error) {
@@ -104,6 +108,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
+		"settling":  checkSettling,
 		"conflicts": checkConflicts,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -181,6 +186,50 @@ func checkOutdated(t *testing.T, d reviewed) {
 		`,{"doc":"outdated",` + edit("g:1", "suggest", `{"at":10,"delete":5}`)[1:] + `]}`
 	r.want("POST /v1/edits", batch, 200, `{"status":200,"id":"f:1"`, `{"status":202,"id":"g:1"`)
 	d.wantText("1. " + strings.NewReplacer("Buyer", "Purchaser", "not ", "never not ").Replace(terms))
+}
+
+func checkSettling(t *testing.T, d reviewed) {
+	r := d.sites[0]
+	var list struct {
+		Version   string
+		Conflicts []struct{ ID string }
+	}
+	relist := func(fragments ...string) {
+		t.Helper()
+		json.Unmarshal([]byte(r.want("GET "+d.path+"/conflicts?fresh=true", "", 200, fragments...).body), &list)
+	}
+	settle := func(id, text string) (request, body string) {
+		return "POST " + d.path + "/conflicts/" + list.Conflicts[0].ID + "/settle", fmt.Sprintf(`{"id":%q,"base":%q,"text":%q}`, id, list.Version, text)
+	}
+	r.want("POST "+d.path+"/replace", d.replacement("a:1", "if_unchanged", "30", "45"), 200)
+	r.want("POST "+d.path+"/replace", d.replacement("b:1", "merge", "30", "60"), 200)
+	relist(`"original":"30"`, `"id":"a:1"`, `"id":"b:1"`)
+
+	request, _ := settle("", "")
+	answers := d.race(request, func(site int) string {
+		_, body := settle(fmt.Sprintf("p%d:1", site), fmt.Sprint(70+site))
+		return body
+	})
+	winner := slices.IndexFunc(answers, func(a answer) bool { return a.StatusCode == 200 })
+	for site, a := range answers {
+		if site != winner && a.code != "already_decided" {
+			t.Errorf("site %d won, and site %d got %s", winner, site, a.body)
+		}
+	}
+	d.wantText(strings.Replace(terms, "30", fmt.Sprint(70+winner), 1))
+	request, body := settle(fmt.Sprintf("p%d:1", winner), fmt.Sprint(70+winner))
+	d.sites[2].want(request, body, 200, `"duplicate":true`)
+	relist(`"conflicts":[]`)
+
+	// A rival that the settler had not seen opens it again. Then all its words are deleted, and it is settled where none is left.
+	r.want("POST "+d.path+"/replace", d.replacement("c:1", "merge", "30", "90"), 200)
+	relist(`"id":"c:1"`)
+	r.want("POST "+d.path+"/edits", fmt.Sprintf(`{"id":"d:1","base":%q,"patches":[{"at":27,"delete":4}]}`, list.Version), 200)
+	relist(`"from":27,"to":27`)
+	request, body = settle("e:1", "14")
+	r.want(request, body, 200)
+	relist(`"conflicts":[]`)
+	d.wantText(strings.Replace(terms, "30", "14", 1))
 }
 
 func checkComments(t *testing.T, d reviewed) {

@@ -14,6 +14,7 @@ const mostReviewed = 20
 type reviewOutput struct {
 	Version     string              `json:"version"`
 	Suggestions []client.Suggestion `json:"suggestions"`
+	Conflicts   []client.Conflict   `json:"conflicts"`
 	Comments    []client.Comment    `json:"comments"`
 	More        bool                `json:"more,omitempty" jsonschema:"some are left out: ask for a narrower range"`
 }
@@ -25,6 +26,10 @@ func review(ctx context.Context, c *client.Client, in place) (out reviewOutput, 
 		return out, err
 	}
 	options.At = out.Version
+	out.Conflicts, err = firstOf(c.Conflicts(ctx, in.Doc, options), &out)
+	if err != nil {
+		return out, err
+	}
 	out.Comments, err = firstOf(c.Comments(ctx, in.Doc, options), &out)
 	return out, err
 }
