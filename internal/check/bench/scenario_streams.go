@@ -86,7 +86,8 @@ func (l *streamLoad) keepOpen(ctx context.Context, streams int, length time.Dura
 	var all sync.WaitGroup
 	for range streams {
 		all.Go(func() {
-			for pause := rand.N(length); sleep(opening, pause) == nil; pause = 0 {
+			_ = sleep(opening, rand.N(length)) // The loop sees its error.
+			for opening.Err() == nil {
 				if err := l.stream(ctx, length); err != nil {
 					l.fail("model call", "%v", err)
 					return

@@ -6,7 +6,7 @@ func BenchmarkEdit(b *testing.B) {
 	r := newWorld(b, 1, 1<<62, longDay).replica(0, 0)
 	v := r.inputs()
 	for b.Loop() {
-		op, _ := r.account.Admit(v, charge(180))
+		op, _ := r.account.Admit(v, Request{Tokens: 180, Spender: SpenderOf("contract", "agent-17")})
 		r.account.Logged(op)
 		r.account.Apply(0, op)
 	}

@@ -64,11 +64,12 @@ type Gateway struct {
 	memory    *memory.Pool
 	providers Providers
 	transport *http.Transport
+	open      atomic.Int64 // calls
 }
 
 // New returns a gateway whose calls end when ctx does. Open calls are counted in the given memory.
 func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
-	return &Gateway{ctx, pool, memory, providers, &http.Transport{
+	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS12},
@@ -157,6 +158,8 @@ func (c *call) withdraw(cause error) {
 }
 
 func (c *call) run(w http.ResponseWriter) error {
+	c.open.Add(1)
+	defer c.open.Add(-1)
 	openCalls.Inc()
 	defer openCalls.Dec()
 	timeout := longestCall

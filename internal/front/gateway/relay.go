@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"io"
 	"log/slog"
@@ -140,62 +139,4 @@ func isRefusal(status int, body []byte) bool {
 		return json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil
 	}
 	return status < http.StatusInternalServerError
-}
-
-// relayStream reads to the stream's end even if the agent has left, since only the end says what the call cost.
-func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) error {
-	c.begin(a, response)
-	a.send(nil)
-	silence := time.AfterFunc(longestCall, giveUp)
-	defer silence.Stop()
-	m, events := c.Dialect.newMeter(c.bounded), bufio.NewScanner(response.Body)
-	events.Buffer(make([]byte, 2048), maxAnswer)
-	events.Split(scanEvent)
-	for events.Scan() {
-		silence.Reset(longestCall)
-		step := m.event(dataOf(events.Bytes()))
-		if step == last {
-			c.end(outcomeOf(m))
-		}
-		if step != hide {
-			a.send(c.withoutKey(events.Bytes()))
-		}
-		if step == last {
-			silence.Reset(time.Second)
-			_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
-			return a.finish()
-		}
-	}
-	o := outcomeOf(m)
-	c.end(o)
-	if o == unknown {
-		body := c.Dialect.ErrorBody(http.StatusBadGateway, errBrokeOff.Code, errBrokeOff.Detail)
-		a.send([]byte("event: error\ndata: " + string(body) + "\n\n"))
-	}
-	return a.finish()
-}
-
-// scanEvent splits a stream after each empty line. What follows the last is an event that was cut short, and is dropped.
-func scanEvent(data []byte, _ bool) (advance int, event []byte, err error) {
-	end := 0
-	for line := range bytes.Lines(data) {
-		end += len(line)
-		if string(line) == "\n" || string(line) == "\r\n" {
-			return end, data[:end], nil
-		}
-	}
-	return 0, nil, nil
-}
-
-// dataOf joins an event's lines of data.
-func dataOf(event []byte) (data []byte) {
-	for line := range bytes.Lines(event) {
-		part, isData := bytes.CutPrefix(line, []byte("data:"))
-		if isData && data == nil {
-			data = part[:len(part):len(part)]
-		} else if isData {
-			data = append(data, part...)
-		}
-	}
-	return bytes.TrimSpace(data)
 }

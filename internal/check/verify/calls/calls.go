@@ -38,8 +38,8 @@ type Check struct {
 }
 
 const (
-	// A day's limit is this many tokens for each agent and second: about two thirds of what the agents would spend.
-	tokensPerAgentSecond = 100
+	// A day's limit is this many tokens for each agent and second, which is less than the agents would spend.
+	tokensPerAgentSecond = 50
 	// patience is for the cluster to recover, and for its last holds to end.
 	patience = 2 * time.Minute
 )

@@ -83,10 +83,10 @@ var plantedBugs = []struct{ name, rule, file, from, to string }{
 	{"an expired debt is forgiven", "forgiven", "core/pool/debts.go", "append(t.ops, d.about(opPay))", "append(t.ops, Op{kind: opReport, Day: d.day, hold: d.id, frees: d.tokens})"},
 	{"a broken stream costs nothing", "forgiven", "front/gateway/gateway.go", "o.tokens = c.tokens()", "o.tokens = 0"},
 	{"cached tokens are not counted", "forgiven", "front/gateway/anthropic.go", "addUp(m.input, m.cacheWrite, m.cacheRead, m.output)", "addUp(m.input, m.output)"},
-	{"a stream is dropped with its agent", "overcharged", "front/gateway/relay.go", "for events.Scan() {", "for !a.gone && events.Scan() {"},
+	{"a stream is dropped with its agent", "overcharged", "front/gateway/stream.go", "&& events.Scan() {", "&& !a.gone && events.Scan() {"},
 	{"the provider is called without a hold", "refusal-called", "front/gateway/gateway.go", "\t\tc.withdraw(err)\n", "\t\tc.withdraw(err)\nc.send(g.life)\n"},
 	{"any site pays a debt", "charged-twice", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""},
-	{"a debt needs no quota", "over-limit", "core/pool/debts.go", "p.needs[today] = req.Tokens\n", ""},
+	{"a debt is not taken from the quota", "over-limit", "core/pool/book.go", "-spent-held)", "-spent-min(held, 0))"},
 	{"a budget is not checked for an agent", "over-budget", "core/pool/budgets.go", "budget.Agent != NoLimit && s.agent != 0", "false"},
 	{"a past day's debts are not shown", "unheld", "node/totals.go", "sum.Held = sum.Owed", "sum.Held = 0"},
 }

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"time"
+)
+
+// A read and a write for every token would cost a crowded node several cores. So once a stream's first tokens have gone out,
+// it pauses between reads, and passes on together the events that came meanwhile. The pause grows with the number of open calls.
+const (
+	promptEvents  = 8 // Either provider's first token comes within this many.
+	pausePerCall  = 100 * time.Microsecond
+	shortestPause = 10 * time.Millisecond
+	longestPause  = 250 * time.Millisecond
+)
+
+// stream reads a provider's events. Before it waits for more, it sends the agent those that have been queued.
+type stream struct {
+	*call
+	agent   *agent
+	body    io.Reader
+	silence *time.Timer
+
+	queued   []byte
+	events   int
+	caughtUp bool // The last read found little.
+}
+
+func (s *stream) Read(p []byte) (int, error) {
+	s.flush()
+	pause := min(time.Duration(s.open.Load())*pausePerCall, longestPause)
+	if s.caughtUp && s.events >= promptEvents && pause >= shortestPause {
+		time.Sleep(pause)
+	}
+	s.silence.Reset(longestCall)
+	n, err := s.body.Read(p)
+	s.caughtUp = n < len(p)/2
+	return n, err
+}
+
+func (s *stream) flush() {
+	if len(s.queued) > 0 {
+		s.agent.send(s.withoutKey(s.queued))
+		s.queued = s.queued[:0]
+	}
+}
+
+// relayStream reads to the stream's end even if the agent has left, since only the end says what the call cost.
+func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) error {
+	c.begin(a, response)
+	a.send(nil)
+	s := &stream{call: c, agent: a, body: response.Body, silence: time.AfterFunc(longestCall, giveUp)}
+	defer s.silence.Stop()
+	m, events := c.Dialect.newMeter(c.bounded), bufio.NewScanner(s)
+	events.Buffer(make([]byte, 4096), maxAnswer)
+	events.Split(scanEvent)
+	var lastEvent []byte
+	for lastEvent == nil && events.Scan() {
+		s.events++
+		switch m.event(dataOf(events.Bytes())) {
+		case pass:
+			s.queued = append(s.queued, events.Bytes()...)
+		case last:
+			lastEvent = events.Bytes()
+		}
+	}
+	s.flush()
+	o := outcomeOf(m)
+	c.end(o)
+	if lastEvent == nil && o == unknown {
+		body := c.Dialect.ErrorBody(http.StatusBadGateway, errBrokeOff.Code, errBrokeOff.Detail)
+		lastEvent = []byte("event: error\ndata: " + string(body) + "\n\n")
+	}
+	a.send(c.withoutKey(lastEvent))
+	s.silence.Reset(time.Second)
+	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
+	return a.finish()
+}
+
+// scanEvent splits a stream after each empty line. What follows the last is an event that was cut short, and is dropped.
+func scanEvent(data []byte, _ bool) (advance int, event []byte, err error) {
+	end := 0
+	for line := range bytes.Lines(data) {
+		end += len(line)
+		if string(line) == "\n" || string(line) == "\r\n" {
+			return end, data[:end], nil
+		}
+	}
+	return 0, nil, nil
+}
+
+// dataOf joins an event's lines of data.
+func dataOf(event []byte) (data []byte) {
+	for line := range bytes.Lines(event) {
+		part, isData := bytes.CutPrefix(line, []byte("data:"))
+		if isData && data == nil {
+			data = part[:len(part):len(part)]
+		} else if isData {
+			data = append(data, part...)
+		}
+	}
+	return bytes.TrimSpace(data)
+}
