@@ -109,7 +109,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, Pending
 	case budget == Pending:
 		return Op{}, Pending
-	case !dawning && req.Kind == Charge && a.outranked(v, day):
+	case !dawning && (req.Kind == Charge || req.Kind == Owe) && a.outranked(v, day):
 		return Op{}, Outranked
 	}
 	return Op{}, Wait

@@ -154,7 +154,13 @@ func (c *call) withdraw(cause error) {
 		c.done()
 		return
 	}
-	time.AfterFunc(holdSettles, func() { c.report(0) })
+	// The first report cancels a hold that is already in the log, before this node can be lost. The second is for a request that was still on its way.
+	go func() {
+		defer c.done()
+		c.report(0)
+		time.Sleep(holdSettles)
+		c.report(0)
+	}()
 }
 
 func (c *call) run(w http.ResponseWriter) error {
@@ -241,6 +247,7 @@ func (c *call) end(o outcome) {
 	}
 	saved := make(chan struct{})
 	go func() {
+		defer c.done()
 		c.report(o.tokens)
 		close(saved)
 	}()
@@ -252,7 +259,6 @@ func (c *call) end(o outcome) {
 
 // report tries until the hold must have been charged in full.
 func (c *call) report(tokens int64) {
-	defer c.done()
 	ctx, cancel := context.WithTimeout(c.life, lease+renewEvery)
 	defer cancel()
 	for c.pool.ReportCall(ctx, c.debt, tokens, editWithin) != nil {

@@ -83,8 +83,10 @@ func (c Check) Run(ctx context.Context) (_ *Record, err error) {
 	for _, n := range r.cluster.Nodes.Crashed() {
 		r.record.Failures = append(r.record.Failures, n.Name+" crashed:\n"+n.LogTail(60))
 	}
+	pause(ctx, callSlack) // A call whose agent has left may still be waiting for its hold.
+	err = r.readLedgers(ctx, began)
 	r.record.Bill = r.provider.Bill()
-	return &r.record, r.readLedgers(ctx, began)
+	return &r.record, err
 }
 
 func (r *run) clientOf(nodes lab.Group) *client.Client {

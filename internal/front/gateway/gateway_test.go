@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// unsurePool cannot tell whether it has saved a hold.
+type unsurePool struct {
+	Pool
+	cancellations atomic.Int64
+}
+
+func (*unsurePool) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+	return "", problem.New(problem.CutOff, "no second site has confirmed this yet")
+}
+
+func (p *unsurePool) ReportCall(_ context.Context, _ node.ModelCall, tokens int64, _ time.Duration) error {
+	if tokens == 0 {
+		p.cancellations.Add(1)
+	}
+	return nil
+}
+
+func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, share := &unsurePool{}, memory.NewPool(1<<20)
+		provider, _ := NewProvider("http://127.0.0.1:1", "key")
+		g := New(t.Context(), pool, share, Providers{"openai": provider})
+		err := g.Serve(httptest.NewRecorder(), Request{Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}})
+		synctest.Wait()
+		atOnce := pool.cancellations.Load()
+		time.Sleep(2 * holdSettles)
+		if err == nil || atOnce != 1 || pool.cancellations.Load() != 2 || share.Used() != 0 {
+			t.Errorf("%v: %d cancellations at once and %d in all, and %d bytes are kept", err, atOnce, pool.cancellations.Load(), share.Used())
+		}
+	})
+}
