@@ -78,6 +78,7 @@ var mutants = []mutant{
 	one("vote-after-two-promises", "core/view/change.go", "working && pair.Len() == 2", "pair.Len() == 2"),
 	one("votes-after-promise-unreported", "core/view/change.go", "own.Votes.Continues = continues", ""),
 	one("speculation-whole-quota", "core/pool/account.go", "today, day) / mesh.Sites", "today, day)"),
+	one("speculation-on-anothers-hold", "core/pool/account.go", "a.ahead.findHold(op.hold, op.Day).keeper == a.self.Site", "true"),
 	one("speculation-on-any-base", "core/replica/speculation.go", " && m.base == current.Base", ""),
 	one("speculation-adopted-on-any-base", "core/replica/speculation.go", "if s.base != r.view.Current().Base {", "if false {"),
 	one("speculation-is-stable-at-once", "core/state/state.go", "(e.Members &^ m.members).All()", "e.Members.All()"),

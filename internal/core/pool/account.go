@@ -112,6 +112,19 @@ func (a *Account) Assured(v Inputs) (Day, int64) {
 	return day, a.ahead.quota(a.self.Site, today, day) / mesh.Sites
 }
 
+// AssuredCost is how much of what is Assured an op needs, once Admit has made it. It is false for an op that must wait for the view.
+// A charge may end a hold that this site keeps for itself, since no other log can end that one while this site is a member.
+// One that it keeps for an absent site may go back to that site with the view.
+func (a *Account) AssuredCost(op Op) (tokens int64, ok bool) {
+	if op.kind != opCharge {
+		return 0, false
+	}
+	if op.frees == 0 {
+		return op.Tokens, true
+	}
+	return max(op.Tokens-op.frees, 0), a.ahead.findHold(op.hold, op.Day).keeper == a.self.Site
+}
+
 // Totals is this shard's part of the totals of any day's date, from the applied entries.
 // The sum over all shards is the pool's.
 func (a *Account) Totals(day Day) Totals {

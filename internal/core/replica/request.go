@@ -51,7 +51,7 @@ func (l serviceLog) Serving() bool                      { return l.r.serving }
 func (l serviceLog) Writable() bool                     { return l.r.writable() }
 func (l serviceLog) Unwritable() (*problem.Error, bool) { return l.r.unwritable() }
 func (l serviceLog) MaySpeculate() bool                 { return l.r.maySpeculate() }
-func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(op) }
+func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(l.r.state.Account, op) }
 func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
 func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
 func (l serviceLog) Crowded() bool                      { return l.r.crowded() }

@@ -16,8 +16,8 @@ import (
 // If the view turns out to start from other logs, or never comes, they were never entries at all.
 //
 // A speculative entry is admitted without knowing the view's start. That is safe for three reasons.
-// Its tokens fit any share that the site can get. Its ID may have a concurrent copy, but so may any entry's.
-// And the watermark cannot pass the base that this site has itself declared.
+// Its tokens come from a hold that only this site can end, or fit any share that the site can get.
+// Its ID may have a concurrent copy, but so may any entry's. And the watermark cannot pass the base that this site has itself declared.
 
 // speculation is this site's speculative entries. It lasts from a promise until the view's start is applied here.
 type speculation struct {
@@ -71,11 +71,12 @@ func (r *Replica) maySpeculate() bool {
 }
 
 // covers takes an edit's cost from what may still be spent, if it fits.
-func (s *speculation) covers(op pool.Op) bool {
-	if op.Day != s.day || op.Tokens > s.tokens {
+func (s *speculation) covers(account *pool.Account, op pool.Op) bool {
+	tokens, assured := account.AssuredCost(op)
+	if !assured || op.Day != s.day || tokens > s.tokens {
 		return false
 	}
-	s.tokens -= op.Tokens
+	s.tokens -= tokens
 	return true
 }
 

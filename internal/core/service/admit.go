@@ -81,7 +81,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if erased {
 		return s.refuseOnceFresh(c, errErased)
 	}
-	speculates := edit.Hold == "" && d.Admits(base.Vector) && log.MaySpeculate()
+	speculates := d.Admits(base.Vector) && log.MaySpeculate()
 	if why, wait := log.Unwritable(); why != nil && !speculates {
 		return s.awaitWritable(c, why, wait)
 	}
