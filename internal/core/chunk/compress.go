@@ -38,3 +38,17 @@ func (s Store) GetRaw(id ID) ([]byte, error) {
 	}
 	return raw, nil
 }
+
+// GetRawIfWithin is GetRaw for a caller that can do without. It returns nil unless all is well, and the raw bytes are within the limit.
+func (s Store) GetRawIfWithin(id ID, limit int) []byte {
+	var header zstd.Header
+	data, err := s.Get(id)
+	if err != nil || header.Decode(data) != nil || header.FrameContentSize > uint64(limit) {
+		return nil
+	}
+	raw, err := decoder.DecodeAll(data, nil)
+	if err != nil {
+		return nil
+	}
+	return raw
+}

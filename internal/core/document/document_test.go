@@ -344,17 +344,48 @@ func TestTheTimeBetweenTwoSessionsDoesNotAgeAVersion(t *testing.T) {
 	}
 }
 
-func TestALargeEditIsMergedFromItsChunk(t *testing.T) {
-	r := newRig(t, 1<<30)
-	e := r.edit("lease", "w:1", text.Patch{Insert: "a long paste"})
+// paste makes a large edit, and puts its payload on the disk.
+func (r *rig) paste(doc, editID, words string) (*Edit, chunk.ID) {
+	e := r.edit(doc, editID, text.Patch{Insert: words})
 	var encoded wire.Writer
 	WriteBody(&encoded, &e.Edit)
 	payload, data := PackPayload(encoded, SizeOf(&e.Edit), 7)
 	e.Patches, e.Payload = nil, payload
-	id := chunk.ID{Doc: "lease", Ref: payload.Ref}
+	id := chunk.ID{Doc: doc, Ref: payload.Ref}
 	var batch kv.Batch
 	r.tables.Chunks().Put(&batch, id, data)
 	r.tables.Disk.Commit(batch)
+	return e, id
+}
+
+func TestAnExpectedPayloadIsUnpackedAheadAndGivesItsMemoryBack(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "."})
+	r.read("lease")
+	e, id := r.paste("lease", "w:2", "a long paste")
+	r.Expect(id)
+	r.settle()
+	var batch kv.Batch
+	r.tables.Chunks().Delete(&batch, id) // So the merge cannot read it again.
+	r.tables.Disk.Commit(batch)
+	r.Apply(r.Get("lease"), e, nil, r)
+	if got := r.read("lease"); got != "a long paste." || r.node.jobs.Used() != 0 {
+		t.Errorf("it reads %q, and jobs have %d bytes", got, r.node.jobs.Used())
+	}
+
+	_, id = r.paste("lease", "w:3", "never logged")
+	r.Expect(id)
+	r.settle()
+	held := r.node.jobs.Used()
+	r.pass(unpackedFor)
+	if held == 0 || r.node.jobs.Used() != 0 {
+		t.Errorf("a payload with no entry took %d bytes, and still has %d", held, r.node.jobs.Used())
+	}
+}
+
+func TestALargeEditIsMergedFromItsChunk(t *testing.T) {
+	r := newRig(t, 1<<30)
+	e, id := r.paste("lease", "w:1", "a long paste")
 	r.Apply(r.Get("lease"), e, "a tag", r)
 	got := r.read("lease")
 	r.save()

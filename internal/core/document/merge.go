@@ -263,6 +263,7 @@ func (s *Set) startMerge(d *Document) {
 	}
 	bytes := s.node.jobShare(3 * growth) // A large edit is read, unpacked and parsed.
 	if !s.node.jobs.Fits(bytes) {
+		s.forgetUnpacked()
 		return
 	}
 	if bytes > 0 && !s.node.grow(d, growth, s.now.Instant) {
@@ -273,6 +274,7 @@ func (s *Set) startMerge(d *Document) {
 	}
 	s.countJob(bytes)
 	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128}, job.Quick
+	s.takeUnpacked(d, b.queued)
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones
 	}

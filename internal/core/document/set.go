@@ -105,6 +105,7 @@ type Set struct {
 	promisesAt mesh.Instant
 	sweeping   sweeping
 	scratch    batch
+	ahead      *unpacked
 }
 
 // Document is one document of a Set. The pointer may be used until the Set's next call of Evict.
@@ -174,6 +175,9 @@ func (s *Set) SetTime(now Time) {
 		s.sweeping.next = now.Instant.Add(s.tuning.WindowTime) // A start has enough to do.
 	}
 	s.now = now
+	if s.ahead != nil && now.Instant >= s.ahead.until {
+		s.forgetUnpacked()
+	}
 }
 
 // Get returns a document, or nil if there is none of that name here. It may read the record, but never the text.

@@ -126,7 +126,7 @@ func (r *Replica) assembleState() (err error) {
 	r.transfer, err = transfer.Open(transfer.Config{
 		Tables: r.tables.Docs, Peers: otherSites{r}, Erasures: erasures{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
 		Pulls: config.Shared.Pulls, Pushes: config.Shared.Pushes, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
-		Active: func() bool { return r.view.Active() },
+		Active: func() bool { return r.view.Active() }, Expect: func(id chunk.ID) { r.state.Docs.Expect(id) },
 	}, r.tables.payloads, r.random())
 	shared := &checkpoint.Config{
 		Site: config.Site, Tables: r.tables.Tables, Logs: r.logs, Health: r.health, Peers: &r.peers, Transfer: r.transfer,

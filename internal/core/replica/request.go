@@ -51,14 +51,16 @@ func (l serviceLog) Serving() bool                      { return l.r.serving }
 func (l serviceLog) Writable() bool                     { return l.r.writable() }
 func (l serviceLog) Unwritable() (*problem.Error, bool) { return l.r.unwritable() }
 func (l serviceLog) MaySpeculate() bool                 { return l.r.maySpeculate() }
-func (l serviceLog) SpeculationCovers(op pool.Op) bool  { return l.r.speculation.covers(l.r.state.Account, op) }
-func (l serviceLog) Append(e *entry.Entry)              { l.r.append(e) }
-func (l serviceLog) Overloaded() bool                   { return l.r.overloaded() }
-func (l serviceLog) Crowded() bool                      { return l.r.crowded() }
-func (l serviceLog) Heard() mesh.SiteSet                { return l.r.health.Heard() }
-func (l serviceLog) SureAfter(at mesh.Instant) bool     { return l.r.fresh.SureAfter(at) }
-func (l serviceLog) FreshAt() mesh.Instant              { return l.r.fresh.FreshAt() }
-func (l serviceLog) MayChangeView() bool                { return !l.r.logs.Open() || l.r.view.PromisedLater() }
+func (l serviceLog) SpeculationCovers(op pool.Op) bool {
+	return l.r.speculation.covers(l.r.state.Account, op)
+}
+func (l serviceLog) Append(e *entry.Entry)          { l.r.append(e) }
+func (l serviceLog) Overloaded() bool               { return l.r.overloaded() }
+func (l serviceLog) Crowded() bool                  { return l.r.crowded() }
+func (l serviceLog) Heard() mesh.SiteSet            { return l.r.health.Heard() }
+func (l serviceLog) SureAfter(at mesh.Instant) bool { return l.r.fresh.SureAfter(at) }
+func (l serviceLog) FreshAt() mesh.Instant          { return l.r.fresh.FreshAt() }
+func (l serviceLog) MayChangeView() bool            { return !l.r.logs.Open() || l.r.view.PromisedLater() }
 
 // MayAcknowledge holds only in a view that this incarnation has installed. A later incarnation starts from all of that view's
 // committed entries. But it knows nothing of later views, which this process may go on following after it has been replaced.

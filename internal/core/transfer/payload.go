@@ -109,6 +109,7 @@ func (ps *Payloads) save(p *payload, data []byte, then func()) {
 		batch.Set(key, pb.Encode(id.Proto(nil)))
 		return job.Result{Err: chunks.Disk.Commit(batch), Then: func() {
 			p.saved, p.provisional, p.busy = true, true, false
+			ps.config.Expect(id)
 			then()
 		}}
 	})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -51,6 +52,8 @@ type Config struct {
 	Disk          *capacity.Disk
 	// Active reports whether this replica speaks for its site, so that it and the other sites' are all the copies that count.
 	Active func() bool
+	// Expect is told of each pushed payload that has reached this disk.
+	Expect func(chunk.ID)
 	// Retry is how long a small request may go unanswered before it is sent again.
 	Retry time.Duration
 	// RequestBytes is about how much one request asks for.

@@ -106,6 +106,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) start(site mesh.Site) {
 	config := Config{
+		Expect:   func(chunk.ID) {},
 		Erasures: nothingErased{},
 		Tables:   r.tables[site], Peers: r, Start: r.jobs.Start, Now: func() mesh.Instant { return r.now }, Window: &r.window,
 		Retry: time.Second, RequestBytes: chunkBytes, Active: func() bool { return !r.learner },
