@@ -162,23 +162,29 @@ func (op Op) ending(c *holdCopy) Op {
 
 // put and remove keep the two trees and the usage in step.
 func (h *holds) put(c holdCopy) {
-	h.remove(c.holdKey)
-	h.open.ReplaceOrInsert(&c)
+	if old, replaced := h.open.ReplaceOrInsert(&c); replaced {
+		h.unlist(old)
+	}
 	h.due.ReplaceOrInsert(&c)
 	h.usage.add(c.holder, Usage{1, c.tokens})
 }
 
 func (h *holds) remove(key holdKey) {
 	if c, ok := h.open.Delete(&holdCopy{holdKey: key}); ok {
-		h.due.Delete(c)
-		h.usage.add(c.holder, Usage{-1, -c.tokens})
+		h.unlist(c)
 	}
+}
+
+func (h *holds) unlist(c *holdCopy) {
+	h.due.Delete(c)
+	h.usage.add(c.holder, Usage{-1, -c.tokens})
 }
 
 // reschedule sets when each copy of a hold is to be discarded, after a change to which of them counts.
 func (h *holds) reschedule(id string) {
-	counts := h.find(id)
-	for _, c := range h.copies(id) {
+	copies := h.copies(id)
+	counts := h.counting(copies)
+	for _, c := range copies {
 		scheduled := *c
 		scheduled.discardAt = atOnce
 		if c == counts {
@@ -221,13 +227,15 @@ func (h *holds) copies(id string) (copies []*holdCopy) {
 
 // find returns the copy that counts, or nil if there is none or the ID is closed. That is the
 // last to expire, since the client may have been told of any, and then the lowest site's.
-func (h *holds) find(id string) (last *holdCopy) {
-	for _, c := range h.copies(id) {
+func (h *holds) find(id string) *holdCopy { return h.counting(h.copies(id)) }
+
+func (h *holds) counting(copies []*holdCopy) (last *holdCopy) {
+	for _, c := range copies {
 		if last == nil || c.expires > last.expires {
 			last = c
 		}
 	}
-	if last == nil || h.isClosed(id) {
+	if last == nil || h.isClosed(last.id) {
 		return nil
 	}
 	return last

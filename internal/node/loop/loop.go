@@ -25,7 +25,9 @@ const (
 	// inputsPerStep keeps a flooded replica from holding back the others, or its own timers.
 	inputsPerStep = 512
 	// turnLength ends a turn early, so that the first replicas' output does not wait for the last ones' steps.
-	turnLength = time.Millisecond
+	turnLength = time.Millisecond / 2
+	// leastForTimers is how long a turn may always spend on replicas that have no input: a few steps.
+	leastForTimers = 60 * time.Microsecond
 	// largeWrite is the size from which a replica's writes get a commit of their own, which delays nobody else.
 	largeWrite = 256 << 10
 	// longestSleep is how long a loop with no replicas sleeps.
@@ -75,8 +77,9 @@ type Owner interface {
 type Loop struct {
 	env   Environment
 	slots []*Slot
-	next  int     // the index in slots at which the next turn begins
 	steps []*Slot // those that have stepped in this turn
+
+	nextWoken, nextTimed int // the indexes in slots at which the next turn's two rounds begin
 
 	sharing bool     // the shared commit is under way
 	shared  kv.Batch // its memory is used again
@@ -111,7 +114,7 @@ func (l *Loop) Add(r Replica, owner Owner) *Slot {
 // Wake gives the replica a step in the next turn, because it has input.
 func (s *Slot) Wake() { s.woken = true }
 
-// Probed hands over another site's answer to a probe, between two turns. The replica gets a step, unless it can sleep on.
+// Probed hands over another site's answer to a probe, between two turns. The replica gets a step as for a timer, unless it can sleep on.
 func (s *Slot) Probed(clock *replica.Clock, site mesh.Site, status *replica.Status, sentAt mesh.Instant) {
 	s.protect(func() {
 		freshAt, asleep := s.replica.Reassure(clock, site, status, sentAt)
@@ -120,7 +123,7 @@ func (s *Slot) Probed(clock *replica.Clock, site mesh.Site, status *replica.Stat
 			return
 		}
 		s.replica.Probed(site, status, sentAt)
-		s.Wake()
+		s.timerAt = 0
 	})
 }
 
@@ -168,21 +171,29 @@ func (l *Loop) Turn() time.Duration {
 	return l.untilDue(now)
 }
 
-// stepThoseDue goes round the replicas once at most, from where the last turn ended. It returns the time after that.
+// stepThoseDue steps each replica once at most, and returns the time after that. Clients wait for the replicas that have input,
+// so those go first. The others then get half as long, so that new input soon has its turn and timers are never starved.
 func (l *Loop) stepThoseDue() mesh.Instant {
 	began := l.env.Now()
+	now := l.goRound(&l.nextWoken, began, turnLength, func(s *Slot) bool { return s.woken })
+	timerIsDue := func(s *Slot) bool { return s.timerAt <= now && !slices.Contains(l.steps, s) }
+	return l.goRound(&l.nextTimed, now, max(leastForTimers, now.Sub(began)/2), timerIsDue)
+}
+
+// goRound steps the replicas that are due, from where the last such round ended, until the limit has passed. It returns the time after that.
+func (l *Loop) goRound(next *int, began mesh.Instant, limit time.Duration, isDue func(*Slot) bool) mesh.Instant {
 	now := began
 	for range len(l.slots) {
-		l.next %= len(l.slots)
-		s := l.slots[l.next]
-		if s.stopped || s.dueAt() > now {
-			l.next++
+		*next %= len(l.slots)
+		s := l.slots[*next]
+		if s.stopped || !isDue(s) {
+			*next++
 			continue
 		}
-		if now.Sub(began) >= turnLength {
+		if now.Sub(began) >= limit {
 			break
 		}
-		l.next++
+		*next++
 		s.protect(func() { l.step(s) })
 		now = l.env.Now()
 	}

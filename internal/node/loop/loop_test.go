@@ -287,3 +287,15 @@ func TestAnAnswerToAProbeStepsOnlyThoseAwake(t *testing.T) {
 	}
 	b.turn("a fresh at 7, b probed, step b")
 }
+
+func TestInputGoesBeforeTimersAndDoesNotStarveThem(t *testing.T) {
+	b := newBench(t)
+	p := b.add("a", "b", "busy")
+	b.now = b.now.Add(time.Second)
+	slow := func(*replica.Ready) { b.now = b.now.Add(turnLength) }
+	p[0].inputs = append(p[0].inputs, slow) // for the step that its timer brings
+	p[2].give(slow)
+	b.turn("step busy, step a")
+	p[2].give(slow)
+	b.turn("step busy, step b")
+}
