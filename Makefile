@@ -1,4 +1,4 @@
-.PHONY: release test-alerts test-package generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -52,6 +52,13 @@ test-alerts: $(PROMTOOL)
 	mkdir -p .bin/prometheus && apt-get update -qq
 	cd .bin/prometheus && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg -x *.deb .
 	mv .bin/prometheus/usr/bin/promtool $@ && rm -r .bin/prometheus
+
+# Word files, judged by pandoc, python-docx and LibreOffice, which it installs if they are missing. FILES=folder adds your own. About three minutes.
+WORD_TOOLS = pandoc python3-docx libreoffice-writer-nogui
+word:
+	(command -v pandoc && command -v soffice && /usr/bin/python3 -c 'import docx') >/dev/null || (apt-get update && apt-get install -y --no-install-recommends $(WORD_TOOLS))
+	go test ./internal/front/docx -timeout 30m -parallel 6 -tools -storms 10 -folder "$(abspath $(FILES))"
+	go test ./internal/core/structure -seeds 500
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
 soak:

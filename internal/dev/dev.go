@@ -4,6 +4,7 @@ package dev
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -36,7 +37,7 @@ type Playground struct {
 // ControlPort is the control endpoint's port for a cluster whose clients' ports start at port.
 func ControlPort(port int) int { return max(0, port-1) }
 
-// Start starts the cluster, and writes a contract of about size characters unless it has one.
+// Start starts the cluster, and imports a Word contract of about size characters unless it has one.
 func Start(ctx context.Context, config lab.Config, size int) (*Playground, error) {
 	l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", ControlPort(config.Port)))
 	if err != nil {
@@ -70,20 +71,15 @@ func (p *Playground) writeContract(ctx context.Context, size int) error {
 		return err
 	}
 	defer c.Close()
-	if _, err := c.Create(ctx, Doc); err != nil {
-		return err
+	imported, err := c.ImportWord(ctx, Doc, prose.New(1).WordContract(prose.WordOptions{Size: size}))
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "exists" {
+		return nil
 	}
-	doc, err := c.Read(ctx, Doc, client.ReadOptions{Range: &client.Range{}, Fresh: true})
-	if err != nil || doc.Length > 0 {
-		return err
-	}
-	ack, err := c.Edit(ctx, Doc, client.Edit{ID: fmt.Sprintf("first-draft:%d", time.Now().Unix()), Base: doc.Version,
-		Patches: []client.Patch{{Insert: prose.New(1).Contract(size)}}})
 	if err != nil {
 		return err
 	}
 	for _, site := range lab.Sites { // So that it is there at whichever URL is opened first.
-		if _, err := p.clientAt(site, "").Read(ctx, Doc, client.ReadOptions{Range: &client.Range{}, After: ack.Version}); err != nil {
+		if _, err := p.clientAt(site, "").Read(ctx, Doc, client.ReadOptions{Range: &client.Range{}, After: imported.Version}); err != nil {
 			return err
 		}
 	}

@@ -115,12 +115,12 @@ func (n *Node) describeReading(a *loop.Answer) Text {
 
 // withStructure counts the memory that the work takes, which is about in proportion to the paragraphs and the pins.
 func (n *Node) withStructure(ctx context.Context, r *replica.Reading, perWeight int, work func(*structure.Document) []memory.Piece) error {
-	t := structure.At(r.Text, r.At)
-	mostBytes := perWeight*r.Text.Weight() + structure.ParagraphBytes*structure.CountParagraphs(t)
+	d := structure.Open(structure.At(r.Text, r.At))
+	mostBytes := perWeight*r.Text.Weight() + structure.ParagraphBytes*d.CountParagraphs()
 	if mostBytes > 4*n.budget.answers.Largest() {
 		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, or have the operator raise --memory")
 	}
-	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, func() []memory.Piece { return work(structure.Open(t)) })
+	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, func() []memory.Piece { return work(d) })
 }
 
 // WordExport asks for a Word file.

@@ -16,58 +16,70 @@ import (
 // fallback with the character before. Once the character after has been deleted, the anchor is at its fallback.
 type anchor struct {
 	group stamp // a layer; 0 for the base layer and for items
-	index int   // orders the anchors of a group
+	// index orders the anchors of a group. The base layer's all have 0, and keep the text's own order:
+	// a text stores equal data once, so its many boundaries then take little memory.
+	index int
 	at    int
 	data  fields
-	pins  []text.Unpin
+	pins  anchorPins
 }
 
+// anchorPins has an anchor's own pin, and its fallback if it has one.
+type anchorPins struct {
+	own, fallback text.Unpin
+	isSoft        bool
+}
+
+func (a anchorPins) appendTo(unpins []text.Unpin) []text.Unpin {
+	if a.isSoft {
+		unpins = append(unpins, a.fallback)
+	}
+	return append(unpins, a.own)
+}
+
+// appendAnchor gives a fallback no data. It is known by its ID, which is one less than its anchor's.
 func appendAnchor(pins []text.Pin, kind text.PinKind, a anchor, soft bool) []text.Pin {
 	var name wire.Writer
 	name.Uint(uint64(a.group))
 	name.Count(a.index)
-	whole := text.Pin{At: a.at, Side: text.Left, Kind: kind, Data: string(name) + string(a.data)}
+	own := text.Pin{At: a.at, Side: text.Left, Kind: kind, Data: string(name) + string(a.data)}
 	if !soft {
-		return append(pins, whole)
+		return append(pins, own)
 	}
-	whole.Side = text.Right
-	return append(pins, text.Pin{At: a.at, Side: text.Left, Kind: kind, Data: string(name)}, whole)
+	own.Side = text.Right
+	return append(pins, text.Pin{At: a.at, Side: text.Left, Kind: kind}, own)
 }
 
 // anchors returns those in some whole paragraphs, by group and index. Within a group their offsets never go back.
-func (d *Document) anchors(from, to int, kinds text.PinKinds) []anchor {
-	type half struct {
-		anchor
-		fallsBack bool
-	}
-	var halves []half
+func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor) {
+	fallbacks := map[text.PinID]int{} // whose anchors have yet to come
 	for pin := range d.text.Pins(from, to, kinds) {
-		data := fields(pin.Data)
-		a := anchor{group: stamp(data.uint()), index: data.int(), at: pin.At, pins: []text.Unpin{{ID: pin.ID, At: pin.At}}}
-		a.data = data
-		halves = append(halves, half{a, pin.Dead && pin.Side == text.Right})
-	}
-	slices.SortFunc(halves, func(a, b half) int {
-		return cmp.Or(cmp.Compare(a.group, b.group), a.index-b.index, len(a.data)-len(b.data))
-	})
-	anchors := make([]anchor, 0, len(halves)/2+1)
-	for i, h := range halves {
-		if h.data == "" {
+		if pin.Data == "" {
+			fallbacks[pin.ID] = pin.At
 			continue
 		}
-		fallback := 0
-		if i > 0 && halves[i-1].group == h.group && halves[i-1].index == h.index {
-			fallback = halves[i-1].at
-			h.pins = append(h.pins, halves[i-1].pins...)
+		data := fields(pin.Data)
+		a := anchor{group: stamp(data.uint()), index: data.int(), at: pin.At}
+		a.data, a.pins.own = data, text.Unpin{ID: pin.ID, At: pin.At}
+		if pin.Side == text.Right {
+			a.pins.fallback.ID = pin.ID - 1
+			a.pins.fallback.At, a.pins.isSoft = fallbacks[pin.ID-1]
+			delete(fallbacks, pin.ID-1)
 		}
-		if h.fallsBack {
+		if pin.Side == text.Right && pin.Dead {
 			// Paragraphs that were inserted between the two pins do not take the anchor with them.
-			h.at = max(fallback, d.paragraphAt(h.at).From)
+			a.at = max(a.pins.fallback.At, d.paragraphAt(a.at).From)
 		}
-		if k := len(anchors) - 1; k >= 0 && anchors[k].group == h.group {
-			h.at = max(h.at, anchors[k].at)
+		anchors = append(anchors, a)
+	}
+	byName := func(a, b anchor) int { return cmp.Or(cmp.Compare(a.group, b.group), a.index-b.index) }
+	if !slices.IsSortedFunc(anchors, byName) {
+		slices.SortStableFunc(anchors, byName)
+	}
+	for i := 1; i < len(anchors); i++ {
+		if anchors[i-1].group == anchors[i].group {
+			anchors[i].at = max(anchors[i].at, anchors[i-1].at)
 		}
-		anchors = append(anchors, h.anchor)
 	}
 	return anchors
 }

@@ -87,7 +87,9 @@ func (w *Writer) Text(s string, format Def) {
 }
 
 func (w *Writer) boundary(p paint) {
-	w.boundaries++
+	if w.kind == kindLayer {
+		w.boundaries++
+	}
 	w.pins = appendAnchor(w.pins, w.kind, anchor{group: w.layer, index: w.boundaries, at: w.length, data: p.encode()}, !w.atStart)
 }
 
@@ -154,7 +156,7 @@ func (b *Builder) Finish(c Catalog) Fragment {
 	for _, f := range d.Fields(d.Items(0, b.length)) {
 		labels[f.targetKey] = f.targetLabel
 	}
-	name("labels", labels)
+	index[importedLabels] = strconv.Itoa(int(b.Define(labels)))
 	return b.assemble(index)
 }
 

@@ -44,25 +44,44 @@ func (ds *definitions) load() {
 	slices.SortFunc(ds.pages, func(a, b page) int { return int(a.first - b.first) })
 }
 
-func (ds *definitions) get(def Def) Props {
+// entry is a definition, still encoded.
+func (ds *definitions) entry(def Def) fields {
 	if !ds.loaded {
 		ds.load()
 	}
-	props, known := ds.decoded[def]
 	i := sort.Search(len(ds.pages), func(i int) bool { return ds.pages[i].first > def }) - 1
-	if known || i < 0 {
-		return props
+	if i < 0 {
+		return ""
 	}
 	p := &ds.pages[i]
 	for p.data != "" {
 		p.entries = append(p.entries, p.data.text())
 	}
-	if int(def-p.first) < len(p.entries) {
-		entry := fields(p.entries[def-p.first])
-		props = entry.props()
+	if int(def-p.first) >= len(p.entries) {
+		return ""
 	}
-	ds.decoded[def] = props
+	return fields(p.entries[def-p.first])
+}
+
+func (ds *definitions) get(def Def) Props {
+	props, known := ds.decoded[def]
+	if !known {
+		entry := ds.entry(def)
+		props = entry.props()
+		ds.decoded[def] = props
+	}
 	return props
+}
+
+// value reads one property without decoding the others.
+func (ds *definitions) value(def Def, key string) string {
+	entry := ds.entry(def)
+	for range entry.count() {
+		if k, value := entry.text(), entry.text(); k == key {
+			return value
+		}
+	}
+	return ""
 }
 
 // Definition returns properties that the caller must not change.

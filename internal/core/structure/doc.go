@@ -53,6 +53,8 @@ type Document struct {
 	paragraphs []Paragraph // nil until they are needed
 	labels     []label
 	landmarks  []Item
+	notes      map[int]string
+	lines      int // 0 until they have been counted
 }
 
 // Open reads nothing yet.
@@ -155,10 +157,12 @@ func (f flat) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 const ParagraphBytes = 400
 
 // CountParagraphs goes through the whole text, and keeps nothing.
-func CountParagraphs(t Text) int {
-	n := 1
-	for piece := range t.Pieces() {
-		n += bytes.Count(piece, []byte{'\n'})
+func (d *Document) CountParagraphs() int {
+	if d.lines == 0 {
+		d.lines = 1
+		for piece := range d.text.Pieces() {
+			d.lines += bytes.Count(piece, []byte{'\n'})
+		}
 	}
-	return n
+	return d.lines
 }

@@ -78,23 +78,25 @@ func (r resolver) resolveAll(found []Field) []Field {
 	return found
 }
 
+// importedLabels is the key, in the contents, of the resolver's imported.
+const importedLabels = "labels"
+
 type resolver struct {
 	*Document
 	bookmarks map[string]int // index in the landmarks
-	notes     map[int]string
 	// imported has the label that each bookmark had at the import. While it has that label, the references to it
 	// are left as they read, right or wrong, unless somebody has asked for them all to be updated.
 	imported Props
 }
 
 func (d *Document) newResolver() resolver {
-	r := resolver{Document: d, bookmarks: map[string]int{}, notes: d.noteLabels()}
+	r := resolver{Document: d, bookmarks: make(map[string]int, len(d.allLandmarks()))}
 	if !d.referencesUpdated() {
-		d.defs.named("labels", &r.imported)
+		r.imported = d.defs.get(Def(d.defs.get(contents).Number(importedLabels)))
 	}
 	for i, it := range d.allLandmarks() {
-		if it.Type() == Bookmark {
-			r.bookmarks[strings.ToLower(it.Props[ItemTarget])] = i
+		if name := d.defs.value(it.def, ItemTarget); name != "" {
+			r.bookmarks[name] = i
 		}
 	}
 	return r
@@ -109,18 +111,23 @@ func (d *Document) referencesUpdated() bool {
 
 // noteLabels numbers the notes, and gives their labels by Order.
 func (d *Document) noteLabels() map[int]string {
-	labels, counts := map[int]string{}, map[string]int{}
+	if d.notes != nil {
+		return d.notes
+	}
+	d.notes = map[int]string{}
+	counts := map[string]int{}
 	for _, it := range d.allLandmarks() {
-		switch {
-		case it.Type() == Bookmark:
-		case it.Props[ItemLabel] != "":
-			labels[it.Order] = it.Props[ItemLabel]
-		default:
-			counts[it.Type()]++
-			labels[it.Order] = numeral(counts[it.Type()], it.Props[ItemFormat])
+		kind := d.defs.value(it.def, ItemType)
+		if kind == Bookmark {
+			continue
+		}
+		d.notes[it.Order] = d.defs.value(it.def, ItemLabel)
+		if d.notes[it.Order] == "" {
+			counts[kind]++
+			d.notes[it.Order] = numeral(counts[kind], d.defs.value(it.def, ItemFormat))
 		}
 	}
-	return labels
+	return d.notes
 }
 
 func (r resolver) resolve(f *Field) {
@@ -141,7 +148,7 @@ func (r resolver) resolve(f *Field) {
 	case f.Kind == Link && strings.HasPrefix(f.Target, "#"):
 		bookmark = f.Target[1:]
 	}
-	i, found := r.bookmarks[strings.ToLower(bookmark)]
+	i, found := r.bookmarks[bookmark]
 	if bookmark == "" || !found {
 		return
 	}
@@ -171,8 +178,8 @@ func (r resolver) noteAfter(bookmark int) []string {
 		if it.At > r.landmarks[bookmark].At {
 			break
 		}
-		if it.Type() != Bookmark {
-			return []string{r.notes[it.Order]}
+		if label, isNote := r.noteLabels()[it.Order]; isNote {
+			return []string{label}
 		}
 	}
 	return nil

@@ -154,7 +154,7 @@ func uselessLayers(layers []anchor, length int) (pins []text.Unpin) {
 	}
 	for _, boundary := range layers {
 		if !useful[boundary.group] {
-			pins = append(pins, boundary.pins...)
+			pins = boundary.pins.appendTo(pins)
 		}
 	}
 	return pins

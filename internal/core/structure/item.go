@@ -52,7 +52,8 @@ type Item struct {
 	Order int
 	Props Props
 
-	pins []text.Unpin
+	def  Def
+	pins anchorPins
 }
 
 // Type is the item's ItemType.
@@ -60,15 +61,22 @@ func (it Item) Type() string { return it.Props[ItemType] }
 
 // Items returns those of the paragraphs that touch a range, in order.
 func (d *Document) Items(from, to int) []Item {
-	return d.items(from, to, text.KindsOf(kindItem, kindLandmark))
+	items := d.items(from, to, text.KindsOf(kindItem, kindLandmark))
+	for i := range items {
+		items[i].Props = d.defs.get(items[i].def)
+	}
+	return items
 }
 
+// items leaves their Props out.
 func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	all := d.Paragraphs()
 	first, last := indexAt(all, from), indexAt(all, to)
 	removed := d.Removed()
 	// The items of a deleted paragraph lie at the start of the next.
-	for _, a := range d.anchors(all[first].From, min(all[last].To+1, d.text.Len()), kinds) {
+	anchors := d.anchors(all[first].From, min(all[last].To+1, d.text.Len()), kinds)
+	items = make([]Item, 0, len(anchors))
+	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()
 		i := indexAt(all, a.at)
 		if a.at == all[i].From && slices.Contains(all[i].deleted, source) {
@@ -80,10 +88,13 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 			a.at = all[i].To
 		}
 		if i <= last && i >= first && !removed[a.index] {
-			items = append(items, Item{At: a.at, Order: a.index, Props: d.defs.get(def), pins: a.pins})
+			items = append(items, Item{At: a.at, Order: a.index, def: def, pins: a.pins})
 		}
 	}
-	slices.SortStableFunc(items, func(a, b Item) int { return a.At - b.At })
+	byOffset := func(a, b Item) int { return a.At - b.At }
+	if !slices.IsSortedFunc(items, byOffset) {
+		slices.SortStableFunc(items, byOffset)
+	}
 	return items
 }
 
@@ -97,9 +108,10 @@ func (d *Document) Removed() map[int]bool {
 	return removed
 }
 
+// allLandmarks leaves their Props out, because there are many and most are not looked at.
 func (d *Document) allLandmarks() []Item {
 	if d.landmarks == nil {
-		d.landmarks = append([]Item{}, d.items(0, d.text.Len(), text.KindsOf(kindLandmark))...)
+		d.landmarks = d.items(0, d.text.Len(), text.KindsOf(kindLandmark))
 	}
 	return d.landmarks
 }

@@ -45,21 +45,28 @@ func (d *Document) allLabels() []label {
 	}
 	all := d.Paragraphs()
 	d.labels = make([]label, len(all))
-	counters, used := map[string]*counter{}, map[use]bool{}
+	counters, used, byDef := map[string]*counter{}, map[use]bool{}, map[Def]use{}
 	for i := range all {
-		list := d.list(d.effective(&all[i], "list"))
-		if list == nil || d.IsHidden(&all[i]) {
+		p := &all[i]
+		u, known := byDef[p.mark.def]
+		if !known || len(p.mark.changes) > 0 {
+			level, _ := strconv.Atoi(d.effective(p, "level"))
+			u = use{d.list(d.effective(p, "list")), min(max(level, 0), maxLevels-1)}
+		}
+		if len(p.mark.changes) == 0 && !known {
+			byDef[p.mark.def] = u
+		}
+		list, level := u.list, u.level
+		if list == nil || i == len(all)-1 && d.IsHidden(p) {
 			continue
 		}
-		level, _ := strconv.Atoi(d.effective(&all[i], "level"))
-		level = min(max(level, 0), maxLevels-1)
 		c := counters[list.Counter]
 		if c == nil {
 			c = &counter{}
 			counters[list.Counter] = c
 		}
-		if list.Levels[level].StartsAgain && !used[use{list, level}] {
-			c.begun[level], used[use{list, level}] = false, true
+		if list.Levels[level].StartsAgain && !used[u] {
+			c.begun[level], used[u] = false, true
 		}
 		c.count(list, level)
 		d.labels[i] = label{list, level, c.numbers}

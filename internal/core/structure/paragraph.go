@@ -104,7 +104,7 @@ func (d *Document) Paragraphs() []Paragraph {
 	if d.paragraphs != nil {
 		return d.paragraphs
 	}
-	var all []Paragraph
+	all := make([]Paragraph, 0, d.lines)
 	from := 0
 	for to := range lineEnds(d.text) {
 		all = append(all, Paragraph{From: from, To: to})

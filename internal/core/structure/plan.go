@@ -185,7 +185,7 @@ func (p *plan) deleteItems(from, to int) {
 	for _, it := range p.Items(from, to) {
 		holder := p.paragraphAt(it.At)
 		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
-			p.edit.Unpins = append(p.edit.Unpins, it.pins...)
+			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
 		}
 	}
 }
@@ -282,7 +282,7 @@ func (p *plan) removeObject(id string) error {
 	}
 	for _, it := range p.Items(0, p.text.Len()) {
 		if strconv.Itoa(it.Order) == id && slices.Contains(objectTypes, it.Type()) {
-			p.edit.Unpins = append(p.edit.Unpins, it.pins...)
+			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
 			return nil
 		}
 	}

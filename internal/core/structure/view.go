@@ -97,8 +97,16 @@ func (d *Document) View(from, to, limit int) View {
 			}
 		}
 	}
+	looks := map[Def]Look{}
 	for _, run := range d.Runs(from, to) {
-		if look := textProperties.look(d.TextProps(run.Format)); look != nil {
+		look, known := looks[run.Format.Def]
+		if !known || len(run.Format.Changes) > 0 {
+			look = textProperties.look(d.TextProps(run.Format))
+		}
+		if len(run.Format.Changes) == 0 {
+			looks[run.Format.Def] = look
+		}
+		if look != nil {
 			each(run.From, run.To, func(p *ParagraphView, from, to int) { p.addRun(RunView{from, to, look}) })
 		}
 	}
@@ -126,15 +134,10 @@ func (p *ParagraphView) addRun(run RunView) {
 }
 
 func (d *Document) objects(items []Item) (objects []Object) {
-	var notes map[int]string
 	for _, it := range items {
-		if !slices.Contains(objectTypes, it.Type()) {
-			continue
+		if slices.Contains(objectTypes, it.Type()) {
+			objects = append(objects, Object{strconv.Itoa(it.Order), it.At, it.Type(), d.noteLabels()[it.Order], it.Props[ItemText]})
 		}
-		if notes == nil {
-			notes = d.noteLabels()
-		}
-		objects = append(objects, Object{strconv.Itoa(it.Order), it.At, it.Type(), notes[it.Order], it.Props[ItemText]})
 	}
 	return objects
 }

@@ -27,9 +27,15 @@ func (t *scan) headingOf(offset int, line []byte) heading {
 	return heading{rank: rank, numbered: true, title: title}
 }
 
+// maxParagraphs bounds the memory that labels take. A text with more is treated as plain.
+const maxParagraphs = 200_000
+
 // useStructure is for a text that has some. Labels depend on all the paragraphs, so the question is then a heavy one.
 func (t *scan) useStructure(pinned structure.Text) {
 	if pinned != nil && structure.Has(pinned) && t.spend(t.Len()) {
 		t.structure = structure.Open(pinned)
+		if t.structure.CountParagraphs() > maxParagraphs {
+			t.structure = nil
+		}
 	}
 }

@@ -46,12 +46,19 @@ func BenchmarkExport(b *testing.B) {
 	}
 }
 
+// counted opens the document as a node does, which first finds out what memory it needs.
+func (o opened) counted() *structure.Document {
+	d := o.Open(0)
+	d.CountParagraphs()
+	return d
+}
+
 // BenchmarkView is what an editor asks for: 60,000 characters around its screen.
 func BenchmarkView(b *testing.B) {
 	o := open(b, contract())
 	b.ReportAllocs()
 	for b.Loop() {
-		o.Open(0).View(1_500_000, 1_560_000, 500)
+		o.counted().View(1_500_000, 1_560_000, 500)
 	}
 }
 
@@ -72,31 +79,39 @@ func BenchmarkPlan(b *testing.B) {
 
 // BenchmarkMemory compares the heap that a loaded document holds with that of its plain text.
 func BenchmarkMemory(b *testing.B) {
-	imported, _ := Import(contract(), unlimited)
-	held := func(pins []text.Pin) (megabytes float64, weight, image int) {
-		d := text.New()
-		d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins})
-		encoded := d.Freeze().Encode()
+	// Texts share their pins' data, so nothing but the images may be left of the import.
+	images := func() (plain, word []byte) {
+		imported, _ := Import(contract(), unlimited)
+		b.ReportMetric(float64(len(imported.Pins)), "pins")
+		encode := func(pins []text.Pin) []byte {
+			d := text.New()
+			d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins})
+			return d.Freeze().Encode()
+		}
+		return encode(nil), encode(imported.Pins)
+	}
+	held := func(image []byte) (bytes float64, weight int) {
 		before := liveHeap()
-		loaded, _ := text.Decode(encoded)
-		megabytes = (liveHeap() - before) / mb
-		runtime.KeepAlive(d)
-		return megabytes, loaded.Weight(), len(encoded)
+		loaded, _ := text.Decode(image)
+		bytes = liveHeap() - before
+		runtime.KeepAlive(image)
+		return bytes, loaded.Weight()
 	}
 	for b.Loop() {
-		plain, _, _ := held(nil)
-		word, weight, image := held(imported.Pins)
-		b.ReportMetric(word-plain, "extra-MB")
+		plainImage, wordImage := images()
+		plain, _ := held(plainImage)
+		word, weight := held(wordImage)
+		b.ReportMetric((word-plain)/mb, "extra-MB")
 		b.ReportMetric(float64(weight)/mb, "weight-MB")
-		b.ReportMetric(float64(image)/mb, "image-MB")
-		b.ReportMetric(float64(len(imported.Pins)), "pins")
+		b.ReportMetric(float64(len(wordImage))/mb, "image-MB")
 	}
 }
 
 func liveHeap() float64 {
 	var m runtime.MemStats
-	runtime.GC()
-	runtime.GC()
+	for range 5 { // Interned data takes several collections to go.
+		runtime.GC()
+	}
 	runtime.ReadMemStats(&m)
 	return float64(m.HeapAlloc)
 }

@@ -1,0 +1,196 @@
+package docx
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"unicode"
+
+	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+var tools = flag.Bool("tools", false, `judge by pandoc, python-docx and LibreOffice, as "make word" does`)
+
+// judge has the outside tools read files. A tool that cannot read the original says nothing of the exports.
+type judge struct {
+	*testing.T
+	dir string
+}
+
+func (j judge) save(name string, file []byte) string {
+	path := filepath.Join(j.dir, name+".docx")
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		j.Fatal(err)
+	}
+	return path
+}
+
+// pandoc returns the body's characters, with the tracked changes accepted or rejected.
+func (j judge) pandoc(path, changes string) (string, error) {
+	out, err := exec.Command("pandoc", "--track-changes="+changes, "--from=docx", "--to=json", path).Output()
+	var doc struct{ Meta, Blocks any }
+	if err == nil {
+		err = json.Unmarshal(out, &doc)
+	}
+	var b strings.Builder
+	collect(&b, doc.Blocks)
+	return b.String(), err
+}
+
+// collect leaves out notes, and what we keep as objects.
+func collect(b *strings.Builder, node any) {
+	switch n := node.(type) {
+	case []any:
+		for _, child := range n {
+			collect(b, child)
+		}
+	case map[string]any:
+		switch n["t"] {
+		case "Str":
+			b.WriteString(n["c"].(string))
+		case "Code", "CodeBlock":
+			b.WriteString(n["c"].([]any)[1].(string))
+		case "Note", "Math", "Image":
+		default:
+			collect(b, n["c"])
+		}
+	}
+}
+
+// libreOffice returns the lines of its plain export, which have the labels, or nil if it cannot open the file.
+func (j judge) libreOffice(path string) []string {
+	exec.Command("soffice", "-env:UserInstallation=file://"+j.dir+"/profile", "--headless", "--convert-to", "txt:Text (encoded):UTF8", "--outdir", j.dir, path).Run()
+	plain, err := os.ReadFile(strings.TrimSuffix(path, ".docx") + ".txt")
+	if err != nil {
+		return nil
+	}
+	return strings.Split(strings.TrimPrefix(string(plain), "\ufeff"), "\n")
+}
+
+const readEverything = `
+import docx, sys
+def walk(holder):
+    for p in holder.paragraphs: p.text, p.style
+    for table in holder.tables:
+        for row in table.rows:
+            for tc in row._tr.tc_lst: walk(docx.table._Cell(tc, table))
+walk(docx.Document(sys.argv[1]))`
+
+func (j judge) pythonDocx(path string) error {
+	return exec.Command("/usr/bin/python3", "-c", readEverything, path).Run() // Debian's, which has the package
+}
+
+func squeezed(s string) string { return strings.Join(strings.FieldsFunc(s, unicode.IsSpace), "") }
+
+// wantText allows for pandoc's taking a title and the like out of the body.
+func (j judge) wantText(what string, o opened, path, changes string) {
+	theirs, err := j.pandoc(path, changes)
+	if err != nil {
+		j.Errorf("pandoc cannot read %s: %v", what, err)
+	}
+	theirs = squeezed(theirs)
+	for _, p := range o.Open(0).View(0, 1<<30, 1<<20).Paragraphs {
+		rest, found := strings.CutPrefix(theirs, squeezed(p.Text))
+		style, _ := p.Format["style"].(string)
+		if !found && !strings.Contains(" Title Subtitle Author Date Abstract ", " "+style+" ") {
+			j.Errorf("%s, by pandoc's %s: %s", what, changes, difference(squeezed(p.Text), theirs))
+			return
+		}
+		theirs = rest
+	}
+	if theirs != "" {
+		j.Errorf("%s, by pandoc's %s, also has %.200q", what, changes, theirs)
+	}
+}
+
+// wantLabels finds each paragraph's first words at the start of a line, after its label if it has one.
+func (j judge) wantLabels(what string, o opened, lines []string) {
+	checked := 0
+	for _, p := range o.Open(0).View(0, 1<<30, 1<<20).Paragraphs {
+		first, _, _ := strings.Cut(p.Text, "\v")
+		if squeezed(first) == "" || len(p.Objects)+len(p.Fields) > 0 && (p.Label == "" || len(p.Text) < 40) {
+			continue
+		}
+		start := head(squeezed(first), 12)
+		i := slices.IndexFunc(lines, func(line string) bool { return strings.Contains(head(squeezed(line), 40), start) })
+		if i < 0 {
+			continue // Its first words have a field or a note in them.
+		}
+		label, _, _ := strings.Cut(squeezed(lines[i]), start)
+		isBullet := !strings.ContainsFunc(label+p.Label, func(r rune) bool { return unicode.IsLetter(r) && r != 'o' || unicode.IsDigit(r) })
+		if label != squeezed(p.Label) && !(isBullet && label != "" && p.Label != "") {
+			j.Errorf("%s: our label is %q, and LibreOffice has %.60q", what, p.Label, lines[i])
+			return
+		}
+		lines = lines[i+1:]
+		checked += min(1, len(p.Label))
+	}
+	j.Logf("%s: %d labels agree", what, checked)
+}
+
+func TestByOutsideTools(t *testing.T) {
+	if !*tools {
+		t.Skip(`run "make word"`)
+	}
+	eachFile(t, judgeFile)
+	t.Run("long", func(t *testing.T) {
+		t.Parallel()
+		judgeFile(t, prose.New(2).WordContract(prose.WordOptions{Size: 700_000, Negotiated: true}))
+	})
+	t.Run("plain", func(t *testing.T) {
+		t.Parallel()
+		judgeFile(t, opened{TB: t, Sites: structuretest.Start(prose.New(3).Contract(5000), nil)}.export(false))
+	})
+}
+
+func judgeFile(t *testing.T, file []byte) {
+	j := judge{t, t.TempDir()}
+	original := j.save("original", file)
+	_, pandocErr := j.pandoc(original, "accept")
+	pythonErr, hasOffice := j.pythonDocx(original), j.libreOffice(original) != nil
+	t.Logf("the original: pandoc %v, python-docx %v, LibreOffice opens it: %v", pandocErr, pythonErr, hasOffice)
+
+	agreed, accepted := open(t, file), open(t, file)
+	accepted.decideAll(review.Accepted)
+	rewritten := open(t, file)
+	rewritten.Request(0, nil, structure.Operation{Op: "format", To: rewritten.Open(0).Text().Len(), Set: structure.Look{"highlight": "cyan"}})
+	rewritten.suggest("bot", text.Patch{At: 2, Delete: 1, Insert: "SUGGESTED"})
+	exports := map[string]string{
+		"clean": j.save("clean", agreed.export(true)), "accepted": j.save("accepted", accepted.export(false)),
+		"rewritten": j.save("rewritten", rewritten.export(false)), "stormy": j.save("stormy", stormy(t, file, 1)),
+	}
+	if pandocErr == nil {
+		j.wantText("the original", agreed, original, "reject")
+		j.wantText("the original", accepted, original, "accept")
+		j.wantText("the clean export", agreed, exports["clean"], "accept")
+		j.wantText("the rewritten export", agreed, exports["rewritten"], "reject")
+		rewritten.decideAll(review.Accepted)
+		j.wantText("the rewritten export", rewritten, exports["rewritten"], "accept")
+		if _, err := j.pandoc(exports["stormy"], "all"); err != nil {
+			t.Errorf("pandoc cannot read the stormy export: %v", err)
+		}
+	}
+	labelled := map[string]opened{"clean": agreed, "accepted": accepted}
+	for name, path := range exports {
+		if err := j.pythonDocx(path); err != nil && pythonErr == nil {
+			t.Errorf("python-docx cannot read the %s export: %v", name, err)
+		}
+		if !hasOffice {
+			continue
+		}
+		if lines := j.libreOffice(path); lines == nil {
+			t.Errorf("LibreOffice cannot open the %s export", name)
+		} else if o, isCompared := labelled[name]; isCompared {
+			j.wantLabels(name, o, lines)
+		}
+	}
+}
