@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/prose"
 )
 
 func TestCommandsDeleteOnlyWhatTheirUserSaw(test *testing.T) {
@@ -35,4 +36,11 @@ func TestCommandsDeleteOnlyWhatTheirUserSaw(test *testing.T) {
 	t.says("", "import", "lease", "lease.txt", "--replace", "--base", exported)
 	t.says("", "export", "lease", "now.txt")
 	t.holds("now.txt", "Do not pay in 14 days.\n"+long+"\nEnd.\n")
+
+	// A name that ends in .docx is a Word file, both ways.
+	t.write("deal.docx", string(prose.New(1).WordContract(prose.WordOptions{Size: 20_000, Negotiated: true})))
+	t.says("Tracked changes, now suggestions", "import", "deal", "deal.docx")
+	t.refuses("exists", "import", "deal", "deal.docx")
+	t.says("", "export", "deal", "clean.docx", "--clean")
+	t.says("suggestions: 0. Comments: 0.", "import", "clean", "clean.docx")
 }

@@ -128,7 +128,7 @@ type Level struct {
 	Format string `json:",omitempty"` // Word's name for it: decimal, lowerLetter, bullet and so on
 	Text   string `json:",omitempty"` // %1 to %9 stand for the levels' numbers
 	Start  int    `json:",omitempty"`
-	// StartsAgain means that the list's first paragraph at this level does not continue the Counter.
+	// StartsAgain means that a paragraph at this level does not continue the Counter, if it is the first of its list to be at such a level.
 	StartsAgain bool `json:",omitempty"`
 	// Ignores is how many of the levels just above this one do not restart it.
 	Ignores   int   `json:",omitempty"`

@@ -30,6 +30,7 @@ const (
 	kindDefinitions
 	kindPackage
 	kindUpdated // says that the references have been updated since the import
+	kindShelf
 )
 
 // Kinds are the kinds of pin that belong to this package.
@@ -58,7 +59,7 @@ type Document struct {
 }
 
 // Open reads nothing yet.
-func Open(t Text) *Document { return &Document{text: t, defs: &definitions{text: t}} }
+func Open(t Text) *Document { return &Document{text: unshelve(t), defs: &definitions{text: t}} }
 
 // OpenFragment reads a piece that is not in the text yet, but uses its definitions.
 func (d *Document) OpenFragment(f Fragment) *Document {

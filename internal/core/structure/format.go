@@ -47,26 +47,7 @@ func decodePaint(data fields) (p paint) {
 	return p
 }
 
-func (p paint) over(below Format) Format {
-	if p.covers {
-		return p.Format
-	}
-	changes := Props{}
-	maps.Copy(changes, below.Changes)
-	maps.Copy(changes, p.Changes)
-	return Format{below.Def, changes}
-}
-
-// keys is the set of properties that the paint decides.
-func (p paint) keys() (set uint32) {
-	if p.covers {
-		return ^uint32(0)
-	}
-	for key := range p.Changes {
-		set |= 1 << max(0, textProperties.index(key))
-	}
-	return set
-}
+func (p paint) isEmpty() bool { return !p.covers && len(p.Changes) == 0 }
 
 type stroke struct {
 	from, to int
@@ -82,7 +63,7 @@ func strokesOf(boundaries []anchor, from, to int) (strokes []stroke) {
 			end = min(to, boundaries[i+1].at)
 		}
 		if start := max(from, b.at); start < end {
-			if p := decodePaint(b.data); p.keys() != 0 {
+			if p := decodePaint(b.data); !p.isEmpty() {
 				strokes = append(strokes, stroke{start, end, b.group, p})
 			}
 		}
@@ -116,17 +97,67 @@ func (d *Document) baseBoundaries(from, to int) []anchor {
 
 func (d *Document) layers() []anchor { return d.anchors(0, d.text.Len(), text.KindsOf(kindLayer)) }
 
+// undecided is the stretches for which no stroke has yet given some property. It finds the next in about constant time.
+type undecided []int32
+
+func (u undecided) next(i int) int {
+	for u[i] != 0 {
+		u[i] += u[i+int(u[i])]
+		i += int(u[i])
+	}
+	return i
+}
+
+// defKey stands for a format's definition among its properties.
+const defKey = ""
+
+// eachVisible visits each property of each stretch between edges once, with the highest stroke that gives it.
+func eachVisible(strokes []stroke, edges []int, visit func(s *stroke, stretch int, key string)) {
+	byKey := map[string]undecided{}
+	decide := func(s *stroke, key string) {
+		u := byKey[key]
+		if u == nil {
+			u = make(undecided, len(edges))
+			byKey[key] = u
+		}
+		for i := u.next(sort.SearchInts(edges, s.from)); edges[i] < s.to; i = u.next(i) {
+			visit(s, i, key)
+			u[i] = 1
+		}
+	}
+	for i := range slices.Backward(strokes) {
+		s := &strokes[i]
+		if s.covers {
+			decide(s, defKey)
+		}
+		if s.layer == 0 { // Nothing lies below the base layer, and it has no changes.
+			continue
+		}
+		for _, k := range textProperties {
+			if _, given := s.Changes[k.name]; given || s.covers {
+				decide(s, k.name)
+			}
+		}
+	}
+}
+
 // Runs covers a range of the text.
 func (d *Document) Runs(from, to int) []Run {
 	strokes := append(strokesOf(d.baseBoundaries(from, to), from, to), strokesOf(d.layers(), from, to)...)
 	edges := edgesOf(strokes, from, to)
 	formats := make([]Format, len(edges)-1)
-	for _, s := range strokes {
-		for i := sort.SearchInts(edges, s.from); edges[i] < s.to; i++ {
-			formats[i] = s.over(formats[i])
+	eachVisible(strokes, edges, func(s *stroke, i int, key string) {
+		value, given := s.Changes[key]
+		switch {
+		case key == defKey:
+			formats[i].Def = s.Def
+		case given && formats[i].Changes == nil:
+			formats[i].Changes = Props{key: value}
+		case given:
+			formats[i].Changes[key] = value
 		}
-	}
-	var runs []Run
+	})
+	runs := make([]Run, 0, len(formats))
 	for i, format := range formats {
 		if k := len(runs) - 1; k >= 0 && runs[k].Format.equal(format) {
 			runs[k].To = edges[i+1]
@@ -139,19 +170,8 @@ func (d *Document) Runs(from, to int) []Run {
 
 // uselessLayers returns the pins of the layers that are empty, or wholly hidden by later ones.
 func uselessLayers(layers []anchor, length int) (pins []text.Unpin) {
-	strokes := strokesOf(layers, 0, length)
-	edges := edgesOf(strokes, 0, length)
-	decided := make([]uint32, len(edges))
-	useful := map[stamp]bool{}
-	for _, s := range slices.Backward(strokes) {
-		keys := s.keys()
-		for i := sort.SearchInts(edges, s.from); edges[i] < s.to; i++ {
-			if keys&^decided[i] != 0 {
-				useful[s.layer] = true
-				decided[i] |= keys
-			}
-		}
-	}
+	strokes, useful := strokesOf(layers, 0, length), map[stamp]bool{}
+	eachVisible(strokes, edgesOf(strokes, 0, length), func(s *stroke, _ int, _ string) { useful[s.layer] = true })
 	for _, boundary := range layers {
 		if !useful[boundary.group] {
 			pins = boundary.pins.appendTo(pins)

@@ -38,6 +38,8 @@ func OpensWrapper(itemType string) bool {
 	return itemType == Link || itemType == Control || itemType == SimpleField || itemType == Wrapper
 }
 
+var itemKinds = text.KindsOf(kindItem, kindLandmark)
+
 func kindOfItem(itemType string) text.PinKind {
 	if itemType == Bookmark || itemType == Footnote || itemType == Endnote {
 		return kindLandmark
@@ -61,7 +63,7 @@ func (it Item) Type() string { return it.Props[ItemType] }
 
 // Items returns those of the paragraphs that touch a range, in order.
 func (d *Document) Items(from, to int) []Item {
-	items := d.items(from, to, text.KindsOf(kindItem, kindLandmark))
+	items := d.items(from, to, itemKinds)
 	for i := range items {
 		items[i].Props = d.defs.get(items[i].def)
 	}

@@ -45,7 +45,7 @@ func (d *Document) allLabels() []label {
 	}
 	all := d.Paragraphs()
 	d.labels = make([]label, len(all))
-	counters, used, byDef := map[string]*counter{}, map[use]bool{}, map[Def]use{}
+	counters, used, byDef := map[string]*counter{}, map[*List]bool{}, map[Def]use{}
 	for i := range all {
 		p := &all[i]
 		u, known := byDef[p.mark.def]
@@ -65,8 +65,8 @@ func (d *Document) allLabels() []label {
 			c = &counter{}
 			counters[list.Counter] = c
 		}
-		if list.Levels[level].StartsAgain && !used[u] {
-			c.begun[level], used[u] = false, true
+		if list.Levels[level].StartsAgain && !used[list] {
+			c.begun[level], used[list] = false, true
 		}
 		c.count(list, level)
 		d.labels[i] = label{list, level, c.numbers}

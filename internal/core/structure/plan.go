@@ -71,10 +71,11 @@ type plan struct {
 	ids   uint64
 	edit  Edit
 
-	marks  map[int][]text.Unpin // the live ones, by the index of their paragraph at the base
-	tidied map[int]bool         // the paragraphs from which a dead mark is removed
-	drafts []draft
-	work   int
+	marks   map[int][]text.Unpin // the live ones, by the index of their paragraph at the base
+	tidied  map[int]bool         // the paragraphs from which a dead mark is removed
+	drafts  []draft
+	work    int
+	objects map[string]anchorPins // by ID; nil until one is wanted
 }
 
 // A draft is a paragraph of the text as the edit leaves it.
@@ -159,6 +160,9 @@ func (p *plan) patch(patches []text.Patch) error {
 		if patch.At+patch.Delete > p.text.Len() {
 			return errBeyond
 		}
+		if err := p.spend(strings.Count(patch.Insert, "\n")); err != nil {
+			return err
+		}
 		keepBefore(patch.At)
 		offset := patch.At + shift
 		for line := range strings.Lines(patch.Insert) {
@@ -170,20 +174,25 @@ func (p *plan) patch(patches []text.Patch) error {
 		for ; all[next].To < patch.At+patch.Delete; next++ {
 			p.edit.Unpins, lostMark = append(p.edit.Unpins, p.marks[next]...), true
 		}
-		p.deleteItems(patch.At, patch.At+patch.Delete)
 		shift = offset - patch.At - patch.Delete
 	}
 	keepBefore(p.text.Len() + 1)
+	p.deleteItems(slices.DeleteFunc(slices.Clone(patches), func(patch text.Patch) bool { return patch.Delete == 0 }))
 	return nil
 }
 
-// deleteItems removes the items strictly inside a range, and those of the paragraphs that it wholly covers.
-func (p *plan) deleteItems(from, to int) {
-	if from == to {
+// deleteItems removes the items strictly inside some deletions, and those of the paragraphs that one wholly covers.
+func (p *plan) deleteItems(deletions []text.Patch) {
+	if len(deletions) == 0 {
 		return
 	}
-	for _, it := range p.Items(from, to) {
-		holder := p.paragraphAt(it.At)
+	end := func(i int) int { return deletions[i].At + deletions[i].Delete }
+	i := 0
+	for _, it := range p.items(deletions[0].At, end(len(deletions)-1), itemKinds) {
+		for i < len(deletions)-1 && end(i) <= it.At {
+			i++
+		}
+		from, to, holder := deletions[i].At, end(i), p.paragraphAt(it.At)
 		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
 			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
 		}
@@ -194,17 +203,21 @@ func (p *plan) draftAt(offset int) int {
 	return sort.Search(len(p.drafts)-1, func(i int) bool { return p.drafts[i].To >= offset })
 }
 
-// maxWork is how many paragraphs one request's operations may go through, counting each as often as they do.
-const maxWork = 200_000
+// maxWork is how many paragraphs one request may add or change, counting each as often as it does.
+const maxWork = 50_000
 
 // covered returns the drafts that have a character in a range, or the one at its start.
 func (p *plan) covered(op Operation) ([]draft, error) {
 	drafts := p.drafts[p.draftAt(op.From) : p.draftAt(max(op.From, op.To-1))+1]
-	p.work += len(drafts)
+	return drafts, p.spend(len(drafts))
+}
+
+func (p *plan) spend(paragraphs int) error {
+	p.work += paragraphs
 	if p.work > maxWork {
-		return nil, problem.New(problem.TooLarge, "one request may change up to %d paragraphs: split it into several", maxWork)
+		return problem.New(problem.TooLarge, "one request may add or change up to %d paragraphs: split it into several", maxWork)
 	}
-	return drafts, nil
+	return nil
 }
 
 func (p *plan) apply(op Operation) error {
@@ -235,7 +248,7 @@ func (p *plan) apply(op Operation) error {
 
 // paint adds a layer.
 func (p *plan) paint(from, to int, with paint) {
-	if from == to || with.keys() == 0 {
+	if from == to || with.isEmpty() {
 		return
 	}
 	layer := p.nextStamp()
@@ -276,15 +289,17 @@ func (p *plan) setParagraphs(op Operation) error {
 func (d *draft) set(changes ...change) { d.mark, d.changed = d.mark.with(changes...), true }
 
 func (p *plan) removeObject(id string) error {
-	p.work += len(p.drafts) / 10
-	if p.work > maxWork {
-		return problem.New(problem.TooLarge, "this request removes too many objects: split it into several")
-	}
-	for _, it := range p.Items(0, p.text.Len()) {
-		if strconv.Itoa(it.Order) == id && slices.Contains(objectTypes, it.Type()) {
-			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
-			return nil
+	if p.objects == nil {
+		p.objects = map[string]anchorPins{}
+		for _, it := range p.items(0, p.text.Len(), itemKinds) {
+			if slices.Contains(objectTypes, p.defs.value(it.def, ItemType)) {
+				p.objects[strconv.Itoa(it.Order)] = it.pins
+			}
 		}
+	}
+	if pins, found := p.objects[id]; found {
+		p.edit.Unpins = pins.appendTo(p.edit.Unpins)
+		return nil
 	}
 	return problem.New(problem.OutOfRange, "the text at base has no object %.40q: read its structure again", id)
 }

@@ -303,3 +303,17 @@ func checkGrids(v structure.View) error {
 	}
 	return nil
 }
+
+// Each layer here lies within the one before, so all are of use, and each covers nearly every stretch.
+func BenchmarkNestedLayers(b *testing.B) {
+	const layers = 10_000
+	s := structuretest.Start(strings.Repeat("x", 2*layers), nil)
+	var operations []op
+	for i := range layers {
+		operations = append(operations, op{Op: "format", From: i, To: 2*layers - i, Set: look{"bold": i%2 == 0}})
+	}
+	s.Request(0, nil, operations...)
+	for b.Loop() {
+		s.Open(0).View(0, 2*layers, 1)
+	}
+}

@@ -101,7 +101,8 @@ func BenchmarkMemory(b *testing.B) {
 		plainImage, wordImage := images()
 		plain, _ := held(plainImage)
 		word, weight := held(wordImage)
-		b.ReportMetric((word-plain)/mb, "extra-MB")
+		b.ReportMetric(plain/mb, "plain-MB")
+		b.ReportMetric(word/mb, "word-MB")
 		b.ReportMetric(float64(weight)/mb, "weight-MB")
 		b.ReportMetric(float64(len(wordImage))/mb, "image-MB")
 	}

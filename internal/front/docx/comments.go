@@ -246,10 +246,10 @@ func withParagraphID(comment *ooxml.Node, id string) string {
 			last = p
 		}
 	}
-	xml := comment.Open()
+	var xml strings.Builder
 	for n := range comment.Children() {
 		if n != last {
-			xml += n.Raw
+			xml.WriteString(n.Raw)
 			continue
 		}
 		name := len(n.Close()) - len("/>")
@@ -257,7 +257,7 @@ func withParagraphID(comment *ooxml.Node, id string) string {
 		if !strings.Contains(n.Tag, "xmlns:w14=") {
 			attrs += declareW14
 		}
-		xml += n.Raw[:name] + attrs + n.Raw[name:]
+		xml.WriteString(n.Raw[:name] + attrs + n.Raw[name:])
 	}
-	return xml + comment.Close()
+	return comment.Open() + xml.String() + comment.Close()
 }

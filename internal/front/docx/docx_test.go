@@ -342,3 +342,36 @@ func TestAnotherPrefixForWordsNamespace(t *testing.T) {
 	o.Request(0, nil, structure.Operation{Op: "format", To: 6, Set: structure.Look{"italic": true}})
 	o.want("runs", open(t, o.export(false)).Text(0), "Buyers\n")
 }
+
+// The first four agree with LibreOffice 7.4. It ignores the properties of the last two, for which the standard is our only guide.
+func TestLabels(t *testing.T) {
+	level := func(index int, format, text, more string) string {
+		return fmt.Sprintf(`<w:lvl w:ilvl="%d"><w:start w:val="1"/><w:numFmt w:val="%s"/>%s<w:lvlText w:val="%s"/></w:lvl>`, index, format, more, text)
+	}
+	restart := func(index, at int) string {
+		return fmt.Sprintf(`<w:lvlOverride w:ilvl="%d"><w:startOverride w:val="%d"/></w:lvlOverride>`, index, at)
+	}
+	for _, c := range []struct{ second, third, overrides, paragraphs, want string }{
+		{"", "", "", "11 11 10 12 11", "I.1 I.2 II. (a) II.2"},
+		{"", "", "", "10 11 21 20 10", "I. I.1 I.2 II. III."},
+		{"", "", restart(0, 5), "10 20 20 10 20", "I. V. VI. VII. VIII."},
+		{"", "", restart(0, 1) + restart(1, 1) + restart(2, 1), "10 11 12 22 11 21", "I. I.1 (a) (a) I.2 I.3"},
+		{"<w:isLgl/>", "", "", "10 10 11", "I. II. 2.1"},
+		{"", `<w:lvlRestart w:val="0"/>`, "", "11 12 11 12", "I.1 (a) I.2 (b)"},
+	} {
+		body, labels := "", []string{}
+		for _, p := range strings.Fields(c.paragraphs) { // a list's number, and a level
+			body += fmt.Sprintf(`<w:p><w:pPr><w:numPr><w:ilvl w:val="%c"/><w:numId w:val="%c"/></w:numPr></w:pPr></w:p>`, p[1], p[0])
+		}
+		o := open(t, prose.Zip(map[string]string{
+			mainPart: "<w:document" + declareW + "><w:body>" + body + "</w:body></w:document>",
+			"word/numbering.xml": "<w:numbering" + declareW + `><w:abstractNum w:abstractNumId="0">` +
+				level(0, "upperRoman", "%1.", "") + level(1, "decimal", "%1.%2", c.second) + level(2, "lowerLetter", "(%3)", c.third) + "</w:abstractNum>" +
+				`<w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num><w:num w:numId="2"><w:abstractNumId w:val="0"/>` + c.overrides + "</w:num></w:numbering>",
+		}))
+		for i := range len(o.Text(0)) {
+			labels = append(labels, o.Open(0).Label(i))
+		}
+		o.want(c.paragraphs, strings.Join(labels, " "), c.want)
+	}
+}

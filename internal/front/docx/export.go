@@ -19,6 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Document is one version of a document, with all its undecided suggestions and all its comments.
@@ -62,11 +63,12 @@ type exporter struct {
 	added      []string // the kinds of the parts that the file did not have
 	revisions  int      // the last ID given to one
 
-	out      *bufio.Writer
-	original io.Reader // the imported main part
-	passed   int       // bytes of that
-	buffer   []byte
-	err      error
+	out       *bufio.Writer
+	original  io.Reader // the imported main part
+	passed    int       // bytes of that
+	bodyBytes int       // written, apart from the paragraphs that were copied
+	buffer    []byte
+	err       error
 }
 
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
@@ -86,6 +88,14 @@ func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 	e.lines = compose(e.doc, alterations, e.remarks)
 	return e
 }
+
+// Edits can make a file that is far larger than the one they started from. These bound the memory and the time that it takes.
+const (
+	longestLine = 32 << 20
+	longestBody = 2 * ooxml.MaxUnpacked
+)
+
+var errTooLong = problem.New(problem.TooLarge, "this document, or one of its paragraphs, is too long for a Word file: export it as text")
 
 func (e *exporter) sourceOf(l *line) *source {
 	if number := l.paragraph.Source(); number > 0 && number <= len(e.origin.sources) {
@@ -170,6 +180,10 @@ func (e *exporter) writeKept(xml string) {
 	if e.clean && mayHaveReview(xml) {
 		xml = settled(ooxml.Parse(xml))
 	}
+	e.bodyBytes += len(xml)
+	if e.bodyBytes > longestBody {
+		e.err = errTooLong
+	}
 	e.out.WriteString(xml)
 }
 
@@ -216,7 +230,7 @@ func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
 	e.buffer = e.appendLine(e.buffer[:0], l)
 	isSame := source.length > 0 && source.hash == xxhash.Sum64(e.buffer) && !(source.stillTracked && e.decided)
-	if !isSame || source.offset < e.passed {
+	if e.err != nil || !isSame || source.offset < e.passed {
 		e.writeKept(e.withFreshIDs(string(e.buffer)))
 		return
 	}

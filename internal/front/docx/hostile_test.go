@@ -15,11 +15,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-func zipOf(name, content string) []byte {
+func zipOf(parts map[string]string) []byte {
 	var file bytes.Buffer
 	z := zip.NewWriter(&file)
-	w, _ := z.Create(name)
-	io.WriteString(w, content)
+	for name, content := range parts {
+		w, _ := z.Create(name)
+		io.WriteString(w, content)
+	}
 	z.Close()
 	return file.Bytes()
 }
@@ -44,7 +46,7 @@ func TestBrokenAndHostileFilesAreRefused(t *testing.T) {
 	text := func(s string) []byte { return bodyFile("<w:p><w:r><w:t>" + s + "</w:t></w:r></w:p>") }
 	for code, files := range map[problem.Code]map[string][]byte{
 		problem.BadRequest: {
-			"empty": nil, "not a zip": []byte("Dear Sirs"), "cut short": good[:len(good)/2], "another zip": zipOf("a.txt", "a"),
+			"empty": nil, "not a zip": []byte("Dear Sirs"), "cut short": good[:len(good)/2], "another zip": zipOf(map[string]string{"a.txt": "a"}),
 			"a spreadsheet":  part(`<workbook xmlns="http://schemas.openxmlformats.org/spreadsheetml/2006/main"/>`),
 			"no body":        part("<w:document" + declareW + "/>"),
 			"unclosed":       part("<w:document" + declareW + "><w:body><w:p>"),

@@ -160,12 +160,12 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 
 // readOtherParts takes what the body needs from them, counts what they hold, and checks all that an export may have to rewrite.
 func (im *importer) readOtherParts() error {
-	seen := map[string]bool{}
+	seen := map[string]bool{strings.ToLower(im.part("styles")): true, strings.ToLower(im.part("numbering")): true}
 	for _, r := range im.related {
 		if r.Type == "hyperlink" {
 			im.links[r.ID] = r.Target
 		}
-		if !slices.Contains(revisedParts, r.Type) || r.Type == "styles" || r.Type == "numbering" || seen[strings.ToLower(r.Target)] {
+		if !slices.Contains(revisedParts, r.Type) || seen[strings.ToLower(r.Target)] {
 			continue
 		}
 		seen[strings.ToLower(r.Target)] = true
@@ -217,7 +217,7 @@ func wordsOf(holder *ooxml.Node) string {
 		} else {
 			b.WriteString(charactersOf(n))
 		}
-		return n.Name != "pPr" && n.Name != "rPr" && !isInsertion(n.Name) && !strings.HasSuffix(n.Name, ":Fallback")
+		return charactersOf(n) == "" && n.Name != "pPr" && n.Name != "rPr" && !isInsertion(n.Name) && !strings.HasSuffix(n.Name, ":Fallback")
 	})
 	return b.String()
 }
@@ -245,6 +245,8 @@ func charactersOf(n *ooxml.Node) string {
 		return "\u2011"
 	case "softHyphen":
 		return "\u00ad"
+	case "mc:AlternateContent": // Word writes an emoji as a symbol, with its text to fall back on.
+		return charactersOf(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
 	}
 	return ""
 }

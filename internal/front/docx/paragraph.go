@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // A revision is who made a tracked change, and when.
@@ -156,9 +157,15 @@ func withoutMarks(holder *ooxml.Node) string {
 	return xml.String()
 }
 
+// largestProperties bounds what an export repeats for each piece into which edits have cut a run or a paragraph.
+const largestProperties = 32 << 10
+
 func (b *bodyReader) define(cache map[string]structure.Def, holder *ooxml.Node, read func(*ooxml.Node) structure.Props) structure.Def {
 	if holder == nil {
 		return 0
+	}
+	if len(holder.Raw) > largestProperties {
+		b.refusal = problem.New(problem.TooLarge, "this Word file cannot be taken: a paragraph or a run has over %d bytes of properties", largestProperties)
 	}
 	def, known := cache[holder.Raw]
 	if !known && b.afford(tokenBytes+4*len(holder.Raw)) {
@@ -233,12 +240,9 @@ var wrapperTypes = map[string]string{
 }
 
 func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
-	open, end, content := n.Open(), n.Close(), n
-	for c := range n.Children() {
-		if strings.HasSuffix(c.Name, "Pr") {
-			open += c.Raw
-		}
-	}
+	properties := elementsOf(n, nil)
+	properties.nodes = slices.DeleteFunc(properties.nodes, func(c *ooxml.Node) bool { return !strings.HasSuffix(c.Name, "Pr") })
+	open, end, content := n.Open()+properties.String(), n.Close(), n
 	target := n.Attr("instr")
 	switch n.Name {
 	case "sdt":

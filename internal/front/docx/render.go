@@ -30,6 +30,9 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 	}
 	for _, p := range l.pieces {
 		switch kind := p.item[structure.ItemType]; {
+		case len(b) > longestLine:
+			e.err = errTooLong
+			return b
 		case p.text != "":
 			retrack(p.tracking)
 			b = append(append(b, "<w:r>"...), e.runProperties(p.format)...)

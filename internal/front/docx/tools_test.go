@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -91,9 +92,21 @@ func (j judge) pythonDocx(path string) error {
 
 func squeezed(s string) string { return strings.Join(strings.FieldsFunc(s, unicode.IsSpace), "") }
 
+var simpleField = regexp.MustCompile(`</?w:fldSimple[^>]*>`)
+
+// withoutSimpleFields takes their tags away, if the file has any, because pandoc 2.17 drops the text within them.
+func (j judge) withoutSimpleFields(path string) string {
+	parts := partsOf(j, []byte(readFile(j, path)))
+	if !simpleField.MatchString(parts[mainPart]) {
+		return path
+	}
+	parts[mainPart] = simpleField.ReplaceAllString(parts[mainPart], "")
+	return j.save("unwrapped", zipOf(parts))
+}
+
 // wantText allows for pandoc's taking a title and the like out of the body.
 func (j judge) wantText(what string, o opened, path, changes string) {
-	theirs, err := j.pandoc(path, changes)
+	theirs, err := j.pandoc(j.withoutSimpleFields(path), changes)
 	if err != nil {
 		j.Errorf("pandoc cannot read %s: %v", what, err)
 	}
@@ -112,27 +125,35 @@ func (j judge) wantText(what string, o opened, path, changes string) {
 	}
 }
 
-// wantLabels finds each paragraph's first words at the start of a line, after its label if it has one.
+// numberedLine is how LibreOffice writes a paragraph of a list. It does not indent a numbered heading.
+var numberedLine = regexp.MustCompile(`^    +\S*[\d.)] `)
+
+// wantLabels finds our numbered paragraphs among the lines, in order, and wants no other numbered line between them.
 func (j judge) wantLabels(what string, o opened, lines []string) {
 	checked := 0
 	for _, p := range o.Open(0).View(0, 1<<30, 1<<20).Paragraphs {
-		first, _, _ := strings.Cut(p.Text, "\v")
-		if squeezed(first) == "" || len(p.Objects)+len(p.Fields) > 0 && (p.Label == "" || len(p.Text) < 40) {
+		if !strings.ContainsFunc(p.Label, func(r rune) bool { return unicode.IsDigit(r) || unicode.IsLetter(r) && p.Label != "o" }) {
 			continue
 		}
-		start := head(squeezed(first), 12)
-		i := slices.IndexFunc(lines, func(line string) bool { return strings.Contains(head(squeezed(line), 40), start) })
-		if i < 0 {
-			continue // Its first words have a field or a note in them.
+		plain := min(p.To-p.From, 10) // LibreOffice writes notes' numbers and fields' values in the text.
+		for _, object := range p.Objects {
+			plain = min(plain, object.At-p.From)
 		}
-		label, _, _ := strings.Cut(squeezed(lines[i]), start)
-		isBullet := !strings.ContainsFunc(label+p.Label, func(r rune) bool { return unicode.IsLetter(r) && r != 'o' || unicode.IsDigit(r) })
-		if label != squeezed(p.Label) && !(isBullet && label != "" && p.Label != "") {
-			j.Errorf("%s: our label is %q, and LibreOffice has %.60q", what, p.Label, lines[i])
+		for _, field := range p.Fields {
+			plain = min(plain, field.From-p.From)
+		}
+		first, _, _ := strings.Cut(head(p.Text, plain), "\v")
+		isOurs := func(line string) bool { return strings.HasPrefix(squeezed(line), squeezed(p.Label+first)) }
+		i := slices.IndexFunc(lines, func(line string) bool { return isOurs(line) || numberedLine.MatchString(line) })
+		if i < 0 || !isOurs(lines[i]) {
+			j.Errorf("%s: we have %q %q, and LibreOffice %.60q", what, p.Label, first, lines[max(0, i)])
 			return
 		}
 		lines = lines[i+1:]
-		checked += min(1, len(p.Label))
+		checked++
+	}
+	if i := slices.IndexFunc(lines, numberedLine.MatchString); i >= 0 {
+		j.Errorf("%s: LibreOffice also numbers %.60q", what, lines[i])
 	}
 	j.Logf("%s: %d labels agree", what, checked)
 }
@@ -163,7 +184,7 @@ func judgeFile(t *testing.T, file []byte) {
 	accepted.decideAll(review.Accepted)
 	rewritten := open(t, file)
 	rewritten.Request(0, nil, structure.Operation{Op: "format", To: rewritten.Open(0).Text().Len(), Set: structure.Look{"highlight": "cyan"}})
-	rewritten.suggest("bot", text.Patch{At: 2, Delete: 1, Insert: "SUGGESTED"})
+	rewritten.suggest("bot", text.Patch{Insert: "SUGGESTED"})
 	exports := map[string]string{
 		"clean": j.save("clean", agreed.export(true)), "accepted": j.save("accepted", accepted.export(false)),
 		"rewritten": j.save("rewritten", rewritten.export(false)), "stormy": j.save("stormy", stormy(t, file, 1)),

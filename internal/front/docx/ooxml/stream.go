@@ -211,9 +211,19 @@ func (s *Stream) node(t token) *Node {
 	s.slab = s.slab[1:]
 	n.Raw = t.raw
 	if t.kind != other {
-		n.Name, n.Tag = strings.TrimPrefix(strings.TrimPrefix(t.name, s.prefix), "w:"), t.raw
+		n.Name, n.Tag = s.shortName(t.name), t.raw
 	}
 	return n
+}
+
+func (s *Stream) shortName(name string) string {
+	switch prefix := prefixOf(name); prefix {
+	case s.prefix, "w:":
+		return name[len(prefix):]
+	case "":
+		return ":" + name
+	}
+	return name
 }
 
 func (s *Stream) parse(data string, depth int) (*Node, error) {
