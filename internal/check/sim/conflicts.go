@@ -29,7 +29,7 @@ func RunWithAuthors(seed uint64, trace io.Writer) (ConflictCoverage, error) {
 
 // authorOf goes by the ID, so that all the contents sent under one have the same author. Only w holds reservations.
 func (w *World) authorOf(id string, tokens int64) string {
-	if !w.setup.Authors || tokens > 0 {
+	if !w.setup.Authors && !w.setup.Reviews || tokens > 0 {
 		return "w"
 	}
 	return [...]string{"u", "v", "w"}[id[len(id)-1]%3]

@@ -233,6 +233,9 @@ var mutants = []mutant{
 	one("review-copies-differ", "core/service/signer.go", "\t\tw.Text(e.Digest)\n", "\t\tdocument.WriteBody(w, e.body())\n"),
 	one("review-comment-takes-in-neighbours", "core/review/comment.go", "\tbounds[0].Data =", "\tbounds[0].Side = text.Left\n\tbounds[0].Data ="),
 	one("review-list-of-the-newest-version", "core/review/review.go", "return Text{at, f.Pins,", "return Text{f.Version(), f.Pins,"),
+	one("review-settled-again", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""),
+	one("review-settling-closes-nothing", "core/review/decision.go", "decision.Settles = &", "_ = &"),
+	one("review-settlement-in-flight", "core/decider/docket.go", " || f.settles && busy.settling", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("erase-hold-before-stable", "core/document/legal_hold.go", "placed <= stable[site]", "(placed <= stable[site] || true)"),

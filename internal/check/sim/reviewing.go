@@ -40,6 +40,8 @@ func RunWithReviews(seed uint64, trace io.Writer) (ReviewCoverage, error) {
 func (w *World) actOnReview(doc string) {
 	d := w.docs[doc]
 	switch n := w.rand.IntN(100); {
+	case n < 7:
+		w.raceToSettle(doc)
 	case n < 20:
 		w.propose(w.anyProcess(), w.composeProposal(doc, w.recentReading(doc), review.IfUnchanged))
 	case n < 35:
@@ -116,6 +118,7 @@ func (w *World) record(at *process, p *proposal, then func()) {
 	request := p.request
 	suggestion := review.Suggestion{
 		ID: request.ID, Author: request.Author, UnixMS: w.now.Milliseconds(), Mode: p.mode, Base: p.base.at, Guards: []review.Guard{p.guard},
+		Conflict: p.conflict.ID,
 	}
 	request.Pins = suggestion.Pins()
 	p.attempts++

@@ -23,6 +23,7 @@ type ReviewCoverage struct {
 	Applied, Outdated, Accepted, Rejected, Expired int
 	Rivals                                         int // that lost to an applied rewrite of the same words
 	Races                                          int // suggestions that people wanted both accepted and rejected
+	Settled, SettlersBeaten                        int
 	RecordedTwice, DecidedLate                     int
 	ListsCompared, ListsPurged, Comments, Replies  int
 }
@@ -37,8 +38,9 @@ type reviews struct {
 // proposal is an edit that is sent as a suggestion. It counts as acknowledged once a site says that it was accepted.
 type proposal struct {
 	*edit
-	mode  review.Mode
-	guard review.Guard
+	mode     review.Mode
+	guard    review.Guard
+	conflict text.Conflict // that it settles, as its base lists it
 
 	recorded      time.Duration       // when that was first acknowledged
 	told          map[review.Act]bool // by any site
@@ -116,7 +118,7 @@ func (w *World) judgeVerdict(p *proposal, answer replica.Answer) {
 	}
 }
 
-// checkLists holds a reading's suggestions and comments against its text, and against every other reading of that version.
+// checkLists holds a reading's suggestions, comments and conflicts against its text, and against every other reading of that version.
 // It leaves out their times, of which the earliest copy's is kept.
 func (w *World) checkLists(doc string, r *reading, f *text.Frozen, freshAt time.Duration) {
 	d, t := w.docs[doc], review.FrozenTextOf(f, r.at)
@@ -137,6 +139,9 @@ func (w *World) checkLists(doc string, r *reading, f *text.Frozen, freshAt time.
 	for _, sent := range d.comments {
 		w.checkComment(r, sent, comments[sent.id], freshAt)
 	}
+
+	r.conflicts = slices.Collect(f.Conflicts(r.at, 0))
+	fmt.Fprintln(&list, r.conflicts)
 
 	first, seen := d.lists[r.version]
 	if !seen {
@@ -216,7 +221,9 @@ func (w *World) auditReviews(doc string, owed map[charge]int64) {
 		if key := (charge{doc, p.request.ID}); listed[p.request.ID] || len(p.told) > 0 {
 			owed[key] = max(owed[key], p.request.Tokens)
 		}
-		if p.shown {
+		if p.shown && p.mode == review.Settle {
+			w.auditSettlement(d, p, d.texts[last.Version])
+		} else if p.shown {
 			w.auditGuard(d, p)
 		}
 	}
@@ -257,11 +264,14 @@ func (w *World) auditProposal(p *proposal, listed bool) {
 	case listed && (accepted || rejected):
 		w.failf("decided and listed: %s is %v", id, p.told)
 	case !exists && p.recorded != 0:
-		w.failf("suggestion lost: %s", id)
+		w.failf("lost or undecided: suggestion %s", id)
 	case exists && p.refusals == p.attempts:
 		w.failf("suggestion %s was refused every time, and recorded", id)
 	case exists && len(p.told) == 0 && (p.mode == review.IfUnchanged || len(p.asked) > 0):
 		w.failf("undecided: %s has no verdict", id)
+	case p.mode == review.Settle && accepted:
+		counts.Settled++
+	case p.mode == review.Settle && !outdated:
 	case rejected && !slices.Contains(p.wanted, review.Rejected), accepted && p.mode == review.Suggest && !slices.Contains(p.wanted, review.Accepted):
 		w.failf("unasked: %s is %v", id, p.told)
 	case listed && slices.Contains(p.asked, review.Rejected):
@@ -293,7 +303,7 @@ func (w *World) auditGuard(d *history, p *proposal) {
 		if other == p || !w.changesWordsOf(other.edit, p) {
 			continue
 		}
-		mutual := w.changesWordsOf(p.edit, other)
+		mutual := other.mode != review.Settle && w.changesWordsOf(p.edit, other)
 		if other.shown && (mutual || other.shownIn < p.shownIn) {
 			w.failf("rivals: %s and %s were both applied", other.request.ID, p.request.ID)
 		}
