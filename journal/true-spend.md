@@ -64,7 +64,7 @@ The simulator's seeds from 30,000,000,000 have calls and budgets among its usual
 - **It was also wrong once.** In seed 30000002545 a site was lost while two contents raced under one ID. Both were kept, and the ID was charged once, by the call's payment, as the contract says. The oracle had wanted a second row.
 - **A cancellation came too late.** `verify calls --seed 3 --nodes 2 --duration 90s` had two calls charged in full that the provider never heard. Their holds were logged after nearly 3 seconds' wait for the day's last tokens, so the requests ran out of time.
   The gateway then waited 4 seconds before it cancelled them, in case they were still on their way, and nodes were cut off and killed within that time. It now cancels at once, and again later. A call also gives way for the last tokens, as an edit does.
-- **The check read the bill too early.** The same seed then had one more such call. It was the last of the run: its agent had left, and the gateway called the provider after the check had copied the bill. The bill is now read last.
+- **The check read the bill too early.** The same seed then had one more such call. It was sent 10 ms before the load ended, its agent left, and the check copied the bill while it could still be waiting for its hold. We infer that the provider heard it afterwards. The bill is now read last, and the seed passes.
 - **One planted bug overspent nothing.** A debt that needs no quota makes the quota negative, and the account then stops. It was replaced by one that debits nothing. Halving the check's limit also brought more days near it.
 
 ## What is left
