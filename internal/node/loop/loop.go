@@ -90,6 +90,7 @@ type Slot struct {
 	replica Replica
 	owner   Owner
 	woken   bool           // it has input
+	probed  bool           // it has an answer to a probe, for which no client is likely to be waiting
 	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
 	ready   *replica.Ready // of this turn
 	stopped bool
@@ -123,13 +124,13 @@ func (s *Slot) Probed(clock *replica.Clock, site mesh.Site, status *replica.Stat
 			return
 		}
 		s.replica.Probed(site, status, sentAt)
-		s.timerAt = 0
+		s.probed = true
 	})
 }
 
 // dueAt is when the replica's next step is due.
 func (s *Slot) dueAt() mesh.Instant {
-	if s.woken {
+	if s.woken || s.probed {
 		return 0
 	}
 	return s.timerAt
@@ -176,8 +177,8 @@ func (l *Loop) Turn() time.Duration {
 func (l *Loop) stepThoseDue() mesh.Instant {
 	began := l.env.Now()
 	now := l.goRound(&l.nextWoken, began, turnLength, func(s *Slot) bool { return s.woken })
-	timerIsDue := func(s *Slot) bool { return s.timerAt <= now && !slices.Contains(l.steps, s) }
-	return l.goRound(&l.nextTimed, now, max(leastForTimers, now.Sub(began)/2), timerIsDue)
+	isDue := func(s *Slot) bool { return !s.woken && s.dueAt() <= now && !slices.Contains(l.steps, s) }
+	return l.goRound(&l.nextTimed, now, max(leastForTimers, now.Sub(began)/2), isDue)
 }
 
 // goRound steps the replicas that are due, from where the last such round ended, until the limit has passed. It returns the time after that.
@@ -201,7 +202,7 @@ func (l *Loop) goRound(next *int, began mesh.Instant, limit time.Duration, isDue
 }
 
 func (l *Loop) step(s *Slot) {
-	s.woken = s.owner.Feed(inputsPerStep)
+	s.woken, s.probed = s.owner.Feed(inputsPerStep), false
 	clock := l.env.Clock() // after the inputs, as replica.Clock requires
 	ready := s.replica.Ready(clock)
 	if ready.Err != nil {
