@@ -115,9 +115,13 @@ async function goToHottest({ page }: Person): Promise<void> {
   const share = (text.indexOf(longest) + longest.length / 2) / text.length;
   await page.$eval(".sheet", (sheet, share) => (sheet.scrollTop = share * sheet.scrollHeight - sheet.clientHeight / 2), share);
   await pause(1000);
-  await page.mouse.click(700, 500);
+  const [x, y] = await page.$$eval(".sheet p", (all) => {
+    const { left, top, bottom } = all.sort((a, b) => b.textContent!.length - a.textContent!.length)[0].getBoundingClientRect();
+    return [left + 100, Math.min(Math.max(top + 20, 500), bottom - 20)];
+  });
+  await page.mouse.click(x, y);
   const drawn = await page.evaluate(() => getSelection()!.focusNode!.parentElement!.closest("p")!.textContent!.length);
-  assert.ok(drawn > 4000, `the cursor is in a paragraph of only ${drawn} characters`);
+  assert.ok(drawn > 2000, `the cursor is in a paragraph of only ${drawn} characters`);
 }
 
 async function wholeText(page: Page): Promise<string> {

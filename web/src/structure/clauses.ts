@@ -1,6 +1,6 @@
 import type { Desk } from "../editor/desk";
 import { type Heading, headings } from "../editor/headings";
-import { movePosition } from "../view/positions";
+import { moveSorted } from "../view/positions";
 import type { OutlinePage } from "./protocol";
 import type { Structured } from "./structured";
 
@@ -12,6 +12,7 @@ const mostHeadings = 10_000;
 /** The outline's headings. Only the cluster knows those of a document with structure; a plain text's are read here. */
 export class Clauses {
   private known?: Heading[];
+  private starts = new Int32Array();
   private askedAt = -Infinity;
   private renumberings = -1;
 
@@ -19,13 +20,12 @@ export class Clauses {
     private desk: Desk,
     private structured: Structured,
   ) {
-    desk.view.follow((changes) => {
-      for (const heading of this.known ?? []) heading.from = movePosition(heading.from, changes, -1);
-    });
+    desk.view.follow((changes) => moveSorted(this.starts, changes, -1));
   }
 
   list(): Heading[] {
     if (this.structured.hasStructure || this.known) void this.refresh();
+    this.known?.forEach((heading, i) => (heading.from = this.starts[i]));
     return this.known ?? (this.structured.looks.styles.word ? [] : headings(this.desk.view.text));
   }
 
@@ -44,5 +44,6 @@ export class Clauses {
       label,
       title,
     }));
+    this.starts = Int32Array.from(this.known, (heading) => heading.from);
   }
 }

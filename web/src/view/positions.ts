@@ -20,6 +20,16 @@ export function movePosition(position: number, changes: readonly Change[], side:
   return position;
 }
 
+/** Moves many sorted positions in place. Each change shifts nearly all that follow it alike, which is much quicker. */
+export function moveSorted(positions: Int32Array, changes: readonly Change[], side: Side): void {
+  for (const change of changes) {
+    const shift = growth(change);
+    let i = lastIndex(positions, (position) => position < change.from) + 1;
+    for (; i < positions.length && positions[i] <= change.to; i++) positions[i] = movePosition(positions[i], [change], side);
+    for (; i < positions.length; i++) positions[i] += shift;
+  }
+}
+
 /** The range takes in only what is inserted strictly inside it. If all of it is replaced, it ends up empty. */
 export function moveRange({ from, to }: Range, changes: readonly Change[]): Range {
   for (const change of changes) {
@@ -43,7 +53,7 @@ export function joinRanges(ranges: readonly Range[]): Range[] {
 }
 
 /** The index of the last item that passes a test which the first items pass and the rest fail, or -1. */
-export function lastIndex<T>(items: readonly T[], passes: (item: T) => boolean): number {
+export function lastIndex<T>(items: ArrayLike<T>, passes: (item: T) => boolean): number {
   let [low, high] = [0, items.length];
   while (low < high) {
     const middle = (low + high) >> 1;

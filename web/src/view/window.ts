@@ -3,17 +3,17 @@ import type { FlatText } from "./flat-text";
 import { movePosition, type Range } from "./positions";
 
 /** How much text is drawn beyond the screen. The window moves when that has become a third as much, or twice. */
-const marginUnits = 2000;
+const marginUnits = 1500;
 /** No screen shows so much. */
 const mostUnits = 50_000;
 /** A line is drawn only in part if that leaves out at least so much. Every keystroke lays out all that is drawn of its line. */
-const longUnits = 4000;
+const longUnits = 1500;
 const partUnits = 200;
 
 /** The stretch of the text that is on the screen or near it. Its ends move with the text, and may lie beyond it. */
 export class TextWindow implements Range {
   from = 0;
-  to = 3 * marginUnits;
+  to = 4 * marginUnits;
   /** Where the screen was when it was last measured. */
   private top = 0;
 
