@@ -59,6 +59,25 @@ describe("a long contract", { concurrency: true }, () => {
       await ada.press("Control+z");
       await holds(text);
 
+      // A selection that is dragged over more than is drawn keeps its start.
+      await ada.press("Control+f");
+      await page.fill(".find input", "lot 1000");
+      await ada.press("Escape", "ArrowRight");
+      const { x, y } = await page.evaluate(() => getSelection()!.getRangeAt(0).getBoundingClientRect().toJSON());
+      await page.mouse.move(x, y + 10);
+      await page.mouse.down();
+      for (let n = 1; n <= 12; n++) {
+        await page.$eval(".sheet", (sheet) => new Promise((drawn) => ((sheet.scrollTop += 500), requestAnimationFrame(drawn))));
+        await page.mouse.move(x + n, y + 20 * n);
+      }
+      await page.mouse.up();
+      await ada.type("#");
+      await eventually(async () =>
+        assert.match(/.*#.*\n.*/.exec((await client.read(doc)).text)?.[0] ?? "", /deliver lot 1000#.*\n1(0[3-9]|[12]\d)\d\./),
+      );
+      await ada.press("Control+z");
+      await holds(text);
+
       await ada.press("Control+f");
       await page.fill(".find input", "seller");
       await page.fill("[aria-label='Replace with']", "Vendor");

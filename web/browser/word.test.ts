@@ -84,12 +84,17 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "1.1", "2."]));
       assert.equal(await bo.page.$eval("span:text-is('Buyer')", (word) => getComputedStyle(word).fontWeight), "700");
 
-      // Undo brings back a deleted clause with its number and its formatting.
+      // Undo brings back a deleted clause with its number and its formatting, and so does pasting.
       await ada.select("Price");
       await ada.press("ArrowRight", "Shift+End", "Shift+ArrowRight", "Delete");
       await holds(doc, "1. Price", "2. Law", "");
       await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "2."]));
       await ada.press("Control+z");
+      await holds(doc, ...numbered);
+      await ada.select("Price");
+      await ada.press("ArrowRight", "Shift+End", "Shift+ArrowRight", "Control+x", "Control+Home", "Control+v");
+      await holds(doc, "1.1 The *Buyer* pays/ now/ too.", "2. Price", "3. Law", "");
+      await ada.press("Control+z", "Control+z");
       await holds(doc, ...numbered);
       await ada.select("Law");
       await ada.press("Enter", "Tab", "x");

@@ -118,6 +118,16 @@ export class Client {
     return all;
   }
 
+  /** Creates a document from a .docx. If an attempt went unanswered, the refusal `exists` may mean that it made the document. */
+  importWord(doc: string, file: Blob): Promise<{ version: string }> {
+    return this.call(`/v1/docs/${doc}/docx`, { method: "PUT", body: file });
+  }
+
+  /** Gives a document as a .docx that includes the version `after`. A clean one has no tracked changes and no comments. */
+  exportWord(doc: string, query: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
+    return this.persist((link) => link.file(`/v1/docs/${doc}/docx`, { query }), signal);
+  }
+
   /**
    * Makes an edit under the next ID. It is applied and charged once, however often it has to be sent.
    * Edits that are made together share requests.

@@ -7,6 +7,7 @@ import { tell } from "./frame";
 import { slug } from "./words";
 
 const mostNamesakes = 20;
+const downloadPatienceMs = 20_000;
 
 /** Lets a Word file be dropped anywhere on the page. It becomes a new document. */
 export function acceptWordFiles(visit: Visit): void {
@@ -42,7 +43,7 @@ async function importFile({ client }: Visit, file: File): Promise<string> {
   for (let n = 1; ; n++) {
     const name = n === 1 ? base : `${base}-${n}`;
     try {
-      await client.call(`/v1/docs/${name}/docx`, { method: "PUT", body: file });
+      await client.importWord(name, file);
       return name;
     } catch (error) {
       if (!isRefusal(error) || error.code !== "exists" || n === mostNamesakes) throw error;
@@ -52,7 +53,7 @@ async function importFile({ client }: Visit, file: File): Promise<string> {
 
 /** The file has at least what `version` has. A clean one has no tracked changes and no comments. */
 export async function downloadWordFile({ client }: Visit, doc: string, version: string, clean: boolean): Promise<void> {
-  const file = await client.link.file(`/v1/docs/${doc}/docx`, { query: { after: version, clean: clean || undefined } });
+  const file = await client.exportWord(doc, { after: version, clean }, AbortSignal.timeout(downloadPatienceMs));
   const href = URL.createObjectURL(file);
   h("a", { href, download: `${doc}${clean ? " (clean)" : ""}.docx` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);

@@ -49,7 +49,7 @@ export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation
 
 const escape = (text: string) => text.replace(/[&<>]/g, (character) => `&#${character.charCodeAt(0)};`);
 
-/** A range as simple HTML, for other programs. Clause numbers become text. */
+/** A range as simple HTML, for other programs. Clause numbers become text, which our own paste leaves out again. */
 export function toHTML(range: Range, text: FlatText, excerpt: StructureExcerpt, looks: Looks): string {
   const paragraphs = excerpt.paragraphsIn(range).map(({ start, end, label, format }) => {
     const runs = excerpt.runsIn({ from: Math.max(start, range.from), to: Math.min(end, range.to) }).map((run) => {
@@ -57,8 +57,9 @@ export function toHTML(range: Range, text: FlatText, excerpt: StructureExcerpt, 
       const tags = [bold && "b", italic && "i", underline && "u", strike && "s"].filter((tag) => !!tag);
       return tags.reduce((html, tag) => `<${tag}>${html}</${tag}>`, escape(text.slice(run.from, run.to)).replaceAll("\v", "<br>"));
     });
-    const number = label && range.from <= start && end < range.to ? `${escape(label)}\t` : "";
-    return `<p style="white-space: pre-wrap">${number}${runs.join("")}</p>`;
+    if (!label || start < range.from || end >= range.to) return `<p style="white-space: pre-wrap">${runs.join("")}</p>`;
+    const number = `<span data-label>${escape(label)}\t</span>`;
+    return `<p style="white-space: pre-wrap" data-level="${Number(looks.paragraphFormat(format).level ?? 0)}">${number}${runs.join("")}</p>`;
   });
   return `<meta charset="utf-8">${paragraphs.join("")}`;
 }

@@ -33,6 +33,15 @@ function decorateField(field: Field, text: FlatText): Decoration[] {
       { at: to, key: `value ${value}`, side: -1, draw },
     ];
   }
+  if (kind === "reference" && field.target_at === undefined) {
+    return [
+      {
+        from,
+        to,
+        attributes: { class: "reference broken", title: "The clause that this referred to has been deleted or moved. Check the number." },
+      },
+    ];
+  }
   if (kind === "reference")
     return [{ from, to, attributes: { class: "reference", title: "Cross-reference. Ctrl-Enter goes to its clause." } }];
   return kind === "link" ? [{ from, to, attributes: { title: target } }] : [];

@@ -10,8 +10,7 @@ export type ListChooser = (bulleted: boolean, source: string) => string;
 
 const blockTags = /^(P|DIV|H[1-6]|LI|UL|OL|BLOCKQUOTE|PRE|DT|DD|SECTION|ARTICLE|TR|TD|TH|TABLE)$/;
 const skippedTags = /^(HEAD|SCRIPT|TEMPLATE|NOSCRIPT|DEL|svg|XML)$/;
-const skippedStyles =
-  /display:\s*none|mso-list:\s*ignore|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
+const skippedStyles = /display:\s*none|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
 const tagFormats: Record<string, TextFormat> = {
   B: { bold: true },
   STRONG: { bold: true },
@@ -31,6 +30,10 @@ const inertHTML = trusted("clipboard", "createHTML", (html) =>
 );
 
 const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";
+
+/** Word writes a numbered paragraph's label into it, marked to be ignored, and so do we. */
+const isLabel = (element: Element) =>
+  element.tagName === "SPAN" && (element.getAttribute("data-label") === "" || /mso-list:\s*ignore/i.test(styleOf(element)));
 
 export function parseHTML(html: string, chooseList: ListChooser): Clip {
   const reader = new Reader(chooseList);
@@ -71,6 +74,7 @@ class Reader {
     const { tagName } = element;
     const style = styleOf(element);
     if (skippedTags.test(tagName) || skippedStyles.test(style) || /^mso(Del|CommentRef)/i.test(element.className)) return;
+    if (isLabel(element)) return;
     const format = { ...inherited, ...tagFormats[tagName], ...styleFormat(style) };
     if (tagName === "BR") this.add("\v", format);
     else if (/mso-tab-count/.test(style)) this.add("\t", format);
@@ -98,13 +102,10 @@ class Reader {
     const align = /text-align:\s*(center|right|justify)/.exec(style)?.[1] as ParagraphFormat["align"];
     if (align) format.align = align;
 
-    // Word writes a numbered paragraph's label into it, marked to be ignored.
-    const numbered = /mso-list:\s*(l\d+) level([1-9])/.exec(style);
-    if (numbered) {
-      const label = [...element.querySelectorAll("span")].find((span) => /mso-list:\s*ignore/i.test(styleOf(span)))?.textContent ?? "";
-      const bulleted = !/\d|\p{L}[.)]/u.test(label);
-      return { ...format, list: this.chooseList(bulleted, numbered[1]), level: Number(numbered[2]) - 1 };
-    }
+    const [, wordList = "", wordLevel] = /mso-list:\s*(l\d+) level([1-9])/.exec(style) ?? [];
+    const level = wordLevel ? Number(wordLevel) - 1 : /^[0-8]$/.exec(element.getAttribute("data-level") ?? "")?.[0];
+    const label = level !== undefined && [...element.querySelectorAll("span")].find(isLabel)?.textContent;
+    if (label) return { ...format, list: this.chooseList(!/\d|\p{L}[.)]/u.test(label), wordList), level: Number(level) };
     if (element.tagName !== "LI" || this.lists.length === 0) return format;
     const source = String([...element.ownerDocument.querySelectorAll("ol, ul")].indexOf(this.lists[0]));
     return { ...format, list: this.chooseList(this.lists.at(-1)!.tagName === "UL", source), level: Math.min(this.lists.length - 1, 8) };

@@ -14,7 +14,6 @@ import { parseHTML } from "./paste";
 import { PendingOperations } from "./pending";
 import type { Operation, Styles } from "./protocol";
 
-const clipType = "application/x-quillmesh-clip";
 /** How long the page waits for the structure before it shows the text without. */
 const firstPatienceMs = 1500;
 
@@ -26,6 +25,9 @@ export class Structured implements Layout {
   looks = new Looks(noStyles);
   readonly feed: StructureFeed;
   readonly pending: PendingOperations;
+
+  /** What was last copied here. Firefox has no room for it on the clipboard, and its styles mean nothing elsewhere. */
+  private copied?: Clip;
 
   constructor(private desk: Desk) {
     const { view, session } = desk;
@@ -91,6 +93,7 @@ export class Structured implements Layout {
     const { length } = this.desk.view.text;
     const last = this.looks.styles.word && this.desk.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
     const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
+    if (!this.desk.view.intercept && !this.mayLoseObjects(inside)) return [];
     return inside.flatMap((change) => sparingCells(change, this.excerpt));
   }
 
@@ -106,13 +109,9 @@ export class Structured implements Layout {
 
   copy(data: DataTransfer): void {
     const { selection, text } = this.desk.view;
+    this.copied = undefined;
     if (!this.hasStructure || selection.cells || !this.excerpt.covers(selection)) return;
-    const clip = {
-      doc: this.desk.session.doc,
-      text: text.slice(selection.from, selection.to),
-      operations: formattingOf(selection, this.excerpt),
-    };
-    data.setData(clipType, JSON.stringify(clip));
+    this.copied = { text: text.slice(selection.from, selection.to), operations: formattingOf(selection, this.excerpt) };
     data.setData("text/html", toHTML(selection, text, this.excerpt, this.looks));
   }
 
@@ -137,6 +136,16 @@ export class Structured implements Layout {
     view.redraw();
   }
 
+  /** A paragraph's notes and pictures are deleted with it, and the API cannot make new ones. So the person is asked. */
+  private mayLoseObjects(changes: Change[]): boolean {
+    if (changes.every(({ from, to }) => from === to)) return true;
+    const { text } = this.desk.view;
+    const goesWhole = (line: Line) => changes.some(({ from, to }) => from <= line.from && line.to < to);
+    const lost = this.excerpt.objects.filter(({ kind, at }) => kind !== "page_break" && goesWhole(text.lineAt(at)));
+    const kinds = [...new Set(lost.map(({ kind }) => `${kind.replace("_", " ")}s`))].join(" and ");
+    return lost.length === 0 || confirm(`These paragraphs have ${kinds}, which neither undo nor pasting can bring back. Delete them?`);
+  }
+
   /**
    * What Word does besides, for a change that the excerpt has yet to follow. A paragraph that takes in the next keeps
    * its own properties, though it is its LF that went. And the paragraph that Enter starts after a heading is body text.
@@ -151,10 +160,10 @@ export class Structured implements Layout {
     return endsHeading ? { op: "paragraph", from: from + 1, to: from + 1, set: exactly({}) } : undefined;
   }
 
-  /** Styles and lists have names only within one document, so between two the HTML is used. */
   private readClip(data: DataTransfer): Clip | undefined {
-    const own = JSON.parse(data.getData(clipType) || "null");
-    if (own?.doc === this.desk.session.doc) return own;
+    // The clipboard may have changed line ends and spaces.
+    const squeeze = (text: string) => text.replace(/\s+/g, " ");
+    if (this.copied && squeeze(data.getData("text/plain")) === squeeze(this.copied.text)) return this.copied;
     const html = data.getData("text/html");
     if (html === "") return undefined;
     // Clauses that are pasted among clauses are numbered with them.

@@ -5,6 +5,7 @@ import { h } from "../pages/dom";
 import { type Change, growth, snap } from "../sync/change";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
+import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Restorer, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
@@ -63,6 +64,7 @@ export class TextView {
   private selected: Selection = { anchor: 0, head: 0 };
   private window = new TextWindow();
   private drawTimer?: ReturnType<typeof setTimeout>;
+  private drag = new Drag();
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
   private expected?: Change;
@@ -87,6 +89,7 @@ export class TextView {
       handleDOMEvents: {
         ...inputHandlers(this),
         keydown: (view, event) => this.keyDown(view, event),
+        mousedown: (_, event) => this.drag.press(event.shiftKey ? this.selected.anchor : undefined),
         compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
       },
     });
@@ -252,7 +255,7 @@ export class TextView {
   private receive(tr: Transaction): void {
     const { view } = this.canvas;
     const state = view.state.apply(tr);
-    if (!tr.docChanged) return this.takeSelection(state, tr.scrolledIntoView);
+    if (!tr.docChanged) return this.takeSelection(state, tr);
     const change = this.expected ?? changeInParagraph(tr);
     this.expected = undefined;
     if (!change) return;
@@ -271,13 +274,15 @@ export class TextView {
     this.scroller.reveal(this.selected.head, "nearest");
   }
 
-  private takeSelection(state: EditorState, scroll: boolean): void {
+  private takeSelection(state: EditorState, tr: Transaction): void {
     this.canvas.view.updateState(state);
     if (this.beforeComposition) return;
-    this.selected = toFlatSelection(state);
+    const reported = toFlatSelection(state);
+    this.selected = tr.getMeta("pointer") && !reported.cells ? this.drag.select(reported) : reported;
+    const corrected = this.selected.anchor !== reported.anchor || this.selected.head !== reported.head;
     const isDrawn = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
-    if (!this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
-    if (scroll && !this.composing) this.scroller.reveal(this.selected.head, "nearest");
+    if (corrected || !this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
+    if (tr.scrolledIntoView && !this.composing) this.scroller.reveal(this.selected.head, "nearest");
     this.announceSelection();
   }
 
@@ -325,6 +330,7 @@ export class TextView {
     for (const change of changes) this.text.replace(change);
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
+    this.drag.follow(changes);
     this.decorations.follow(changes);
     for (const follower of this.followers) follower(changes, own);
   }
