@@ -1,7 +1,7 @@
 // How long the 3 MB contract takes to open, and a keystroke to be painted, while `quillmesh bench` plays Peak on it.
 //
 //     make bench-editor    # RATE, KEYS, OPENS and SLOWDOWN (of the browser's CPU) change the run
-//     WORD=1 make bench-editor    # the same, in a Word file with numbering, bold names and tables
+//     WORD=1 make bench-editor    # the same, in a Word file with numbering, footnotes and tables
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -13,12 +13,12 @@ import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { binary, type Site, startCluster } from "./cluster";
 import { eventually, launch, Person } from "./person";
-import { importWordContract } from "./word-contract";
 
 const setting = (name: string, otherwise: number) => Number(process.env[name] ?? otherwise);
 const [rate, keys, opens, slowdown] = [setting("RATE", 2000), setting("KEYS", 600), setting("OPENS", 10), setting("SLOWDOWN", 1)];
-const doc = "bench";
 const word = !!process.env.WORD;
+/** The playground has a Word contract, and the load makes a plain one. */
+const doc = word ? "contract" : "bench";
 
 /** What the page's probes have measured, in milliseconds. */
 declare const measured: { opened?: number; keys: number[] };
@@ -136,7 +136,6 @@ async function wholeText(page: Page): Promise<string> {
 
 const [browser, cluster] = await Promise.all([launch(), startCluster(`--size=${word ? 3_000_000 : 1000}`, "--pool-limit=1000000000000")]);
 const [site, observer] = cluster.sites;
-if (word) await importWordContract(cluster, "contract", doc);
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
