@@ -175,7 +175,7 @@ func liveHeap() int64 {
 // or with a base that is up to k/2 of them behind.
 func BenchmarkRivals(b *testing.B) {
 	for _, k := range []uint64{400, 10_000, 60_000, 250_000} {
-		for _, kind := range []string{"same-base", "stale-bases", "stale-appends"} {
+		for _, kind := range []string{"same-base", "stale-bases", "stale-appends", "one-author", "rewrites"} {
 			b.Run(fmt.Sprint(kind, "/", k), func(b *testing.B) {
 				for b.Loop() {
 					rivals(k, kind)
@@ -191,12 +191,18 @@ func rivals(k uint64, kind string) {
 	write(d, Patch{Insert: "The Supplier shall deliver."})
 	for n := range k {
 		e := Edit{Site: 1, Base: mesh.Vector{1}, Seen: d.Version(), Key: r.Uint64()}
-		if kind != "same-base" {
+		if kind != "one-author" {
+			e.Author.Name = fmt.Sprint("agent-", n%400)
+		}
+		if strings.HasPrefix(kind, "stale") {
 			e.Base[1] = n - min(n, r.Uint64N(k/2))
 		}
 		e.Patches = []Patch{{At: 13, Insert: "must, without any undue delay,"}}
 		if kind == "stale-appends" {
 			e.Patches[0].At = d.Len(e.Base)
+		}
+		if kind == "rewrites" {
+			e.Patches[0].Delete = 5
 		}
 		d.Apply(&e)
 	}

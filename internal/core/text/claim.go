@@ -32,6 +32,9 @@ const (
 func (c claimant) is(flags claimant) bool { return c&flags != 0 }
 func (c claimant) patch() patchID         { return patchID(c >> claimFlags) }
 
+// depth is 1 if it only opens, and -1 if it only closes.
+func (c claimant) depth() int { return bit(c.is(opens)) - bit(c.is(closes)) }
+
 func byPatch(a, b claim) int { return a.patch().compare(b.patch()) }
 
 // pile holds claims to one slot, oldest first. Without piles, the keystrokes at one place would
@@ -39,6 +42,21 @@ func byPatch(a, b claim) int { return a.patch().compare(b.patch()) }
 type pile struct {
 	slot      slot
 	claimants []claimant // all born, or none
+	// The last few claimants are by one author, whose next patch need not look at them.
+	author uint32
+	streak int32
+}
+
+func (p *pile) add(c claimant, author uint32) {
+	if author != p.author {
+		p.author, p.streak = author, 0
+	}
+	p.claimants, p.streak = append(p.claimants, c), p.streak+1
+}
+
+func (p pile) movedBy(distance slot) pile {
+	p.slot += distance
+	return p
 }
 
 // claimList is a leaf's claims.
@@ -58,21 +76,28 @@ func (l *claimList) weight() int {
 }
 
 // add takes a claim that is no older than those of its slot. Piles begin once there are so many claims.
-func (l *claimList) add(c claim, pileFrom int) {
+func (l *claimList) add(c claim, author uint32, pileFrom int) {
 	if c.from == c.to && !c.is(solid) {
 		for i := range l.piles {
 			if p := &l.piles[i]; p.slot == c.from && p.claimants[0]&born == c.claimant&born {
-				p.claimants = append(p.claimants, c.claimant)
+				p.add(c.claimant, author)
 				return
 			}
 		}
 		if len(l.spread) >= pileFrom && l.hasRecentClaimTo(c.from) {
-			l.piles = append(l.piles, pile{c.from, []claimant{c.claimant}})
+			l.piles = append(l.piles, pile{c.from, []claimant{c.claimant}, author, 1})
 			return
 		}
 	}
-	l.spread = insertSpace(l.spread, len(l.spread), 1)
-	l.spread[len(l.spread)-1] = c
+	l.reserve(1)
+	l.spread = append(l.spread, c)
+}
+
+// reserve grows in steps of an eighth: doubling would waste megabytes, and smaller steps make much garbage.
+func (l *claimList) reserve(n int) {
+	if len(l.spread)+n > cap(l.spread) {
+		l.spread = cloneWithRoom(l.spread, n+len(l.spread)/8)
+	}
 }
 
 func (l *claimList) hasRecentClaimTo(s slot) bool {
@@ -116,12 +141,22 @@ func (l *claimList) remove(end patchID, goes func(claim) bool) {
 		n++
 	}
 	kept := slices.DeleteFunc(l.spread[:n], goes)
-	l.spread = shrinkToFit(append(kept, l.spread[n:]...))
+	l.spread = append(kept, l.spread[n:]...)
+	if cap(l.spread) > len(l.spread)*3/2 {
+		l.spread = cloneWithRoom(l.spread, 0)
+	}
 	for i := range l.piles {
 		p := &l.piles[i]
-		p.claimants = slices.DeleteFunc(slices.Clone(p.claimants), func(c claimant) bool {
-			return c.patch().before(end) && goes(claim{p.slot, p.slot, c})
-		})
+		var kept []claimant
+		streakStart := len(p.claimants) - int(p.streak)
+		for k, c := range p.claimants {
+			if !c.patch().before(end) || !goes(claim{p.slot, p.slot, c}) {
+				kept = append(kept, c)
+			} else if k >= streakStart {
+				p.streak--
+			}
+		}
+		p.claimants = kept
 	}
 	l.piles = shrinkToFit(slices.DeleteFunc(l.piles, func(p pile) bool { return len(p.claimants) == 0 }))
 }
@@ -141,7 +176,8 @@ func (l *claimList) makeRoom(at, distance slot) {
 		c.from, c.to = c.from+moveFrom*distance, c.to+moveTo*distance
 	}
 	old := len(l.spread)
-	l.spread = insertSpace(l.spread, old, cuts)
+	l.reserve(cuts)
+	l.spread = l.spread[:old+cuts]
 	for i := old - 1; cuts > 0; i-- {
 		c := l.spread[i]
 		if c.from < at && c.to >= at && !c.is(solid) {
@@ -179,7 +215,7 @@ func (l *claimList) share(from, to slot) (part claimList) {
 	}
 	for _, p := range l.piles {
 		if from <= p.slot && p.slot < to {
-			part.piles = append(part.piles, pile{p.slot - start, p.claimants})
+			part.piles = append(part.piles, p.movedBy(-start))
 		}
 	}
 	part.spread = shrinkToFit(part.spread)
@@ -194,7 +230,7 @@ func (l *claimList) join(next *claimList, start slot) {
 	}
 	slices.SortStableFunc(l.spread, byPatch)
 	for _, p := range next.piles {
-		l.piles = append(l.piles, pile{p.slot + start, p.claimants})
+		l.piles = append(l.piles, p.movedBy(start))
 	}
 }
 

@@ -43,7 +43,7 @@ func (m *merge) recordPatch(index int) patchID {
 	id, idLow := m.patches.end(), uint32(PinIDOf(m.edit.Key, index))
 	author := crc32.Checksum(readOnly(m.edit.Author.Name), castagnoli)
 	if m.edit.Settles != nil {
-		author = settlingAuthor(idLow) // A late rival must meet it, even one by the same author.
+		author = settlingAuthor(uint32(PinIDOf(m.edit.Key, 0))) // A late rival must meet it, even one by the same author.
 	}
 	m.patches.records.push(patchRecord{m.dot, author, idLow, noDots}, &m.generations)
 	return id
@@ -69,9 +69,10 @@ func (m *merge) claim(x *meeting, id patchID, p Patch) {
 	} else if x.isBorn {
 		flags |= born
 	}
+	author := m.patches.record(id).author
 	for i, r := range x.runs {
 		own := ends & (opens*claimant(bit(i == 0)) | closes*claimant(bit(i == len(x.runs)-1)))
-		m.ownAnchors(r.leaf).claims.add(claim{r.from, r.to, flags | own}, m.limits.pileFrom)
+		m.ownAnchors(r.leaf).claims.add(claim{r.from, r.to, flags | own}, author, m.limits.pileFrom)
 	}
 	m.weight.estimated += len(x.runs)*bytesPerClaim + len(x.deleted)/2
 }
@@ -130,48 +131,59 @@ func (m *merge) findSolidRun(x *meeting, p Patch) {
 // meet finds a patch's copies and its rivals. Once it has a rival that its site had seen, the patch is born in
 // conflict, and it passes over rivals that are too: neither has anything to learn. So a crowd costs each patch little.
 func (m *merge) meet(x *meeting, id patchID, p Patch) {
+	s := claimSearch{merge: m, found: x, own: m.patches.record(id), oldest: m.patches.log.firstOutside(m.base.vector)}
+	s.isSolid = p.Delete > m.limits.solidDelete
 	// Every version must be told apart for a patch with copies, and only its claims show whether a deletion has any.
-	thorough := m.isCopy() || p.Insert == ""
-	own, oldest := m.patches.record(id), m.patches.log.firstOutside(m.base.vector)
-	visit := func(c claimant) (goOn bool) {
-		if x.isBorn && c.is(born) && !thorough {
-			return false
-		}
-		m.judgeClaim(x, own, c.patch())
-		return true
-	}
+	s.isThorough = m.isCopy() || p.Insert == ""
 	for rest := x.runs; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].leaf == rest[0].leaf {
 			n++
 		}
-		m.leafAt(rest[0].leaf).claims.search(rest[:n], p.Delete > m.limits.solidDelete, oldest, visit)
+		s.search(&m.leafAt(rest[0].leaf).claims, rest[:n])
 		rest = rest[n:]
 	}
 }
 
-// search visits the claims that meet some runs, newest first and back to a patch. If visit refuses one of a pile, it skips the pile.
-func (l *claimList) search(runs []run, areSolid bool, oldest patchID, visit func(claimant) bool) {
+// claimSearch is the state of one call of meet.
+type claimSearch struct {
+	*merge
+	found               *meeting
+	own                 patchRecord
+	oldest              patchID // the base has all patches before it
+	isSolid, isThorough bool
+}
+
+func (s *claimSearch) canPass(c claimant) bool { return s.found.isBorn && c.is(born) && !s.isThorough }
+
+// search judges the claims that meet some runs, newest first.
+func (s *claimSearch) search(l *claimList, runs []run) {
 	from, to := runs[0].from, runs[len(runs)-1].to
-	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(oldest); i-- {
-		if c := l.spread[i]; bit(c.from <= to)&bit(c.to >= from) != 0 && c.meets(runs, areSolid) {
-			visit(c.claimant)
+	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(s.oldest); i-- {
+		c := l.spread[i]
+		if bit(c.from <= to)&bit(c.to >= from) != 0 && !s.canPass(c.claimant) && c.meets(runs, s.isSolid) {
+			s.judge(c.patch())
 		}
 	}
 	for _, p := range l.piles {
-		if !(claim{from: p.slot, to: p.slot}).meets(runs, areSolid) {
+		if !(claim{from: p.slot, to: p.slot}).meets(runs, s.isSolid) {
 			continue
 		}
+		if p.author == s.own.author && !s.isThorough {
+			p.claimants = p.claimants[:len(p.claimants)-int(p.streak)]
+		}
 		for _, c := range slices.Backward(p.claimants) {
-			if c.patch().before(oldest) || !visit(c) {
+			if c.patch().before(s.oldest) || s.canPass(c) {
 				break
 			}
+			s.judge(c.patch())
 		}
 	}
 }
 
-// judgeClaim notes another patch that this one meets, if it is a rival or a copy.
-func (m *merge) judgeClaim(x *meeting, own patchRecord, id patchID) {
+// judge notes another patch that this one meets, if it is a rival or a copy.
+func (s *claimSearch) judge(id patchID) {
+	m, x, own := s.merge, s.found, s.own
 	other := m.patches.record(id)
 	isCopy := other.author == own.author && other.idLow == own.idLow
 	switch {
@@ -208,10 +220,15 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 
 // withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
 func (m *merge) withoutSuccessors(patches, copies []patchID) []patchID {
-	earlier, details := m.patches.copiesOf(copies[0]), m.patches.newReader()
+	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader()
+	details.most = 16
+	slices.SortFunc(patches, patchID.compare)
 	return slices.DeleteFunc(patches, func(id patchID) bool {
+		if id.before(earlier.first) {
+			return false
+		}
 		base := versionSetOf(details.get(id).base)
-		return base.hasAny(earlier)
+		return base.hasAny(earlier.copies)
 	})
 }
 

@@ -105,7 +105,9 @@ type conflictReader struct {
 
 func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	f = f.holding(at)
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader()}
+	details := f.patches.newReader()
+	details.most = 512 // about 60 MB, and a whole window of 250,000 edits
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: details}
 }
 
 // end is a bracket, or an end of a claim.
@@ -195,31 +197,38 @@ func (s *extent) add(e end, at int) {
 
 // depthBefore counts the claims that are open at the start of a leaf.
 func (r *conflictReader) depthBefore(first *leaf) (depth int) {
+	included := r.patches.log.firstOutside(r.at.vector)
+	// A look at a record is a cache miss. Few are needed, since most patches either have both their ends in one leaf or are born.
+	add := func(c claimant, own int) {
+		if c.is(born) && c.patch().before(included) {
+			depth += own * bit(!r.patches.notes[c.patch()].settled.anyIn(r.at.vector))
+		} else if r.patches.isOpenAt(&r.at, c.patch()) {
+			depth += own
+		}
+	}
 	for l := range r.leaves() {
 		if l == first {
 			break
 		}
+		l.prefetchAnchors()
 		for _, b := range l.brackets {
 			depth += int(b.depth) * bit(b.when.holdsAt(r.at.vector))
 		}
-		// Most patches have both their ends in one leaf, and need no look at their records.
-		own, last := 0, patchID(0)
-		for c := range l.claims.all {
-			if c.patch() != last {
-				depth, own, last = depth+r.depthIfOpen(last, own), 0, c.patch()
+		own, spread := 0, l.claims.spread
+		for i, c := range spread {
+			own += c.depth()
+			if bit(own != 0)&bit(i+1 == len(spread) || spread[i+1].patch() != c.patch()) != 0 {
+				add(c.claimant, own)
+				own = 0
 			}
-			own += bit(c.is(opens)) - bit(c.is(closes))
 		}
-		depth += r.depthIfOpen(last, own)
+		for _, p := range l.claims.piles {
+			for _, c := range p.claimants {
+				add(c, c.depth())
+			}
+		}
 	}
 	return depth
-}
-
-func (r *conflictReader) depthIfOpen(id patchID, depth int) int {
-	if depth != 0 && r.patches.isOpenAt(&r.at, id) {
-		return depth
-	}
-	return 0
 }
 
 // mayAnswerTo spares FindConflict from reading the details of most patches.
@@ -236,6 +245,7 @@ func (r *conflictReader) gather(s *extent) *rivalSet {
 	for _, packed := range s.packed {
 		r.set.addPacked(packed)
 	}
+	slices.SortFunc(s.patches, patchID.compare) // so that each page is read once
 	for _, id := range s.patches {
 		r.set.add(r.patches.rivalAt(&r.at, id, r.details))
 	}

@@ -197,12 +197,15 @@ func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error 
 		}
 		l.claims.piles = make([]pile, readCount())
 		for i := 0; i < len(l.claims.piles) && !p.failed(); i++ {
-			pile := pile{readSlot(counts, startSlot, lastSlot), make([]claimant, readCount()+1)}
-			last = t.first()
-			for k := range pile.claimants {
-				pile.claimants[k] = readClaimant(&last)
+			pile := &l.claims.piles[i]
+			pile.slot, last = readSlot(counts, startSlot, lastSlot), t.first()
+			for range readCount() + 1 {
+				c := readClaimant(&last)
+				if p.failed() {
+					break
+				}
+				pile.add(c, t.record(c.patch()).author)
 			}
-			l.claims.piles[i] = pile
 		}
 		l.brackets = make([]bracket, p[colBrackets].Count())
 		for i := range l.brackets {

@@ -147,6 +147,9 @@ func (w *world) sometimesSettle(s mesh.Site, e *Edit) {
 		c, _ := conflicts[w.IntN(len(conflicts))].describe(e.Base)
 		e.Settles, e.Pins = &Settlement{c.ID, c.From, c.To}, nil
 		e.Patches = []Patch{{c.From, c.To - c.From, "settled"[:w.IntN(3)]}}
+		if c.To-c.From > 1 && w.IntN(2) == 0 {
+			e.Patches = []Patch{{c.From, 1, "x"}, {c.From + 1, c.To - c.From - 1, "y"}}
+		}
 	}
 }
 

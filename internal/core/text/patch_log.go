@@ -105,10 +105,11 @@ func (l *patchLog) weight() int {
 type patchLogReader struct {
 	table *patchTable
 	pages map[patchID][]rival // by each page's first patch
+	most  int                 // pages, or 0 for any number
 }
 
 func (t *patchTable) newReader() *patchLogReader {
-	return &patchLogReader{t, map[patchID][]rival{}}
+	return &patchLogReader{table: t, pages: map[patchID][]rival{}}
 }
 
 // get returns a patch's details. Their strings lie in the page, so whoever keeps them must copy them.
@@ -118,6 +119,9 @@ func (r *patchLogReader) get(id patchID) rival {
 	page := log.page(i)
 	k := id.compare(page.first)
 	if k >= len(r.pages[page.first]) {
+		if len(r.pages) == r.most {
+			clear(r.pages)
+		}
 		if i < len(log.full) {
 			r.pages[page.first] = decompressPage(page)
 		} else {

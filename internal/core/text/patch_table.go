@@ -31,9 +31,10 @@ type patchRecord struct {
 	rivals dots   // by site, the first edit that it conflicts with
 }
 
-// settlingAuthor stands for the author of a patch that settles a conflict. It is nobody else's.
+// settlingAuthor stands for the author of an edit that settles a conflict, given its first patch's idLow. It is nobody else's.
 func settlingAuthor(idLow uint32) uint32 { return idLow }
 
+// isSettling is true of such an edit's first patch.
 func (r patchRecord) isSettling() bool { return r.author == settlingAuthor(r.idLow) }
 
 var noDots = dots{never, never, never}

@@ -1,0 +1,121 @@
+package text
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// rivalry is a document with one sentence, which several authors edit at one site.
+type rivalry struct{ *Doc }
+
+var firstVersion = mesh.Vector{1}
+
+func newRivalry(sentence string) rivalry {
+	d := New()
+	write(d, Patch{Insert: sentence})
+	return rivalry{d}
+}
+
+func (r rivalry) edit(author string, base mesh.Vector, p Patch, settles *Settlement) {
+	n := r.Version().Sum()
+	r.Apply(&Edit{Base: base, Seen: r.Version(), Key: n, ID: fmt.Sprint(author, ":", n), Author: Author{Name: author}, Patches: []Patch{p}, Settles: settles})
+}
+
+func (r *rivalry) purgeAndRestart() {
+	r.Settle(r.Version())
+	tidyAll(r.Doc)
+	r.Doc = must(Decode(r.Freeze().Encode()))
+}
+
+func (r rivalry) conflicts() []Conflict { return slices.Collect(r.Freeze().Conflicts(r.Version(), 0)) }
+
+func (r rivalry) want(t *testing.T, want string) {
+	t.Helper()
+	var got []string
+	for _, c := range r.conflicts() {
+		got = append(got, fmt.Sprintf("%q was %q %v", r.Slice(r.Version(), c.From, c.To), c.Original, c.Rivals))
+	}
+	if strings.Join(got, "; ") != want {
+		t.Errorf("the conflicts are %s\nwant %s", strings.Join(got, "; "), want)
+	}
+}
+
+func TestWhichPatchesConflict(t *testing.T) {
+	for _, c := range []struct {
+		ann, bob Patch
+		want     string
+	}{
+		{Patch{7, 2, "60"}, Patch{7, 2, "45"}, `"6045" was "30" [{ann:1 ann 60} {bob:2 bob 45}]`},
+		{Patch{7, 0, "a "}, Patch{7, 0, "b "}, `"a b " was "" [{ann:1 ann a } {bob:2 bob b }]`},
+		{Patch{7, 7, ""}, Patch{10, 0, "working "}, `"working " was "30 days" [{ann:1 ann } {bob:2 bob working }]`},
+		{Patch{7, 3, ""}, Patch{9, 5, ""}, `"" was "30 days" [{ann:1 ann } {bob:2 bob }]`},
+		{Patch{7, 2, "60"}, Patch{9, 5, "h"}, `"60h" was "30 days" [{ann:1 ann 60} {bob:2 bob h}]`},
+		{Patch{7, 2, "60"}, Patch{10, 4, "weeks"}, ``},
+	} {
+		r := newRivalry("within 30 days.")
+		r.edit("ann", firstVersion, c.ann, nil)
+		r.edit("bob", firstVersion, c.bob, nil)
+		r.want(t, c.want)
+		r.purgeAndRestart()
+		r.want(t, c.want)
+	}
+}
+
+func TestARivalThatTheSettlerHadNotSeenOpensTheConflictAgain(t *testing.T) {
+	r := newRivalry("within 30 days.")
+	r.edit("ann", firstVersion, Patch{7, 2, "60"}, nil)
+	r.edit("bob", firstVersion, Patch{7, 2, "45"}, nil)
+	c, listedAt := r.conflicts()[0], r.Version()
+	r.edit("cat", listedAt, Patch{c.From, c.To - c.From, "50"}, &Settlement{c.ID, c.From, c.To})
+	r.want(t, "")
+	if !r.SettledSince(listedAt, c.From, c.To) {
+		t.Error("a second settler would not be refused")
+	}
+	r.edit("cat", firstVersion, Patch{7, 7, "a year"}, nil)
+	r.purgeAndRestart()
+	r.want(t, `"50a year" was "30 days … 6045" [{cat:3 cat 50} {cat:4 cat a year}]`)
+	if r.conflicts()[0].ID != c.ID {
+		t.Error("it has another ID")
+	}
+}
+
+func TestConflictsThatComeToTouchAnswerToBothIDs(t *testing.T) {
+	r := newRivalry("a b")
+	for _, author := range []string{"ann", "bob"} {
+		r.edit(author, firstVersion, Patch{0, 1, "x"}, nil)
+		r.edit(author, firstVersion, Patch{2, 1, "y"}, nil)
+	}
+	apart := r.conflicts()
+	r.edit("cat", r.Version(), Patch{2, 1, ""}, nil)
+	r.purgeAndRestart()
+	for _, c := range apart {
+		if joined, _ := r.Freeze().FindConflict(r.Version(), c.ID); len(apart) != 2 || joined.To != 4 || len(joined.Rivals) != 4 {
+			t.Errorf("%+v has become %+v", c, joined)
+		}
+	}
+}
+
+func TestAConflictStopsGrowingHoweverManyRivalsItHas(t *testing.T) {
+	r := newRivalry(strings.Repeat("word ", 100))
+	var sizes []int
+	for range 40 {
+		base := r.Version()
+		for i := range 100 {
+			r.edit(fmt.Sprint("agent", i), base, Patch{5 * i, 5, fmt.Sprintf("%04d ", r.Version().Sum())}, nil)
+		}
+		words := r.Slice(base, 0, 500)
+		r.purgeAndRestart()
+		c := r.conflicts()
+		if len(c) != 1 || len(c[0].Rivals) != maxRivals || len(sizes) < maxBases && !strings.Contains(c[0].Original, words) {
+			t.Fatalf("after %d rounds the conflicts are %+v", len(sizes), c)
+		}
+		sizes = append(sizes, r.Weight())
+	}
+	if sizes[39] > sizes[20]*11/10 {
+		t.Errorf("the document's weight went %v", sizes)
+	}
+}
