@@ -43,7 +43,8 @@ func (s *pagedArray[T]) copyPage(n, size int, g *generations) {
 		s.pages, s.owner = slices.Clone(s.pages), g.now
 	}
 	items := make([]T, size)
-	copy(items, s.pages[n].items)
+	used := min(size, s.count-n*arrayPageSize) // The array that this one was frozen from may be writing the rest.
+	copy(items, s.pages[n].items[:used])
 	s.pages[n] = arrayPage[T]{items, g.now}
 }
 
