@@ -211,7 +211,7 @@ var mutants = []mutant{
 	one("bug-fenced-by-a-failed-view-change", "core/view/proposal.go", "round = max(round, theirs+1)", ""),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 
-	one("conflict-tells-one-side", "core/text/claim_apply.go", "\t\tm.patches.noteRival(rival, m.dot, &m.generations)\n", ""),
+	one("conflict-tells-one-side", "core/text/claim_apply.go", "if !rival.is(born) {", "if false {"),
 	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots || ", "if true || "),
 	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author == own.author || ", "case "),
 

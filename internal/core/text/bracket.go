@@ -39,7 +39,7 @@ func compareBrackets(a, b bracket) int {
 	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(b.depth, a.depth))
 }
 
-// folder is the state that one sweep needs for turning claims into brackets. It can be made anew at any step.
+// folder is the state that one sweep needs for turning claims into brackets.
 type folder struct {
 	end     patchID // no patch from here on has settled
 	depth   int32   // the sum of the lasting brackets in the leaves that have been swept
@@ -73,18 +73,24 @@ func (b bracket) needsFolding(target mesh.Vector) bool {
 	return b.when.lastsFrom(target) || b.when.settled.anyIn(target)
 }
 
+// These take about as long as so many segments.
+const workPerBracket, workPerPage = 16, 2000
+
 // settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
 func (p *purge) settleClaims(a address) (work int) {
-	l, f, target := p.leafAt(a), p.sweep.folder, p.sweep.target
+	l, f, target := p.leafAt(a), p.folder, p.sweep.target
 	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.needsFolding(target) }) {
 		f.pass(l, target)
 		return 0
 	}
-	own := p.ownAnchors(a)
+	own, pages := p.ownAnchors(a), len(f.details.pages)
 	own.brackets = slices.DeleteFunc(own.brackets, func(b bracket) bool { return b.when != nil && b.when.settled.anyIn(target) })
+	last, notes := f.end, patchNotes{}
 	own.claims.remove(f.end, func(c claim) bool {
 		work += 2
-		notes := p.patches.notesOf(c.patch())
+		if c.patch() != last {
+			last, notes = c.patch(), p.patches.notesOf(c.patch())
+		}
 		// Until all its copies have settled, a patch ranks differently in different versions.
 		if slices.ContainsFunc(notes.copies[:], func(d dot) bool { return d != never && !p.target.has(d) }) {
 			return false
@@ -94,7 +100,7 @@ func (p *purge) settleClaims(a address) (work int) {
 		}
 		return true
 	})
-	work += 16 * len(own.brackets)
+	work += workPerBracket*len(own.brackets) + workPerPage*(len(f.details.pages)-pages)
 	var carried string
 	own.brackets, carried = f.fold(own.brackets, target)
 	if next := p.following(a); carried != "" && next.block < len(p.blocks) {
@@ -120,7 +126,7 @@ func (p *purge) appendBrackets(brackets []bracket, c claim, settled firsts) []br
 		}
 	}
 	if c.is(opens) {
-		f := p.sweep.folder
+		f := p.folder
 		f.set.reset()
 		f.set.add(p.patches.rivalAt(&p.target, c.patch(), f.details))
 		brackets = append(brackets, bracket{c.from, 1, when, f.set.pack(&f.room)})

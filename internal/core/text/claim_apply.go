@@ -9,11 +9,16 @@ import (
 // meeting is what one patch finds where it lies. Its slices are reused from patch to patch.
 type meeting struct {
 	runs    []run
-	deleted []byte    // up to maxQuoted
-	rivals  []patchID // enough to tell which versions have a conflict; see meet
-	copies  []patchID // of the patch itself
+	deleted []byte     // up to maxQuoted
+	rivals  []metRival // enough to tell which versions have a conflict; see meet
+	copies  []patchID  // of the patch itself
 	isBorn  bool
 	isKnown bool // the patch's site had seen one of those copies
+}
+
+type metRival struct {
+	claimant
+	dot dot
 }
 
 func (x *meeting) reset() meeting {
@@ -162,7 +167,7 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(s.oldest); i-- {
 		c := l.spread[i]
 		if bit(c.from <= to)&bit(c.to >= from) != 0 && !s.canPass(c.claimant) && c.meets(runs, s.isSolid) {
-			s.judge(c.patch())
+			s.judge(c.claimant)
 		}
 	}
 	for _, p := range l.piles {
@@ -176,14 +181,14 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 			if c.patch().before(s.oldest) || s.canPass(c) {
 				break
 			}
-			s.judge(c.patch())
+			s.judge(c)
 		}
 	}
 }
 
 // judge notes another patch that this one meets, if it is a rival or a copy.
-func (s *claimSearch) judge(id patchID) {
-	m, x, own := s.merge, s.found, s.own
+func (s *claimSearch) judge(c claimant) {
+	m, x, own, id := s.merge, s.found, s.own, c.patch()
 	other := m.patches.record(id)
 	isCopy := other.author == own.author && other.idLow == own.idLow
 	switch {
@@ -194,8 +199,8 @@ func (s *claimSearch) judge(id patchID) {
 			x.copies = append(x.copies, id)
 		}
 	case other.author == own.author || m.base.hasAny(m.patches.copiesOf(id)):
-	case len(x.rivals) == 0 || x.rivals[len(x.rivals)-1] != id:
-		x.rivals = append(x.rivals, id)
+	case len(x.rivals) == 0 || x.rivals[len(x.rivals)-1].patch() != id:
+		x.rivals = append(x.rivals, metRival{c, other.dot})
 		x.isBorn = x.isBorn || m.seen.has(other.dot)
 	}
 }
@@ -212,22 +217,24 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), &m.generations)
 	}
 	for _, rival := range x.rivals {
-		m.patches.noteRival(id, m.patches.record(rival).dot, &m.generations)
-		m.patches.noteRival(rival, m.dot, &m.generations)
+		m.patches.noteRival(id, rival.dot, &m.generations)
+		if !rival.is(born) {
+			m.patches.noteRival(rival.patch(), m.dot, &m.generations)
+		}
 	}
 	m.change.Overlap = m.change.Overlap || len(x.rivals) > 0 && len(x.copies) == 0
 }
 
 // withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
-func (m *merge) withoutSuccessors(patches, copies []patchID) []patchID {
+func (m *merge) withoutSuccessors(rivals []metRival, copies []patchID) []metRival {
 	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader()
 	details.most = 16
-	slices.SortFunc(patches, patchID.compare)
-	return slices.DeleteFunc(patches, func(id patchID) bool {
-		if id.before(earlier.first) {
+	slices.SortFunc(rivals, func(a, b metRival) int { return a.patch().compare(b.patch()) })
+	return slices.DeleteFunc(rivals, func(r metRival) bool {
+		if r.patch().before(earlier.first) {
 			return false
 		}
-		base := versionSetOf(details.get(id).base)
+		base := versionSetOf(details.get(r.patch()).base)
 		return base.hasAny(earlier.copies)
 	})
 }

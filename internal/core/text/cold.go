@@ -105,7 +105,7 @@ func (d *Doc) restoreVersions() {
 		return
 	}
 	*d = *a.restore(d.version, d.limits)
-	d.whole, d.part, d.sweep.folder = layout{}, layout{}, nil
+	d.whole, d.part, d.sweep.purge = layout{}, layout{}, nil
 	d.coldHistory = a
 }
 

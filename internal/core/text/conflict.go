@@ -327,7 +327,7 @@ func (d *Doc) SettledSince(base mesh.Vector, from, to int) bool {
 // settleConflict closes the patches that the edit's base lists in its conflict.
 func (m *merge) settleConflict() {
 	site := m.edit.Site
-	m.sweep.folder = nil // Its depth counts brackets that no longer last.
+	m.sweep.purge = nil // Its folder's depth counts brackets that no longer last.
 	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {

@@ -47,7 +47,7 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.metadata, sweep: d.sweep, measured: at, length: lengths.length}
 	f.lease, f.limits, f.weight = d.generations.lease(), d.limits, d.weight.total()
-	f.summarized, f.sweep.folder = d.weight.summarized, nil
+	f.summarized, f.sweep.purge = d.weight.summarized, nil
 	if d.coldHistory != nil {
 		a := *d.coldHistory
 		f.coldHistory, f.restored = &a, sync.OnceValue(f.restore)

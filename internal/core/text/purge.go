@@ -1,6 +1,6 @@
 package text
 
-// purge is the state of one call of Tidy.
+// purge is what the steps of a sweep work with. It can be made anew at any step.
 //
 // A sweep changes about one segment in twenty. So it first sorts a leaf's segments into
 // lists, with no branch to mispredict, and then works only on those that it must.
@@ -8,6 +8,7 @@ type purge struct {
 	*Doc
 	done, target versionSet
 	reach        versionSet // of target
+	folder       *folder
 
 	names []dot      // of the settled segments, with those on either side of the leaf
 	heads []openHead // the heads that stay
@@ -21,8 +22,7 @@ type openHead struct {
 }
 
 func (d *Doc) newPurge() *purge {
-	d.generations.reclaim()
-	p := &purge{Doc: d, done: versionSetOf(d.sweep.done), target: versionSetOf(d.sweep.target)}
+	p := &purge{Doc: d, folder: d.newFolder(), done: versionSetOf(d.sweep.done), target: versionSetOf(d.sweep.target)}
 	p.reach = d.reach(&p.target)
 	return p
 }

@@ -9,10 +9,10 @@ type sweep struct {
 	done     mesh.Vector
 	target   mesh.Vector
 	next     address
-	behind   dot     // what the leaves from next on call the last settled segment before them
-	ahead    dot     // the same for the first one after them, or never if that is not known
-	repacks  bool    // it moves every leaf and page in memory
-	folder   *folder // nil until a step needs it
+	behind   dot    // what the leaves from next on call the last settled segment before them
+	ahead    dot    // the same for the first one after them, or never if that is not known
+	repacks  bool   // it moves every leaf and page in memory
+	purge    *purge // nil until a step needs it
 }
 
 const longWindow = 1 << 20
@@ -50,10 +50,11 @@ func (d *Doc) sweepStep() (more bool) {
 		s.target, s.behind, s.ahead = d.watermark, near, never
 		s.repacks = d.hasShrunk()
 	}
-	if s.folder == nil {
-		s.folder = d.newFolder()
+	if s.purge == nil {
+		s.purge = d.newPurge()
 	}
-	p := d.newPurge()
+	d.generations.reclaim()
+	p := s.purge
 	for work := 0; work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
