@@ -49,7 +49,7 @@ A trap: an insert goes by the dot of the copy that arrived first, and a base may
 - **Keys stay 64 bits**, though they are a quarter of a snapshot and do not compress. Equal keys at one spot mean "the same edit", so a collision loses an insert.
   48 bits would save 0.5 MB, and lose one in about 150,000 crowds of 60,000.
 - **An overlap** is an edit that inserts, and deletes a character that a concurrent edit also deleted. Marking only the later arrival would differ between sites, so both are marked, and as whole edits.
-  A mark lapses when the horizon passes its edit. So marks, unlike text, can differ between two reads of one version.
+  A mark lapses when the horizon passes its edit. So marks, unlike text, can differ between two reads of one version. [Conflicts that last](conflicts.md) have since replaced them.
 - **Copies of a request must have one author.** A site keeps the author of the copy that it applied first.
 
 ## How we know
