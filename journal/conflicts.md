@@ -73,4 +73,4 @@ about 20 of the 46 MB and the time for compressing would go. The history could n
 It found one bug: a sweep missed the patches of an edit that spanned two pages of the log. `TestBatchesAgreeWithApply` does the same for parallel merging.
 
 The simulator's `TestConflictsAreListedUnderFaults` knows only which characters each edit saw. It requires every two inserts that met unseen to lie in one conflict, every listed rival to have a cause, and one list for each version.
-`make mutants` plants three bugs: telling only the later patch, letting conflicts lapse, and counting one author's edits. Seed 1 or 2 caught each. The simulator settles no conflicts.
+`make mutants` plants three bugs: telling only the later patch, letting conflicts lapse, and counting one author's edits. Seed 1 catches each. The simulator settles no conflicts.

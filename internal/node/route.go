@@ -51,7 +51,7 @@ var (
 	methodComment     = method[Comment, Ack]{73, (*Node).commentHere}
 	methodResolve     = method[Resolution, Ack]{74, (*Node).resolveHere}
 	methodComments    = method[ReviewListing, Comments]{75, (*Node).commentsHere}
-	methodConflicts   = method[ReviewListing, Conflicts]{90, (*Node).conflictsHere}
+	methodConflicts   = method[ReviewListing, Conflicts]{79, (*Node).conflictsHere}
 	methodReserve     = method[Reservation, Hold]{20, (*Node).reserveHere}
 	methodUsage       = method[usageOf, pool.Usage]{21, (*Node).usageHere}
 	methodHolds       = method[holdListing, holdsFound]{22, (*Node).holdsHere}
