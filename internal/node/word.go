@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -104,9 +106,20 @@ func (n *Node) withReading(ctx context.Context, q Choice, work func(context.Cont
 	endTurn, err := n.heavyWork.take(ctx, q.Caller)
 	defer endTurn()
 	if err == nil {
-		err = work(ctx, a.Reading)
+		err = contained(q.Doc, func() error { return work(ctx, a.Reading) })
 	}
 	return n.describeReading(&a), inTime(err)
+}
+
+// contained keeps one document's unsound structure from ending the node. Nothing else would, if a neighbour forwarded the request.
+func contained(doc string, work func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("cannot read a document's structure", "doc", doc, "cause", cause, "stack", string(debug.Stack()))
+			err = problem.New(problem.Internal, "this node cannot read the document's structure, and has logged why: its plain text can still be read")
+		}
+	}()
+	return work()
 }
 
 func (n *Node) describeReading(a *loop.Answer) Text {
