@@ -12,11 +12,12 @@ test: lint
 	$(MAKE) -j2 --output-sync test-browser test-clustered
 
 test-race:
-	go test -race $(filter-out $(CLUSTERED),$(shell go list ./...))
+	go test -race $(filter-out $(CLUSTERED) %/docx %/structure,$(shell go list ./...))
 	go test -tags faults -run Faults ./internal/node/store
 
 # These loads and random faults are too slow under the race detector, which runs fewer of them.
 test-random:
+	go test ./internal/core/structure ./internal/front/docx # one goroutine each, so the detector has nothing to find
 	go test ./internal/core/pool ./internal/check/sim ./internal/check/model
 	go test ./internal/core/text -run "Model|Forgery" -seeds 160
 
