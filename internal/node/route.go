@@ -33,6 +33,8 @@ var (
 	methodNewest      = method[newest, mark]{5, (*Node).newestHere}
 	methodBridge      = method[bridge, event]{6, (*Node).bridgeHere}
 	methodList        = method[listing, []string]{7, (*Node).listHere}
+	methodSummaries   = method[[]string, []Summary]{90, (*Node).summariesHere}
+	methodSetTitle    = method[Titling, Ack]{91, (*Node).setTitleHere}
 	methodPool        = method[poolRequest, struct{}]{8, (*Node).poolHere}
 	methodTotals      = method[dayOf, []share]{9, (*Node).totalsHere}
 	methodLedger      = method[dayOf, uint64]{10, (*Node).ledgerHere}
@@ -76,7 +78,7 @@ type servable interface {
 }
 
 var methods = []servable{
-	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList,
+	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList, methodSummaries, methodSetTitle,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodCallStep, methodSetBudget, methodBudget,

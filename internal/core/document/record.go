@@ -82,6 +82,8 @@ type record struct {
 	forks   forks
 	// legalHold has, for each site, the number of its entry that placed a hold which is still in force, or 0.
 	legalHold mesh.Vector
+	titles    titles
+	changedMS int64 // the latest time of any edit
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
 	weight   int  // bytes of memory that the text takes, as last measured plus what later edits may add
@@ -150,6 +152,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 	m := &pb.Document{
 		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
+		Titles: mapped(r.titles, title.proto), ChangedUnixMilliseconds: r.changedMS,
 	}
 	r.window.writeTo(m, s, now)
 	if r.OnLegalHold() {
@@ -167,6 +170,7 @@ func recordFrom(m *pb.Document, s session) record {
 		forks: mapped(m.GetForks(), forkFrom), manifest: ManifestFrom(m.GetManifest()), weight: int(m.GetWeight()),
 	}
 	r.legalHold = pb.Vector(m.GetLegalHold())
+	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text}
 	}

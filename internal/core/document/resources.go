@@ -52,7 +52,7 @@ func (r *Resources) Shares() (texts, records, jobs *capacity.Share) {
 }
 
 // recordBytes is about what a document takes in memory without its text.
-const recordBytes = 768
+const recordBytes = 768 + MaxTitle
 
 // jobShare is what a job that needs so many bytes is counted as. Small ones never wait, and the largest leaves room for others.
 func (r *Resources) jobShare(bytes int) int {

@@ -235,6 +235,7 @@ func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	d.unsaved[len(d.unsaved)-1].add(e)
 	d.forks.enter(at.Timeline(), d.version)
 	d.version[e.Site]++
+	d.summarise(e)
 	d.weight += size.Weight()
 	d.manifest.Replay += size.worstTime()
 	s.noteCandidate(d, at)

@@ -10,12 +10,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -242,9 +241,13 @@ type Document struct {
 	Session            uint64 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
 	SessionNanoseconds int64  `protobuf:"varint,11,opt,name=session_nanoseconds,json=sessionNanoseconds,proto3" json:"session_nanoseconds,omitempty"`
 	// For each site, the number of its entry that placed a legal hold which is still in force, or 0.
-	LegalHold     []uint64 `protobuf:"varint,20,rep,packed,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LegalHold []uint64 `protobuf:"varint,20,rep,packed,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	// Those that no other has replaced, sorted by site.
+	Titles []*Document_Title `protobuf:"bytes,30,rep,name=titles,proto3" json:"titles,omitempty"`
+	// The latest time of any edit.
+	ChangedUnixMilliseconds int64 `protobuf:"varint,31,opt,name=changed_unix_milliseconds,json=changedUnixMilliseconds,proto3" json:"changed_unix_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -359,6 +362,20 @@ func (x *Document) GetLegalHold() []uint64 {
 		return x.LegalHold
 	}
 	return nil
+}
+
+func (x *Document) GetTitles() []*Document_Title {
+	if x != nil {
+		return x.Titles
+	}
+	return nil
+}
+
+func (x *Document) GetChangedUnixMilliseconds() int64 {
+	if x != nil {
+		return x.ChangedUnixMilliseconds
+	}
+	return 0
 }
 
 // Tombstone is all that is left of an erased document.
@@ -1774,6 +1791,67 @@ func (x *Document_Gap) GetText() bool {
 	return false
 }
 
+type Document_Title struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Of its edit, among that site's edits of the document.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Text          []byte `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document_Title) Reset() {
+	*x = Document_Title{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document_Title) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document_Title) ProtoMessage() {}
+
+func (x *Document_Title) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document_Title.ProtoReflect.Descriptor instead.
+func (*Document_Title) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 4}
+}
+
+func (x *Document_Title) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Document_Title) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Document_Title) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1784,7 +1862,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1874,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1908,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1920,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1960,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1972,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2020,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe4\x05\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\x9c\a\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -1959,7 +2037,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	" \x01(\x06R\asession\x12/\n" +
 	"\x13session_nanoseconds\x18\v \x01(\x03R\x12sessionNanoseconds\x12\x1d\n" +
 	"\n" +
-	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x1a#\n" +
+	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x121\n" +
+	"\x06titles\x18\x1e \x03(\v2\x19.quillmesh.Document.TitleR\x06titles\x12:\n" +
+	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -1971,7 +2051,11 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\bR\x04text\"%\n" +
+	"\x04text\x18\x03 \x01(\bR\x04text\x1aG\n" +
+	"\x05Title\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\fR\x04text\"%\n" +
 	"\tTombstone\x12\x18\n" +
 	"\atouched\x18\x01 \x03(\x04R\atouched\"\xe3\x02\n" +
 	"\n" +
@@ -2079,7 +2163,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2107,10 +2191,11 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document_Candidate)(nil), // 23: quillmesh.Document.Candidate
 	(*Document_Fork)(nil),      // 24: quillmesh.Document.Fork
 	(*Document_Gap)(nil),       // 25: quillmesh.Document.Gap
-	(*Checkpoint_Seen)(nil),    // 26: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 27: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 28: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 29: quillmesh.View
+	(*Document_Title)(nil),     // 26: quillmesh.Document.Title
+	(*Checkpoint_Seen)(nil),    // 27: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 28: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 29: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 30: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
@@ -2122,28 +2207,29 @@ var file_internal_core_pb_state_proto_depIdxs = []int32{
 	24, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
 	25, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	26, // 9: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	6,  // 10: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	27, // 11: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 12: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	4,  // 13: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	29, // 14: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	7,  // 15: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 16: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	10, // 17: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	10, // 18: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 19: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 20: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	10, // 21: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 22: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	28, // 23: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	19, // 24: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	19, // 25: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
+	27, // 10: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	6,  // 11: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	28, // 12: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 13: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	4,  // 14: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	30, // 15: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	7,  // 16: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 17: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	10, // 18: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	10, // 19: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 20: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 21: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	10, // 22: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 23: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	29, // 24: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	19, // 25: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	19, // 26: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2158,7 +2244,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

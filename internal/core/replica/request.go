@@ -20,6 +20,7 @@ type (
 	Create      = service.Create
 	Read        = service.Read
 	List        = service.List
+	Summaries   = service.Summaries
 	Ledger      = service.Ledger
 	Totals      = service.Totals
 	Holds       = service.Holds

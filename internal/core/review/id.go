@@ -18,6 +18,8 @@ const (
 	AskedToAccept Act = "accept"
 	AskedToReject Act = "reject"
 	Resolved      Act = "resolved"
+	// Titled gives the document a title, and has no subject.
+	Titled Act = "titled"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.
 	Cleared Act = "cleared"
 )

@@ -86,6 +86,12 @@ func (list *List) try(s *Service, c *call) *problem.Error {
 	return s.answer(c, Answer{Docs: names})
 }
 
+func (q *Summaries) try(s *Service, c *call) *problem.Error {
+	summaries, err := s.state.Docs.Summaries(q.Docs)
+	s.config.Fail(err)
+	return s.answer(c, Answer{Summaries: summaries})
+}
+
 func (l *Ledger) try(s *Service, c *call) *problem.Error {
 	charges := s.state.Archive.Ledger(l.Day)
 	if charges == nil {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -9,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *List, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -62,6 +63,9 @@ type List struct {
 	System        bool // include names that hold a '~'
 }
 
+// Summaries asks for the titles and times of those of some documents that this shard has.
+type Summaries struct{ Docs []string }
+
 // Ledger asks for this shard's charges of one day.
 type Ledger struct{ Day pool.Day }
 
@@ -99,14 +103,15 @@ type Answer struct {
 	OnLegalHold bool
 	Verdicts    []review.Act
 
-	Reading *Reading
-	Docs    []string
-	Charges *dedup.Ledger
-	Totals  pool.Totals
-	Hold    *pool.Hold // after a reservation
-	Receipt string     // if that is a debt: what an edit gives as its Hold
-	Holds   *pool.HoldList
-	Budget  *pool.BudgetUse
+	Reading   *Reading
+	Docs      []string
+	Summaries []document.Summary
+	Charges   *dedup.Ledger
+	Totals    pool.Totals
+	Hold      *pool.Hold // after a reservation
+	Receipt   string     // if that is a debt: what an edit gives as its Hold
+	Holds     *pool.HoldList
+	Budget    *pool.BudgetUse
 }
 
 // Reading is a document at one moment. It may be used on any goroutine.

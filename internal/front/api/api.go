@@ -48,6 +48,8 @@ type Node interface {
 	Erase(ctx context.Context, doc string) error
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
+	Summaries(ctx context.Context, docs []string) ([]node.Summary, error)
+	SetTitle(ctx context.Context, t node.Titling) (node.Ack, error)
 
 	ImportWord(ctx context.Context, doc string, author node.Author, file []byte) (node.Imported, error)
 	ExportWord(ctx context.Context, q node.WordExport) (node.WordFile, error)

@@ -229,12 +229,15 @@ type meAnswer struct {
 	Author   string   `json:"author,omitzero" jsonschema:"of the caller's edits"`
 	Groups   []string `json:"groups,omitempty"`
 	MayEdit  *bool    `json:"may_edit,omitzero" jsonschema:"the document in the query"`
+
+	SuggestOnly bool `json:"suggest_only,omitzero" jsonschema:"the credential may suggest and comment, and not change the text"`
 }
 
 func (s *server) me(c *call) error {
 	answer := meAnswer{Role: auth.Administrator, Docs: []string{"*"}}
 	if g := c.who.credential; g != nil {
 		answer = meAnswer{Name: g.Name, Role: g.Role, Docs: g.Docs, Secure: true, RealName: g.RealName, Author: g.Signature(), Groups: g.Groups}
+		answer.SuggestOnly = g.SuggestOnly
 	}
 	if doc := c.query().Get("doc"); doc != "" {
 		answer.MayEdit = new(c.who.permit(toEdit, doc) == nil)

@@ -83,6 +83,8 @@ var endpoints = []endpoint{
 	{"POST /v1/docs/{doc}/suggestions/{id}/reject", "", "", "em"},
 	{"GET /v1/docs/{doc}/conflicts", "", "", "ream"},
 	{"POST /v1/docs/{doc}/conflicts/{id}/settle", "", `{"id":"$ID:6","base":"v1","text":"30"}`, "em"},
+	{"GET /v1/docs/{doc}/title", "", "", "ream"},
+	{"PUT /v1/docs/{doc}/title", "", `{"title":"Lease"}`, "em"},
 	{"GET /v1/docs/{doc}/comments", "", "", "ream"},
 	{"POST /v1/docs/{doc}/comments", "", `{"id":"$ID:5","base":"v1","from":0,"to":1,"text":"Why?"}`, "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},

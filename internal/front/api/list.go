@@ -12,37 +12,67 @@ type listAnswer struct {
 	Next string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
 }
 
-type listed struct {
-	Name string `json:"name"`
-}
+// mostSearched is how many documents one request looks at. A search goes on in its next page.
+const mostSearched = 2000
+
+var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"})
 
 func (s *server) list(c *call) error {
 	q := c.query()
-	limit, after := q.number("limit", 100, 1, 1000), q.Get("after")
+	limit, after, words := q.number("limit", 100, 1, 1000), q.Get("after"), strings.Fields(strings.ToLower(q.Get("q")))
+	if len(words) > 20 {
+		q.refuse("q may have up to 20 words")
+	}
 	if q.err != nil {
 		return q.err
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
+	candidates := limit
+	if len(words) > 0 {
+		candidates = mostSearched
+	}
+	names, more, err := s.visibleDocs(ctx, c.who, after, candidates)
+	if err != nil {
+		return err
+	}
+	summaries, err := s.node.Summaries(ctx, names)
+	if err != nil {
+		return err
+	}
 	var answer listAnswer
-	for _, prefix := range c.who.prefixes() {
+	for _, summary := range summaries {
+		if doc := listedOf(summary); doc.matches(words) {
+			answer.Docs = append(answer.Docs, doc)
+		}
+	}
+	if len(answer.Docs) > limit {
+		answer.Docs, answer.Next = answer.Docs[:limit], answer.Docs[limit-1].Name
+	} else if more {
+		answer.Next = names[len(names)-1]
+	}
+	return c.reply(answer)
+}
+
+// visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.
+func (s *server) visibleDocs(ctx context.Context, who caller, after string, limit int) (names []string, more bool, err error) {
+	for _, prefix := range who.prefixes() {
 		if prefix < after && !strings.HasPrefix(after, prefix) {
 			continue // An earlier page had all of these.
 		}
 		for doc, err := range s.eachDoc(ctx, prefix, after, limit+1) {
 			switch {
 			case err != nil:
-				return err
-			case !c.who.sees(doc):
-			case len(answer.Docs) == limit:
-				answer.Next = answer.Docs[limit-1].Name
-				return c.reply(answer)
+				return nil, false, err
+			case !who.sees(doc):
+			case len(names) == limit:
+				return names, true, nil
 			default:
-				answer.Docs = append(answer.Docs, listed{doc})
+				names = append(names, doc)
 			}
 		}
 	}
-	return c.reply(answer)
+	return names, false, nil
 }
 
 // prefixes begin the names of all the caller's documents. They are sorted, and none begins another.

@@ -33,9 +33,11 @@ type media string
 
 func (s *server) routes() []route {
 	return []route{
-		{"GET /v1/docs", toRead, unaudited, s.list, "listDocuments", "List documents, in pages", listParameters, nil, listAnswer{}},
+		{"GET /v1/docs", toRead, unaudited, s.list, "listDocuments", "List or search documents, in pages", documentsParameters, nil, listAnswer{}},
 		{"PUT /v1/docs/{doc}", toCreate, "create", s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
 		{"GET /v1/docs/{doc}", toRead, opens, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
+		{"GET /v1/docs/{doc}/title", toRead, unaudited, s.title, "title", "Show a document's title, and when it last changed", titleParameters, nil, listed{}},
+		{"PUT /v1/docs/{doc}/title", toImport, "set_title", s.setTitle, "setTitle", "Give a document a title", nil, titleRequest{}, titleAnswer{}},
 		{"POST /v1/docs/{doc}/edits", toEdit, unaudited, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
 		{"POST /v1/edits", toEdit, unaudited, s.editBatch, "editBatch", "Make many edits, each exactly once and each by itself", nil, batchRequest{}, batchAnswer{}},
 		{"GET /v1/docs/{doc}/watch", toWatch, opens, s.watch, "watch", "Follow a document, or a range of it; compressed if the request accepts gzip", watchParameters, nil, media("text/event-stream")},

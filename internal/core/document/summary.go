@@ -1,0 +1,84 @@
+package document
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Summary is what a list shows of a document. It comes from the record, so no text is loaded for it.
+type Summary struct {
+	Name      string
+	Title     string
+	ChangedMS int64 // the latest time of any edit, or 0 if there is none. It is for people to read.
+}
+
+// MaxTitle is in bytes.
+const MaxTitle = 240
+
+const titleKind text.PinKind = 15
+
+// TitlePin gives a document a title. It must be its edit's only pin.
+func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: title} }
+
+// titles holds each title that no other has replaced: at most one from each site, sorted by site.
+// A title replaces those that its edit had seen, so the result does not depend on the order in which edits are applied.
+type titles []title
+
+type title struct {
+	site   mesh.Site
+	number uint64 // of its edit, among that site's edits of the document
+	text   string
+}
+
+// summarise takes note of the edit that the version has just counted.
+func (r *record) summarise(e *Edit) {
+	r.changedMS = max(r.changedMS, e.UnixMS)
+	if len(e.Pins) != 1 || e.Pins[0].Kind != titleKind {
+		return
+	}
+	replaced := func(t title) bool { return t.site == e.Site || t.number <= e.Seen[t.site] }
+	r.titles = append(slices.DeleteFunc(r.titles, replaced), title{e.Site, r.version[e.Site], e.Pins[0].Data})
+	slices.SortFunc(r.titles, func(a, b title) int { return int(a.site) - int(b.site) })
+}
+
+func (t title) proto() *pb.Document_Title {
+	return &pb.Document_Title{Site: uint32(t.site), Number: t.number, Text: []byte(t.text)}
+}
+
+func titleFrom(m *pb.Document_Title) title {
+	return title{mesh.Site(m.GetSite() % uint32(len(mesh.Vector{}))), m.GetNumber(), string(m.GetText())}
+}
+
+// summary shows the first of concurrent titles.
+func (r *record) summary(name string) Summary {
+	summary := Summary{Name: name, ChangedMS: r.changedMS}
+	if len(r.titles) > 0 {
+		summary.Title = r.titles[0].text
+	}
+	return summary
+}
+
+// Summaries leaves out the names that have no document here. It brings no record into memory.
+func (s *Set) Summaries(names []string) (summaries []Summary, err error) {
+	for _, name := range names {
+		if mesh.ShardOf(name) != s.shard {
+			continue
+		}
+		if d := s.byName[name]; d != nil {
+			summaries = append(summaries, d.summary(name))
+			continue
+		}
+		saved, err := s.tables.Record(name)
+		if err != nil {
+			return nil, err
+		}
+		if saved != nil && !s.isBeingErased(name) {
+			r := recordFrom(saved, s.session)
+			summaries = append(summaries, r.summary(name))
+		}
+	}
+	return summaries, nil
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+type listed struct {
+	Name    string    `json:"name"`
+	Title   string    `json:"title,omitzero"`
+	Changed time.Time `json:"changed,omitzero" jsonschema:"the latest time of any edit, suggestion, comment or title"`
+}
+
+func listedOf(summary node.Summary) listed {
+	doc := listed{Name: summary.Name, Title: summary.Title}
+	if summary.ChangedMS != 0 {
+		doc.Changed = time.UnixMilli(summary.ChangedMS).UTC()
+	}
+	return doc
+}
+
+// matches reports whether each of the lower-case words is in the name or the title.
+func (doc listed) matches(words []string) bool {
+	text := doc.Name + " " + strings.ToLower(doc.Title)
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+}
+
+func (s *server) title(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	// A read says whether the document exists, and waits for the version that was asked for.
+	_, err := s.node.Read(ctx, node.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &node.Range{}})
+	if err != nil {
+		return err
+	}
+	summaries, err := s.node.Summaries(ctx, []string{c.doc})
+	if err != nil {
+		return err
+	}
+	if len(summaries) == 0 {
+		return problem.New(problem.NoSuchDocument, "this document has just been erased")
+	}
+	return c.reply(listedOf(summaries[0]))
+}
+
+var titleParameters = []parameter{
+	{"after", "string", "a version that the answer must include"},
+	{"fresh", "boolean", "include every change that has been acknowledged anywhere"},
+}
+
+type titleRequest struct {
+	Title  string `json:"title" jsonschema:"up to 240 bytes; empty for none"`
+	Author string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+type titleAnswer struct {
+	Version string `json:"version"`
+}
+
+func (s *server) setTitle(c *call) error {
+	var request titleRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if len(request.Title) > node.MaxTitle || strings.ContainsFunc(request.Title, unicode.IsControl) {
+		return problem.New(problem.BadRequest, "title must be at most %d bytes, with no control characters", node.MaxTitle)
+	}
+	author, err := c.who.actor(request.Author)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	ack, err := s.node.SetTitle(ctx, node.Titling{Doc: c.doc, Title: request.Title, Author: author})
+	if err != nil {
+		return err
+	}
+	return c.reply(titleAnswer{ack.Version})
+}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/node"
+)
+
+func (n *fakeNode) Summaries(_ context.Context, docs []string) (summaries []node.Summary, _ error) {
+	for _, doc := range docs {
+		summaries = append(summaries, node.Summary{Name: doc})
+	}
+	return summaries, nil
+}
+
+func (n *fakeNode) SetTitle(context.Context, node.Titling) (node.Ack, error) { return node.Ack{}, nil }
+
+func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
+	t.Parallel()
+	s := startSites(t)
+	for _, doc := range []string{"lease", "spa", "spa-2"} {
+		s.race("PUT /v1/docs/"+doc, func(int) string { return "" })
+	}
+	s.race("PUT /v1/docs/spa/title", func(site int) string { return `{"title":"Draft ` + "ABC"[site:site+1] + `"}` })
+	agreed := s[0].want("GET /v1/docs/spa/title?fresh=true", "", 200).body
+	for _, r := range s {
+		if got := r.want("GET /v1/docs/spa/title?fresh=true", "", 200).body; got != agreed || !strings.Contains(got, `"changed":"20`) {
+			t.Fatalf("one site has %s and another %s", agreed, got)
+		}
+	}
+
+	s[2].want("PUT /v1/docs/spa/title", `{"title":"Müller & Søn – SPA (v2)"}`, 200)
+	s[1].shows("GET /v1/docs?q=M%C3%9CLLER+v2", `{"docs":[{"name":"spa","title":"Müller `)
+	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa"}`)
+	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}]}`)
+	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", node.MaxTitle+1)+`"}`, 400)
+	s[0].want("GET /v1/docs/absent/title", "", 404)
+}

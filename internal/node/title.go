@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+)
+
+type Summary = document.Summary
+
+// MaxTitle is in bytes.
+const MaxTitle = document.MaxTitle
+
+// Titling gives a document a title, in the place of any that this site knows of.
+type Titling struct {
+	Doc, Title string
+	Author     Author
+}
+
+// SetTitle is as durable as an edit.
+func (n *Node) SetTitle(ctx context.Context, t Titling) (Ack, error) {
+	return methodSetTitle.on(ctx, n, mesh.ShardOf(t.Doc), t)
+}
+
+func (n *Node) setTitleHere(ctx context.Context, t Titling) (Ack, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(t.Doc), &replica.Read{Doc: t.Doc, Brief: true})
+	if err != nil {
+		return Ack{}, err
+	}
+	a.Reading.Text.Release()
+	return n.editHere(ctx, Edit{
+		Doc: t.Doc, ID: review.UniqueID(review.Titled, "", rand.Uint64()), Author: t.Author, Base: a.Version,
+		Pins: []text.Pin{document.TitlePin(t.Title)},
+	})
+}
+
+// Summaries is sorted by name, and leaves out documents that this site does not have. It loads no text.
+func (n *Node) Summaries(ctx context.Context, docs []string) ([]Summary, error) {
+	hostedBy := func(shards placement.Set) []string {
+		return slices.DeleteFunc(slices.Clone(docs), func(doc string) bool { return !shards.Has(mesh.ShardOf(doc)) })
+	}
+	var all []Summary
+	for _, p := range everywhere(ctx, n, methodSummaries, hostedBy) {
+		if p.err != nil {
+			return nil, p.err
+		}
+		all = append(all, p.answer...)
+	}
+	slices.SortFunc(all, func(a, b Summary) int { return strings.Compare(a.Name, b.Name) })
+	return all, nil
+}
+
+func (n *Node) summariesHere(ctx context.Context, docs []string) ([]Summary, error) {
+	var shards placement.Set
+	for _, doc := range docs {
+		shards = shards.With(mesh.ShardOf(doc))
+	}
+	lists, err := eachHere(n, shards, func(h *loop.Host) ([]Summary, error) {
+		a, err := h.Call(ctx, &replica.Summaries{Docs: docs})
+		return a.Summaries, err
+	})
+	return slices.Concat(lists...), err
+}
