@@ -17,6 +17,7 @@ type Decision struct {
 	Doc, Suggestion string
 	Verdict         review.Act // Accepted or Rejected
 	Reviewer        Author
+	OnlyOwn         bool // the reviewer may only withdraw what they have suggested
 }
 
 // Decided says that the suggestion has that verdict, which Version includes.
@@ -25,6 +26,7 @@ type Decided struct{ Version string }
 var (
 	errNoSuggestion = problem.New(problem.NotFound, "this document has no such suggestion: list them again")
 	errWordsChanged = problem.New(problem.Outdated, "the words of this suggestion have changed since it was made: reject it, or ask its author for another")
+	errNotOwn       = problem.New(problem.Forbidden, "this credential may only suggest, so it may reject only its own suggestions")
 	errUndecided    = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
 )
 
@@ -43,10 +45,11 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 	if d.Verdict == review.Accepted {
 		request.ID = review.UniqueID(review.AskedToAccept, d.Suggestion, rand.Uint64())
 	}
+	var proposer Author
 	request.Base, err = n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
 		s := t.Find(d.Suggestion, review.Everywhere)
 		if s != nil {
-			request.Pins = s.RequestPins(d.Verdict, d.Reviewer)
+			request.Pins, proposer = s.RequestPins(d.Verdict, d.Reviewer), s.Author
 		}
 		return s != nil
 	})
@@ -56,6 +59,9 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 			err = errNoSuggestion
 		}
 		return decided, err
+	}
+	if err == nil && d.OnlyOwn && proposer != d.Reviewer {
+		err = errNotOwn
 	}
 	if err == nil {
 		_, err = n.editHere(ctx, request)

@@ -33,8 +33,8 @@ var (
 	methodNewest      = method[newest, mark]{5, (*Node).newestHere}
 	methodBridge      = method[bridge, event]{6, (*Node).bridgeHere}
 	methodList        = method[listing, []string]{7, (*Node).listHere}
-	methodSummaries   = method[[]string, []Summary]{90, (*Node).summariesHere}
-	methodSetTitle    = method[Titling, Ack]{91, (*Node).setTitleHere}
+	methodSummaries   = method[[]string, []Summary]{120, (*Node).summariesHere}
+	methodSetTitle    = method[Titling, Ack]{121, (*Node).setTitleHere}
 	methodPool        = method[poolRequest, struct{}]{8, (*Node).poolHere}
 	methodTotals      = method[dayOf, []share]{9, (*Node).totalsHere}
 	methodLedger      = method[dayOf, uint64]{10, (*Node).ledgerHere}

@@ -85,7 +85,8 @@ func around(r Range, start, end text.PinKind) [2]text.Pin {
 type Page struct {
 	Within      Range // only those that begin here count
 	Skip, Limit int
-	MaxBytes    int // ends a page early, though never before its first item
+	OnlyOpen    bool // leaves out the suggestions that the deciding site has found outdated
+	MaxBytes    int  // ends a page early, though never before its first item
 
 	More  bool // the list goes on
 	Bytes int  // of the page's items

@@ -147,7 +147,11 @@ func bytesOf(s string, n int) (bytes int) {
 
 // Suggestions lists a page of the undecided suggestions in the order of the text. Unless author is empty, it lists only theirs.
 func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
-	for head := range t.pins(t.at, page.Within.From, page.Within.To, SuggestionKinds) {
+	kinds := SuggestionKinds
+	if page.OnlyOpen {
+		kinds = text.KindsOf(openHead)
+	}
+	for head := range t.pins(t.at, page.Within.From, page.Within.To, kinds) {
 		h := headerOf(head.Data)
 		if h.mode != Settle && (author == "" || h.author == author) && page.takes(head) {
 			list = append(list, decodeSuggestion(head))

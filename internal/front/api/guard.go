@@ -38,6 +38,7 @@ var (
 	toFormat     = right{roles: toEdit.roles, changesText: true}
 	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
 	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
+	toReject     = right{roles: toDecide.roles} // Who may only suggest may reject only their own.
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}
 	toSetBudget  = right{roles: administrators}
 	toRestore    = right{roles: administrators}

@@ -39,9 +39,12 @@ var (
 		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
 		{"limit", "integer", "at most 1,000; 100 if absent"},
 	}
-	suggestionsParameters = slices.Concat(reviewParameters, []parameter{{"author", "string", "only this author's"}})
-	actorParameters       = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
-	watchParameters       = []parameter{
+	suggestionsParameters = slices.Concat(reviewParameters, []parameter{
+		{"author", "string", "only this author's"},
+		{"open", "boolean", "leave out those that the deciding site has found outdated"},
+	})
+	actorParameters = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
+	watchParameters = []parameter{
 		{"since", "string", "the version to start from; without it a reset comes first"},
 		{"from", "integer", "the start of a range to follow, in code points; its events then have from, and their offsets count from there"},
 		{"to", "integer", "the end of that range"},

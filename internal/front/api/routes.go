@@ -54,7 +54,7 @@ func (s *server) routes() []route {
 
 		{"GET /v1/docs/{doc}/suggestions", toRead, opens, s.suggestions, "listSuggestions", "List the undecided suggestions, in pages", suggestionsParameters, nil, suggestionsAnswer{}},
 		{"POST /v1/docs/{doc}/suggestions/{id}/accept", toDecide, unaudited, s.decide(review.Accepted), "accept", "Accept a suggestion, at most once", actorParameters, nil, decisionAnswer{}},
-		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toDecide, unaudited, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, nil, decisionAnswer{}},
+		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toReject, unaudited, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, nil, decisionAnswer{}},
 		{"GET /v1/docs/{doc}/conflicts", toRead, opens, s.conflicts, "listConflicts", "List the conflicts that nobody has settled, in pages", reviewParameters, nil, conflictsAnswer{}},
 		{"POST /v1/docs/{doc}/conflicts/{id}/settle", toDecide, unaudited, s.settle, "settle", "Put a text in the place of a conflict and close it, at most once", nil, settleRequest{}, ackAnswer{}},
 		{"GET /v1/docs/{doc}/comments", toRead, opens, s.comments, "listComments", "List comments with their replies, in pages", reviewParameters, nil, commentsAnswer{}},

@@ -129,7 +129,7 @@ func (c *call) reviewListing() (node.ReviewListing, error) {
 	read := q.read(c.doc)
 	listing := node.ReviewListing{
 		Doc: c.doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(),
-		Limit: q.number("limit", 100, 1, 1000), Range: review.Everywhere, Author: q.Get("author"),
+		Limit: q.number("limit", 100, 1, 1000), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
 	}
 	if read.Range != nil {
 		listing.Range = review.Range(*read.Range)
@@ -187,7 +187,8 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 		}
 		ctx, cancel := c.deadline()
 		defer cancel()
-		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer})
+		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
+		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn})
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
-import { type Call, Link } from "./link";
-import { type Ack, type Edit, isRefusal, type Node, type RangeEvent, type Reading, type Share, type WatchEvent } from "./protocol";
+import { type Call, Link, type Query } from "./link";
+import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, WatchEvent } from "./protocol";
+import { isRefusal } from "./protocol";
+import { type Page, Review } from "./review";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */
@@ -94,6 +96,29 @@ export class Client {
     return this.call(`/v1/docs/${doc}`, { method: "PUT" });
   }
 
+  /** Erases a document for good, with its history. It is for an administrator. */
+  erase(doc: string): Promise<void> {
+    return this.call(`/v1/docs/${doc}`, { method: "DELETE" });
+  }
+
+  /** The documents, by name: all, or those whose name or title has all the words of `search`. */
+  documents(search?: string): AsyncGenerator<Listed> {
+    return this.items("/v1/docs", "docs", { q: search });
+  }
+
+  describe(doc: string, after?: string): Promise<Listed> {
+    return this.call(`/v1/docs/${doc}/title`, { query: { after } });
+  }
+
+  setTitle(doc: string, title: string, author?: string): Promise<{ version: string }> {
+    return this.call(`/v1/docs/${doc}/title`, { method: "PUT", body: { title, author } });
+  }
+
+  /** A document's suggestions, conflicts, comments and history. Without security, `author` says who acts. */
+  review(doc: string, author?: string): Review {
+    return new Review(this, doc, author);
+  }
+
   share(doc: string, share: Share): Promise<void> {
     return this.call(`/v1/docs/${doc}/shares/${share.id}`, { method: "PUT", body: share });
   }
@@ -106,15 +131,22 @@ export class Client {
     return this.listAll(`/v1/docs/${doc}/shares`, "shares");
   }
 
-  /** Fetches every page of a list, whose items are under `key`. */
+  /** The pages of a list whose items are under `key`. Each is fetched when it is wanted. */
+  async *pages<T>(path: string, key: string, query: Query = {}, signal?: AbortSignal): AsyncGenerator<Page<T>> {
+    for (let asked: Query | undefined = { limit: 1000, ...query }; asked;) {
+      const page: Omit<Page<T>, "items"> & Record<string, unknown> = await this.call(path, { query: asked }, signal);
+      yield { version: page.version, next: page.next, items: (page[key] ?? []) as T[] };
+      asked = page.next ? { ...asked, after: page.next, fresh: undefined } : undefined;
+    }
+  }
+
+  async *items<T>(path: string, key: string, query?: Query, signal?: AbortSignal): AsyncGenerator<T> {
+    for await (const page of this.pages<T>(path, key, query, signal)) yield* page.items;
+  }
+
   async listAll<T>(path: string, key: string): Promise<T[]> {
     const all: T[] = [];
-    let after: string | undefined;
-    do {
-      const page = await this.call<{ next?: string; [key: string]: unknown }>(path, { query: { after, limit: 1000 } });
-      all.push(...((page[key] ?? []) as T[]));
-      after = page.next;
-    } while (after);
+    for await (const item of this.items<T>(path, key)) all.push(item);
     return all;
   }
 
@@ -128,17 +160,48 @@ export class Client {
     return this.persist((link) => link.file(`/v1/docs/${doc}/docx`, { query }), signal);
   }
 
+  /** Begins later IDs with another name, as after signing in. */
+  writeAs(name: string): void {
+    [this.writer, this.count] = [newWriter(name), 0];
+  }
+
+  /** An ID that no edit, suggestion or comment has had. */
+  nextID(): string {
+    return `${this.writer}:${++this.count}`;
+  }
+
   /**
    * Makes an edit under the next ID. It is applied and charged once, however often it has to be sent.
    * Edits that are made together share requests.
    */
   async edit(doc: string, edit: Omit<Edit, "id">, signal?: AbortSignal): Promise<Ack> {
-    const numbered = { ...edit, id: `${this.writer}:${++this.count}` };
+    const numbered = { ...edit, id: this.nextID() };
     const ack = await this.persist(() => this.batcher.send(doc, numbered), signal);
-    // A list that is too long means "read afresh", which covers any versions left out of it.
-    const known = this.written.get(doc) ?? [];
-    this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((version) => version !== edit.base), ack.version]);
+    this.noteWritten(doc, ack.version, edit.base);
     return ack;
+  }
+
+  replace(doc: string, replacement: Omit<Replacement, "id">, signal?: AbortSignal): Promise<Ack> {
+    return this.write(doc, "replace", { body: { ...replacement, id: this.nextID() } }, signal);
+  }
+
+  /** Posts to a route of a document that makes a new version, which this client's reads will then include. */
+  async write<T extends { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
+    const answer = await this.call<T>(`/v1/docs/${doc}/${route}`, { method: "POST", ...call }, signal);
+    this.noteWritten(doc, answer.version);
+    return answer;
+  }
+
+  /** The query for a list that includes all that this client has written to a document. */
+  afterOwnWrites(doc: string): Query {
+    const written = this.written.get(doc) ?? [];
+    return written.length > 1 ? { fresh: true } : { after: written[0] };
+  }
+
+  /** A list that is too long means "read afresh", which covers any versions left out of it. */
+  private noteWritten(doc: string, version: string, base?: string): void {
+    const known = this.written.get(doc) ?? [];
+    this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((other) => other !== base), version]);
   }
 
   async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {

@@ -1,6 +1,7 @@
 // The TypeScript client's public names. Client is enough for a program; Session and Sync keep a live view for a person.
 export { Client, newWriter, type RangeOptions } from "./client";
 export * from "./protocol";
+export * from "./review";
 export { type Host, Session } from "./session";
 export type { SetAside } from "../sync/set-aside";
 export { type Draft, Sync } from "../sync/sync";

@@ -6,6 +6,9 @@ export interface Patch {
   insert?: string;
 }
 
+/** How an edit meets the changes that its author has not seen: see docs/review.md. */
+export type Mode = "merge" | "suggest" | "if_unchanged";
+
 export interface Edit {
   id: string;
   base: string;
@@ -13,12 +16,26 @@ export interface Edit {
   tokens?: number;
   reservation?: string;
   author?: string;
+  mode?: Mode;
+  reason?: string;
+}
+
+/** An edit by quotation. `old` must occur once in the text at `base`, or once between `from` and `to`. */
+export interface Replacement extends Omit<Edit, "patches"> {
+  old: string;
+  new: string;
+  from?: number;
+  to?: number;
 }
 
 export interface Ack {
   id: string;
   version: string;
   duplicate: boolean;
+  /** Only `applied` has changed the text. The others mean that a suggestion was recorded. */
+  state: "applied" | "pending" | "outdated" | "rejected";
+  /** What stands in the place of an outdated edit's words, at `version`. */
+  current?: { from: number; to: number; text: string };
   overlap?: boolean;
   tokens?: number;
   day?: string;
@@ -40,10 +57,24 @@ export interface Reading extends Snapshot, Status {
   site: string;
 }
 
+export interface WatchedEdit {
+  id?: string;
+  /** In the place of `id`, the suggestion or comment that an edit without patches is about. */
+  subject?: string;
+  act?: string;
+  patches: Patch[] | null;
+  /** What else it changed. */
+  structure?: boolean;
+  suggestions?: boolean;
+  comments?: boolean;
+}
+
+/** Whether it is the sum of any number of edits, of which nothing more is known. */
+export const isCatchUp = ({ id, subject, act }: WatchedEdit) => !id && !subject && !act;
+
 export interface ChangeEvent {
   version: string;
-  /** An edit without an ID is a catch-up: the sum of any number of edits. */
-  edits: { id?: string; patches: Patch[] | null; structure?: boolean }[];
+  edits: WatchedEdit[];
 }
 
 export interface CatchUpRequest {
@@ -113,6 +144,14 @@ export interface Me {
   author?: string;
   /** Given if the request named a `doc`. */
   may_edit?: boolean;
+  suggest_only?: boolean;
+}
+
+/** A line of the list of documents. */
+export interface Listed {
+  name: string;
+  title?: string;
+  changed?: string;
 }
 
 /** Lets a name or a group have one document. The ID is the caller's choice, and cannot be used again. */

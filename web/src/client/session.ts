@@ -18,7 +18,7 @@ export interface Host {
   keep(draft: Draft | undefined): void;
   /** Calls `flush` soon. Events wait for it, so that a burst costs one redraw. */
   schedule(flush: () => void): void;
-  /** Is told of the edits that the view has taken in. One without an ID stands for any number of edits. */
+  /** Is told of the edits that the view has taken in. Some may be catch-ups: see `isCatchUp`. */
   heard?(edits: ChangeEvent["edits"]): void;
   cursor?(cursor: Cursor): void;
 }

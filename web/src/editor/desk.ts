@@ -52,7 +52,7 @@ export class Desk {
     return this.addButton(label, toggle, false);
   }
 
-  /** The listener gets the stream's edits as the view takes them in. One without an ID stands for any number of edits. */
+  /** The listener gets the stream's edits as the view takes them in. Some may be catch-ups: see `isCatchUp`. */
   onEdits(listener: (edits: ChangeEvent["edits"]) => void): void {
     this.editListeners.push(listener);
   }

@@ -11,19 +11,24 @@ export const draftKey = (doc: string, me: Me, writer: string) => prefix(doc, me)
 
 export const draftKeys = (doc: string, me: Me) => keysFrom(prefix(doc, me));
 
+/** A tab's unsaved suggestions and comments are kept in the same way. */
+export const outboxKey = (doc: string, me: Me, tab: string) => draftKey(`${doc}~outbox`, me, tab);
+
+export const outboxKeys = (doc: string, me: Me) => draftKeys(`${doc}~outbox`, me);
+
 /** The documents in which a person has unsaved changes on this computer. */
-export const draftedDocuments = (me: Me) => [...new Set(keysFrom(owner(me)).map((key) => key.slice(owner(me).length).split(" ")[0]))];
+export const draftedDocuments = (me: Me) => [...new Set(keysFrom(owner(me)).map((key) => key.slice(owner(me).length).split(/[ ~]/)[0]))];
 
 export function discardDrafts(me: Me): void {
   for (const key of keysFrom(owner(me))) localStorage.removeItem(key);
 }
 
-export function loadDraft(key: string): Draft | undefined {
+export function loadDraft<T = Draft>(key: string): T | undefined {
   return JSON.parse(localStorage.getItem(key) ?? "null") ?? undefined;
 }
 
 /** Reports whether the browser had room. If not, no older draft is left to be mistaken for this one. */
-export function storeDraft(key: string, draft: Draft | undefined): boolean {
+export function storeDraft(key: string, draft: object | undefined): boolean {
   try {
     if (draft) localStorage.setItem(key, JSON.stringify(draft));
     else localStorage.removeItem(key);

@@ -1,6 +1,7 @@
 import type { Session } from "../client";
 import { h, setText } from "../pages/dom";
 import { duration, plural, siteName } from "../pages/words";
+import type { Outbox } from "../review/outbox";
 
 type State = "saved" | "saving" | "stale" | "offline" | "refused";
 
@@ -17,6 +18,7 @@ export class Indicator {
   constructor(
     private session: Session,
     private formatting: () => boolean,
+    private outbox: Outbox,
   ) {}
 
   refresh(): void {
@@ -28,12 +30,14 @@ export class Indicator {
 
   private describe(): [State, string, string] {
     const { client, sync, refusal, stalenessMs, silentMs } = this.session;
-    const unsaved = sync.unsaved || this.formatting();
-    const danger = this.formatting() ? "your formatting is not stored" : !this.stored && "your changes are too large to store";
+    const unsaved = sync.unsaved || this.formatting() || this.outbox.waiting;
+    const stored = this.stored && this.outbox.stored;
+    const danger = this.formatting() ? "your formatting is not stored" : !stored && "your changes are too large to store";
     const kept = danger ? `Keep this page open: ${danger}` : "Your changes are kept on this computer";
     const site = siteName(client.link.node.site);
     if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];
     if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
+    if (this.outbox.refused > 0) return ["refused", "Not saved", "Some of your suggestions or comments were refused"];
     if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];
     return unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];

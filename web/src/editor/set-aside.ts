@@ -1,7 +1,7 @@
 import type { Session, SetAside } from "../client";
 import { h } from "../pages/dom";
 import type { TextView } from "../view/text-view";
-import { quote } from "./review";
+import { quote } from "./overlaps";
 
 const explanation =
   "The document has changed too much since you typed these for anyone to know where they belong, so they were not saved. " +

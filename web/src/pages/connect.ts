@@ -30,6 +30,7 @@ export async function connect(): Promise<Visit> {
       showPage("Sign in · Quillmesh");
       return signIn(client, undefined, complaint);
     });
+  client.writeAs(me.secure ? me.name : "editor");
   onSharedCredential((credential) => !credential && !sessionStorage.getItem("credential") && location.assign("/"));
   const discover = async () => {
     await client.discover();

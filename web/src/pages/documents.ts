@@ -1,28 +1,60 @@
-import { draftKeys } from "../editor/drafts";
+import { isRefusal, type Listed } from "../client";
+import { draftedDocuments } from "../editor/drafts";
 import { displayName, mayEdit, signOut, type Visit } from "./connect";
 import { h } from "./dom";
 import { showPage } from "./frame";
 import { chooseWordFile } from "./word-files";
-import { slug } from "./words";
+import { number, slug, toTitle, when } from "./words";
 
-/** The list of documents, a page at a time. */
+const rowsAtOnce = 200;
+/** The API lists by name, so all must be fetched to sort them otherwise. Beyond so many, the person has to search. */
+const mostFetched = 10_000;
+const afterKeyMs = 200;
+
+const titleOf = (doc: Listed) => doc.title ?? doc.name;
+const orders: Record<string, (a: Listed, b: Listed) => number> = {
+  "Last changed": (a, b) => Date.parse(b.changed ?? "1970") - Date.parse(a.changed ?? "1970"),
+  Title: (a, b) => titleOf(a).localeCompare(titleOf(b), undefined, { numeric: true }),
+};
+
+/** The list of documents, with their titles and dates, and a search of those titles. */
 export async function showDocuments(visit: Visit): Promise<void> {
   const { client, me } = visit;
   const list = h("ul", { class: "documents" });
-  const more = h("button", { hidden: true, onclick: () => load() }, "Show more");
-  let after: string | undefined;
+  const search = h("input", { type: "search", placeholder: "Search titles", "aria-label": "Search titles" });
+  const order = h("select", { "aria-label": "Sort by" }, ...Object.keys(orders).map((name) => h("option", {}, name)));
+  const more = h("button", { hidden: true, onclick: () => draw(list.childElementCount + rowsAtOnce) }, "Show more");
+  const note = h("p", { class: "lede", role: "status" });
+  let docs: Listed[] = [];
 
   async function load(): Promise<void> {
-    const page = await client.call<{ docs: { name: string }[] | null; next?: string }>("/v1/docs", { query: { after, limit: 200 } });
-    for (const { name } of page.docs ?? []) {
-      const note = draftKeys(name, me).length > 0 && h("span", { class: "note" }, "Has unsaved changes on this computer");
-      list.append(h("li", {}, h("a", { href: `/d/${name}` }, h("span", {}, name), note)));
+    const words = search.value;
+    const found: Listed[] = [];
+    for await (const doc of client.documents(words || undefined)) {
+      if (words !== search.value) return;
+      if (found.push(doc) === mostFetched) break;
     }
-    after = page.next;
-    more.hidden = !after;
-    if (!after && !list.firstChild) list.append(h("li", { class: "empty" }, "There are no documents yet."));
+    if (words !== search.value) return;
+    docs = found;
+    note.textContent = found.length === mostFetched ? `These are the first ${number(mostFetched)} by name. Search for the others.` : "";
+    draw();
   }
 
+  function draw(rows = rowsAtOnce): void {
+    const unsaved = draftedDocuments(me);
+    const shown = docs.sort(orders[order.value]).slice(0, rows);
+    list.replaceChildren(...shown.map((doc) => row(doc, unsaved.includes(doc.name))));
+    more.hidden = docs.length <= rows;
+    if (docs.length === 0)
+      list.append(h("li", { class: "empty" }, search.value ? "No title has those words." : "There are no documents yet."));
+  }
+
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  search.oninput = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => load().catch((error) => (note.textContent = error.message)), afterKeyMs);
+  };
+  order.onchange = () => draw();
   const account =
     me.secure &&
     h(
@@ -32,22 +64,29 @@ export async function showDocuments(visit: Visit): Promise<void> {
       h("button", { class: "link", onclick: () => signOut(visit) }, "Sign out"),
       me.role === "administrator" && h("a", { class: "tab", href: "/access" }, "Walls, credentials and the audit log"),
     );
-  showPage(
-    "Documents · Quillmesh",
-    h("div", { class: "narrow" }, h("h1", {}, "Documents"), account, mayEdit(me) && creator(visit), list, more),
-  );
+  const mayCreate = mayEdit(me) && !me.suggest_only;
+  const content = [account, mayCreate && creator(visit), h("div", { class: "row" }, search, order), list, more, note];
+  showPage("Documents · Quillmesh", h("div", { class: "narrow" }, h("h1", {}, "Documents"), ...content));
   await load();
 }
 
+function row(doc: Listed, unsaved: boolean): HTMLElement {
+  const { name, title, changed } = doc;
+  const names = h("span", {}, titleOf(doc), !!title && h("small", {}, name));
+  const note = unsaved && h("span", { class: "note" }, "Has unsaved changes on this computer");
+  return h("li", {}, h("a", { href: `/d/${name}` }, names, note, !!changed && h("time", { datetime: changed }, when(changed))));
+}
+
 function creator(visit: Visit): HTMLElement {
-  const input = h("input", { placeholder: "Name of a new document", "aria-label": "Name of a new document", required: true });
+  const input = h("input", { placeholder: "Title of a new document", "aria-label": "Title of a new document", required: true });
   input.oninput = () => input.setCustomValidity("");
   async function onsubmit(event: Event): Promise<void> {
     event.preventDefault();
     try {
-      const name = slug(input.value);
-      if (name === "") throw new Error("A name needs at least one Latin letter or digit.");
-      await visit.client.create(name);
+      const { client, me } = visit;
+      const name = await freeName(visit, slug(input.value).slice(0, 120) || "document");
+      await client.create(name);
+      await client.setTitle(name, toTitle(input.value), me.secure ? undefined : displayName(me));
       location.assign(`/d/${name}`);
     } catch (error) {
       input.setCustomValidity((error as Error).message);
@@ -55,5 +94,18 @@ function creator(visit: Visit): HTMLElement {
     }
   }
   const opener = h("button", { type: "button", onclick: () => chooseWordFile(visit) }, "Open a Word file…");
-  return h("form", { class: "row", onsubmit }, input, h("button", { class: "primary" }, "Create"), opener);
+  return h("form", { class: "row creator", onsubmit }, input, h("button", { class: "primary" }, "Create"), opener);
+}
+
+/** Different titles can give one name. The later document then gets a number. */
+async function freeName({ client }: Visit, base: string): Promise<string> {
+  for (let n = 1; ; n++) {
+    const name = n === 1 ? base : `${base}-${n}`;
+    try {
+      await client.describe(name);
+    } catch (error) {
+      if (isRefusal(error) && error.status === 404) return name;
+      throw error;
+    }
+  }
 }

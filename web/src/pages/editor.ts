@@ -8,10 +8,12 @@ import { inNextLull, noteTyping } from "../editor/lull";
 import { finishDrafts, leave, open, type Opened } from "../editor/open";
 import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
-import { Review } from "../editor/review";
+import { Overlaps } from "../editor/overlaps";
 import { SetAsidePanel } from "../editor/set-aside";
 import { plainParagraph } from "../editor/typography";
+import { Title } from "../editor/title";
 import { Versions } from "../editor/versions";
+import { ReviewTools } from "../review";
 import { StructureTools } from "../structure";
 import { noStyles } from "../structure/looks";
 import type { Styles } from "../structure/protocol";
@@ -42,7 +44,9 @@ class EditorPage implements Host {
   private outline: Outline;
   private presence: Presence;
   private authors: Authors;
-  private review: Review;
+  private overlaps: Overlaps;
+  private review: ReviewTools;
+  private title: Title;
   private setAside: SetAsidePanel;
   private versions: Versions;
   private signingIn = false;
@@ -59,23 +63,25 @@ class EditorPage implements Host {
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.desk = new Desk(this.view, this.session);
     this.find = new Find(this.view);
-    this.structure = new StructureTools(this.desk, visit);
-    this.indicator = new Indicator(this.session, () => this.structure.unsaved);
+    this.structure = new StructureTools(this.desk, visit, () => this.review.flush());
+    this.review = new ReviewTools(this.desk, visit, (changes) => this.noteKey(changes));
+    this.title = new Title(this.desk, mayEdit(visit.me) && !visit.me.suggest_only);
+    this.indicator = new Indicator(this.session, () => this.structure.unsaved, this.review.outbox);
     this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.desk);
-    this.review = new Review(this.view);
+    this.overlaps = new Overlaps(this.view);
     this.setAside = new SetAsidePanel(this.view, this.session);
     this.versions = new Versions(this.session, mayEdit(visit.me));
   }
 
   async start(styles: Promise<Styles>): Promise<void> {
     const { session, view, desk, doc } = this;
-    document.title = `${doc} · Quillmesh`;
-    desk.panels.append(this.setAside.dom, this.review.dom);
+    desk.panels.append(this.setAside.dom, this.overlaps.dom);
     this.addTools();
     await this.structure.start(styles);
-    const column = h("div", { class: "column" }, this.structure.dom, this.find.dom, view.dom);
+    const spread = h("div", { class: "spread" }, view.dom, this.review.margin.dom);
+    const column = h("div", { class: "column" }, this.structure.dom, this.review.bar, this.find.dom, spread);
     document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, desk.panels));
     view.focus();
     this.resumeDraft();
@@ -90,9 +96,12 @@ class EditorPage implements Host {
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
-    addEventListener("beforeunload", (event) => (this.indicator.stored && !this.structure.unsaved) || event.preventDefault());
+    addEventListener(
+      "beforeunload",
+      (event) => (this.indicator.stored && this.review.outbox.stored && !this.structure.unsaved) || event.preventDefault(),
+    );
     finishDrafts(this.visit, doc, this.opened.key, session.author!, {
-      overlaps: (overlaps) => this.review.add(overlaps),
+      overlaps: (overlaps) => this.overlaps.add(overlaps),
       adopt: (changes) => {
         session.adopt(changes);
         return this.indicator.stored;
@@ -103,13 +112,13 @@ class EditorPage implements Host {
 
   show(changes: Change[], overlaps: Overlap[]): void {
     if (changes.length > 0) this.view.show(changes);
-    this.review.add(overlaps);
+    this.overlaps.add(overlaps);
   }
 
   startOver(text: string): void {
     this.view.startOver(text);
     this.structure.startOver();
-    this.review.clear();
+    this.overlaps.clear();
   }
 
   busy(): boolean {
@@ -133,8 +142,12 @@ class EditorPage implements Host {
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
 
   private typed(changes: Change[]): void {
-    this.deletedAt = changes.every((change) => change.insert === "") ? performance.now() : -Infinity;
     this.guard(() => this.session.type(changes));
+    this.noteKey(changes);
+  }
+
+  private noteKey(changes: Change[]): void {
+    this.deletedAt = changes.every((change) => change.insert === "") ? performance.now() : -Infinity;
     noteTyping();
   }
 
@@ -182,22 +195,14 @@ class EditorPage implements Host {
     desk.addButton("Outline", () => this.outline.dom.classList.toggle("asked"), false).classList.add("outline-switch");
     desk.addButton("Find", () => this.find.open());
     desk.addButton("Authors", flipAuthors, false);
+    this.review.start();
     desk.addPanel("Versions", versions.dom, () => versions.refresh());
     if (this.visit.me.secure) desk.tools.append(shareButton(this.visit, this.doc));
     desk.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }
 
   private bar(): HTMLElement {
-    return h(
-      "header",
-      { class: "bar" },
-      brand(),
-      h("h1", {}, this.doc),
-      this.indicator.dom,
-      this.presence.dom,
-      this.desk.tools,
-      this.ownFace(),
-    );
+    return h("header", { class: "bar" }, brand(), this.title.dom, this.indicator.dom, this.presence.dom, this.desk.tools, this.ownFace());
   }
 
   private ownFace(): HTMLElement {

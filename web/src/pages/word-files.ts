@@ -1,10 +1,10 @@
 // Word files in and out of the browser.
 
 import { isRefusal } from "../client";
-import { mayEdit, type Visit } from "./connect";
+import { displayName, mayEdit, type Visit } from "./connect";
 import { h } from "./dom";
 import { tell } from "./frame";
-import { slug } from "./words";
+import { slug, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
@@ -31,7 +31,10 @@ async function openWordFile(visit: Visit, file: File): Promise<void> {
   if (!/\.docx$/i.test(file.name)) return tell(`${file.name} is not a Word file. Save it as .docx first.`);
   tell(`Reading ${file.name}…`);
   try {
-    location.assign(`/d/${await importFile(visit, file)}`);
+    const { client, me } = visit;
+    const name = await importFile(visit, file);
+    await client.setTitle(name, toTitle(file.name.replace(/\.docx$/i, "")), me.secure ? undefined : displayName(me));
+    location.assign(`/d/${name}`);
   } catch (error) {
     tell(`${file.name} could not be opened: ${(error as Error).message}`);
   }

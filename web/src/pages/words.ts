@@ -16,6 +16,24 @@ export function duration(ms: number): string {
   return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
 }
 
+/** A time as a person would say it: the hour alone for today, and no year for this one. */
+export function when(time: string): string {
+  const [date, now] = [new Date(time), new Date()];
+  const clock = date.toLocaleTimeString(undefined, { hour: "numeric", minute: "2-digit" });
+  if (date.toDateString() === now.toDateString()) return clock;
+  const year = date.getFullYear() === now.getFullYear() ? undefined : "numeric";
+  return date.toLocaleDateString(undefined, { day: "numeric", month: "short", year }) + (year ? "" : `, ${clock}`);
+}
+
+/** Makes some words fit the API's bounds for a title. */
+export function toTitle(words: string): string {
+  const plain = words
+    .replace(/\p{Cc}/gu, " ")
+    .trim()
+    .toWellFormed();
+  return plain.slice(0, new TextEncoder().encodeInto(plain, new Uint8Array(240)).read);
+}
+
 /** Turns a title into a name that the API accepts. */
 export function slug(title: string): string {
   const plain = title.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();

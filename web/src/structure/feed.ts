@@ -1,4 +1,4 @@
-import type { ChangeEvent, Session } from "../client";
+import { type ChangeEvent, isCatchUp, type Session } from "../client";
 import { inNextLull } from "../editor/lull";
 import type { Change } from "../sync/change";
 import { movePosition, type Range } from "../view/positions";
@@ -47,12 +47,14 @@ export class StructureFeed {
 
   /** The stream does not say what a deletion took, so any deletion may have taken a clause. */
   heard({ edits }: Pick<ChangeEvent, "edits">): void {
-    for (const { id, patches, structure } of edits) {
+    for (const edit of edits) {
+      const { patches } = edit;
+      const structure = edit.structure || isCatchUp(edit);
       const splits = this.hasStructure() && patches?.some((patch) => patch.insert?.includes("\n"));
       const deletes = this.hasStructure() && patches?.some((patch) => patch.delete);
-      if (structure || !id || splits) this.askWithin(urgentMs);
+      if (structure || splits) this.askWithin(urgentMs);
       else if (deletes) this.askWithin(routineMs);
-      if (structure || !id || splits || deletes) this.renumberings++;
+      if (structure || splits || deletes) this.renumberings++;
     }
   }
 

@@ -25,6 +25,8 @@ export class StructureTools {
   constructor(
     private desk: Desk,
     private visit: Visit,
+    /** Whether a download has to wait for anything else. */
+    private othersUnsaved: () => boolean,
   ) {
     const { view } = desk;
     this.structured = new Structured(desk);
@@ -69,7 +71,7 @@ export class StructureTools {
 
   private async download(clean: boolean): Promise<void> {
     const { sync, doc } = this.desk.session;
-    if (!(await this.desk.whenSaved(() => !this.structured.pending.isInText))) return;
+    if (!(await this.desk.whenSaved(() => this.othersUnsaved() || !this.structured.pending.isInText))) return;
     await downloadWordFile(this.visit, doc, sync.version, clean).catch((error) => tell(`The download failed: ${error.message}`));
   }
 

@@ -7,7 +7,7 @@
 // Only the cluster says which character is which. No two texts are ever compared, because a rival's
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
-import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../client/protocol";
+import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, type Patch, type Snapshot } from "../client/protocol";
 import type { Change } from "./change";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { Layer } from "./layer";
@@ -166,7 +166,7 @@ export class Sync {
   receive(event: ChangeEvent): Merge {
     const merge: Merge = { changes: [], overlaps: [] };
     // The stream's own catch-up may or may not have our edit inside it.
-    if (this.sent && event.edits.some((edit) => !edit.id)) this.adrift = true;
+    if (this.sent && event.edits.some(isCatchUp)) this.adrift = true;
     if (this.adrift) return merge;
 
     for (const { id, patches } of event.edits) {

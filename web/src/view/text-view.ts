@@ -115,6 +115,11 @@ export class TextView {
     return { from, to: Math.min(to, this.text.length) };
   }
 
+  /** Roughly the text that is on the screen. */
+  get visible(): Range {
+    return this.scroller.visible();
+  }
+
   /** Roughly the position that the person is reading, a little below the top of the screen. */
   get positionNearTop(): number {
     return this.scroller.positionNearTop();
@@ -194,11 +199,11 @@ export class TextView {
   }
 
   undo(): void {
-    this.travel(this.history.undo());
+    if (!this.intercept) this.travel(this.history.undo());
   }
 
   redo(): void {
-    this.travel(this.history.redo());
+    if (!this.intercept) this.travel(this.history.redo());
   }
 
   /** Takes in others' changes, each to the result of the one before. */

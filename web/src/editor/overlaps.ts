@@ -11,7 +11,7 @@ export function quote(label: string, text: string, longest = 400): HTMLElement[]
 }
 
 /** Shows the person where their unsaved changes met someone else's, until they have looked at each. */
-export class Review {
+export class Overlaps {
   readonly dom = h("aside", { class: "panel review", hidden: true, "aria-label": "Overlaps" });
 
   private overlaps: Overlap[] = [];

@@ -1,0 +1,167 @@
+// Suggestions, conflicts, comments and history (docs/review.md, docs/history.md). Every offset here counts code points.
+
+import type { Client } from "./client";
+import type { Query } from "./link";
+import type { Ack, Snapshot } from "./protocol";
+
+export interface Page<T> {
+  /** The same for all the pages of a document's list. */
+  version: string;
+  items: T[];
+  next?: string;
+}
+
+/** An item of a list, with the version that its offsets refer to. */
+export type AtVersion<T> = T & { version: string };
+
+export interface Byline {
+  id: string;
+  author: string;
+  agent: boolean;
+  time: string;
+}
+
+export interface Suggestion extends Byline {
+  state: "pending" | "outdated";
+  reason: string;
+  patches: { at: number; old: string; new: string }[];
+}
+
+export interface Reply extends Byline {
+  text: string;
+}
+
+export interface Comment extends Reply {
+  from: number;
+  to: number;
+  quote: string;
+  resolved: boolean;
+  replies: Reply[] | null;
+}
+
+export interface Conflict {
+  id: string;
+  from: number;
+  to: number;
+  original: string;
+  rivals: { id: string; author: string; text: string }[];
+}
+
+export interface HistoryEntry extends Byline {
+  tokens: number;
+  state: "applied" | "accepted" | "rejected" | "outdated";
+  decided_by?: string;
+  reason?: string;
+  formatting?: boolean;
+  /** The document just after this change, for `textAt` and `restore`. */
+  version: string;
+  patches: { deleted: string; inserted: string }[] | null;
+}
+
+export interface Decided {
+  state: "accepted" | "rejected";
+  version: string;
+}
+
+export interface Reverted {
+  id: string;
+  version: string;
+  /** The IDs of the suggestions that would undo the work. */
+  suggestions: string[] | null;
+}
+
+export interface ListOptions {
+  /** Only the items that begin in this range, or for history the changes that made it. */
+  from?: number;
+  to?: number;
+  /** Exactly this version. By default, one that includes this client's own writes. */
+  at?: string;
+  /** How many items to fetch at a time. */
+  limit?: number;
+  signal?: AbortSignal;
+}
+
+/** One document's review. Every request is repeated, at any site, until it has a definite answer, and takes effect once. */
+export class Review {
+  constructor(
+    private client: Client,
+    private doc: string,
+    private author?: string,
+  ) {}
+
+  /** The undecided ones, in the order of the text. `open` leaves out those that the deciding site has found outdated. */
+  suggestions(options: ListOptions & { author?: string; open?: boolean } = {}): AsyncGenerator<AtVersion<Suggestion>> {
+    return this.list("suggestions", options);
+  }
+
+  /** It throws `outdated` if the words have changed, and `already_decided` if it has been rejected. */
+  accept(id: string, signal?: AbortSignal): Promise<Decided> {
+    return this.act(`suggestions/${encodeURIComponent(id)}/accept`, signal);
+  }
+
+  reject(id: string, signal?: AbortSignal): Promise<Decided> {
+    return this.act(`suggestions/${encodeURIComponent(id)}/reject`, signal);
+  }
+
+  conflicts(options: ListOptions = {}): AsyncGenerator<AtVersion<Conflict>> {
+    return this.list("conflicts", options);
+  }
+
+  /** Puts `text` in the place of a conflict, as that was listed. It throws a 409 if somebody else settled it first. */
+  settle({ id, version }: AtVersion<Conflict>, text: string, signal?: AbortSignal): Promise<Ack> {
+    return this.post(`conflicts/${encodeURIComponent(id)}/settle`, { base: version, text, author: this.author }, signal);
+  }
+
+  comments(options: ListOptions = {}): AsyncGenerator<AtVersion<Comment>> {
+    return this.list("comments", options);
+  }
+
+  comment(comment: { base: string; from: number; to: number; text: string }): Promise<{ id: string; version: string }> {
+    return this.post("comments", { ...comment, author: this.author });
+  }
+
+  reply(comment: string, text: string): Promise<{ id: string; version: string }> {
+    return this.post("comments", { reply_to: comment, text, author: this.author });
+  }
+
+  resolve(comment: string): Promise<{ version: string }> {
+    return this.act(`comments/${encodeURIComponent(comment)}/resolve`);
+  }
+
+  /** Changes, newest first. `suggestions` adds those that were rejected or outdated. */
+  history({ signal, ...query }: ListOptions & { author?: string; suggestions?: boolean } = {}): AsyncGenerator<HistoryEntry> {
+    return this.client.items(`/v1/docs/${this.doc}/history`, "entries", this.withOwnWrites({ limit: 100, ...query }), signal);
+  }
+
+  /** The text at a version of any age, or as it was at a time. */
+  textAt(when: { version: string } | { time: string }): Promise<Snapshot> {
+    return this.client.call(`/v1/docs/${this.doc}/history/text`, { query: when });
+  }
+
+  /** Makes the text at `base` read as it did at `version`. What others have written since `base` is kept. */
+  restore(base: string, version: string): Promise<Ack> {
+    return this.post("restore", { base, version, author: this.author });
+  }
+
+  /** Proposes, as suggestions, to undo what an author has done since a time. */
+  revert(author: string, since: string): Promise<Reverted> {
+    return this.post("revert", { author, since });
+  }
+
+  private async *list<T>(key: string, { signal, ...query }: ListOptions): AsyncGenerator<AtVersion<T>> {
+    for await (const { version, items } of this.client.pages<T>(`/v1/docs/${this.doc}/${key}`, key, this.withOwnWrites(query), signal))
+      for (const item of items) yield { ...item, version };
+  }
+
+  private withOwnWrites(query: Query): Query {
+    return query.at ? query : { ...query, ...this.client.afterOwnWrites(this.doc) };
+  }
+
+  private act<T extends { version: string }>(route: string, signal?: AbortSignal): Promise<T> {
+    return this.client.write(this.doc, route, { query: { author: this.author } }, signal);
+  }
+
+  private post<T extends { version: string }>(route: string, body: object, signal?: AbortSignal): Promise<T> {
+    return this.client.write(this.doc, route, { body: { ...body, id: this.client.nextID() } }, signal);
+  }
+}

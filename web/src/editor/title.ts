@@ -1,0 +1,62 @@
+import { isCatchUp } from "../client";
+import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { toTitle } from "../pages/words";
+import type { Desk } from "./desk";
+
+/** The document's title in the bar, where an editor can change it. Without one, the document goes by its name. */
+export class Title {
+  readonly dom = h("h1");
+
+  private input?: HTMLInputElement;
+  private shown = "";
+  private outdated = true;
+
+  constructor(
+    private desk: Desk,
+    mayChange: boolean,
+  ) {
+    if (mayChange) {
+      const onkeydown = (event: KeyboardEvent) => {
+        if (event.key === "Escape") this.input!.value = this.shown;
+        if (event.key !== "Escape" && (event.key !== "Enter" || event.isComposing)) return;
+        event.preventDefault();
+        desk.view.focus();
+      };
+      this.input = h("input", { "aria-label": "Title", title: "Rename", onkeydown, onblur: () => this.save() });
+      this.dom.append(this.input);
+    }
+    this.show(desk.session.doc);
+    desk.onEdits((edits) => (this.outdated ||= edits.some((edit) => edit.act === "titled" || isCatchUp(edit))));
+    desk.every(700, () => void this.refresh());
+    void this.refresh();
+  }
+
+  private async refresh(): Promise<void> {
+    const { client, doc, sync } = this.desk.session;
+    if (!this.outdated || this.input === document.activeElement) return;
+    this.outdated = false;
+    const listed = await client.describe(doc, sync.version).catch(() => undefined);
+    if (listed && this.input === document.activeElement) this.outdated = true;
+    else if (listed) this.show(listed.title ?? doc);
+  }
+
+  private show(title: string): void {
+    this.shown = title;
+    document.title = `${title} · Quillmesh`;
+    if (!this.input) return void (this.dom.textContent = title);
+    this.input.value = title;
+    this.input.size = Math.min(Math.max(title.length, 8), 44);
+  }
+
+  private async save(): Promise<void> {
+    const { client, doc, author } = this.desk.session;
+    const title = toTitle(this.input!.value);
+    if (title === this.shown) return;
+    this.show(title || doc);
+    await client.setTitle(doc, title, author).catch((error) => {
+      tell(`The title was not saved: ${error.message}`);
+      this.outdated = true;
+    });
+  }
+}

@@ -1,0 +1,127 @@
+import { isRefusal, type Reply, type Review } from "../client";
+import { type Child, h } from "../pages/dom";
+import { authorName, plural } from "../pages/words";
+import { type CommentMark, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
+import { action, byline, clip, replacement } from "./parts";
+
+const mostPatches = 20;
+/** A third of the API's bound in bytes, which no script can then pass. */
+const mostCommentUnits = 5000;
+
+/** What the person may do, and what does it. */
+export interface Actions {
+  mayComment: boolean;
+  mayDecide: boolean;
+  isOwn(mark: SuggestionMark): boolean;
+  review(): Review;
+  /** Is told that the cluster has confirmed a decision or a resolution. */
+  done(mark: Mark): void;
+  reply(mark: CommentMark, text: string): void;
+  compare(mark: ConflictMark): void;
+}
+
+const refusals: Record<string, string> = {
+  outdated: "The words have changed since this was suggested, so it cannot be accepted.",
+  already_decided: "Someone else has just decided this suggestion the other way.",
+};
+
+/** Draws the margin's cards. */
+export class Cards {
+  /** A reply that is being written outlasts its card. */
+  private replyForms = new Map<string, HTMLElement>();
+
+  constructor(private actions: Actions) {}
+
+  draw(mark: Mark): HTMLElement {
+    if (mark.kind === "suggestions") return this.suggestion(mark);
+    return mark.kind === "comments" ? this.comment(mark) : this.conflict(mark);
+  }
+
+  private suggestion(mark: SuggestionMark): HTMLElement {
+    const { actions } = this;
+    const { item } = mark;
+    const decide = (verdict: "accept" | "reject") => async () => {
+      try {
+        await actions.review()[verdict](item.id);
+        actions.done(mark);
+      } catch (error) {
+        throw isRefusal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
+      }
+    };
+    const pending = item.state === "pending";
+    const patches = item.patches.slice(0, mostPatches).flatMap((patch, i) => [i > 0 && " … ", ...replacement(patch.old, patch.new)]);
+    const more = item.patches.length > mostPatches && ` and ${plural(item.patches.length - mostPatches, "more change")}`;
+    const isBlank = item.patches.every((patch) => /^ *$/.test(patch.old + patch.new));
+    const spaces = item.patches.some((patch) => patch.old + patch.new !== "") ? "A change of spacing" : "A change of formatting";
+    const reject = action(actions.mayDecide ? "Reject" : "Withdraw", "Saving…", decide("reject"));
+    const buttons = [actions.mayDecide && pending && action("Accept", "Saving…", decide("accept"), true), reject];
+    return card(
+      mark,
+      `Suggestion by ${authorName(item.author)}`,
+      byline(item),
+      h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...(isBlank ? [h("i", {}, spaces)] : [...patches, more])),
+      item.reason !== "" && h("p", { class: "reason" }, item.reason),
+      !pending && h("p", { class: "warning" }, "Outdated: these words have changed since."),
+      (actions.mayDecide || actions.isOwn(mark)) && h("div", { class: "row" }, ...buttons),
+    );
+  }
+
+  private comment(mark: CommentMark): HTMLElement {
+    const { actions } = this;
+    const { item } = mark;
+    const remark = (reply: Reply) => h("div", { class: "remark" }, byline(reply), h("p", {}, reply.text));
+    const replies = item.replies ?? [];
+    const resolve = async () => {
+      await actions.review().resolve(item.id);
+      actions.done(mark);
+    };
+    const open = actions.mayComment && !item.resolved;
+    return card(
+      mark,
+      `Comment by ${authorName(item.author)}`,
+      remark(item),
+      mark.from === mark.to && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
+      ...replies.map(remark),
+      item.resolved && h("p", { class: "reason" }, "Resolved"),
+      open && this.replyForm(mark),
+      open && h("div", { class: "row resolve" }, action("Resolve", "Saving…", resolve)),
+    );
+  }
+
+  private replyForm(mark: CommentMark): HTMLElement {
+    for (const [key, form] of this.replyForms) if (!form.isConnected && !form.querySelector("textarea")!.value) this.replyForms.delete(key);
+    const form = this.replyForms.get(mark.key) ?? remarkForm("Reply", (text) => this.actions.reply(mark, text));
+    this.replyForms.set(mark.key, form);
+    return form;
+  }
+
+  private conflict(mark: ConflictMark): HTMLElement {
+    const names = [...new Set(mark.item.rivals.map(({ author }) => authorName(author)))];
+    const who = new Intl.ListFormat("en").format(names.length > 3 ? [...names.slice(0, 2), `${names.length - 2} others`] : names);
+    return card(
+      mark,
+      "Conflict",
+      h("div", { class: "byline", style: "--hue: 70" }, h("b", {}, "Conflict")),
+      h("p", {}, `${who} changed these words at the same time.`),
+      h("div", { class: "row" }, h("button", { onclick: () => this.actions.compare(mark) }, "Compare")),
+    );
+  }
+}
+
+export function card({ key, kind }: { key: string; kind: string }, label: string, ...content: Child[]): HTMLElement {
+  return h("section", { class: `card of-${kind}`, tabindex: -1, "aria-label": label, "data-mark": key }, ...content);
+}
+
+/** A box for a comment or a reply. Ctrl-Enter sends it. */
+export function remarkForm(label: string, send: (text: string) => void, ...more: Child[]): HTMLElement {
+  const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: mostCommentUnits });
+  const onsubmit = (event: Event) => {
+    event.preventDefault();
+    const text = box.value.trim().toWellFormed();
+    box.value = "";
+    if (text !== "") send(text);
+  };
+  const form = h("form", { onsubmit }, box, h("div", { class: "row" }, h("button", { class: "primary" }, label), ...more));
+  box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && form.requestSubmit());
+  return form;
+}

@@ -1,0 +1,102 @@
+import { isRefusal, type Review } from "../client";
+import type { Desk } from "../editor/desk";
+import { h } from "../pages/dom";
+import { plural } from "../pages/words";
+import type { ConflictMark } from "./marks";
+import { action, byline, openDialog, sentence } from "./parts";
+
+/** How many characters are shown on either side of a conflict. */
+const contextPoints = 140;
+
+export interface ConflictSource {
+  mayDecide: boolean;
+  review(): Review;
+  /** Goes to the next conflict, or the one before, round the document's ends. */
+  step(direction: 1 | -1): Promise<ConflictMark | undefined>;
+  done(mark: ConflictMark): void;
+}
+
+/** Steps through the conflicts, shows the original and each rival side by side, and settles one. */
+export class ConflictDialog {
+  private body = h("div", { class: "conflict-body" });
+  private status = h("span");
+  private dialog: HTMLDialogElement;
+
+  constructor(
+    private desk: Desk,
+    private source: ConflictSource,
+    mark: ConflictMark,
+  ) {
+    const step = (label: string, direction: 1 | -1) => h("button", { onclick: () => this.step(direction) }, label);
+    this.dialog = openDialog("Conflict", this.status, [step("Previous", -1), step("Next", 1)], this.body);
+    void this.attempt(() => this.show(mark));
+  }
+
+  private async attempt(work: () => Promise<void>): Promise<void> {
+    await work().catch((error) => (this.status.textContent = sentence(error.message)));
+  }
+
+  private step(direction: 1 | -1, note = ""): Promise<void> {
+    return this.attempt(async () => {
+      const next = await this.source.step(direction);
+      if (next) await this.show(next);
+      else this.body.replaceChildren();
+      this.status.textContent = note + (next ? this.status.textContent : "No conflicts are left.");
+      if (!this.dialog.contains(document.activeElement)) this.dialog.querySelector("button")!.focus();
+    });
+  }
+
+  /** Everything shown is from the version at which the conflict was listed, and settling replaces just that. */
+  private async show(mark: ConflictMark): Promise<void> {
+    const { client, doc } = this.desk.session;
+    const { from, to, version, original, rivals } = mark.item;
+    const start = Math.max(0, from - contextPoints);
+    const points = [...(await client.read(doc, { at: version, from: start, to: to + contextPoints })).text];
+    const [before, now, after] = [points.slice(0, from - start), points.slice(from - start, to - start), points.slice(to - start)];
+    const lead = before.length === contextPoints ? before.join("").replace(/^\S*/, "…") : before.join("");
+    const tail = after.length === contextPoints ? after.join("").replace(/\S*$/, "…") : after.join("");
+    const inContext = (words: HTMLElement) => h("p", { class: "context" }, lead.replace(/^.*\n/s, ""), words, tail.replace(/\n.*$/s, ""));
+
+    const box = h("textarea", { "aria-label": "The words to keep", rows: 2 });
+    const result = h("mark");
+    let text = "";
+    const write = (words: string) => (text = box.value = result.textContent = words);
+    box.oninput = () => (text = result.textContent = box.value.toWellFormed());
+    write(now.join(""));
+
+    const choice = (heading: HTMLElement, words: string, nothing: string) => {
+      const choose = () => {
+        write(words);
+        box.focus();
+      };
+      return h(
+        "section",
+        { class: "card" },
+        heading,
+        inContext(h("mark", {}, words || h("i", {}, nothing))),
+        this.source.mayDecide && h("button", { onclick: choose }, "Use this"),
+      );
+    };
+    const choices = [
+      choice(h("div", { class: "byline" }, h("b", {}, "Original")), original, "(nothing)"),
+      ...rivals.map((rival) => choice(byline(rival), rival.text, "(deleted)")),
+    ];
+    const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
+    this.status.textContent = `${plural(rivals.length, "change")} met in these words. All are in the text until someone chooses.`;
+    this.body.replaceChildren(h("div", { class: "choices" }, ...choices), h("h3", {}, "The text will read"), inContext(result));
+    if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
+  }
+
+  private async settle(mark: ConflictMark, text: string): Promise<void> {
+    let note = "Settled. ";
+    try {
+      await this.source.review().settle(mark.item, text);
+    } catch (error) {
+      if (!isRefusal(error)) throw error;
+      if (error.status !== 409) return void (this.status.textContent = sentence(error.message));
+      note = "Someone else settled that one first. ";
+    }
+    this.source.done(mark);
+    await this.step(1, note);
+  }
+}

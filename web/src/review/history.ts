@@ -1,0 +1,161 @@
+import type { HistoryEntry, Review } from "../client";
+import type { Desk } from "../editor/desk";
+import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { authorName, number, plural, when } from "../pages/words";
+import { differingParagraphs } from "./compare";
+import { action, byline, clip, openDialog, replacement, sentence } from "./parts";
+
+const entriesAtOnce = 100;
+const mostParagraphs = 300;
+/** Small edits of one person's that are no further apart than this are shown as one. */
+const sameTypingMs = 60_000;
+const keystrokeUnits = 20;
+
+/** Newest first, as the history is. */
+type Run = HistoryEntry[];
+
+/** Who changed a clause or the whole document, and when, with the ways back. */
+export class HistoryPanel {
+  readonly dom = h("aside", { class: "panel history", "aria-label": "History" });
+
+  private scope = h("select", { "aria-label": "History of", onchange: () => this.load() });
+  private subject = h("p");
+  private list = h("div");
+  private more = h("button", { hidden: true }, "Show earlier");
+  private loading = new AbortController();
+  private shownClause = "";
+
+  constructor(
+    private desk: Desk,
+    private review: () => Review,
+    private mayDecide: boolean,
+  ) {
+    this.scope.append(h("option", { value: "clause" }, "The clause at the cursor"), h("option", { value: "all" }, "The whole document"));
+    const refresh = h("button", { onclick: () => this.load() }, "Refresh");
+    this.dom.append(h("h2", {}, "History"), h("div", { class: "row" }, this.scope, refresh), this.subject, this.list, this.more);
+    // Only the cursor's moving to another clause counts: a list that others' edits kept redrawing could not be read.
+    let moved = false;
+    desk.view.onSelect(() => (moved = true));
+    desk.every(600, () => {
+      if (!moved || this.dom.hidden || this.scope.value !== "clause" || !desk.session.sync.settled) return;
+      moved = false;
+      if (this.clause().text !== this.shownClause) void this.load();
+    });
+  }
+
+  async load(): Promise<void> {
+    const { desk, list, more } = this;
+    const clause = this.clause();
+    const whole = this.scope.value === "all";
+    this.loading.abort();
+    const { signal } = (this.loading = new AbortController());
+    const entries = this.review().history({ signal, ...(!whole && { ...desk.offsets(clause), at: desk.session.sync.version }) });
+    this.shownClause = clause.text;
+    this.subject.textContent = whole ? "" : `“${clip(clause.text.trim(), 90)}”`;
+    list.replaceChildren();
+
+    const showMore = async () => {
+      more.hidden = true;
+      const page: HistoryEntry[] = [];
+      while (page.length < entriesAtOnce) {
+        const next = await entries.next();
+        if (next.done) break;
+        page.push(next.value);
+      }
+      signal.throwIfAborted();
+      list.append(...gather(page).map((run) => this.card(run)));
+      more.hidden = page.length < entriesAtOnce;
+      if (!list.firstChild) list.append(h("p", { class: "empty" }, "No changes are recorded here."));
+    };
+    const complain = (error: Error) => signal.aborted || list.append(h("p", { class: "complaint" }, sentence(error.message)));
+    more.onclick = () => showMore().catch(complain);
+    await showMore().catch(complain);
+  }
+
+  /** The whole paragraphs of the selection. */
+  private clause(): { from: number; to: number; text: string } {
+    const { text, selection } = this.desk.view;
+    const [from, to] = [text.lineAt(selection.from).from, text.lineAt(selection.to).to];
+    return { from, to, text: text.slice(from, Math.min(to, from + 1000)) };
+  }
+
+  private card(run: Run): HTMLElement {
+    const [entry] = run;
+    const patches = run.toReversed().flatMap((each) => each.patches ?? []);
+    const words = patches
+      .slice(0, 200)
+      .flatMap((patch, i) => [i > 0 && run.length === 1 && " … ", ...replacement(patch.deleted, patch.inserted, 300)]);
+    const name = authorName(entry.author);
+    const notes = [
+      entry.decided_by && `Accepted by ${authorName(entry.decided_by)}`,
+      entry.tokens > 0 && plural(entry.tokens, "token"),
+      entry.formatting && "Formatting",
+    ].filter(Boolean);
+    const revert = action("Undo from here…", "Saving…", () => this.revert(entry.author, run.at(-1)!.time));
+    revert.title = `Suggest undoing this and every later change by ${name}`;
+    return h(
+      "section",
+      { class: "card" },
+      byline(entry),
+      h("p", { class: "words" }, ...words),
+      !!entry.reason && h("p", { class: "reason" }, entry.reason),
+      notes.length > 0 && h("small", {}, notes.join(" · ")),
+      h(
+        "div",
+        { class: "row" },
+        action("This version", "Reading…", () => this.showVersion(entry)),
+        this.mayDecide && revert,
+      ),
+    );
+  }
+
+  private async revert(author: string, since: string): Promise<void> {
+    const name = authorName(author);
+    const question = `Suggest undoing everything that ${name} has changed in this document since ${when(since)}? Nothing changes until you accept.`;
+    if (!confirm(question)) return;
+    const made = (await this.review().revert(author, since)).suggestions?.length ?? 0;
+    tell(made > 0 ? `${plural(made, "suggestion")} would undo ${name}'s changes.` : `Nothing is left of ${name}'s changes since then.`);
+  }
+
+  /** Restoring is based on the text that the comparison shows, so it deletes nothing that came later. */
+  private async showVersion({ version, time, author }: HistoryEntry): Promise<void> {
+    const { view, session } = this.desk;
+    const earlier = await this.review().textAt({ version });
+    if (!(await this.desk.whenSaved(() => false))) return;
+    const [base, now] = [session.sync.version, view.text.toString()];
+    const differences = differingParagraphs(now, earlier.text);
+    const body = h("div", { class: "paragraphs" });
+    for (const { before, old, now, after } of differences.slice(0, mostParagraphs)) {
+      body.append(h("p", {}, before, ...replacement(old, now), after));
+    }
+    if (differences.length > mostParagraphs) body.append(h("p", {}, `And ${number(differences.length - mostParagraphs)} more.`));
+
+    const restore = async () => {
+      await this.review()
+        .restore(base, version)
+        .finally(() => dialog.close());
+      tell(`The text reads as it did at ${when(time)}. The history keeps what it replaced.`);
+      await this.load();
+    };
+    const same = now === earlier.text;
+    const changes = differences.length > 0 ? plural(differences.length, "paragraph") : "only the order of paragraphs, or blank lines";
+    const buttons = [this.mayDecide && !same && action("Restore", "Saving…", restore, true)];
+    const subtitle = same ? "The document reads the same now." : `Restoring the whole document to this would change ${changes}.`;
+    const dialog = openDialog(`After ${authorName(author)}'s change, ${when(time)}`, subtitle, buttons, body);
+  }
+}
+
+/** Joins each run of keystrokes. A larger change stands alone, so that the version before it can be restored. */
+function gather(entries: HistoryEntry[]): Run[] {
+  const isKeystroke = ({ agent, state, patches }: HistoryEntry) =>
+    !agent && state === "applied" && patches?.length === 1 && patches[0].deleted.length + patches[0].inserted.length <= keystrokeUnits;
+  const runs: Run[] = [];
+  for (const entry of entries) {
+    const later = runs.at(-1)?.at(-1);
+    const continues = later?.author === entry.author && Math.abs(Date.parse(later.time) - Date.parse(entry.time)) < sameTypingMs;
+    if (continues && isKeystroke(entry) && isKeystroke(later)) runs.at(-1)!.push(entry);
+    else runs.push([entry]);
+  }
+  return runs;
+}

@@ -1,0 +1,244 @@
+import type { Review } from "../client";
+import type { Desk } from "../editor/desk";
+import { mayEdit, type Visit } from "../pages/connect";
+import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { menu } from "../pages/menu";
+import type { Change } from "../sync/change";
+import type { Decoration } from "../view/decorations";
+import type { Range } from "../view/positions";
+import { Board } from "./board";
+import { showByAuthor } from "./by-author";
+import { Cards } from "./cards";
+import { Commenting, newCommentKey } from "./commenting";
+import { ConflictDialog } from "./conflicts";
+import { HistoryPanel } from "./history";
+import { Margin, type Note } from "./margin";
+import { type ConflictMark, decorate, hueOf, redline, type SuggestionMark } from "./marks";
+import { contentOf } from "./nearby";
+import { Outbox } from "./outbox";
+import { sentence } from "./parts";
+import { touches } from "./proposal";
+import { Suggesting } from "./suggesting";
+import { UnsentPanel } from "./unsent";
+
+/** All that the editor's page has for suggestions, conflicts, comments and history. */
+export class ReviewTools {
+  readonly bar = h("div", { class: "review-bar", role: "toolbar", "aria-label": "Review" });
+  readonly margin: Margin;
+  readonly outbox: Outbox;
+
+  private mayDecide: boolean;
+  private board: Board;
+  private cards: Cards;
+  private suggesting: Suggesting;
+  private commenting: Commenting;
+  private modeButton = h("button", { class: "tab mode", title: "Your typing becomes suggestions (Ctrl-Shift-E)" }, "Suggest");
+  /** The margin opens by itself for the first thing that it has to show, unless the person has closed it. */
+  private marginClosed = false;
+  private placing = false;
+
+  /** `typed` is told of each key that suggest mode takes. */
+  constructor(
+    private desk: Desk,
+    private visit: Visit,
+    typed: (changes: Change[]) => void,
+  ) {
+    const { view, session } = desk;
+    const { me } = visit;
+    const redraw = () => this.redraw();
+    this.mayDecide = mayEdit(me) && !me.suggest_only;
+    this.outbox = new Outbox(session, me);
+    this.margin = new Margin(view);
+    this.board = new Board(desk, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
+    this.suggesting = new Suggesting(desk, this.outbox, { listed: () => this.ownSuggestions(), typed, redraw });
+    this.commenting = new Commenting(desk, this.outbox, () => (view.focus(), redraw()));
+    this.cards = new Cards({
+      mayComment: mayEdit(me),
+      mayDecide: this.mayDecide,
+      isOwn: (mark) => this.isOwn(mark),
+      review: () => this.review(),
+      done: (mark) => this.board.hide(mark),
+      reply: (mark, text) => this.commenting.reply(mark, text),
+      compare: (mark) => this.compare(mark),
+    });
+    this.fillBar();
+    this.listen();
+    if (mayEdit(me)) this.setMode(!!me.suggest_only || sessionStorage.getItem(`suggesting ${session.doc}`) === "true");
+  }
+
+  /** Adds the panels, and sends what earlier pages left unsaved. */
+  start(): void {
+    const { desk, outbox } = this;
+    const history = new HistoryPanel(desk, () => this.review(), this.mayDecide);
+    const unsent = new UnsentPanel(outbox);
+    desk.panels.append(unsent.dom);
+    desk.addPanel("History", history.dom, () => void history.load());
+    outbox.changed = () => unsent.refresh();
+    outbox.adoptOthers();
+    desk.every(270, () => {
+      unsent.refresh();
+      this.placeCards();
+    });
+  }
+
+  /** Sends the suggestion that is being typed, and reports whether any suggestion or comment is still unsaved. */
+  flush(): boolean {
+    this.suggesting.close();
+    return this.outbox.waiting;
+  }
+
+  private review(): Review {
+    const { client, doc, author } = this.desk.session;
+    return client.review(doc, author);
+  }
+
+  private get author(): string {
+    return this.visit.me.author ?? this.desk.session.author ?? "";
+  }
+
+  private isOwn({ item }: SuggestionMark): boolean {
+    return mayEdit(this.visit.me) && item.author === this.author && !item.agent;
+  }
+
+  /** Those that were typed in this editor. Others may carry a reason or formatting, which a copy would lack. */
+  private ownSuggestions(): { id: string; changes: Change[] }[] {
+    const { me } = this.visit;
+    const isTyped = ({ item }: SuggestionMark) => item.id.startsWith(`${me.secure ? me.name : "editor"}/`) && item.reason === "";
+    return this.board.marks
+      .filter((mark) => mark.kind === "suggestions")
+      .filter((mark) => this.isOwn(mark) && mark.item.state === "pending" && isTyped(mark))
+      .map(({ item, changes }) => ({ id: item.id, changes }));
+  }
+
+  private fillBar(): void {
+    const { board, modeButton } = this;
+    const { view } = this.desk;
+    const button = (label: string, title: string, onclick: () => void) => h("button", { class: "tab", title, onclick }, label);
+    const flip = (work: () => void) => () => (work(), this.redraw());
+    const show = menu("Show", () => ({
+      [this.margin.dom.hidden ? "Show the margin" : "Hide the margin"]: flip(() => {
+        this.margin.dom.hidden = this.marginClosed = !this.margin.dom.hidden;
+      }),
+      [`${board.showClosed ? "Hide" : "Show"} resolved comments and lost rewrites`]: flip(() => (board.showClosed = !board.showClosed)),
+    }));
+    modeButton.onclick = () => (this.switchMode(), view.focus());
+    if (view.editable)
+      this.bar.append(
+        modeButton,
+        button("Comment", "Comment on the selection (Ctrl-Alt-M)", () => this.comment()),
+      );
+    this.bar.append(
+      button("Previous", "The suggestion, comment or conflict before (Shift-F8)", () => this.step(-1)),
+      button("Next", "The next suggestion, comment or conflict (F8)", () => this.step(1)),
+      button("By author", "Accept or reject all of an author's suggestions", () => showByAuthor(this.review(), this.mayDecide)),
+      button("Conflicts", "Step through the places where changes met", () => this.stepToConflict()),
+      show,
+    );
+  }
+
+  private listen(): void {
+    const { view } = this.desk;
+    const { board, margin } = this;
+    const keyOf = (event: Event) => (event.target as Element).closest<HTMLElement>("[data-mark]")?.dataset.mark;
+    view.onSelect(() => board.activateAt(view.selection));
+    view.dom.addEventListener("click", (event) => keyOf(event) && board.activate(keyOf(event)));
+    view.dom.addEventListener("scroll", () => this.placeCardsSoon());
+    // A card moves as it becomes active, so that waits until a click on one of its buttons is over.
+    for (const type of ["click", "keyup"]) margin.dom.addEventListener(type, (event) => keyOf(event) && board.activate(keyOf(event)));
+    margin.dom.addEventListener("keydown", (event) => event.key === "Escape" && view.focus());
+    addEventListener("keydown", (event) => {
+      if (event.key !== "F8" || document.querySelector("dialog[open]")) return;
+      event.preventDefault();
+      void this.step(event.shiftKey ? -1 : 1);
+    });
+    if (view.editable) view.addKeys({ "Shift-Mod-e": () => this.switchMode(), "Alt-Mod-m": () => this.comment() });
+  }
+
+  private switchMode(): void {
+    if (this.visit.me.suggest_only) return tell("Your credential lets you suggest and comment, but not change the text.");
+    this.setMode(!this.suggesting.on);
+    sessionStorage.setItem(`suggesting ${this.desk.session.doc}`, String(this.suggesting.on));
+  }
+
+  private setMode(suggesting: boolean): void {
+    this.suggesting.on = suggesting;
+    this.modeButton.ariaPressed = String(suggesting);
+    this.modeButton.textContent = suggesting ? "Suggesting" : "Suggest";
+  }
+
+  private comment(): void {
+    this.commenting.begin();
+    this.board.activate(undefined);
+    this.marginClosed = false;
+    this.redraw();
+    this.desk.view.scrollTo(this.commenting.range!.from, "nearest");
+    this.placeCards();
+    this.commenting.focus();
+  }
+
+  private async step(direction: 1 | -1): Promise<void> {
+    try {
+      const mark = await this.board.step(direction);
+      if (!mark) return tell("There are no suggestions, open comments or conflicts.");
+      this.margin.dom.hidden = this.marginClosed = false;
+      this.placeCards();
+      this.margin.card(mark.key)?.focus({ preventScroll: true });
+    } catch (error) {
+      tell(sentence((error as Error).message));
+    }
+  }
+
+  private async stepToConflict(): Promise<void> {
+    try {
+      const mark = await this.board.step(1, ["conflicts"], { from: this.desk.view.selection.head - 1, key: "~" });
+      if (mark) this.compare(mark as ConflictMark);
+      else tell("There are no conflicts.");
+    } catch (error) {
+      tell(sentence((error as Error).message));
+    }
+  }
+
+  private compare(mark: ConflictMark): void {
+    const { board, mayDecide } = this;
+    const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
+    board.activate(mark.key);
+    new ConflictDialog(this.desk, { mayDecide, review: () => this.review(), step, done: (settled) => board.hide(settled) }, mark);
+  }
+
+  private redraw(): void {
+    const { marks } = this.board;
+    const any = marks.length > 0 || !!this.commenting.range || this.suggesting.unlisted.length > 0;
+    if (any && !this.marginClosed) this.margin.dom.hidden = false;
+    this.desk.view.decorate("review", any ? (range) => this.decorations(range) : []);
+    this.placeCardsSoon();
+  }
+
+  private decorations(within: Range): Decoration[] {
+    const { board, commenting } = this;
+    const hue = hueOf({ author: this.author });
+    return [
+      ...board.marks.filter((mark) => touches(mark, within)).flatMap((mark) => decorate(mark, mark.key === board.active, within)),
+      ...this.suggesting.unlisted.flatMap(({ id, changes }) => redline(`suggestions ${id}`, changes, hue, false, within)),
+      ...(commenting.range ? [{ ...commenting.range, attributes: { class: "commented active" } }] : []),
+    ];
+  }
+
+  private placeCardsSoon(): void {
+    if (this.placing) return;
+    this.placing = true;
+    requestAnimationFrame(() => this.placeCards());
+  }
+
+  private placeCards(): void {
+    const { board, commenting } = this;
+    this.placing = false;
+    const notes = board.marks.map((mark): Note => {
+      const content = () => `${mark.from === mark.to} ${contentOf(mark)}`;
+      return { key: mark.key, position: mark.from, content, draw: () => this.cards.draw(mark) };
+    });
+    const { note } = commenting;
+    const all = note ? [...notes, note].sort((a, b) => a.position - b.position) : notes;
+    this.margin.show(all, board.active ?? (note && newCommentKey));
+  }
+}

@@ -1,0 +1,54 @@
+// Small pieces that the cards, the dialogs and the history share.
+
+import { type Child, h } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { authorName, when } from "../pages/words";
+import { hueOf, withPilcrows } from "./marks";
+
+export function byline(who: { author: string; agent?: boolean; time?: string }): HTMLElement {
+  const { author, agent, time } = who;
+  return h(
+    "div",
+    { class: "byline", style: `--hue: ${hueOf(who)}` },
+    h("b", { title: author }, authorName(author)),
+    agent && h("span", { class: "badge" }, "Agent"),
+    !!time && Date.parse(time) > 0 && h("time", { datetime: time, title: new Date(time).toLocaleString() }, when(time)),
+  );
+}
+
+export const clip = (text: string, longest: number) => (text.length > longest ? `${text.slice(0, longest).toWellFormed()}…` : text);
+
+/** Old words struck through, and new ones underlined. */
+export function replacement(old: string, now: string, longest = 20_000): Child[] {
+  return [old !== "" && h("del", {}, withPilcrows(clip(old, longest))), now !== "" && h("ins", {}, withPilcrows(clip(now, longest)))];
+}
+
+/** A button that says `busy` until its work is done, and tells the person if that fails. */
+export function action(label: string, busy: string, work: () => Promise<unknown>, primary = false): HTMLElement {
+  const onclick = async () => {
+    if (button.ariaDisabled) return;
+    [button.textContent, button.ariaDisabled] = [busy, "true"];
+    await work().catch((error) => tell(sentence(error.message)));
+    [button.textContent, button.ariaDisabled] = [label, null];
+  };
+  const button: HTMLElement = h("button", { class: primary && "primary", onclick }, label);
+  return button;
+}
+
+export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1).replace(/([^.])$/, "$1.");
+
+/** Opens a large dialog, which leaves the page when it is closed. */
+export function openDialog(title: string, subtitle: Child, buttons: Child[], body: HTMLElement): HTMLDialogElement {
+  const close = h("button", { onclick: () => dialog.close() }, "Close");
+  const header = h("header", {}, h("div", {}, h("h2", {}, title), h("p", { role: "status" }, subtitle)), ...buttons, close);
+  const dialog: HTMLDialogElement = h(
+    "dialog",
+    { class: "redline reviewing", "aria-label": title, onclose: () => dialog.remove() },
+    header,
+    body,
+  );
+  document.body.append(dialog);
+  dialog.showModal();
+  close.focus();
+  return dialog;
+}

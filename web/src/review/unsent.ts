@@ -1,0 +1,48 @@
+import { quote } from "../editor/overlaps";
+import { h } from "../pages/dom";
+import type { Outbox, Outgoing } from "./outbox";
+import { sentence } from "./parts";
+
+/** Longer than it takes to send a suggestion after the last key. */
+const overdueMs = 6000;
+
+/** Lists the suggestions and comments that the cluster has refused, or that have waited long. */
+export class UnsentPanel {
+  readonly dom = h("aside", { class: "panel unsent", hidden: true, "aria-label": "Not saved yet" });
+
+  /** When each last changed. */
+  private seen = new WeakMap<Outgoing, { body?: object; at: number }>();
+  private drawn = "[]";
+
+  constructor(private outbox: Outbox) {}
+
+  refresh(): void {
+    const items = this.outbox.all.filter((item) => item.body && (item.refusal || this.isOverdue(item)));
+    const key = JSON.stringify(items.map(({ id, refusal }) => [id, refusal]));
+    if (key === this.drawn) return;
+    this.drawn = key;
+    this.dom.hidden = items.length === 0;
+    this.dom.replaceChildren(h("h2", {}, "Not saved yet"), ...items.map((item) => this.card(item)));
+  }
+
+  private isOverdue(item: Outgoing): boolean {
+    if (this.seen.get(item)?.body !== item.body) this.seen.set(item, { body: item.body, at: performance.now() });
+    return performance.now() - this.seen.get(item)!.at > overdueMs;
+  }
+
+  private card(item: Outgoing): HTMLElement {
+    const { route, about, typed, refusal } = item;
+    const words = route === "edits" ? ["Instead of", "You suggest"] : ["On", "You wrote"];
+    return h(
+      "div",
+      { class: "card" },
+      h("dl", {}, ...quote(words[0], about), ...quote(words[1], typed, Infinity)),
+      h(
+        "p",
+        { class: refusal ? "complaint" : "empty" },
+        sentence(refusal ?? "It is kept on this computer, and saved when a site can take it"),
+      ),
+      !!refusal && h("button", { onclick: () => this.outbox.discard(item) }, "Discard"),
+    );
+  }
+}
