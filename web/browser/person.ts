@@ -95,6 +95,17 @@ export class Person {
     }, data);
   }
 
+  /** Drops a file on the page. */
+  drop(name: string, bytes: Uint8Array): Promise<void> {
+    const dropped = ([name, bytes]: readonly [string, number[]]) => {
+      const dataTransfer = new DataTransfer();
+      dataTransfer.items.add(new File([new Uint8Array(bytes)], name));
+      const target = document.querySelector(".ProseMirror p") ?? document.body;
+      target.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+    };
+    return this.page.evaluate(dropped, [name, Array.from(bytes)] as const);
+  }
+
   type(text: string): Promise<void> {
     return this.page.keyboard.type(text, { delay: 25 });
   }

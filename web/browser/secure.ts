@@ -44,7 +44,7 @@ export async function startSecure(t: TestContext, settings = "", env = {}) {
   return {
     urls,
     nodes,
-    issue: (name: string, role: string) => run("credential", name, `--role=${role}`, "--docs=*"),
+    issue: (name: string, role: string, ...flags: string[]) => run("credential", name, `--role=${role}`, "--docs=*", ...flags),
     administer: (...args: string[]) => run(...args, ...admin),
     revoke: (name: string) => run("revoke", `--name=${name}`, ...admin),
   };

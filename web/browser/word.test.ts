@@ -144,14 +144,7 @@ function testIn(engine: "Chromium" | "Firefox"): void {
         assert.ok(bytes.includes("PK\x05\x06"), "the archive has no end yet");
         return bytes;
       });
-      await page.evaluate(
-        ([bytes, name]) => {
-          const dataTransfer = new DataTransfer();
-          dataTransfer.items.add(new File([new Uint8Array(bytes)], name));
-          document.querySelector(".ProseMirror p")!.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
-        },
-        [[...file], `${doc}.docx`] as const,
-      );
+      await ada.drop(`${doc}.docx`, file);
       await page.waitForURL(`**/d/${doc}-2`);
       await holds(`${doc}-2`, ...final);
       await page.waitForSelector(".sheet.word td");
