@@ -44,7 +44,7 @@ func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Confl
 			result.List = append(result.List, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals})
 			page.Bytes += len(c.Original)
 			for _, r := range c.Rivals {
-				page.Bytes += len(r.ID) + len(r.Author) + len(r.Text)
+				page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)
 			}
 		}
 	})

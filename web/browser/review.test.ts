@@ -19,10 +19,12 @@ async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
   return list;
 }
 
-async function picture({ page }: Person, name: string): Promise<void> {
+async function picture({ page, troubles }: Person, name: string): Promise<void> {
   if (!process.env.SCREENSHOTS) return;
   await page.waitForTimeout(700);
-  await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, caret: "initial" });
+  const earlier = troubles.length;
+  await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
+  troubles.length = earlier; // Taking one adds a style, which the page's policy refuses.
 }
 
 const card = ({ page }: Person, words: string) => page.locator(".margin .card", { hasText: words });
@@ -251,6 +253,31 @@ function details(stage: Stage): void {
     assert.ok(boxes.every(({ left, right, bottom }) => left >= 0 && right <= 390 && bottom <= 800));
     await ada.press("Tab", "Enter");
     await eventually(async () => assert.match(await stage.text("many"), /0998 [^\n]*ten years.\n0999 [^\n]*six years/));
+  });
+
+  test("conflicts are stepped through, compared and settled", async (t) => {
+    const terms = "1. The Buyer shall pay within 30 days of the invoice.\n2. The Seller is not liable for delay.\n";
+    await createDocument(stage.cluster, "rivals", terms);
+    const { version: base } = await stage.cluster.sites[0].client.read("rivals");
+    const rewrite = (name: string, site: number, old: string, insert: string) =>
+      stage.agent(name, site).edit("rivals", { base, tokens: 9, patches: [{ at: terms.indexOf(old), delete: old.length, insert }] });
+    await Promise.all([rewrite("buyer-bot", 1, "30", "60"), rewrite("seller-bot", 2, "30 days", "two weeks")]);
+    await Promise.all([rewrite("buyer-bot", 1, "not ", ""), rewrite("seller-bot", 2, "not", "never")]);
+    const ada = await stage.arrive(t, "Ada", 0, "rivals");
+    const choice = (name: string) => ada.page.locator(".choices .card", { hasText: name });
+    await eventually(async () => assert.equal(await card(ada, "at the same time").count(), 2));
+    await picture(ada, "conflicts");
+    await tool(ada, "Conflicts");
+    await choice("Original").locator("text=30 days").waitFor();
+    await choice("buyer-bot").locator("button").click();
+    await picture(ada, "conflict");
+    await ada.page.click("dialog >> text=Settle");
+    await choice("seller-bot").locator("text=never").waitFor();
+    await ada.page.fill("dialog textarea", "fully ");
+    await ada.press("Tab", "Enter");
+    await ada.page.waitForSelector("text=No conflicts are left");
+    assert.equal(await stage.text("rivals"), terms.replace("30", "60").replace("not", "fully"));
+    await card(ada, "at the same time").waitFor({ state: "detached" });
   });
 
   test("titles are searched, sorted by date and changed in the bar", async (t) => {

@@ -95,7 +95,7 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 // checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
 func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
 	i := slices.IndexFunc(d.edits, func(e *edit) bool {
-		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts)}
+		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts), Deleted: string(e.deletes)}
 	})
 	if i < 0 {
 		w.failf("conflict: nobody sent %+v", rival)

@@ -36,9 +36,10 @@ type Conflict struct {
 
 // Rival is one of the edits in a conflict.
 type Rival struct {
-	ID     string `json:"id"`
-	Author string `json:"author"`
-	Text   string `json:"text"` // what it inserted there
+	ID      string `json:"id"`
+	Author  string `json:"author"`
+	Text    string `json:"text"` // what it inserted there
+	Deleted string `json:"deleted,omitempty"`
 }
 
 // Settlement names a conflict exactly as an edit's Base lists it.

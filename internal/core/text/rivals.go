@@ -243,14 +243,15 @@ const ellipsis = " … "
 
 // rivals lists a trimmed set's edits, earliest first.
 func (s *rivalSet) rivals() (rivals []Rival) {
-	var texts []string
+	var inserted, deleted []string
+	joined := func(pieces []string) string {
+		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
+	}
 	for i, r := range s.latest {
-		if r.inserted != "" {
-			texts = append(texts, r.inserted)
-		}
+		inserted, deleted = append(inserted, r.inserted), append(deleted, r.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
-			rivals = append(rivals, Rival{strings.Clone(r.editID), strings.Clone(r.author), strings.Clone(strings.Join(texts, ellipsis))})
-			texts = texts[:0]
+			rivals = append(rivals, Rival{strings.Clone(r.editID), strings.Clone(r.author), joined(inserted), joined(deleted)})
+			inserted, deleted = inserted[:0], deleted[:0]
 		}
 	}
 	return rivals

@@ -44,7 +44,7 @@ export interface Conflict {
   from: number;
   to: number;
   original: string;
-  rivals: { id: string; author: string; text: string }[];
+  rivals: { id: string; author: string; text: string; deleted?: string }[];
 }
 
 export interface HistoryEntry extends Byline {

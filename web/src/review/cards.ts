@@ -1,10 +1,12 @@
 import { isRefusal, type Reply, type Review } from "../client";
 import { type Child, h } from "../pages/dom";
 import { authorName, plural } from "../pages/words";
+import type { FlatText } from "../view/flat-text";
 import { type CommentMark, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import { action, byline, clip, replacement } from "./parts";
 
 const mostPatches = 20;
+const contextUnits = 24;
 /** A third of the API's bound in bytes, which no script can then pass. */
 const mostCommentUnits = 5000;
 
@@ -30,7 +32,10 @@ export class Cards {
   /** A reply that is being written outlasts its card. */
   private replyForms = new Map<string, HTMLElement>();
 
-  constructor(private actions: Actions) {}
+  constructor(
+    private text: FlatText,
+    private actions: Actions,
+  ) {}
 
   draw(mark: Mark): HTMLElement {
     if (mark.kind === "suggestions") return this.suggestion(mark);
@@ -49,7 +54,6 @@ export class Cards {
       }
     };
     const pending = item.state === "pending";
-    const patches = item.patches.slice(0, mostPatches).flatMap((patch, i) => [i > 0 && " … ", ...replacement(patch.old, patch.new)]);
     const more = item.patches.length > mostPatches && ` and ${plural(item.patches.length - mostPatches, "more change")}`;
     const isBlank = item.patches.every((patch) => /^ *$/.test(patch.old + patch.new));
     const spaces = item.patches.some((patch) => patch.old + patch.new !== "") ? "A change of spacing" : "A change of formatting";
@@ -59,11 +63,26 @@ export class Cards {
       mark,
       `Suggestion by ${authorName(item.author)}`,
       byline(item),
-      h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...(isBlank ? [h("i", {}, spaces)] : [...patches, more])),
+      h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...(isBlank ? [h("i", {}, spaces)] : [...this.inContext(mark), more])),
       item.reason !== "" && h("p", { class: "reason" }, item.reason),
       !pending && h("p", { class: "warning" }, "Outdated: these words have changed since."),
       (actions.mayDecide || actions.isOwn(mark)) && h("div", { class: "row" }, ...buttons),
     );
+  }
+
+  /** A suggestion's changes, with the words between them and a few on either side. An outdated one's place is not known well enough. */
+  private inContext({ item, changes }: SuggestionMark): Child[] {
+    const slice = (from: number, to: number) => (item.state === "pending" ? this.text.slice(Math.max(0, from), to) : "");
+    const shown = item.patches.slice(0, mostPatches).flatMap((patch, i) => {
+      const gap = i > 0 && changes[i].from - changes[i - 1].to;
+      const between =
+        gap !== false && (gap > 2 * contextUnits || item.state !== "pending" ? " … " : slice(changes[i - 1].to, changes[i].from));
+      return [between, ...replacement(patch.old, patch.new)];
+    });
+    const [{ from }, { to }] = [changes[0], changes[Math.min(changes.length, mostPatches) - 1]];
+    const [before] = /(\S+ ?)?\S*$/.exec(slice(from - contextUnits, from).replace(/^.*\n/s, ""))!;
+    const [after] = /^\S*( \S+)?/.exec(slice(to, to + contextUnits))!;
+    return [before, ...shown, after];
   }
 
   private comment(mark: CommentMark): HTMLElement {

@@ -1,9 +1,10 @@
 import { isRefusal, type Review } from "../client";
 import type { Desk } from "../editor/desk";
-import { h } from "../pages/dom";
+import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
 import type { ConflictMark } from "./marks";
-import { action, byline, openDialog, sentence } from "./parts";
+import { action, byline, openDialog, replacement, sentence } from "./parts";
+import { wordings } from "./wordings";
 
 /** How many characters are shown on either side of a conflict. */
 const contextPoints = 140;
@@ -49,7 +50,7 @@ export class ConflictDialog {
   /** Everything shown is from the version at which the conflict was listed, and settling replaces just that. */
   private async show(mark: ConflictMark): Promise<void> {
     const { client, doc } = this.desk.session;
-    const { from, to, version, original, rivals } = mark.item;
+    const { from, to, version, original } = mark.item;
     const start = Math.max(0, from - contextPoints);
     const points = [...(await client.read(doc, { at: version, from: start, to: to + contextPoints })).text];
     const [before, now, after] = [points.slice(0, from - start), points.slice(from - start, to - start), points.slice(to - start)];
@@ -64,22 +65,20 @@ export class ConflictDialog {
     box.oninput = () => (text = result.textContent = box.value.toWellFormed());
     write(now.join(""));
 
-    const choice = (heading: HTMLElement, words: string, nothing: string) => {
+    const choice = (heading: HTMLElement, words: string, ...shown: Child[]) => {
       const choose = () => {
         write(words);
         box.focus();
       };
-      return h(
-        "section",
-        { class: "card" },
-        heading,
-        inContext(h("mark", {}, words || h("i", {}, nothing))),
-        this.source.mayDecide && h("button", { onclick: choose }, "Use this"),
-      );
+      const button = this.source.mayDecide && h("button", { onclick: choose }, "Use this");
+      return h("section", { class: "card" }, heading, inContext(h("mark", { class: "words" }, ...shown)), button);
     };
+    const rivals = wordings(mark.item);
     const choices = [
-      choice(h("div", { class: "byline" }, h("b", {}, "Original")), original, "(nothing)"),
-      ...rivals.map((rival) => choice(byline(rival), rival.text, "(deleted)")),
+      choice(h("div", { class: "byline" }, h("b", {}, "Original")), original, original || h("i", {}, "(nothing)")),
+      ...rivals.map(({ author, before, deleted, inserted, after }) =>
+        choice(byline({ author }), before + inserted + after, before, ...replacement(deleted, inserted), after),
+      ),
     ];
     const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
     this.status.textContent = `${plural(rivals.length, "change")} met in these words. All are in the text until someone chooses.`;

@@ -53,7 +53,7 @@ export class ReviewTools {
     this.board = new Board(desk, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
     this.suggesting = new Suggesting(desk, this.outbox, { listed: () => this.ownSuggestions(), typed, redraw });
     this.commenting = new Commenting(desk, this.outbox, () => (view.focus(), redraw()));
-    this.cards = new Cards({
+    this.cards = new Cards(view.text, {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
       isOwn: (mark) => this.isOwn(mark),

@@ -53,11 +53,12 @@ export function redline(key: string, changes: Change[], hue: number, active: boo
   const [state, style] = [active ? " active" : "", `--hue: ${hue}`];
   return changes.flatMap(({ from, to, insert }, i): Decoration[] => {
     if (to < within.from || from > within.to) return [];
-    const struck = { from, to, attributes: { class: `struck${state}`, style, role: "deletion" } };
+    const struck = { from, to, attributes: { class: `struck${state}`, style, role: "deletion", spellcheck: "false" } };
     if (insert === "") return [struck];
     const shown = withPilcrows(insert.length > mostInlineUnits ? `${insert.slice(0, mostInlineUnits)}…` : insert);
-    const draw = () => h("ins", { class: `suggested${state}`, style, "data-mark": key }, shown);
-    return [struck, { at: to, key: `${key} ${i}${state} ${shown}`, side: -1, draw }];
+    const draw = () =>
+      h("ins", { class: `suggested${state}${from < to ? " instead" : ""}`, style, spellcheck: "false", "data-mark": key }, shown);
+    return [struck, { at: to, key: `${key} ${i}${state} ${from < to} ${shown}`, side: -1, draw }];
   });
 }
 
