@@ -59,7 +59,11 @@ class Stage {
     const { url } = this.cluster.sites[site];
     t.after(async () => {
       await person.computer.close();
-      assert.deepEqual(person.troubles, []);
+      // Firefox reports each request that a test blocks as an error of the page.
+      assert.deepEqual(
+        person.troubles.filter((trouble) => !trouble.includes("CORS request did not succeed")),
+        [],
+      );
     });
     if (doc) return person.open(`${url}/d/${doc}`);
     await person.page.goto(url);

@@ -78,13 +78,16 @@ export class Desk {
 
   /**
    * Asks about the document once, at the version that the view shows: `at`, and for a range of the view `from` and `to`.
+   * With `patience` it asks again, at any site, until that runs out.
    * It gives nothing if the request fails, or if the view has lost track of that version meanwhile.
    */
-  async read<T>(path: string, range?: Range, more: Query = {}): Promise<Placed<T> | undefined> {
+  async read<T>(path: string, range?: Range, more: Query = {}, patience?: AbortSignal): Promise<Placed<T> | undefined> {
     const { client, doc, sync } = this.session;
     if (sync.adrift) return undefined;
     const query = { at: sync.version, ...(range && this.offsets(range)), ...more };
-    const answer = await client.link.json<T>(`/v1/docs/${doc}/${path}`, { query }).catch(() => undefined);
+    const route = `/v1/docs/${doc}/${path}`;
+    const asking = patience ? client.call<T>(route, { query }, patience) : client.link.json<T>(route, { query });
+    const answer = await asking.catch(() => undefined);
     await new Promise<void>(inNextLull);
     const position = sync.positionsAt(query.at);
     return answer && position && { answer, position };

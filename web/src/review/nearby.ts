@@ -14,6 +14,8 @@ const mostMarks = 200;
 const urgentMs = 300;
 const editedMs = 1000;
 const routineMs = 4000;
+/** Long enough to try every site. */
+const seekingMs = 20_000;
 
 type Answer = Partial<Record<Kind, Mark["item"][] | null>> & { version: string; next?: string };
 
@@ -73,7 +75,7 @@ export class Nearby {
       const found: Mark[] = [];
       const at = { ...this.desk.offsets(range), at: this.desk.session.sync.version };
       for (let after: string | undefined, more = true; more;) {
-        const page = await this.read(undefined, { ...at, after });
+        const page = await this.read(undefined, { ...at, after }, AbortSignal.timeout(seekingMs));
         if (!page) throw new Error("That needs a connection.");
         found.push(...page.marks.filter((mark) => wanted(mark) && byPlace(mark, place) * direction > 0));
         after = page.next;
@@ -87,8 +89,8 @@ export class Nearby {
     return Math.max(0, this.desk.view.positionNearTop - 400);
   }
 
-  private async read(range?: Range, more?: Query): Promise<{ marks: Mark[]; next?: string } | undefined> {
-    const placed = await this.desk.read<Answer>(this.kind, range, { ...this.query, limit: mostMarks, ...more });
+  private async read(range?: Range, more?: Query, patience?: AbortSignal): Promise<{ marks: Mark[]; next?: string } | undefined> {
+    const placed = await this.desk.read<Answer>(this.kind, range, { ...this.query, limit: mostMarks, ...more }, patience);
     if (!placed) return undefined;
     const { version, next, [this.kind]: items } = placed.answer;
     return { next, marks: (items ?? []).map((item) => toMark(this.kind, { ...item, version }, placed.position)) };
