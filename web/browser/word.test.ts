@@ -82,7 +82,8 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       const numbered = ["1. Price", "1.1 The *Buyer* pays/ now/ too.", "2. Law", ""];
       await holds(doc, ...numbered);
       await eventually(async () => assert.deepEqual(await labels(bo), ["1.", "1.1", "2."]));
-      assert.equal(await bo.page.$eval("span:text-is('Buyer')", (word) => getComputedStyle(word).fontWeight), "700");
+      const weight = () => bo.page.$eval("span:text-is('Buyer')", (word) => getComputedStyle(word).fontWeight);
+      await eventually(async () => assert.equal(await weight(), "700"));
 
       // Undo brings back a deleted clause with its number and its formatting, and so does pasting.
       await ada.select("Price");
