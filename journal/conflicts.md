@@ -61,6 +61,9 @@ Of the 46 MB, claims are 14, brackets 13, the patch log 10 and records 7. The we
 With Hot's mix through `ApplyAll`, but a window of only 3,100,000 edits, an edit went from 11-17 µs to 20-29, the heap from 304 MB to 897, and the image from 69 MB to 308.
 So one document can no longer be counted on for 50,000 edits a second. The tenth longest step of purging at Peak went from 0.8 ms to between 4 and 10.
 
+On separate machines, side by side at 3d5db60, a node at Peak used 12% more CPU, and the acknowledgement's p99 went from 5 to 7.8 ms in one pair and from 16 to 23 in another. Day's live heap went from 195 to 285 MB.
+A third of the merge there was a search of every pile in a leaf, and the page compressor was made anew after each garbage collection. Both have been mended since, and not measured again on a cluster.
+
 Reads count the open claims from the document's start. At Peak, passages near the end take 16 ms, finding a conflict by its ID up to 280 ms, and listing all of them 0.7 s.
 A reader holds up to 60 MB of the patch log unpacked, and a sweep holds its share of the window. Neither is in the document's weight.
 

@@ -1,9 +1,9 @@
 package text
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sort"
 )
 
 // A patch claims the characters that it deletes, and the near sides of the two that it lies between in its base text.
@@ -245,7 +245,7 @@ func (c claim) meets(runs []run, areSolid bool) bool {
 	if c.from == c.to && c.from.isPurged() && !areSolid {
 		return false // The runs would have left its characters out, had they still been there.
 	}
-	i, _ := slices.BinarySearchFunc(runs, c.from, func(r run, from slot) int { return cmp.Compare(r.to, from) })
+	i := sort.Search(len(runs), func(i int) bool { return runs[i].to >= c.from })
 	return i < len(runs) && runs[i].from <= c.to
 }
 

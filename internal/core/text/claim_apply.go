@@ -170,10 +170,12 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 			s.judge(c.claimant)
 		}
 	}
-	for _, p := range l.piles {
-		if !(claim{from: p.slot, to: p.slot}).meets(runs, s.isSolid) {
+	for i := range l.piles {
+		at := l.piles[i].slot
+		if bit(at <= to)&bit(at >= from) == 0 || !(claim{from: at, to: at}).meets(runs, s.isSolid) {
 			continue
 		}
+		p := l.piles[i]
 		if p.author == s.own.author && !s.isThorough {
 			p.claimants = p.claimants[:len(p.claimants)-int(p.streak)]
 		}

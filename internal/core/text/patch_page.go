@@ -3,6 +3,7 @@ package text
 import (
 	"bytes"
 	"strings"
+	"sync/atomic"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -33,9 +34,19 @@ func (p *patchPage) rows() []rival {
 	return rows
 }
 
+// pageWriter outlives garbage collections, as one in the pool would not. Making one takes longer than compressing a page, and edits wait for both.
+var pageWriter atomic.Pointer[columnWriter]
+
 func compressPage(rows []rival) []byte {
-	out := columnWriters.Get().(*columnWriter)
-	defer columnWriters.Put(out)
+	out := pageWriter.Swap(nil)
+	if out == nil {
+		out = columnWriters.Get().(*columnWriter)
+	}
+	defer func() {
+		if !pageWriter.CompareAndSwap(nil, out) {
+			columnWriters.Put(out)
+		}
+	}()
 	c := &out.columns
 	var last rival
 	for _, r := range rows {
