@@ -7,6 +7,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -29,6 +30,13 @@ type edit struct {
 	batch []*edit // if set, it only carries these, and has nothing else
 }
 
+// decision is what the answer to an if_unchanged edit adds.
+type decision struct {
+	State   client.State
+	Version string
+	Current *client.Wording
+}
+
 // stillWanted drops an edit that has queued here for so long that sending it would only prolong an overload.
 func (r *run) stillWanted(e *edit) bool {
 	if e.shed && r.now()-e.due > shedAfter {
@@ -45,16 +53,29 @@ func (r *run) answered(e *edit, status int, body []byte, err error) {
 		Tokens    int
 		Duplicate bool
 		Code      problem.Code
+		decision
 	}
 	e.attempts.Add(1)
 	if err == nil {
 		err = json.Unmarshal(body, &answer)
 	}
+	charged := answer.ID == string(e.id) && (answer.Duplicate && e.inDoubt || !answer.Duplicate && answer.Tokens == int(e.tokens))
+	undecided := e.guarded && status == http.StatusAccepted && answer.State == client.StatePending
+	outdated := e.guarded && status == http.StatusAccepted && answer.State == client.StateOutdated
+	applied := status == http.StatusOK && (!e.guarded || answer.State == client.StateApplied)
 	switch {
 	case err != nil:
 		r.again(e, err.Error())
-	case status == http.StatusOK && answer.ID == string(e.id) &&
-		(answer.Duplicate && e.inDoubt || !answer.Duplicate && answer.Tokens == int(e.tokens)):
+	case charged && undecided:
+		e.inDoubt = true
+		r.days.add(answer.Day)
+		r.again(e, "pending")
+	case charged && outdated:
+		e.outdated.Store(true)
+		r.days.add(answer.Day)
+		r.checkWording(e, answer.decision)
+		r.end(e, acknowledged)
+	case charged && applied:
 		r.days.add(answer.Day)
 		r.end(e, acknowledged)
 	case status == http.StatusTooManyRequests && e.tokens > 0 && e.inDoubt:

@@ -85,7 +85,7 @@ type run struct {
 
 	loading, watching      context.Context
 	stopLoad, stopWatching context.CancelFunc
-	load, watchers         sync.WaitGroup
+	load, watchers, audits sync.WaitGroup
 
 	days              days
 	failures, retries tally

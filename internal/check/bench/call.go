@@ -16,12 +16,13 @@ const (
 	searching     step = "search"
 	readingClause step = "read"
 	reserving     step = "reserve"
+	deciding      step = "if_unchanged" // an edit, but timed apart from those that merge
 	opening       step = "open"
 	naming        step = "name"
 	comparing     step = "redline"
 )
 
-var steps = []step{searching, readingClause, reserving, opening, naming, comparing}
+var steps = []step{searching, readingClause, reserving, deciding, opening, naming, comparing}
 
 // timings holds how long one site's clients waited for their steps.
 type timings struct {

@@ -18,6 +18,7 @@ func (r *run) check(ctx context.Context) error {
 	if err := r.drained(ctx); err != nil {
 		return err
 	}
+	r.audits.Wait()
 	quiet := r.now()
 	settle, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
@@ -95,7 +96,7 @@ func (r *run) checkText(ctx context.Context, doc *document) {
 	}
 }
 
-// checkSightings requires every watcher to have seen every acknowledged edit, and no refused one.
+// checkSightings requires every watcher to have seen every acknowledged edit, and no refused or outdated one.
 // A watcher that was sent a reset or a catch-up is excused what came before: its text was checked.
 func (r *run) checkSightings() {
 	unnamed := 0
@@ -108,11 +109,13 @@ func (r *run) checkSightings() {
 				switch {
 				case seen && rec.ended() == refused:
 					r.fail("refused but applied", "the edit from %s at %v", home.name, rec.due)
-				case m != nil && !seen && rec.ended() == acknowledged && rec.inserts && m.sighting(rec) == never:
+				case seen && rec.outdated.Load():
+					r.fail("outdated but applied", "the edit from %s at %v", home.name, rec.due)
+				case m != nil && !seen && rec.mustShow() && m.sighting(rec) == never:
 					r.fail("acknowledged but never seen", "the edit from %s at %v, at %s", home.name, rec.due, m.site.name)
 				}
 			}
-			if !named && rec.ended() == acknowledged && rec.inserts {
+			if !named && rec.mustShow() {
 				unnamed++
 			}
 		}

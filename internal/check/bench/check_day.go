@@ -47,6 +47,7 @@ func holds(text string, at int, m client.Match) bool {
 
 // checkReplace requires an edit that a watcher is about to apply, if it is an agent's replace, to insert the new
 // words and to delete nothing but the quotation. Others may have deleted some of that already, or typed into it.
+// That holds with if_unchanged too, for edits that the deciding site had not seen.
 func (w *workday) checkReplace(m *mirror, edit client.Applied) {
 	sent, isReplace := w.tasks.sent.Load(edit.ID)
 	if !isReplace || len(edit.Patches) == 0 {
@@ -57,9 +58,49 @@ func (w *workday) checkReplace(m *mirror, edit client.Applied) {
 		deleted += m.text.slice(p.At, p.Delete)
 		inserted += p.Insert
 	}
-	if asked := sent.(rewrite); inserted != asked.new || !isSubsequence(deleted, asked.old) {
+	asked := sent.(rewrite)
+	right := inserted == asked.new
+	if asked.guarded {
+		right = isSubsequence(inserted, asked.new) && asked.isTrimmedIn(m.text, edit.Patches)
+	}
+	if !right || !isSubsequence(deleted, asked.old) {
 		w.run.fail("wrong replace", "%s at %s put %q for %q, and was asked for %+v", edit.ID, m.site.name, inserted, deleted, asked)
 	}
+}
+
+// isTrimmedIn reports whether patches that lie within the old words turn them into the new ones, and spare the words that both begin and end with.
+// Where an edit that met this one has broken up the old words, there is nothing to compare.
+func (r rewrite) isTrimmedIn(text *rope, patches []client.Patch) bool {
+	length, first, last := utf8.RuneCountInString(r.old), patches[0], patches[len(patches)-1]
+	from, to := max(0, last.At+last.Delete-length), min(text.length, first.At+length)
+	before, _, intact := strings.Cut(text.slice(from, max(0, to-from)), r.old)
+	if !intact {
+		return true
+	}
+	start := from + utf8.RuneCountInString(before)
+	var changes []redlineChange
+	for _, p := range patches {
+		changes = append(changes, redlineChange{p.At - start, text.slice(p.At, p.Delete), p.Insert})
+	}
+	keepsEnds := strings.Count(r.old, " ") > 1
+	trimmed := start < first.At && last.At+last.Delete < start+length
+	return explains(changes, r.old, r.new) && (trimmed || !keepsEnds)
+}
+
+// checkWording requires an outdated answer to quote what a read finds in that place at its version.
+func (r *run) checkWording(e *edit, answer decision) {
+	current := answer.Current
+	if current == nil { // A site leaves it out if it cannot read the text just then.
+		r.retries.count("an outdated answer had no wording")
+		return
+	}
+	r.audits.Go(func() {
+		var read client.Document
+		line := fmt.Sprintf("GET /v1/docs/%s?at=%s&from=%d&to=%d", e.doc.name, answer.Version, current.From, current.To)
+		if r.call(e.doc, e.home, line, nil, &read) && read.Text != current.Text {
+			r.fail("wrong wording", "%s was answered with %+v, and a read gives %q", e.id, *current, read.Text)
+		}
+	})
 }
 
 func isSubsequence(part, whole string) bool {

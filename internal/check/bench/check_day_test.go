@@ -49,3 +49,19 @@ func TestDayNoticesAWrongRedline(t *testing.T) {
 		t.Error("only the whole redline explains the change")
 	}
 }
+
+func TestDayNoticesARewriteThatIsWrongOrNotTrimmed(t *testing.T) {
+	for name, patches := range map[string][]client.Patch{
+		"right":       {{At: 10, Delete: 5, Insert: "may"}, {At: 20, Delete: 3, Insert: "a"}},
+		"half":        {{At: 10, Delete: 5, Insert: "may"}},
+		"misplaced":   {{At: 11, Delete: 5, Insert: "may"}, {At: 20, Delete: 3, Insert: "a"}},
+		"not trimmed": {{At: 3, Delete: 24, Insert: "Ørsted may pay a fee"}},
+	} {
+		w := &workday{run: &run{}}
+		w.tasks.sent.Store("a:1", rewrite{old: "Ørsted shall pay the fee", new: "Ørsted may pay a fee", guarded: true})
+		w.checkReplace(&mirror{site: &site{}, text: newRope("1. Ørsted shall pay the fee.")}, client.Applied{ID: "a:1", Patches: patches})
+		if failures := w.run.failures.lines(); (name == "right") != (len(failures) == 0) {
+			t.Errorf("%s: %q", name, failures)
+		}
+	}
+}

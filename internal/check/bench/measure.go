@@ -66,7 +66,7 @@ func (r *run) measure(w window) Window {
 func (r *run) measureSite(w window, s *site) SiteFigures {
 	floor := r.floor(s, w.away)
 	f := SiteFigures{Site: s.name, FloorMS: millis(floor)}
-	var waits, sightings, lateness, answers []time.Duration
+	var waits, decisions, sightings, lateness, answers []time.Duration
 	for rec := range s.records.between(w.from, w.to) {
 		if w.keep != nil && !w.keep(rec) {
 			continue
@@ -75,17 +75,25 @@ func (r *run) measureSite(w window, s *site) SiteFigures {
 		if late, sent := rec.sent.get(); sent {
 			lateness = append(lateness, late)
 		}
-		if rec.ended() != acknowledged { // A refused or shed edit is not a fast one.
-			waits = append(waits, never)
-			continue
-		}
 		wait, _ := rec.answered.get()
-		waits, answers = append(waits, wait-floor), append(answers, rec.due+wait)
-		sightings = r.appendSightings(sightings, rec, s, w.away)
+		switch answered := rec.ended() == acknowledged; { // A refused or shed edit is not a fast one.
+		case rec.guarded && answered:
+			decisions = append(decisions, wait-floor)
+		case rec.guarded:
+			decisions = append(decisions, never)
+		case answered:
+			waits, answers = append(waits, wait-floor), append(answers, rec.due+wait)
+			sightings = r.appendSightings(sightings, rec, s, w.away)
+		default:
+			waits = append(waits, never)
+		}
 	}
-	f.Rate = w.rate(s)
+	f.Rate, f.Steps = w.rate(s), map[step]Spread{}
 	if w.keep == nil {
 		f.Steps = s.timings.within(w, floor)
+	}
+	if len(decisions) > 0 {
+		f.Steps[deciding] = spread(decisions)
 	}
 	f.Ack, f.Visible, f.Late, f.LongestGapMS = spread(waits), spread(sightings), spread(lateness), millis(longestGap(answers))
 	return f
@@ -108,6 +116,12 @@ func (f *SiteFigures) count(rec *record) {
 	f.Edits++
 	if rec.attempts.Load() > 1 {
 		f.Retried++
+	}
+	if rec.guarded {
+		f.IfUnchanged++
+	}
+	if rec.outdated.Load() {
+		f.Outdated++
 	}
 	switch rec.ended() {
 	case acknowledged:

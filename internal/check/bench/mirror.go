@@ -85,11 +85,13 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 
 func (m *mirror) note(edit client.Applied, now time.Duration) {
 	switch rec, ours := m.run.lookup(edit.ID); {
+	case edit.ID == "" && len(edit.Patches) == 0 && (edit.Subject != "" || edit.Act != ""): // It records or decides a suggestion.
 	case edit.ID == "":
 		m.skips = append(m.skips, now)
 	case !ours:
 	case rec == nil || int(rec.doc) != m.doc.index:
 		m.run.fail("invented edit", "%s shows %q in %s", m.site.name, edit.ID, m.doc.name)
+	case rec.guarded && edit.Act == "" && len(edit.Patches) == 0: // a second copy of the suggestion
 	case !rec.seen[m.site.index].set(now-rec.due) && len(edit.Patches) > 0:
 		m.run.fail("applied twice", "%q at %s", edit.ID, m.site.name)
 	}

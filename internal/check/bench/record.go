@@ -28,8 +28,10 @@ type record struct {
 	doc     int32
 	tokens  int16
 	inserts bool    // else it may change nothing, and a watcher need not hear of it
+	guarded bool    // sent with if_unchanged, so that its answer waits for a decision
 	charged [3]bool // found in each site's ledger, at the end
 
+	outdated atomic.Bool // acknowledged and charged, but it must change nothing
 	outcome  atomic.Int32
 	attempts atomic.Int32
 	sent     lapse    // first written to a socket
@@ -38,6 +40,9 @@ type record struct {
 }
 
 func (r *record) ended() outcome { return outcome(r.outcome.Load()) }
+
+// mustShow reports whether every watcher has to see the edit change the text.
+func (r *record) mustShow() bool { return r.ended() == acknowledged && r.inserts && !r.outdated.Load() }
 
 // A lapse is how long after the intended send something happened, if it has.
 type lapse struct{ micros atomic.Int32 }
@@ -62,12 +67,16 @@ type records struct {
 }
 
 func (rs *records) add(due time.Duration, doc int, tokens int, inserts bool) (int32, *record) {
+	return rs.addInMode(due, doc, tokens, inserts, false)
+}
+
+func (rs *records) addInMode(due time.Duration, doc int, tokens int, inserts, guarded bool) (int32, *record) {
 	i := rs.len()
 	if i%pageSize == 0 {
 		rs.pages[i/pageSize] = new([pageSize]record)
 	}
 	r := rs.at(i)
-	r.due, r.doc, r.tokens, r.inserts = due, int32(doc), int16(tokens), inserts
+	r.due, r.doc, r.tokens, r.inserts, r.guarded = due, int32(doc), int16(tokens), inserts, guarded
 	rs.count.Add(1)
 	return int32(i), r
 }

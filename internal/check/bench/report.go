@@ -38,13 +38,15 @@ type SiteFigures struct {
 	Refused      int    `json:"refused"`
 	Shed         int    `json:"shed"`
 	Retried      int    `json:"retried"`
-	Rate         Number `json:"rate"`           // acknowledged a second
-	Ack          Spread `json:"ack_ms"`         // from the intended send, above the floor
-	Visible      Spread `json:"visible_ms"`     // at the other sites' watchers, above the one-way delay
-	Late         Spread `json:"late_ms"`        // how late we sent: our share of the two above
-	LongestGapMS Number `json:"longest_gap_ms"` // between acknowledgements
+	IfUnchanged  int    `json:"if_unchanged,omitzero"`
+	Outdated     int    `json:"outdated,omitzero"` // of those, which count as acknowledged too
+	Rate         Number `json:"rate"`              // acknowledged a second
+	Ack          Spread `json:"ack_ms"`            // of edits that merge, from the intended send, above the floor
+	Visible      Spread `json:"visible_ms"`        // at the other sites' watchers, above the one-way delay
+	Late         Spread `json:"late_ms"`           // how late we sent: our share of the two above
+	LongestGapMS Number `json:"longest_gap_ms"`    // between acknowledgements
 
-	Steps map[step]Spread `json:"steps_ms,omitempty"` // requests other than edits; a reservation is above the floor
+	Steps map[step]Spread `json:"steps_ms,omitempty"` // all but edits that merge; a reservation and if_unchanged are above the floor
 }
 
 // Spread is in milliseconds.
@@ -136,10 +138,17 @@ func (w Window) headline() []Figure {
 	for _, kind := range w.steps() {
 		figures = append(figures, Figure{string(kind) + "_p99_ms", w.worst(func(s SiteFigures) Number { return s.Steps[kind].P99 })})
 	}
+	var guarded, outdated int
+	for _, s := range w.Sites {
+		guarded, outdated = guarded+s.IfUnchanged, outdated+s.Outdated
+	}
+	if guarded > 0 {
+		figures = append(figures, Figure{"outdated_percent", round(100 * float64(outdated) / float64(guarded))})
+	}
 	return figures
 }
 
-// steps lists the kinds of request, other than edits, that were timed in the window.
+// steps lists the kinds of request, other than edits that merge, that were timed in the window.
 func (w Window) steps() (timed []step) {
 	for _, kind := range steps {
 		if slices.ContainsFunc(w.Sites, func(s SiteFigures) bool { _, has := s.Steps[kind]; return has }) {

@@ -26,6 +26,7 @@ func day() *Scenario {
 	s.Flags.IntVar(&w.cold, "cold", 5000, "the documents of which one is opened each second")
 	s.Flags.DurationVar(&w.longestWait, "longest-wait", 30*time.Second, "between an agent's reservation and its replace; the shortest is 1s")
 	s.Flags.DurationVar(&w.period, "period", time.Minute, "how often editors reconnect, and someone names a version and takes a redline")
+	s.Flags.BoolVar(&w.mergeOnly, "merge-only", false, "no replace uses if_unchanged, which release 0.1 does not have")
 	fault := s.Flags.String("fault", "", "fail a site meanwhile: one of "+faultNames())
 	victim := s.Flags.String("victim", lab.KestrelBay, "the `site` that fails")
 	s.play = func(ctx context.Context, r *run) error {
@@ -60,6 +61,7 @@ type workday struct {
 	run                 *run
 	others, cold        int
 	longestWait, period time.Duration
+	mergeOnly           bool
 
 	tasks tasks
 }
@@ -115,7 +117,7 @@ func (w *workday) issue(a author, home *site, due time.Duration, agent bool) {
 		r.issueTo(doc, a, home, due, false, false)
 		return
 	}
-	t := &task{workday: w, author: author{Writer: prose.New(a.Uint64()), zipf: a.zipf}, doc: doc, home: home}
+	t := &task{guarded: !w.mergeOnly && a.IntN(2) == 0, workday: w, author: author{Writer: prose.New(a.Uint64()), zipf: a.zipf}, doc: doc, home: home}
 	r.load.Go(func() { t.prepare(due) })
 }
 

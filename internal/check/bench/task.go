@@ -33,8 +33,9 @@ const (
 type task struct {
 	*workday
 	author
-	doc  *document
-	home *site
+	doc     *document
+	home    *site
+	guarded bool // its replace has the mode if_unchanged
 
 	clause   clauseKey
 	old, new string
@@ -61,7 +62,10 @@ type tasks struct {
 // A claim is a passage that an agent is working on.
 type claim struct{ words string }
 
-type rewrite struct{ old, new string }
+type rewrite struct {
+	old, new string
+	guarded  bool
+}
 
 // prepare does all that comes before the wait. An agent that does not find its words exactly once takes other words.
 func (t *task) prepare(due time.Duration) {
@@ -199,8 +203,22 @@ func (t *task) read(found client.Found) bool {
 		return false
 	}
 	t.base, t.readAt, t.old = found.Version, r.now(), match.Text
-	t.new = string(t.AppendWords(nil, utf8.RuneCountInString(t.old)))
+	t.new = t.reword()
 	return true
+}
+
+// reword gives as many characters as it takes. With if_unchanged it keeps the first and last words, which the cluster must then leave alone.
+func (t *task) reword() string {
+	from, to := strings.IndexByte(t.old, ' ')+1, strings.LastIndexByte(t.old, ' ')
+	if !t.guarded || from >= to {
+		from, to = 0, len(t.old)
+	}
+	for {
+		words := string(t.AppendWords(nil, utf8.RuneCountInString(t.old[from:to])))
+		if !t.guarded || words != t.old[from:to] {
+			return t.old[:from] + words + t.old[to:]
+		}
+	}
 }
 
 func (t *task) reserve() bool {
@@ -222,10 +240,14 @@ func (t *task) reserve() bool {
 func (t *task) replace() {
 	r, agents := t.run, t.doc.agents[t.home.index]
 	agent, tokens := agents[t.IntN(len(agents))], leastTokens+t.IntN(topTokens-leastTokens+1)
-	index, rec := t.home.records.add(t.due, t.doc.index, tokens, true)
+	index, rec := t.home.records.addInMode(t.due, t.doc.index, tokens, true, t.guarded)
 	id := fmt.Sprintf("%s:%d", agent.name, agent.number(index))
-	body, _ := json.Marshal(client.Replacement{ID: id, Base: t.base, Old: t.old, New: t.new, Tokens: int64(tokens), Reservation: t.hold}) // Strings and numbers cannot fail.
-	t.tasks.sent.Store(id, rewrite{t.old, t.new})
+	request := client.Replacement{ID: id, Base: t.base, Old: t.old, New: t.new, Tokens: int64(tokens), Reservation: t.hold}
+	if t.guarded {
+		request.Mode = client.IfUnchanged
+	}
+	body, _ := json.Marshal(request) // Strings and numbers cannot fail.
+	t.tasks.sent.Store(id, rewrite{t.old, t.new, t.guarded})
 	t.home.inFlight.Add(1)
 	e := &edit{record: rec, doc: t.doc, home: t.home, line: "POST /v1/docs/" + t.doc.name + "/replace", body: body, id: []byte(id), baseAge: t.due - t.readAt}
 	t.doc.sender(t.doc.route(t.home, 0, r.now())).submit(e)
