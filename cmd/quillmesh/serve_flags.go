@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -24,6 +26,7 @@ type serveFlags struct {
 	providers, providerKeys []string
 	file, data, keys        string
 	memory                  memory.Size
+	history                 days
 	clockOffset             time.Duration
 	insecure, logJSON       bool
 }
@@ -40,6 +43,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.peers, "peer", nil, "SITE/NODE=HOST:PORT, once for every other node")
 	flags.Int64Var(&f.pool.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the cluster's founding")
 	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
+	f.history = days(400 * day)
+	flags.Var(&f.history, "history", "how long history is kept, such as 400d or 36h; 0 keeps it for ever")
 	flags.Var(&f.memory, "memory", "the most memory that this node may use, such as 512MB or 2GiB (default: the cluster file's, or else half of the machine's, up to 8GiB)")
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
@@ -51,7 +56,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 
 // resolve checks the flags, and reads the files that they name. The keys are nil under --insecure.
 func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *auth.Keys, err error) {
-	config = node.Config{Dir: f.data, ClockOffset: f.clockOffset, Build: build()}
+	config = node.Config{Dir: f.data, ClockOffset: f.clockOffset, History: time.Duration(f.history), Build: build()}
 	if f.self.Name == "" || f.data == "" {
 		return config, nil, errors.New("--node and --data are required: see quillmesh serve --help")
 	}
@@ -109,4 +114,28 @@ func (f *serveFlags) logHandler() slog.Handler {
 		return slog.NewJSONHandler(os.Stderr, nil)
 	}
 	return slog.NewTextHandler(os.Stderr, nil)
+}
+
+// days is a duration that may also be given in days.
+type days time.Duration
+
+const day = 24 * time.Hour
+
+func (d *days) Type() string { return "duration" }
+func (d *days) String() string {
+	return strconv.FormatFloat(time.Duration(*d).Hours()/24, 'g', -1, 64) + "d"
+}
+
+func (d *days) Set(value string) error {
+	duration, err := time.ParseDuration(value)
+	if number, inDays := strings.CutSuffix(value, "d"); inDays {
+		var count uint64
+		count, err = strconv.ParseUint(number, 10, 16)
+		duration = time.Duration(count) * day
+	}
+	if err != nil || duration < 0 {
+		return errors.New("give a duration such as 400d or 36h")
+	}
+	*d = days(duration)
+	return nil
 }

@@ -24,7 +24,7 @@ type Conflict struct {
 
 // Conflicts lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
 func (n *Node) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error) {
-	return listReview(ctx, n, methodConflicts, q, func(c *Conflicts) *ReviewPage { return &c.ReviewPage })
+	return listReview(ctx, n, methodConflicts, q.Doc, q, func(c *Conflicts) *ReviewPage { return &c.ReviewPage })
 }
 
 func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {

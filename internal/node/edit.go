@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -71,7 +71,7 @@ func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
 // resolveHold turns the handle of the edit's reservation into the key by which the pool knows it.
 func (e *Edit) resolveHold() (err error) {
 	if e.Hold != "" {
-		e.Hold, err = holdKey(e.Doc, e.Hold, service.LoginOf(e.Author.Name))
+		e.Hold, err = holdKey(e.Doc, e.Hold, history.LoginOf(e.Author.Name))
 	}
 	return err
 }

@@ -44,7 +44,8 @@ type Config struct {
 	Memory      memory.Size
 	TLS         *tls.Config // between nodes; nil for none
 	ClockOffset time.Duration
-	Build       string // shown in Status
+	History     time.Duration // for which history is kept; for ever if it is zero
+	Build       string        // shown in Status
 }
 
 // Node is one running node.

@@ -46,7 +46,7 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 	n := r.node
 	config := replica.Config{
 		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(),
-		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: replica.Standard,
+		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: n.tuning(),
 	}
 	send := func(e replica.Envelope) {
 		to, topic := n.directory.Layout().Receiver(shard, e.To), topicFromHost+peer.Topic(shard)
@@ -87,4 +87,10 @@ func (unguessable) Uint64() uint64 {
 	var b [8]byte
 	rand.Read(b[:])
 	return binary.BigEndian.Uint64(b[:])
+}
+
+func (n *Node) tuning() replica.Tuning {
+	tuning := replica.Standard
+	tuning.History.Keep = n.config.History
+	return tuning
 }

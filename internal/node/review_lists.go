@@ -81,18 +81,18 @@ type Thread struct {
 
 // Suggestions lists the undecided ones, in the order of the text.
 func (n *Node) Suggestions(ctx context.Context, q ReviewListing) (Suggestions, error) {
-	return listReview(ctx, n, methodSuggestions, q, func(s *Suggestions) *ReviewPage { return &s.ReviewPage })
+	return listReview(ctx, n, methodSuggestions, q.Doc, q, func(s *Suggestions) *ReviewPage { return &s.ReviewPage })
 }
 
 // Comments lists them all, in the order of the text.
 func (n *Node) Comments(ctx context.Context, q ReviewListing) (Comments, error) {
-	return listReview(ctx, n, methodComments, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
+	return listReview(ctx, n, methodComments, q.Doc, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
 }
 
 // listReview adds the time of the whole call to the staleness, which is then a bound whichever node answered.
-func listReview[A any](ctx context.Context, n *Node, m method[ReviewListing, A], q ReviewListing, page func(*A) *ReviewPage) (A, error) {
+func listReview[Q, A any](ctx context.Context, n *Node, m method[Q, A], doc string, q Q, page func(*A) *ReviewPage) (A, error) {
 	asked := time.Now()
-	answer, _, err := m.byAnyWay(ctx, n, mesh.ShardOf(q.Doc), q)
+	answer, _, err := m.byAnyWay(ctx, n, mesh.ShardOf(doc), q)
 	page(&answer).Staleness += time.Since(asked)
 	return answer, err
 }

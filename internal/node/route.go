@@ -67,6 +67,11 @@ var (
 	methodStructure     = method[StructureQuery, Structure]{92, (*Node).structureHere}
 	methodEditStructure = method[StructureEdit, Ack]{93, (*Node).editStructureHere}
 
+	methodHistory  = method[HistoryQuery, HistoryPage]{100, (*Node).historyHere}
+	methodReadPast = method[PastRead, Text]{101, (*Node).readPastHere}
+	methodRestore  = method[Restoration, Ack]{102, (*Node).restoreHere}
+	methodRevert   = method[Reversion, Reverted]{103, (*Node).revertHere}
+
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
 	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
@@ -85,6 +90,7 @@ var methods = []servable{
 	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments, methodConflicts,
 	methodReserve, methodUsage, methodHolds,
 	methodImport, methodExport, methodStructure, methodEditStructure,
+	methodHistory, methodReadPast, methodRestore, methodRevert,
 	methodErase, methodLegalHold, methodReleaseAll,
 }
 

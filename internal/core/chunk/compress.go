@@ -17,11 +17,25 @@ var encoders = sync.Pool{New: func() any {
 // decoder may be used by many goroutines at once.
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(MaxSize))
 
-// Compress makes a History chunk of raw bytes.
-func Compress(raw []byte) (Ref, []byte) {
+// Pack compresses bytes.
+func Pack(raw []byte) []byte {
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
-	data := encoder.EncodeAll(raw, nil)
+	return encoder.EncodeAll(raw, nil)
+}
+
+// Unpack undoes Pack. It gives nothing for bytes that cannot be decompressed.
+func Unpack(data []byte) []byte {
+	raw, err := decoder.DecodeAll(data, nil)
+	if err != nil {
+		return nil
+	}
+	return raw
+}
+
+// Compress makes a History chunk of raw bytes.
+func Compress(raw []byte) (Ref, []byte) {
+	data := Pack(raw)
 	return RefOf(History, data), data
 }
 
@@ -32,11 +46,7 @@ func (s Store) GetRaw(id ID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := decoder.DecodeAll(data, nil)
-	if err != nil {
-		return nil, nil
-	}
-	return raw, nil
+	return Unpack(data), nil
 }
 
 // GetRawIfWithin is GetRaw for a caller that can do without. It returns nil unless all is well, and the raw bytes are within the limit.

@@ -62,7 +62,7 @@ func (r *rig) open(disk kv.Disk, memory int) {
 		return r.elapsed
 	}
 	set, err := Open(Config{
-		Tables: Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}, Tuning: testTuning,
+		Tables: Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}, Tuning: testTuning,
 		Node: NewResources(memory, stopwatch), Start: r.jobs.Start, Fail: func(err error) { r.t.Fatal(err) }, Listener: r,
 	})
 	if err != nil {
@@ -414,8 +414,8 @@ func TestAMissingChunkOpensAGapInThatDocumentAlone(t *testing.T) {
 
 func FuzzHistory(f *testing.F) {
 	var s openSegment
-	s.add(&Edit{Edit: text.Edit{ID: "w:1", Patches: []text.Patch{{Insert: "§ 1"}}}})
-	s.add(&Edit{Edit: text.Edit{ID: "w:2", Base: mesh.Vector{1}, Seen: mesh.Vector{1}, Patches: []text.Patch{{At: 9, Delete: 2}}}})
+	s.add(&Edit{Edit: text.Edit{ID: "w:1", Patches: []text.Patch{{Insert: "§ 1"}}}}, time.Time{})
+	s.add(&Edit{Edit: text.Edit{ID: "w:2", Base: mesh.Vector{1}, Seen: mesh.Vector{1}, Patches: []text.Patch{{At: 9, Delete: 2}}}}, time.Time{})
 	f.Add([]byte(s.edits))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		l := load{chunks: chunk.Store{Disk: kvtest.NewDisk(), Table: kv.Table("k")}, target: mesh.Vector{9, 9, 9}}

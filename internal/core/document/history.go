@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,17 +23,28 @@ type Segment struct {
 	From, To mesh.Vector
 	Chunk    chunk.Ref
 	Payloads []chunk.Ref
+
+	Watermark mesh.Vector // no edit beyond From has a base that lacks any of it
+	UnixMS    int64       // by when all its edits had been made, both by their own stamps and by this site's clock
+	// Origin marks a segment that holds no edits. Its chunks are an image of the text at To, with which the history begins.
+	Origin bool
 }
 
 // Chunks lists all that the segment needs.
 func (s Segment) Chunks() []chunk.Ref { return append([]chunk.Ref{s.Chunk}, s.Payloads...) }
 
 func (s Segment) Proto() *pb.Segment {
-	return &pb.Segment{From: pb.Numbers(s.From), To: pb.Numbers(s.To), Chunk: s.Chunk.Proto(), Payloads: mapped(s.Payloads, chunk.Ref.Proto)}
+	return &pb.Segment{
+		From: pb.Numbers(s.From), To: pb.Numbers(s.To), Chunk: s.Chunk.Proto(), Payloads: mapped(s.Payloads, chunk.Ref.Proto),
+		Watermark: pb.Numbers(s.Watermark), UnixMilliseconds: s.UnixMS, Origin: s.Origin,
+	}
 }
 
 func SegmentFrom(m *pb.Segment) Segment {
-	return Segment{pb.Vector(m.GetFrom()), pb.Vector(m.GetTo()), chunk.RefFrom(m.GetChunk()), mapped(m.GetPayloads(), chunk.RefFrom)}
+	return Segment{
+		From: pb.Vector(m.GetFrom()), To: pb.Vector(m.GetTo()), Chunk: chunk.RefFrom(m.GetChunk()), Payloads: mapped(m.GetPayloads(), chunk.RefFrom),
+		Watermark: pb.Vector(m.GetWatermark()), UnixMS: m.GetUnixMilliseconds(), Origin: m.GetOrigin(),
+	}
 }
 
 func mapped[A, B any](list []A, convert func(A) B) (converted []B) {
@@ -51,7 +63,8 @@ type openSegment struct {
 // segmentBytes is the size at which a segment is full, before it is compressed.
 const segmentBytes = 2 << 20
 
-func (s *openSegment) add(e *Edit) {
+func (s *openSegment) add(e *Edit, now time.Time) {
+	s.UnixMS = max(s.UnixMS, e.UnixMS, now.UnixMilli())
 	s.edits.Byte(byte(e.Site))
 	s.edits.Int(e.Tokens)
 	e.Write(&s.edits)
@@ -107,6 +120,9 @@ func (t Tables) History(doc string, after, through mesh.Vector, cursor []byte, l
 
 // EachEdit visits the edits of a saved segment, with their patches.
 func (t Tables) EachEdit(doc string, s Segment, visit func(number uint64, e *Edit)) error {
+	if s.Origin {
+		return nil
+	}
 	raw, err := t.Chunks().GetRaw(chunk.ID{Doc: doc, Ref: s.Chunk})
 	if err != nil {
 		return err
@@ -125,7 +141,12 @@ func (t Tables) EachEdit(doc string, s Segment, visit func(number uint64, e *Edi
 
 // HistoryHasPayload reports whether any saved segment of the payload's document refers to it.
 func (t Tables) HistoryHasPayload(id chunk.ID) (bool, error) {
-	const all = math.MaxUint64
-	segments, _, err := t.History(id.Doc, mesh.Vector{}, mesh.Vector{all, all, all}, nil, math.MaxInt)
+	segments, err := t.oldestSegments(id.Doc, math.MaxInt)
 	return slices.ContainsFunc(segments, func(s Segment) bool { return slices.Contains(s.Payloads, id.Ref) }), err
+}
+
+func (t Tables) oldestSegments(doc string, limit int) ([]Segment, error) {
+	const all = math.MaxUint64
+	segments, _, err := t.History(doc, mesh.Vector{}, mesh.Vector{all, all, all}, nil, limit)
+	return segments, err
 }

@@ -138,7 +138,7 @@ func (l *load) run() (t *text.Doc, err error) {
 }
 
 func (l *load) build() (*text.Doc, error) {
-	t, err := l.decodeImage()
+	t, err := decodeImage(l.chunks, l.name, l.manifest.Image)
 	for i := 0; i < len(l.manifest.Tail) && err == nil; i++ {
 		var raw []byte
 		raw, err = l.chunks.GetRaw(chunk.ID{Doc: l.name, Ref: l.manifest.Tail[i].Chunk})
@@ -155,11 +155,12 @@ func (l *load) build() (*text.Doc, error) {
 	return t, err
 }
 
-func (l *load) decodeImage() (*text.Doc, error) {
-	if len(l.manifest.Image) == 0 {
+// decodeImage gives an empty text for an image of no chunks.
+func decodeImage(chunks chunk.Store, doc string, refs []chunk.Ref) (*text.Doc, error) {
+	if len(refs) == 0 {
 		return text.New(), nil
 	}
-	image := l.chunks.NewReader(l.name, l.manifest.Image)
+	image := chunks.NewReader(doc, refs)
 	t, err := text.DecodeFrom(image)
 	if image.Err() != nil {
 		return nil, image.Err()

@@ -19,13 +19,16 @@ type Tables struct {
 	Gaps     kv.Table // by name: its record has a gap, and one byte says whether the text is missing
 	Segments kv.Table // by name and version: a pb.Segment
 	Data     kv.Table // the chunks
+	Index    kv.Table // by name: what package history has derived from the segments
 
 	Tombstones kv.Table // by name: a pb.Tombstone
 	Erasing    kv.Table // the same, for as long as the disk may hold anything else of that name
 }
 
 // byDocument lists the tables whose keys begin with a document's name. Erasing removes that name from each.
-func (t Tables) byDocument() []kv.Table { return []kv.Table{t.Records, t.Gaps, t.Segments, t.Data} }
+func (t Tables) byDocument() []kv.Table {
+	return []kv.Table{t.Records, t.Gaps, t.Segments, t.Data, t.Index}
+}
 
 func (t Tables) Chunks() chunk.Store { return chunk.Store{Disk: t.Disk, Table: t.Data} }
 

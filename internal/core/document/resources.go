@@ -21,6 +21,7 @@ type Resources struct {
 
 	limit                int
 	texts, records, jobs *capacity.Share
+	replays              int // the part of texts that is replaying history
 	residents            map[*Document]resident
 	serial               uint64
 
@@ -198,4 +199,22 @@ func (r *Resources) Charge(payer string, took time.Duration, now mesh.Instant) {
 // Overdrawn reports whether a payer's edits have had more than their share of this node's time.
 func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
 	return r.paidUntil[payer].Sub(now) > timeShare*maxDebt
+}
+
+// RoomToReplay reports whether a second text of some weight may be made from a document's history.
+// Such texts count with the others. One that no client waits for takes only memory that is to spare.
+func (r *Resources) RoomToReplay(weight int, wanted bool) bool {
+	if wanted {
+		return r.replays+weight <= r.limit*3/4
+	}
+	return r.replays+weight <= r.limit/4 && r.Used()+weight <= r.limit*3/4
+}
+
+// CountReplay adds to the weight of those texts, or takes from it.
+func (r *Resources) CountReplay(weight int, now mesh.Instant) {
+	r.replays += weight
+	r.texts.Add(weight)
+	if weight > 0 {
+		r.makeRoom(0, nil, r.limit, now)
+	}
 }

@@ -27,11 +27,12 @@ type Tuning struct {
 	WindowEdits             uint64
 	CandidateEdits          uint64 // between two steps of the watermark
 
-	IdleAfter  time.Duration // until an unused document leaves memory
-	InlineTime time.Duration // that merging may take on the caller's goroutine, for each document in each turn
-	MinReplay  time.Duration // below which a new image is not worth writing
-	ChunkBytes int           // of an image
-	MaxBacklog int           // of edits waiting to be merged, before the document takes no more from this site
+	IdleAfter   time.Duration // until an unused document leaves memory
+	InlineTime  time.Duration // that merging may take on the caller's goroutine, for each document in each turn
+	MinReplay   time.Duration // below which a new image is not worth writing
+	ChunkBytes  int           // of an image
+	GrowthEdits uint64        // between two reports by TakeGrown
+	MaxBacklog  int           // of edits waiting to be merged, before the document takes no more from this site
 }
 
 // Config is what a Set is opened with.
@@ -61,7 +62,7 @@ type Listener interface {
 // Time is one reading of the clocks.
 type Time struct {
 	Instant mesh.Instant
-	// Wall only tells one session from another. Nothing is measured by it.
+	// Wall tells one session from another, and dates the history. Nothing is measured by it.
 	Wall time.Time
 	// FreshAt is when the applied entries were last known to hold every acknowledged edit.
 	FreshAt mesh.Instant
@@ -96,6 +97,7 @@ type Set struct {
 	gaps   gaps
 
 	erasures erasures
+	grown    []string // see TakeGrown
 
 	jobBytes   int // of the node's share for jobs
 	newWork    bool
@@ -230,14 +232,15 @@ func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 		s.enqueue(d, Queued{Edit: e, Tag: tag, expected: size.worstTime()})
 	}
 	if n := len(d.unsaved); n == d.beingSaved || len(d.unsaved[n-1].edits) >= segmentBytes {
-		d.unsaved = append(d.unsaved, openSegment{Segment: Segment{From: d.version, To: d.version}})
+		d.unsaved = append(d.unsaved, openSegment{Segment: Segment{From: d.version, To: d.version, Watermark: d.window.watermark}})
 	}
-	d.unsaved[len(d.unsaved)-1].add(e)
+	d.unsaved[len(d.unsaved)-1].add(e, s.now.Wall)
 	d.forks.enter(at.Timeline(), d.version)
 	d.version[e.Site]++
 	d.summarise(e)
 	d.weight += size.Weight()
 	d.manifest.Replay += size.worstTime()
+	s.noteGrowth(d, e)
 	s.noteCandidate(d, at)
 	s.touch(d, at)
 }

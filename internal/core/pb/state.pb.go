@@ -92,7 +92,13 @@ type Segment struct {
 	To    []uint64               `protobuf:"varint,2,rep,packed,name=to,proto3" json:"to,omitempty"`
 	Chunk *ChunkRef              `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The patches of its large edits.
-	Payloads      []*ChunkRef `protobuf:"bytes,4,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	Payloads []*ChunkRef `protobuf:"bytes,4,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	// No edit beyond from has a base that lacks any of this.
+	Watermark []uint64 `protobuf:"varint,5,rep,packed,name=watermark,proto3" json:"watermark,omitempty"`
+	// A time by which all its edits had been made.
+	UnixMilliseconds int64 `protobuf:"varint,6,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	// It holds no edits. Its chunk and its payloads are an image of the text at to, with which the history begins.
+	Origin        bool `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +159,27 @@ func (x *Segment) GetPayloads() []*ChunkRef {
 		return x.Payloads
 	}
 	return nil
+}
+
+func (x *Segment) GetWatermark() []uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
+func (x *Segment) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Segment) GetOrigin() bool {
+	if x != nil {
+		return x.Origin
+	}
+	return false
 }
 
 // Manifest says how to load a document: decode the image, and merge the edits of the tail that it lacks.
@@ -2010,12 +2037,15 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bChunkRef\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\x89\x01\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xec\x01\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04from\x18\x01 \x03(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\x04R\x02to\x12)\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x13.quillmesh.ChunkRefR\x05chunk\x12/\n" +
-	"\bpayloads\x18\x04 \x03(\v2\x13.quillmesh.ChunkRefR\bpayloads\"\xb1\x01\n" +
+	"\bpayloads\x18\x04 \x03(\v2\x13.quillmesh.ChunkRefR\bpayloads\x12\x1c\n" +
+	"\twatermark\x18\x05 \x03(\x04R\twatermark\x12+\n" +
+	"\x11unix_milliseconds\x18\x06 \x01(\x03R\x10unixMilliseconds\x12\x16\n" +
+	"\x06origin\x18\a \x01(\bR\x06origin\"\xb1\x01\n" +
 	"\bManifest\x12#\n" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +

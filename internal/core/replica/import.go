@@ -60,6 +60,11 @@ func (im *Importer) AddDocument(name string, record *pb.Document, t *text.Doc) e
 	}
 	record.Version, record.Watermark, record.Weight = pb.Numbers(t.Version()), pb.Numbers(t.Watermark()), int64(t.Weight())
 	record.Manifest = document.Manifest{ImageVersion: t.Version(), Image: refs}.Proto()
+	var origin kv.Batch // Its history begins here.
+	im.tables.Docs.PutOrigin(&origin, name, t)
+	if err := im.tables.Docs.Disk.Commit(origin); err != nil {
+		return err
+	}
 	return im.set(im.tables.Docs.Records.Named(name), pb.Encode(record))
 }
 

@@ -24,7 +24,7 @@ func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 	return tables{
 		Tables: checkpoint.Tables{
 			View: of('e'), Log: of('l'), State: of('s'),
-			Docs: document.Tables{Disk: disk, Records: of('d'), Gaps: of('m'), Segments: of('h'), Data: of('k'), Tombstones: of('x'), Erasing: of('y')},
+			Docs: document.Tables{Disk: disk, Records: of('d'), Gaps: of('m'), Segments: of('h'), Data: of('k'), Index: of('I'), Tombstones: of('x'), Erasing: of('y')},
 		},
 		hardState: of('c'), payloads: of('p'),
 		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i')},

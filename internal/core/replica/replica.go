@@ -114,6 +114,7 @@ func Open(config Config) (*Replica, error) {
 // Close gives back the replica's part of what is Shared. Only Leave may be called after it.
 func (r *Replica) Close() {
 	r.state.Docs.Close()
+	r.service.Close()
 	r.transfer.Puller.Close()
 	r.checkpoints.Close()
 	r.usage.set(r.config.Shared, 0, 0)
@@ -139,7 +140,7 @@ func (r *Replica) assembleState() (err error) {
 		Site: config.Site, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
-		MaxOutdated: tuning.MaxOutdated,
+		MaxOutdated: tuning.MaxOutdated, History: tuning.History,
 	})
 	return err
 }

@@ -19,6 +19,7 @@ type (
 	Verdict     = service.Verdict
 	Create      = service.Create
 	Read        = service.Read
+	History     = service.History
 	List        = service.List
 	Summaries   = service.Summaries
 	Ledger      = service.Ledger

@@ -5,6 +5,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/history"
 )
 
 // Tuning holds a replica's timeouts and sizes. None bears on safety, though the
@@ -26,6 +27,7 @@ type Tuning struct {
 	RetireAfter       time.Duration
 
 	document.Tuning
+	History history.Tuning
 
 	TailBytes       int // of applied entries, kept for a site that lags
 	PayloadBytes    int // of patches, from which they go ahead of their entry
@@ -49,7 +51,9 @@ var Standard = Tuning{
 	Tuning: document.Tuning{
 		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
 		IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: 10 * time.Millisecond, ChunkBytes: chunk.Size, MaxBacklog: 5000,
+		GrowthEdits: 2048,
 	},
+	History: history.Tuning{BlockEdits: 512, JobEdits: 16_384, ImageAfter: 3 * time.Second, IdleAfter: time.Minute},
 
 	PayloadBytes: bulkBytes, PayloadWait: 1500 * time.Millisecond,
 	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveRecords: 4096,

@@ -65,10 +65,7 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	if r.data == "" {
 		return t.decideUnasked(d, r, usable)
 	}
-	fields := wire.NewReader([]byte(r.data))
-	wanted, id := Act(fields.Text()), fields.Text()
-	reviewer := text.Author{Name: fields.Text(), Agent: fields.Bool()}
-
+	wanted, id, reviewer := decodeRequest(r.data)
 	s := t.Find(id, Everywhere)
 	var decision Decision
 	switch {
@@ -210,4 +207,24 @@ func (t Text) Expire(keep int) (decision Decision, tooMany bool) {
 		decision.Unpins = append(decision.Unpins, s.unpins()...)
 	}
 	return decision, true
+}
+
+// ReviewerOf names the person whose request a decision answers, or nobody. The text is that at the decision's base.
+func (t Text) ReviewerOf(decision *text.Edit) string {
+	if len(decision.Unpins) < requestPins {
+		return ""
+	}
+	request := decision.Unpins[len(decision.Unpins)-requestPins]
+	for pin := range t.pins(t.at, request.At, request.At, text.KindsOf(requestStart)) {
+		if pin.ID == request.ID && pin.Data != "" {
+			_, _, reviewer := decodeRequest(pin.Data)
+			return reviewer.Name
+		}
+	}
+	return ""
+}
+
+func decodeRequest(data string) (wanted Act, suggestion string, reviewer text.Author) {
+	r := wire.NewReader([]byte(data))
+	return Act(r.Text()), r.Text(), text.Author{Name: r.Text(), Agent: r.Bool()}
 }

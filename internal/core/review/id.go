@@ -20,6 +20,8 @@ const (
 	Resolved      Act = "resolved"
 	// Titled gives the document a title, and has no subject.
 	Titled Act = "titled"
+	// Reverted records the suggestions that undo an author's work. Its subject is the request for that.
+	Reverted Act = "reverted"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.
 	Cleared Act = "cleared"
 )

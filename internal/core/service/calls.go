@@ -60,12 +60,3 @@ func (s *Service) settle(c *call, e *entry.Entry, debt string) *problem.Error {
 	}
 	return s.pay(c, e, pool.Request{Kind: pool.Settle, Hold: debt})
 }
-
-// LoginOf is the name under which an author holds tokens and has a budget. A person who has signed on writes as "Real Name (login)".
-func LoginOf(author string) string {
-	rest, signedOn := strings.CutSuffix(author, ")")
-	if open := strings.LastIndex(rest, " ("); signedOn && open >= 0 {
-		return rest[open+2:]
-	}
-	return author
-}

@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -104,6 +104,7 @@ type Answer struct {
 	Verdicts    []review.Act
 
 	Reading   *Reading
+	Past      *Past
 	Docs      []string
 	Summaries []document.Summary
 	Charges   *dedup.Ledger

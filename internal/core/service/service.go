@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/state"
@@ -76,6 +77,7 @@ type Config struct {
 	PayloadBytes int           // of patches, from which an edit is large
 	MaxWaiting   int
 	MaxOutdated  int // suggestions that a document lists
+	History      history.Tuning
 }
 
 // Output is what the Service's caller must pass on at the end of a turn. Its slices are valid until the next.
@@ -109,6 +111,7 @@ type Service struct {
 
 	awaited     awaited
 	office      office
+	history     *history.Keeper
 	nominatedAt mesh.Moment
 }
 
@@ -142,7 +145,14 @@ var (
 )
 
 // New returns a Service that must be given its state and its secret before its first turn.
-func New(config Config) *Service { return &Service{config: config} }
+func New(config Config) *Service {
+	s := &Service{config: config}
+	s.history = history.NewKeeper(history.Config{Tuning: config.History, Node: config.Resources, Start: config.Start, Indexed: s.Wake})
+	return s
+}
+
+// Close gives back the Service's memory.
+func (s *Service) Close() { s.history.Close() }
 
 // SetState is called at the start, and again after a snapshot.
 func (s *Service) SetState(m *state.Machine) {
@@ -219,6 +229,7 @@ func (s *Service) Serve(tick bool) {
 		s.retry()
 	}
 	s.decide(tick)
+	s.history.Advance(s.state.Docs, history.Clock{Now: s.now(), Wall: s.pool.Wall, WallConfirmed: !s.pool.WallUnconfirmed}, tick)
 	if tick {
 		s.expireLogged()
 	}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -39,7 +40,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	if debt, _, isCall := SplitReceipt(edit.Hold); isCall {
 		return s.settle(c, e, debt)
 	}
-	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, LoginOf(edit.Author.Name))})
+	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, history.LoginOf(edit.Author.Name))})
 }
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.

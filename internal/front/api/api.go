@@ -45,6 +45,10 @@ type Node interface {
 	Resolve(ctx context.Context, r node.Resolution) (node.Ack, error)
 	Conflicts(ctx context.Context, q node.ReviewListing) (node.Conflicts, error)
 	Comments(ctx context.Context, q node.ReviewListing) (node.Comments, error)
+	History(ctx context.Context, q node.HistoryQuery) (node.HistoryPage, error)
+	ReadPast(ctx context.Context, read node.PastRead) (node.Text, error)
+	Restore(ctx context.Context, r node.Restoration) (node.Ack, error)
+	Revert(ctx context.Context, r node.Reversion) (node.Reverted, error)
 	Erase(ctx context.Context, doc string) error
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)

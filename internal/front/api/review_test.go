@@ -109,7 +109,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
 		"settling":  checkSettling,
-		"conflicts": checkConflicts,
+		"conflicts": checkConflicts, "history": checkHistory, "revert": checkRevert,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -67,6 +67,11 @@ func (s *server) routes() []route {
 		{"POST /v1/docs/{doc}/structure", toFormat, unaudited, s.editStructure, "editStructure", "Change formatting, lists and tables, exactly once", nil, structureRequest{}, ackAnswer{}},
 		{"GET /v1/docs/{doc}/styles", toRead, unaudited, s.styles, "styles", "List a document's styles and lists", choiceParameters, nil, structure.Styles{}},
 
+		{"GET /v1/docs/{doc}/history", toRead, opens, s.history, "listHistory", "List changes, newest first and in pages, by author or by range", historyParameters, nil, historyAnswer{}},
+		{"GET /v1/docs/{doc}/history/text", toRead, opens, s.pastText, "readPast", "Read a version of any age, or the one at a time", pastTextParameters, nil, pastTextAnswer{}},
+		{"POST /v1/docs/{doc}/restore", toDecide, "restore_version", s.restoreEarlier, "restoreEarlier", "Go back to an earlier version, by an edit that is made exactly once", nil, restorationRequest{}, ackAnswer{}},
+		{"POST /v1/docs/{doc}/revert", toCreate, "revert", s.revert, "revert", "Suggest undoing what an author has done since a time, exactly once", nil, revertRequest{}, revertAnswer{}},
+
 		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
 		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
 		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},

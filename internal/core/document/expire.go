@@ -1,0 +1,91 @@
+package document
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// History expires from its old end. The text at the new beginning takes the place of the deleted segments, as an origin.
+// That is copied to other sites as any segment is, so they too can tell what the later edits deleted.
+
+// expirable is the first few segments, so long as they are older than the cutoff and the saved record can be loaded without them.
+// It is none if that would be only origins.
+func expirable(segments []Segment, record *pb.Document, cutoffMS int64) []Segment {
+	image := pb.Vector(record.GetManifest().GetImageVersion())
+	n := 0
+	for n < len(segments) && segments[n].UnixMS < cutoffMS && image.Includes(segments[n].To) {
+		n++
+	}
+	if record.GetGap() != nil || !slices.ContainsFunc(segments[:n], func(s Segment) bool { return !s.Origin }) {
+		return nil
+	}
+	return segments[:n]
+}
+
+// WithOldHistory lists the documents that may have history to expire. Companions, such as named versions, never do. It is for a job.
+func (t Tables) WithOldHistory(cutoffMS int64) (names []string, err error) {
+	scanErr := t.eachRecord("", func(name string, record *pb.Document) bool {
+		var oldest []Segment
+		oldest, err = t.oldestSegments(name, mesh.Sites+1) // Each site may have sent an origin.
+		if ownerOf(name) == name && expirable(oldest, record, cutoffMS) != nil {
+			names = append(names, name)
+		}
+		return err == nil
+	})
+	return names, errors.Join(err, scanErr)
+}
+
+// Expire adds to a batch the deletion of the history from before the cutoff, and returns the version with which the rest begins.
+// That is zero if there is nothing to delete. The caller must see to it that the document is under no legal hold.
+func (p *Past) Expire(batch *kv.Batch, cutoffMS int64, images []Image) (start mesh.Vector, err error) {
+	record, err := p.Tables.Record(p.Name)
+	segments, listErr := p.Tables.oldestSegments(p.Name, math.MaxInt)
+	old := expirable(segments, record, cutoffMS)
+	if err != nil || listErr != nil || old == nil {
+		return start, errors.Join(err, listErr)
+	}
+	for _, s := range old {
+		start = start.Join(s.To)
+	}
+	t, err := p.TextAt(start, images)
+	if err != nil {
+		return start, err
+	}
+	needed := map[chunk.Ref]bool{}
+	for _, s := range segments[len(old):] {
+		for _, ref := range s.Chunks() {
+			needed[ref] = true
+		}
+	}
+	for _, s := range old {
+		batch.Delete(p.Tables.historyKey(p.Name, s))
+		for _, ref := range s.Chunks() {
+			if !needed[ref] {
+				p.Tables.Chunks().Delete(batch, chunk.ID{Doc: p.Name, Ref: ref})
+			}
+		}
+	}
+	p.Tables.PutOrigin(batch, p.Name, t)
+	return start, nil
+}
+
+// PutOrigin adds to a batch the text with which a document's history begins.
+func (t Tables) PutOrigin(batch *kv.Batch, doc string, origin *text.Doc) {
+	frozen := origin.Freeze()
+	defer frozen.Release()
+	var refs []chunk.Ref
+	for data := range slices.Chunk(frozen.Encode(), chunk.Size) {
+		ref := chunk.RefOf(chunk.History, data)
+		t.Chunks().Put(batch, chunk.ID{Doc: doc, Ref: ref}, data)
+		refs = append(refs, ref)
+	}
+	s := Segment{To: origin.Version(), Chunk: refs[0], Payloads: refs[1:], Origin: true}
+	batch.Set(t.historyKey(doc, s), pb.Encode(s.Proto()))
+}

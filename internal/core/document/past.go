@@ -1,0 +1,215 @@
+package document
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Past is a document's whole history at one moment, saved or not. One goroutine at a time may use it, and that may be a job's.
+type Past struct {
+	Tables  Tables
+	Name    string
+	Version mesh.Vector
+	Weight  int // of the text as it is now
+	// Stopped, if it is set, is asked now and then during a replay, which ends with the error that it gives.
+	Stopped func() error
+
+	forks    forks
+	manifest Manifest
+	// The recent segments come first. Most replays need no others, so those are listed only when one does.
+	segments []openSegment
+	listed   bool
+}
+
+// Image is a text with its usable versions, from which a replay may start.
+type Image struct {
+	Version mesh.Vector
+	Store   chunk.Store
+	Chunks  []chunk.Ref
+}
+
+// ErrNotHeld means that the history does not lead to a version. That part has expired, or was lost.
+var ErrNotHeld = errors.New("the history does not reach that version")
+
+// Past returns nil while some of the document's history has yet to be copied from another site.
+func (s *Set) Past(d *Document) *Past {
+	if d.gap != nil || s.gaps.has(d.name) {
+		return nil
+	}
+	return &Past{
+		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight,
+		forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
+	}
+}
+
+// Tables is for jobs.
+func (s *Set) Tables() Tables { return s.tables }
+
+func onDisk(segments []Segment) []openSegment {
+	return mapped(segments, func(s Segment) openSegment { return openSegment{Segment: s} })
+}
+
+// noteGrowth counts a large edit as much as many small ones. A named version is a single edit, and nobody reads its history.
+func (s *Set) noteGrowth(d *Document, e *Edit) {
+	grown := d.version.Sum()%max(s.tuning.GrowthEdits, 1) == 0 || e.Payload != nil && d.version.Sum() > 1
+	if grown && ownerOf(d.name) == d.name && !slices.Contains(s.grown, d.name) {
+		s.grown = append(s.grown, d.name)
+	}
+}
+
+// TakeGrown returns the documents whose histories have gained many edits since they were last reported.
+func (s *Set) TakeGrown() (names []string) {
+	names, s.grown = s.grown, nil
+	return names
+}
+
+// VersionAt adds the timeline to a state that the document has been through.
+func (p *Past) VersionAt(v mesh.Vector) Version { return p.forks.versionOf(v) }
+
+func (p *Past) listAll() error {
+	if p.listed {
+		return nil
+	}
+	saved, err := p.Tables.oldestSegments(p.Name, math.MaxInt)
+	p.segments, p.listed = append(p.segments, onDisk(saved)...), err == nil
+	return err
+}
+
+// images lists the document's own, oldest first. The first is the empty text.
+func (p *Past) images() []Image {
+	images := []Image{{}}
+	for _, s := range p.segments {
+		if s.Origin {
+			images = append(images, Image{s.To, p.Tables.Chunks(), s.Chunks()})
+		}
+	}
+	return append(images, Image{p.manifest.ImageVersion, p.Tables.Chunks(), p.manifest.Image})
+}
+
+// TextAt makes a text whose newest version is the given one, which must include all that its edits had seen.
+// It starts from the latest image that leads there: one of the document's own, or of the others.
+func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
+	if err := p.listAll(); err != nil {
+		return nil, err
+	}
+	images := slices.DeleteFunc(append(p.images(), others...), func(i Image) bool { return !version.Includes(i.Version) })
+	slices.SortStableFunc(images, func(a, b Image) int { return cmp.Compare(b.Version.Sum(), a.Version.Sum()) })
+	for _, image := range images {
+		t, err := p.replayFrom(image, version)
+		if !errors.Is(err, chunk.ErrMissing) { // A newer image may just have taken this one's place.
+			return t, err
+		}
+	}
+	return nil, ErrNotHeld
+}
+
+func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
+	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version}
+	t, err = decodeImage(image.Store, p.Name, image.Chunks)
+	if err != nil {
+		return nil, err
+	}
+	return t, p.eachSegment(t, version, func(from mesh.Vector, raw []byte) (bool, error) { return true, l.replay(t, from, raw) })
+}
+
+// AfterHole is for a version from which the history leads no further. It makes the earliest later text from which it may.
+func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
+	if err := p.listAll(); err != nil {
+		return nil, err
+	}
+	for _, image := range p.images() {
+		if version.Includes(image.Version) {
+			continue
+		}
+		t, err := p.TextAt(version.Join(image.Version), nil)
+		if !errors.Is(err, ErrNotHeld) {
+			return t, err
+		}
+	}
+	return nil, ErrNotHeld
+}
+
+// Replay gives apply each edit that the text lacks, with its body and in an order in which it can be merged.
+// Apply must merge it, and says whether to go on.
+func (p *Past) Replay(t *text.Doc, apply func(*Edit) (more bool, err error)) error {
+	err := p.eachSegment(t, p.Version, func(from mesh.Vector, raw []byte) (more bool, err error) {
+		for number, e := range editsOf(wire.NewReader(raw), from) {
+			if number != t.Version()[e.Site]+1 || number > p.Version[e.Site] {
+				continue
+			}
+			whole, err := e.whole(p.Tables.Chunks(), p.Name)
+			if err != nil {
+				return false, err
+			}
+			e.Edit = *whole
+			more, err = apply(e)
+			if !more || err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+	if errors.Is(err, chunk.ErrMissing) {
+		return ErrNotHeld
+	}
+	return err
+}
+
+// eachSegment visits segments that take a text nearer to a version, until it is there. Between them it purges the text.
+func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh.Vector, raw []byte) (more bool, err error)) error {
+	for more := true; more && t.Version() != target; {
+		before := t.Version()
+		s, err := p.nextSegment(before, target)
+		if err == nil && p.Stopped != nil {
+			err = p.Stopped()
+		}
+		if err == nil && s.edits == nil {
+			s.edits, err = p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})
+		}
+		if err != nil {
+			return err
+		}
+		if before.Includes(s.From) {
+			t.Settle(s.Watermark)
+		}
+		more, err = visit(s.From, s.edits)
+		if err != nil {
+			return err
+		} else if t.Version() == before {
+			return ErrNotHeld // The segment is malformed.
+		}
+		for t.Tidy() {
+		}
+	}
+	return nil
+}
+
+func (p *Past) nextSegment(version, target mesh.Vector) (openSegment, error) {
+	for _, s := range p.segments {
+		if !s.Origin && version.Includes(s.From.Meet(target)) && !version.Includes(s.To.Meet(target)) {
+			return s, nil
+		}
+	}
+	if p.listed {
+		return openSegment{}, ErrNotHeld
+	}
+	if err := p.listAll(); err != nil {
+		return openSegment{}, err
+	}
+	return p.nextSegment(version, target)
+}
+
+// Contain runs some work on a text. It returns a panic of the merge engine as an error that is about one document alone.
+func Contain(work func() error) (err error) {
+	if failure := safely(func() { err = work() }); failure != nil {
+		return failure
+	}
+	return err
+}

@@ -1,0 +1,272 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A block is a few hundred consecutive edits of the replay. Its position is the number of edits before it.
+// It has three rows under that position, so that a search reads only what it needs:
+//
+//	summary   its span, and a hash of each of its authors
+//	trace     its span, and for each edit its site and where it changed the text: a few bytes
+//	words     its entries, compressed
+//
+// Only the last block changes, and only by growing.
+type block struct {
+	span
+	authors []byte
+	trace   wire.Writer
+	entries [][]byte // encoded, one for each edit that has one
+	bytes   int      // of those
+}
+
+// span is what a block covers.
+type span struct {
+	from, to mesh.Vector
+	// These are times of its entries.
+	firstMS, earliestMS, latestMS int64
+}
+
+func newBlock(from mesh.Vector) *block {
+	return &block{span: span{from: from, to: from, earliestMS: math.MaxInt64}}
+}
+
+func (s span) position() uint64 { return s.from.Sum() }
+
+// row puts the span before the rest of a row.
+func (s span) row(rest []byte) []byte {
+	w := make(wire.Writer, 0, 64+len(rest))
+	w.Vector(s.from)
+	w.Vector(s.to)
+	w.Int(s.firstMS)
+	w.Int(s.earliestMS)
+	w.Int(s.latestMS)
+	return append(w, rest...)
+}
+
+func cutSpan(row []byte) (s span, rest []byte) {
+	r := wire.NewReader(row)
+	s = span{r.Vector(), r.Vector(), r.Int(), r.Int(), r.Int()}
+	return s, r.Rest()
+}
+
+// effect is a change to the replayed text. At is in the text after its edit.
+// One that neither inserts nor deletes only marks the place of an edit that changed nothing there, such as one whose words a rival had deleted.
+type effect struct{ at, inserted, deleted int }
+
+// In a trace, each edit begins with a number that holds its site, whether it has an entry, and how many effects follow.
+const (
+	siteMask     = 3
+	hasEntry     = 4
+	effectsShift = 3
+)
+
+// add takes the next edit. Its entry may be nil.
+func (b *block) add(site mesh.Site, effects []effect, e *Entry) {
+	b.to[site]++
+	b.trace.Uint(uint64(len(effects))<<effectsShift | uint64(flag(e != nil, hasEntry)) | uint64(site))
+	last := 0
+	for _, f := range effects {
+		b.trace.Count(f.at - last)
+		b.trace.Count(f.inserted)
+		b.trace.Count(f.deleted)
+		last = f.at
+	}
+	if e == nil {
+		return
+	}
+	if len(b.entries) == 0 {
+		b.firstMS = e.UnixMS
+	}
+	b.earliestMS, b.latestMS = min(b.earliestMS, e.UnixMS), max(b.latestMS, e.UnixMS)
+	if hash := authorHash(e.Author.Name); !bytes.Contains(b.authors, hash) {
+		b.authors = append(b.authors, hash...)
+	}
+	encoded := e.encode(b.firstMS)
+	b.entries, b.bytes = append(b.entries, encoded), b.bytes+len(encoded)
+}
+
+// authorHash is sought anywhere in a summary's hashes, even across two. A false match costs only time.
+func authorHash(name string) []byte {
+	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(LoginOf(name))))
+}
+
+// blockBytes ends a block early, so that a query which wants one of its entries unpacks little else.
+const blockBytes = 128 << 10
+
+func (b *block) isFull(edits uint64) bool {
+	return b.to.Sum()-b.position() >= edits || b.bytes+len(b.trace) >= blockBytes
+}
+
+// step is one edit of a trace.
+type step struct {
+	site       mesh.Site
+	entry      int // its index among the block's, or noEntry
+	start, end int // of its effects
+}
+
+const noEntry = -1
+
+// steps is a decoded trace. Its memory serves one block after another.
+type steps struct {
+	list    []step
+	effects []effect
+}
+
+// decode is what a search of a range spends its time on.
+func (s *steps) decode(trace []byte) {
+	s.list, s.effects = s.list[:0], s.effects[:0]
+	entries, next := 0, 0
+	number := func() (n int) {
+		for shift := 0; next < len(trace); shift += 7 {
+			b := trace[next]
+			n, next = n|int(b&0x7f)<<(shift&63), next+1
+			if b < 0x80 {
+				break
+			}
+		}
+		return n
+	}
+	for next < len(trace) {
+		head, at := number(), 0
+		edit := step{site: mesh.Site(head & siteMask), entry: noEntry, start: len(s.effects)}
+		if head&hasEntry != 0 {
+			edit.entry, entries = entries, entries+1
+		}
+		for range min(head>>effectsShift, len(trace)) {
+			at += number()
+			s.effects = append(s.effects, effect{at, number(), number()})
+		}
+		edit.end = len(s.effects)
+		s.list = append(s.list, edit)
+	}
+}
+
+func (s *steps) effectsOf(edit step) []effect { return s.effects[edit.start:edit.end] }
+
+// The rows of one document's index. Its images are chunks in the same table, and their keys begin with a number below these.
+const (
+	headRow     = 'H'
+	summaryRows = 'S'
+	traceRows   = 'T'
+	wordsRows   = 'W'
+	tokensRows  = 'P' // by the ID of a suggestion that waits: what it cost
+)
+
+// rows is where one document's index is.
+type rows struct {
+	disk  kv.Reader
+	table kv.Table
+}
+
+func (r rows) of(letter byte) kv.Table { return append(slices.Clip(r.table), letter) }
+
+func (r rows) put(batch *kv.Batch, b *block) {
+	words := make(wire.Writer, 0, b.bytes+4*len(b.entries))
+	for _, e := range b.entries {
+		words.Bytes(e)
+	}
+	batch.Set(r.of(summaryRows).Key(b.position()), b.row(b.authors))
+	batch.Set(r.of(traceRows).Key(b.position()), b.row(b.trace))
+	batch.Set(r.of(wordsRows).Key(b.position()), chunk.Pack(words))
+}
+
+// words reads a block's entries, and nothing else of it.
+func (r rows) words(s span) (*block, error) {
+	row, err := r.disk.Get(r.of(wordsRows).Key(s.position()))
+	if err != nil {
+		return nil, err
+	}
+	words := chunk.Unpack(row)
+	b := &block{span: s, bytes: len(words)}
+	for list := wire.NewReader(words); len(list.Rest()) > 0; {
+		b.entries = append(b.entries, list.Bytes())
+	}
+	return b, nil
+}
+
+// whole reads all of a block.
+func (r rows) whole(position uint64) (*block, error) {
+	summary, err := r.disk.Get(r.of(summaryRows).Key(position))
+	if err != nil {
+		return nil, err
+	}
+	s, authors := cutSpan(summary)
+	b, err := r.words(s)
+	if err != nil {
+		return nil, err
+	}
+	trace, err := r.disk.Get(r.of(traceRows).Key(position))
+	b.authors = slices.Clip(authors)
+	_, b.trace = cutSpan(slices.Clip(trace))
+	return b, err
+}
+
+// encoded gives nothing for an entry that a damaged row lacks.
+func (b *block) encoded(index int) []byte {
+	if index >= len(b.entries) {
+		return nil
+	}
+	return b.entries[index]
+}
+
+func (b *block) heading(index int) heading {
+	return readHeading(wire.NewReader(b.encoded(index)), b.firstMS)
+}
+
+func (b *block) entry(index int) *Entry { return decodeEntry(b.encoded(index), b.firstMS) }
+
+// copiesOf finds the block's last entry with an ID, and gives its number at its site together with those of its earlier copies.
+func (b *block) copiesOf(id string, s *steps) (copies mesh.Vector) {
+	s.decode(b.trace)
+	reached := b.from
+	for _, edit := range s.list {
+		reached[edit.site]++
+		if edit.entry == noEntry {
+			continue
+		}
+		if h := b.heading(edit.entry); string(h.id) == id {
+			copies = h.earlier
+			copies[edit.site] = reached[edit.site]
+		}
+	}
+	return copies
+}
+
+// backwards visits one kind of row of the blocks whose positions lie in [first, end), newest first, until visit returns false.
+// A disk reads only forwards, so it takes them in runs, which grow as the search goes on.
+func (r rows) backwards(letter byte, first, end uint64, visit func(s span, rest []byte) (more bool, err error)) error {
+	const shortest, longest = 4 << 10, 128 << 10 // edits
+	table := r.of(letter)
+	var run []byte
+	var starts []int
+	for length := uint64(shortest); end > first; length = min(2*length, longest) {
+		begin := end - min(length, end-first)
+		run, starts = run[:0], starts[:0]
+		err := r.disk.Scan(table.Key(begin), table.Key(end), func(_, row []byte) bool {
+			run, starts = append(run, row...), append(starts, len(run))
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		for _, start := range slices.Backward(starts) {
+			more, err := visit(cutSpan(run[start:]))
+			if !more || err != nil {
+				return err
+			}
+			run = run[:start]
+		}
+		end = begin
+	}
+	return nil
+}

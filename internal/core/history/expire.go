@@ -1,0 +1,144 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// expiry is the search for old history, and its deletion, one document at a time.
+type expiry struct {
+	next     mesh.Instant // of the next search
+	busy     bool
+	cutoffMS int64
+	due      []string
+	prepared *deletion
+}
+
+// deletion is a batch that is ready to be written.
+type deletion struct {
+	doc   *kept
+	batch kv.Batch
+}
+
+// searchesPerKeep makes it once a day, for the 400 days of the default.
+const searchesPerKeep = 400
+
+func (k *Keeper) expire(docs *document.Set) {
+	e, keep := &k.expiry, k.config.Tuning.Keep
+	switch {
+	case keep == 0 || e.busy:
+	case e.next == 0:
+		e.next = k.clock.Now.Add(min(keep, 10*k.config.Tuning.IdleAfter)) // A start has enough to do.
+	case e.prepared != nil:
+		k.delete(docs)
+	case len(e.due) > 0:
+		k.prepareDeletion(docs)
+	case k.clock.Now >= e.next && k.clock.WallConfirmed:
+		e.next, e.cutoffMS = k.clock.Now.Add(max(keep/searchesPerKeep, time.Second)), k.clock.Wall.Add(-keep).UnixMilli()
+		tables, cutoffMS := docs.Tables(), e.cutoffMS
+		k.startExpiry(job.Heavy, func() func() {
+			names, _ := tables.WithOldHistory(cutoffMS) // What it cannot read, it keeps.
+			return func() { e.due = names }
+		})
+	}
+}
+
+func (k *Keeper) startExpiry(class job.Class, run func() (then func())) {
+	k.expiry.busy = true
+	k.config.Start(class, func() job.Result {
+		then := run()
+		return job.Result{Then: func() {
+			k.expiry.busy, k.ready = false, true
+			then()
+		}}
+	})
+}
+
+// prepareDeletion leaves a document for the next search if there is no memory for it now.
+func (k *Keeper) prepareDeletion(docs *document.Set) {
+	e := &k.expiry
+	d := k.get(e.due[0])
+	if d.busy {
+		return
+	}
+	e.due, k.ready = e.due[1:], true
+	if docs.OnLegalHold(d.name) {
+		return
+	}
+	past, cutoffMS := k.begin(docs, d), e.cutoffMS
+	if past == nil {
+		return
+	}
+	d.text = nil
+	k.startExpiry(job.Heavy, func() func() {
+		var batch kv.Batch
+		if document.Contain(func() error { return addExpiry(&batch, past, cutoffMS) }) != nil {
+			batch = nil
+		}
+		return func() { e.prepared = &deletion{d, batch} }
+	})
+}
+
+// delete looks again for a legal hold, an erasure or a snapshot, since the batch may have taken long to make.
+func (k *Keeper) delete(docs *document.Set) {
+	d, batch, disk := k.expiry.prepared.doc, k.expiry.prepared.batch, docs.Tables().Disk
+	k.expiry.prepared = nil
+	doc := docs.Get(d.name)
+	if batch == nil || doc == nil || docs.Past(doc) == nil || docs.OnLegalHold(d.name) {
+		k.end(d, nil)
+		return
+	}
+	k.startExpiry(job.Disk, func() func() {
+		err := disk.Commit(batch)
+		return func() {
+			d.indexed, d.behind = nil, err == nil && d.behind
+			k.end(d, nil)
+		}
+	})
+}
+
+// addExpiry deletes the old segments, and what the index has of them.
+func addExpiry(batch *kv.Batch, past *document.Past, cutoffMS int64) error {
+	r := rowsOf(past, past.Tables.Disk)
+	h, _, err := r.head()
+	if err != nil {
+		return err
+	}
+	start, err := past.Expire(batch, cutoffMS, h.imagesIn(past))
+	if err != nil || start == (mesh.Vector{}) {
+		return err
+	}
+	if !h.version.Includes(start) {
+		batch.DeleteRange(r.table, r.table.End())
+		return nil
+	}
+	// The blocks that have only expired edits go. Another site's order may leave a few more in the next, where they are hidden.
+	h.expired = h.expired.Join(start)
+	err = r.disk.Scan(r.of(summaryRows), r.of(summaryRows).End(), func(_, row []byte) bool {
+		s, _ := cutSpan(row)
+		if start.Includes(s.to) {
+			h.first = s.to.Sum()
+		}
+		return start.Includes(s.to)
+	})
+	if err != nil {
+		return err
+	}
+	h.last = max(h.last, h.first)
+	for _, letter := range []byte{summaryRows, traceRows, wordsRows} {
+		batch.DeleteRange(r.of(letter), r.of(letter).Key(h.first))
+	}
+	h.images = slices.DeleteFunc(h.images, func(i image) bool { return !i.version.Includes(start) })
+	var needed []chunk.Ref
+	for _, i := range h.images {
+		needed = append(needed, i.chunks...)
+	}
+	r.putHead(batch, &h)
+	return imageStore(past).DeleteOtherImages(batch, past.Name, needed)
+}

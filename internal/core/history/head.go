@@ -1,0 +1,93 @@
+package history
+
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// head says how far an index has come. The zero head is that of no index.
+type head struct {
+	version document.Version
+	expired mesh.Vector // the edits that it must no longer show
+	// These are positions of blocks. The last is that of one which is not full, or else of none yet.
+	first, last uint64
+	images      []image
+	replay      time.Duration // about how long the edits beyond the last image take to merge
+}
+
+// image is the replayed text as it once was, so that an earlier version need not be replayed from the beginning.
+type image struct {
+	version mesh.Vector
+	weight  int
+	chunks  []chunk.Ref
+}
+
+// layout changes whenever these rows do. An index with another is made afresh.
+const layout = 1
+
+func rowsOf(p *document.Past, disk kv.Reader) rows { return rows{disk, p.Tables.Index.Within(p.Name)} }
+
+func imageStore(p *document.Past) chunk.Store {
+	return chunk.Store{Disk: p.Tables.Disk, Table: p.Tables.Index}
+}
+
+func (h *head) imagesIn(p *document.Past) (images []document.Image) {
+	for _, i := range h.images {
+		images = append(images, document.Image{Version: i.version, Store: imageStore(p), Chunks: i.chunks})
+	}
+	return images
+}
+
+func (r rows) putHead(batch *kv.Batch, h *head) {
+	w := wire.Writer{layout}
+	w.Vector(h.version.Vector)
+	w.Uint(uint64(h.version.Timeline))
+	w.Vector(h.expired)
+	w.Uint(h.first)
+	w.Uint(h.last)
+	w.Int(int64(h.replay))
+	w.Count(len(h.images))
+	for _, i := range h.images {
+		w.Vector(i.version)
+		w.Count(i.weight)
+		w.Count(len(i.chunks))
+		for _, ref := range i.chunks {
+			w.Bytes(ref.Hash[:])
+			w.Count(ref.Size)
+		}
+	}
+	batch.Set(r.of(headRow), w)
+}
+
+// head is not sound if there are rows that this build cannot use.
+func (r rows) head() (h head, sound bool, err error) {
+	row, err := r.disk.Get(r.of(headRow))
+	if row == nil {
+		return head{}, true, err
+	}
+	fields := wire.NewReader(row)
+	if fields.Byte() != layout {
+		return head{}, false, nil
+	}
+	h.version = document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
+	h.expired, h.first, h.last, h.replay = fields.Vector(), fields.Uint(), fields.Uint(), time.Duration(fields.Int())
+	for range fields.Count() {
+		i := image{version: fields.Vector(), weight: int(fields.Uint())}
+		for range fields.Count() {
+			ref := chunk.Ref{Kind: chunk.Image}
+			copy(ref.Hash[:], fields.Bytes())
+			ref.Size = int(fields.Uint())
+			i.chunks = append(i.chunks, ref)
+		}
+		h.images = append(h.images, i)
+	}
+	if fields.End() != nil {
+		return head{}, false, nil
+	}
+	return h, true, nil
+}

@@ -1,0 +1,390 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// rig is one document at one site. Every character that is ever inserted is a different one, so a text shows where each came from.
+type rig struct {
+	*testing.T
+	rand   *rand.Rand
+	tables document.Tables
+	node   *document.Resources
+	docs   *document.Set
+	doc    *document.Document
+	keeper *Keeper
+	jobs   []func() job.Result
+	clock  Clock
+
+	text     *text.Doc     // which has every version
+	versions []mesh.Vector // that it has been through
+	made     []*Entry      // what the history should say, oldest first
+	letter   rune
+}
+
+func (r *rig) Applied() mesh.Vector                                                     { return r.text.Version() }
+func (r *rig) Stable() mesh.Vector                                                      { return r.text.Version() }
+func (r *rig) Timeline() document.Timeline                                              { return 0 }
+func (r *rig) Wants(string) bool                                                        { return false }
+func (r *rig) Merged(*document.Document, mesh.Vector, []document.Queued, []text.Change) {}
+func (r *rig) Skipped(*document.Document, []document.Queued)                            {}
+func (r *rig) Available()                                                               {}
+
+const keep = 1000 * time.Second
+
+func newRig(t *testing.T, seed uint64) *rig {
+	r := &rig{T: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000}
+	r.tables = document.Tables{
+		Disk: kvtest.NewDisk(), Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"),
+		Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"),
+	}
+	r.node = document.NewResources(1<<30, func() time.Duration { return 0 })
+	r.clock = Clock{Now: 1, Wall: time.Unix(1e9, 0), WallConfirmed: true}
+	var err error
+	r.docs, err = document.Open(document.Config{
+		Tables: r.tables, Node: r.node, Start: r.start, Fail: r.must, Listener: r,
+		Tuning: document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxBacklog: 1000, IdleAfter: time.Hour},
+	})
+	r.must(err)
+	r.restartKeeper()
+	r.doc = r.docs.Create("contract", r)
+	return r
+}
+
+func (r *rig) must(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) start(_ job.Class, run func() job.Result) { r.jobs = append(r.jobs, run) }
+
+func (r *rig) restartKeeper() {
+	if r.keeper != nil {
+		r.keeper.Close()
+	}
+	tuning := Tuning{Keep: keep, BlockEdits: 7, JobEdits: 30, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
+	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}})
+}
+
+// pass lets time go by, and does all the work that is then due.
+func (r *rig) pass(d time.Duration) {
+	r.clock.Now, r.clock.Wall = r.clock.Now.Add(d), r.clock.Wall.Add(d)
+	r.docs.SetTime(document.Time{Instant: r.clock.Now, Wall: r.clock.Wall})
+	for busy := true; busy; {
+		r.docs.StartJobs()
+		r.keeper.Advance(r.docs, r.clock, true)
+		jobs := r.jobs
+		r.jobs, busy = nil, len(jobs) > 0
+		for _, run := range jobs {
+			result := run()
+			r.must(result.Err)
+			result.Then()
+		}
+	}
+}
+
+func (r *rig) checkpoint() {
+	var batch kv.Batch
+	saving := r.docs.BeginSave(true)
+	r.must(saving.AddTo(&batch))
+	r.must(r.tables.Disk.Commit(batch))
+	saving.Finish()
+}
+
+func (r *rig) textAt(v mesh.Vector) string { return r.text.Slice(v, 0, math.MaxInt32) }
+
+// edit makes one on a base that is up to lag versions old. Now and then a second site logs a copy.
+func (r *rig) edit(author string, lag int) {
+	r.pass(time.Second)
+	base := r.versions[max(0, len(r.versions)-1-r.rand.IntN(lag+1))]
+	e := document.Edit{UnixMS: r.clock.Wall.UnixMilli(), Tokens: r.rand.Int64N(100)}
+	e.ID = fmt.Sprint(author, ":", len(r.made))
+	e.Site, e.Base, e.Seen, e.Key, e.Author.Name = mesh.Site(r.rand.IntN(3)), base, r.text.Version(), r.rand.Uint64(), author
+	want := &Entry{ID: e.ID, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens}
+	for at, length := 0, r.text.Len(base); len(e.Patches) == 0 || at < length && r.rand.IntN(3) == 0; {
+		p := text.Patch{At: at + r.rand.IntN(length-at+1)}
+		p.Delete = min(r.rand.IntN(3)*r.rand.IntN(5), length-p.At)
+		for range max(r.rand.IntN(3)*r.rand.IntN(6), 1-p.Delete) {
+			p.Insert, r.letter = p.Insert+string(r.letter), r.letter+1
+		}
+		e.Patches, at = append(e.Patches, p), p.At+p.Delete+1
+		want.Patches = append(want.Patches, Patch{r.text.Slice(base, p.At, p.At+p.Delete), p.Insert})
+	}
+	r.apply(e)
+	want.Version, r.made = r.text.Version(), append(r.made, want)
+	if r.rand.IntN(8) == 0 {
+		e.Site = (e.Site + 1) % 3
+		r.apply(e)
+	}
+	if r.rand.IntN(20) == 0 {
+		r.checkpoint()
+	}
+}
+
+const window = 30
+
+func (r *rig) apply(e document.Edit) {
+	r.text.Apply(&e.Edit)
+	r.docs.Apply(r.doc, &e, nil, r)
+	r.versions = append(r.versions, r.text.Version())
+	r.docs.ApplyPromise(r.doc, 0, r.versions[max(0, len(r.versions)-window)], mesh.SiteSetOf(0), r)
+}
+
+func (r *rig) editMany(count int) {
+	for range count {
+		r.edit(fmt.Sprint("author", r.rand.IntN(3)), 10)
+		if r.rand.IntN(60) == 0 {
+			r.restartKeeper()
+		}
+	}
+}
+
+func (r *rig) reader() *Reader {
+	for range 3 {
+		has, err := r.keeper.Has(r.doc, r.doc.Version())
+		r.must(err)
+		if has {
+			reader, err := Open(r.docs.Past(r.doc))
+			r.must(err)
+			r.Cleanup(reader.Close)
+			return reader
+		}
+		r.pass(0)
+	}
+	r.Fatal("the index was not made")
+	return nil
+}
+
+// list reads every page, and returns the entries oldest first.
+func (r *rig) list(reader *Reader, q Query) (entries []*Entry) {
+	q.Within, q.RangeAt, q.Limit, q.MaxBytes = reader.Version(), reader.Version(), 1+r.rand.IntN(20), 1<<20
+	q.Tired = func() bool { return r.rand.IntN(10) == 0 }
+	for {
+		page, err := reader.List(q)
+		r.must(err)
+		entries, q.Within, q.RangeAt = append(entries, page.Entries...), page.Next, page.Reached
+		if q.Range != nil {
+			q.Range = &page.Range
+		}
+		if !page.More {
+			slices.Reverse(entries)
+			return entries
+		}
+	}
+}
+
+func (r *rig) wantEntries(got, want []*Entry) {
+	r.Helper()
+	describe := func(e *Entry) string { return fmt.Sprint(e.ID, e.Author, e.UnixMS, e.Tokens, e.Version, e.Patches) }
+	for i := range min(len(got), len(want)) {
+		if describe(got[i]) != describe(want[i]) {
+			r.Fatalf("entry %d is %s, and not %s", i, describe(got[i]), describe(want[i]))
+		}
+	}
+	if len(got) != len(want) {
+		r.Fatalf("there are %d entries, and not %d", len(got), len(want))
+	}
+}
+
+func eachSeed(t *testing.T, test func(*rig)) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(newRig(t, seed))
+		})
+	}
+}
+
+func TestEachEditIsListedOnceWithTheWordsThatItsAuthorSaw(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		for range 4 {
+			r.editMany(r.rand.IntN(120))
+			reader := r.reader()
+			r.wantEntries(r.list(reader, Query{}), r.made)
+			r.wantEntries(r.list(reader, Query{Author: "author1"}), slices.DeleteFunc(slices.Clone(r.made), func(e *Entry) bool { return e.Author.Name != "author1" }))
+		}
+		r.pass(time.Hour)
+		if r.keeper.Close(); !r.node.RoomToReplay(1<<30/4, false) {
+			r.Error("some memory was not given back")
+		}
+	})
+}
+
+// An edit made a range if it inserted any of it, or deleted something from between two of its characters.
+func TestARangeHasTheEditsThatMadeIt(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		listed, all := 0, 0
+		r.editMany(200)
+		reader, present := r.reader(), []rune(r.textAt(r.text.Version()))
+		for from := 0; from+8 < len(present); from += 5 {
+			words, got := string(present[from:from+8]), r.list(reader, Query{Range: &review.Range{From: from, To: from + 8}})
+			listed, all = listed+len(got), all+len(r.made)
+			for _, e := range r.made {
+				if r.helpedMake(e, words) && !slices.ContainsFunc(got, func(g *Entry) bool { return g.ID == e.ID }) {
+					r.Fatalf("%s is missing from the history of %d to %d", e.ID, from, from+8)
+				}
+			}
+		}
+		if listed > all/8 {
+			r.Errorf("short ranges list %d of %d edits", listed, all)
+		}
+	})
+}
+
+func (r *rig) helpedMake(e *Entry, words string) bool {
+	before := r.textAt(r.versions[slices.Index(r.versions, e.Version)-1])
+	first, last := strings.IndexAny(before, words), strings.LastIndexAny(before, words)
+	return slices.ContainsFunc(e.Patches, func(p Patch) bool {
+		return strings.ContainsAny(p.Inserted, words) || first >= 0 && strings.ContainsAny(before[first:last], p.Deleted)
+	})
+}
+
+func (r *rig) wantVersions(reader *Reader, versions []mesh.Vector) {
+	for _, version := range versions {
+		replayed, err := reader.TextAt(version)
+		r.must(err)
+		if replayed.Slice(version, 0, math.MaxInt32) != r.textAt(version) {
+			r.Fatalf("version %v reads differently", version)
+		}
+	}
+}
+
+func TestAnyVersionCanBeRead(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		r.editMany(150)
+		reader := r.reader()
+		r.wantVersions(reader, r.versions)
+		for _, e := range r.made {
+			if version, err := reader.VersionAt(e.UnixMS + 999); version != e.Version || err != nil {
+				r.Fatalf("the time of %s picks %v: %v", e.ID, version, err)
+			}
+		}
+	})
+}
+
+func (r *rig) undone(author string, sinceMS int64) string {
+	patches, err := r.reader().Undo(author, sinceMS)
+	r.must(err)
+	present := []rune(r.textAt(r.text.Version()))
+	for _, p := range slices.Backward(patches) {
+		present = slices.Replace(present, p.At, p.At+p.Delete, []rune(p.Insert)...)
+	}
+	return string(present)
+}
+
+func TestUndoingTheOnlyAuthorGivesTheEarlierText(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		r.editMany(300)
+		before, since := r.textAt(r.text.Version()), r.clock.Wall.UnixMilli()+1
+		for range r.rand.IntN(400) {
+			r.edit("author1", 10)
+		}
+		if r.undone("author1", since) != before {
+			r.Fatal("it gives another text")
+		}
+	})
+}
+
+func TestUndoingLeavesEveryoneElsesWork(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		r.editMany(600)
+		since := r.made[100].UnixMS
+		var inserted, deleted string
+		for _, e := range r.made[100:] {
+			for _, p := range e.Patches {
+				if e.Author.Name == "author1" {
+					inserted, deleted = inserted+p.Inserted, deleted+p.Deleted
+				}
+			}
+		}
+		without := func(words, letters string) string {
+			return strings.Map(func(c rune) rune {
+				if strings.ContainsRune(letters, c) {
+					return -1
+				}
+				return c
+			}, words)
+		}
+		undone := r.undone("author1", since)
+		if strings.ContainsAny(undone, inserted) || !strings.ContainsAny(undone, deleted) {
+			r.Fatal("the author's inserts are left, or none of their deletions is undone")
+		}
+		if without(undone, deleted) != without(r.textAt(r.text.Version()), inserted) {
+			r.Fatal("somebody else's work has changed")
+		}
+	})
+}
+
+func (r *rig) bytesOf(table kv.Table) (all []byte) {
+	r.must(r.tables.Disk.Scan(table, table.End(), func(key, value []byte) bool {
+		all = append(append(all, key...), value...)
+		return true
+	}))
+	return all
+}
+
+// age writes two runs of edits, of which the first is then older than history is kept.
+func (r *rig) age() (old int) {
+	r.editMany(200)
+	r.docs.Text(r.doc, r.doc.Version()) // Only what an image has made needless can expire.
+	r.pass(0)
+	r.checkpoint()
+	r.reader()
+	old = len(r.made)
+	r.clock.WallConfirmed = false
+	r.pass(2 * keep)
+	r.editMany(100)
+	r.checkpoint()
+	r.pass(11 * time.Minute)
+	return old
+}
+
+func TestOldHistoryExpires(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		old := r.age()
+		r.wantEntries(r.list(r.reader(), Query{}), r.made) // One clock is not enough.
+		r.clock.WallConfirmed = true
+		r.pass(0)
+		for range 2 {
+			reader := r.reader()
+			r.wantEntries(r.list(reader, Query{}), r.made[old:])
+			r.wantVersions(reader, r.versions[slices.Index(r.versions, r.made[old].Version)-1:])
+			if _, err := reader.TextAt(r.made[old/2].Version); !errors.Is(err, document.ErrNotHeld) {
+				r.Fatalf("an expired version gives %v", err)
+			}
+			// A site that is refilled gets only the segments.
+			r.must(r.tables.Disk.Commit(kv.Batch{{Verb: kv.DeleteRange, Key: r.tables.Index, Value: r.tables.Index.End()}}))
+			r.restartKeeper()
+		}
+	})
+}
+
+func TestALegalHoldKeepsHistory(t *testing.T) {
+	r := newRig(t, 0)
+	r.age()
+	r.docs.PlaceLegalHold(r.doc, 0, r)
+	before := r.bytesOf(r.tables.Segments)
+	r.clock.WallConfirmed = true
+	r.pass(0)
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+	if !bytes.Equal(before, r.bytesOf(r.tables.Segments)) {
+		t.Error("segments were deleted")
+	}
+}

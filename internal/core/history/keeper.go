@@ -1,0 +1,200 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Tuning holds the times and sizes.
+type Tuning struct {
+	Keep       time.Duration // for which history is kept; for ever if it is zero
+	BlockEdits uint64
+	JobEdits   int
+	ImageAfter time.Duration // of merging, between two images
+	IdleAfter  time.Duration // until a replayed text leaves memory
+}
+
+// Config is what a Keeper is made with.
+type Config struct {
+	Tuning  Tuning
+	Node    *document.Resources
+	Start   job.Starter
+	Indexed func() // is told when an index that was asked for in vain is worth asking for again
+}
+
+// Clock is one reading of the clocks.
+type Clock struct {
+	Now           mesh.Instant
+	Wall          time.Time
+	WallConfirmed bool // some other site's clock is at least as late
+}
+
+// Keeper keeps the indexes of one shard's documents. It is for one goroutine.
+//
+// A document is indexed when a query needs that, and otherwise after every few thousand edits, so that no query has much to wait for.
+// So one that is small, and whose history nobody reads, has no index. Each document has one job at a time.
+type Keeper struct {
+	config Config
+	clock  Clock
+	docs   []*kept // in the order in which they came
+	byName map[string]*kept
+	ready  bool // there may be a job to start
+	closed bool
+
+	expiry expiry
+}
+
+// kept is a document that has lately been indexed or asked about.
+type kept struct {
+	name    string
+	indexed *document.Version // nil until a job has read the head
+	text    *text.Doc         // at that version, or nil
+	weight  int               // that is counted for the text
+	failure error
+
+	wanted, behind bool // a query waits for it; it is to be indexed though none does
+	busy           bool
+	usedAt         mesh.Instant
+}
+
+func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
+
+// Close gives back the Keeper's memory.
+func (k *Keeper) Close() {
+	for _, d := range k.docs {
+		k.weigh(d, 0)
+	}
+	k.closed = true
+}
+
+func (k *Keeper) get(name string) *kept {
+	d := k.byName[name]
+	if d == nil {
+		d = &kept{name: name}
+		k.byName[name], k.docs = d, append(k.docs, d)
+	}
+	d.usedAt = k.clock.Now
+	return d
+}
+
+// Has reports whether a document's index includes a version. If not, Config.Indexed will say when to ask again.
+func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) {
+	d := k.get(doc.Name())
+	if i := d.indexed; i != nil && i.Includes(version) && doc.Version().Includes(i.Vector) && doc.VersionAt(i.Vector) == *i {
+		return true, nil
+	}
+	err := d.failure
+	d.wanted, d.failure, k.ready = err == nil, nil, true
+	return false, err
+}
+
+// Advance starts the jobs that are due. Call it after the turn's requests.
+func (k *Keeper) Advance(docs *document.Set, clock Clock, tick bool) {
+	k.clock = clock
+	if !tick && !k.ready {
+		return
+	}
+	k.ready = false
+	for _, name := range docs.TakeGrown() {
+		k.get(name).behind = true
+	}
+	k.docs = slices.DeleteFunc(k.docs, func(d *kept) bool {
+		if d.busy || k.advance(docs, d) {
+			return false
+		}
+		k.weigh(d, 0)
+		delete(k.byName, d.name)
+		return true
+	})
+	k.expire(docs)
+}
+
+// advance reports whether a document is still worth remembering.
+func (k *Keeper) advance(docs *document.Set, d *kept) bool {
+	idle := k.clock.Now.Sub(d.usedAt) >= k.config.Tuning.IdleAfter
+	if idle && d.text != nil && !d.indexed.Includes(docs.Peek(d.name)) {
+		d.behind, d.usedAt, idle = true, k.clock.Now, false // It is cheap now, and spares the next query the making of a text.
+	}
+	if (d.wanted || d.behind) && !idle {
+		k.index(docs, d)
+	}
+	if !d.busy && d.text != nil && !k.config.Node.RoomToReplay(0, false) {
+		d.text = nil
+		k.weigh(d, 0)
+	}
+	return !idle
+}
+
+func (k *Keeper) weigh(d *kept, weight int) {
+	if !k.closed {
+		k.config.Node.CountReplay(weight-d.weight, k.clock.Now)
+		d.weight = weight
+	}
+}
+
+// begin gives a job a document's past and the memory to replay it, or returns nil if it must wait for either.
+func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
+	doc := docs.Get(d.name)
+	if doc == nil {
+		d.wanted, d.behind = false, false
+		return nil
+	}
+	weight := max(d.weight, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
+	if !k.config.Node.RoomToReplay(weight-d.weight, d.wanted) || !k.config.Node.Disk.HasRoom(0) {
+		return nil
+	}
+	past := docs.Past(doc)
+	if past != nil {
+		d.busy = true
+		k.weigh(d, weight)
+	}
+	return past
+}
+
+// end takes back a document from its job. The text may be nil.
+func (k *Keeper) end(d *kept, t *text.Doc) {
+	d.busy, d.text, d.usedAt, k.ready = false, t, k.clock.Now, true
+	if t == nil {
+		k.weigh(d, 0)
+	} else {
+		k.weigh(d, t.Weight())
+	}
+}
+
+func (k *Keeper) index(docs *document.Set, d *kept) {
+	past := k.begin(docs, d)
+	if past == nil {
+		return
+	}
+	x, class := &indexer{past: past, tuning: k.config.Tuning, text: d.text}, job.Heavy
+	if d.wanted {
+		class = job.Compute
+	}
+	d.text, d.behind = nil, false
+	k.config.Start(class, func() job.Result {
+		err := document.Contain(x.run)
+		return job.Result{Then: func() { k.finish(d, x, err) }}
+	})
+}
+
+// finish leaves it to the replica's own reads and writes to find that a disk has failed. An index can do it no harm.
+func (k *Keeper) finish(d *kept, x *indexer, err error) {
+	if err == nil {
+		d.indexed, d.behind = &x.head.version, d.behind || !x.head.version.Includes(x.past.Version)
+		k.end(d, x.text)
+	} else {
+		d.indexed = nil
+		k.end(d, nil)
+	}
+	if d.wanted && !errors.Is(err, errAhead) {
+		d.failure = err
+		k.config.Indexed()
+	}
+	d.wanted = false
+}

@@ -1,0 +1,255 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Reader reads a document's index as it was at one moment. It is for one goroutine, which may be any.
+type Reader struct {
+	past  *document.Past
+	view  kv.View
+	rows  rows
+	head  head
+	steps steps
+}
+
+// Open is for a document of which a Keeper has said that it Has the index. The Reader must be closed.
+func Open(past *document.Past) (r *Reader, err error) {
+	view := past.Tables.Disk.View()
+	r = &Reader{past: past, view: view, rows: rowsOf(past, view)}
+	r.head, _, err = r.rows.head()
+	if err != nil {
+		view.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) Close() { r.view.Close() }
+
+// Version has all the edits that are indexed.
+func (r *Reader) Version() mesh.Vector { return r.head.version.Vector }
+
+// Query asks for a page of entries, newest first.
+type Query struct {
+	Author   string
+	Refusals bool // also the suggestions that were not applied
+	// Within has the edits that are to be looked at. It is the Reader's version for a first page, and any site's Next for another.
+	Within mesh.Vector
+	// Range, unless it is nil, picks the changes that made part of the text at RangeAt, a version that the Reader has Passed.
+	Range   *review.Range
+	RangeAt mesh.Vector
+
+	Limit, MaxBytes int
+	// Tired, if it is set, is asked now and then whether to end the page early.
+	Tired func() bool
+}
+
+// Page answers a Query.
+type Page struct {
+	Entries []*Entry
+	Bytes   int
+	// More says that the list may go on with the edits in Next. At this site the search had come to Range of the text at Reached.
+	More          bool
+	Next, Reached mesh.Vector
+	Range         review.Range
+}
+
+// search is a Query under way. Going back through the edits, it undoes each one's effects on its range.
+type search struct {
+	*Reader
+	Query
+	Page
+}
+
+// List goes through the blocks that have the author, or for a range through the traces of all.
+// That takes a few nanoseconds for each edit, and needs no name for any character.
+func (r *Reader) List(q Query) (Page, error) {
+	s := &search{Reader: r, Query: q, Page: Page{Reached: r.Version()}}
+	letter := byte(summaryRows)
+	if q.Range != nil {
+		letter, s.Reached, s.Page.Range = traceRows, q.RangeAt, *q.Range
+	} else if r.Version().Includes(q.Within) {
+		passed, err := r.Passed(q.Within)
+		if err != nil {
+			return Page{}, err
+		} else if passed {
+			s.Reached = q.Within
+		}
+	}
+	author := authorHash(q.Author)
+	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
+		var err error
+		switch {
+		case q.Range != nil && !b.to.Includes(s.Reached):
+			return false, nil // The range cannot be followed across a hole.
+		case q.Range != nil:
+			err = s.visit(b, rest)
+		case q.Author == "" || bytes.Contains(rest, author):
+			s.Reached = s.Reached.Meet(b.to)
+			err = s.visitWhole(b)
+		default:
+			s.Reached = b.from
+		}
+		s.More = s.More || q.Tired != nil && q.Tired()
+		return !s.More, err
+	})
+	s.Next = s.Reached.Meet(q.Within)
+	return s.Page, err
+}
+
+func (s *search) visitWhole(b span) error {
+	trace, err := s.rows.trace(b)
+	if err != nil {
+		return err
+	}
+	return s.visit(b, trace)
+}
+
+func (r rows) trace(b span) ([]byte, error) {
+	row, err := r.disk.Get(r.of(traceRows).Key(b.position()))
+	_, trace := cutSpan(row)
+	return trace, err
+}
+
+// visit goes back through one block, from where the search has reached. It stops before the first entry that the page has no room for.
+func (s *search) visit(b span, trace []byte) (err error) {
+	s.steps.decode(trace)
+	var words *block
+	list := s.steps.list[:min(uint64(len(s.steps.list)), s.Reached.Sum()-b.position())]
+	for i := len(list) - 1; i >= 0; i-- {
+		edit := &list[i]
+		earlier, touched := s.Page.Range, true
+		if s.Query.Range != nil {
+			earlier, touched = undo(s.steps.effectsOf(*edit), s.Page.Range)
+		}
+		if touched && edit.entry != noEntry && s.shows(edit.site) {
+			if words == nil {
+				words, err = s.rows.words(b)
+			}
+			if err != nil || !s.take(words, edit.entry) {
+				return err
+			}
+		}
+		s.Page.Range = earlier
+		s.Reached[edit.site]--
+	}
+	return nil
+}
+
+// shows reports whether the last edit that the search has reached at a site is one to be looked at.
+func (s *search) shows(site mesh.Site) bool {
+	return s.head.expired[site] < s.Reached[site] && s.Reached[site] <= s.Within[site]
+}
+
+// take adds an entry to the page if it is wanted. It reports false if the page is full.
+func (s *search) take(words *block, index int) bool {
+	h := words.heading(index)
+	byAnother, hidden := s.Author != "" && !h.isBy(s.Author), h.state() >= Rejected && !s.Refusals
+	if byAnother || hidden || h.repeats(s.Within) {
+		return true
+	}
+	s.More = len(s.Entries) == s.Limit || len(s.Entries) > 0 && s.Bytes+len(words.encoded(index)) > s.MaxBytes
+	if !s.More {
+		e := words.entry(index)
+		e.Version = s.Reached
+		s.Entries, s.Bytes = append(s.Entries, e), s.Bytes+e.Bytes()
+	}
+	return !s.More
+}
+
+// undo says where a range of the text after an edit lay before it, and whether the edit helped to make it.
+// It did if it inserted any of the range, or deleted without inserting inside it or at either end. The earlier range has what that deleted.
+func undo(effects []effect, r review.Range) (earlier review.Range, touched bool) {
+	earlier = r
+	growth := 0
+	for _, f := range effects {
+		if f.at > r.To {
+			break
+		}
+		end, wasAt := f.at+f.inserted, f.at-growth
+		growth += f.inserted - f.deleted
+		switch {
+		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
+			touched = true
+			earlier.From, earlier.To = min(earlier.From, wasAt), max(r.To-growth, wasAt+f.deleted)
+		case end <= r.From && !touched:
+			earlier = review.Range{From: r.From - growth, To: r.To - growth}
+		}
+	}
+	return earlier, touched
+}
+
+// Passed reports whether the replay went through exactly this version. Another site's may have taken another way.
+func (r *Reader) Passed(version mesh.Vector) (passed bool, err error) {
+	if version == r.Version() {
+		return true, nil
+	}
+	end := min(version.Sum(), r.Version().Sum())
+	err = r.rows.backwards(traceRows, r.head.first, end, func(b span, trace []byte) (bool, error) {
+		r.steps.decode(trace)
+		reached := b.from
+		for _, edit := range r.steps.list[:min(uint64(len(r.steps.list)), end-b.position())] {
+			reached[edit.site]++
+		}
+		passed = reached == version
+		return false, nil
+	})
+	return passed, err
+}
+
+// VersionAt is the version just after the last change that is stamped no later than a time.
+// Before the first change, that is the empty text, unless the history no longer begins there.
+func (r *Reader) VersionAt(unixMS int64) (version mesh.Vector, err error) {
+	err = r.rows.backwards(summaryRows, r.head.first, r.Version().Sum(), func(s span, _ []byte) (bool, error) {
+		if s.earliestMS > unixMS {
+			return true, nil
+		}
+		b, err := r.rows.whole(s.position())
+		if err != nil {
+			return false, err
+		}
+		r.steps.decode(b.trace)
+		reached := b.from
+		for _, edit := range r.steps.list {
+			reached[edit.site]++
+			if edit.entry != noEntry && b.heading(edit.entry).unixMS <= unixMS {
+				version = reached
+			}
+		}
+		return false, nil
+	})
+	if err == nil && !version.Includes(r.head.expired) {
+		err = document.ErrNotHeld
+	}
+	return version, err
+}
+
+// Weight is about the most memory that TextAt takes for a version.
+func (r *Reader) Weight(version mesh.Vector) int {
+	weight := r.past.Weight
+	later := slices.IndexFunc(r.head.images, func(i image) bool { return !version.Includes(i.version) })
+	if later < 0 {
+		later = len(r.head.images)
+	}
+	for _, i := range r.head.images[max(later-1, 0):min(later+1, len(r.head.images))] {
+		weight = max(weight, i.weight)
+	}
+	return weight
+}
+
+// TextAt replays the history to a version of any site. It does not need the index to have come so far.
+func (r *Reader) TextAt(version mesh.Vector) (t *text.Doc, err error) {
+	err = document.Contain(func() (err error) {
+		t, err = r.past.TextAt(version, r.head.imagesIn(r.past))
+		return err
+	})
+	return t, err
+}

@@ -1,0 +1,239 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// ErrTooMuch means that an author's work is in too many places, or has too many words, to be undone at once.
+var ErrTooMuch = errors.New("too much to undo at once")
+
+const (
+	maxPieces       = 40_000
+	maxRestoreBytes = 16 << 20
+)
+
+// Undo returns patches for the text at the Reader's version, which take out what an author has inserted since a time,
+// and put back what they have deleted. What others have written stays, also inside the author's words.
+// Where others have since deleted all that took the place of some words, those are not put back.
+func (r *Reader) Undo(author string, sinceMS int64) ([]text.Patch, error) {
+	hash, own := authorHash(author), map[uint64]bool{}
+	first := r.Version().Sum()
+	err := r.rows.backwards(summaryRows, r.head.first, r.Version().Sum(), func(s span, authors []byte) (bool, error) {
+		if s.latestMS >= sinceMS && bytes.Contains(authors, hash) {
+			own[s.position()], first = true, s.position()
+		}
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	u := undoing{Reader: r, author: author, sinceMS: sinceMS}
+	traces, reached := r.rows.of(traceRows), uint64(math.MaxUint64)
+	scanErr := r.rows.disk.Scan(traces.Key(first), traces.End(), func(_, row []byte) bool {
+		s, trace := cutSpan(row)
+		if s.position() != reached {
+			u.marks = newMarks() // Nothing can be followed across a hole.
+		}
+		reached, err = s.to.Sum(), u.visit(s, trace, own[s.position()])
+		return err == nil
+	})
+	if reached != r.Version().Sum() {
+		u.marks = newMarks()
+	}
+	return u.marks.patches(), errors.Join(err, scanErr)
+}
+
+// undoing goes forwards through the edits, and keeps track of the author's places in the text.
+type undoing struct {
+	*Reader
+	author  string
+	sinceMS int64
+	marks   marks
+	bytes   int
+}
+
+func (u *undoing) visit(s span, trace []byte, mayHaveAuthor bool) (err error) {
+	words := new(block)
+	if mayHaveAuthor {
+		words, err = u.rows.words(s)
+	}
+	if err == nil && u.past.Stopped != nil {
+		err = u.past.Stopped()
+	}
+	if err != nil {
+		return err
+	}
+	u.steps.decode(trace)
+	for _, edit := range u.steps.list {
+		own, removed := mayHaveAuthor && edit.entry != noEntry && u.isOwn(words.heading(edit.entry)), ""
+		if own {
+			e := words.entry(edit.entry)
+			removed = e.removedWords()
+			u.bytes += len(removed)
+			if e.Truncated || u.bytes > maxRestoreBytes {
+				return ErrTooMuch
+			}
+		}
+		for _, f := range u.steps.effectsOf(edit) {
+			removed = u.marks.apply(f, own, removed)
+		}
+	}
+	if u.marks.count > maxPieces {
+		return ErrTooMuch
+	}
+	return nil
+}
+
+func (u *undoing) isOwn(h heading) bool {
+	return h.unixMS >= u.sinceMS && h.isBy(u.author) && h.flags&isCopy == 0
+}
+
+// piece is a stretch of the text. The author's own have the words that they replaced, and may have no length.
+type piece struct {
+	length   int
+	own      bool
+	replaced string
+}
+
+// marks is the whole text as pieces, in runs that are short enough to be searched and changed quickly. Its last piece has no end.
+type marks struct {
+	runs  []run
+	count int
+}
+
+type run struct {
+	length int
+	pieces []piece
+}
+
+const runPieces = 128
+
+func newMarks() marks {
+	const endless = math.MaxInt / 2
+	return marks{runs: []run{{endless, []piece{{length: endless}}}}, count: 1}
+}
+
+// apply takes in one effect, after those before it in its edit. An own one takes its deleted words from the front of removed, and returns the rest.
+func (m *marks) apply(f effect, own bool, removed string) string {
+	if f.inserted == 0 && f.deleted == 0 {
+		return removed
+	}
+	index, at := 0, f.at
+	for at > m.runs[index].length {
+		at -= m.runs[index].length
+		index++
+	}
+	r := &m.runs[index]
+	for r.length <= at+f.deleted { // The run must have all the pieces that the effect touches.
+		r.length, r.pieces = r.length+m.runs[index+1].length, append(r.pieces, m.runs[index+1].pieces...)
+		m.runs = slices.Delete(m.runs, index+1, index+2)
+	}
+	r.length += f.inserted - f.deleted
+	m.count -= len(r.pieces)
+	first := 0
+	for at > r.pieces[first].length {
+		at -= r.pieces[first].length
+		first++
+	}
+	if p := &r.pieces[first]; !own && !p.own && at > 0 && at+f.deleted < p.length {
+		p.length += f.inserted - f.deleted // By far the most edits are others', among others' words.
+	} else {
+		r.pieces, removed = splice(r.pieces, first, effect{at, f.inserted, f.deleted}, own, removed)
+	}
+	m.count += len(r.pieces)
+	if len(r.pieces) > 2*runPieces {
+		m.divide(index)
+	}
+	return removed
+}
+
+func (m *marks) divide(index int) {
+	var runs []run
+	for pieces := range slices.Chunk(m.runs[index].pieces, runPieces) {
+		r := run{pieces: pieces}
+		for _, p := range pieces {
+			r.length += p.length
+		}
+		runs = append(runs, r)
+	}
+	m.runs = slices.Replace(m.runs, index, index+1, runs...)
+}
+
+// splice applies an effect whose offset counts from the start of the first piece.
+func splice(pieces []piece, first int, f effect, own bool, removed string) ([]piece, string) {
+	made, deleteTo := piece{length: f.inserted, own: own}, f.at+f.deleted
+	var before, after []piece
+	last := first
+	for start := 0; start <= deleteTo; last++ {
+		p := pieces[last]
+		end := start + p.length
+		head, tail := min(max(f.at-start, 0), p.length), min(max(end-deleteTo, 0), p.length)
+		var words string
+		words, removed = cutRunes(removed, p.length-head-tail)
+		switch {
+		case head > 0 || end <= f.at:
+			before, p.replaced = appendPiece(before, piece{head, p.own, p.replaced}), ""
+		case tail == 0 && start < deleteTo: // None of it is left.
+			made.replaced, p.replaced = made.replaced+p.replaced, ""
+		}
+		if !p.own {
+			made.replaced += words
+		}
+		after, start = appendPiece(after, piece{tail, p.own, p.replaced}), end
+	}
+	if !own {
+		made.replaced = ""
+	}
+	before = appendPiece(before, made)
+	for _, p := range after {
+		before = appendPiece(before, p)
+	}
+	return slices.Replace(pieces, first, last, before...), removed
+}
+
+// appendPiece joins neighbours of one kind, and leaves out a piece that stands for nothing.
+func appendPiece(pieces []piece, p piece) []piece {
+	switch last := len(pieces) - 1; {
+	case p.length == 0 && p.replaced == "":
+		return pieces
+	case last >= 0 && pieces[last].own == p.own:
+		pieces[last].length += p.length
+		pieces[last].replaced += p.replaced
+		return pieces
+	}
+	return append(pieces, p)
+}
+
+func cutRunes(s string, n int) (first, rest string) {
+	rest = s
+	for ; n > 0 && rest != ""; n-- {
+		_, size := utf8.DecodeRuneInString(rest)
+		rest = rest[size:]
+	}
+	return s[:len(s)-len(rest)], rest
+}
+
+// patches puts back what each of the author's pieces replaced.
+func (m *marks) patches() (patches []text.Patch) {
+	var joined []piece
+	for _, r := range m.runs {
+		for _, p := range r.pieces {
+			joined = appendPiece(joined, p)
+		}
+	}
+	at := 0
+	for _, p := range joined {
+		if p.own {
+			patches = append(patches, text.Patch{At: at, Delete: p.length, Insert: p.replaced})
+		}
+		at += p.length
+	}
+	return patches
+}

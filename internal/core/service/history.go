@@ -1,0 +1,68 @@
+package service
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// History asks for a document's Past, once its index has all that a Read would show.
+type History struct {
+	Doc       string
+	After     string // a version of any age, which it must include
+	Fresh     bool
+	Unindexed bool // only a text is wanted, which needs no index
+}
+
+// Past is a document's history. It may be used on any goroutine.
+type Past struct {
+	*document.Past
+	After   mesh.Vector // of History.After
+	Indexed mesh.Vector // at least
+
+	secret Secret
+}
+
+// NameOf gives the string for a version that the document has been through.
+func (p *Past) NameOf(v mesh.Vector) string {
+	s := signer{secret: p.secret}
+	return s.version(p.Name, p.VersionAt(v))
+}
+
+var (
+	errCopyingHistory = problem.New(problem.Behind, "this site is still copying this document's history: try again, or at another site")
+	errIndexing       = problem.New(problem.Behind, "this site is still indexing this document's history: try again, or at another site")
+)
+
+func (h *History) try(s *Service, c *call) *problem.Error {
+	d := s.state.Docs.Get(h.Doc)
+	if d == nil {
+		return s.refuseMissing(c, h.Doc)
+	}
+	var after mesh.Vector
+	switch why := s.parseInto(&after, d, h.After); {
+	case why == errForged:
+		return s.refuse(c, why)
+	case why != nil:
+		return s.refuseOnceFresh(c, why)
+	case h.Fresh && !s.sureFor(c):
+		return s.awaitNews(c, errUnsure)
+	case !d.Version().Includes(after):
+		return s.awaitNews(c, errBehind)
+	case c.atLeast == nil:
+		c.atLeast = new(d.Version())
+	}
+	past := s.state.Docs.Past(d)
+	if past == nil {
+		return errCopyingHistory
+	}
+	if !h.Unindexed {
+		indexed, err := s.history.Has(d, *c.atLeast)
+		if err != nil {
+			return s.refuse(c, problem.New(problem.Recovering, "this site cannot index this document's history: try another site, and tell the operator. %v", err))
+		} else if !indexed {
+			return errIndexing
+		}
+	}
+	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, secret: s.signer.secret}})
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var (
+	historyParameters = []parameter{
+		{"author", "string", "only this author's"},
+		{"from", "integer", "with to: only the changes that made this range of the text, deletions included"},
+		{"to", "integer", "the end of that range"},
+		{"at", "string", "the history as of this version, which from and to then refer to"},
+		{"suggestions", "boolean", "also the suggestions that were rejected or found outdated"},
+		{"after", "string", "the next of the page before, or a version that the list must include"},
+		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
+		{"limit", "integer", "at most 1,000; 100 if absent"},
+	}
+	pastTextParameters = []parameter{
+		{"version", "string", "a version of any age"},
+		{"time", "string", "in place of version: the one just after the last change made by this time"},
+		{"from", "integer", "the start of a range, in code points"},
+		{"to", "integer", "the end of that range"},
+	}
+)
+
+type historyAnswer struct {
+	reviewPage
+	Entries []node.HistoryEntry `json:"entries"`
+}
+
+func (s *server) history(c *call) error {
+	q := c.query()
+	read := q.read(c.doc)
+	query := node.HistoryQuery{
+		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.number("limit", 100, 1, 1000),
+	}
+	if q.err != nil {
+		return q.err
+	}
+	found, err := s.node.History(c.r.Context(), query)
+	if err == nil {
+		err = c.chargeAnswer(found.Bytes)
+	}
+	if err != nil {
+		return err
+	}
+	page := pageOf(node.ReviewListing{}, found.ReviewPage, 0)
+	page.Next = found.Next
+	return c.reply(historyAnswer{page, found.Entries})
+}
+
+type pastTextAnswer struct {
+	Version string `json:"version"`
+	Text    string `json:"text"`
+	Length  int    `json:"length" jsonschema:"of the whole text at that version"`
+}
+
+func (s *server) pastText(c *call) error {
+	q := c.query()
+	read := node.PastRead{Doc: c.doc, Caller: c.who.name(), Version: q.version("version"), Range: q.read(c.doc).Range}
+	at, err := time.Parse(time.RFC3339, q.Get("time"))
+	if q.Has("version") == q.Has("time") || q.Has("time") && err != nil {
+		q.refuse("give either version, or time in the form 2027-01-05T10:00:00Z")
+	}
+	if q.err != nil {
+		return q.err
+	}
+	read.Time = at
+	t, err := s.node.ReadPast(c.r.Context(), read)
+	if err == nil {
+		err = c.chargeAnswer(len(t.Text))
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(pastTextAnswer{t.Version, t.Text, t.Length})
+}
+
+type restorationRequest struct {
+	ID      string `json:"id" jsonschema:"as for any edit"`
+	Base    string `json:"base" jsonschema:"the version that the caller sees now"`
+	Version string `json:"version" jsonschema:"the version to go back to"`
+	Reason  string `json:"reason,omitzero"`
+	Author  string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+func (s *server) restoreEarlier(c *call) error {
+	var request restorationRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	edit, err := c.who.newEdit(c.doc, editTerms{ID: request.ID, Base: request.Base, Author: request.Author, Reason: request.Reason})
+	if err != nil {
+		return err
+	}
+	if request.Version == "" {
+		return problem.New(problem.BadRequest, "version is required: give one from the history")
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	ack, err := s.node.Restore(ctx, node.Restoration{
+		Doc: c.doc, ID: edit.ID, Author: edit.Author, Caller: c.who.name(), Base: edit.Base, Version: request.Version,
+		Reason: cmp.Or(edit.Reason, "Restores an earlier version"),
+	})
+	if err != nil {
+		return err
+	}
+	return c.acknowledge(edit.ID, ack)
+}
+
+type revertRequest struct {
+	ID     string    `json:"id" jsonschema:"chosen as an edit's is, and of at most 120 characters"`
+	Author string    `json:"author" jsonschema:"whose work is to be undone"`
+	Since  time.Time `json:"since"`
+}
+
+type revertAnswer struct {
+	ID          string   `json:"id"`
+	Version     string   `json:"version"`
+	Duplicate   bool     `json:"duplicate"`
+	Suggestions []string `json:"suggestions" jsonschema:"the IDs of those that are undecided, in the order of the text"`
+}
+
+// maxRevertID leaves room in each suggestion's ID for its number.
+const maxRevertID = 120
+
+func (s *server) revert(c *call) error {
+	var request revertRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	by, err := c.who.actor("")
+	by.Name = cmp.Or(by.Name, writerOf(request.ID))
+	if err := cmp.Or(checkID(request.ID), err, c.who.checkOwns(request.ID)); err != nil {
+		return err
+	}
+	if request.Author == "" || request.Since.IsZero() || len(request.ID) > maxRevertID {
+		return problem.New(problem.BadRequest, "a revert needs author and since, and an id of at most %d characters", maxRevertID)
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	done, err := s.node.Revert(ctx, node.Reversion{Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since})
+	if err != nil {
+		return err
+	}
+	return c.reply(revertAnswer{request.ID, done.Version, done.Duplicate, done.Suggestions})
+}

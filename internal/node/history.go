@@ -1,0 +1,259 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// HistoryQuery asks for a page of a document's changes. At leaves out all that came later. After may also be the Next of a page.
+type HistoryQuery struct {
+	Choice
+	Author   string
+	Range    *Range
+	Refusals bool // also the suggestions that were rejected or outdated
+	Limit    int
+}
+
+// HistoryPage is newest first.
+type HistoryPage struct {
+	ReviewPage
+	Next    string
+	Entries []HistoryEntry
+}
+
+type HistoryEntry struct {
+	Byline
+	Tokens     int64           `json:"tokens"`
+	Reason     string          `json:"reason,omitzero"`
+	State      string          `json:"state" jsonschema:"applied, accepted, rejected or outdated"`
+	DecidedBy  string          `json:"decided_by,omitzero" jsonschema:"who accepted or rejected it"`
+	Formatting bool            `json:"formatting,omitzero" jsonschema:"it changed the document's structure"`
+	Truncated  bool            `json:"truncated,omitzero" jsonschema:"some of its words are left out"`
+	Version    string          `json:"version" jsonschema:"the document just after it"`
+	Patches    []history.Patch `json:"patches"`
+}
+
+// searchWithin ends a page early. It is enough for the range of a document with many millions of edits.
+const searchWithin = time.Second
+
+var (
+	errBadCursor   = problem.New(problem.BadRequest, "after must be the next of the page before, or a version")
+	errNotHeld     = problem.New(problem.VersionTooOld, "the history no longer reaches back to that version: choose a later one")
+	errIndexRemade = problem.New(problem.Behind, "this site is indexing this document's history afresh: try again, or at another site")
+)
+
+// History lists changes.
+func (n *Node) History(ctx context.Context, q HistoryQuery) (HistoryPage, error) {
+	return listReview(ctx, n, methodHistory, q.Doc, q, func(p *HistoryPage) *ReviewPage { return &p.ReviewPage })
+}
+
+// withHistory runs some heavy work of the caller's. That includes the wait for the index.
+func (n *Node) withHistory(ctx context.Context, caller string, request replica.History, work func(context.Context, *service.Past, *history.Reader) error) (asOf time.Time, err error) {
+	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, caller), readWithin)
+	defer cancel()
+	endTurn, err := n.heavyWork.take(ctx, caller)
+	defer endTurn()
+	if err != nil {
+		return asOf, err
+	}
+	asked := time.Now()
+	a, err := n.ask(ctx, mesh.ShardOf(request.Doc), &request)
+	if err != nil {
+		return asOf, inTime(err)
+	}
+	// The index has what was applied when the request came, and may lack what came while it waited.
+	asOf = n.clock.timeOf(a.FreshAt).Add(-time.Since(asked))
+	a.Past.Stopped = ctx.Err
+	r, err := history.Open(a.Past.Past)
+	if err != nil {
+		return asOf, historyError(err)
+	}
+	defer r.Close()
+	if !request.Unindexed && !r.Version().Includes(a.Past.Indexed) {
+		return asOf, errIndexRemade
+	}
+	return asOf, historyError(work(ctx, a.Past, r))
+}
+
+func historyError(err error) error {
+	_, isProblem := errors.AsType[*problem.Error](err)
+	switch {
+	case err == nil, isProblem, errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return inTime(err)
+	case errors.Is(err, document.ErrNotHeld):
+		return errNotHeld
+	case errors.Is(err, history.ErrTooMuch):
+		return errHugeRevert
+	}
+	return problem.New(problem.Recovering, "this site cannot read this document's history: try another site, and tell the operator. %v", err)
+}
+
+// historyCursor is the Next of a page. Any site can go on from it, though each has the edits in an order of its own.
+type historyCursor struct {
+	version string      // of the whole list
+	next    mesh.Vector // the edits that are left
+	reached mesh.Vector
+	within  review.Range // of the text at reached
+}
+
+const cursorFormat = "%d.%d.%d.%d.%d.%d.%d.%d"
+
+func (c historyCursor) String() string {
+	return c.version + "." + fmt.Sprintf(cursorFormat, c.next[0], c.next[1], c.next[2], c.reached[0], c.reached[1], c.reached[2], c.within.From, c.within.To)
+}
+
+// parseHistoryCursor returns nil for a plain version.
+func parseHistoryCursor(after string) (*historyCursor, error) {
+	version, numbers, isCursor := strings.Cut(after, ".")
+	if !isCursor {
+		return nil, nil
+	}
+	c := &historyCursor{version: version}
+	_, err := fmt.Sscanf(numbers, cursorFormat, &c.next[0], &c.next[1], &c.next[2], &c.reached[0], &c.reached[1], &c.reached[2], &c.within.From, &c.within.To)
+	if err != nil || version == "" {
+		return nil, errBadCursor
+	}
+	return c, nil
+}
+
+func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage, err error) {
+	cursor, err := parseHistoryCursor(q.After)
+	if err != nil {
+		return page, err
+	}
+	if cursor != nil {
+		q.At = cursor.version
+	}
+	if q.At != "" {
+		q.After = q.At
+	}
+	asOf, err := n.withHistory(ctx, q.Caller, replica.History{Doc: q.Doc, After: q.After, Fresh: q.Fresh}, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+		listed := r.Version()
+		if q.At != "" {
+			listed = past.After
+		}
+		query, err := n.historyQueryOf(ctx, q, cursor, listed, past, r)
+		if err != nil {
+			return err
+		}
+		found, err := r.List(query)
+		page.Version, page.More, page.Bytes = past.NameOf(listed), found.More, found.Bytes
+		if found.More {
+			page.Next = historyCursor{page.Version, found.Next, found.Reached, found.Range}.String()
+		}
+		page.Entries = make([]HistoryEntry, len(found.Entries))
+		for i, e := range found.Entries {
+			page.Entries[i] = HistoryEntry{
+				Byline: bylineOf(e.ID, e.Author, e.UnixMS), Tokens: e.Tokens, Reason: e.Reason, State: e.State.String(), DecidedBy: e.DecidedBy,
+				Formatting: e.Formatting, Truncated: e.Truncated, Version: past.NameOf(e.Version), Patches: e.Patches,
+			}
+		}
+		if err == nil && found.Bytes > 2*pageBytes {
+			err = n.keepForwarded(ctx, []memory.Piece{memory.Slice(page.Entries, found.Bytes)})
+		}
+		return err
+	})
+	page.Staleness = time.Since(asOf)
+	return page, err
+}
+
+// historyQueryOf places the range at a version that this site's index has passed through. If there is no other, that is its newest.
+func (n *Node) historyQueryOf(ctx context.Context, q HistoryQuery, cursor *historyCursor, listed mesh.Vector, past *service.Past, r *history.Reader) (history.Query, error) {
+	deadline := time.Now().Add(searchWithin)
+	query := history.Query{
+		Author: q.Author, Refusals: q.Refusals, Within: listed, Limit: q.Limit, MaxBytes: pageBytes,
+		Tired: func() bool { return time.Now().After(deadline) },
+	}
+	if cursor != nil {
+		query.Within = cursor.next.Meet(listed)
+	}
+	if q.Range == nil {
+		return query, nil
+	}
+	query.Range, query.RangeAt = new(review.Range(*q.Range)), listed
+	if cursor != nil {
+		query.Range, query.RangeAt = &cursor.within, cursor.reached
+	}
+	passed, err := r.Passed(query.RangeAt)
+	if passed || err != nil {
+		return query, err
+	}
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.At, At: past.NameOf(r.Version())})
+	if err != nil {
+		return query, err
+	}
+	defer a.Reading.Text.Release()
+	from, to := a.Reading.Text.Follow(listed, r.Version(), q.Range.From, q.Range.To)
+	query.Range, query.RangeAt = &review.Range{From: from, To: to}, r.Version()
+	return query, nil
+}
+
+// PastRead asks for the text at a version of any age, or else at a time.
+type PastRead struct {
+	Doc, Caller string
+	Version     string
+	Time        time.Time
+	Range       *Range // nil for the whole text
+}
+
+// ReadPast gives a Text without its staleness.
+func (n *Node) ReadPast(ctx context.Context, read PastRead) (Text, error) {
+	t, _, err := methodReadPast.byAnyWay(ctx, n, mesh.ShardOf(read.Doc), read)
+	return t, err
+}
+
+func (n *Node) readPastHere(ctx context.Context, read PastRead) (t Text, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	if read.Version == "" {
+		_, err = n.withHistory(ctx, read.Caller, replica.History{Doc: read.Doc}, func(_ context.Context, past *service.Past, r *history.Reader) error {
+			version, err := r.VersionAt(read.Time.UnixMilli())
+			read.Version = past.NameOf(version)
+			return err
+		})
+	}
+	if err == nil {
+		t, err = n.readHere(ctx, Read{Doc: read.Doc, At: read.Version, Range: read.Range})
+	}
+	if !problem.Has(err, problem.VersionTooOld) || read.Version == "" {
+		return t, err
+	}
+	request := replica.History{Doc: read.Doc, After: read.Version, Unindexed: true}
+	_, err = n.withHistory(ctx, read.Caller, request, func(ctx context.Context, past *service.Past, r *history.Reader) (failure error) {
+		weight := r.Weight(past.After)
+		err := n.rendering(ctx, min(weight, n.budget.answers.Largest()), 2*weight, func() []memory.Piece {
+			t, failure = replayText(r, past.After, read.Range)
+			return t.pieces()
+		})
+		t.Version = read.Version
+		if err != nil {
+			return err
+		}
+		return failure
+	})
+	return t, err
+}
+
+func replayText(r *history.Reader, version mesh.Vector, part *Range) (Text, error) {
+	replayed, err := r.TextAt(version)
+	if err != nil {
+		return Text{}, err
+	}
+	length := replayed.Len(version)
+	if part == nil {
+		part = &Range{0, length}
+	}
+	return Text{Text: replayed.Slice(version, part.From, part.To), Length: length, asOf: time.Now()}, nil
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Restoration is an edit that makes the text at Base read as it did at Version.
+type Restoration struct {
+	Doc, ID       string
+	Author        Author
+	Caller        string
+	Base, Version string
+	Reason        string
+}
+
+const compareWithin = time.Second
+
+var errComparing = problem.New(problem.Overloaded, "this ID is in use, and this site could not compare the versions in time to tell whether by this request: try again, or at another site")
+
+// Restore is like Edit.
+func (n *Node) Restore(ctx context.Context, r Restoration) (Ack, error) {
+	return methodRestore.on(ctx, n, mesh.ShardOf(r.Doc), r)
+}
+
+// restoreHere makes the same patches for every copy of a request, unless the time to compare runs out. Then it makes one large patch.
+func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
+	now, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: r.Base})
+	if err != nil {
+		return Ack{}, err
+	}
+	then, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: r.Version})
+	if err != nil {
+		return Ack{}, err
+	}
+	endTurn, err := n.heavyWork.take(ctx, r.Caller)
+	if err != nil {
+		endTurn()
+		return Ack{}, err
+	}
+	deadline := time.Now().Add(compareWithin)
+	fine := patchesBetween(now.Text, then.Text, deadline)
+	finished := time.Now().Before(deadline)
+	endTurn()
+
+	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: fine}
+	if finished {
+		ack, err := n.editHere(ctx, edit)
+		if !problem.Has(err, problem.IDReused) {
+			return ack, err
+		}
+	}
+	edit.Patches = patchesBetween(now.Text, then.Text, time.Time{})
+	ack, err := n.editHere(ctx, edit)
+	if !finished && problem.Has(err, problem.IDReused) {
+		return Ack{}, errComparing
+	}
+	return ack, err
+}
+
+// patchesBetween gives one empty patch for equal texts.
+func patchesBetween(old, new string, deadline time.Time) []Patch {
+	changes := redline.Compare(old, new, 0, deadline)
+	patches := make([]Patch, max(len(changes), 1))
+	for i, c := range changes {
+		patches[i] = Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
+	}
+	return patches
+}
+
+// Reversion asks for suggestions that undo what one author has done since a time.
+type Reversion struct {
+	Doc, ID string
+	By      Author
+	Caller  string
+	Author  string
+	Since   time.Time
+}
+
+// Reverted names those of the suggestions that are undecided.
+type Reverted struct {
+	Version     string
+	Duplicate   bool
+	Suggestions []string
+}
+
+// maxReverts is the most suggestions for one request. Beyond it, each has several patches.
+const maxReverts = 1000
+
+var errHugeRevert = problem.New(problem.TooLarge, "that author has done too much since then to undo it at once: give a later time, or restore an earlier version")
+
+// Revert is as durable as an edit, and like one is made once under its ID.
+func (n *Node) Revert(ctx context.Context, r Reversion) (Reverted, error) {
+	return methodRevert.on(ctx, n, mesh.ShardOf(r.Doc), r)
+}
+
+// revertHere logs two edits. The request has no base, so its copies at two sites may come to different suggestions, and cannot be one edit.
+// The first edit only ties the client's ID to the request. The second has the suggestions, under an ID that follows from the client's.
+// Of different contents under that ID one is applied, as for any edit, and an attempt that loses knows that another has done its work.
+func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
+	var patches []Patch
+	var base string
+	_, err := n.withHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(_ context.Context, past *service.Past, index *history.Reader) (err error) {
+		base = past.NameOf(index.Version())
+		patches, err = index.Undo(r.Author, r.Since.UnixMilli())
+		return err
+	})
+	if err != nil {
+		return Reverted{}, err
+	}
+	a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
+	if err != nil {
+		return Reverted{}, err
+	}
+	pins, err := n.revertPins(r, patches, a.Reading)
+	a.Reading.Text.Release()
+	if err != nil {
+		return Reverted{}, err
+	}
+
+	claim, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: r.ID, Author: r.By, Base: base, Digest: Digest(review.Reverted, r.Author, r.Since.UnixMilli())})
+	if err != nil {
+		return Reverted{}, err
+	}
+	ack, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base)})
+	if err != nil && !problem.Has(err, problem.IDReused) {
+		return Reverted{}, err
+	}
+	result := Reverted{Duplicate: claim.Duplicate, Suggestions: []string{}}
+	listed, err := n.readReview(ctx, ReviewListing{Doc: r.Doc, After: ack.Version, Fresh: err != nil, Caller: r.Caller}, func(t review.Text, _ *review.Page) {
+		for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
+			if strings.HasPrefix(s.ID, r.ID+revertSeparator) {
+				result.Suggestions = append(result.Suggestions, s.ID)
+			}
+		}
+	})
+	result.Version = listed.Version
+	return result, err
+}
+
+// revertSeparator comes between a request's ID and the number of one of its suggestions.
+const revertSeparator = "~"
+
+func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading) (pins []text.Pin, err error) {
+	bytes := 0
+	for _, p := range patches {
+		bytes += p.Delete + len(p.Insert)
+	}
+	if bytes > maxGuardedBytes {
+		return nil, errHugeRevert
+	}
+	if err := n.openSuggestions.admit(&Edit{Doc: r.Doc, Author: r.By}, review.Suggest, view.Text); err != nil {
+		return nil, err
+	}
+	guards := slices.DeleteFunc(review.FrozenTextOf(view.Text, view.At).Guards(patches), func(g review.Guard) bool {
+		return g.Patches[0].Delete > 0 && g.Patches[0].Insert == g.Words // The author has undone this one already.
+	})
+	reason := fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
+	number := 0
+	for group := range slices.Chunk(guards, len(guards)/maxReverts+1) {
+		number++
+		s := review.Suggestion{
+			ID: r.ID + revertSeparator + strconv.Itoa(number), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: reason,
+			Mode: review.Suggest, Base: view.At, Guards: group,
+		}
+		pins = append(pins, s.Pins()...)
+	}
+	return pins, nil
+}
