@@ -18,6 +18,7 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 		"catch-up":     {"--behind=1000", "--fault=wipe", "--retire"},
 		"starts":       {"--edits=1000", "--ids=uuid", "--documents=2"},
 		"refill":       {"--megabytes=6", "--named=2"},
+		"history":      {"--edits=1000", "--pages=3"},
 		"site-failure": {"--fault=cut"},
 		"node-failure": {"--scale=0.001"},
 		"streams":      {"--streams=50", "--length=500ms"},

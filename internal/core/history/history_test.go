@@ -32,10 +32,11 @@ type rig struct {
 	jobs   []func() job.Result
 	clock  Clock
 
-	text     *text.Doc     // which has every version
-	versions []mesh.Vector // that it has been through
-	made     []*Entry      // what the history should say, oldest first
-	letter   rune
+	text       *text.Doc     // which has every version
+	versions   []mesh.Vector // that it has been through
+	made       []*Entry      // what the history should say, oldest first
+	leftOfWall []*Entry      // those of them that have a patch there
+	letter     rune
 }
 
 func (r *rig) Applied() mesh.Vector                                                     { return r.text.Version() }
@@ -121,6 +122,9 @@ func (r *rig) edit(author string, lag int) {
 	for at, length := 0, r.text.Len(base); len(e.Patches) == 0 || at < length && r.rand.IntN(3) == 0; {
 		p := text.Patch{At: at + r.rand.IntN(length-at+1)}
 		p.Delete = min(r.rand.IntN(3)*r.rand.IntN(5), length-p.At)
+		if p.At <= r.wallAt(base) {
+			p.Delete = min(p.Delete, r.wallAt(base)-p.At)
+		}
 		for range max(r.rand.IntN(3)*r.rand.IntN(6), 1-p.Delete) {
 			p.Insert, r.letter = p.Insert+string(r.letter), r.letter+1
 		}
@@ -129,6 +133,9 @@ func (r *rig) edit(author string, lag int) {
 	}
 	r.apply(e)
 	want.Version, r.made = r.text.Version(), append(r.made, want)
+	if e.Patches[0].At <= r.wallAt(base) {
+		r.leftOfWall = append(r.leftOfWall, want)
+	}
 	if r.rand.IntN(8) == 0 {
 		e.Site = (e.Site + 1) % 3
 		r.apply(e)
@@ -230,23 +237,34 @@ func TestEachEditIsListedOnceWithTheWordsThatItsAuthorSaw(t *testing.T) {
 // An edit made a range if it inserted any of it, or deleted something from between two of its characters.
 func TestARangeHasTheEditsThatMadeIt(t *testing.T) {
 	eachSeed(t, func(r *rig) {
-		listed, all := 0, 0
 		r.editMany(200)
 		reader, present := r.reader(), []rune(r.textAt(r.text.Version()))
 		for from := 0; from+8 < len(present); from += 5 {
 			words, got := string(present[from:from+8]), r.list(reader, Query{Range: &review.Range{From: from, To: from + 8}})
-			listed, all = listed+len(got), all+len(r.made)
 			for _, e := range r.made {
 				if r.helpedMake(e, words) && !slices.ContainsFunc(got, func(g *Entry) bool { return g.ID == e.ID }) {
 					r.Fatalf("%s is missing from the history of %d to %d", e.ID, from, from+8)
 				}
 			}
 		}
-		if listed > all/8 {
-			r.Errorf("short ranges list %d of %d edits", listed, all)
-		}
 	})
 }
+
+// Nobody deletes the wall, so the edits on each side of it have nothing to do with the other.
+func TestARangeHasNoOtherEdits(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		r.apply(document.Edit{Edit: text.Edit{ID: "wall", Key: 1, Patches: []text.Patch{{Insert: wall}}}})
+		r.versions = r.versions[1:]
+		r.editMany(200)
+		at := r.wallAt(r.text.Version())
+		r.wantEntries(r.list(r.reader(), Query{Range: &review.Range{To: at}}), r.leftOfWall)
+	})
+}
+
+const wall = "|"
+
+// wallAt is -1 if there is none.
+func (r *rig) wallAt(v mesh.Vector) int { return slices.Index([]rune(r.textAt(v)), rune(wall[0])) }
 
 func (r *rig) helpedMake(e *Entry, words string) bool {
 	before := r.textAt(r.versions[slices.Index(r.versions, e.Version)-1])

@@ -220,11 +220,14 @@ func (r *Reader) VersionAt(unixMS int64) (version mesh.Vector, err error) {
 		reached := b.from
 		for _, edit := range r.steps.list {
 			reached[edit.site]++
-			if edit.entry != noEntry && b.heading(edit.entry).unixMS <= unixMS {
+			if edit.entry == noEntry {
+				continue
+			}
+			if h := b.heading(edit.entry); h.unixMS <= unixMS && h.flags&isCopy == 0 {
 				version = reached
 			}
 		}
-		return false, nil
+		return version == mesh.Vector{}, nil
 	})
 	if err == nil && !version.Includes(r.head.expired) {
 		err = document.ErrNotHeld

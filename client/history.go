@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// HistoryEntry is one change to a document.
+type HistoryEntry struct {
+	Byline
+	Tokens     int64          `json:"tokens"`
+	Reason     string         `json:"reason,omitempty"`
+	State      string         `json:"state" jsonschema:"applied, accepted, rejected or outdated"`
+	DecidedBy  string         `json:"decided_by,omitempty"`
+	Formatting bool           `json:"formatting,omitempty"`
+	Truncated  bool           `json:"truncated,omitempty"`
+	Version    string         `json:"version" jsonschema:"the document just after it"`
+	Patches    []HistoryPatch `json:"patches"`
+}
+
+// HistoryPatch is some words as their author saw them, and what took their place.
+type HistoryPatch struct {
+	Deleted  string `json:"deleted"`
+	Inserted string `json:"inserted"`
+}
+
+// HistoryFilter picks entries. Its zero value picks every change.
+type HistoryFilter struct {
+	Author      string
+	Suggestions bool // also those that were rejected or found outdated
+}
+
+// History lists changes, newest first. With a range in the options, it lists those that made that range, deletions included.
+func (c *Client) History(ctx context.Context, doc string, filter HistoryFilter, options ReadOptions) iter.Seq2[Page[HistoryEntry], error] {
+	type answer struct {
+		pageHead
+		Entries []HistoryEntry
+	}
+	query := url.Values{"author": {filter.Author}}
+	if filter.Suggestions {
+		query.Set("suggestions", "true")
+	}
+	return pages(ctx, c, doc, "/history", options, query, func(a *answer) []HistoryEntry { return a.Entries })
+}
+
+// PastText is a document as it once was.
+type PastText struct {
+	Version string `json:"version"`
+	Text    string `json:"text"`
+}
+
+// ReadVersion reads a version of any age, for as long as the history holds it.
+func (c *Client) ReadVersion(ctx context.Context, doc, version string) (PastText, error) {
+	return c.readPast(ctx, doc, url.Values{"version": {version}})
+}
+
+// ReadAsOf reads the version just after the last change that was made by a time.
+func (c *Client) ReadAsOf(ctx context.Context, doc string, at time.Time) (PastText, error) {
+	return c.readPast(ctx, doc, url.Values{"time": {at.Format(time.RFC3339Nano)}})
+}
+
+func (c *Client) readPast(ctx context.Context, doc string, query url.Values) (past PastText, err error) {
+	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/history/text", query: query}, &past)
+	return past, err
+}
+
+// GoBack makes the text at base read as it did at an earlier version, by one edit. It returns a version that has that edit.
+func (c *Client) GoBack(ctx context.Context, doc, base, earlier string) (version string, err error) {
+	id, err := c.NextID(ctx)
+	if err != nil {
+		return "", err
+	}
+	return c.act(ctx, doc, "/restore", map[string]string{"id": id, "base": base, "version": earlier})
+}
+
+// Revert suggests undoing what an author has done since a time, and returns the IDs of those suggestions.
+func (c *Client) Revert(ctx context.Context, doc, author string, since time.Time) (suggestions []string, err error) {
+	id, err := c.NextID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var answer struct {
+		Version     string
+		Suggestions []string
+	}
+	body := map[string]any{"id": id, "author": author, "since": since}
+	_, err = c.write(ctx, doc, "", func(node string) (Ack, error) {
+		err := c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + "/revert", body: body}, &answer)
+		return Ack{Version: answer.Version}, err
+	})
+	return answer.Suggestions, err
+}
