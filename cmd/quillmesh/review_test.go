@@ -44,4 +44,15 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	listed, _ := t.try("conflicts", "sale")
 	t.says("", "settle", "sale", strings.TrimSuffix(strings.Fields(listed)[6], ","), "sue", "--base", versionNow())
 	t.says("and may sue.", "read", "sale")
+
+	t.says(`"may" becomes "shall"`, "history", "sale", "--author", "bot", "--from", "16", "--to", "21")
+	undoing, err := t.try("revert", "sale", "bot", "--since", "1h")
+	t.check(err)
+	t.says("2 of 2 accepted", append([]string{"accept", "sale"}, strings.Fields(undoing)...)...)
+	t.says("may sell.\n2. The Buyer shall pay, and may sue.", "earlier", "sale", "0s")
+	changes, err := t.try("history", "sale", "--author", "bot")
+	t.check(err)
+	_, version, _ := strings.Cut(changes, "version ")
+	t.says("", "earlier", "sale", strings.Fields(version)[0], "--restore")
+	t.says("shall sell.\n2. The Purchaser shall pay, and may complain.", "read", "sale")
 }

@@ -44,7 +44,11 @@ func (w *World) audit(bothMayBeKept bool) {
 	owed := map[charge]int64{}
 	for _, doc := range w.setup.Docs {
 		w.auditHistory(doc)
-		for _, e := range w.auditText(doc) {
+		applied := w.auditText(doc)
+		if w.setup.History && w.failure == nil {
+			w.auditAccountable(doc, applied)
+		}
+		for _, e := range applied {
 			key := charge{doc, e.request.ID}
 			tokens, rival := owed[key]
 			if owed[key] = max(tokens, e.request.Tokens); rival && !bothMayBeKept {

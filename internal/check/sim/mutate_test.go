@@ -123,7 +123,7 @@ func firstFailingSeed(binary string, dead bool) string {
 	if dead {
 		seeds /= 20
 	}
-	match := seedFailure.FindStringSubmatch(output(binary, "-test.run=TestSeeds|TestLargeEdits|TestErasing|TestReviews|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls", "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
+	match := seedFailure.FindStringSubmatch(output(binary, "-test.run=TestSeeds|TestLargeEdits|TestErasing|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls", "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
 	if match == nil {
 		return ""
 	}

@@ -65,6 +65,11 @@ func TestReviewsUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithReviews)
 }
 
+func TestHistoryUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/20, 20, RunWithHistory)
+}
+
 // eachSeedWithCoverage also fails if there were enough seeds to reach all that the runs count, and they did not.
 func eachSeedWithCoverage[Counts any](t *testing.T, count, enough uint64, run func(uint64, io.Writer) (Counts, error)) {
 	var (

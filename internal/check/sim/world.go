@@ -17,6 +17,8 @@ import (
 
 // World is one simulated cluster, with its network, its clients and its clock.
 type World struct {
+	Traced HistoryCoverage
+
 	setup     Setup
 	rand      *rand.Rand
 	now       time.Duration
@@ -49,6 +51,7 @@ type Setup struct {
 	Calls     bool     // agents call models, and documents have budgets
 	Authors   bool     // edits have several authors, and every reading's conflicts are checked
 	Reviews   bool     // clients also propose, decide and comment
+	History   bool     // clients also read the history
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

@@ -95,9 +95,9 @@ func (k *Keeper) delete(docs *document.Set) {
 		return
 	}
 	k.startExpiry(job.Disk, func() func() {
-		err := disk.Commit(batch)
+		_ = disk.Commit(batch) // If it fails, the next search finds the same history.
 		return func() {
-			d.indexed, d.behind = nil, err == nil && d.behind
+			d.indexed = nil
 			k.end(d, nil)
 		}
 	})

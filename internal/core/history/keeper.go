@@ -56,11 +56,12 @@ type kept struct {
 	indexed *document.Version // nil until a job has read the head
 	text    *text.Doc         // at that version, or nil
 	weight  int               // that is counted for the text
+	weighed int               // what the text last weighed. It is more than the document does now, if its edits once came faster.
 	failure error
 
-	wanted, behind bool // a query waits for it; it is to be indexed though none does
-	busy           bool
-	usedAt         mesh.Instant
+	wanted, behind  bool // a query waits for it; it is to be indexed though none does
+	busy            bool
+	usedAt, askedAt mesh.Instant
 }
 
 func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
@@ -90,6 +91,7 @@ func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) 
 		return true, nil
 	}
 	err := d.failure
+	d.askedAt = k.clock.Now
 	d.wanted, d.failure, k.ready = err == nil, nil, true
 	return false, err
 }
@@ -124,7 +126,8 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	if (d.wanted || d.behind) && !idle {
 		k.index(docs, d)
 	}
-	if !d.busy && d.text != nil && !k.config.Node.RoomToReplay(0, false) {
+	awaited := k.clock.Now.Sub(d.askedAt) < k.config.Tuning.IdleAfter/6 // A client that gave up waiting will be back.
+	if d.text != nil && !awaited && !k.config.Node.RoomToReplay(0, false) {
 		d.text = nil
 		k.weigh(d, 0)
 	}
@@ -145,7 +148,7 @@ func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
 		d.wanted, d.behind = false, false
 		return nil
 	}
-	weight := max(d.weight, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
+	weight := max(d.weighed, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
 	if !k.config.Node.RoomToReplay(weight-d.weight, d.wanted) || !k.config.Node.Disk.HasRoom(0) {
 		return nil
 	}
@@ -163,7 +166,8 @@ func (k *Keeper) end(d *kept, t *text.Doc) {
 	if t == nil {
 		k.weigh(d, 0)
 	} else {
-		k.weigh(d, t.Weight())
+		d.weighed = t.Weight()
+		k.weigh(d, d.weighed)
 	}
 }
 

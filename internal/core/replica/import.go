@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
@@ -60,8 +61,10 @@ func (im *Importer) AddDocument(name string, record *pb.Document, t *text.Doc) e
 	}
 	record.Version, record.Watermark, record.Weight = pb.Numbers(t.Version()), pb.Numbers(t.Watermark()), int64(t.Weight())
 	record.Manifest = document.Manifest{ImageVersion: t.Version(), Image: refs}.Proto()
-	var origin kv.Batch // Its history begins here.
-	im.tables.Docs.PutOrigin(&origin, name, t)
+	var origin kv.Batch // Its history begins here. A named version has none.
+	if !strings.Contains(name, "~") {
+		im.tables.Docs.PutOrigin(&origin, name, t)
+	}
 	if err := im.tables.Docs.Disk.Commit(origin); err != nil {
 		return err
 	}

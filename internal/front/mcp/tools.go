@@ -43,6 +43,7 @@ func (s server) addTools() {
 	add(s, tool("replace", "Replace quoted words at once, whoever else has changed them, and pay for it. Prefer rewrite. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{IdempotentHint: true}), replace)
 	add(s, tool("review", "List the suggestions, conflicts and comments that begin in a range of a document.", reads), review)
+	add(s, tool("history", "List the latest changes that made a range of a document, deletions included: who, when and why.", reads), history)
 	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), comment)
 }

@@ -58,6 +58,8 @@ assert.deepEqual([rival.state, rival.current?.text], ["outdated", "shall not ter
 await call(here, "comment", { doc, base: version, from, to, text: "Who may terminate?" });
 const { suggestions, comments } = await call(here, "review", { doc, from, to: to + 20 });
 assert.deepEqual([suggestions[0].reason, comments[0].text], ["Firmer.", "Who may terminate?"]);
+const { entries } = await call(here, "history", { doc, from, to });
+assert.deepEqual([entries[0].id, entries[0].tokens], [first.id, 180], JSON.stringify(entries));
 
 await Promise.all([here.close(), there.close()]);
 console.log(bytesForOneEdit);

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	var filter client.HistoryFilter
+	var part client.Range
+	var asJSON bool
+	flags := addClientCommand(&cobra.Command{
+		Use: "history DOC", Short: "List who changed what, newest first", Args: cobra.ExactArgs(1),
+	}, time.Hour, func(ctx context.Context, c *client.Client, args []string) error {
+		var options client.ReadOptions
+		if part != (client.Range{To: math.MaxInt32}) {
+			options.Range = &part
+		}
+		return printList(c.History(ctx, args[0], filter, options), asJSON, printHistoryEntry)
+	}).Flags()
+	flags.StringVar(&filter.Author, "author", "", "only this author's changes")
+	flags.IntVar(&part.From, "from", 0, "only the changes that made the text from this offset on")
+	flags.IntVar(&part.To, "to", math.MaxInt32, "and up to this one")
+	flags.BoolVar(&filter.Suggestions, "suggestions", false, "also the suggestions that were rejected or outdated")
+	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
+}
+
+func printHistoryEntry(e client.HistoryEntry) {
+	state := e.State
+	if e.DecidedBy != "" {
+		state += fmt.Sprintf(" by %q", e.DecidedBy)
+	}
+	fmt.Printf("%s, %s, version %s\n", byline(e.Byline), state, e.Version)
+	for _, p := range e.Patches {
+		fmt.Printf("  %q becomes %q\n", p.Deleted, p.Inserted)
+	}
+	if e.Reason != "" {
+		fmt.Printf("  because: %q\n", e.Reason)
+	}
+}
+
+var errBadMoment = errors.New("give a time such as 2027-01-05T10:00:00Z, or how long ago, such as 90m")
+
+// parseMoment takes a time, or how long ago it was.
+func parseMoment(value string) (time.Time, error) {
+	if ago, err := time.ParseDuration(value); err == nil {
+		return time.Now().Add(-ago), nil
+	}
+	moment, err := time.Parse(time.RFC3339, value)
+	if err != nil {
+		return moment, errBadMoment
+	}
+	return moment, nil
+}
+
+func readEarlier(ctx context.Context, c *client.Client, doc, when string) (client.PastText, error) {
+	moment, err := parseMoment(when)
+	if err != nil {
+		return c.ReadVersion(ctx, doc, when)
+	}
+	return c.ReadAsOf(ctx, doc, moment)
+}
+
+func init() {
+	var restore bool
+	addClientCommand(&cobra.Command{
+		Use: "earlier DOC VERSION|TIME", Short: "Print an earlier version, or go back to it", Args: cobra.ExactArgs(2),
+		Example: "  quillmesh earlier contract 2027-01-05T10:00:00Z\n  quillmesh earlier contract 90m --restore",
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		past, err := readEarlier(ctx, c, args[0], args[1])
+		if err != nil || !restore {
+			fmt.Print(past.Text)
+			return err
+		}
+		now, err := c.Read(ctx, args[0], client.ReadOptions{Range: &client.Range{}, Fresh: true})
+		if err == nil {
+			_, err = c.GoBack(ctx, args[0], now.Version, past.Version)
+		}
+		return err
+	}).Flags().BoolVar(&restore, "restore", false, "make the document read like that again, by one edit")
+
+	var since string
+	revert := &cobra.Command{Use: "revert DOC AUTHOR", Short: "Suggest undoing what an author has done", Args: cobra.ExactArgs(2)}
+	addClientCommand(revert, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		moment, err := parseMoment(since)
+		if err != nil {
+			return err
+		}
+		ids, err := c.Revert(ctx, args[0], args[1], moment)
+		for _, id := range ids {
+			fmt.Println(id)
+		}
+		return err
+	}).Flags().StringVar(&since, "since", "", "a `time`, or how long ago")
+	revert.MarkFlagRequired("since")
+}

@@ -1,0 +1,45 @@
+package mcp
+
+import (
+	"context"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/front/clause"
+)
+
+// mostHistoryWords bounds each entry, since one may be the import of a whole contract. It is in code points.
+const mostHistoryWords = 1000
+
+type historyInput struct {
+	place
+	Author string `json:"author,omitempty" jsonschema:"only this author's changes"`
+}
+
+type historyOutput struct {
+	Entries []client.HistoryEntry `json:"entries"`
+	More    bool                  `json:"more,omitempty" jsonschema:"older ones are left out"`
+}
+
+func history(ctx context.Context, c *client.Client, in historyInput) (historyOutput, error) {
+	var options client.ReadOptions
+	if in.From > 0 || in.To > 0 {
+		options = in.options()
+	}
+	var list reviewOutput
+	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author}, options), &list)
+	for i := range entries {
+		shorten(&entries[i])
+	}
+	return historyOutput{entries, list.More}, err
+}
+
+func shorten(e *client.HistoryEntry) {
+	if len(e.Patches) > mostReviewed {
+		e.Patches, e.Truncated = e.Patches[:mostReviewed], true
+	}
+	for i, whole := range e.Patches {
+		most := mostHistoryWords / len(e.Patches)
+		e.Patches[i] = client.HistoryPatch{Deleted: clause.Head(whole.Deleted, most), Inserted: clause.Head(whole.Inserted, most)}
+		e.Truncated = e.Truncated || e.Patches[i] != whole
+	}
+}
