@@ -80,6 +80,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
 - [The editor deletes only what its user saw](editor-identity.md): the cluster says which character is which, and no texts are compared.
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
+- [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
 
 ## Speed
 

@@ -8,7 +8,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { loadavg } from "node:os";
 import type { Page } from "playwright-core";
-import type { Reading } from "../src/client";
+import type { Patch, Reading } from "../src/client";
 import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { binary, type Site, startCluster } from "./cluster";
@@ -124,6 +124,18 @@ async function goToHottest({ page }: Person): Promise<void> {
   assert.ok(drawn > 2000, `the cursor is in a paragraph of only ${drawn} characters`);
 }
 
+/** The load edits only lines that begin with a digit, and a Word file's numbers are not in its text. So 3,000 of its clauses get one. */
+async function markClauses(): Promise<void> {
+  const { text, version: base } = await site.client.read(doc, { fresh: true });
+  const patches: Patch[] = [];
+  let at = 0;
+  for (const line of text.split("\n")) {
+    if (line.length > 200 && at >= 1000 * patches.length) patches.push({ at, insert: "0 " });
+    at += [...line].length + 1;
+  }
+  await site.client.edit(doc, { base, patches });
+}
+
 async function wholeText(page: Page): Promise<string> {
   await page.keyboard.press("Control+a");
   const copied = await page.evaluate(() => {
@@ -136,6 +148,7 @@ async function wholeText(page: Page): Promise<string> {
 
 const [browser, cluster] = await Promise.all([launch(), startCluster(`--size=${word ? 3_000_000 : 1000}`, "--pool-limit=1000000000000")]);
 const [site, observer] = cluster.sites;
+if (word) await markClauses();
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
 const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });

@@ -161,6 +161,36 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       });
     });
 
+    test("references follow a new clause, formatting waits for a connection, and a footnote is not deleted unasked", async (t) => {
+      const doc = `contract-${engine.toLowerCase()}`;
+      const { client } = cluster.sites[0];
+      await client.importWord(doc, await client.exportWord("contract"));
+      const ada = await arrive(t, "Ada", 0, doc);
+      const { page } = ada;
+      const firstReference = () => page.locator(".reference").first().textContent();
+      await page.waitForSelector(".sheet [data-label='1.']");
+      assert.match((await firstReference())!, /^1\./);
+
+      await page.evaluate(() => {
+        const send = fetch;
+        window.fetch = (url, init) => (init?.method === "POST" ? Promise.reject(new TypeError("no network")) : send(url, init));
+        addEventListener("reconnect", () => (window.fetch = send));
+      });
+      await page.click(".sheet [data-label='1.']");
+      await ada.press("Home");
+      await ada.type("Background");
+      await ada.press("Shift+Home", "Control+u", "ArrowRight", "Enter");
+      assert.equal(await page.$eval("span:text-is('Background')", (word) => getComputedStyle(word).textDecorationLine), "underline");
+      await page.evaluate(() => dispatchEvent(new Event("reconnect")));
+      await eventually(async () => assert.ok((await sketch(doc)).includes("1. _Background_")));
+      await page.click("text=Update references");
+      await eventually(async () => assert.match((await firstReference())!, /^2\./));
+
+      await ada.press("Control+a", "Delete");
+      await eventually(async () => assert.equal((await client.read(doc)).text, "\n"));
+      assert.match(ada.troubles.pop()!, /^dialog: These paragraphs have footnotes/);
+    });
+
     test("after random keys, with an agent writing in the same cells, the screen has the cluster's text, labels and table", async (t) => {
       const doc = `random-${engine.toLowerCase()}`;
       const { client } = cluster.sites[1];
