@@ -93,6 +93,8 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
 - [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
+- [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.
+- [Hot's collapse, Day's wait and pastes](hot-day-and-pastes.md): longer merge jobs, input before timers, reservations through a view change, and what conflicts then cost.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.

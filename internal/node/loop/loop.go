@@ -1,6 +1,6 @@
 // Package loop runs all of a node's replicas in turns, on one goroutine.
 //
-// In a turn, each replica that has input or a due timer takes one step. What the steps wrote
+// In a turn, each replica that has input or a due timer takes one step, those with input first. What the steps wrote
 // then goes to the disk in one commit, and what they sent leaves in one burst. There is no fixed
 // tick: a turn begins as soon as there is work, and work gathers only while the loop or the disk is busy.
 //
