@@ -40,14 +40,18 @@ Formatting is shown at once, and sent when typing is saved, since unsaved text h
 | with structure, a plain text | 42 | 16 / 38 | 16 / 36 | 18 / 55 | 488 |
 | a Word contract, the hot clause in a table's cell | 50 | 29 / 69 | 28 / 78 | 33 / 95 | 499 |
 
-Those are of 400 keys. The final form, alone, with 600 keys:
+Those are of 400 keys. The final form, with 600 keys (the last two rows are a pair):
 
 | | load average | plain | authors shown | as its site is killed | open, median |
 | --- | --- | --- | --- | --- | --- |
 | a plain text | 139 | 16 / 39 | 19 / 57 | 16 / 43 | 606 |
 | the playground's Word contract (`WORD=1`) | 169 | 19 / 49 | 26 / 99 | 21 / 52 | 624 |
+| a plain text | 72 | 18 / 43 | 15 / 39 | 15 / 35 | 693 |
+| the Word contract | 69 | 19 / 52 | 19 / 54 | 20 / 55 | 731 |
 
-**The target of 1 s to open is met. That of 50 ms is met in some phases and missed in others, and was missed throughout in a table's cell.**
+**The target of 1 s to open is met. That of 50 ms is mostly met in a plain text. In a Word contract it is narrowly missed, and by more in a table's cell.** We have no run from a quiet machine.
+
+Printing the 3 MB Word contract takes 2.8 s to fetch and draw, and Chromium then takes 72 s to make its 1,236 pages.
 
 The first version was twice as slow as CodeMirror, with 11 ms for each layout. We suspected ProseMirror's style sheet, spelling, kerning and our own marks, and switched each off in turn: none mattered.
 Printing the paragraph's length did. Within a minute the hottest clause has 70,000 characters, not the 10,000 that the study assumed, and CodeMirror had been leaving most of such a line out. Now a gap may also lie inside a paragraph.
