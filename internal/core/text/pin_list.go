@@ -62,17 +62,22 @@ type pinList struct {
 	pins       []storedPin
 	shares     int
 	kinds      PinKinds
+	standing   PinKinds // of the pins that no edit has removed
 	hasRemoved bool
 }
 
 func (l *pinList) weight() int { return capacity(l.pins) + l.shares }
 
 func (l *pinList) summarize() {
-	l.shares, l.kinds, l.hasRemoved = 0, 0, false
+	l.shares, l.kinds, l.standing, l.hasRemoved = 0, 0, 0, false
 	for _, p := range l.pins {
 		l.shares += int(p.share)
 		l.kinds |= 1 << p.kind
-		l.hasRemoved = l.hasRemoved || p.removed != firsts{}
+		if p.removed == (firsts{}) {
+			l.standing |= 1 << p.kind
+		} else {
+			l.hasRemoved = true
+		}
 	}
 }
 

@@ -23,9 +23,24 @@ func (d *Doc) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[Placed
 			return
 		}
 		d.use(at)
-		q := pinQuery{&d.metadata, versionSetOf(at), from, to, kinds}
+		q := pinQuery{&d.metadata, versionSetOf(at), from, to, kinds, at == d.version}
+		if q.newest && from <= 0 && to >= d.measureLen(at) {
+			d.searchEverywhere(&q, yield)
+			return
+		}
 		for a, start := range d.addressesAround(&q.version, from, to) {
 			if !q.search(d.leafAt(a), start, yield) {
+				return
+			}
+		}
+	}
+}
+
+// searchEverywhere is for the newest text. It works out the offsets of only those leaves that have something to find.
+func (d *Doc) searchEverywhere(q *pinQuery, yield func(PlacedPin) bool) {
+	for i, b := range d.blocks {
+		for j, l := range b.leaves {
+			if q.mayFind(l) && !q.search(l, d.startOf(address{i, j}).newest, yield) {
 				return
 			}
 		}
@@ -39,7 +54,7 @@ func (f *Frozen) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[Pla
 		if f.pinKinds&kinds == 0 {
 			return
 		}
-		q := pinQuery{&f.metadata, versionSetOf(at), from, to, kinds}
+		q := pinQuery{&f.metadata, versionSetOf(at), from, to, kinds, at == f.version}
 		for l, start := range f.around(&q.version, from, to) {
 			if !q.search(l, start, yield) {
 				return
@@ -53,11 +68,20 @@ type pinQuery struct {
 	version  versionSet
 	from, to int
 	kinds    PinKinds
+	newest   bool // the version has every edit
+}
+
+// mayFind matters for pins that come and go. Their removed ones stay for minutes, in nearly every leaf of a busy text.
+func (q *pinQuery) mayFind(l *leaf) bool {
+	if q.newest {
+		return l.pins.standing&q.kinds != 0
+	}
+	return l.pins.kinds&q.kinds != 0
 }
 
 // search yields what the query finds in a leaf that starts at an offset. It reports whether to go on.
 func (q *pinQuery) search(l *leaf, start int, yield func(PlacedPin) bool) bool {
-	if l.pins.kinds&q.kinds == 0 {
+	if !q.mayFind(l) {
 		return true
 	}
 	slots := q.readSlots(l, &q.version, start)
