@@ -82,9 +82,8 @@ func (r rewrite) isTrimmedIn(text *rope, patches []client.Patch) bool {
 	for _, p := range patches {
 		changes = append(changes, redlineChange{p.At - start, text.slice(p.At, p.Delete), p.Insert})
 	}
-	keepsEnds := strings.Count(r.old, " ") > 1
 	trimmed := start < first.At && last.At+last.Delete < start+length
-	return explains(changes, r.old, r.new) && (trimmed || !keepsEnds)
+	return explains(changes, r.old, r.new) && (trimmed || !r.keepsEnds)
 }
 
 // checkWording requires an outdated answer to quote what a read finds in that place at its version.

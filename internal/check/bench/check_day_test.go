@@ -58,7 +58,7 @@ func TestDayNoticesARewriteThatIsWrongOrNotTrimmed(t *testing.T) {
 		"not trimmed": {{At: 3, Delete: 24, Insert: "Ørsted may pay a fee"}},
 	} {
 		w := &workday{run: &run{}}
-		w.tasks.sent.Store("a:1", rewrite{old: "Ørsted shall pay the fee", new: "Ørsted may pay a fee", guarded: true})
+		w.tasks.sent.Store("a:1", rewrite{old: "Ørsted shall pay the fee", new: "Ørsted may pay a fee", guarded: true, keepsEnds: true})
 		w.checkReplace(&mirror{site: &site{}, text: newRope("1. Ørsted shall pay the fee.")}, client.Applied{ID: "a:1", Patches: patches})
 		if failures := w.run.failures.lines(); (name == "right") != (len(failures) == 0) {
 			t.Errorf("%s: %q", name, failures)

@@ -63,8 +63,9 @@ type tasks struct {
 type claim struct{ words string }
 
 type rewrite struct {
-	old, new string
-	guarded  bool
+	old, new  string
+	guarded   bool
+	keepsEnds bool // the first and last words
 }
 
 // prepare does all that comes before the wait. An agent that does not find its words exactly once takes other words.
@@ -209,9 +210,9 @@ func (t *task) read(found client.Found) bool {
 
 // reword gives as many characters as it takes. With if_unchanged it keeps the first and last words, which the cluster must then leave alone.
 func (t *task) reword() string {
-	from, to := strings.IndexByte(t.old, ' ')+1, strings.LastIndexByte(t.old, ' ')
-	if !t.guarded || from >= to {
-		from, to = 0, len(t.old)
+	from, to := 0, len(t.old)
+	if t.keepsEnds() {
+		from, to = strings.IndexByte(t.old, ' ')+1, strings.LastIndexByte(t.old, ' ')
 	}
 	for {
 		words := string(t.AppendWords(nil, utf8.RuneCountInString(t.old[from:to])))
@@ -220,6 +221,8 @@ func (t *task) reword() string {
 		}
 	}
 }
+
+func (t *task) keepsEnds() bool { return t.guarded && len(strings.Fields(t.old)) > 2 }
 
 func (t *task) reserve() bool {
 	r := t.run
@@ -247,7 +250,7 @@ func (t *task) replace() {
 		request.Mode = client.IfUnchanged
 	}
 	body, _ := json.Marshal(request) // Strings and numbers cannot fail.
-	t.tasks.sent.Store(id, rewrite{t.old, t.new, t.guarded})
+	t.tasks.sent.Store(id, rewrite{t.old, t.new, t.guarded, t.keepsEnds()})
 	t.home.inFlight.Add(1)
 	e := &edit{record: rec, doc: t.doc, home: t.home, line: "POST /v1/docs/" + t.doc.name + "/replace", body: body, id: []byte(id), baseAge: t.due - t.readAt}
 	t.doc.sender(t.doc.route(t.home, 0, r.now())).submit(e)
