@@ -54,7 +54,7 @@ Slow, full and failing disks are drawn only if the program was built with "-tags
 	flags.BoolVar(&check.Secure, "secure", false, "turn on TLS and credentials")
 	flags.BoolVar(&check.Keep, "keep", false, "keep the record of every round")
 	flags.BoolVar(&lateOK, "late-ok", false, "report missed time limits but do not fail on them, as on a busy machine")
-	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand(), verifyCallsCommand(), &cobra.Command{
+	cmd.AddCommand(verifyRecordCommand(), verifyJudgeCommand(), verifyCallsCommand(), verifyReviewsCommand(), &cobra.Command{
 		Use: "links", Short: "Carry the links of a check, apart from its load", Hidden: true,
 		RunE: func(*cobra.Command, []string) error { return lab.CarryLinks(os.Stdin, os.Stdout) },
 	})

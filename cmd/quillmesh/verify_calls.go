@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/calls"
 )
 
@@ -40,27 +41,40 @@ The folder keeps the nodes' logs and record.json.`,
 }
 
 func runVerifyCalls(cmd *cobra.Command, check calls.Check) error {
-	self, err := os.Executable()
-	if err == nil && check.Lab.Dir == "" {
-		check.Lab.Dir, err = os.MkdirTemp("", "quillmesh-verify-")
-	}
-	if err != nil {
+	if err := beginOwnCheck(cmd, &check.Lab, &check.Seed, check.Duration); err != nil {
 		return err
 	}
-	check.Seed, check.Lab.Binary = cmp.Or(check.Seed, 1+rand.Uint64N(1e9)), cmp.Or(check.Lab.Binary, self)
-	fmt.Fprintf(cmd.OutOrStdout(), "--seed %d, %v, evidence in %s\n", check.Seed, check.Duration, check.Lab.Dir)
 	record, err := check.Run(cmd.Context())
 	if err != nil {
 		return err
 	}
-	evidence, _ := json.Marshal(record) // It holds only plain data.
-	if err := os.WriteFile(filepath.Join(check.Lab.Dir, "record.json"), evidence, 0o644); err != nil {
-		return err
-	}
 	verdict := calls.Judge(record)
 	fmt.Fprintf(cmd.OutOrStdout(), "%d faults. %v", len(record.Faults), verdict)
-	if len(verdict.Findings) > 0 {
-		return fmt.Errorf("seed %d broke a promise", check.Seed)
+	return endOwnCheck(check.Lab.Dir, record, check.Seed, len(verdict.Findings))
+}
+
+// beginOwnCheck fills in what the flags left open, for a check that has a cluster and a record of its own.
+func beginOwnCheck(cmd *cobra.Command, cluster *lab.Config, seed *uint64, duration time.Duration) error {
+	self, err := os.Executable()
+	if err == nil && cluster.Dir == "" {
+		cluster.Dir, err = os.MkdirTemp("", "quillmesh-verify-")
+	}
+	if err != nil {
+		return err
+	}
+	*seed, cluster.Binary = cmp.Or(*seed, 1+rand.Uint64N(1e9)), cmp.Or(cluster.Binary, self)
+	fmt.Fprintf(cmd.OutOrStdout(), "--seed %d, %v, evidence in %s\n", *seed, duration, cluster.Dir)
+	return nil
+}
+
+// endOwnCheck keeps the record, and fails if there were findings.
+func endOwnCheck(dir string, record any, seed uint64, findings int) error {
+	evidence, _ := json.Marshal(record) // It holds only plain data.
+	if err := os.WriteFile(filepath.Join(dir, "record.json"), evidence, 0o644); err != nil {
+		return err
+	}
+	if findings > 0 {
+		return fmt.Errorf("seed %d broke a promise", seed)
 	}
 	return nil
 }

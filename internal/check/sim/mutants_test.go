@@ -146,7 +146,7 @@ var mutants = []mutant{
 	one("unsigned-versions", "core/service/signer.go", " && signature == s.sign(doc, v)", ""),
 	one("404-while-stale", "core/service/read.go", "s.refuseMissing(c, read.Doc)", "s.refuse(c, errNoDocument)"),
 	one("one-clock-opens-a-day", "core/pool/gate.go", "dates[mesh.Sites-2]", "dates[mesh.Sites-1]"),
-	one("one-clock-rewinds-a-day", "core/pool/gate.go", "behind(a) && behind(b) && g.readSince(a, b) && g.readSince(b, a)", "behind(a)"),
+	one("one-clock-rewinds-a-day", "core/pool/gate.go", "behind(a) && behind(b) && g.readSince(a, b) && g.readSince(b, a)", "behind(a) || behind(b)"),
 	one("bug-rewind-by-an-old-reading", "core/pool/gate.go", " && g.readSince(a, b) && g.readSince(b, a)", ""),
 	one("no-rewind", "core/pool/gate.go", "return g.day.Rewinds() < maxRewinds", "return false"),
 	one("rewind-refills", "core/pool/book.go", "		b.day = day\n", "		b.day = day\n		b.calendar.runs[b.calendar.find(day.Date())].quota = b.calendar.runs[len(b.calendar.runs)-1].quota\n"),

@@ -3,11 +3,7 @@ package calls
 import (
 	"encoding/json"
 	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -93,35 +89,16 @@ var plantedBugs = []struct{ name, rule, file, from, to string }{
 
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
-		path, _ := filepath.Abs(filepath.Join("../../..", bug.file))
-		source, err := os.ReadFile(path)
-		if err != nil || strings.Count(string(source), bug.from) != 1 {
-			t.Fatalf("%s: %s does not have %q just once: %v", bug.name, bug.file, bug.from, err)
-		}
+		build := labtest.Plant(t, bug.file, bug.from, bug.to)
 		if !*plant {
 			continue
 		}
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			binary := buildWith(t, path, strings.Replace(string(source), bug.from, bug.to, 1))
-			verdict := Judge(mustRun(t, Check{Lab: lab.Config{Binary: binary}, Seed: 1, Agents: 48, Duration: 15 * time.Second}))
+			verdict := Judge(mustRun(t, Check{Lab: lab.Config{Binary: build(t)}, Seed: 1, Agents: 48, Duration: 15 * time.Second}))
 			if t.Log(verdict); !finds(verdict, bug.rule) {
 				t.Errorf("the judge misses %s", bug.rule)
 			}
 		})
 	}
-}
-
-// buildWith builds the program with another source in the place of one file.
-func buildWith(t *testing.T, path, source string) (binary string) {
-	dir := t.TempDir()
-	changed, overlay, binary := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "quillmesh")
-	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
-	if os.WriteFile(changed, []byte(source), 0o600) != nil || os.WriteFile(overlay, replacements, 0o600) != nil {
-		t.Fatal("cannot write to", dir)
-	}
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", binary, "../../../../cmd/quillmesh").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
 }
