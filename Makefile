@@ -4,7 +4,7 @@ build:
 	go build -o quillmesh ./cmd/quillmesh
 
 # These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
-CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/front/gateway ./internal/node ./internal/node/peer ./internal/check/verify ./internal/check/verify/calls)
+CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/front/gateway ./internal/node ./internal/node/peer ./internal/check/verify ./internal/check/verify/calls ./internal/check/verify/reviews)
 
 # First the tests that only compute, side by side. Then those that wait for real processes.
 test: lint

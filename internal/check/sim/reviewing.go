@@ -27,6 +27,8 @@ func RunWithReviews(seed uint64, trace io.Writer) (ReviewCoverage, error) {
 	if setup.AllShards {
 		setup.AllShards, setup.Limit = false, 300*mesh.Shards
 	}
+	// These entries are five times as large as a plain edit's, and the smallest fetch is meant to bring a few.
+	setup.Tuning.FetchBytes = max(setup.Tuning.FetchBytes, 1000)
 	if seed%7 < 3 {
 		setup.Tuning.MaxOutdated = 3
 	}
@@ -241,7 +243,9 @@ func (w *World) proposeEverywhere() {
 	doc := w.setup.Docs[0]
 	for range 2 {
 		for _, s := range w.sites {
-			w.propose(s.process, w.composeProposal(doc, w.recentReading(doc), review.IfUnchanged))
+			p := w.composeProposal(doc, w.recentReading(doc), review.IfUnchanged)
+			p.request.Tokens = 0 // or it could be charged while expectToSpendAll works out what is left
+			w.propose(s.process, p)
 		}
 		w.run(w.upTo(200 * time.Millisecond))
 	}

@@ -57,6 +57,10 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	case !at.Includes(after):
 		return s.refuse(c, errAtAndAfter)
 	}
+	if oldest := at.Meet(since); read.ForEdit && t.IsCold(oldest) {
+		_, err = s.state.Docs.TextForBase(d, oldest)
+		return s.awaitText(c, err)
+	}
 	reading := &Reading{At: at, Since: since, secret: s.signer.secret}
 	if !read.Bare {
 		reading.Text = t.FreezeFor(at)

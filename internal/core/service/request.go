@@ -53,7 +53,10 @@ type Read struct {
 	After, At, Since string
 	Fresh            bool
 	Brief            bool // wait for other sites for only half the usual time
-	Bare             bool // only the version is wanted, so the Reading has no Text
+	// ForEdit says that At or Since is the base of an edit. If it is held only in compact form, the document decodes it once for all, as it must for that edit.
+	// Any other reader decodes it for itself alone.
+	ForEdit bool
+	Bare    bool // only the version is wanted, so the Reading has no Text
 }
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.

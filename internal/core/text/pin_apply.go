@@ -29,9 +29,9 @@ func pinsFit(e *Edit, length int) bool {
 // Any other verdict could differ between sites.
 func (m *merge) removePins() {
 	unpins := slices.SortedFunc(slices.Values(m.edit.Unpins), func(a, b Unpin) int { return cmp.Compare(a.At, b.At) })
-	wanted := make(map[Unpin]bool, len(unpins))
+	wanted := &unpinSet{all: make(map[Unpin]bool, len(unpins))}
 	for _, u := range unpins {
-		wanted[u] = true
+		wanted.all[u], *wanted.mayHave(lowBitsOf(u.ID)) = true, true
 	}
 	var next address // the leaves before it have been searched
 	for _, u := range slices.CompactFunc(unpins, func(a, b Unpin) bool { return a.At == b.At }) {
@@ -44,27 +44,38 @@ func (m *merge) removePins() {
 	}
 }
 
-func (m *merge) removePinsOfLeaf(a address, start int, wanted map[Unpin]bool) {
+// unpinSet is an edit's Unpins.
+type unpinSet struct {
+	all    map[Unpin]bool
+	filter [1 << 10]bool // by the lowest bits of their IDs
+}
+
+func (s *unpinSet) mayHave(t pinTag) *bool { return &s.filter[t%pinTag(len(s.filter))] }
+
+func (m *merge) removePinsOfLeaf(a address, start int, wanted *unpinSet) {
 	if len(m.leafAt(a).pins.pins) == 0 {
 		return
 	}
 	l, site := m.ownLeaf(a), m.edit.Site
-	slots := m.readSlots(l, &m.base, start)
-	for rest := l.pins.pins; len(rest) > 0; {
-		n, seen := 0, false
-		for ; n < len(rest) && rest[n].id() == rest[0].id(); n++ {
-			seen = seen || rest[n].added.anyIn(m.seen.vector)
+	slots, pins := m.readSlots(l, &m.base, start), l.pins.pins
+	for first, end := 0, 0; first < len(pins); first = end {
+		p, seen := pins[first], false
+		if !*wanted.mayHave(p.tag) {
+			end = first + 1
+			continue
 		}
-		at, _ := slots.read(rest[0].slot)
-		if seen && wanted[Unpin{rest[0].id(), at}] && !rest[0].removed.anyIn(m.seen.vector) {
-			for i := range rest[:n] {
-				rest[i].pinValue = rest[i].removedBy(rest[i].removed.with(site, m.version[site]))
+		for end = first; end < len(pins) && pins[end].id() == p.id(); end++ { // its copies
+			seen = seen || pins[end].added.anyIn(m.seen.vector)
+		}
+		at, _ := slots.read(p.slot)
+		if seen && wanted.all[Unpin{p.id(), at}] && !p.removed.anyIn(m.seen.vector) {
+			for i := first; i < end; i++ {
+				l.pins.remove(i, site, m.version[site])
 			}
-			m.change.PinKinds |= 1 << rest[0].kind
+			m.change.PinKinds |= 1 << p.kind
 		}
-		rest = rest[n:]
 	}
-	l.pins.summarize()
+	l.pins.recountStanding()
 }
 
 // addPins ties each of the edit's pins to a character. The patches must have been merged.
@@ -104,7 +115,7 @@ func (m *merge) newPins() []storedPin {
 			m.change.PinKinds |= 1 << p.Kind
 		}
 		value.share++ // For now it counts the pins.
-		pins[i] = storedPin{at, uint32(i), value}
+		pins[i] = newStoredPin(at, uint32(i), value)
 	}
 	for p, value := range values {
 		value.share = 1 + int32(bytesPerPinValue+len(p.Data))/value.share

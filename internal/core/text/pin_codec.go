@@ -28,8 +28,8 @@ func (f *Frozen) encodePins(out *columnWriter) []byte {
 		at := startSlot
 		for _, p := range l.pins.pins {
 			c[colPinSlots].Count(int(p.slot - at))
-			c[colPinIndexes].Uint(zigzag(int32(p.index - index)))
-			at, index = p.slot, p.index
+			c[colPinIndexes].Uint(zigzag(int32(p.index() - index)))
+			at, index = p.slot, p.index()
 			if !writeUse(&c[colPinValues], values, p.pinValue) {
 				continue
 			}
@@ -92,7 +92,7 @@ func decodePins(p part, leaves []*leaf) error {
 		for i := range l.pins.pins {
 			at = readSlot(p[colPinSlots], at, last)
 			index += uint32(unzigzag(p[colPinIndexes].Below(1 << 32)))
-			l.pins.pins[i] = storedPin{at, index, readUse(p[colPinValues], &values, readValue)}
+			l.pins.pins[i] = newStoredPin(at, index, readUse(p[colPinValues], &values, readValue))
 		}
 		l.pins.summarize()
 	}

@@ -11,10 +11,36 @@ import (
 
 // storedPin is one copy of a pin: each copy of an edit adds its own.
 type storedPin struct {
-	slot  slot
-	index uint32 // in its edit's Pins
+	slot slot
+	tag  pinTag
 	*pinValue
 }
+
+// pinTag has a pin's kind, whether any edit has removed it, and the low bits of its ID.
+// Thousands of pins can pile up in a clause that is often rewritten, and a search passes over them by their tags, without loading their values.
+type pinTag uint32
+
+const (
+	tagIDBits  = 26 // more than an edit's pins can count to
+	tagIDMask  = 1<<tagIDBits - 1
+	tagRemoved = 1 << 31
+)
+
+func newStoredPin(at slot, index uint32, value *pinValue) storedPin {
+	tag := pinTag(value.kind)<<tagIDBits | lowBitsOf(value.firstID+PinID(index))
+	if value.removed != (firsts{}) {
+		tag |= tagRemoved
+	}
+	return storedPin{at, tag, value}
+}
+
+func lowBitsOf(id PinID) pinTag { return pinTag(id) & tagIDMask }
+
+func (t pinTag) removed() bool { return t&tagRemoved != 0 }
+func (t pinTag) kind() PinKind { return PinKind(t &^ tagRemoved >> tagIDBits) }
+
+// index is the pin's place in its edit's Pins.
+func (p storedPin) index() uint32 { return uint32((p.tag - lowBitsOf(p.firstID)) & tagIDMask) }
 
 // pinValue is all that is the same in many of one edit's pins. It never changes.
 type pinValue struct {
@@ -42,7 +68,7 @@ func (f firsts) with(site mesh.Site, n uint64) firsts {
 	return f
 }
 
-func (p storedPin) id() PinID { return p.firstID + PinID(p.index) }
+func (p storedPin) id() PinID { return p.firstID + PinID(p.index()) }
 
 func (p storedPin) existsAt(v mesh.Vector) bool { return p.added.anyIn(v) && !p.removed.anyIn(v) }
 
@@ -52,7 +78,7 @@ func comparePins(p, q storedPin) int {
 		return cmp.Compare(p.slot, q.slot)
 	}
 	if p.id() != q.id() {
-		return cmp.Or(cmp.Compare(p.firstID, q.firstID), cmp.Compare(p.index, q.index))
+		return cmp.Or(cmp.Compare(p.firstID, q.firstID), cmp.Compare(p.index(), q.index()))
 	}
 	return strings.Compare(p.data.Value(), q.data.Value())
 }
@@ -71,12 +97,26 @@ func (l *pinList) weight() int { return capacity(l.pins) + l.shares }
 func (l *pinList) summarize() {
 	l.shares, l.kinds, l.standing, l.hasRemoved = 0, 0, 0, false
 	for _, p := range l.pins {
-		l.shares += int(p.share)
-		l.kinds |= 1 << p.kind
-		if p.removed == (firsts{}) {
-			l.standing |= 1 << p.kind
-		} else {
-			l.hasRemoved = true
+		l.count(p)
+	}
+}
+
+func (l *pinList) count(p storedPin) {
+	l.shares += int(p.share)
+	l.kinds |= 1 << p.kind
+	if p.tag.removed() {
+		l.hasRemoved = true
+	} else {
+		l.standing |= 1 << p.kind
+	}
+}
+
+// recountStanding must follow remove.
+func (l *pinList) recountStanding() {
+	l.standing = 0
+	for _, p := range l.pins {
+		if !p.tag.removed() {
+			l.standing |= 1 << p.tag.kind()
 		}
 	}
 }
@@ -114,23 +154,32 @@ func (l *pinList) add(added []storedPin) {
 		n, _ := slices.BinarySearchFunc(old, p, comparePins)
 		for _, near := range old[max(0, n-1):min(n+1, len(old))] {
 			if near.id() == p.id() && near.removed != p.removed {
-				p.pinValue = p.removedBy(near.removed)
+				p = p.removedBy(near.removed)
 			}
 		}
 		l.pins, old = append(append(l.pins, old[:n]...), p), old[n:]
+		l.count(p)
 	}
 	l.pins = append(l.pins, old...)
-	l.summarize()
 }
 
-func (v pinValue) removedBy(edits firsts) *pinValue {
+// remove notes that an edit has removed the pin at an index.
+func (l *pinList) remove(i int, site mesh.Site, edit uint64) {
+	p := &l.pins[i]
+	l.shares -= int(p.share)
+	*p = p.removedBy(p.removed.with(site, edit))
+	l.count(*p)
+}
+
+func (p storedPin) removedBy(edits firsts) storedPin {
+	v := *p.pinValue
 	v.removed = edits
 	v.share += bytesPerPinValue
-	return &v
+	return newStoredPin(p.slot, p.index(), &v)
 }
 
 // dropRemoved forgets the pins that no usable version has any more.
 func (l *pinList) dropRemoved(watermark mesh.Vector) {
-	l.pins = shrinkToFit(slices.DeleteFunc(l.pins, func(p storedPin) bool { return p.removed.anyIn(watermark) }))
+	l.pins = shrinkToFit(slices.DeleteFunc(l.pins, func(p storedPin) bool { return p.tag.removed() && p.removed.anyIn(watermark) }))
 	l.summarize()
 }

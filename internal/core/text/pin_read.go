@@ -87,7 +87,7 @@ func (q *pinQuery) search(l *leaf, start int, yield func(PlacedPin) bool) bool {
 	slots := q.readSlots(l, &q.version, start)
 	var last storedPin
 	for _, p := range l.pins.pins {
-		if !q.kinds.Has(p.kind) || !p.existsAt(q.version.vector) {
+		if !q.kinds.Has(p.tag.kind()) || q.newest && p.tag.removed() || !p.existsAt(q.version.vector) {
 			continue
 		}
 		if last.pinValue != nil && last.id() == p.id() {

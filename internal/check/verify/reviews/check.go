@@ -232,7 +232,7 @@ func (r *run) readEnds(ctx context.Context, doc string) error {
 		end.Suggestions, errs[0] = list[client.Suggestion](ctx, r, n, path+"/suggestions?at="+version, "suggestions")
 		end.Comments, errs[1] = list[client.Comment](ctx, r, n, path+"/comments?at="+version, "comments")
 		end.Conflicts, errs[2] = list[client.Conflict](ctx, r, n, path+"/conflicts?at="+version, "conflicts")
-		end.History, errs[3] = r.history(ctx, n, doc)
+		end.History, errs[3] = list[Entry](ctx, r, n, path+"/history?suggestions=false", "entries")
 		end.Charges, errs[4] = r.charges(ctx, n, doc)
 		if err := errors.Join(errs[:]...); err != nil {
 			return err
@@ -240,10 +240,6 @@ func (r *run) readEnds(ctx context.Context, doc string) error {
 		r.record.Ends = append(r.record.Ends, end)
 	}
 	return nil
-}
-
-func (r *run) history(ctx context.Context, n *lab.Node, doc string) ([]Entry, error) {
-	return nil, nil
 }
 
 // charges has a document's rows in the ledgers of the days of the run.

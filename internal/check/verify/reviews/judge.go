@@ -342,9 +342,6 @@ func (j *judge) comments(e *End) {
 
 // history is promise 9.
 func (j *judge) history(e *End) {
-	if e.History == nil {
-		return
-	}
 	entries := map[string][]Entry{}
 	for _, entry := range e.History {
 		entries[entry.ID] = append(entries[entry.ID], entry)

@@ -56,7 +56,9 @@ func TestTheJudgePassesARealRunAndNoDoctoredOne(t *testing.T) {
 	}{
 		{"rivals-applied", func() { rewrite(client.StateOutdated).Attempts = []Attempt{ok} }},
 		{"garbled", func() { r.Texts[r.Reads[0].Text] = strings.Replace(r.Texts[r.Reads[0].Text], "\n", " days\n", 1) }},
-		{"stale-read", func() { r.Reads[0].FreshAt, r.Reads[0].Doc, r.Texts[r.Reads[0].Text] = time.Hour, contested, r.Originals[contested] }},
+		{"stale-read", func() {
+			r.Reads[0].FreshAt, r.Reads[0].Doc, r.Texts[r.Reads[0].Text] = time.Hour, contested, r.Originals[contested]
+		}},
 		{"undecided", func() {
 			rewrite(client.StateOutdated).Attempts = []Attempt{{Status: http.StatusAccepted, Answer: Answer{State: "pending"}}}
 		}},
@@ -72,6 +74,9 @@ func TestTheJudgePassesARealRunAndNoDoctoredOne(t *testing.T) {
 		{"wrong-comment", func() { end(negotiated).Comments[0].To++ }},
 		{"silent-garble", func() { first(t, r.Clashes, func(c *Clash) bool { return c.rivals() != nil }).Listed["any"] = nil }},
 		{"false-conflict", func() { e := end(clashing); e.Conflicts = append(e.Conflicts, client.Conflict{From: len(e.Text)}) }},
+		{"wrong-history", func() { e := end(contested); e.History = e.History[1:] }},
+		{"wrong-history", func() { end(contested).History[0].Author = "another" }},
+		{"wrong-history", func() { end(contested).History[0].Patches[0].Deleted += " not" }},
 		{"settled-twice", func() {
 			c := first(t, r.Clashes, func(c *Clash) bool { return c.Settles != nil })
 			c.Settles = append(c.Settles, &Change{Request: Request{Attempts: []Attempt{ok}}})
@@ -96,11 +101,11 @@ var plantedBugs = []struct{ name, rule, file, from, to string }{
 	{"a suggestion is free", "wrong-charge", "node/propose.go", "\t\tedit.Patches = nil\n", "\t\tedit.Patches, edit.Tokens = nil, 0\n"},
 	{"a conflict is settled again", "settled-twice", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""},
 	{"a rewrite is applied on the newest text", "silent-garble", "core/review/decision.go", "\tcase hasBase:\n", "\tcase false:\n"},
-	{"a list is of the newest version", "lists-differ", "node/review_list.go", "", ""},
+	{"a list is of the newest version", "lists-differ", "node/review_lists.go", "fill(a.Reading.Text, a.Reading.At, &page)", "fill(a.Reading.Text, a.Reading.Text.Version(), &page)"},
 }
 
 func TestPlantedBugs(t *testing.T) {
-	for _, bug := range plantedBugs[:8] {
+	for _, bug := range plantedBugs {
 		build := labtest.Plant(t, bug.file, bug.from, bug.to)
 		if *plant {
 			t.Run(bug.name, func(t *testing.T) {
