@@ -236,6 +236,7 @@ var mutants = []mutant{
 	one("review-settled-again", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""),
 	one("review-settling-closes-nothing", "core/review/decision.go", "decision.Settles = &", "_ = &"),
 	one("review-settlement-in-flight", "core/decider/docket.go", " || f.settles && busy.settling", ""),
+	one("bug-successor-forgets-decisions", "core/replica/handoff.go", "r.fresh.Decided(h.Decided)", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),

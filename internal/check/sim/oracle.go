@@ -65,6 +65,7 @@ func (o *oracle) init(setup Setup) {
 	o.byRune, o.limits = map[rune]*edit{}, []int64{setup.Limit}
 	o.docs, o.deleted, o.dearest = map[string]*history{}, map[rune]bool{}, 1
 	o.days, o.reservations = map[pool.Day]bool{}, map[string]*reservation{}
+	o.lastDecisions = map[uint64]uint64{}
 	o.calls, o.budgets = map[string]*modelCall{}, map[string][]*budgetChange{}
 	for _, doc := range setup.Docs {
 		o.docs[doc] = &history{texts: map[string]*reading{}, watching: watching{spellings: map[string]string{}}}
@@ -75,6 +76,7 @@ func (o *oracle) init(setup Setup) {
 // observe sees each status before anything that follows from it is sent.
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
+	w.checkLastDecision(p, now)
 	if now.State.Successor && !was.State.Successor {
 		w.tracef("%s inherits shard %d, having voted for %v", p.name(), h.shard, now.Voted)
 	} else if now.Active && !was.Active {

@@ -14,8 +14,9 @@ import (
 
 // reviewing is the oracle's part in the runs with reviews.
 type reviewing struct {
-	reviewShare float64 // of the acts that are not reads
-	Reviewed    ReviewCoverage
+	reviewShare   float64 // of the acts that are not reads
+	Reviewed      ReviewCoverage
+	lastDecisions map[uint64]uint64 // by incarnation
 }
 
 // ReviewCoverage counts what a run with reviews reached.
@@ -116,6 +117,16 @@ func (w *World) judgeVerdict(p *proposal, answer replica.Answer) {
 		d := w.docs[p.request.Doc]
 		d.acks = append(d.acks, ack{p.edit, answer.Version, w.now})
 	}
+}
+
+// checkLastDecision requires an incarnation to go on saying where its decisions end, also after a handoff.
+// Freshness rests on that, but a read that shows it needs a rare order of votes.
+func (w *World) checkLastDecision(p *process, status *replica.Status) {
+	said := w.lastDecisions[status.Incarnation]
+	if status.Decided < said {
+		w.failf("forgotten: %s says that its decisions end at %d, and has said %d", p.name(), status.Decided, said)
+	}
+	w.lastDecisions[status.Incarnation] = status.Decided
 }
 
 // checkLists holds a reading's suggestions, comments and conflicts against its text, and against every other reading of that version.

@@ -826,6 +826,7 @@ type Handoff struct {
 	View          *View                  `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
 	Held          []uint64               `protobuf:"varint,6,rep,packed,name=held,proto3" json:"held,omitempty"`
 	Committed     []uint64               `protobuf:"varint,7,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Decided       uint64                 `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +908,13 @@ func (x *Handoff) GetCommitted() []uint64 {
 		return x.Committed
 	}
 	return nil
+}
+
+func (x *Handoff) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
 }
 
 type Fetch struct {
@@ -1432,7 +1440,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05votes\x18\x05 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12,\n" +
 	"\x04sent\x18\x06 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\"4\n" +
 	"\aRefusal\x12)\n" +
-	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xfa\x01\n" +
+	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\x94\x02\n" +
 	"\aHandoff\x12&\n" +
 	"\x05votes\x18\x01 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.quillmesh.ViewStateR\x05state\x12\x16\n" +
@@ -1440,7 +1448,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\x12#\n" +
 	"\x04view\x18\x05 \x01(\v2\x0f.quillmesh.ViewR\x04view\x12\x12\n" +
 	"\x04held\x18\x06 \x03(\x04R\x04held\x12\x1c\n" +
-	"\tcommitted\x18\a \x03(\x04R\tcommitted\"x\n" +
+	"\tcommitted\x18\a \x03(\x04R\tcommitted\x12\x18\n" +
+	"\adecided\x18\b \x01(\x04R\adecided\"x\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +

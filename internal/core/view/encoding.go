@@ -207,7 +207,7 @@ func ReadPromises(r *wire.Reader) Promises {
 
 func (h *Handoff) Write(w *wire.Writer) {
 	pb.Write(w, &pb.Handoff{
-		Votes: h.Votes.proto(), State: h.State.Proto(), Serial: h.Serial, Sent: sentProto(h.Sent),
+		Votes: h.Votes.proto(), State: h.State.Proto(), Serial: h.Serial, Decided: h.Decided, Sent: sentProto(h.Sent),
 		View: h.View.Proto(), Held: pb.Numbers(h.Held), Committed: pb.Numbers(h.Committed),
 	})
 	shardlog.WriteRuns(w, h.Runs)
@@ -218,7 +218,7 @@ func ReadHandoff(r *wire.Reader) Handoff {
 	pb.Read(r, &m)
 	var d decoder
 	h := Handoff{
-		Votes: d.votes(m.Votes), State: d.state(m.State), Serial: m.Serial, Sent: sentOf(m.Sent),
+		Votes: d.votes(m.Votes), State: d.state(m.State), Serial: m.Serial, Decided: m.Decided, Sent: sentOf(m.Sent),
 		View: d.view(m.View), Held: pb.Vector(m.Held), Committed: pb.Vector(m.Committed), Runs: shardlog.ReadRuns(r),
 	}
 	if d.Err() != nil {

@@ -22,9 +22,10 @@ type Handoff struct {
 	Held, Committed mesh.Vector
 
 	// The Machine neither fills in nor reads these.
-	Serial uint64                  // of the incarnation's last progress
-	Sent   [mesh.Sites]mesh.Vector // the most that it ever sent to each site
-	Runs   []shardlog.Run          // the end of its logs
+	Serial  uint64                  // of the incarnation's last progress
+	Decided uint64                  // the place of its last decision in its site's log
+	Sent    [mesh.Sites]mesh.Vector // the most that it ever sent to each site
+	Runs    []shardlog.Run          // the end of its logs
 }
 
 // succession is a promoted learner's side of a handoff.
