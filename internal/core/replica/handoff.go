@@ -61,7 +61,7 @@ func (r *Replica) succeed() {
 		return
 	}
 	r.logs.ResetVote(h.Votes.Voted)
-	r.logs.Learn(h.Committed) // It may have acknowledged entries on the other two sites' votes.
+	r.logs.Learn(h.Committed)  // It may have acknowledged entries on the other two sites' votes.
 	r.fresh.Decided(h.Decided) // Another site may acknowledge a decision that neither this one nor the prober knows to be committed.
 	r.sender.InheritSent(h.Sent)
 	r.latest.Serial = max(r.latest.Serial, h.Serial)
