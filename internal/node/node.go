@@ -87,6 +87,7 @@ type Node struct {
 	ledgers         ledgers
 	listeners       listeners
 	openSuggestions openSuggestions
+	replays         replays
 }
 
 // Start opens the node's disk and peer port. The node then finds the others by itself.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	index "quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -20,10 +22,10 @@ const historySeeds = 90_000_000_000
 
 // HistoryCoverage counts what those runs have checked.
 type HistoryCoverage struct {
-	ListsUnderFaults, Entries, Deletions, AcceptedSuggestions, OldVersions int
+	ListsUnderFaults, Entries, Deletions, AcceptedSuggestions, OldVersions, Expired int
 }
 
-// RunWithHistory is Run with an index of tiny blocks, and clients that read it. The seeds take turns at large edits, reviewing and erasing.
+// RunWithHistory is Run with an index of tiny blocks, and clients that read it. The seeds take turns at large edits, reviewing, erasing and expiry.
 func RunWithHistory(seed uint64, trace io.Writer) (HistoryCoverage, error) {
 	setup := drawSetup(seed%2*payloadSeeds + historySeeds + seed)
 	setup.History, setup.Reviews, setup.Erases = true, seed%3 == 0, seed%6 == 1
@@ -32,6 +34,9 @@ func RunWithHistory(seed uint64, trace io.Writer) (HistoryCoverage, error) {
 	}
 	setup.Tuning.GrowthEdits = 2 + seed%7
 	setup.Tuning.History = index.Tuning{BlockEdits: 1 + seed%5, JobEdits: 20, ImageAfter: 500 * time.Microsecond, IdleAfter: setup.Tuning.IdleAfter}
+	if seed%5 == 2 {
+		setup.Tuning.History.Keep = 5 * time.Second
+	}
 	w := NewWorld(seed, setup, trace)
 	w.reviewShare = 0.3
 	for at := time.Second; at < 12*time.Second; at += w.upTo(time.Second) {
@@ -90,10 +95,17 @@ func describeChange(id, author, deleted, inserted string) string {
 func (w *World) wantListed(listed map[string]int, edits []*edit) {
 	for _, e := range edits {
 		change := describeChange(e.request.ID, e.request.Author.Name, string(e.deletes), string(e.inserts))
-		if listed != nil && listed[change] != 1 {
+		mayBeGone := listed[change] == 0 && w.mayHaveExpired(e)
+		if listed != nil && listed[change] != 1 && !mayBeGone {
 			w.failf("unaccounted: the history lists %s %d times", change, listed[change])
 		}
 	}
+}
+
+func (w *World) expires() bool { return w.setup.Tuning.History.Keep > 0 }
+
+func (w *World) mayHaveExpired(e *edit) bool {
+	return w.expires() && w.now-e.composed >= w.setup.Tuning.History.Keep
 }
 
 // auditAccountable holds each site's history against the edits that were applied, and against the texts that readers were shown.
@@ -111,7 +123,8 @@ func (w *World) auditAccountable(doc string, applied []*edit) {
 		w.withIndex(a, func(r *index.Reader) {
 			listed := w.listHistory(r, index.Query{})
 			checked = listed != nil
-			if len(listed) != len(applied) {
+			w.Traced.Expired += len(applied) - len(listed)
+			if len(listed) > len(applied) {
 				w.failf("unaccounted: %s lists %d changes of %s, and %d were applied", siteName(s.id), len(listed), doc, len(applied))
 			}
 			w.wantListed(listed, applied)
@@ -135,6 +148,9 @@ func (w *World) auditOldVersions(r *index.Reader, doc string) {
 	for range 3 {
 		shown := pick(w, w.docs[doc].readings...)
 		t, err := r.TextAt(shown.at)
+		if errors.Is(err, document.ErrNotHeld) && w.expires() && shown.at != r.Version() {
+			continue
+		}
 		if err != nil || t.Slice(shown.at, 0, math.MaxInt32) != string(shown.text) {
 			w.failf("unaccounted: the history gives another text of %s at %v than a reader was shown: %v", doc, shown.at, err)
 		}

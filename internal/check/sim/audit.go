@@ -100,6 +100,11 @@ func (w *World) auditHistory(doc string) {
 		segments, _, listErr := tables.History(doc, mesh.Vector{}, version, nil, math.MaxInt)
 		err = errors.Join(err, listErr)
 		for _, segment := range segments {
+			for site := range mesh.Everyone.All() {
+				for number := uint64(1); segment.Origin && w.expires() && number <= min(segment.To[site], version[site]); number++ {
+					found[place{site, number}] = true
+				}
+			}
 			err = errors.Join(err, tables.EachEdit(doc, segment, func(number uint64, e *document.Edit) {
 				at, content := place{e.Site, number}, fmt.Sprint(e.ID, e.Author, e.Tokens, e.Base, e.Patches)
 				if agreed[at] != "" && agreed[at] != content {

@@ -15,12 +15,23 @@ import (
 // History expires from its old end. The text at the new beginning takes the place of the deleted segments, as an origin.
 // That is copied to other sites as any segment is, so they too can tell what the later edits deleted.
 
-// expirable is the first few segments, so long as they are older than the cutoff and the saved record can be loaded without them.
+// Cutoff says which segments may expire.
+type Cutoff struct {
+	UnixMS int64
+	Logged map[chunk.ID]bool // the payloads that must stay, since another site may fetch their entries
+}
+
+func (c Cutoff) allows(doc string, s Segment) bool {
+	isLogged := func(ref chunk.Ref) bool { return c.Logged[chunk.ID{Doc: doc, Ref: ref}] }
+	return s.UnixMS < c.UnixMS && !slices.ContainsFunc(s.Payloads, isLogged)
+}
+
+// expirable is the first few segments, so long as the cutoff allows them and the saved record can be loaded without them.
 // It is none if that would be only origins.
-func expirable(segments []Segment, record *pb.Document, cutoffMS int64) []Segment {
+func expirable(doc string, segments []Segment, record *pb.Document, cutoff Cutoff) []Segment {
 	image := pb.Vector(record.GetManifest().GetImageVersion())
 	n := 0
-	for n < len(segments) && segments[n].UnixMS < cutoffMS && image.Includes(segments[n].To) {
+	for n < len(segments) && cutoff.allows(doc, segments[n]) && image.Includes(segments[n].To) {
 		n++
 	}
 	if record.GetGap() != nil || !slices.ContainsFunc(segments[:n], func(s Segment) bool { return !s.Origin }) {
@@ -30,11 +41,11 @@ func expirable(segments []Segment, record *pb.Document, cutoffMS int64) []Segmen
 }
 
 // WithOldHistory lists the documents that may have history to expire. Companions, such as named versions, never do. It is for a job.
-func (t Tables) WithOldHistory(cutoffMS int64) (names []string, err error) {
+func (t Tables) WithOldHistory(cutoff Cutoff) (names []string, err error) {
 	scanErr := t.eachRecord("", func(name string, record *pb.Document) bool {
 		var oldest []Segment
 		oldest, err = t.oldestSegments(name, mesh.Sites+1) // Each site may have sent an origin.
-		if ownerOf(name) == name && expirable(oldest, record, cutoffMS) != nil {
+		if ownerOf(name) == name && expirable(name, oldest, record, cutoff) != nil {
 			names = append(names, name)
 		}
 		return err == nil
@@ -44,10 +55,10 @@ func (t Tables) WithOldHistory(cutoffMS int64) (names []string, err error) {
 
 // Expire adds to a batch the deletion of the history from before the cutoff, and returns the version with which the rest begins.
 // That is zero if there is nothing to delete. The caller must see to it that the document is under no legal hold.
-func (p *Past) Expire(batch *kv.Batch, cutoffMS int64, images []Image) (start mesh.Vector, err error) {
+func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mesh.Vector, err error) {
 	record, err := p.Tables.Record(p.Name)
 	segments, listErr := p.Tables.oldestSegments(p.Name, math.MaxInt)
-	old := expirable(segments, record, cutoffMS)
+	old := expirable(p.Name, segments, record, cutoff)
 	if err != nil || listErr != nil || old == nil {
 		return start, errors.Join(err, listErr)
 	}

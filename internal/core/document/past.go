@@ -162,8 +162,10 @@ func (p *Past) Replay(t *text.Doc, apply func(*Edit) (more bool, err error)) err
 	return err
 }
 
-// eachSegment visits segments that take a text nearer to a version, until it is there. Between them it purges the text.
+// eachSegment visits segments that take a text nearer to a version, until it is there. Purging would take longer than the merging,
+// so it waits until the text has doubled.
 func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh.Vector, raw []byte) (more bool, err error)) error {
+	tidyWeight := t.Weight()
 	for more := true; more && t.Version() != target; {
 		before := t.Version()
 		s, err := p.nextSegment(before, target)
@@ -185,7 +187,9 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 		} else if t.Version() == before {
 			return ErrNotHeld // The segment is malformed.
 		}
-		for t.Tidy() {
+		if t.Weight() > 2*tidyWeight {
+			Tidy(t)
+			tidyWeight = t.Weight()
 		}
 	}
 	return nil
@@ -212,4 +216,10 @@ func Contain(work func() error) (err error) {
 		return failure
 	}
 	return err
+}
+
+// Tidy does all the purging that is due.
+func Tidy(t *text.Doc) {
+	for t.Tidy() {
+	}
 }

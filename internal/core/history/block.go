@@ -14,10 +14,11 @@ import (
 )
 
 // A block is a few hundred consecutive edits of the replay. Its position is the number of edits before it.
-// It has three rows under that position, so that a search reads only what it needs:
+// It has four rows under that position, so that a search reads only what it needs:
 //
 //	summary   its span, and a hash of each of its authors
 //	trace     its span, and for each edit its site and where it changed the text: a few bytes
+//	places    its span, and where its edits changed the text, taken together and in order (places.go)
 //	words     its entries, compressed
 //
 // Only the last block changes, and only by growing.
@@ -122,21 +123,11 @@ type steps struct {
 	effects []effect
 }
 
-// decode is what a search of a range spends its time on.
 func (s *steps) decode(trace []byte) {
 	s.list, s.effects = s.list[:0], s.effects[:0]
-	entries, next := 0, 0
-	number := func() (n int) {
-		for shift := 0; next < len(trace); shift += 7 {
-			b := trace[next]
-			n, next = n|int(b&0x7f)<<(shift&63), next+1
-			if b < 0x80 {
-				break
-			}
-		}
-		return n
-	}
-	for next < len(trace) {
+	entries, r := 0, wire.NewReader(trace)
+	number := func() int { return int(r.Uint()) }
+	for len(r.Rest()) > 0 {
 		head, at := number(), 0
 		edit := step{site: mesh.Site(head & siteMask), entry: noEntry, start: len(s.effects)}
 		if head&hasEntry != 0 {
@@ -158,6 +149,7 @@ const (
 	headRow     = 'H'
 	summaryRows = 'S'
 	traceRows   = 'T'
+	placesRows  = 'N'
 	wordsRows   = 'W'
 	tokensRows  = 'P' // by the ID of a suggestion that waits: what it cost
 )
@@ -177,6 +169,7 @@ func (r rows) put(batch *kv.Batch, b *block) {
 	}
 	batch.Set(r.of(summaryRows).Key(b.position()), b.row(b.authors))
 	batch.Set(r.of(traceRows).Key(b.position()), b.row(b.trace))
+	batch.Set(r.of(placesRows).Key(b.position()), b.row(placesOf(b.trace)))
 	batch.Set(r.of(wordsRows).Key(b.position()), chunk.Pack(words))
 }
 

@@ -15,7 +15,7 @@ import (
 type expiry struct {
 	next     mesh.Instant // of the next search
 	busy     bool
-	cutoffMS int64
+	cutoff   document.Cutoff
 	due      []string
 	prepared *deletion
 }
@@ -40,10 +40,11 @@ func (k *Keeper) expire(docs *document.Set) {
 	case len(e.due) > 0:
 		k.prepareDeletion(docs)
 	case k.clock.Now >= e.next && k.clock.WallConfirmed:
-		e.next, e.cutoffMS = k.clock.Now.Add(max(keep/searchesPerKeep, time.Second)), k.clock.Wall.Add(-keep).UnixMilli()
-		tables, cutoffMS := docs.Tables(), e.cutoffMS
+		e.next = k.clock.Now.Add(max(keep/searchesPerKeep, time.Second))
+		e.cutoff = document.Cutoff{UnixMS: k.clock.Wall.Add(-keep).UnixMilli(), Logged: k.config.LoggedPayloads()}
+		tables, cutoff := docs.Tables(), e.cutoff
 		k.startExpiry(job.Heavy, func() func() {
-			names, _ := tables.WithOldHistory(cutoffMS) // What it cannot read, it keeps.
+			names, _ := tables.WithOldHistory(cutoff) // What it cannot read, it keeps.
 			return func() { e.due = names }
 		})
 	}
@@ -71,14 +72,14 @@ func (k *Keeper) prepareDeletion(docs *document.Set) {
 	if docs.OnLegalHold(d.name) {
 		return
 	}
-	past, cutoffMS := k.begin(docs, d), e.cutoffMS
+	past, cutoff := k.begin(docs, d), e.cutoff
 	if past == nil {
 		return
 	}
 	d.text = nil
 	k.startExpiry(job.Heavy, func() func() {
 		var batch kv.Batch
-		if document.Contain(func() error { return addExpiry(&batch, past, cutoffMS) }) != nil {
+		if document.Contain(func() error { return addExpiry(&batch, past, cutoff) }) != nil {
 			batch = nil
 		}
 		return func() { e.prepared = &deletion{d, batch} }
@@ -104,13 +105,13 @@ func (k *Keeper) delete(docs *document.Set) {
 }
 
 // addExpiry deletes the old segments, and what the index has of them.
-func addExpiry(batch *kv.Batch, past *document.Past, cutoffMS int64) error {
+func addExpiry(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) error {
 	r := rowsOf(past, past.Tables.Disk)
 	h, _, err := r.head()
 	if err != nil {
 		return err
 	}
-	start, err := past.Expire(batch, cutoffMS, h.imagesIn(past))
+	start, err := past.Expire(batch, cutoff, h.imagesIn(past))
 	if err != nil || start == (mesh.Vector{}) {
 		return err
 	}
@@ -131,7 +132,7 @@ func addExpiry(batch *kv.Batch, past *document.Past, cutoffMS int64) error {
 		return err
 	}
 	h.last = max(h.last, h.first)
-	for _, letter := range []byte{summaryRows, traceRows, wordsRows} {
+	for _, letter := range []byte{summaryRows, traceRows, placesRows, wordsRows} {
 		batch.DeleteRange(r.of(letter), r.of(letter).Key(h.first))
 	}
 	h.images = slices.DeleteFunc(h.images, func(i image) bool { return !i.version.Includes(start) })

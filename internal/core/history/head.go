@@ -28,7 +28,7 @@ type image struct {
 }
 
 // layout changes whenever these rows do. An index with another is made afresh.
-const layout = 1
+const layout = 2
 
 func rowsOf(p *document.Past, disk kv.Reader) rows { return rows{disk, p.Tables.Index.Within(p.Name)} }
 

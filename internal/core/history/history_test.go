@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -81,7 +82,7 @@ func (r *rig) restartKeeper() {
 		r.keeper.Close()
 	}
 	tuning := Tuning{Keep: keep, BlockEdits: 7, JobEdits: 30, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
-	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}})
+	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
 }
 
 // pass lets time go by, and does all the work that is then due.

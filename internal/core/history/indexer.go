@@ -300,6 +300,7 @@ func (x *indexer) saveImage() error {
 const timePerByte = 20 * time.Nanosecond
 
 func (x *indexer) commit() error {
+	document.Tidy(x.text)
 	if x.head.replay > max(x.tuning.ImageAfter, time.Duration(x.text.Weight())*timePerByte) {
 		if err := x.saveImage(); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -26,6 +27,8 @@ type Config struct {
 	Node    *document.Resources
 	Start   job.Starter
 	Indexed func() // is told when an index that was asked for in vain is worth asking for again
+	// LoggedPayloads names those whose entries are still in the log. An idle shard may keep these for longer than its history.
+	LoggedPayloads func() map[chunk.ID]bool
 }
 
 // Clock is one reading of the clocks.

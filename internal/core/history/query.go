@@ -69,13 +69,13 @@ type search struct {
 	Page
 }
 
-// List goes through the blocks that have the author, or for a range through the traces of all.
+// List goes through the blocks that have the author, or for a range through the places of all.
 // That takes a few nanoseconds for each edit, and needs no name for any character.
 func (r *Reader) List(q Query) (Page, error) {
 	s := &search{Reader: r, Query: q, Page: Page{Reached: r.Version()}}
 	letter := byte(summaryRows)
 	if q.Range != nil {
-		letter, s.Reached, s.Page.Range = traceRows, q.RangeAt, *q.Range
+		letter, s.Reached, s.Page.Range = placesRows, q.RangeAt, *q.Range
 	} else if r.Version().Includes(q.Within) {
 		passed, err := r.Passed(q.Within)
 		if err != nil {
@@ -91,10 +91,10 @@ func (r *Reader) List(q Query) (Page, error) {
 		case q.Range != nil && !b.to.Includes(s.Reached):
 			return false, nil // The range cannot be followed across a hole.
 		case q.Range != nil:
-			err = s.visit(b, rest)
+			err = s.follow(b, rest)
 		case q.Author == "" || bytes.Contains(rest, author):
 			s.Reached = s.Reached.Meet(b.to)
-			err = s.visitWhole(b)
+			err = s.visit(b)
 		default:
 			s.Reached = b.from
 		}
@@ -105,22 +105,23 @@ func (r *Reader) List(q Query) (Page, error) {
 	return s.Page, err
 }
 
-func (s *search) visitWhole(b span) error {
-	trace, err := s.rows.trace(b)
-	if err != nil {
-		return err
+// follow takes the range back through one block.
+func (s *search) follow(b span, places []byte) error {
+	earlier, touches := passBy(places, s.Page.Range)
+	if touches || s.Reached != b.to {
+		return s.visit(b)
 	}
-	return s.visit(b, trace)
-}
-
-func (r rows) trace(b span) ([]byte, error) {
-	row, err := r.disk.Get(r.of(traceRows).Key(b.position()))
-	_, trace := cutSpan(row)
-	return trace, err
+	s.Page.Range, s.Reached = earlier, b.from
+	return nil
 }
 
 // visit goes back through one block, from where the search has reached. It stops before the first entry that the page has no room for.
-func (s *search) visit(b span, trace []byte) (err error) {
+func (s *search) visit(b span) error {
+	row, err := s.rows.disk.Get(s.rows.of(traceRows).Key(b.position()))
+	if err != nil {
+		return err
+	}
+	_, trace := cutSpan(row)
 	s.steps.decode(trace)
 	var words *block
 	list := s.steps.list[:min(uint64(len(s.steps.list)), s.Reached.Sum()-b.position())]
@@ -248,7 +249,7 @@ func (r *Reader) Weight(version mesh.Vector) int {
 	return weight
 }
 
-// TextAt replays the history to a version of any site. It does not need the index to have come so far.
+// TextAt replays the history to a version of any site. It does not need the index to have come so far, nor the Reader to be open.
 func (r *Reader) TextAt(version mesh.Vector) (t *text.Doc, err error) {
 	err = document.Contain(func() (err error) {
 		t, err = r.past.TextAt(version, r.head.imagesIn(r.past))

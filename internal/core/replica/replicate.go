@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replication"
@@ -121,4 +122,15 @@ func (r *Replica) catchUp() {
 	if plan.FetchFrom != 0 {
 		r.tell(plan.FetchFrom, &fetch{plan.Fetch})
 	}
+}
+
+// loggedPayloads names the payloads that another site may yet need, in order to take their entries into its log.
+func (r *Replica) loggedPayloads() map[chunk.ID]bool {
+	ids := map[chunk.ID]bool{}
+	r.logs.Each(func(data []byte) {
+		if id, isLarge := entry.PayloadOf(data); isLarge {
+			ids[id] = true
+		}
+	})
+	return ids
 }

@@ -8,6 +8,7 @@ package service
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/history"
@@ -70,6 +71,8 @@ type Config struct {
 	Start     job.Starter
 	Random    func() uint64
 	Fail      func(error) // is told of a disk that cannot be read
+
+	LoggedPayloads func() map[chunk.ID]bool // as for history.Config
 
 	Patience     time.Duration // of a request
 	Retry        time.Duration // after which a request stops waiting for other sites, if none is heard
@@ -147,7 +150,9 @@ var (
 // New returns a Service that must be given its state and its secret before its first turn.
 func New(config Config) *Service {
 	s := &Service{config: config}
-	s.history = history.NewKeeper(history.Config{Tuning: config.History, Node: config.Resources, Start: config.Start, Indexed: s.Wake})
+	s.history = history.NewKeeper(history.Config{
+		Tuning: config.History, Node: config.Resources, Start: config.Start, Indexed: s.Wake, LoggedPayloads: config.LoggedPayloads,
+	})
 	return s
 }
 

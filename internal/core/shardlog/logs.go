@@ -142,6 +142,15 @@ func (l *Logs[E]) Replace(dot Dot, slot Slot[E]) {
 	l.disk.forgetBeyond(unchanged)
 }
 
+// Each visits the encoded entries that are in memory, which are all that another site can fetch.
+func (l *Logs[E]) Each(visit func(data []byte)) {
+	for s := range l.logs {
+		for _, slot := range l.logs[s].slots {
+			visit(slot.Data)
+		}
+	}
+}
+
 // Rewrite gives new bytes to the entries for which rewrite returns any. They must mean the same, and are not written again.
 func (l *Logs[E]) Rewrite(rewrite func(Slot[E]) []byte) {
 	for s := range l.logs {
