@@ -23,6 +23,8 @@ type indexer struct {
 	tuning Tuning
 	text   *text.Doc // at the head's version. It is nil until it is needed, unless an earlier job has left it.
 	head   head
+	// tidyWeight is what the text weighed when it was last purged.
+	tidyWeight int
 
 	rows    rows
 	batch   kv.Batch
@@ -300,8 +302,12 @@ func (x *indexer) saveImage() error {
 const timePerByte = 20 * time.Nanosecond
 
 func (x *indexer) commit() error {
-	document.Tidy(x.text)
-	if x.head.replay > max(x.tuning.ImageAfter, time.Duration(x.text.Weight())*timePerByte) {
+	imageIsDue := x.head.replay > max(x.tuning.ImageAfter, time.Duration(x.text.Weight())*timePerByte)
+	if imageIsDue || x.text.Weight() > x.tidyWeight*3/2 { // Purging reads the whole text, and costs more than many jobs' merging.
+		document.Tidy(x.text)
+		x.tidyWeight = x.text.Weight()
+	}
+	if imageIsDue {
 		if err := x.saveImage(); err != nil {
 			return err
 		}

@@ -62,6 +62,8 @@ type kept struct {
 	weighed int               // what the text last weighed. It is more than the document does now, if its edits once came faster.
 	failure error
 
+	tidyWeight int // as in an indexer
+
 	wanted, behind  bool // a query waits for it; it is to be indexed though none does
 	busy            bool
 	usedAt, askedAt mesh.Instant
@@ -179,7 +181,7 @@ func (k *Keeper) index(docs *document.Set, d *kept) {
 	if past == nil {
 		return
 	}
-	x, class := &indexer{past: past, tuning: k.config.Tuning, text: d.text}, job.Heavy
+	x, class := &indexer{past: past, tuning: k.config.Tuning, text: d.text, tidyWeight: d.tidyWeight}, job.Heavy
 	if d.wanted {
 		class = job.Compute
 	}
@@ -194,6 +196,7 @@ func (k *Keeper) index(docs *document.Set, d *kept) {
 func (k *Keeper) finish(d *kept, x *indexer, err error) {
 	if err == nil {
 		d.indexed, d.behind = &x.head.version, d.behind || !x.head.version.Includes(x.past.Version)
+		d.tidyWeight = x.tidyWeight
 		k.end(d, x.text)
 	} else {
 		d.indexed = nil
