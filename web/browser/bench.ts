@@ -2,6 +2,7 @@
 //
 //     make bench-editor    # RATE, KEYS, OPENS and SLOWDOWN (of the browser's CPU) change the run
 //     WORD=1 make bench-editor    # the same, in a Word file with numbering, footnotes and tables
+//     SUGGESTIONS=5000 make bench-editor    # the same, with so many suggestions waiting
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -43,6 +44,11 @@ function probe(): void {
   let pressed = 0;
   addEventListener("keydown", (event) => (pressed = event.timeStamp), true);
   addEventListener("input", (_, since = pressed) => afterPaint(() => results.keys.push(performance.now() - since)), true);
+  // Suggest mode draws the character itself, and the browser then has no input event.
+  addEventListener(
+    "beforeinput",
+    (event, since = pressed) => event.defaultPrevented && afterPaint(() => results.keys.push(performance.now() - since)),
+  );
 }
 
 async function open(site: Site): Promise<[Person, number]> {
@@ -108,6 +114,18 @@ async function moveCursors(stop: AbortSignal): Promise<void> {
   }
 }
 
+/** Spreads suggestions evenly over the document. */
+async function suggest(count: number): Promise<void> {
+  const { version: base, length } = await site.client.read(doc, { to: 0 });
+  for (let first = 0; first < count; first += 500) {
+    const some = Array.from({ length: Math.min(500, count - first) }, (_, i) => {
+      const patches = [{ at: Math.floor(((first + i) * length) / count), delete: 4, insert: "promptly" }];
+      return site.client.edit(doc, { base, patches, mode: "suggest", reason: "House style.", tokens: 1, author: `reviewer-${i % 10}` });
+    });
+    await Promise.all(some);
+  }
+}
+
 /** Goes to Peak's hottest clause, which is the worst place to type. By now it is the longest. */
 async function goToHottest({ page }: Person): Promise<void> {
   const { text } = await observer.client.read(doc);
@@ -156,6 +174,7 @@ process.on("exit", () => load.kill());
 const loadEnded = once(load, "exit");
 try {
   await eventually(async () => assert.ok((await site.client.read(doc, { to: 0 })).length > 2_900_000));
+  await suggest(setting("SUGGESTIONS", 0));
   void moveCursors(done.signal);
   await pause(10_000);
   await report("open, with nothing cached", observer, async () => {
@@ -176,7 +195,9 @@ try {
   await report("keystroke to paint, authors shown", observer, () => typeKeys(typist.page));
   if (process.env.SCREENSHOT) await typist.page.screenshot({ path: process.env.SCREENSHOT });
   await typist.page.click("text=Authors");
-  await typist.page.focus(".ProseMirror");
+  await typist.page.click(".review-bar .mode");
+  await report("keystroke to paint, suggesting", observer, () => typeKeys(typist.page));
+  await typist.page.click(".review-bar .mode");
   void pause(3000).then(() => cluster.order("kill", site));
   await report("keystroke to paint, as its site is killed", observer, () => typeKeys(typist.page));
 

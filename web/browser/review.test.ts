@@ -284,6 +284,54 @@ function details(stage: Stage): void {
     await card(ada, "at the same time").waitFor({ state: "detached" });
   });
 
+  test("a clause's history names who deleted a word, an agent's work is reverted, and a wiped text is restored", async (t) => {
+    const terms = "The Tenant shall not sublet.\nRent is due monthly.";
+    await createDocument(stage.cluster, "past", terms);
+    const agent = stage.agent("trimmer");
+    const { version: base } = await agent.read("past");
+    await agent.replace("past", {
+      base,
+      old: "shall not sublet",
+      new: "shall sublet",
+      mode: "if_unchanged",
+      reason: "Shorter.",
+      tokens: 40,
+    });
+    const ada = await stage.arrive(t, "Ada", 0, "past");
+    const entry = (words: string) => ada.page.locator(".history .card", { hasText: words });
+    await ada.select("monthly");
+    await ada.type(" in advance");
+    await ada.indicates("saved");
+    await ada.select("The Tenant shall sub");
+    await ada.page.click("text=History");
+    assert.match((await entry("Shorter.").textContent())!, /^trimmerAgent.*not /);
+    assert.equal(await entry("advance").count(), 0);
+    await picture(ada, "history");
+
+    await entry("Shorter.").locator("text=Undo from here").click();
+    await card(ada, "not").locator('button:text-is("Accept")').click();
+    const reverted = terms.replace("monthly", "monthly in advance");
+    await card(ada, "not").waitFor({ state: "detached" });
+    await eventually(async () => assert.deepEqual([await ada.text(), await ada.page.locator(".suggested").count()], [reverted, 0]));
+    assert.match(ada.troubles.pop()!, /^dialog: Suggest undoing everything that trimmer/);
+
+    await ada.page.focus(".ProseMirror");
+    await ada.press("Control+a", "Delete");
+    await eventually(async () => assert.equal(await stage.text("past"), ""));
+    await ada.reload();
+    await ada.page.click("text=History");
+    await ada.page.selectOption(".history select", "all");
+    await entry("in advance").nth(1).waitFor();
+    await ada.page.locator(".history .card").nth(1).locator("text=This version").click();
+    await ada.page.waitForSelector("text=would change 2 paragraphs");
+    await picture(ada, "restore");
+    await ada.page.click('dialog button:text-is("Restore")');
+    await eventually(async () => assert.equal(await ada.text(), reverted));
+
+    await agent.erase("past");
+    await assert.rejects(agent.describe("past"), { code: "no_such_document" });
+  });
+
   test("titles are searched, sorted by date and changed in the bar", async (t) => {
     const ada = await stage.arrive(t, "Ada", 0);
     for (const name of ["muller-s-n-lease", "muller-s-n-lease-2"]) {

@@ -17,6 +17,22 @@ function open(text: string) {
 const stored = (sync: Sync) => JSON.parse(JSON.stringify(sync.draft()));
 const wordings = ({ overlaps }: Merge) => overlaps.map(({ was, mine, theirs }) => [was, mine, theirs]);
 
+test("a suggestion or a title in the stream does not make a client with an edit on its way catch up", () => {
+  const sync = new Sync("w", { version: "v0", text: "One." });
+  sync.type([{ from: 3, to: 3, insert: "!" }]);
+  sync.outgoing(true);
+  sync.receive({
+    version: "v1",
+    edits: [
+      { subject: "bot:1", patches: null },
+      { act: "titled", patches: null },
+    ],
+  });
+  assert.deepEqual([sync.adrift, sync.version], [false, "v1"]);
+  sync.receive({ version: "v2", edits: [{ patches: null }] });
+  assert.ok(sync.adrift);
+});
+
 test("offsets count code points, and CR is a character like any other", () => {
   const { sync, type } = open("😀\r\n𝔸 b");
   type("𝔸 ", "b", "🙂");

@@ -52,9 +52,8 @@ export class Margin {
     const { from, to } = view.visible;
     const held = active && this.card(active)?.contains(document.activeElement) ? active : undefined;
     const near = notes.filter(({ key, position }) => key === active || (from - 200 <= position && position <= to + 200));
-    const first = Math.max(0, near.findIndex(({ key }) => key === active) - mostCards / 4);
-    const activeTop = near.find(({ key }) => key === active)?.position;
-    const start = activeTop !== undefined && activeTop <= to ? first : 0;
+    const activeIndex = near.findIndex(({ key, position }) => key === active && position <= to);
+    const start = Math.max(0, activeIndex - mostCards / 4);
     return near
       .filter(({ key }, i) => key === active || (start <= i && i < start + mostCards))
       .map((note) => ({ note, top: (view.coordsAt(note.position)?.top ?? (note.position < from ? -1e6 : 1e6)) - screen.top - 10 }))

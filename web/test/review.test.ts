@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { differingParagraphs } from "../src/review/compare";
+import { stack } from "../src/review/margin";
+import { disturbs, extend, shorten } from "../src/review/proposal";
+import { wordings } from "../src/review/wordings";
+
+test("a suggestion grows at either end, and Backspace takes whole characters off its new words", () => {
+  const struck = extend({ from: 4, to: 5, insert: "" }, { from: 3, to: 4, insert: "" });
+  const typed = extend(struck, { from: 3, to: 3, insert: "a 👩‍⚖️" });
+  assert.deepEqual(typed, { from: 3, to: 5, insert: "a 👩‍⚖️" });
+  assert.equal(shorten(typed, "character").insert, "a ");
+  assert.deepEqual(extend(typed, { from: 4, to: 9, insert: "b" }), { from: 3, to: 9, insert: "b" });
+});
+
+test("only a change among a suggestion's words disturbs it, or one at the place of a pure insert", () => {
+  const insertsAt = (range: { from: number; to: number }) =>
+    [2, 3, 4, 5].filter((at) => disturbs({ from: at, to: at, insert: "x" }, range));
+  assert.deepEqual(insertsAt({ from: 3, to: 5 }), [4]);
+  assert.deepEqual(insertsAt({ from: 3, to: 3 }), [3]);
+});
+
+test("a rival's wording has the rest of the original, and a person's keystrokes are one wording", () => {
+  const rival = (id: string, deleted: string, text: string) => ({ id, author: id.slice(0, 3), deleted, text });
+  const keys = [rival("ada:1", "0", ""), rival("ada:2", "3", "1"), rival("ada:3", "", "4")];
+  const rivals = [rival("bot:1", "30 days", "a week"), ...keys, rival("bot:2", "days", "hours")];
+  const read = wordings({ id: "", from: 0, to: 0, original: "30 days", rivals }).map((w) => w.before + w.inserted + w.after);
+  assert.deepEqual(read, ["a week", "14 days", "30 hours"]);
+});
+
+test("cards never overlap, and the active one stays level with its words", () => {
+  assert.deepEqual(stack([100, 110, 120, 400], [50, 50, 50, 50], -1, 800), [100, 150, 200, 400]);
+  assert.deepEqual(stack([100, 110, 120, 130], [50, 50, 50, 50], 2, 800), [20, 70, 120, 170]);
+  assert.deepEqual(stack([790], [50], 0, 800), [750]);
+});
+
+test("a comparison pairs changed paragraphs, and shows one of two equal ones going", () => {
+  const shown = differingParagraphs("A\nPay in 30 days\nB\nB", "New\nA\nPay in 60 days\nB").map(
+    (d) => `${d.before}[${d.old}|${d.now}]${d.after}`,
+  );
+  assert.deepEqual(shown, ["[|New]", "Pay in [30 |60 ]days", "[B|]"]);
+});
