@@ -178,6 +178,10 @@ function story(stage: Stage): void {
     assert.match(body, /<w:del [^>]*w:author="Cy Okafor".*?>monthly<.*?<w:ins [^>]*w:author="Cy Okafor".*?>quarterly</s);
     assert.equal(body.match(/<w:ins /g)!.length, 1);
     assert.match(part("word/comments.xml"), /Cy Okafor.*disputed amounts\?.*Ada Lindqvist.*only undisputed ones/s);
+
+    await card(ada, "disputed amounts").click();
+    await press(ada, "disputed amounts", "Resolve");
+    await card(cy, "disputed amounts").waitFor({ state: "detached" });
   });
 }
 

@@ -116,6 +116,7 @@ type revertRequest struct {
 	ID     string    `json:"id" jsonschema:"chosen as an edit's is, and of at most 120 characters"`
 	Author string    `json:"author" jsonschema:"whose work is to be undone"`
 	Since  time.Time `json:"since"`
+	By     string    `json:"by,omitzero" jsonschema:"who suggests this; with security on, only the credential's name"`
 }
 
 type revertAnswer struct {
@@ -133,7 +134,7 @@ func (s *server) revert(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	by, err := c.who.actor("")
+	by, err := c.who.actor(request.By)
 	by.Name = cmp.Or(by.Name, writerOf(request.ID))
 	if err := cmp.Or(checkID(request.ID), err, c.who.checkOwns(request.ID)); err != nil {
 		return err

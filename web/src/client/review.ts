@@ -145,7 +145,7 @@ export class Review {
 
   /** Proposes, as suggestions, to undo what an author has done since a time. */
   revert(author: string, since: string): Promise<Reverted> {
-    return this.post("revert", { author, since });
+    return this.post("revert", { author, since, by: this.author });
   }
 
   private async *list<T>(key: string, { signal, ...query }: ListOptions): AsyncGenerator<AtVersion<T>> {

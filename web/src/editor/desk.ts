@@ -93,13 +93,6 @@ export class Desk {
     return answer && position && { answer, position };
   }
 
-  /** Waits until everything typed is saved, and gives the selection as the API's offsets at the version `base`. */
-  async savedSelection(): Promise<Range & { base: string }> {
-    const { sync } = this.session;
-    while (!sync.settled) await this.session.saved();
-    return { base: sync.version, ...this.offsets(this.view.selection) };
-  }
-
   /** A range of the view as the API's offsets at `session.sync.version`. Unsaved text has no offsets, and counts as none. */
   offsets({ from, to }: Range): Range {
     return { from: this.session.sync.toOffset(from), to: this.session.sync.toOffset(to) };

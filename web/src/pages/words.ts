@@ -2,7 +2,7 @@
 export const siteName = (site: string) => site.replace(/-/g, " ").replace(/\b\w/g, (letter) => letter.toUpperCase());
 
 /** Without security the author defaults to the edit's writer, which ends in a random part. */
-export const authorName = (author: string) => author.replace(/^([\w.@-]+)\/[a-z0-9/]+$/, "$1") || "Unknown";
+export const authorName = (author: string) => author.replace(/^([\w.@-]+)\/[a-z0-9/]+$/, "$1").trim() || "Unknown";
 
 export const number = (n: number) => Math.round(n).toLocaleString("en");
 

@@ -64,6 +64,10 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
     return h("li", {}, h("div", {}, byline(who), h("small", {}, counts)), ...buttons);
   }
 
-  const complain = (error: Error) => (status.textContent = sentence(error.message));
+  function complain(error: Error): void {
+    status.textContent = sentence(error.message);
+    list.inert = false;
+  }
+
   await count().catch(complain);
 }

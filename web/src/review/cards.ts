@@ -82,7 +82,8 @@ export class Cards {
     const [{ from }, { to }] = [changes[0], changes[Math.min(changes.length, mostPatches) - 1]];
     const [before] = /(\S+ ?)?\S*$/.exec(slice(from - contextUnits, from).replace(/^.*\n/s, ""))!;
     const [after] = /^\S*( \S+)?/.exec(slice(to, to + contextUnits))!;
-    return [before, ...shown, after];
+    const endsParagraph = item.patches.slice(0, mostPatches).at(-1)!.old.endsWith("\n");
+    return [before, ...shown, !endsParagraph && after];
   }
 
   private comment(mark: CommentMark): HTMLElement {

@@ -33,7 +33,7 @@ export class Commenting {
   }
 
   get note(): Note | undefined {
-    return this.range && { key: newCommentKey, position: this.range.from, content: () => "", draw: () => this.dom };
+    return this.range && { key: newCommentKey, position: this.range.from, end: this.range.to, content: () => "", draw: () => this.dom };
   }
 
   /** Begins a comment on the selection, or on the word at the cursor. */
@@ -60,7 +60,9 @@ export class Commenting {
   private send(text: string): void {
     const { view, session } = this.desk;
     const range = this.range!;
+    const hadWords = range.from < range.to;
     const reword = () => {
+      if (hadWords && range.from === range.to) return false;
       outgoing.body = { base: session.sync.version, ...this.desk.offsets(range), text, author: session.author };
       outgoing.provisional = !session.sync.settled;
       return true;

@@ -51,7 +51,7 @@ export class ReviewTools {
     this.outbox = new Outbox(session, me);
     this.margin = new Margin(view);
     this.board = new Board(desk, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
-    this.suggesting = new Suggesting(desk, this.outbox, { listed: () => this.ownSuggestions(), typed, redraw });
+    this.suggesting = new Suggesting(desk, this.outbox, { listed: () => this.ownSuggestions(), typed, redraw: () => this.decorateText() });
     this.commenting = new Commenting(desk, this.outbox, () => (view.focus(), redraw()));
     this.cards = new Cards(view.text, {
       mayComment: mayEdit(me),
@@ -207,11 +207,15 @@ export class ReviewTools {
   }
 
   private redraw(): void {
+    this.decorateText();
+    this.placeCardsSoon();
+  }
+
+  private decorateText(): void {
     const { marks } = this.board;
     const any = marks.length > 0 || !!this.commenting.range || this.suggesting.unlisted.length > 0;
     if (any && !this.marginClosed) this.margin.dom.hidden = false;
     this.desk.view.decorate("review", any ? (range) => this.decorations(range) : []);
-    this.placeCardsSoon();
   }
 
   private decorations(within: Range): Decoration[] {
@@ -235,7 +239,7 @@ export class ReviewTools {
     this.placing = false;
     const notes = board.marks.map((mark): Note => {
       const content = () => `${mark.from === mark.to} ${contentOf(mark)}`;
-      return { key: mark.key, position: mark.from, content, draw: () => this.cards.draw(mark) };
+      return { key: mark.key, position: mark.from, end: mark.to, content, draw: () => this.cards.draw(mark) };
     });
     const { note } = commenting;
     const all = note ? [...notes, note].sort((a, b) => a.position - b.position) : notes;

@@ -9,6 +9,8 @@ const mostCards = 20;
 export interface Note {
   key: string;
   position: number;
+  /** Of its words. */
+  end: number;
   /** Its card is drawn again only when this changes. */
   content(): string;
   draw(): HTMLElement;
@@ -48,7 +50,8 @@ export class Margin {
   /** The active card stays, at the edge, while it has the focus: the person may be reading elsewhere to write in it. */
   private onScreen(notes: Note[], active?: string): { note: Note; top: number }[] {
     const { view } = this;
-    const screen = view.dom.getBoundingClientRect();
+    // On a phone the card takes room from the text, and must not then leave because its own words are covered.
+    const screen = this.dom.parentElement!.getBoundingClientRect();
     const { from, to } = view.visible;
     const held = active && this.card(active)?.contains(document.activeElement) ? active : undefined;
     const near = notes.filter(({ key, position }) => key === active || (from - 200 <= position && position <= to + 200));
@@ -57,7 +60,7 @@ export class Margin {
     return near
       .filter(({ key }, i) => key === active || (start <= i && i < start + mostCards))
       .map((note) => ({ note, top: (view.coordsAt(note.position)?.top ?? (note.position < from ? -1e6 : 1e6)) - screen.top - 10 }))
-      .filter(({ note, top }) => note.key === held || (top > -40 && top < screen.height));
+      .filter(({ note, top }) => note.key === held || (top < screen.height && (top > -40 || (note.key === active && note.end > from))));
   }
 
   private replaceCards(notes: Note[], active?: string): HTMLElement[] {

@@ -124,13 +124,13 @@ export class Outbox {
     }
   }
 
-  private async post({ route, id, body, withdraws, typed }: Outgoing): Promise<void> {
+  private async post({ route, id, body, withdraws }: Outgoing): Promise<void> {
     const { client, doc, author } = this.session;
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isRefusal(error) || !status.includes(error.status)) throw error;
     };
     // A 409 means that an earlier wording got through.
-    const call = { body: { ...body, id }, keepalive: typed.length < keepaliveUnits };
+    const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
     if (body) await client.write(doc, route, call).catch(ignoring([409]));
     // The earlier suggestion may have been decided meanwhile, or never have been taken.
     if (withdraws)
