@@ -32,7 +32,13 @@ The page asks for each list only around the screen, at most 200 items, and again
 
 `SUGGESTIONS=5000 KEYS=300 make bench-editor`: 3 MB, 2,000 edits/s, typing in the hottest clause. Other work kept the 32 cores overloaded, so the p99, which is the third slowest key, says little.
 
-BENCH
+| suggestions | load average | first text | typing: median, p99 | suggesting: median, p99 |
+| --- | --- | --- | --- | --- |
+| none | 100 | 630 ms | 17.9, 64.3 ms | |
+| 5,000 | 79 | 564 ms | 13.8, 26.1 ms | 28.7, 65.7 ms |
+| 5,000, and cards no longer placed at each suggested key | 90 | 769 ms | 19.6, 64.6 ms | 22.3, 54.6 ms |
+
+The suggestions made no difference that shows through that noise. These runs do not show the target of 50 ms to be met.
 
 ## Titles
 
