@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -56,6 +57,10 @@ const (
 	maxGuardedBytes = 4 << 20
 	maxWording      = 64 << 10
 
+	// The old words of a suggestion are in memory so many times on its way to the log. Up to fewGuarded characters are not worth counting.
+	guardedCopies = 4
+	fewGuarded    = 2000
+
 	maxOpenByAuthor = 5000
 	maxOpen         = 50_000
 
@@ -81,8 +86,10 @@ func (n *Node) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	began, edit := time.Now(), p.Edit
 	var span *review.Range // at the base
+	borrowed := loan{pool: n.budget.answers, owner: service.LoginOf(edit.Author.Name)}
+	defer borrowed.repay()
 	ack, err := n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
-		s, err := n.suggestionOf(p, view)
+		s, err := n.suggestionOf(p, view, &borrowed)
 		if err != nil {
 			return nil, err
 		}
@@ -136,7 +143,7 @@ func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Readin
 	return ack, err
 }
 
-func (n *Node) suggestionOf(p Proposal, view *replica.Reading) (*review.Suggestion, error) {
+func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (*review.Suggestion, error) {
 	if p.Mode == review.Settle {
 		conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
 		if !listed {
@@ -145,16 +152,22 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading) (*review.Suggesti
 		p.Conflict = conflict.ID
 		p.Edit.Patches = []Patch{{At: conflict.From, Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}}
 	}
-	edit, bytes := &p.Edit, 0
+	edit, deleted, inserted := &p.Edit, 0, 0
 	for _, patch := range edit.Patches {
-		bytes += min(patch.Delete, maxGuardedBytes+1) + len(patch.Insert)
+		deleted += min(patch.Delete, maxGuardedBytes+1)
+		inserted += len(patch.Insert)
 	}
 	last, length := edit.Patches[len(edit.Patches)-1], view.Text.Len(view.At)
 	switch {
 	case last.At+last.Delete > length:
 		return nil, problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: count offsets in code points of that version", length)
-	case len(edit.Patches) > maxGuards || bytes > maxGuardedBytes:
+	case len(edit.Patches) > maxGuards || deleted+inserted > maxGuardedBytes:
 		return nil, errHugeSuggestion
+	}
+	if deleted > fewGuarded { // The request did not bring these words, so its body was not counted for them.
+		if err := borrowed.raise(min(guardedCopies*textBytes(view.Text, deleted), borrowed.pool.Largest())); err != nil {
+			return nil, err
+		}
 	}
 	if err := n.openSuggestions.admit(edit, p.Mode, view.Text); err != nil {
 		return nil, err

@@ -32,25 +32,15 @@ type Imported struct {
 
 // ImportWord creates a document from a Word file, whole or not at all. The file is read here, in the memory for large answers.
 func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file []byte) (Imported, error) {
-	answers, owner, held := n.budget.answers, memory.Owner(ctx), 0
-	defer func() { answers.Give(owner, held) }()
+	answers, owner := n.budget.answers, memory.Owner(ctx)
+	borrowed := loan{pool: answers, owner: owner}
+	defer borrowed.repay()
 	reserve := func(bytes int) error {
-		if held+bytes > answers.Largest() {
+		if borrowed.held+bytes > answers.Largest() {
 			return problem.New(problem.TooLarge, "this Word file needs more than the %d bytes that this node has for reading one: "+
 				"split it, or have the operator raise --memory", answers.Largest())
 		}
-		// One piece may be larger than several, so it is all taken anew.
-		answers.Give(owner, held)
-		wanted := held + bytes
-		held = 0
-		if !answers.Take(owner, wanted) {
-			<-memory.Collect()
-			if !answers.Take(owner, wanted) {
-				return errNoRoomToRead
-			}
-		}
-		held = wanted
-		return ctx.Err()
+		return cmp.Or(borrowed.raise(borrowed.held+bytes), ctx.Err())
 	}
 	endTurn, err := n.heavyWork.take(ctx, owner)
 	var content *docx.Imported
@@ -126,14 +116,17 @@ func (n *Node) describeReading(a *loop.Answer) Text {
 	return Text{Length: a.Reading.Text.Len(a.Reading.At), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 }
 
-// withStructure counts the memory that the work takes, which is about in proportion to the paragraphs and the pins.
-func (n *Node) withStructure(ctx context.Context, r *replica.Reading, perWeight int, work func(*structure.Document) []memory.Piece) error {
-	d := structure.Open(structure.At(r.Text, r.At))
-	mostBytes := perWeight*r.Text.Weight() + structure.ParagraphBytes*d.CountParagraphs()
+// structureBytes is about the memory that it takes to go through a document's structure.
+func structureBytes(r *replica.Reading, d *structure.Document, perWeight int) int {
+	return perWeight*r.Text.Weight() + structure.ParagraphBytes*d.CountParagraphs()
+}
+
+// withStructure counts the memory that some work on a document's structure takes.
+func (n *Node) withStructure(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
 	if mostBytes > 4*n.budget.answers.Largest() {
 		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, or have the operator raise --memory")
 	}
-	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, func() []memory.Piece { return work(d) })
+	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, work)
 }
 
 // WordExport asks for a Word file.
@@ -161,15 +154,34 @@ const exportPerWeight = 6
 func (n *Node) exportHere(ctx context.Context, q WordExport) (file WordFile, err error) {
 	var failure error
 	file.Of, err = n.withReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
-		return n.withStructure(ctx, r, exportPerWeight, func(d *structure.Document) []memory.Piece {
-			var out bytes.Buffer
+		d := structure.Open(structure.At(r.Text, r.At))
+		mostBytes := structureBytes(r, d, exportPerWeight) + d.PackageBytes()
+		return n.withStructure(ctx, mostBytes, func() []memory.Piece {
+			out := boundedFile{room: min(emptyFileBytes+mostBytes, n.budget.answers.Largest())}
 			reviewed := review.FrozenTextOf(r.Text, r.At)
 			failure = docx.Export(&out, docx.Document{Structure: d, Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}, q.Clean)
-			file.Bytes = out.Bytes()
+			file.Bytes = out.bytes
 			return file.pieces()
 		})
 	})
 	return file, cmp.Or(err, failure)
+}
+
+// emptyFileBytes is generous for the Word file of an empty document.
+const emptyFileBytes = 64 << 10
+
+// boundedFile keeps an export within the memory that was counted for it. One that repeats large properties for many runs would pass that.
+type boundedFile struct {
+	bytes []byte
+	room  int
+}
+
+func (f *boundedFile) Write(b []byte) (int, error) {
+	if len(f.bytes)+len(b) > f.room {
+		return 0, problem.New(problem.TooLarge, "this node lacks the memory for this document's Word file: export it as text")
+	}
+	f.bytes = append(f.bytes, b...)
+	return len(b), nil
 }
 
 func (f *WordFile) pieces() []memory.Piece { return []memory.Piece{memory.Slice(f.Bytes, 0)} }
@@ -207,11 +219,12 @@ func (n *Node) Structure(ctx context.Context, q StructureQuery) (Structure, erro
 
 func (n *Node) structureHere(ctx context.Context, q StructureQuery) (answer Structure, err error) {
 	answer.Of, err = n.withReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		d := structure.Open(structure.At(r.Text, r.At))
 		if q.Styles {
-			answer.Styles = structure.Open(structure.At(r.Text, r.At)).Styles()
+			answer.Styles = d.Styles()
 			return nil
 		}
-		return n.withStructure(ctx, r, 1, func(d *structure.Document) []memory.Piece {
+		return n.withStructure(ctx, structureBytes(r, d, 1), func() []memory.Piece {
 			answer.View = d.View(q.From, q.To, q.Limit)
 			return nil
 		})
@@ -260,9 +273,11 @@ func (n *Node) editStructureHere(ctx context.Context, q StructureEdit) (Ack, err
 	var planned structure.Edit
 	var refusal error
 	_, err := n.withReading(ctx, Choice{Doc: q.Doc, At: q.Base, Caller: q.Caller}, func(ctx context.Context, r *replica.Reading) error {
-		return n.withStructure(ctx, r, 1, func(d *structure.Document) []memory.Piece {
-			planned, refusal = d.Plan(structure.Request{ID: q.ID, Patches: q.Patches, Operations: q.Operations})
-			return nil
+		d := structure.Open(structure.At(r.Text, r.At))
+		request := structure.Request{ID: q.ID, Patches: q.Patches, Operations: q.Operations}
+		return n.withStructure(ctx, structureBytes(r, d, 1)+d.PlanBytes(request), func() []memory.Piece {
+			planned, refusal = d.Plan(request)
+			return []memory.Piece{pinsPiece(planned.Pins)}
 		})
 	})
 	// With a base that is too old, the edit has no content. It is recognised by its digest if it is a retry, and otherwise refused.
@@ -285,4 +300,13 @@ func (e *StructureEdit) read(r *wire.Reader, origin time.Time) {
 	e.Edit.read(r, origin)
 	e.Caller = r.Text()
 	readJSON(r, &e.Operations)
+}
+
+// pinsPiece counts an edit's pins for as long as it is on its way to the log.
+func pinsPiece(pins []text.Pin) memory.Piece {
+	data := 0
+	for _, pin := range pins {
+		data += len(pin.Data)
+	}
+	return memory.Slice(pins, data)
 }

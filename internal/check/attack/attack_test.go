@@ -2,6 +2,7 @@ package attack
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -88,6 +89,20 @@ func TestUnreadAnswersCountAgainstTheirReaderAlone(t *testing.T) {
 	want(t, "another's read", alice.insist(ctx, 0, "GET /v1/docs/short", nil), 200, "")
 	unread[0].Body.Close()
 	want(t, "a read once the first is given up", mallory.insist(ctx, 0, "GET /v1/docs/long?from=9", nil), 200, "")
+}
+
+func TestSuggestionsCountTheWordsThatTheyKeep(t *testing.T) {
+	c, _ := startSmall(t)
+	ctx := t.Context()
+	base := c.grow(ctx, "long", insertion(noise(suggestedBytes)), 1)[1]
+	response, err := c.open(ctx, 0, "POST /v1/edits", c.suggestionsOfAll("long", base, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if results, _ := io.ReadAll(response.Body); !strings.Contains(string(results), "memory for large answers") {
+		t.Errorf("a node with 28 MB for answers began 100 suggestions of 4 MB: %.300s", results)
+	}
 }
 
 func TestLogsThatFilledTheirMemoryGiveItBack(t *testing.T) {

@@ -38,6 +38,10 @@ var All = []Attack{
 	{"full-logs", "edits just small enough to travel in the log, in every shard", auth.Editor, fillLogs, nil},
 	{"unread-answers", "reads and watches of large texts, whose answers are never read", auth.Editor, leaveUnread, nil},
 	{"unread-changes", "pastes into documents whose watchers never read", auth.Editor, pasteToWatchers, nil},
+	{"suggestions", "batches of tiny suggestions that each keep 4 MB of old words", auth.Editor, suggestHugeDeletions, nil},
+	{"comments", "threads with hundreds of long replies, and lists of them", auth.Editor, fillThreads, nil},
+	{"formatting", "tiny requests that each format 50,000 paragraphs", auth.Editor, formatEverything, nil},
+	{"word-files", "small Word files that take gigabytes to import or to show", auth.Editor, importHostileFiles, nil},
 }
 
 const (

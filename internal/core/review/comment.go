@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -111,6 +112,10 @@ func commentOf(pin text.PlacedPin) string {
 // Comments lists a page of the comments, in the order of the text.
 func (t Text) Comments(page *Page) (list []*Comment) {
 	byEnd, byID := map[text.PinID]*Comment{}, map[string]*Comment{}
+	replyBytes := map[string]int{}
+	for pin := range t.replies() {
+		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
+	}
 	for start := range t.pins(t.at, page.Within.From, page.Within.To, text.KindsOf(commentStart)) {
 		taken := page.takes(start)
 		if page.More {
@@ -121,6 +126,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		}
 		c := &Comment{Range: Range{start.At, start.At}}
 		c.Remark, c.Quote = decodeRemark(start.Data)
+		page.Bytes += replyBytes[c.ID]
 		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c
 	}
 	for end := range t.pinsFrom(page.Within.From, commentEnd) {
@@ -128,23 +134,26 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 			c.To = max(c.From, end.At)
 		}
 	}
-	t.addReplies(byID, page)
+	t.addReplies(byID)
 	return list
 }
 
-func (t Text) addReplies(comments map[string]*Comment, page *Page) {
-	pins := slices.Collect(t.replies())
+func (t Text) addReplies(comments map[string]*Comment) {
+	var pins []text.PlacedPin
+	for pin := range t.replies() {
+		if comments[commentOf(pin)] != nil {
+			pins = append(pins, pin)
+		}
+	}
 	slices.SortFunc(pins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID, b.ID) })
 	for _, pin := range pins {
-		switch c := comments[commentOf(pin)]; {
-		case c == nil:
-		case pin.Kind == commentResolved:
+		c := comments[commentOf(pin)]
+		if pin.Kind == commentResolved {
 			c.Resolved = true
-		default:
-			reply, _ := decodeRemark(pin.Data)
-			c.Replies = append(c.Replies, reply)
-			page.Bytes += len(pin.Data)
+			continue
 		}
+		reply, _ := decodeRemark(pin.Data)
+		c.Replies = append(c.Replies, reply)
 	}
 	for _, c := range comments {
 		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Compare(a.UnixMS, b.UnixMS) })

@@ -139,7 +139,7 @@ const pieceSize = 32 << 10
 
 // Finish ends the document. Its references are taken to be right as they are.
 func (b *Builder) Finish(c Catalog) Fragment {
-	index := Props{"default": c.DefaultStyle}
+	index := Props{"default": c.DefaultStyle, packageBytesKey: strconv.Itoa(c.PackageBytes)}
 	name := func(key string, record any) {
 		encoded, _ := json.Marshal(record) // Our own plain types.
 		index[key] = strconv.Itoa(int(b.Define(Props{jsonKey: string(encoded)})))

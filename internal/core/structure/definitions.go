@@ -90,6 +90,11 @@ func (d *Document) Definition(def Def) Props { return d.defs.get(def) }
 // IsImported reports whether the document was made by a Builder.
 func (d *Document) IsImported() bool { return d.defs.get(contents) != nil }
 
+const packageBytesKey = "package"
+
+// PackageBytes is that of the Builder's Catalog, or 0.
+func (d *Document) PackageBytes() int { return d.defs.get(contents).Number(packageBytesKey) }
+
 // Package returns the bytes that were given to the Builder to keep, if any.
 func (d *Document) Package() []byte {
 	pieces, size := map[int]fields{}, 0
@@ -148,6 +153,8 @@ type Catalog struct {
 	Styles       map[string]*Style
 	Lists        map[string]*List
 	Kept         []Kept
+	// PackageBytes is the memory that it takes to read the package, which its size does not show.
+	PackageBytes int
 }
 
 const (

@@ -59,7 +59,10 @@ type Document struct {
 }
 
 // Open reads nothing yet.
-func Open(t Text) *Document { return &Document{text: unshelve(t), defs: &definitions{text: t}} }
+func Open(t Text) *Document {
+	t = oneImport(t)
+	return &Document{text: unshelve(t), defs: &definitions{text: t}}
+}
 
 // OpenFragment reads a piece that is not in the text yet, but uses its definitions.
 func (d *Document) OpenFragment(f Fragment) *Document {

@@ -39,7 +39,7 @@ func fieldsOf(items []Item) (found []Field) {
 			}
 		case top < 0:
 		case kind == FieldCode:
-			open[top].code += it.Props[ItemText]
+			open[top].code = JoinCode(open[top].code, it.Props[ItemText])
 		case kind == FieldResult:
 			open[top].From = it.At
 		case kind == FieldEnd:
@@ -54,8 +54,16 @@ func fieldsOf(items []Item) (found []Field) {
 	return found
 }
 
+// longestCode bounds a field's code and a link's address as they are shown. The file keeps them whole.
+const longestCode = 4 << 10
+
+// JoinCode adds a piece to a field's code, as far as there is room.
+func JoinCode(code, piece string) string {
+	return code + strings.ToValidUTF8(piece[:min(len(piece), longestCode-len(code))], "")
+}
+
 func wrapperField(it Item) Field {
-	f := Field{From: it.At, Kind: it.Type(), Target: it.Props[ItemTarget]}
+	f := Field{From: it.At, Kind: it.Type(), Target: JoinCode("", it.Props[ItemTarget])}
 	if f.Kind == SimpleField {
 		f.Kind, f.code = "field", f.Target
 	}
@@ -173,8 +181,11 @@ func (r resolver) resolve(f *Field) {
 	}
 }
 
+// mostBeforeNote is how many bookmarks may lie between a note and the one that names it.
+const mostBeforeNote = 100
+
 func (r resolver) noteAfter(bookmark int) []string {
-	for _, it := range r.landmarks[bookmark:] {
+	for _, it := range r.landmarks[bookmark:min(bookmark+mostBeforeNote, len(r.landmarks))] {
 		if it.At > r.landmarks[bookmark].At {
 			break
 		}

@@ -64,6 +64,23 @@ func (d *Document) Plan(r Request) (Edit, error) {
 	return p.edit, nil
 }
 
+// changedBytes is about what a plan takes for each paragraph that it adds or changes.
+const changedBytes = 1500
+
+// PlanBytes is about the most memory that Plan takes for a request, beyond what it takes to read the document.
+func (d *Document) PlanBytes(r Request) int {
+	added, changed := 0, 0
+	for _, patch := range r.Patches {
+		added += strings.Count(patch.Insert, "\n")
+	}
+	for _, op := range r.Operations {
+		if op.Op != "format" {
+			changed += min(max(op.To-op.From, 0), maxWork) + 1
+		}
+	}
+	return changedBytes * min(added+changed, added+d.CountParagraphs(), maxWork)
+}
+
 type plan struct {
 	*Document
 	seed  uint64

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // View is some paragraphs as a client sees them. docs/structure.md describes it.
@@ -67,6 +68,12 @@ type TableView struct {
 // viewLength is the characters after which a page ends, however few paragraphs it has.
 const viewLength = 1 << 20
 
+// A field is shown in each paragraph that it crosses. Once those repeats come to mostRepeated bytes, a view shows each further field only in its first.
+const (
+	mostRepeated = 4 << 20
+	fieldBytes   = 128
+)
+
 // View shows the paragraphs that touch a range, up to a limit.
 func (d *Document) View(from, to, limit int) View {
 	all := d.Paragraphs()
@@ -77,15 +84,17 @@ func (d *Document) View(from, to, limit int) View {
 		v.Next = all[last+1].From
 	}
 	from, to = all[first].From, all[last].To
-	words, tree := []rune(d.text.Text(from, to)), d.treeAround(first, last)
+	rest, tree := d.text.Text(from, to), d.treeAround(first, last)
 	for i := first; i <= last; i++ {
 		p, l := &all[i], d.allLabels()[i]
+		var words string
+		words, rest, _ = strings.Cut(rest, "\n")
 		props := d.Props(p)
 		if l.list != nil {
 			props = l.list.Levels[l.level].Paragraph.With(props).With(Props{"list": d.effective(p, "list"), "level": strconv.Itoa(l.level)})
 		}
 		v.Paragraphs = append(v.Paragraphs, ParagraphView{
-			From: p.From, To: p.To, Text: string(words[p.From-from : p.To-from]), Label: l.String(),
+			From: p.From, To: p.To, Text: words, Label: l.String(),
 			Format: paragraphProperties.look(props), Cells: d.cellViews(tree.holding(i), v.Tables),
 		})
 	}
@@ -111,8 +120,16 @@ func (d *Document) View(from, to, limit int) View {
 		}
 	}
 	items := d.Items(from, to)
+	repeated := 0
 	for _, field := range d.Fields(items) {
+		firstEnd := d.paragraphAt(field.From).To
+		if repeated > mostRepeated {
+			field.To = min(field.To, firstEnd)
+		}
 		each(field.From, field.To, func(p *ParagraphView, from, to int) {
+			if from > firstEnd {
+				repeated += fieldBytes + len(field.Target)
+			}
 			field.From, field.To = from, to
 			p.Fields = append(p.Fields, field)
 		})

@@ -76,6 +76,13 @@ func (s *server) serveAudited(route route, c *call) error {
 	return err
 }
 
+// recordQuoting is for an answer to an edit that shows some of a document's words.
+func (s *server) recordQuoting(c *call, doc string) {
+	r := c.record(opens)
+	r.Doc = doc
+	s.audit.Add(r)
+}
+
 // announcingWriter calls announce before the first byte of an answer.
 type announcingWriter struct {
 	http.ResponseWriter

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -19,6 +20,8 @@ import (
 
 const (
 	maxBatch = 1000
+	// maxQuotedInBatch is the bytes of present wordings after which outdated edits get none. Each may have 256 KB.
+	maxQuotedInBatch = 1 << 20
 	// shedPerRequest refused edits of a batch cost a node about as much as one refused request.
 	shedPerRequest = 8
 )
@@ -74,7 +77,7 @@ func (s *server) editBatch(c *call) error {
 			continue
 		}
 		edit, mode, err := c.who.batchedEdit(item)
-		batch.outcomes[i] = outcome{id: edit.ID, err: err}
+		batch.outcomes[i] = outcome{doc: edit.Doc, id: edit.ID, err: err}
 		if err != nil {
 			s.recordRefusal(c, err)
 		} else {
@@ -85,6 +88,9 @@ func (s *server) editBatch(c *call) error {
 
 	results := newResults(len(items))
 	for _, o := range batch.finish(s.node) {
+		if o.Current != nil {
+			s.recordQuoting(c, o.doc)
+		}
 		if o.err != nil {
 			results.refuse(o.err)
 		} else {
@@ -105,12 +111,13 @@ type batch struct {
 	plain     []node.Edit
 	places    []int // of the plain edits among the outcomes
 	proposing sync.WaitGroup
+	quoted    atomic.Int64 // bytes of present wordings
 }
 
 type outcome struct {
 	node.Proposed
-	id  string
-	err error
+	doc, id string
+	err     error
 }
 
 func (b *batch) add(ctx context.Context, n Node, place int, edit node.Edit, mode review.Mode) {
@@ -119,7 +126,12 @@ func (b *batch) add(ctx context.Context, n Node, place int, edit node.Edit, mode
 		return
 	}
 	o, proposal := &b.outcomes[place], proposalOf(edit, mode)
-	b.proposing.Go(func() { o.Proposed, o.err = n.Propose(ctx, proposal) })
+	b.proposing.Go(func() {
+		o.Proposed, o.err = n.Propose(ctx, proposal)
+		if o.Current != nil && b.quoted.Add(int64(len(o.Current.Text))) > maxQuotedInBatch {
+			o.Current = nil
+		}
+	})
 }
 
 func (b *batch) finish(n Node) []outcome {

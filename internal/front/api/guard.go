@@ -36,7 +36,7 @@ var (
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toImport     = right{roles: toCreate.roles, changesText: true}
 	toFormat     = right{roles: toEdit.roles, changesText: true}
-	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true}
+	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true, changesText: true} // A share lets someone else change it.
 	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
 	toReject     = right{roles: toDecide.roles} // Who may only suggest may reject only their own.
 	toReserve    = right{roles: []auth.Role{auth.Agent, auth.Administrator}}

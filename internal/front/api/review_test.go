@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
@@ -21,6 +23,9 @@ import (
 func (n *fakeNode) Propose(_ context.Context, p node.Proposal) (node.Proposed, error) {
 	if p.Mode == review.Settle {
 		return node.Proposed{State: node.Applied}, nil
+	}
+	if p.Mode == review.IfUnchanged {
+		return node.Proposed{State: node.Outdated, Current: &node.Wording{Text: strings.Repeat("a", 64<<10)}}, nil
 	}
 	return node.Proposed{State: node.Pending}, nil
 }
@@ -72,6 +77,37 @@ func TestACredentialThatMayOnlySuggest(t *testing.T) {
 		r.wantAs(junior, edits, fmt.Sprintf(`{"id":"jo:1","base":"v1","mode":%q,"patches":[{"at":0,"insert":"x"}]}`, mode), status)
 	}
 	r.wantAs(junior, "POST /v1/docs/contract/suggestions/jo:1/accept", "", 403)
+	r.wantAs(junior, "PUT /v1/docs/contract/shares/friend", `{"name":"al","role":"editor"}`, 403)
+}
+
+func TestAnAnswerThatQuotesADocumentIsAnOpening(t *testing.T) {
+	outdated := `{"doc":"contract","id":"ann:1","base":"v1","mode":"if_unchanged","patches":[{"at":0,"delete":1}]}`
+	for request, body := range map[string]string{
+		"POST /v1/docs/contract/replace": `{"id":"ann:1","base":"v1","old":"may","new":""}`,
+		edits:                            outdated,
+		"POST /v1/edits":                 `{"edits":[` + strings.Repeat(outdated+",", 99) + outdated + "]}",
+	} {
+		r := newSecureRig(t)
+		if a := r.do(request, body, r.as("ann", auth.Editor, "contract")); len(a.body) > 2<<20 {
+			t.Errorf("%s is answered with %d bytes", request, len(a.body))
+		}
+		lines, _ := r.node.audit.Lines("", 0)
+		if last := lines[len(lines)-1]; last.Action != "open" || last.Doc != "contract" {
+			t.Errorf("%s leaves %+v in the audit log", request, last.Record)
+		}
+	}
+}
+
+func TestRepliesCountTowardsAPageOfComments(t *testing.T) {
+	var pins []text.Pin
+	for i := range 3 {
+		comment := review.Comment{Remark: review.Remark{ID: fmt.Sprint(i)}, Replies: []review.Remark{{Text: strings.Repeat("a", 600)}}}
+		pins = append(pins, comment.Pins()...)
+	}
+	doc, page := structuretest.Start("a", pins).Docs[0], review.Page{Within: review.Everywhere, Limit: 10, MaxBytes: 1000}
+	if listed := review.TextOf(doc, doc.Version()).Comments(&page); len(listed) != 2 || !page.More {
+		t.Errorf("a page of 1,000 bytes has %d threads of 600", len(listed))
+	}
 }
 
 const terms = "The Buyer shall pay within 30 days. The Seller is not liable. Notice is given in writing."

@@ -43,7 +43,7 @@ func proposalOf(edit node.Edit, mode review.Mode) node.Proposal {
 
 // proposeReplacement guards all the quoted words, and changes only those that differ.
 func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit, request replaceRequest) error {
-	at, err := s.locate(ctx, c.who, c.doc, request)
+	at, err := s.locate(ctx, c, request)
 	if problem.Has(err, problem.VersionTooOld) {
 		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
 	}
@@ -90,6 +90,9 @@ func (s *server) propose(ctx context.Context, c *call, proposal node.Proposal) e
 	result, err := s.node.Propose(ctx, proposal)
 	if err != nil {
 		return err
+	}
+	if result.Current != nil {
+		s.recordQuoting(c, c.doc)
 	}
 	c.begin()
 	c.w.WriteHeader(statusOfState(result.State))

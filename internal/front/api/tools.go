@@ -114,7 +114,7 @@ func (s *server) replace(c *call) error {
 		return s.proposeReplacement(ctx, c, edit, request)
 	}
 	var ack node.Ack
-	at, err := s.locate(ctx, c.who, c.doc, request)
+	at, err := s.locate(ctx, c, request)
 	switch {
 	case err == nil:
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
@@ -128,13 +128,17 @@ func (s *server) replace(c *call) error {
 	return c.acknowledge(edit.ID, ack)
 }
 
-func (s *server) locate(ctx context.Context, who caller, doc string, r replaceRequest) (int, error) {
+func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, error) {
 	question := clause.Question{From: r.From, To: r.To, Quotation: r.Old}
-	result, err := s.node.Inspect(ctx, node.Inspection{Doc: doc, At: r.Base, Caller: who.name(), Question: question})
+	result, err := s.node.Inspect(ctx, node.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
 	if err != nil {
 		return 0, err
 	}
-	return result.Answer.Places.Only()
+	at, err := result.Answer.Places.Only()
+	if problem.Has(err, problem.Ambiguous) {
+		s.recordQuoting(c, c.doc)
+	}
+	return at, err
 }
 
 // recall answers a replace whose base is too old to read: with its acknowledgement if it was

@@ -41,11 +41,10 @@ type container struct {
 }
 
 func (im *importer) readBody() (*bodyReader, error) {
-	part, err := im.Open(im.main)
+	s, err := im.Stream(im.main)
 	if err != nil {
 		return nil, err
 	}
-	s := ooxml.NewStream(part)
 	b := &bodyReader{importer: im, stream: s, runDefs: map[string]structure.Def{}, paragraphDefs: map[string]structure.Def{}}
 	prologue, root := s.Root()
 	namespace, err := checkRoot(root, s.Prefix())
@@ -76,7 +75,7 @@ func (b *bodyReader) until(stop func(name string) bool) string {
 	var passed strings.Builder
 	for n := b.stream.Peek(); n != nil && !stop(n.Name) && b.refusal == nil; n = b.stream.Peek() {
 		n = b.stream.Next()
-		b.afford(3 * len(n.Raw))
+		b.affordAgain(3 * len(n.Raw))
 		passed.WriteString(n.Raw)
 		switch n.Name {
 		case "bookmarkStart":

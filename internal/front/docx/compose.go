@@ -367,7 +367,7 @@ func balance(lines []line) {
 			case kind == structure.FieldStart:
 				fields = append(fields, field{parts: []*piece{p}})
 			case top >= 0 && (kind == structure.FieldCode || kind == structure.FieldResult):
-				fields[top].parts, fields[top].code = append(fields[top].parts, p), fields[top].code+p.item[structure.ItemText]
+				fields[top].parts, fields[top].code = append(fields[top].parts, p), structure.JoinCode(fields[top].code, p.item[structure.ItemText])
 			case top >= 0 && kind == structure.FieldEnd:
 				if f := fields[top]; !f.hasWords && strings.HasPrefix(strings.TrimSpace(f.code), "REF ") {
 					drop(append(f.parts, p)...)

@@ -39,7 +39,7 @@ func Export(w io.Writer, doc Document, clean bool) error {
 	if err != nil {
 		return err
 	}
-	f, err := openFile(bytes)
+	f, err := openFile(bytes, func(int) bool { return true }) // The import has said what that takes: see PackageBytes.
 	if err != nil {
 		return err
 	}
@@ -47,13 +47,14 @@ func Export(w io.Writer, doc Document, clean bool) error {
 }
 
 type exporter struct {
-	doc     *structure.Document
-	file    file
-	origin  *origin
-	clean   bool
-	decided bool // the file had tracked changes, and none is still pending
-	lines   []line
-	remarks []*remark
+	doc      *structure.Document
+	file     file
+	origin   *origin
+	clean    bool
+	scrubber *scrubber // only if it is clean
+	decided  bool      // the file had tracked changes, and none is still pending
+	lines    []line
+	remarks  []*remark
 
 	runXML     map[structure.Def]string
 	written    map[uint64]bool // containers, by ID
@@ -80,7 +81,7 @@ func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{},
 	}
 	if clean {
-		doc.Suggestions, doc.Comments = nil, nil
+		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
 	alterations, rivals := alterationsOf(doc.Suggestions)
@@ -112,13 +113,6 @@ func (e *exporter) hashSources() {
 	}
 }
 
-// revisedParts are the kinds of part, besides the main one, in which a clean export looks for tracked changes.
-var revisedParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
-
-func isAboutComments(kind string) bool {
-	return strings.HasPrefix(kind, "comments") || kind == "people"
-}
-
 func (e *exporter) write(w io.Writer) error {
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
 		abstract, _ := n.Int("abstractNumId")
@@ -135,16 +129,10 @@ func (e *exporter) write(w io.Writer) error {
 	e.writeLists(out)
 	err = cmp.Or(err, e.writeComments(out))
 	dropped := map[string]bool{}
-	for _, r := range e.file.related {
-		if e.clean && isAboutComments(r.Type) {
-			out.Drop(r.Target)
-			out.Drop(ooxml.RelationshipsOf(r.Target))
-			dropped[strings.ToLower("/"+r.Target)] = true
-		} else if e.clean && slices.Contains(revisedParts, r.Type) && e.file.Has(r.Target) {
-			out.Change(r.Target, "", ooxml.Change{Child: e.copyNode})
-		}
+	if e.clean {
+		dropped = e.scrubber.finish(out)
 	}
-	if len(e.added) > 0 || len(dropped) > 0 {
+	if len(e.added) > 0 || e.clean {
 		e.writeIndexes(out, dropped)
 	}
 	return cmp.Or(err, out.Close())
@@ -167,6 +155,9 @@ func (e *exporter) writeBody(w *bufio.Writer) error {
 		paragraphs[i] = l.paragraph
 	}
 	w.WriteString(e.origin.prologue)
+	if e.clean {
+		e.scrubber.saw(e.file.main, e.origin.prologue+e.origin.epilogue)
+	}
 	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1), nil, 0)
 	end := strings.LastIndex(e.origin.epilogue, "body>")
 	end = strings.LastIndexByte(e.origin.epilogue[:max(0, end)], '<')
@@ -180,6 +171,9 @@ func (e *exporter) writeKept(xml string) {
 	if e.clean && mayHaveReview(xml) {
 		xml = settled(ooxml.Parse(xml))
 	}
+	if e.clean {
+		e.scrubber.saw(e.file.main, xml)
+	}
 	e.bodyBytes += len(xml)
 	if e.bodyBytes > longestBody {
 		e.err = errTooLong
@@ -188,7 +182,7 @@ func (e *exporter) writeKept(xml string) {
 }
 
 func mayHaveReview(xml string) bool {
-	return strings.Contains(xml, "author=") || strings.Contains(xml, "Range") || strings.Contains(xml, "Change") || strings.Contains(xml, "comment")
+	return strings.Contains(xml, "author") || strings.Contains(xml, "Range") || strings.Contains(xml, "Change") || strings.Contains(xml, "comment")
 }
 
 func (e *exporter) writeStrays(strays []stray, depth int) {
@@ -358,17 +352,11 @@ func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
 		types += fmt.Sprintf(`<Override%s PartName="%s" ContentType="%s+xml"/>`, declareTypes, ooxml.Escape(name), wordType+kind)
 		relationships += fmt.Sprintf(`<Relationship%s Id="rIdAdded%s" Type="%s" Target="%s.xml"/>`, declareRelations, kind, relation, kind)
 	}
-	without := func(drop func(*ooxml.Node) bool, more string) ooxml.Change {
-		return ooxml.Change{End: func() string { return more }, Child: func(n *ooxml.Node) string {
-			if drop(n) {
-				return ""
-			}
-			return n.Raw
-		}}
-	}
 	out.Change(contentTypes, "", without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types))
 	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>",
-		without(func(n *ooxml.Node) bool { return e.clean && isAboutComments(path.Base(n.Attr("Type"))) }, relationships))
+		without(func(n *ooxml.Node) bool {
+			return e.clean && e.scrubber.cuts(e.file.main, ooxml.RelationshipOf(e.file.main, n))
+		}, relationships))
 }
 
 const (

@@ -4,7 +4,11 @@ import (
 	"archive/zip"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -12,6 +16,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -135,4 +141,117 @@ func FuzzArchive(f *testing.F) {
 			opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}.exportAt(0, true)
 		}
 	})
+}
+
+// Each of these takes far more memory to read than its size shows, and so does each export of it.
+func TestMemoryForReadingPartsIsCounted(t *testing.T) {
+	manyParts := map[string]string{}
+	for i := range 30_000 {
+		manyParts[strconv.Itoa(i)] = ""
+	}
+	related := "<Relationships>" + strings.Repeat(`<Relationship Target="`+strings.Repeat("a", 1000)+`"/>`, 20_000) + "</Relationships>"
+	body := partsOf(t, bodyFile("<w:p/>"))[mainPart][56:]
+	for name, file := range map[string][]byte{
+		"parts":         zipOf(manyParts),
+		"relationships": prose.Zip(map[string]string{mainPart: body, "word/_rels/document.xml.rels": related}),
+		"elements":      bodyFile("<w:p>" + strings.Repeat("<w:r/>", 240_000) + "</w:p>"),
+	} {
+		reserved := 0
+		imported, err := Import(file, func(bytes int) error {
+			reserved += bytes
+			return nil
+		})
+		if err == nil {
+			reserved = min(reserved, structuretest.Start(imported.Text, imported.Pins).Open(0).PackageBytes())
+		}
+		if reserved < 10<<20 {
+			t.Errorf("%s: only %d bytes were counted", name, reserved)
+		}
+	}
+}
+
+func TestFieldsWithinFieldsMakeABoundedView(t *testing.T) {
+	paragraph := func(runs string) string { return "<w:p><w:r>" + runs + "</w:r></w:p>" }
+	begin, end := `<w:fldChar w:fldCharType="begin"/><w:fldChar w:fldCharType="separate"/>`, `<w:fldChar w:fldCharType="end"/>`
+	o := open(t, bodyFile(paragraph(strings.Repeat(begin, 500))+strings.Repeat(paragraph("<w:t>a</w:t>"), 500)+paragraph(strings.Repeat(end, 500))))
+	shown := 0
+	for _, p := range o.Open(0).View(0, 1<<30, 5000).Paragraphs {
+		shown += len(p.Fields)
+	}
+	if shown < 500 || shown > 50_000 {
+		t.Errorf("500 fields are shown %d times", shown)
+	}
+}
+
+func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
+	clause := func(words, id string) string {
+		return `<w:p><w:r><w:t>` + words + `</w:t><w:footnoteReference w:id="` + id + `"/><w:drawing><blip xmlns:r="r" r:embed="picture` + id + `"/></w:drawing></w:r>` +
+			`<w:hyperlink xmlns:r="r" r:id="link` + id + `"><w:r><w:t>.</w:t></w:r></w:hyperlink></w:p>`
+	}
+	related := func(id, kind, target string) string {
+		return `<Relationship Id="` + id + `" Type="` + officeRelationship + kind + `" Target="` + target + `"/></Relationships>`
+	}
+	parts := partsOf(t, bodyFile(clause("Agreed", "1")+clause("Fallback", "2")+"<w:p/>"))
+	for part, additions := range map[string][]string{
+		"_rels/.rels": {related("a", "thumbnail", "first-page.png"), related("b", "core-properties", "core.xml")},
+		"word/_rels/document.xml.rels": {
+			related("picture1", "image", "1.png"), related("picture2", "image", "2.png"),
+			related("link1", "hyperlink", "https://agreed.example"), related("link2", "hyperlink", "https://hidden.example"),
+		},
+	} {
+		for _, addition := range additions {
+			parts[part] = strings.Replace(parts[part], "</Relationships>", addition, 1)
+		}
+	}
+	parts["word/1.png"], parts["word/2.png"], parts["first-page.png"] = "agreed picture", "hidden picture", "hidden page"
+	parts["core.xml"] = `<properties><title>agreed title</title><dc:creator xmlns:dc="dc">hidden author</dc:creator></properties>`
+	o := open(t, zipOf(parts))
+	o.replace("Fallback.\n", "")
+	all := fmt.Sprint(partsOf(t, o.export(true)))
+	if left := regexp.MustCompile(`hidden[ .]\w+|In euros|2\.png|first-page`).FindAllString(all, -1); left != nil {
+		t.Errorf("it still has %q", left)
+	}
+	for _, kept := range []string{"Net of tax", "agreed picture", "agreed.example", "agreed title"} {
+		if !strings.Contains(all, kept) {
+			t.Errorf("it has lost %q", kept)
+		}
+	}
+}
+
+func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
+	sites := structuretest.Start("", nil)
+	files := [][]byte{bodyFile(readFile(t, "testdata/nasty.xml")), prose.New(1).WordContract(prose.WordOptions{Size: 20_000, Negotiated: true})}
+	for site, file := range files {
+		imported, err := Import(file, unlimited)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sites.Apply(mesh.Site(site), structure.Edit{Patches: []text.Patch{{Insert: imported.Text}}, Pins: imported.Pins})
+	}
+	sites.Sync()
+	o := opened{TB: t, Sites: sites}
+	kept := slices.IndexFunc(files, func(file []byte) bool { return bytes.HasSuffix(o.Open(0).Package(), file) })
+	if kept < 0 {
+		t.Fatal("the document has neither file")
+	}
+	// Each paragraph of that import must still be itself, and no other may pass for it.
+	sources := 0
+	for _, p := range o.Open(0).Paragraphs() {
+		sources += p.Source()
+	}
+	for _, p := range open(t, files[kept]).Open(0).Paragraphs() {
+		sources -= p.Source()
+	}
+	if sources != 0 {
+		t.Error("paragraphs of both imports name a source")
+	}
+	for _, clean := range []bool{false, true} {
+		file := o.export(clean)
+		if !bytes.Equal(file, o.exportAt(1, clean)) {
+			t.Error("the sites' exports differ")
+		}
+		if again := open(t, file); strings.Count(again.Text(0), "\n") != strings.Count(o.Text(0), "\n") {
+			t.Error("the export has other paragraphs")
+		}
+	}
 }

@@ -51,8 +51,8 @@ type file struct {
 	related []ooxml.Relationship
 }
 
-func openFile(bytes []byte) (f file, err error) {
-	f.Archive, err = ooxml.OpenArchive(bytes)
+func openFile(bytes []byte, afford ooxml.Afford) (f file, err error) {
+	f.Archive, err = ooxml.OpenArchive(bytes, afford)
 	if err != nil {
 		return f, err
 	}
@@ -87,6 +87,7 @@ type importer struct {
 
 	reserve Reserve
 	spare   int // bytes reserved, and not yet used
+	again   int // bytes that each export will need too
 	refusal error
 }
 
@@ -119,8 +120,14 @@ func (im *importer) afford(bytes int) bool {
 	return im.refusal == nil
 }
 
+// affordAgain is for memory that each export will take too, however little the document weighs.
+func (im *importer) affordAgain(bytes int) bool {
+	im.again += bytes
+	return im.afford(bytes)
+}
+
 func (im *importer) run(bytes []byte) (_ *Imported, err error) {
-	im.file, err = openFile(bytes)
+	im.file, err = openFile(bytes, im.affordAgain)
 	if err != nil || !im.afford(2*len(bytes)) {
 		return nil, err
 	}
@@ -139,6 +146,7 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	changes := im.build(body.tokens, comments)
 
 	catalog := im.catalog.catalog
+	catalog.PackageBytes = im.again
 	for _, what := range slices.Sorted(maps.Keys(im.kept)) {
 		catalog.Kept = append(catalog.Kept, structure.Kept{What: what, Count: im.kept[what]})
 	}
@@ -188,6 +196,7 @@ func (im *importer) readOtherParts() error {
 			return err
 		}
 	}
+	im.reachable(cutsNothing) // A clean export reads every part's relationships, so their memory must be counted.
 	return im.Each(contentTypes, func(*ooxml.Node) {})
 }
 

@@ -125,7 +125,8 @@ func (b *bodyReader) paragraph() {
 	if section := pPr.Child("sectPr"); section != nil {
 		s.section = strings.Clone(section.Raw)
 	}
-	b.afford(tokenBytes + 2*len(s.tag) + 2*len(s.section) + 40*len(b.path))
+	b.affordAgain(2*len(s.tag) + 2*len(s.section))
+	b.afford(tokenBytes + 40*len(b.path))
 	b.origin.sources, b.strays = append(b.origin.sources, s), nil
 	for _, name := range b.bookmarks {
 		b.addItem(structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: name, keyOpens: "true"}, tracking{})

@@ -34,6 +34,7 @@ type bounded struct {
 	streamed      bool
 	usageUnasked  bool // the gateway has asked for the stream's usage, and the agent has not
 	input, output int64
+	probabilities int64 // that the answer lists for each of its tokens
 }
 
 func (b bounded) tokens() int64 { return b.input + b.output }

@@ -92,3 +92,10 @@ func TestAKeyTravelsOnlyOverTLSOrLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerWithProbabilitiesCountsItsMemory(t *testing.T) {
+	b, err := OpenAI.bound([]byte(`{"model":"m","max_tokens":10000,"logprobs":true,"top_logprobs":20}`))
+	if err != nil || b.memoryBytes() < 10_000*20*50 {
+		t.Errorf("200,000 probabilities count as %d bytes: %v", b.memoryBytes(), err)
+	}
+}

@@ -48,6 +48,8 @@ const (
 	callBytes = 64 << 10
 	// bytesPerToken is generous for an answer that is read whole.
 	bytesPerToken = 8
+	// bytesPerProbability is for each token that a model weighed, if it is asked to list them.
+	bytesPerProbability = 256
 )
 
 // Pool is what the gateway needs of a *node.Node.
@@ -126,10 +128,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {
 		return err
 	}
-	size := callBytes + len(c.body)
-	if !c.streamed {
-		size += int(min(c.output*bytesPerToken, maxAnswer))
-	}
+	size := c.memoryBytes()
 	if !g.memory.Take(c.Owner, size) {
 		return errBusy
 	}
@@ -145,6 +144,15 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	}
 	w.Header().Set(ReservationHeader, reservation)
 	return c.run(w)
+}
+
+// memoryBytes is about the most that an open call takes.
+func (b bounded) memoryBytes() int {
+	size := callBytes + len(b.body)
+	if !b.streamed {
+		size += int(min(b.output*(bytesPerToken+b.probabilities*bytesPerProbability), maxAnswer))
+	}
+	return size
 }
 
 // withdraw ends a call whose hold failed. Unless that was a refusal, the hold may yet be made, and must then cost nothing.

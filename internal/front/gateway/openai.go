@@ -21,7 +21,7 @@ var OpenAI = &Dialect{
 		"model": nil, "stream": nil, "stream_options": nil, "max_tokens": nil, "max_completion_tokens": nil, "n": nil,
 		"tool_choice": nil, "function_call": nil, "parallel_tool_calls": nil, "reasoning_effort": nil, "verbosity": nil,
 		"temperature": nil, "top_p": nil, "stop": nil, "seed": nil, "frequency_penalty": nil, "presence_penalty": nil,
-		"logit_bias": nil, "logprobs": nil, "top_logprobs": nil, "user": nil, "safety_identifier": nil, "metadata": nil,
+		"logit_bias": nil, "logprobs": listsProbabilities, "top_logprobs": nil, "user": nil, "safety_identifier": nil, "metadata": nil,
 		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil,
 	},
 	limit:      limitOpenAI,
@@ -49,6 +49,15 @@ func checkModalities(modalities jsontext.Value, _ *bounded) error {
 		}
 		return nil
 	})
+}
+
+// listsProbabilities takes it that as many are asked for as the provider allows.
+func listsProbabilities(wanted jsontext.Value, b *bounded) error {
+	const chosenAndAlternatives = 21
+	if wanted.Kind() != 'f' {
+		b.probabilities = chosenAndAlternatives
+	}
+	return nil
 }
 
 func limitOpenAI(f fields, b *bounded) error {

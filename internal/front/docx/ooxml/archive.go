@@ -17,6 +17,7 @@ const (
 	// MaxUnpacked is the most bytes that a file's parts may come to. Three million characters take 20 to 80 MB.
 	MaxUnpacked = 200 << 20
 	maxParts    = 5000
+	longestName = 1024
 	// A file that unpacks to more than suspectAbove may shrink by at most maxRatio. Real XML shrinks by 10 to 60, and zeros by 1,000.
 	suspectAbove = 32 << 20
 	maxRatio     = 500
@@ -26,21 +27,39 @@ const (
 type Archive struct {
 	files  []*zip.File
 	byName map[string]*zip.File // in lower case
+	afford Afford
+	// streamBytes is the most that any stream has needed so far. Parts are read one after the other.
+	streamBytes int
 }
 
+// Afford is asked before reading takes memory that the file's size does not show. It reports whether to go on.
+type Afford func(bytes int) bool
+
+var errNoMemory = errors.New("there is no memory to read it")
+
+// partBytes is about what it takes to know of a part, apart from its name.
+const partBytes = 512
+
 // OpenArchive unpacks nothing. It trusts the sizes that the zip declares, because reading a part fails if it is any larger.
-func OpenArchive(file []byte) (*Archive, error) {
+func OpenArchive(file []byte, afford Afford) (*Archive, error) {
+	// The zip reader lists every part before it can be asked how many there are. Each has this signature.
+	if !afford(partBytes * bytes.Count(file, []byte("PK\x01\x02"))) {
+		return nil, errNoMemory
+	}
 	z, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
 		return nil, errors.New("it is not a zip archive, as a .docx is (an old .doc or a file with a password is not)")
 	}
 	z.RegisterDecompressor(zip.Deflate, flate.NewReader)
-	a := &Archive{files: z.File, byName: map[string]*zip.File{}}
+	a := &Archive{files: z.File, byName: map[string]*zip.File{}, afford: afford}
 	unpacked := uint64(0)
 	for _, f := range z.File {
 		name := strings.ToLower(f.Name)
 		if a.byName[name] != nil {
 			return nil, fmt.Errorf("it has two parts named %.80q", f.Name)
+		}
+		if len(name) > longestName {
+			return nil, fmt.Errorf("the name of its part %.80q is too long", f.Name)
 		}
 		a.byName[name] = f
 		unpacked += min(f.UncompressedSize64, MaxUnpacked+1)
@@ -76,6 +95,18 @@ func (a *Archive) Open(name string) (io.Reader, error) {
 	return f.Open()
 }
 
+// Stream reads a part.
+func (a *Archive) Stream(name string) (*Stream, error) {
+	r, err := a.Open(name)
+	return &Stream{source: r, mayGrow: a.affordStream}, err
+}
+
+func (a *Archive) affordStream(bytes int) bool {
+	more := max(0, bytes-a.streamBytes)
+	a.streamBytes += more
+	return a.afford(more)
+}
+
 // Each visits the elements directly within a part's root. A part that is not there has none.
 func (a *Archive) Each(name string, visit func(*Node)) error {
 	if !a.Has(name) {
@@ -96,9 +127,9 @@ type Change struct {
 }
 
 func (a *Archive) rewrite(name string, w io.Writer, c Change) error {
-	r, err := a.Open(name)
+	s, err := a.Stream(name)
 	if err == nil {
-		err = Rewrite(r, w, c)
+		err = s.rewrite(w, c)
 	}
 	if err != nil {
 		return fmt.Errorf("%.80s: %w", name, err)
@@ -106,9 +137,8 @@ func (a *Archive) rewrite(name string, w io.Writer, c Change) error {
 	return nil
 }
 
-// Rewrite copies a part with a change. Errors in writing are left to w.
-func Rewrite(r io.Reader, w io.Writer, c Change) error {
-	s := NewStream(r)
+// rewrite copies a part with a change. Errors in writing are left to w.
+func (s *Stream) rewrite(w io.Writer, c Change) error {
 	prologue, root := s.Root()
 	io.WriteString(w, prologue+root.Open())
 	for s.Peek() != nil {
@@ -143,17 +173,23 @@ func RelationshipsOf(part string) string {
 // Relationships returns those of a part.
 func (a *Archive) Relationships(part string) (all []Relationship, err error) {
 	err = a.Each(RelationshipsOf(part), func(n *Node) {
-		r := Relationship{strings.Clone(n.Attr("Id")), strings.Clone(path.Base(n.Attr("Type"))), strings.Clone(n.Attr("Target"))}
-		if name, isAbsolute := strings.CutPrefix(r.Target, "/"); isAbsolute {
-			r.Target = name
-		} else if n.Attr("TargetMode") != "External" {
-			r.Target = path.Join(path.Dir(part), r.Target)
+		if len(all) == maxRelationships || !a.afford(2*(len(n.Tag)+len(part))) {
+			return
 		}
-		if len(all) < maxRelationships {
-			all = append(all, r)
-		}
+		all = append(all, RelationshipOf(part, n))
 	})
 	return all, err
+}
+
+// RelationshipOf reads one of a part's.
+func RelationshipOf(part string, n *Node) Relationship {
+	r := Relationship{strings.Clone(n.Attr("Id")), strings.Clone(path.Base(n.Attr("Type"))), strings.Clone(n.Attr("Target"))}
+	if name, isAbsolute := strings.CutPrefix(r.Target, "/"); isAbsolute {
+		r.Target = name
+	} else if n.Attr("TargetMode") != "External" {
+		r.Target = path.Join(path.Dir(part), r.Target)
+	}
+	return r
 }
 
 const maxRelationships = 100_000
@@ -197,7 +233,7 @@ func (c *Copy) Change(name, empty string, change Change) {
 		if c.from.Has(name) {
 			return c.from.rewrite(name, w, change)
 		}
-		return Rewrite(strings.NewReader(empty), w, change)
+		return NewStream(strings.NewReader(empty)).rewrite(w, change)
 	})
 }
 

@@ -16,6 +16,7 @@ const (
 	maxElementBytes = 16 << 20
 	maxElementNodes = 250_000
 	readSize        = 256 << 10
+	nodeBytes       = 64
 )
 
 var (
@@ -35,6 +36,8 @@ type Stream struct {
 	prefix string    // the root element's, with its colon
 	open   []string  // the names of the elements that have been entered
 	err    error
+	// mayGrow, if set, is asked for all the memory that a large element may take, before the window grows to hold it.
+	mayGrow Afford
 
 	slab  []Node
 	nodes int
@@ -180,7 +183,12 @@ func (s *Stream) retry(err error) {
 	}
 	var b strings.Builder
 	wanted := max(readSize, min(len(s.window), maxElementBytes+1-len(s.window)))
-	b.Grow(len(s.window) + wanted)
+	size := len(s.window) + wanted
+	if size > 2*readSize && s.mayGrow != nil && !s.mayGrow(2*size+nodeBytes*min(size/4, maxElementNodes)) {
+		s.fail(errNoMemory)
+		return
+	}
+	b.Grow(size)
 	b.WriteString(s.window)
 	_, err = io.CopyN(&b, s.source, int64(wanted))
 	s.window = b.String()
