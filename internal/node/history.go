@@ -81,6 +81,14 @@ func (n *Node) withHistory(ctx context.Context, caller string, request replica.H
 		return asOf, historyError(err)
 	}
 	defer r.Close()
+	borrowed := loan{pool: n.budget.answers, owner: caller}
+	defer borrowed.repay()
+	r.AskBeforeReading(func(bytes int) error {
+		if bytes <= pageBytes { // The caller's turns bound these.
+			return nil
+		}
+		return borrowed.coverWords(bytes)
+	})
 	if !request.Unindexed && !r.Version().Includes(a.Past.Indexed) {
 		return asOf, errIndexRemade
 	}
@@ -160,11 +168,11 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 				Formatting: e.Formatting, Truncated: e.Truncated, Version: past.NameOf(e.Version), Patches: e.Patches,
 			}
 		}
-		if err == nil && found.Bytes > 2*pageBytes {
-			err = n.keepForwarded(ctx, []memory.Piece{memory.Slice(page.Entries, found.Bytes)})
-		}
 		return err
 	})
+	if err == nil && page.Bytes > 2*pageBytes {
+		err = n.keepForwarded(memory.WithOwner(ctx, q.Caller), []memory.Piece{memory.Slice(page.Entries, page.Bytes)})
+	}
 	page.Staleness = time.Since(asOf)
 	return page, err
 }

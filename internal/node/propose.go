@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -57,9 +57,8 @@ const (
 	maxGuardedBytes = 4 << 20
 	maxWording      = 64 << 10
 
-	// The old words of a suggestion are in memory so many times on its way to the log. Up to fewGuarded characters are not worth counting.
-	guardedCopies = 4
-	fewGuarded    = 2000
+	// fewGuarded characters of old words are not worth counting, even in a batch.
+	fewGuarded = 2000
 
 	maxOpenByAuthor = 5000
 	maxOpen         = 50_000
@@ -86,7 +85,7 @@ func (n *Node) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	began, edit := time.Now(), p.Edit
 	var span *review.Range // at the base
-	borrowed := loan{pool: n.budget.answers, owner: service.LoginOf(edit.Author.Name)}
+	borrowed := loan{pool: n.budget.answers, owner: history.LoginOf(edit.Author.Name)}
 	defer borrowed.repay()
 	ack, err := n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
 		s, err := n.suggestionOf(p, view, &borrowed)
@@ -165,7 +164,7 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 		return nil, errHugeSuggestion
 	}
 	if deleted > fewGuarded { // The request did not bring these words, so its body was not counted for them.
-		if err := borrowed.raise(min(guardedCopies*textBytes(view.Text, deleted), borrowed.pool.Largest())); err != nil {
+		if err := borrowed.coverWords(textBytes(view.Text, deleted)); err != nil {
 			return nil, err
 		}
 	}

@@ -126,7 +126,9 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	if err != nil {
 		return Reverted{}, err
 	}
-	pins, err := n.revertPins(r, patches, a.Reading)
+	borrowed := loan{pool: n.budget.answers, owner: r.Caller}
+	defer borrowed.repay()
+	pins, err := n.revertPins(r, patches, a.Reading, &borrowed)
 	a.Reading.Text.Release()
 	if err != nil {
 		return Reverted{}, err
@@ -155,13 +157,16 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 // revertSeparator comes between a request's ID and the number of one of its suggestions.
 const revertSeparator = "~"
 
-func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading) (pins []text.Pin, err error) {
+func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, borrowed *loan) (pins []text.Pin, err error) {
 	bytes := 0
 	for _, p := range patches {
 		bytes += p.Delete + len(p.Insert)
 	}
 	if bytes > maxGuardedBytes {
 		return nil, errHugeRevert
+	}
+	if err := borrowed.coverWords(textBytes(view.Text, bytes)); err != nil {
+		return nil, err
 	}
 	if err := n.openSuggestions.admit(&Edit{Doc: r.Doc, Author: r.By}, review.Suggest, view.Text); err != nil {
 		return nil, err

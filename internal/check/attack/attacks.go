@@ -42,6 +42,8 @@ var All = []Attack{
 	{"comments", "threads with hundreds of long replies, and lists of them", auth.Editor, fillThreads, nil},
 	{"formatting", "tiny requests that each format 50,000 paragraphs", auth.Editor, formatEverything, nil},
 	{"word-files", "small Word files that take gigabytes to import or to show", auth.Editor, importHostileFiles, nil},
+	{"going-back", "restores and reverts that each bring back 4 MB, and the history", auth.Editor, goBack, nil},
+	{"conflicts", "edits that each conflict at 20,000 places, and lists of them", auth.Editor, makeConflicts, nil},
 }
 
 const (

@@ -114,3 +114,39 @@ func importHostileFiles(ctx context.Context, c *client) error {
 	})
 	return nil
 }
+
+// goBack undoes a large deletion in every way, over and over.
+func goBack(ctx context.Context, c *client) error {
+	var paths, full, empty [2]string // One document is restored, and the other reverted.
+	for i := range paths {
+		doc := neighbour("undone", i)
+		full[i] = c.helper.edit(ctx, 0, doc, c.create(ctx, 0, doc).Version, insertion(noise(suggestedBytes))).Version
+		paths[i], empty[i] = "/v1/docs/"+doc, c.edit(ctx, 0, doc, full[i], deletion(suggestedBytes)).Version
+	}
+	flood(ctx, manyConnections, func(site, n int) {
+		switch n % 4 {
+		case 0:
+			c.send(ctx, site, "GET "+paths[1]+"/history", nil)
+		case 1:
+			c.send(ctx, site, "POST "+paths[0]+"/restore", fmt.Appendf(nil, `{"id":%q,"base":%q,"version":%q}`, c.newID(), empty[0], full[0]))
+		default:
+			c.send(ctx, site, "POST "+paths[1]+"/revert", fmt.Appendf(nil, `{"id":%q,"author":%q,"since":"2001-01-01T00:00:00Z"}`, c.newID(), c.name))
+		}
+	})
+	return nil
+}
+
+// makeConflicts has two names' edits meet at thousands of places, and lists them. The helper's part is small.
+func makeConflicts(ctx context.Context, c *client) error {
+	const places = 20_000
+	patches := between(places)
+	flood(ctx, 4, func(site, n int) {
+		doc := neighbour("contested", n)
+		base := c.edit(ctx, site, doc, c.create(ctx, site, doc).Version, insertion(noise(places))).Version
+		c.helper.edit(ctx, site, doc, base, deletion(places))
+		for c.edit(ctx, site, doc, base, patches).ok() {
+			c.send(ctx, site, "GET /v1/docs/"+doc+"/conflicts?limit=1000", nil)
+		}
+	})
+	return nil
+}

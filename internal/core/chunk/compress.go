@@ -33,6 +33,13 @@ func Unpack(data []byte) []byte {
 	return raw
 }
 
+// UnpackedSize is the length of what Unpack will give. It may be 0 for a few hundred bytes.
+func UnpackedSize(data []byte) int {
+	var header zstd.Header
+	_ = header.Decode(data) // Unpack gives nothing then.
+	return int(header.FrameContentSize)
+}
+
 // Compress makes a History chunk of raw bytes.
 func Compress(raw []byte) (Ref, []byte) {
 	data := Pack(raw)

@@ -156,8 +156,9 @@ const (
 
 // rows is where one document's index is.
 type rows struct {
-	disk  kv.Reader
-	table kv.Table
+	disk   kv.Reader
+	table  kv.Table
+	afford func(bytes int) error // may be nil
 }
 
 func (r rows) of(letter byte) kv.Table { return append(slices.Clip(r.table), letter) }
@@ -176,6 +177,9 @@ func (r rows) put(batch *kv.Batch, b *block) {
 // words reads a block's entries, and nothing else of it.
 func (r rows) words(s span) (*block, error) {
 	row, err := r.disk.Get(r.of(wordsRows).Key(s.position()))
+	if err == nil && r.afford != nil {
+		err = r.afford(chunk.UnpackedSize(row))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,9 @@ type image struct {
 // layout changes whenever these rows do. An index with another is made afresh.
 const layout = 2
 
-func rowsOf(p *document.Past, disk kv.Reader) rows { return rows{disk, p.Tables.Index.Within(p.Name)} }
+func rowsOf(p *document.Past, disk kv.Reader) rows {
+	return rows{disk: disk, table: p.Tables.Index.Within(p.Name)}
+}
 
 func imageStore(p *document.Past) chunk.Store {
 	return chunk.Store{Disk: p.Tables.Disk, Table: p.Tables.Index}

@@ -32,6 +32,9 @@ func Open(past *document.Past) (r *Reader, err error) {
 	return r, nil
 }
 
+// AskBeforeReading has afford told the size of each block of words, one of which may be as large as an edit. Its error ends the query.
+func (r *Reader) AskBeforeReading(afford func(bytes int) error) { r.rows.afford = afford }
+
 func (r *Reader) Close() { r.view.Close() }
 
 // Version has all the edits that are indexed.
