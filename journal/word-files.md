@@ -59,7 +59,7 @@ My first benchmark hid that: it said 10.9 MB, because the document that it compa
 ## An import is one entry
 
 Creating the document and then editing it would leave an empty document after a crash or a refusal, and the retry would get 409. So an edit that has seen no version of its document creates it.
-Imports share one edit ID, so the rule of one content to an ID picks the winner of a race. If a site is lost during that very race, both may be kept, as for any ID, and that document's structure is then unsound.
+Imports share one edit ID, so the rule of one content to an ID picks the winner of a race. If a site is lost during that very race, both may be kept, as for any ID, and that document's structure was then unsound, until [the second review](security-review-2.md).
 
 ## References
 

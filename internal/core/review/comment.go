@@ -26,6 +26,7 @@ type Comment struct {
 	Quote    string // the words as its author saw them
 	Replies  []Remark
 	Resolved bool
+	Pin      text.PinID // its first, once it has been read from a text
 }
 
 // MaxQuote is how many code points of a comment's words are kept with it.
@@ -124,7 +125,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		if !taken {
 			continue
 		}
-		c := &Comment{Range: Range{start.At, start.At}}
+		c := &Comment{Range: Range{start.At, start.At}, Pin: start.ID}
 		c.Remark, c.Quote = decodeRemark(start.Data)
 		page.Bytes += replyBytes[c.ID]
 		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c

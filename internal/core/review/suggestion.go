@@ -74,6 +74,9 @@ func (t Text) Guards(patches []text.Patch) []Guard {
 	return guards
 }
 
+// Pin names its first pin, once it has been read from a text.
+func (s *Suggestion) Pin() text.PinID { return s.head.ID }
+
 // Span reaches over all the guards.
 func (s *Suggestion) Span() Range {
 	span := s.Guards[0].Range

@@ -37,10 +37,19 @@ func oneImport(t Text) Text {
 func (w withoutRivals) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
 		for pin := range w.source.Pins(from, to, kinds) {
-			isNear := func(rival text.PinID) bool { return pin.ID-rival+importSpan < 2*importSpan }
-			if !slices.ContainsFunc(w.rivals, isNear) && !yield(pin) {
+			if !w.lost(pin.ID) && !yield(pin) {
 				return
 			}
 		}
 	}
+}
+
+func (w withoutRivals) lost(id text.PinID) bool {
+	return slices.ContainsFunc(w.rivals, func(rival text.PinID) bool { return id-rival+importSpan < 2*importSpan })
+}
+
+// IsFromRival reports whether a pin was added by an import that lost such a race.
+func (d *Document) IsFromRival(id text.PinID) bool {
+	w, raced := d.defs.text.(withoutRivals)
+	return raced && w.lost(id)
 }

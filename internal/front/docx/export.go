@@ -43,7 +43,26 @@ func Export(w io.Writer, doc Document, clean bool) error {
 	if err != nil {
 		return err
 	}
+	doc.disownRivals()
 	return newExporter(doc, f, origin, clean).write(w)
+}
+
+// disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
+func (doc Document) disownRivals() {
+	for _, s := range doc.Suggestions {
+		if doc.Structure.IsFromRival(s.Pin()) {
+			s.Extra = ""
+		}
+	}
+	for _, c := range doc.Comments {
+		if !doc.Structure.IsFromRival(c.Pin) {
+			continue
+		}
+		c.Extra = ""
+		for i := range c.Replies {
+			c.Replies[i].Extra = ""
+		}
+	}
 }
 
 type exporter struct {

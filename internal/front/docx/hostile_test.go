@@ -219,8 +219,13 @@ func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
 }
 
 func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
+	a, b := bodyFile(readFile(t, "testdata/nasty.xml")), prose.New(1).WordContract(prose.WordOptions{Size: 20_000, Negotiated: true})
+	checkRacedImports(t, a, b)
+	checkRacedImports(t, b, a)
+}
+
+func checkRacedImports(t *testing.T, files ...[]byte) {
 	sites := structuretest.Start("", nil)
-	files := [][]byte{bodyFile(readFile(t, "testdata/nasty.xml")), prose.New(1).WordContract(prose.WordOptions{Size: 20_000, Negotiated: true})}
 	for site, file := range files {
 		imported, err := Import(file, unlimited)
 		if err != nil {
