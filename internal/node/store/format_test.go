@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 var keepSample = flag.Bool("keep-sample", false, "after raising wire.Format, keep disks of the new format in testdata")
@@ -42,6 +46,7 @@ func writeSample(ctx context.Context, t *testing.T) {
 	must(0, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
 	api := clientOf(t, c.Nodes[0])
+	writeMatter(ctx, api, savedMatter)
 	ack := client.Ack{Version: must(api.Create(ctx, "contract"))}
 	for range samplePastes {
 		ack = must(api.Edit(ctx, "contract", client.Edit{Base: ack.Version, Patches: []client.Patch{{Insert: samplePaste}}}))
@@ -50,12 +55,81 @@ func writeSample(ctx context.Context, t *testing.T) {
 		patches := []client.Patch{{Insert: fmt.Sprint(i + 1)}, {At: i, Delete: 1}}
 		ack = must(clientOf(t, n).Edit(ctx, "contract", client.Edit{ID: fmt.Sprint("agent:", i+1), Base: ack.Version, Tokens: 60, Patches: patches}))
 	}
+	writeMatter(ctx, api, loggedMatter)
 	for _, n := range c.Nodes {
 		must(0, os.MkdirAll(filepath.Dir(sampleOf(n)), 0o755))
 		file := must(os.OpenFile(sampleOf(n), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 		must(0, clientOf(t, n).CopyDisk(ctx, file))
 		must(0, file.Close())
 	}
+	must(0, os.WriteFile(sampleAnswers, describeMatters(ctx, api), 0o644))
+}
+
+// Two Word documents share the contract's shard. One is written before the checkpoint, and the other after it.
+var savedMatter, loggedMatter = besideContract("saved-"), besideContract("logged-")
+
+func besideContract(prefix string) string {
+	for i := 0; ; i++ {
+		name := fmt.Sprint(prefix, i)
+		if mesh.ShardOf(name) == mesh.ShardOf("contract") {
+			return name
+		}
+	}
+}
+
+// writeMatter imports a Word file, and gives it a conflict, a suggestion, a comment and a budget.
+func writeMatter(ctx context.Context, api *client.Client, doc string) {
+	base := must(api.ImportWord(ctx, doc, prose.New(1).WordContract(prose.WordOptions{Size: 3000, Negotiated: true}))).Version
+	for _, author := range []string{"ann", "bob"} {
+		patches := []client.Patch{{Delete: 3, Insert: author + "'s"}}
+		must(api.Edit(ctx, doc, client.Edit{ID: author + ":1", Base: base, Patches: patches}))
+	}
+	patches := []client.Patch{{At: 8, Delete: 2, Insert: "clearer"}}
+	must(api.Edit(ctx, doc, client.Edit{ID: "cat:1", Base: base, Patches: patches, Mode: client.Suggest, Reason: "It was vague."}))
+	comment := must(api.Comment(ctx, doc, client.NewComment{ID: "dan:1", Base: base, From: 5, To: 12, Text: "Why?"}))
+	must(api.Comment(ctx, doc, client.NewComment{ID: "dan:2", Base: base, ReplyTo: comment, Text: "Never mind."}))
+	must(0, api.SetBudget(ctx, doc, client.Limits{Limit: new(int64(5000)), AgentLimit: new(int64(700))}))
+}
+
+// sampleAnswers has what the build that wrote the sample said of those documents.
+var sampleAnswers = filepath.Join("testdata", stamp, "answers.json")
+
+func describeMatters(ctx context.Context, api *client.Client) []byte {
+	fresh, answers := client.ReadOptions{Fresh: true}, map[string]any{}
+	for _, doc := range []string{savedMatter, loggedMatter} {
+		answers[doc] = map[string]any{
+			"text":        must(api.Read(ctx, doc, fresh)).Text,
+			"headings":    must(api.Outline(ctx, doc, client.OutlineOptions{ReadOptions: fresh})).Headings,
+			"suggestions": must(client.All(api.Suggestions(ctx, doc, "", fresh))).Items,
+			"comments":    must(client.All(api.Comments(ctx, doc, fresh))).Items,
+			"conflicts":   must(client.All(api.Conflicts(ctx, doc, fresh))).Items,
+			"budget":      must(api.Budget(ctx, doc)).Limits,
+		}
+	}
+	return must(json.MarshalIndent(answers, "", "\t"))
+}
+
+func decoded(data []byte) (value any) {
+	must(0, json.Unmarshal(data, &value))
+	return value
+}
+
+// includes reports whether two JSON values are equal, but for fields that only the first has, since answers may gain some.
+func includes(got, want any) bool {
+	switch want := want.(type) {
+	case map[string]any:
+		fields, _ := got.(map[string]any)
+		for name, value := range want {
+			if !includes(fields[name], value) {
+				return false
+			}
+		}
+		return true
+	case []any:
+		items, _ := got.([]any)
+		return slices.EqualFunc(items, want, includes)
+	}
+	return got == want
 }
 
 // If this fails, a change is incompatible. Undo that, or raise wire.Format and replace the sample with -keep-sample.
@@ -82,6 +156,9 @@ func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
 		}
 		if charges := must(api.Charges(ctx, "")); len(charges) != 3 || charges[0].Tokens != 60 {
 			t.Errorf("the ledger at %s is %v", n, charges)
+		}
+		if got := describeMatters(ctx, api); !includes(decoded(got), decoded(must(os.ReadFile(sampleAnswers)))) {
+			t.Errorf("%s does not give the answers in %s, but\n%s", n, sampleAnswers, got)
 		}
 		_, err := api.Edit(ctx, "contract", client.Edit{ID: "agent:2", Base: doc.Version, Patches: []client.Patch{{Insert: "other"}}})
 		if client.Code(err) != client.IDReused {
