@@ -66,10 +66,12 @@ func (w *World) audit(bothMayBeKept bool) {
 		for _, day := range w.dates() {
 			for _, row := range w.auditDay(s.process, day) {
 				// auditSpend has checked the model calls. One also pays for a cheaper rival that was kept under the same ID.
-				if rival := owed[charge{row.Doc, row.ID}]; row.Debt != "" && (rival == 0 || rival > row.Tokens) {
+				// A dearer rival has the ID's only row, and the call's row then has no ID.
+				if row.Debt != "" {
+					row.Tokens = min(row.Tokens, owed[charge{row.Doc, row.ID}])
+				}
+				if row.Debt != "" && row.Tokens == 0 {
 					continue
-				} else if row.Debt != "" {
-					row.Tokens = rival
 				}
 				if charged[charge{row.Doc, row.ID}] != 0 {
 					w.failf("%s charged %s twice", siteName(s.id), row.ID)

@@ -182,6 +182,7 @@ var mutants = []mutant{
 	// Model calls and budgets.
 	one("expired-debt-is-forgiven", "core/pool/debts.go", "append(t.ops, d.about(opPay))", "append(t.ops, Op{kind: opReport, Day: d.day, hold: d.id, frees: d.tokens})"),
 	one("debts-lapse-at-midnight", "core/pool/book.go", "\t\tb.holds.lapse()\n", "\t\tb.holds.lapse()\nb.debts = newDebts()\n"),
+	one("debt-needs-no-quota", "core/pool/debts.go", "p.needs[today] = req.Tokens\n", ""),
 	one("any-site-pays-a-debt", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""),
 	one("no-op-forgives-its-debt", "core/pool/op.go", "if op.PaysDebt() {\n\t\treturn op", "if false {\n\t\treturn op"),
 	one("overrun-is-not-recorded", "core/pool/debts.go", "if op.overrun > 0 {", "if false {"),
@@ -209,6 +210,7 @@ var mutants = []mutant{
 	one("bug-committed-without-causes", "core/shardlog/votes.go", "committed.Meet(l.heldWithCauses())", "committed.Meet(l.Held())"),
 	one("bug-start-without-causes", "core/view/change.go", "start = m.config.Logs.WithCauses(start)", ""),
 	one("bug-fenced-by-a-failed-view-change", "core/view/proposal.go", "round = max(round, theirs+1)", ""),
+	one("bug-proposal-on-an-old-answer", "core/view/propose.go", " && other.askedAt.Instant() < m.proposer.enteredAt.Instant()", " && false"),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 
 	one("conflict-tells-one-side", "core/text/claim_apply.go", "if !rival.is(born) {", "if false {"),

@@ -55,20 +55,32 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			binary := m.build(t)
+			overlay := m.overlay(t)
+			binary := build(t, overlay)
 			broken, differs := failingScenarios(t, binary)
 			seed := firstFailingSeed(binary, len(broken) > 0)
 			fmt.Printf("| %s | %s | %s | %s |\n", m.name, strings.Join(broken, " "), strings.Join(differs, " "), seed)
 			if killed := len(broken) > 0 || seed != ""; killed && m.redundant != "" {
 				t.Errorf("it is not redundant after all")
 			} else if !killed && len(differs) == 0 && m.redundant == "" {
-				t.Errorf("it survives")
+				m.expectOwnTestsToFail(t, overlay)
 			}
 		})
 	}
 }
 
-func (m *mutant) build(t *testing.T) (binary string) {
+// expectOwnTestsToFail is for a bug so rare that its seed stops reaching it whenever the timing changes.
+func (m *mutant) expectOwnTestsToFail(t *testing.T, overlay string) {
+	out, _ := exec.Command("go", "test", "-failfast", "-vet=off", "-overlay", overlay, "../../"+filepath.Dir(m.changes[0].file)).CombinedOutput()
+	if failure := regexp.MustCompile(`--- FAIL: \S+`).Find(out); failure != nil {
+		t.Logf("only its own package notices: %s", failure)
+	} else {
+		t.Errorf("it survives")
+	}
+}
+
+// overlay writes the changed files, and returns the path of their list.
+func (m *mutant) overlay(t *testing.T) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	write := func(name string, data []byte) string {
 		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
@@ -79,8 +91,11 @@ func (m *mutant) build(t *testing.T) (binary string) {
 	for path, source := range m.sources(t) {
 		replace[path] = write(fmt.Sprint(len(replace), ".go"), []byte(source))
 	}
-	overlay := write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
-	binary = filepath.Join(dir, "sim.test")
+	return write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
+}
+
+func build(t *testing.T, overlay string) (binary string) {
+	binary = filepath.Join(filepath.Dir(overlay), "sim.test")
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

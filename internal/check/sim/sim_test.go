@@ -163,7 +163,7 @@ func TestSeedsWithSlowTexts(t *testing.T) {
 }
 
 // TestSeedsThatOnceFailed runs rare seeds, each of which found a bug. A mutant puts that bug back,
-// so make mutants tells when the code has changed so much that a seed no longer reaches it.
+// so make mutants tells when the code has changed so much that a seed no longer reaches it. Give each a test of its own too, if you can.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{

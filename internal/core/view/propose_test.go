@@ -82,3 +82,26 @@ func TestTheBackoffAfterARefusalIsRandomAndGrows(t *testing.T) {
 		longest = most
 	}
 }
+
+// Only B heard of a view change that registered an earlier incarnation of C, under a ballot from a clock two days ahead.
+func TestANewIncarnationOutbidsARegistrationThatOnlyTheOutsiderHas(t *testing.T) {
+	k := founded(t)
+	k.sites[b].paused = true
+	k.run(2 * time.Second)
+	k.sites[a].Retire()
+	k.run(time.Second)
+
+	restarted := k.restart(c)
+	restarted.deaf, k.sites[a].deaf = true, true
+	k.run(100 * time.Millisecond)
+	m := k.sites[a].Machine
+	unfinished := Ballot{Round: m.Promised().Round + uint64((48 * time.Hour).Milliseconds())}
+	m.others[b].state.Registrations[c].Since = unfinished
+	p, err := m.plan(mesh.SiteSetOf(a, c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if since := p.Registrations[c].Since; !unfinished.Less(since) {
+		t.Errorf("C is registered under %v, and will take itself for replaced when it hears of %v", since, unfinished)
+	}
+}

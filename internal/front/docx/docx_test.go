@@ -215,11 +215,27 @@ func stormy(t *testing.T, file []byte, seed uint64) []byte {
 		words := func(s string) string {
 			return strings.TrimSpace(regexp.MustCompile(`\n+`).ReplaceAllString(s, between))
 		}
-		if was, now := words(o.Text(0)), words(open(t, file).Text(0)); was != now {
-			t.Fatal(difference(was, now))
+		was, now := o.Text(0), open(t, file).Text(0)
+		if words(was) != words(now) {
+			t.Fatal(difference(words(was), words(now)))
+		}
+		if !onlyAddsBreaks(was, now) {
+			t.Fatal("a paragraph's end is lost:", difference(was, now))
 		}
 	}
 	return file
+}
+
+// onlyAddsBreaks reports whether now is was, with or without more newlines.
+func onlyAddsBreaks(was, now string) bool {
+	for _, b := range []byte(now) {
+		if was != "" && was[0] == b {
+			was = was[1:]
+		} else if b != '\n' {
+			return false
+		}
+	}
+	return was == ""
 }
 
 func nasty(t *testing.T) opened { return open(t, bodyFile(readFile(t, "testdata/nasty.xml"))) }
