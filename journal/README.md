@@ -126,3 +126,4 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
 - [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
 - [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes.
+- [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
