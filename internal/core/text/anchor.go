@@ -32,6 +32,43 @@ type anchors struct {
 	claims   claimList
 	brackets []bracket // in no particular order
 	pins     pinList
+	totals
+}
+
+// totals spare those who visit every leaf from reading its claims and brackets.
+type totals struct {
+	opened     int32 // how many more open than close, whichever versions count them
+	rivalBytes int32 // what the brackets point to
+}
+
+func (a *anchors) recount() {
+	a.totals = totals{}
+	for c := range a.claims.all {
+		a.opened += int32(c.depth())
+	}
+	for i := range a.brackets {
+		a.count(&a.brackets[i])
+	}
+}
+
+func (t *totals) count(b *bracket) {
+	const bytesPerCondition = 48
+	t.opened += b.depth
+	t.rivalBytes += int32(len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil))
+}
+
+func (a *anchors) addClaim(c claim, author uint32, pileFrom int) {
+	a.claims.add(c, author, pileFrom)
+	a.opened += int32(c.depth())
+}
+
+func (a *anchors) addBracket(b bracket) {
+	a.brackets = append(a.brackets, b)
+	a.count(&b)
+}
+
+func (a *anchors) weight() int {
+	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes)
 }
 
 func (a *anchors) isEmpty() bool { return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() }
@@ -93,6 +130,7 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 		}
 		l.takePoints(a, from, to, -start)
 		l.claims = a.claims.share(from, to)
+		l.recount()
 		from, start = to, to
 	}
 }
@@ -102,6 +140,7 @@ func joinedAnchors(l, r *leaf) anchors {
 	joined, start := l.anchors.clone(), slotOf(l.stored, 0)
 	joined.takePoints(&r.anchors, startSlot, endSlot, start)
 	joined.claims.join(&r.claims, start)
+	joined.recount()
 	return joined
 }
 

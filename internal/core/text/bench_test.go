@@ -110,6 +110,9 @@ func measure(b *testing.B, l load, edits []*Edit) {
 				full, allocated, applies, tidies = time.Now(), memStats().TotalAlloc, applies[:0], tidies[:0]
 			}
 			applies.time(func() { d.Len(e.Base); d.Apply(e) })
+			if i%editsPerImage == 0 {
+				go compressPages(d.patches.log.full)
+			}
 			if t.follow(d, l.window) {
 				for more := true; more; {
 					tidies.time(func() { more = d.Tidy() })
@@ -132,6 +135,18 @@ func measure(b *testing.B, l load, edits []*Edit) {
 	b.ReportMetric(float64(len(encoded))/1e6, "encoded-MB")
 	b.ReportMetric(float64(d.Len(d.Version()))/1e6, "text-MB")
 	runtime.KeepAlive(edits)
+}
+
+// editsPerImage is about what a node has at Peak.
+const editsPerImage = 16_000
+
+// compressPages is the part of writing an image that changes the document's memory.
+func compressPages(pages []patchPage) {
+	out := columnWriters.Get().(*columnWriter)
+	defer columnWriters.Put(out)
+	for _, p := range pages {
+		p.compressed(out)
+	}
 }
 
 type pauses []time.Duration

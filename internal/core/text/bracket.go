@@ -3,6 +3,7 @@ package text
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -42,22 +43,49 @@ func compareBrackets(a, b bracket) int {
 // folder is the state that one sweep needs for turning claims into brackets.
 type folder struct {
 	end     patchID // no patch from here on has settled
-	depth   int32   // the sum of the lasting brackets in the leaves that have been swept
+	unread  patchID // the first whose page of the log has not been opened
 	details *patchLogReader
+
+	// Of the leaves that have been swept:
+	isCounted bool
+	depth     int32   // the sum of their lasting brackets
+	oldest    patchID // no claim in them is older
+	carried   members // of the conflict that goes on beyond them. It is empty between steps.
+
 	set     rivalSet
-	lasting []bracket
+	lasting []end
 	room    wire.Writer
 }
 
 func (d *Doc) newFolder() *folder {
-	f := &folder{end: d.patches.log.endOf(d.sweep.target), details: d.patches.newReader()}
-	for a := (address{}); a.before(d.sweep.next); a = d.following(a) {
-		f.pass(d.leafAt(a), d.sweep.target)
+	log := &d.patches.log
+	return &folder{end: log.endOf(d.sweep.target), unread: log.page(0).first, details: d.patches.newReader(0)}
+}
+
+// These take about as long as so many segments.
+const workPerBracket, workPerRival, workPerPage = 8, 8, 4000
+
+// prepareFolding opens the pages that the sweep needs, until its budget is spent, and returns the work done.
+// Left to the leaves, the first busy one would open them all in one step.
+func (p *purge) prepareFolding(budget int) (work int) {
+	f, log := p.folder, &p.patches.log
+	for work < budget && f.unread.before(f.end) {
+		page := log.page(log.pageOf(f.unread))
+		f.details.open(page, f.unread)
+		f.unread = page.first.plus(int(page.count))
+		work += workPerPage * bit(page.body != nil)
 	}
-	return f
+	if !f.isCounted {
+		f.isCounted, f.depth, f.oldest = true, 0, p.patches.end()
+		for a := (address{}); a.before(p.sweep.next); a = p.following(a) {
+			f.pass(p.leafAt(a), p.sweep.target)
+		}
+	}
+	return work
 }
 
 func (f *folder) pass(l *leaf, target mesh.Vector) {
+	f.oldest = l.claims.oldest(f.oldest)
 	for _, b := range l.brackets {
 		if b.when.lastsFrom(target) {
 			f.depth += b.depth
@@ -65,26 +93,31 @@ func (f *folder) pass(l *leaf, target mesh.Vector) {
 	}
 }
 
-// needsFolding is true of rivals that have been carried here, and of a condition that no longer matters.
-func (b bracket) needsFolding(target mesh.Vector) bool {
+// needsFolding is true of rivals that have been carried here, of a bracket that those being carried may go to,
+// and of a condition that no longer matters.
+func (f *folder) needsFolding(b bracket, target mesh.Vector) bool {
 	if b.when == nil {
-		return b.depth == 0
+		return b.depth == 0 || !f.carried.isEmpty()
 	}
 	return b.when.lastsFrom(target) || b.when.settled.anyIn(target)
 }
 
-// These take about as long as so many segments.
-const workPerBracket, workPerPage = 16, 2000
-
 // settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
 func (p *purge) settleClaims(a address) (work int) {
 	l, f, target := p.leafAt(a), p.folder, p.sweep.target
-	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.needsFolding(target) }) {
+	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
 		f.pass(l, target)
 		return 0
 	}
-	own, pages := p.ownAnchors(a), len(f.details.pages)
-	own.brackets = slices.DeleteFunc(own.brackets, func(b bracket) bool { return b.when != nil && b.when.settled.anyIn(target) })
+	own := p.ownAnchors(a)
+	f.lasting = f.lasting[:0]
+	own.brackets = slices.DeleteFunc(own.brackets, func(b bracket) bool {
+		if b.when.lastsFrom(target) {
+			f.lasting = append(f.lasting, end{bracket: b})
+			return true
+		}
+		return b.when.settled.anyIn(target)
+	})
 	last, notes := f.end, patchNotes{}
 	own.claims.remove(f.end, func(c claim) bool {
 		work += 2
@@ -95,26 +128,23 @@ func (p *purge) settleClaims(a address) (work int) {
 		if slices.ContainsFunc(notes.copies[:], func(d dot) bool { return d != never && !p.target.has(d) }) {
 			return false
 		}
-		if !notes.settled.anyIn(target) {
-			own.brackets = p.appendBrackets(own.brackets, c, notes.settled)
+		if c.is(opens|closes) && !notes.settled.anyIn(target) {
+			p.keepEnds(own, c, notes.settled)
 		}
 		return true
 	})
-	work += workPerBracket*len(own.brackets) + workPerPage*(len(f.details.pages)-pages)
-	var carried string
-	own.brackets, carried = f.fold(own.brackets, target)
-	if next := p.following(a); carried != "" && next.block < len(p.blocks) {
-		own = p.ownAnchors(next)
-		own.brackets = append(own.brackets, bracket{slot: slotOf(0, purgedBefore), rivals: carried})
-	}
+	work += workPerBracket*len(f.lasting) + p.fold(own)
+	own.brackets = shrinkToFit(own.brackets)
+	own.recount()
+	f.oldest = own.claims.oldest(f.oldest)
 	return work
 }
 
-// appendBrackets adds the ends of a settled claim, if its patch has rivals. It can get no more now.
-func (p *purge) appendBrackets(brackets []bracket, c claim, settled firsts) []bracket {
-	rivals := p.patches.record(c.patch()).rivals
-	if rivals == noDots || !c.is(opens|closes) {
-		return brackets
+// keepEnds keeps the ends of a settled claim, if its patch has rivals. It can get no more now.
+func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
+	f, rivals := p.folder, p.patches.record(c.patch()).rivals
+	if rivals == noDots {
+		return
 	}
 	var when *condition
 	if !p.target.hasAny(rivals) || settled != (firsts{}) {
@@ -125,89 +155,68 @@ func (p *purge) appendBrackets(brackets []bracket, c claim, settled firsts) []br
 			}
 		}
 	}
+	keep := func(s slot, depth int32) {
+		e := end{bracket{slot: s, depth: depth, when: when}, -1, c.patch()}
+		if when == nil {
+			f.lasting = append(f.lasting, e)
+			return
+		}
+		var alone members
+		alone.add(e)
+		e.rivals, _ = p.pack(&alone)
+		own.brackets = append(own.brackets, e.bracket)
+	}
 	if c.is(opens) {
-		f := p.folder
-		f.set.reset()
-		f.set.add(p.patches.rivalAt(&p.target, c.patch(), f.details))
-		brackets = append(brackets, bracket{c.from, 1, when, f.set.pack(&f.room)})
+		keep(c.from, 1)
 	}
 	if c.is(closes) {
-		brackets = append(brackets, bracket{c.to, -1, when, ""})
+		keep(c.to, -1)
 	}
-	return brackets
 }
 
-// fold leaves at most two lasting brackets for each conflict in a leaf. A conflict's rivals go to the one that ends it.
-// Those of a conflict that goes on are returned, for the next leaf.
-func (f *folder) fold(brackets []bracket, target mesh.Vector) (folded []bracket, carried string) {
-	lasting := f.lasting[:0]
-	folded = brackets[:0]
-	for _, b := range brackets {
-		if b.when.lastsFrom(target) {
-			lasting = append(lasting, b)
-		} else {
-			folded = append(folded, b)
-		}
-	}
-	slices.SortFunc(lasting, compareBrackets)
-	first, before := 0, f.depth // the first bracket of the conflict in hand, and the depth before it
-	for i, b := range lasting {
-		f.depth += b.depth
-		if f.depth > 0 && i < len(lasting)-1 {
+// fold gives a leaf at most two lasting brackets for each conflict. A conflict's rivals go to the one that ends it.
+// Those of a conflict that goes on are carried to the next leaf.
+func (p *purge) fold(own *anchors) (work int) {
+	f := p.folder
+	slices.SortFunc(f.lasting, func(a, b end) int { return compareBrackets(a.bracket, b.bracket) })
+	first, before := 0, f.depth // the first end of the conflict in hand, and the depth before it
+	for i, e := range f.lasting {
+		f.depth += e.depth
+		f.carried.add(e)
+		if f.depth > 0 && i < len(f.lasting)-1 {
 			continue
 		}
-		start, rivals := lasting[first].slot, f.joinRivals(lasting[first:i+1])
-		switch {
-		case f.depth > 0 && f.depth == before:
-			carried = rivals
-		case f.depth > 0:
-			folded, carried = append(folded, bracket{start, f.depth - before, nil, ""}), rivals
-		case before > 0:
-			folded = append(folded, bracket{b.slot, -before, nil, rivals})
-		default:
-			folded = append(folded, bracket{start, 1, nil, ""}, bracket{b.slot, -1, nil, rivals})
+		start := f.lasting[first].slot
+		if f.depth > 0 {
+			if f.depth != before {
+				own.brackets = append(own.brackets, bracket{start, f.depth - before, nil, ""})
+			}
+			break
 		}
+		if before <= 0 {
+			own.brackets, before = append(own.brackets, bracket{start, 1, nil, ""}), 1
+		}
+		rivals, packing := p.pack(&f.carried)
+		own.brackets, work = append(own.brackets, bracket{e.slot, -before, nil, rivals}), work+packing
 		first, before = i+1, 0
 	}
-	f.lasting = lasting
-	clear(brackets[min(len(folded), len(brackets)):])
-	return shrinkToFit(folded), carried
+	return work
 }
 
-func (f *folder) joinRivals(brackets []bracket) (packed string) {
-	count := 0
-	for _, b := range brackets {
-		if b.rivals != "" {
-			packed, count = b.rivals, count+1
-		}
+// pack empties m into one packed set, and returns that and the work done.
+func (p *purge) pack(m *members) (packed string, work int) {
+	defer m.reset()
+	if len(m.patches) == 0 && len(m.packed) <= 1 {
+		return strings.Join(m.packed, ""), 0
 	}
-	if count <= 1 {
-		return packed
-	}
-	f.set.reset()
-	for _, b := range brackets {
-		f.set.addPacked(b.rivals)
-	}
-	f.set.trim()
-	return f.set.pack(&f.room)
+	f := p.folder
+	f.set.gather(m, &p.target, f.details)
+	return f.set.pack(&f.room), workPerRival * (len(m.patches) + len(f.set.latest) + len(f.set.names))
 }
 
-// forgetPatches drops the records of the patches that have no claims left.
-func (d *Doc) forgetPatches() {
-	oldest := d.patches.end()
-	for _, b := range d.blocks {
-		for _, l := range b.leaves {
-			oldest = l.claims.oldest(oldest)
-		}
+// putDown leaves the rivals that are being carried in the next leaf, where readers and images will find them.
+func (p *purge) putDown() {
+	if rivals, _ := p.pack(&p.folder.carried); rivals != "" {
+		p.ownAnchors(p.sweep.next).addBracket(bracket{slot: slotOf(0, purgedBefore), rivals: rivals})
 	}
-	d.patches.forgetBefore(oldest, &d.generations)
-}
-
-func weighBrackets(brackets []bracket) int {
-	const bytesPerCondition = 48
-	n := capacity(brackets)
-	for _, b := range brackets {
-		n += len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil)
-	}
-	return n
 }

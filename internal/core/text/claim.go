@@ -121,6 +121,14 @@ func (l *claimList) all(yield func(claim) bool) {
 	}
 }
 
+// has reports whether a patch has a claim here.
+func (l *claimList) has(id patchID) bool {
+	_, found := slices.BinarySearchFunc(l.spread, id, func(c claim, id patchID) int { return c.patch().compare(id) })
+	return found || slices.ContainsFunc(l.piles, func(p pile) bool {
+		return slices.ContainsFunc(p.claimants, func(c claimant) bool { return c.patch() == id })
+	})
+}
+
 // oldest returns the oldest patch with a claim here, if it is older than another.
 func (l *claimList) oldest(than patchID) patchID {
 	if len(l.spread) > 0 && l.spread[0].patch().before(than) {
@@ -147,6 +155,9 @@ func (l *claimList) remove(end patchID, goes func(claim) bool) {
 	}
 	for i := range l.piles {
 		p := &l.piles[i]
+		if !p.claimants[0].patch().before(end) {
+			continue
+		}
 		var kept []claimant
 		streakStart := len(p.claimants) - int(p.streak)
 		for k, c := range p.claimants {

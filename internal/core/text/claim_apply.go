@@ -1,7 +1,6 @@
 package text
 
 import (
-	"hash/crc32"
 	"slices"
 	"unicode/utf8"
 )
@@ -45,12 +44,11 @@ func (m *merge) claimPatches() {
 }
 
 func (m *merge) recordPatch(index int) patchID {
-	id, idLow := m.patches.end(), uint32(PinIDOf(m.edit.Key, index))
-	author := crc32.Checksum(readOnly(m.edit.Author.Name), castagnoli)
+	id, name := m.patches.end(), nameOfPatch(m.edit.Key, index, m.edit.Author.Name)
 	if m.edit.Settles != nil {
-		author = settlingAuthor(uint32(PinIDOf(m.edit.Key, 0))) // A late rival must meet it, even one by the same author.
+		name.author = settlingAuthor(uint32(PinIDOf(m.edit.Key, 0))) // A late rival must meet it, even one by the same author.
 	}
-	m.patches.records.push(patchRecord{m.dot, author, idLow, noDots}, &m.generations)
+	m.patches.records.push(patchRecord{m.dot, name, noDots}, &m.generations)
 	return id
 }
 
@@ -77,7 +75,7 @@ func (m *merge) claim(x *meeting, id patchID, p Patch) {
 	author := m.patches.record(id).author
 	for i, r := range x.runs {
 		own := ends & (opens*claimant(bit(i == 0)) | closes*claimant(bit(i == len(x.runs)-1)))
-		m.ownAnchors(r.leaf).claims.add(claim{r.from, r.to, flags | own}, author, m.limits.pileFrom)
+		m.ownAnchors(r.leaf).addClaim(claim{r.from, r.to, flags | own}, author, m.limits.pileFrom)
 	}
 	m.weight.estimated += len(x.runs)*bytesPerClaim + len(x.deleted)/2
 }
@@ -192,7 +190,7 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 func (s *claimSearch) judge(c claimant) {
 	m, x, own, id := s.merge, s.found, s.own, c.patch()
 	other := m.patches.record(id)
-	isCopy := other.author == own.author && other.idLow == own.idLow
+	isCopy := other.patchName == own.patchName
 	switch {
 	case m.base.has(other.dot):
 	case isCopy:
@@ -210,7 +208,7 @@ func (s *claimSearch) judge(c claimant) {
 // tellRivals records on both sides that the patch has rivals, so that the result does not depend on the order of arrival.
 func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 	m.patches.log.append(m.edit, m.seen.vector, index, p, x.deleted)
-	m.patches.log.compressIfFull(m.limits.patchPageBytes)
+	m.patches.log.turnIfFull(m.limits.patchPageBytes)
 	if x.isKnown {
 		return
 	}
@@ -218,10 +216,16 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 		x.rivals = m.withoutSuccessors(x.rivals, x.copies)
 		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), &m.generations)
 	}
+	isBorn := x.isBorn && len(x.copies) == 0
+	if isBorn {
+		m.patches.noteRival(id, m.dot, nil, &m.generations) // One dot does for all its rivals, and takes no room in an image.
+	}
 	for _, rival := range x.rivals {
-		m.patches.noteRival(id, rival.dot, &m.generations)
+		if !isBorn {
+			m.patches.noteRival(id, rival.dot, nil, &m.generations)
+		}
 		if !rival.is(born) {
-			m.patches.noteRival(rival.patch(), m.dot, &m.generations)
+			m.patches.noteRival(rival.patch(), m.dot, &m.seen, &m.generations)
 		}
 	}
 	m.change.Overlap = m.change.Overlap || len(x.rivals) > 0 && len(x.copies) == 0
@@ -229,14 +233,14 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 
 // withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
 func (m *merge) withoutSuccessors(rivals []metRival, copies []patchID) []metRival {
-	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader()
-	details.most = 16
+	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader(1<<20)
 	slices.SortFunc(rivals, func(a, b metRival) int { return a.patch().compare(b.patch()) })
 	return slices.DeleteFunc(rivals, func(r metRival) bool {
 		if r.patch().before(earlier.first) {
 			return false
 		}
-		base := versionSetOf(details.get(r.patch()).base)
+		other := details.get(r.patch())
+		base := versionSetOf(other.wording().base)
 		return base.hasAny(earlier.copies)
 	})
 }

@@ -82,19 +82,61 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 // FindConflict returns the conflict of a version that answers to an ID. It searches the whole document.
 func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 	r := f.newConflictReader(at)
-	for s := range r.extents(0, math.MaxInt) {
-		if r.mayAnswerTo(s, id) && slices.Contains(r.gather(s).ids(), id) {
-			return r.describe(s), true
+	patches, seen := r.patchesAnsweringTo(id), -1
+	for l, start := range r.around(&r.at, 0, math.MaxInt) {
+		if !l.mayAnswerTo(id, patches) {
+			continue
+		}
+		for e, offset := range r.placedEnds(l, &r.at, start) {
+			if offset <= seen || !id.isSpelledIn(e.rivals) && (e.index >= 0 || !slices.Contains(patches, e.patch)) {
+				continue
+			}
+			s := r.extentAt(offset)
+			if slices.Contains(r.gather(s).ids(), id) {
+				return r.describe(s), true
+			}
+			seen = s.to
 		}
 	}
 	return Conflict{}, false
 }
 
+// patchesAnsweringTo lists the patches in the window that have an ID, or that settled the conflict that had it.
+func (r *conflictReader) patchesAnsweringTo(id ConflictID) (patches []patchID) {
+	for p := r.patches.first(); p != r.patches.end(); p = p.plus(1) {
+		name := r.patches.record(p).patchName
+		isLogged := !p.before(r.patches.log.page(0).first)
+		if name.id() == id || name.isSettling() && isLogged && r.details.get(p).reopens == id {
+			patches = append(patches, p)
+		}
+	}
+	return patches
+}
+
+func (a *anchors) mayAnswerTo(id ConflictID, patches []patchID) bool {
+	return slices.ContainsFunc(patches, a.claims.has) || slices.ContainsFunc(a.brackets, func(b bracket) bool { return id.isSpelledIn(b.rivals) })
+}
+
+// extentAt returns the whole of the conflict that has an end at an offset. It looks ever further back for its beginning.
+func (r *conflictReader) extentAt(offset int) *extent {
+	for back := 0; ; back = 8*back + r.limits.segmentBytes {
+		found := &extent{to: offset}
+		for s := range r.extents(offset-back, math.MaxInt) {
+			if s.to >= offset {
+				found = s
+				break
+			}
+		}
+		if found.from >= offset-back {
+			return found
+		}
+	}
+}
+
 // extent is a conflict without its details.
 type extent struct {
 	from, to int // from is -1 if it begins before the part that was read
-	patches  []patchID
-	packed   []string
+	members
 }
 
 type conflictReader struct {
@@ -104,11 +146,13 @@ type conflictReader struct {
 	set     rivalSet
 }
 
+// ConflictReaderWeight is about the most that one call of Conflicts or FindConflict keeps unpacked.
+// It is enough for a whole window of 260,000 edits.
+const ConflictReaderWeight = 24 << 20
+
 func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	f = f.holding(at)
-	details := f.patches.newReader()
-	details.most = 512 // about 60 MB, and a whole window of 250,000 edits
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: details}
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(ConflictReaderWeight)}
 }
 
 // end is a bracket, or an end of a claim.
@@ -172,9 +216,11 @@ func (r *conflictReader) extents(from, to int) iter.Seq[*extent] {
 					begun = false
 				}
 				if !begun {
-					*s, begun = extent{from: at, patches: s.patches[:0], packed: s.packed[:0]}, true
+					s.from, begun = at, true
+					s.reset()
 				}
-				s.add(e, at)
+				s.to = at
+				s.add(e)
 				depth += int(e.depth)
 			}
 		}
@@ -187,13 +233,23 @@ func (r *conflictReader) extents(from, to int) iter.Seq[*extent] {
 	}
 }
 
-func (s *extent) add(e end, at int) {
-	s.to = at
-	if e.index < 0 && e.depth > 0 {
-		s.patches = append(s.patches, e.patch)
-	} else if e.rivals != "" {
-		s.packed = append(s.packed, e.rivals)
+// sinceLastGap returns the leaves before one, back to where no claim or bracket reaches from one leaf to the next.
+func (r *conflictReader) sinceLastGap(first *leaf) []*leaf {
+	leaves, swept := slices.Collect(r.leaves()), r.sweptLeaves()
+	index := slices.Index(leaves, first)
+	// A sweep drops the two ends of a claim at different times, so count from the side that it is not on.
+	var reaching int32
+	for i, l := range leaves {
+		reaching += l.opened * int32(bit(index < swept && i < index)-bit(index >= swept && i >= index))
 	}
+	start := index
+	for ; reaching != 0 && start > 0; start-- {
+		if start == swept {
+			return leaves[:index]
+		}
+		reaching -= leaves[start-1].opened
+	}
+	return leaves[start:index]
 }
 
 // depthBefore counts the claims that are open at the start of a leaf.
@@ -207,10 +263,7 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 			depth += own
 		}
 	}
-	for l := range r.leaves() {
-		if l == first {
-			break
-		}
+	for _, l := range r.sinceLastGap(first) {
 		l.prefetchAnchors()
 		for _, b := range l.brackets {
 			depth += int(b.depth) * bit(b.when.holdsAt(r.at.vector))
@@ -232,25 +285,9 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 	return depth
 }
 
-// mayAnswerTo spares FindConflict from reading the details of most patches.
-func (r *conflictReader) mayAnswerTo(s *extent, id ConflictID) bool {
-	return slices.ContainsFunc(s.packed, id.isSpelledIn) || slices.ContainsFunc(s.patches, func(p patchID) bool {
-		rec := r.patches.record(p)
-		return rec.idLow == uint32(id) || rec.isSettling()
-	})
-}
-
 // gather's result holds until its next call.
 func (r *conflictReader) gather(s *extent) *rivalSet {
-	r.set.reset()
-	for _, packed := range s.packed {
-		r.set.addPacked(packed)
-	}
-	slices.SortFunc(s.patches, patchID.compare) // so that each page is read once
-	for _, id := range s.patches {
-		r.set.add(r.patches.rivalAt(&r.at, id, r.details))
-	}
-	r.set.trim()
+	r.set.gather(&s.members, &r.at, r.details)
 	return &r.set
 }
 
@@ -328,7 +365,9 @@ func (d *Doc) SettledSince(base mesh.Vector, from, to int) bool {
 // settleConflict closes the patches that the edit's base lists in its conflict.
 func (m *merge) settleConflict() {
 	site := m.edit.Site
-	m.sweep.purge = nil // Its folder's depth counts brackets that no longer last.
+	if m.sweep.purge != nil {
+		m.sweep.purge.folder.isCounted = false // Its depth counts brackets that no longer last.
+	}
 	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {

@@ -11,13 +11,19 @@ import (
 
 // The columns of a part of patch records.
 const (
-	colPatchSites   = 0
-	colPatchSteps   = colPatchSites + 1  // from the site's patch before
-	colPatchIDs     = colPatchSteps + 1  // idLow
-	colPatchRivals  = colPatchIDs + 1    // a bit for each site that has one
-	colRivalAges    = colPatchRivals + 1 // spread: from that site's patch before
-	colPatchAuthors = colRivalAges + 3   // text, so that repeats are found
+	colPatchFlags   = 0
+	colPatchSteps   = colPatchFlags + 1 // from the site's patch before
+	colPatchIDs     = colPatchSteps + 1
+	colRivalAges    = colPatchIDs + 1  // spread: from that site's patch before
+	colPatchAuthors = colRivalAges + 3 // text, so that repeats are found
 	patchColumns    = colPatchAuthors + 1
+)
+
+// The bits of colPatchFlags, after two for the site.
+const (
+	flagPlainName = 4 << iota // its name is that which its edit's record gives
+	flagOwnRival              // its own dot stands for a rival
+	flagRivalAt               // and the next two: it has a rival at that site
 )
 
 // The columns of a part of claims and brackets, which is for the same leaves as a part of those.
@@ -26,11 +32,15 @@ const (
 	colClaimFlags   = colClaimCounts + 1
 	colClaimPatches = colClaimFlags + 1   // spread: from the claim before
 	colClaimSlots   = colClaimPatches + 2 // spread
-	colClaimLengths = colClaimSlots + 2
+	colClaimGaps    = colClaimSlots + 2   // in the place of those two, after another claim of the same patch
+	colClaimLengths = colClaimGaps + 1
 	colBrackets     = colClaimLengths + 1
 	colRivals       = colBrackets + 1 // text
 	claimColumns    = colRivals + 1
 )
+
+// flagFollows is in colClaimFlags if a claim's place is in colClaimGaps.
+const flagFollows = 1 << claimFlags
 
 // pagesInPart keeps a part of the patch log to about half a megabyte.
 const pagesInPart = 24
@@ -43,7 +53,7 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 		parts = append(parts, func(w *columnWriter) []byte { return encodePatchPages(w, pages) })
 	}
 	for n := 0; n < t.records.count; n += recordsInPart {
-		parts = append(parts, func(w *columnWriter) []byte { return t.encodeRecords(w, n, min(n+recordsInPart, t.records.count)) })
+		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
 	}
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return encodeClaims(w, leaves, t.first()) })
@@ -73,14 +83,21 @@ func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
 	return out.pack(0, 1)
 }
 
-// encodePatchPages does not compress them again.
+// encodePatchPages leaves the log's last page as rows.
 func encodePatchPages(out *columnWriter, pages []patchPage) []byte {
+	bodies := make([][]byte, len(pages))
+	for i, p := range pages {
+		bodies[i] = p.rows
+		if p.body != nil {
+			bodies[i] = p.compressed(out)
+		}
+	}
 	w := &out.columns[0]
-	for _, p := range pages {
+	for i, p := range pages {
 		w.Uint(uint64(p.first))
 		w.Count(int(p.count))
 		w.Vector(p.upTo)
-		w.Bytes(p.data)
+		w.Bytes(bodies[i])
 	}
 	out.part = out.part[:0]
 	out.part.Bytes(*w)
@@ -88,38 +105,69 @@ func encodePatchPages(out *columnWriter, pages []patchPage) []byte {
 	return out.part
 }
 
-func (t *patchTable) encodeRecords(out *columnWriter, from, to int) []byte {
-	c := &out.columns
+// plainName is the name of an edit's first patch, if an image has its key and author already.
+func (r *metadata) plainName(d dot, watermark, version *versionSet) (name patchName, ok bool) {
+	if watermark.has(d) || !version.has(d) || r.authorOf(d) == 0 {
+		return patchName{}, false
+	}
+	return nameOfPatch(r.record(d).key(), 0, r.names.get(uint32(r.authorOf(d))).Name), true
+}
+
+func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {
+	c, t := &out.columns, &f.patches
+	watermark, version := versionSetOf(f.watermark), versionSetOf(f.version)
 	var last frontier
 	for n := from; n < to; n++ {
 		rec := t.record(t.first().plus(n))
-		c[colPatchSites].Byte(byte(rec.dot.site()))
+		flags := byte(rec.dot.site())
 		c[colPatchSteps].Uint(uint64(rec.dot>>2-last[rec.dot.site()]>>2) & dotMask)
 		last[rec.dot.site()] = rec.dot
-		c[colPatchIDs].Fixed32(rec.idLow)
-		c[colPatchAuthors].Fixed32(rec.author)
-		var sites byte
+		if name, ok := f.plainName(rec.dot, &watermark, &version); ok && name == rec.patchName {
+			flags |= flagPlainName
+		} else {
+			c[colPatchIDs].Fixed64(uint64(rec.id()))
+			c[colPatchAuthors].Fixed32(rec.author)
+		}
 		for site, d := range rec.rivals {
-			if d != never {
-				sites |= 1 << site
+			if d == rec.dot {
+				flags |= flagOwnRival
+			} else if d != never {
+				flags |= flagRivalAt << site
 				spread(c[colRivalAges:colPatchAuthors], zigzag(int32(last[site]&^3-d&^3)>>2))
 			}
 		}
-		c[colPatchRivals].Byte(sites)
+		c[colPatchFlags].Byte(flags)
 	}
 	return out.pack(colPatchAuthors, 1)
 }
 
-func (t *patchTable) decodeRecords(p part, count int, g *generations) error {
+func (d *Doc) decodePatchRecords(p part, count int) error {
+	watermark, version := versionSetOf(d.watermark), versionSetOf(d.version)
 	var last frontier
-	for ; count > 0 && p[colPatchSites].Err() == nil; count-- {
-		site := p[colPatchSites].Site()
+	for ; count > 0 && p[colPatchFlags].Err() == nil; count-- {
+		flags := p[colPatchFlags].Byte()
+		site := mesh.Site(flags & 3)
+		if site == noSite {
+			return wire.ErrMalformed
+		}
 		last[site] = dotOf(site, uint64(last[site]>>2)+p[colPatchSteps].Uint())
-		rec := patchRecord{last[site], p[colPatchAuthors].Fixed32(), p[colPatchIDs].Fixed32(), noDots}
-		for site := range p[colPatchRivals].SiteSet().All() {
+		rec, ok := patchRecord{dot: last[site], rivals: noDots}, true
+		if flags&flagPlainName != 0 {
+			rec.patchName, ok = d.plainName(rec.dot, &watermark, &version)
+		} else {
+			id := p[colPatchIDs].Fixed64()
+			rec.patchName = patchName{p[colPatchAuthors].Fixed32(), uint32(id >> 32), uint32(id)}
+		}
+		if !ok {
+			return wire.ErrMalformed
+		}
+		if flags&flagOwnRival != 0 {
+			rec.rivals[site] = rec.dot
+		}
+		for site := range mesh.SiteSet(flags / flagRivalAt).All() {
 			rec.rivals[site] = dotOf(site, uint64(last[site]>>2)-uint64(unzigzag(p[colRivalAges:colPatchAuthors].gather(1<<32))))
 		}
-		t.records.push(rec, g)
+		d.patches.records.push(rec, &d.generations)
 	}
 	return p.end()
 }
@@ -134,9 +182,16 @@ func encodeClaims(out *columnWriter, leaves []*leaf, first patchID) []byte {
 	for _, l := range leaves {
 		c[colClaimCounts].Count(len(l.claims.spread))
 		last := first
+		end := endSlot
 		for _, x := range l.claims.spread {
-			writeClaimant(x.claimant, &last)
-			spread(c[colClaimSlots:colClaimLengths], uint64(x.from-startSlot))
+			if x.patch() == last && x.from >= end {
+				c[colClaimFlags].Byte(byte(x.claimant)&(flagFollows-1) | flagFollows)
+				c[colClaimGaps].Count(int(x.from - end))
+			} else {
+				writeClaimant(x.claimant, &last)
+				spread(c[colClaimSlots:colClaimGaps], uint64(x.from-startSlot))
+			}
+			end = x.to
 			c[colClaimLengths].Count(int(x.to - x.from))
 		}
 		c[colClaimCounts].Count(len(l.claims.piles))
@@ -177,12 +232,12 @@ func readBracket(r *wire.Reader, last slot) bracket {
 
 // decodeClaims checks that every claim's patch has a record and details, which are from oldest on.
 func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error {
-	readClaimant := func(last *patchID) claimant {
+	readClaimant := func(flags byte, last *patchID) claimant {
 		*last = last.plus(int(p[colClaimPatches:colClaimSlots].gather(uint64(t.end().compare(*last)))))
 		if last.before(oldest) {
 			p.fail()
 		}
-		return claimant(*last)<<claimFlags | claimant(p[colClaimFlags].Below(1<<claimFlags))
+		return claimant(*last)<<claimFlags | claimant(flags%flagFollows)
 	}
 	counts := p[colClaimCounts]
 	readCount := func() int { return int(counts.Below(uint64(len(p[colClaimFlags].Rest()) + 1))) }
@@ -191,8 +246,13 @@ func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error 
 		last, lastSlot := t.first(), l.lastSlot()
 		for i := range l.claims.spread {
 			x := &l.claims.spread[i]
-			x.claimant = readClaimant(&last)
-			x.from = startSlot + slot(p[colClaimSlots:colClaimLengths].gather(uint64(lastSlot-startSlot)+1))
+			if flags := p[colClaimFlags].Byte(); flags&flagFollows != 0 && i > 0 {
+				x.claimant = claimant(last)<<claimFlags | claimant(flags%flagFollows)
+				x.from = readSlot(p[colClaimGaps], l.claims.spread[i-1].to, lastSlot)
+			} else {
+				x.claimant = readClaimant(flags, &last)
+				x.from = startSlot + slot(p[colClaimSlots:colClaimGaps].gather(uint64(lastSlot-startSlot)+1))
+			}
 			x.to = readSlot(p[colClaimLengths], x.from, lastSlot)
 		}
 		l.claims.piles = make([]pile, readCount())
@@ -200,7 +260,7 @@ func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error 
 			pile := &l.claims.piles[i]
 			pile.slot, last = readSlot(counts, startSlot, lastSlot), t.first()
 			for range readCount() + 1 {
-				c := readClaimant(&last)
+				c := readClaimant(p[colClaimFlags].Byte(), &last)
 				if p.failed() {
 					break
 				}
@@ -215,6 +275,7 @@ func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error 
 		if p.failed() {
 			break
 		}
+		l.recount()
 	}
 	return p.end()
 }
@@ -238,14 +299,12 @@ func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 		r.fail(t.log.decodePages(wire.NewReader(r.bytes(nil)), n == 0))
 	}
 	for n := 0; n < records && r.err == nil; n += recordsInPart {
-		r.decodePart(patchColumns, func(p part) error { return t.decodeRecords(p, min(recordsInPart, records-n), &d.generations) })
+		r.decodePart(patchColumns, func(p part) error { return d.decodePatchRecords(p, min(recordsInPart, records-n)) })
 	}
 	if len(leaves) > 0 || t.log.end() != t.end() {
 		r.fail(wire.ErrMalformed)
 	}
-	for i := 0; i < len(groups) && r.err == nil; i++ {
-		r.decodePart(claimColumns, func(p part) error { return t.decodeClaims(p, groups[i], t.log.page(0).first) })
-	}
+	r.decodeParts(uint64(len(groups)), claimColumns, func(i int, p part) error { return t.decodeClaims(p, groups[i], t.log.page(0).first) })
 }
 
 func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
@@ -265,12 +324,12 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 // decodePages appends pages to the log. The last one that it is given is the one that is not compressed.
 func (l *patchLog) decodePages(r *wire.Reader, isFirst bool) error {
 	for ; len(r.Rest()) > 0; isFirst = false {
-		page := patchPage{patchID(r.Below(patchIDMask + 1)), int32(r.Below(maxPagePatches)), r.Vector(), bytes.Clone(r.Bytes())}
+		page := patchPage{patchID(r.Below(patchIDMask + 1)), int32(r.Below(maxPagePatches)), r.Vector(), bytes.Clone(r.Bytes()), nil}
 		if !isFirst && page.first != l.end() {
 			r.Fail()
 		}
 		if !isFirst {
-			l.full = append(l.full, l.last)
+			l.full = append(l.full, l.last.fill(true))
 		}
 		l.last = page
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const modelSolidDelete = 3
@@ -114,10 +115,15 @@ func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
 	var set rivalSet
 	for _, p := range c.patches {
 		e := p.edit
-		r := rival{id: ConflictID(PinIDOf(e.Key, p.index)), index: p.index, stamp: 1<<64 - 1, base: e.Base, at: p.At}
-		r.editID, r.author, r.inserted = e.ID, e.Author.Name, p.Insert
+		words := wording{base: e.Base, at: p.At, editID: e.ID, author: e.Author.Name, inserted: p.Insert}
 		for _, x := range p.deleted {
-			r.deleted += string(x.char)
+			words.deleted += string(x.char)
+		}
+		var body wire.Writer
+		words.write(&body)
+		r := rival{id: ConflictID(PinIDOf(e.Key, p.index)), index: p.index, stamp: 1<<64 - 1, body: string(body)}
+		if r.wording() != words {
+			panic(fmt.Sprintf("%+v is read back as %+v", words, r.wording()))
 		}
 		for i := range p.copies {
 			if anyIn(p.copies[i:i+1], v) {
@@ -132,8 +138,8 @@ func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
 	set.trim()
 	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals()}
 	for _, r := range set.latest {
-		if !strings.Contains(described.Original, r.deleted) {
-			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.deleted))
+		if !strings.Contains(described.Original, r.wording().deleted) {
+			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.wording().deleted))
 		}
 	}
 	return described, set.ids()

@@ -156,41 +156,50 @@ func (d *Doc) dotAged(n uint64) dot {
 	return never
 }
 
-// decodeLeaves reads parts in turn, and decodes several at once.
-func (d *Doc) decodeLeaves(r *imageReader) ([]*leaf, error) {
-	count := r.uint()
-	var mutex sync.Mutex // for r and groups
-	var groups [][]*leaf
-	next := func(u *columnReader) (i int, ok bool) {
+// decodeParts reads so many parts in turn, and decodes several at once.
+func (r *imageReader) decodeParts(count uint64, columns int, decode func(i int, p part) error) {
+	var mutex sync.Mutex // for r and taken
+	taken := 0
+	next := func(u *columnReader, last error) (i int, ok bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if uint64(len(groups)) == count {
+		r.fail(last)
+		if uint64(taken) == count || r.err != nil {
 			return 0, false
 		}
-		u.packed, groups = r.bytes(u.packed), append(groups, nil)
-		return len(groups) - 1, r.err == nil
+		u.packed, taken = r.bytes(u.packed), taken+1
+		return taken - 1, r.err == nil
 	}
 	inParallelUrgently(int(min(count, urgentCores)), func(int) {
 		u := columnReaders.Get().(*columnReader)
 		defer columnReaders.Put(u)
-		for i, ok := next(u); ok; i, ok = next(u) {
-			leaves, err := d.decodeLeafPart(u)
-			mutex.Lock()
-			groups[i] = leaves
-			r.fail(err)
-			mutex.Unlock()
+		var err error
+		for i, ok := next(u, nil); ok; i, ok = next(u, err) {
+			var p part
+			p, err = u.unpack(u.packed, columns)
+			if err == nil {
+				err = decode(i, p)
+			}
 		}
 	})
-	return slices.Concat(groups...), r.err
 }
 
-func (d *Doc) decodeLeafPart(u *columnReader) ([]*leaf, error) {
-	p, err := u.unpack(u.packed, leafColumns)
-	if err != nil {
-		return nil, err
+func (d *Doc) decodeLeaves(r *imageReader) ([]*leaf, error) {
+	var mutex sync.Mutex
+	groups := map[int][]*leaf{}
+	r.decodeParts(r.uint(), leafColumns, func(i int, p part) error {
+		dec := leafDecoder{Doc: d, part: p, recents: newMoveToFront(), out: packer{dots: newTable(maxDots)}}
+		leaves, err := dec.leaves()
+		mutex.Lock()
+		defer mutex.Unlock()
+		groups[i] = leaves
+		return err
+	})
+	var leaves []*leaf
+	for i := range len(groups) {
+		leaves = append(leaves, groups[i]...)
 	}
-	dec := leafDecoder{Doc: d, part: p, recents: newMoveToFront(), out: packer{dots: newTable(maxDots)}}
-	return dec.leaves()
+	return leaves, r.err
 }
 
 type leafDecoder struct {

@@ -3,6 +3,7 @@ package text
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -10,18 +11,49 @@ import (
 )
 
 // patchLog holds what a conflict would show of each patch in the window, since any of them may yet get a rival.
-// Nearly all of it is read only once, when its patch settles, so full pages are compressed.
-// Nothing in it is changed in place, so a copy of it stays valid.
+// Nearly all of it is read only once, when its patch settles. What it says never changes, so a copy of it stays valid.
 type patchLog struct {
 	full []patchPage
-	last patchPage // not compressed
+	last patchPage
 }
 
 type patchPage struct {
 	first patchID
 	count int32
-	upTo  mesh.Vector // includes the edits of this page and all earlier ones
-	data  wire.Writer // rows, or once it is full, columns
+	upTo  mesh.Vector               // includes the edits of this page and all earlier ones
+	rows  wire.Writer               // of the last page
+	body  *atomic.Pointer[pageBody] // of a full one
+}
+
+// pageBody is rows at first. The first image to need it compresses it, which keeps that work off the editing goroutine.
+type pageBody struct {
+	data         []byte
+	isCompressed bool
+}
+
+// fill makes a page a full one.
+func (p patchPage) fill(isCompressed bool) patchPage {
+	p.body = new(atomic.Pointer[pageBody])
+	p.body.Store(&pageBody{p.rows, isCompressed})
+	p.rows = nil
+	return p
+}
+
+func (p *patchPage) load() pageBody {
+	if p.body == nil {
+		return pageBody{data: p.rows}
+	}
+	return *p.body.Load()
+}
+
+// compressed returns the columns of a full page, which it keeps in the place of its rows. Any goroutine may call it.
+func (p *patchPage) compressed(out *columnWriter) []byte {
+	body := p.load()
+	if !body.isCompressed {
+		body = pageBody{compressRows(out, body.data), true}
+		p.body.Store(&body)
+	}
+	return body.data
 }
 
 func (l *patchLog) end() patchID { return l.last.first.plus(int(l.last.count)) }
@@ -31,26 +63,23 @@ func (l *patchLog) append(e *Edit, seen mesh.Vector, index int, p Patch, deleted
 	page := &l.last
 	page.upTo[e.Site] = seen[e.Site] + 1
 	page.count++
-	r := rival{id: ConflictID(PinIDOf(e.Key, index)), stamp: seen.Sum(), index: index, base: e.Base, at: p.At, editID: e.ID, author: e.Author.Name}
-	r.deleted, r.inserted = view(quoted(deleted)), view(quoted(readOnly(p.Insert)))
+	r := rival{stamp: seen.Sum(), index: index}
 	if e.Settles != nil && index == 0 {
 		r.reopens, r.isSettling = e.Settles.ID, true
 	}
-	r.write(&page.data)
+	r.writeRow(&page.rows, &wording{e.Base, p.At, e.ID, e.Author.Name, view(quoted(deleted)), view(quoted(readOnly(p.Insert)))})
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// compressIfFull begins a new page if the last has so many bytes.
-func (l *patchLog) compressIfFull(size int) {
-	if len(l.last.data) < size {
+// turnIfFull begins a new page if the last has nearly so many bytes.
+func (l *patchLog) turnIfFull(size int) {
+	if len(l.last.rows) < size-size/64 {
 		return
 	}
-	page := l.last
-	page.data = compressPage(page.rows())
-	l.full, l.last = append(l.full, page), patchPage{first: l.end(), upTo: page.upTo}
+	l.full, l.last = append(l.full, l.last.fill(false)), patchPage{first: l.end(), upTo: l.last.upTo}
 	if len(l.full) > 16 {
-		l.last.data = make([]byte, 0, size+size/8) // The document is busy enough to fill it.
+		l.last.rows = make([]byte, 0, size) // The document is busy enough to fill it.
 	}
 }
 
@@ -94,41 +123,66 @@ func (l *patchLog) dropBefore(id patchID) {
 }
 
 func (l *patchLog) weight() int {
-	n := capacity(l.full) + capacity(l.last.data)
+	n := capacity(l.full) + capacity(l.last.rows)
 	for i := range l.full {
-		n += capacity(l.full[i].data)
+		n += capacity(l.full[i].load().data)
 	}
 	return n
 }
 
-// patchLogReader keeps the pages that it has read.
+// patchLogReader keeps the pages that it has read, as rows.
 type patchLogReader struct {
 	table *patchTable
-	pages map[patchID][]rival // by each page's first patch
-	most  int                 // pages, or 0 for any number
+	pages map[patchID]openPage // by each page's first patch
+	bytes int
+	most  int // bytes, or 0 for any number
 }
 
-func (t *patchTable) newReader() *patchLogReader {
-	return &patchLogReader{table: t, pages: map[patchID][]rival{}}
+type openPage struct {
+	rows   []byte
+	starts []uint32
+}
+
+func (t *patchTable) newReader(most int) *patchLogReader {
+	return &patchLogReader{table: t, pages: map[patchID]openPage{}, most: most}
+}
+
+// open reads a page, unless it has already as far as a patch.
+func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
+	open := r.pages[page.first]
+	if id.compare(page.first) < len(open.starts) {
+		return open
+	}
+	if r.most > 0 && r.bytes > r.most {
+		clear(r.pages)
+		r.bytes = 0
+	}
+	if body := page.load(); body.isCompressed {
+		open = decompressRows(body.data, int(page.count))
+	} else {
+		open = indexRows(body.data, int(page.count))
+	}
+	r.pages[page.first] = open
+	r.bytes += capacity(open.rows) + capacity(open.starts)
+	return open
 }
 
 // get returns a patch's details. Their strings lie in the page, so whoever keeps them must copy them.
 func (r *patchLogReader) get(id patchID) rival {
 	log := &r.table.log
-	i := log.pageOf(id)
-	page := log.page(i)
-	k := id.compare(page.first)
-	if k >= len(r.pages[page.first]) {
-		if len(r.pages) == r.most {
-			clear(r.pages)
-		}
-		if i < len(log.full) {
-			r.pages[page.first] = decompressPage(page)
-		} else {
-			r.pages[page.first] = page.rows()
+	page := log.page(log.pageOf(id))
+	open := r.open(page, id)
+	return readRow(wire.NewReader(open.rows[open.starts[id.compare(page.first)]:]), r.table.record(id).id())
+}
+
+// rivalAt is get for a version. A patch ranks as the earliest of its copies that the version has.
+func (r *patchLogReader) rivalAt(v *versionSet, id patchID) rival {
+	details, notes := r.get(id), r.table.notesOf(id)
+	notes.stamps[0], details.stamp = details.stamp, 1<<64-1
+	for i, d := range notes.copies {
+		if v.has(d) {
+			details.stamp = min(details.stamp, notes.stamps[i])
 		}
 	}
-	details := r.pages[page.first][k]
-	details.id |= ConflictID(r.table.record(id).idLow)
 	return details
 }

@@ -3,15 +3,14 @@ package text
 import (
 	"bytes"
 	"strings"
-	"sync/atomic"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // The columns of a full page of the patch log.
 const (
-	colPageIDs     = 0 // the half that a patchRecord lacks
-	colPageIndexes = colPageIDs + 1
+	colPageIndexes = 0                  // and the conflict that the patch settled, if any
 	colPageStamps  = colPageIndexes + 1 // from the patch before
 	colPageLags    = colPageStamps + 1  // spread: how far the base is behind the stamp
 	colPageSkews   = colPageLags + 2    // how the differences between the base's counts have changed
@@ -26,89 +25,93 @@ const (
 // maxPagePatches bounds what a forged page can claim.
 const maxPagePatches = 1 << 14
 
-func (p *patchPage) rows() []rival {
-	rows, r := make([]rival, p.count), wire.NewReader(p.data)
-	for i := range rows {
-		rows[i] = readRival(r)
+// indexRows gives empty details for rows that were forged.
+func indexRows(rows []byte, count int) openPage {
+	page, in := openPage{rows, make([]uint32, count)}, wire.NewReader(rows)
+	for i := range page.starts {
+		page.starts[i] = uint32(len(rows) - len(in.Rest()))
+		readRow(in, 0)
 	}
-	return rows
+	return page
 }
 
-// pageWriter outlives garbage collections, as one in the pool would not. Making one takes longer than compressing a page, and edits wait for both.
-var pageWriter atomic.Pointer[columnWriter]
-
-func compressPage(rows []rival) []byte {
-	out := pageWriter.Swap(nil)
-	if out == nil {
-		out = columnWriters.Get().(*columnWriter)
-	}
-	defer func() {
-		if !pageWriter.CompareAndSwap(nil, out) {
-			columnWriters.Put(out)
-		}
-	}()
+func compressRows(out *columnWriter, rows []byte) []byte {
 	c := &out.columns
-	var last rival
-	for _, r := range rows {
-		editID, hasName := strings.CutPrefix(r.editID, r.author)
-		c[colPageIDs].Fixed32(uint32(r.id >> 32))
+	var lastStamp uint64
+	var lastBase mesh.Vector
+	for in := wire.NewReader(rows); len(in.Rest()) > 0; {
+		r := readRow(in, 0)
+		x := r.wording()
+		editID, hasName := strings.CutPrefix(x.editID, x.author)
 		c[colPageIndexes].Count(r.index<<2 | bit(hasName)<<1 | bit(r.isSettling))
 		if r.isSettling {
-			c[colPageIDs].Fixed64(uint64(r.reopens))
+			c[colPageIndexes].Fixed64(uint64(r.reopens))
 		}
-		c[colPageStamps].Int(int64(r.stamp - last.stamp))
-		spread(c[colPageLags:colPageSkews], r.stamp-r.base.Sum())
-		for site := 1; site < len(r.base); site++ {
-			c[colPageSkews].Int(int64(r.base[site] - r.base[0] - (last.base[site] - last.base[0])))
+		c[colPageStamps].Int(int64(r.stamp - lastStamp))
+		spread(c[colPageLags:colPageSkews], r.stamp-x.base.Sum())
+		for site := 1; site < len(x.base); site++ {
+			c[colPageSkews].Int(int64(x.base[site] - x.base[0] - (lastBase[site] - lastBase[0])))
 		}
-		if r.deleted != "" {
-			spread(c[colPageOffsets:colPageSizes], uint64(r.at))
+		if x.deleted != "" {
+			spread(c[colPageOffsets:colPageSizes], uint64(x.at))
 		}
-		for i, s := range [...]string{r.author, editID, r.deleted, r.inserted} {
+		for i, s := range [...]string{x.author, editID, x.deleted, x.inserted} {
 			c[colPageSizes+i].Count(len(s))
 			texts := &c[min(colPageAuthors+i, colPageTexts)]
 			*texts = append(*texts, s...)
 		}
-		last = r
+		lastStamp, lastBase = r.stamp, x.base
 	}
 	return bytes.Clone(wire.NewReader(out.pack(colPageAuthors, pageColumns-colPageAuthors)).Bytes())
 }
 
-// decompressPage gives empty details for a page that was forged.
-func decompressPage(page *patchPage) []rival {
+// decompressRows gives empty details for a page that was forged.
+func decompressRows(columns []byte, count int) openPage {
 	u := columnReaders.Get().(*columnReader)
 	defer columnReaders.Put(u)
-	rows := make([]rival, page.count)
-	c, err := u.unpack(page.data, pageColumns)
+	starts := make([]uint32, count)
+	c, err := u.unpack(columns, pageColumns)
 	if err != nil {
-		return rows
+		return openPage{nil, starts}
 	}
-	c[colPageTexts] = wire.NewReader(bytes.Clone(c[colPageTexts].Rest()))
+	const numberBytes = 24 // in most rows
+	size := numberBytes * count
+	for _, texts := range c[colPageAuthors:] {
+		size += len(texts.Rest())
+	}
+	rows := make(wire.Writer, 0, size)
 	take := func(i int) []byte { return c[min(colPageAuthors+i, colPageTexts)].Take(c[colPageSizes+i].Uint()) }
-	var last rival
-	for i := range rows {
-		r, index := &rows[i], int(c[colPageIndexes].Below(1<<31))
-		r.id, r.index, r.isSettling = ConflictID(c[colPageIDs].Fixed32())<<32, index>>2, index&1 != 0
+	var r rival
+	var x wording
+	var names []byte
+	for i := range starts {
+		index := int(c[colPageIndexes].Below(1 << 31))
+		r.index, r.isSettling = index>>2, index&1 != 0
 		if r.isSettling {
-			r.reopens = ConflictID(c[colPageIDs].Fixed64())
+			r.reopens = ConflictID(c[colPageIndexes].Fixed64())
 		}
-		r.stamp = last.stamp + uint64(c[colPageStamps].Int())
-		baseSum := r.stamp - c[colPageLags:colPageSkews].gather(1<<32)
-		for site := 1; site < len(r.base); site++ {
-			r.base[site] = uint64(c[colPageSkews].Int()) + last.base[site] - last.base[0]
-		}
-		first := (baseSum - r.base.Sum()) / uint64(len(r.base))
-		for site := range r.base {
-			r.base[site] += first
-		}
+		r.stamp += uint64(c[colPageStamps].Int())
+		x.base = readBase(c[colPageSkews], x.base, r.stamp-c[colPageLags:colPageSkews].gather(1<<32))
 		author := take(0)
-		names := string(author) + string(take(1))
-		r.author, r.editID = names[:len(author)], names[len(author)*bit(index&2 == 0):]
-		r.deleted, r.inserted = view(take(2)), view(take(3))
-		if r.deleted != "" {
-			r.at = int(c[colPageOffsets:colPageSizes].gather(1 << 32))
+		names = append(append(names[:0], author...), take(1)...)
+		x.author, x.editID = view(author), view(names[len(author)*bit(index&2 == 0):])
+		x.deleted, x.inserted, x.at = view(take(2)), view(take(3)), 0
+		if x.deleted != "" {
+			x.at = int(c[colPageOffsets:colPageSizes].gather(1 << 32))
 		}
-		last = *r
+		starts[i] = uint32(len(rows))
+		r.writeRow(&rows, &x)
 	}
-	return rows
+	return openPage{rows, starts}
+}
+
+func readBase(skews *wire.Reader, last mesh.Vector, sum uint64) (base mesh.Vector) {
+	for site := 1; site < len(base); site++ {
+		base[site] = uint64(skews.Int()) + last[site] - last[0]
+	}
+	first := (sum - base.Sum()) / uint64(len(base))
+	for site := range base {
+		base[site] += first
+	}
+	return base
 }

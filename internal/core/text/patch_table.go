@@ -1,6 +1,7 @@
 package text
 
 import (
+	"hash/crc32"
 	"maps"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -25,17 +26,29 @@ type patchTable struct {
 
 // patchRecord is what a merge needs to know of another patch.
 type patchRecord struct {
-	dot    dot
-	author uint32 // a hash of the name
-	idLow  uint32 // half of the ID that it would give a conflict
-	rivals dots   // by site, the first edit that it conflicts with
+	dot dot
+	patchName
+	rivals dots // by site. A version that has the patch has one of its rivals if it has any of these.
 }
+
+// patchName is the same for the copies of a patch.
+type patchName struct {
+	author        uint32 // a hash of the author's name
+	idHigh, idLow uint32 // the ID that it would give a conflict, in halves, to keep a record at 28 bytes
+}
+
+func nameOfPatch(key uint64, index int, author string) patchName {
+	id := PinIDOf(key, index)
+	return patchName{crc32.Checksum(readOnly(author), castagnoli), uint32(id >> 32), uint32(id)}
+}
+
+func (n patchName) id() ConflictID { return ConflictID(n.idHigh)<<32 | ConflictID(n.idLow) }
 
 // settlingAuthor stands for the author of an edit that settles a conflict, given its first patch's idLow. It is nobody else's.
 func settlingAuthor(idLow uint32) uint32 { return idLow }
 
 // isSettling is true of such an edit's first patch.
-func (r patchRecord) isSettling() bool { return r.author == settlingAuthor(r.idLow) }
+func (n patchName) isSettling() bool { return n.author == settlingAuthor(n.idLow) }
 
 var noDots = dots{never, never, never}
 
@@ -90,9 +103,13 @@ func (t *patchTable) addCopy(id patchID, earlier []patchID, stamp uint64, g *gen
 	own[id] = notes
 }
 
-func (t *patchTable) noteRival(id patchID, rival dot, g *generations) {
+// noteRival takes an edit that only versions with one of a patch's rivals have, and, if it is known, what that edit had seen.
+func (t *patchTable) noteRival(id patchID, rival dot, seen *versionSet, g *generations) {
 	id = t.notesOf(id).first
 	rec := t.record(id)
+	if seen != nil && seen.hasAny(rec.rivals) {
+		return
+	}
 	if known := rec.rivals[rival.site()]; known == never || known.after(rival) {
 		rec.rivals[rival.site()] = rival
 		t.records.set(t.index(id), rec, g)
@@ -106,18 +123,6 @@ func (t *patchTable) isOpenAt(v *versionSet, id patchID) bool {
 	}
 	notes := t.notesOf(id)
 	return v.hasAny(notes.copies) && !notes.settled.anyIn(v.vector)
-}
-
-// rivalAt returns a patch's details. It ranks as the earliest of its copies that a version has.
-func (t *patchTable) rivalAt(v *versionSet, id patchID, details *patchLogReader) rival {
-	r, notes := details.get(id), t.notesOf(id)
-	notes.stamps[0], r.stamp = r.stamp, 1<<64-1
-	for i, d := range notes.copies {
-		if v.has(d) {
-			r.stamp = min(r.stamp, notes.stamps[i])
-		}
-	}
-	return r
 }
 
 // forgetBefore frees what it can of the patches before one.

@@ -27,6 +27,13 @@ func (d *Doc) newPurge() *purge {
 	return p
 }
 
+func (p *purge) weight() int {
+	if p == nil {
+		return 0
+	}
+	return p.folder.details.bytes
+}
+
 // leaf rewrites a leaf in place. No usable version reads differently afterwards,
 // so the histories need not hear of it.
 func (p *purge) leaf(a address) {

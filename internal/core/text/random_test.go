@@ -387,7 +387,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	if !maps.Equal(stored, names) || d.coldHistory != nil {
 		t.Fatalf("the names are %v, want %v; the cold history is %v", stored, names, d.coldHistory)
 	}
-	left := d.patches.records.count + len(d.patches.log.last.data) + d.copies.count + d.authors.total - d.Len(d.version)
+	left := d.patches.records.count + len(d.patches.log.last.rows) + d.copies.count + d.authors.total - d.Len(d.version)
 	for site := range d.records {
 		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {

@@ -16,49 +16,72 @@ type rival struct {
 	id    ConflictID
 	index int    // among its edit's patches
 	stamp uint64 // how many edits its site had applied: an order in time that every site agrees on
-	base  mesh.Vector
-	at    int
-
-	editID, author    string
-	deleted, inserted string
 
 	isSettling bool
 	reopens    ConflictID // the one that it settled
+
+	body string // an encoded wording, which is copied far more often than it is read
 }
 
-func (r *rival) write(w *wire.Writer) {
-	w.Fixed64(uint64(r.id))
+// wording is the part of a rival that has no bearing on its rank.
+type wording struct {
+	base mesh.Vector
+	at   int
+
+	editID, author    string
+	deleted, inserted string
+}
+
+func (r *rival) writeRank(w *wire.Writer) {
 	w.Count(r.index<<1 | bit(r.isSettling))
 	if r.isSettling {
 		w.Fixed64(uint64(r.reopens))
 	}
-	w.Vector(r.base)
-	w.Uint(r.stamp - r.base.Sum())
-	w.Count(r.at)
-	// An edit's ID usually begins with its author's name, and then the two share their bytes.
-	ownStart := len(r.author) * bit(!strings.HasPrefix(r.editID, r.author))
-	w.Count(len(r.author)<<1 | bit(ownStart > 0))
-	w.Count(ownStart + len(r.editID))
-	*w = append(append(*w, r.author[:ownStart]...), r.editID...)
-	w.Text(r.deleted)
-	w.Text(r.inserted)
+	w.Uint(r.stamp)
 }
 
-// readRival's strings lie in the reader's bytes.
-func readRival(in *wire.Reader) (r rival) {
-	r.id = ConflictID(in.Fixed64())
+// writeRow writes all but a rival's ID, with a wording in the place of its body.
+func (r *rival) writeRow(w *wire.Writer, words *wording) {
+	r.writeRank(w)
+	start := len(*w)
+	words.write(w)
+	var length [binary.MaxVarintLen64]byte
+	*w = slices.Insert(*w, start, binary.AppendUvarint(length[:0], uint64(len(*w)-start))...)
+}
+
+// readRow's body lies in the reader's bytes.
+func readRow(in *wire.Reader, id ConflictID) rival {
 	index := in.Below(1 << 31)
-	r.index, r.isSettling = int(index>>1), index&1 != 0
+	r := rival{id: id, index: int(index >> 1), isSettling: index&1 != 0}
 	if r.isSettling {
 		r.reopens = ConflictID(in.Fixed64())
 	}
-	r.base = in.Vector()
-	r.stamp, r.at = r.base.Sum()+in.Uint(), int(in.Below(1<<40))
-	author, names := in.Uint(), view(in.Bytes())
-	r.author = names[:min(author>>1, uint64(len(names)))]
-	r.editID = names[len(r.author)*int(author&1):]
-	r.deleted, r.inserted = view(in.Bytes()), view(in.Bytes())
+	r.stamp, r.body = in.Uint(), view(in.Bytes())
 	return r
+}
+
+func (x *wording) write(w *wire.Writer) {
+	w.Vector(x.base)
+	w.Count(x.at)
+	// An edit's ID usually begins with its author's name, and then the two share their bytes.
+	ownStart := len(x.author) * bit(!strings.HasPrefix(x.editID, x.author))
+	w.Count(len(x.author)<<1 | bit(ownStart > 0))
+	w.Count(ownStart + len(x.editID))
+	*w = append(append(*w, x.author[:ownStart]...), x.editID...)
+	w.Text(x.deleted)
+	*w = append(*w, x.inserted...)
+}
+
+// wording's strings lie in the body.
+func (r *rival) wording() (x wording) {
+	in := wire.NewReader(readOnly(r.body))
+	x.base, x.at = in.Vector(), int(in.Below(1<<40))
+	author, names := in.Uint(), view(in.Bytes())
+	x.author = names[:min(author>>1, uint64(len(names)))]
+	x.editID = names[len(x.author)*int(author&1):]
+	x.deleted = view(in.Bytes())
+	x.inserted = view(in.Rest())
+	return x
 }
 
 // isSpelledIn is false if a packed rivalSet does not answer to the ID.
@@ -83,6 +106,40 @@ const (
 	maxNames  = 32
 	maxBases  = 16
 )
+
+// members are a conflict's rivals where they lie: in the patch log, and in packed sets.
+type members struct {
+	patches []patchID
+	packed  []string
+}
+
+func (m *members) isEmpty() bool { return len(m.patches)+len(m.packed) == 0 }
+
+func (m *members) reset() {
+	clear(m.packed)
+	*m = members{m.patches[:0], m.packed[:0]}
+}
+
+func (m *members) add(e end) {
+	if e.index < 0 && e.depth > 0 {
+		m.patches = append(m.patches, e.patch)
+	} else if e.rivals != "" {
+		m.packed = append(m.packed, e.rivals)
+	}
+}
+
+// gather makes s the trimmed set of some members, as a version ranks them.
+func (s *rivalSet) gather(m *members, v *versionSet, details *patchLogReader) {
+	s.reset()
+	for _, packed := range m.packed {
+		s.addPacked(packed)
+	}
+	slices.SortFunc(m.patches, patchID.compare) // so that each page is read once
+	for _, id := range m.patches {
+		s.add(details.rivalAt(v, id))
+	}
+	s.trim()
+}
 
 // rivalSet is what a conflict remembers of its patches. It is bounded, yet it is
 // the same in whatever order and groups they were added, so sites can fold them at different times.
@@ -146,10 +203,11 @@ func sortedNames(names []conflictName) []conflictName {
 }
 
 func (r *rival) appendQuote(quotes []quote) []quote {
-	if r.deleted == "" {
+	words := r.wording()
+	if words.deleted == "" {
 		return quotes
 	}
-	return append(quotes, quote{r.base, r.at, r.deleted})
+	return append(quotes, quote{words.base, words.at, words.deleted})
 }
 
 // joinQuotes sorts quotes, joins those of one base that overlap or touch, and keeps those of the earliest bases.
@@ -182,7 +240,10 @@ func (s *rivalSet) pack(room *wire.Writer) string {
 	*room = (*room)[:0]
 	room.Count(len(s.latest))
 	for i := range s.latest {
-		s.latest[i].write(room)
+		r := &s.latest[i]
+		room.Fixed64(uint64(r.id))
+		r.writeRank(room)
+		room.Text(r.body)
 	}
 	room.Count(len(s.names))
 	for _, n := range s.names {
@@ -202,7 +263,7 @@ func (s *rivalSet) pack(room *wire.Writer) string {
 func (s *rivalSet) addPacked(packed string) {
 	r := wire.NewReader(readOnly(packed))
 	for range r.Count() {
-		s.add(readRival(r))
+		s.add(readRow(r, ConflictID(r.Fixed64())))
 	}
 	for range r.Count() {
 		s.names = append(s.names, conflictName{r.Uint(), ConflictID(r.Fixed64())})
@@ -248,9 +309,10 @@ func (s *rivalSet) rivals() (rivals []Rival) {
 		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
 	}
 	for i, r := range s.latest {
-		inserted, deleted = append(inserted, r.inserted), append(deleted, r.deleted)
+		words := r.wording()
+		inserted, deleted = append(inserted, words.inserted), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
-			rivals = append(rivals, Rival{strings.Clone(r.editID), strings.Clone(r.author), joined(inserted), joined(deleted)})
+			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(deleted)})
 			inserted, deleted = inserted[:0], deleted[:0]
 		}
 	}

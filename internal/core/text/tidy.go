@@ -43,7 +43,7 @@ func (d *Doc) Tidy() (more bool) {
 
 func (d *Doc) sweepStep() (more bool) {
 	s, budget := &d.sweep, d.tidyBudget()
-	if s.next == (address{}) {
+	if s.next == (address{}) && s.purge == nil {
 		if !d.worthSweeping() {
 			return false
 		}
@@ -55,17 +55,18 @@ func (d *Doc) sweepStep() (more bool) {
 	}
 	d.generations.reclaim()
 	p := s.purge
-	for work := 0; work < budget; {
+	for work := p.prepareFolding(budget); work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
 			d.forget(s.done)
-			d.forgetPatches()
+			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
 			d.weigh()
 			return d.worthSweeping()
 		}
 	}
+	p.putDown()
 	return true
 }
 

@@ -31,9 +31,9 @@ const (
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
-// histories, authors' names, cold history, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
+// histories, authors' names, cold history, the pages that a sweep has open, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
 func (d *Doc) Weight() int {
-	return d.weight.total() + d.coldHistory.weight() + d.weight.summaries + int(d.weight.summarized.Load())
+	return d.weight.total() + d.coldHistory.weight() + d.sweep.purge.weight() + d.weight.summaries + int(d.weight.summarized.Load())
 }
 
 func (w *weight) total() int { return w.measured + w.estimated }
@@ -91,7 +91,7 @@ func (d *Doc) weigh() {
 	for _, b := range d.blocks {
 		n += int(unsafe.Sizeof(*b)) + capacity(b.leaves) + b.history.weight()
 		for _, l := range b.leaves {
-			n += int(unsafe.Sizeof(*l)) + l.claims.weight() + l.pins.weight() + weighBrackets(l.brackets)
+			n += int(unsafe.Sizeof(*l)) + l.anchors.weight()
 			d.pinKinds |= l.pins.kinds
 			d.weight.summaries += l.summaries.weight()
 			if l.owner == borrowed {
