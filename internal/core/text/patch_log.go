@@ -67,7 +67,8 @@ func (l *patchLog) append(e *Edit, seen mesh.Vector, index int, p Patch, deleted
 	if e.Settles != nil && index == 0 {
 		r.reopens, r.isSettling = e.Settles.ID, true
 	}
-	r.writeRow(&page.rows, &wording{e.Base, p.At, e.ID, e.Author.Name, view(quoted(deleted)), view(quoted(readOnly(p.Insert)))})
+	at := p.At * bit(len(deleted) > 0) // It is only for placing the deleted words.
+	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, view(quoted(deleted)), view(quoted(readOnly(p.Insert)))})
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
