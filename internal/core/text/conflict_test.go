@@ -49,11 +49,11 @@ func TestWhichPatchesConflict(t *testing.T) {
 		ann, bob Patch
 		want     string
 	}{
-		{Patch{7, 2, "60"}, Patch{7, 2, "45"}, `"6045" was "30" [{ann:1 ann 60} {bob:2 bob 45}]`},
-		{Patch{7, 0, "a "}, Patch{7, 0, "b "}, `"a b " was "" [{ann:1 ann a } {bob:2 bob b }]`},
-		{Patch{7, 7, ""}, Patch{10, 0, "working "}, `"working " was "30 days" [{ann:1 ann } {bob:2 bob working }]`},
-		{Patch{7, 3, ""}, Patch{9, 5, ""}, `"" was "30 days" [{ann:1 ann } {bob:2 bob }]`},
-		{Patch{7, 2, "60"}, Patch{9, 5, "h"}, `"60h" was "30 days" [{ann:1 ann 60} {bob:2 bob h}]`},
+		{Patch{7, 2, "60"}, Patch{7, 2, "45"}, `"6045" was "30" [{ann:1 ann 60 30} {bob:2 bob 45 30}]`},
+		{Patch{7, 0, "a "}, Patch{7, 0, "b "}, `"a b " was "" [{ann:1 ann a  } {bob:2 bob b  }]`},
+		{Patch{7, 7, ""}, Patch{10, 0, "working "}, `"working " was "30 days" [{ann:1 ann  30 days} {bob:2 bob working  }]`},
+		{Patch{7, 3, ""}, Patch{9, 5, ""}, `"" was "30 days" [{ann:1 ann  30 } {bob:2 bob   days}]`},
+		{Patch{7, 2, "60"}, Patch{9, 5, "h"}, `"60h" was "30 days" [{ann:1 ann 60 30} {bob:2 bob h  days}]`},
 		{Patch{7, 2, "60"}, Patch{10, 4, "weeks"}, ``},
 	} {
 		r := newRivalry("within 30 days.")
@@ -77,7 +77,7 @@ func TestARivalThatTheSettlerHadNotSeenOpensTheConflictAgain(t *testing.T) {
 	}
 	r.edit("cat", firstVersion, Patch{7, 7, "a year"}, nil)
 	r.purgeAndRestart()
-	r.want(t, `"50a year" was "30 days … 6045" [{cat:3 cat 50} {cat:4 cat a year}]`)
+	r.want(t, `"50a year" was "30 days … 6045" [{cat:3 cat 50 6045} {cat:4 cat a year 30 days}]`)
 	if r.conflicts()[0].ID != c.ID {
 		t.Error("it has another ID")
 	}
