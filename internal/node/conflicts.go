@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 type Conflicts struct {
@@ -28,25 +30,35 @@ func (n *Node) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error
 }
 
 func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
+	var noRoom error
 	result.ReviewPage, err = n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
-		for c := range f.Conflicts(at, q.Range.From) {
-			if c.From > q.Range.To {
-				return
-			}
-			if len(result.List) == q.Limit || page.Bytes > pageBytes {
-				page.More = true
-				return
-			}
-			rivals := slices.Clone(c.Rivals)
-			for i := range rivals {
-				_, rivals[i].ID = review.ParseID(rivals[i].ID)
-			}
-			result.List = append(result.List, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals})
-			page.Bytes += len(c.Original)
-			for _, r := range c.Rivals {
-				page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)
-			}
-		}
+		weight := min(f.ListingWeight(), n.budget.answers.Largest())
+		noRoom = n.rendering(memory.WithOwner(ctx, q.Caller), weight, weight, func() []memory.Piece {
+			result.List = listConflicts(f, at, q, page)
+			return nil
+		})
 	})
-	return result, err
+	return result, cmp.Or(err, noRoom)
+}
+
+func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *ReviewPage) (list []Conflict) {
+	for c := range f.Conflicts(at, q.Range.From) {
+		if c.From > q.Range.To {
+			break
+		}
+		if len(list) == q.Limit || page.Bytes > pageBytes {
+			page.More = true
+			break
+		}
+		rivals := slices.Clone(c.Rivals)
+		for i := range rivals {
+			_, rivals[i].ID = review.ParseID(rivals[i].ID)
+		}
+		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals})
+		page.Bytes += len(c.Original)
+		for _, r := range c.Rivals {
+			page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)
+		}
+	}
+	return list
 }

@@ -50,7 +50,7 @@ type folder struct {
 	isCounted bool
 	depth     int32   // the sum of their lasting brackets
 	oldest    patchID // no claim in them is older
-	carried   members // of the conflict that goes on beyond them. It is empty between steps.
+	carried   members // of the conflict that goes on beyond them. See putDown.
 
 	set     rivalSet
 	lasting []end
@@ -214,7 +214,7 @@ func (p *purge) pack(m *members) (packed string, work int) {
 	return f.set.pack(&f.room), workPerRival * (len(m.patches) + len(f.set.latest) + len(f.set.names))
 }
 
-// putDown leaves the rivals that are being carried in the next leaf, where readers and images will find them.
+// putDown leaves the rivals that are being carried in the next leaf, where readers, images and settlements will find them.
 func (p *purge) putDown() {
 	if rivals, _ := p.pack(&p.folder.carried); rivals != "" {
 		p.ownAnchors(p.sweep.next).addBracket(bracket{slot: slotOf(0, purgedBefore), rivals: rivals})

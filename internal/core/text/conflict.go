@@ -70,9 +70,9 @@ func ReadSettlement(r *wire.Reader) *Settlement {
 // Conflicts yields those of a version that begin at an offset or later, in order.
 func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 	return func(yield func(Conflict) bool) {
-		r := f.newConflictReader(at)
+		r := f.newConflictReader(at, listingBytes)
 		for s := range r.extents(from, math.MaxInt) {
-			if s.from >= from && !yield(r.describe(s)) {
+			if s.from >= from && !yield(s.describe(r.gather(s))) {
 				return
 			}
 		}
@@ -81,7 +81,7 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 
 // FindConflict returns the conflict of a version that answers to an ID. It searches the whole document.
 func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
-	r := f.newConflictReader(at)
+	r := f.newConflictReader(at, findingBytes)
 	patches, seen := r.patchesAnsweringTo(id), -1
 	for l, start := range r.around(&r.at, 0, math.MaxInt) {
 		if !l.mayAnswerTo(id, patches) {
@@ -92,8 +92,9 @@ func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 				continue
 			}
 			s := r.extentAt(offset)
-			if slices.Contains(r.gather(s).ids(), id) {
-				return r.describe(s), true
+			set := r.gather(s)
+			if slices.Contains(set.ids(), id) {
+				return s.describe(set), true
 			}
 			seen = s.to
 		}
@@ -146,13 +147,18 @@ type conflictReader struct {
 	set     rivalSet
 }
 
-// ConflictReaderWeight is about the most that one call of Conflicts or FindConflict keeps unpacked.
-// It is enough for a whole window of 260,000 edits.
-const ConflictReaderWeight = 24 << 20
+// A list keeps the pages of the patch log that it has read, up to a whole window of 260,000 edits.
+// One conflict's patches are read in order, so it needs few.
+const listingBytes, findingBytes = 24 << 20, 1 << 20
 
-func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
+// ListingWeight is about the most memory that a call of Conflicts works in.
+func (f *Frozen) ListingWeight() int {
+	return min(len(f.patches.log.full)*f.limits.patchPageBytes, listingBytes)
+}
+
+func (f *Frozen) newConflictReader(at mesh.Vector, mostBytes int) *conflictReader {
 	f = f.holding(at)
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(ConflictReaderWeight)}
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(mostBytes)}
 }
 
 // end is a bracket, or an end of a claim.
@@ -291,8 +297,7 @@ func (r *conflictReader) gather(s *extent) *rivalSet {
 	return &r.set
 }
 
-func (r *conflictReader) describe(s *extent) Conflict {
-	set := r.gather(s)
+func (s *extent) describe(set *rivalSet) Conflict {
 	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals()}
 	if ids := set.ids(); len(ids) > 0 {
 		c.ID = ids[0]
@@ -316,7 +321,7 @@ func (f *Frozen) markConflicts(at mesh.Vector, passages []Passage) (marked []Pas
 			}
 		}
 	}
-	for s := range f.newConflictReader(at).extents(passages[0].From, passages[len(passages)-1].To) {
+	for s := range f.newConflictReader(at, findingBytes).extents(passages[0].From, passages[len(passages)-1].To) {
 		if s.from < s.to {
 			take(s.from, false)
 			take(s.to, true)
@@ -366,6 +371,7 @@ func (d *Doc) SettledSince(base mesh.Vector, from, to int) bool {
 func (m *merge) settleConflict() {
 	site := m.edit.Site
 	if m.sweep.purge != nil {
+		m.sweep.purge.putDown()
 		m.sweep.purge.folder.isCounted = false // Its depth counts brackets that no longer last.
 	}
 	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {

@@ -43,6 +43,9 @@ func (d *Doc) FreezeFor(at mesh.Vector) *Frozen {
 	if d.IsCold(at) {
 		at = d.version
 	}
+	if d.sweep.purge != nil {
+		d.sweep.purge.putDown()
+	}
 	v := versionSetOf(at)
 	lengths := d.whole.take(&d.history, &v)
 	f := &Frozen{version: d.version, watermark: d.watermark, metadata: d.metadata, sweep: d.sweep, measured: at, length: lengths.length}

@@ -3,6 +3,7 @@ package text
 import (
 	"slices"
 	"sort"
+	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -168,12 +169,16 @@ func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
 	return open
 }
 
-// get returns a patch's details. Their strings lie in the page, so whoever keeps them must copy them.
+// get returns a patch's details.
 func (r *patchLogReader) get(id patchID) rival {
 	log := &r.table.log
 	page := log.page(log.pageOf(id))
 	open := r.open(page, id)
-	return readRow(wire.NewReader(open.rows[open.starts[id.compare(page.first)]:]), r.table.record(id).id())
+	details := readRow(wire.NewReader(open.rows[open.starts[id.compare(page.first)]:]), r.table.record(id).id())
+	if r.most > 0 {
+		details.body = strings.Clone(details.body) // so that the page can go
+	}
+	return details
 }
 
 // rivalAt is get for a version. A patch ranks as the earliest of its copies that the version has.

@@ -23,7 +23,7 @@ func sweepShare(window uint64) uint64 {
 	if window > longWindow {
 		return window / 6
 	}
-	return window / 16
+	return window / 8
 }
 
 // Settle raises the watermark. Every later base must include h, and so must Version.
@@ -66,7 +66,9 @@ func (d *Doc) sweepStep() (more bool) {
 			return d.worthSweeping()
 		}
 	}
-	p.putDown()
+	if len(p.folder.carried.patches)+len(p.folder.carried.packed) > p.limits.leafSegments {
+		p.putDown() // so that no later step has many to pack
+	}
 	return true
 }
 
