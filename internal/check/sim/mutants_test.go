@@ -214,7 +214,7 @@ var mutants = []mutant{
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 
 	one("conflict-tells-one-side", "core/text/claim_apply.go", "if !rival.is(born) {", "if false {"),
-	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots || ", "if true || "),
+	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots {", "if true {"),
 	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author == own.author || ", "case "),
 
 	// Suggestions, decisions and comments.
