@@ -66,8 +66,7 @@ func (s *Suggestion) encode() string {
 
 // timeOf reads only the time from the data of a suggestion's head.
 func timeOf(data string) int64 {
-	rest := data[headerOf(data).length():]
-	r := wire.NewReader([]byte(rest[:min(len(rest), 1+binary.MaxVarintLen64)]))
+	r := readerOfStart(data[headerOf(data).length():])
 	r.Bool()
 	return r.Int()
 }
@@ -106,9 +105,28 @@ func (m *Remark) encode(comment, quote string) string {
 	return string(w)
 }
 
+// decodeRemark copies none of the words: a thread may have 8 MB of them, and a reader may ask for it again and again.
 func decodeRemark(data string) (m Remark, quote string) {
 	_, rest := cutShort(data)
-	r := wire.NewReader([]byte(rest))
-	m = Remark{ID: r.Text(), Author: text.Author{Name: r.Text(), Agent: r.Bool()}, UnixMS: r.Int(), Text: r.Text(), Extra: r.Text()}
-	return m, r.Text()
+	m.ID, rest = cutText(rest)
+	m.Author.Name, rest = cutText(rest)
+	r := readerOfStart(rest)
+	before := len(r.Rest())
+	m.Author.Agent, m.UnixMS = r.Bool(), r.Int()
+	m.Text, rest = cutText(rest[before-len(r.Rest()):])
+	m.Extra, rest = cutText(rest)
+	quote, _ = cutText(rest)
+	return m, quote
+}
+
+// readerOfStart has enough of some data for a flag and a number.
+func readerOfStart(data string) *wire.Reader {
+	return wire.NewReader([]byte(data[:min(len(data), 1+binary.MaxVarintLen64)]))
+}
+
+// cutText undoes wire.Writer.Text.
+func cutText(data string) (text, rest string) {
+	length, start := binary.Uvarint([]byte(data[:min(len(data), binary.MaxVarintLen64)]))
+	end := start + int(length)
+	return data[start:end], data[end:]
 }
