@@ -77,9 +77,10 @@ func (l *Logs[E]) drainLog(site mesh.Site, yield func(mesh.Site, Slot[E]) bool) 
 		if len(entries) == 0 {
 			return true
 		}
-		for _, data := range entries {
+		for i, data := range entries {
 			decoded, mayJoin := l.admit(site, data)
 			if !mayJoin {
+				l.lookAhead(site, entries[i+1:])
 				return true
 			}
 			if !yield(site, Slot[E]{data, decoded}) {
@@ -89,6 +90,14 @@ func (l *Logs[E]) drainLog(site mesh.Site, yield func(mesh.Site, Slot[E]) bool) 
 		if l.logs[site].held() != held+uint64(len(entries)) {
 			panic("shardlog: an entry was drained from the inbox, and not appended")
 		}
+	}
+}
+
+// lookAhead shows admit a few entries beyond one that it holds back, so that what they wait for can be fetched in the same round trip.
+func (l *Logs[E]) lookAhead(site mesh.Site, entries [][]byte) {
+	const few = 7
+	for _, data := range entries[:min(len(entries), few)] {
+		l.admit(site, data)
 	}
 }
 
