@@ -28,6 +28,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The merge rule](merge-rule.md): FugueMax, purged a leaf at a time.
 - [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
 - [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, and a merge that takes twice as long.
+- [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster.
 - [The index](text-index.md): finding an offset at an old version, with no rebuild.
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
