@@ -94,7 +94,7 @@ func (p *Past) images() []Image {
 }
 
 // TextAt makes a text whose newest version is the given one, which must include all that its edits had seen.
-// It starts from the latest image that leads there: one of the document's own, or of the others.
+// It starts from the latest image that leads there: one of the document's own, or of the others. The text has no conflicts.
 func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 	if err := p.listAll(); err != nil {
 		return nil, err
@@ -116,6 +116,7 @@ func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err er
 	if err != nil {
 		return nil, err
 	}
+	t.IgnoreConflicts()
 	return t, p.eachSegment(t, version, func(from mesh.Vector, raw []byte) (bool, error) { return true, l.replay(t, from, raw) })
 }
 

@@ -58,7 +58,9 @@ func (d *Doc) Apply(e *Edit) Change {
 	} else {
 		m.split()
 	}
-	m.claimPatches()
+	if !d.limits.ignoresConflicts {
+		m.claimPatches()
+	}
 	if e.Settles != nil {
 		m.settleConflict()
 	}

@@ -233,7 +233,7 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 
 // withoutSuccessors drops the patches whose authors had seen one of a patch's earlier copies.
 func (m *merge) withoutSuccessors(rivals []metRival, copies []patchID) []metRival {
-	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader(findingBytes)
+	earlier, details := m.patches.notesOf(copies[0]), m.patches.newReader(readerBytes)
 	slices.SortFunc(rivals, func(a, b metRival) int { return a.patch().compare(b.patch()) })
 	return slices.DeleteFunc(rivals, func(r metRival) bool {
 		if r.patch().before(earlier.first) {

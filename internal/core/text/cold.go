@@ -112,6 +112,9 @@ func (d *Doc) restoreVersions() {
 // restore returns the document, at the given newest version, with every usable version in memory.
 func (a *coldHistory) restore(version mesh.Vector, limits *limits) *Doc {
 	d, err := decode(bytes.NewReader(a.snapshot.image), limits)
+	if err == nil && limits.ignoresConflicts {
+		d.IgnoreConflicts()
+	}
 	if err == nil {
 		err = a.log.replay(d)
 	}

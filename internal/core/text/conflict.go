@@ -68,20 +68,43 @@ func ReadSettlement(r *wire.Reader) *Settlement {
 }
 
 // Conflicts yields those of a version that begin at an offset or later, in order.
+//
+// A conflict's patches lie all over the patch log, so it reads those of many conflicts in one pass. The first pass does for most callers.
 func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
+	const firstConflicts, passPatches = 128, 32 << 10
 	return func(yield func(Conflict) bool) {
-		r := f.newConflictReader(at, listingBytes)
+		r := f.newConflictReader(at)
+		var pending []extent
+		var patches []patchID
+		flush := func() (more bool) {
+			r.details.keep(patches)
+			for i := range pending {
+				if !yield(pending[i].describe(r.gather(&pending[i]))) {
+					return false
+				}
+			}
+			pending, patches = pending[:0], patches[:0]
+			return true
+		}
+		count := 0
 		for s := range r.extents(from, math.MaxInt) {
-			if s.from >= from && !yield(s.describe(r.gather(s))) {
+			if s.from < from {
+				continue
+			}
+			pending = append(pending, extent{s.from, s.to, members{slices.Clone(s.patches), slices.Clone(s.packed)}})
+			patches, count = append(patches, s.patches...), count+1
+			isDue := count == firstConflicts || len(pending)+len(patches) >= passPatches
+			if isDue && !flush() {
 				return
 			}
 		}
+		flush()
 	}
 }
 
 // FindConflict returns the conflict of a version that answers to an ID. It searches the whole document.
 func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
-	r := f.newConflictReader(at, findingBytes)
+	r := f.newConflictReader(at)
 	patches, seen := r.patchesAnsweringTo(id), -1
 	for l, start := range r.around(&r.at, 0, math.MaxInt) {
 		if !l.mayAnswerTo(id, patches) {
@@ -147,18 +170,14 @@ type conflictReader struct {
 	set     rivalSet
 }
 
-// A list keeps the pages of the patch log that it has read, up to a whole window of 260,000 edits.
-// One conflict's patches are read in order, so it needs few.
-const listingBytes, findingBytes = 24 << 20, 1 << 20
-
 // ListingWeight is about the most memory that a call of Conflicts works in.
 func (f *Frozen) ListingWeight() int {
-	return min(len(f.patches.log.full)*f.limits.patchPageBytes, listingBytes)
+	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes)
 }
 
-func (f *Frozen) newConflictReader(at mesh.Vector, mostBytes int) *conflictReader {
+func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	f = f.holding(at)
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(mostBytes)}
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(readerBytes)}
 }
 
 // end is a bracket, or an end of a claim.
@@ -321,7 +340,7 @@ func (f *Frozen) markConflicts(at mesh.Vector, passages []Passage) (marked []Pas
 			}
 		}
 	}
-	for s := range f.newConflictReader(at, findingBytes).extents(passages[0].From, passages[len(passages)-1].To) {
+	for s := range f.newConflictReader(at).extents(passages[0].From, passages[len(passages)-1].To) {
 		if s.from < s.to {
 			take(s.from, false)
 			take(s.to, true)
@@ -388,4 +407,20 @@ func (m *merge) settleConflict() {
 		}
 		m.ownAnchors(a).brackets[e.index].when = &when
 	}
+}
+
+// IgnoreConflicts makes d forget its conflicts and look for no more, which saves over half of its memory.
+// It is for a copy that is replayed to read its words. Neither it nor its images may ever serve as the document.
+func (d *Doc) IgnoreConflicts() {
+	own := *d.limits
+	own.ignoresConflicts = true
+	d.limits, d.sweep.purge = &own, nil
+	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
+		if l := d.leafAt(a); len(l.brackets) > 0 || !l.claims.isEmpty() {
+			x := d.ownAnchors(a)
+			*x = anchors{pins: x.pins}
+		}
+	}
+	d.patches.forgetBefore(d.patches.end(), &d.generations)
+	d.weigh()
 }

@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -117,5 +118,53 @@ func TestAConflictStopsGrowingHoweverManyRivalsItHas(t *testing.T) {
 	}
 	if sizes[39] > sizes[20]*11/10 {
 		t.Errorf("the document's weight went %v", sizes)
+	}
+}
+
+// busyDocument has some hundreds of conflicts, with rivals both in the window and before it.
+func busyDocument(afterEach func(d *Doc, i int)) *Doc {
+	l := load{clauses: 300, perSecond: 50, writers: 550, window: 4000, edits: 8000}
+	d, t := New(), trail{}
+	for i, e := range l.generate() {
+		d.Apply(e)
+		if t.follow(d, l.window) {
+			d.Tidy()
+		}
+		afterEach(d, i)
+	}
+	return d
+}
+
+func TestALongListAgreesWithFindingEachConflict(t *testing.T) {
+	t.Parallel()
+	f := must(Decode(busyDocument(func(*Doc, int) {}).Freeze().Encode())).Freeze()
+	listed := slices.Collect(f.Conflicts(f.Version(), 0))
+	if len(listed) < 300 {
+		t.Fatalf("only %d conflicts, which one pass would read", len(listed))
+	}
+	for i, c := range listed {
+		found, _ := f.FindConflict(f.Version(), c.ID)
+		if !reflect.DeepEqual(found, c) || i > 0 && c.From <= listed[i-1].To {
+			t.Fatalf("conflict %d is listed as %+v, and found as %+v", i, c, found)
+		}
+	}
+}
+
+func TestACopyThatIgnoresConflictsHasTheSameText(t *testing.T) {
+	t.Parallel()
+	whole := busyDocument(func(*Doc, int) {})
+	light := busyDocument(func(d *Doc, i int) {
+		if i == 6000 {
+			d.IgnoreConflicts()
+		}
+	})
+	f := must(Decode(light.Freeze().Encode())).Freeze()
+	for _, v := range []mesh.Vector{whole.Watermark(), whole.Version()} {
+		if f.Text(v, 0, 1<<30) != whole.Slice(v, 0, 1<<30) || len(slices.Collect(f.Conflicts(v, 0))) > 0 {
+			t.Errorf("at %v it has another text, or conflicts", v)
+		}
+	}
+	if light.Weight() > whole.Weight()*3/4 {
+		t.Errorf("it weighs %d, against %d", light.Weight(), whole.Weight())
 	}
 }

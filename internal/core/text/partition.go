@@ -85,7 +85,7 @@ func (d *Doc) assignDot(s *lookup) {
 	d.version[e.Site]++
 	s.partial.dot, s.partial.seen = dotOf(e.Site, d.version[e.Site]), versionSetOf(seen)
 	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
-	if !s.partial.rejected {
+	if !s.partial.rejected && !d.limits.ignoresConflicts {
 		m := s.merge(d)
 		s.partial.patch = m.recordPatch(0)
 	}
@@ -149,7 +149,7 @@ func (l *partition) mergePartly(s *lookup) {
 	m.patch(s.edit.Patches[0])
 	m.split()
 	partial.done, partial.patches = !partial.abandoned, m.change.Patches
-	if partial.done {
+	if partial.done && !d.limits.ignoresConflicts {
 		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
 	}
 	if partial.added > 0 {
@@ -163,19 +163,30 @@ func (s *lookup) merge(d *Doc) merge {
 
 // complete does what a partition left undone of an edit. The root then has all the edits up to this one.
 func (d *Doc) complete(s *lookup) Change {
-	m, partial := s.merge(d), &s.partial
-	if !partial.done {
+	m, partial, p := s.merge(d), &s.partial, s.edit.Patches[0]
+	if partial.done {
+		m.completeAtRoot(s)
+	} else {
 		d.setRecord(m.dot, record{}, &d.generations)
 		if partial.rejected {
 			return Change{Rejected: true}
 		}
-		m.patch(s.edit.Patches[0])
+		m.patch(p)
 		m.split()
-		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
-		m.tellRivals(&partial.meeting, partial.patch, 0, s.edit.Patches[0])
+	}
+	if d.limits.ignoresConflicts {
 		return m.change
 	}
-	shift := d.history.newestBefore(s.first) - partial.origin
+	if !partial.done {
+		m.claim(&partial.meeting, partial.patch, p)
+	}
+	m.tellRivals(&partial.meeting, partial.patch, 0, p)
+	return m.change
+}
+
+func (m *merge) completeAtRoot(s *lookup) {
+	partial := &s.partial
+	shift := m.history.newestBefore(s.first) - partial.origin
 	for i := range partial.patches {
 		partial.patches[i].At += shift
 	}
@@ -186,6 +197,4 @@ func (d *Doc) complete(s *lookup) Change {
 		m.attribute(partial.added)
 	}
 	m.change.Patches = partial.patches
-	m.tellRivals(&partial.meeting, partial.patch, 0, s.edit.Patches[0])
-	return m.change
 }

@@ -138,6 +138,21 @@ type patchLogReader struct {
 	pages map[patchID]openPage // by each page's first patch
 	bytes int
 	most  int // bytes, or 0 for any number
+	kept  map[patchID]rival
+}
+
+// A reader that goes through patches in order needs few pages. It may keep some patches' details besides.
+const readerBytes, keptBytes = 1 << 20, 8 << 20
+
+// keep reads some patches in the log's order, as far as there is room, in the place of those that it kept before.
+func (r *patchLogReader) keep(patches []patchID) {
+	const bytesPerEntry = 128
+	slices.SortFunc(patches, patchID.compare)
+	r.kept = make(map[patchID]rival, min(len(patches), keptBytes/bytesPerEntry))
+	for room := keptBytes; len(patches) > 0 && room > 0; patches = patches[1:] {
+		details := r.get(patches[0])
+		r.kept[patches[0]], room = details, room-bytesPerEntry-len(details.body)
+	}
 }
 
 type openPage struct {
@@ -171,6 +186,9 @@ func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
 
 // get returns a patch's details.
 func (r *patchLogReader) get(id patchID) rival {
+	if details, ok := r.kept[id]; ok {
+		return details
+	}
 	log := &r.table.log
 	page := log.page(log.pageOf(id))
 	open := r.open(page, id)

@@ -85,7 +85,7 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), seed % 2 << 19, 1 + int(seed%7), coldLimits{}}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), seed % 2 << 19, 1 + int(seed%7), coldLimits{}, false}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
 	}

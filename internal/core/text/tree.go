@@ -25,6 +25,8 @@ type limits struct {
 
 	recentAuthors int // that can always be found by name
 	coldHistory   coldLimits
+
+	ignoresConflicts bool
 }
 
 var defaultLimits = limits{
