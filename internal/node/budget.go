@@ -25,10 +25,12 @@ type budget struct {
 
 func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	shares := total.Shares()
+	documents := document.NewResources(shares.Documents, stopwatch)
+	documents.ProcessorTime = processorTime
 	return &budget{
 		total:  total,
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
-		documents: document.NewResources(shares.Documents, stopwatch),
+		documents: documents,
 		replicas: replica.Capacity{
 			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
 			Pulls: capacity.NewShare(shares.Pulls), Pushes: capacity.NewShare(shares.Pushes), Disk: new(capacity.Disk),

@@ -226,6 +226,31 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 	}
 }
 
+// Each merge here waits 100 ms for a processor, and then takes 20 µs.
+func TestWaitingForAProcessorIsNotHeldAgainstAnEdit(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:0", text.Patch{Insert: "words"})
+	r.read("lease")
+	r.perLook = 100 * time.Millisecond
+	r.node.ProcessorTime = func(work func()) time.Duration {
+		work()
+		return 20 * time.Microsecond
+	}
+	for i := range 50 {
+		r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
+		r.settle()
+	}
+	if r.node.Overdrawn("alice", r.clock.Instant) {
+		t.Error("the author is charged for the waiting")
+	}
+	for i := range 50 {
+		r.apply("lease", fmt.Sprint("bob:", i), text.Patch{Insert: "x"})
+	}
+	if r.Backlogged(r.Get("lease")) {
+		t.Error("a millisecond of merging counts as a backlog")
+	}
+}
+
 // Heavy jobs wait behind other documents' images and pastes, for a second or more.
 func TestInterruptedMergesDoNotMakeADocumentHeavy(t *testing.T) {
 	cases := map[string]struct{ words, interruptEvery int }{"light, and always interrupted": {1, 1}, "large, and seldom interrupted": {200_000, 30}}

@@ -166,7 +166,7 @@ func (s *Set) MergeInline() {
 		if n, expected := d.nextBatch(s.tuning.InlineTime); n == len(d.queue) && expected <= s.tuning.InlineTime && !d.needsDecoding(n) {
 			b := &s.scratch
 			b.queued, b.group = d.queue, 1
-			b.run(d.text, s.tables.Chunks(), d.name, s.node.Stopwatch, 2*s.tuning.InlineTime)
+			b.run(d.text, s.tables.Chunks(), d.name, s.node, 2*s.tuning.InlineTime)
 			s.finishMerge(d, d.text, b)
 		}
 	}
@@ -285,10 +285,10 @@ func (s *Set) startMerge(d *Document) {
 	if d.slow && d.imageTime() > jobTime {
 		class = job.Heavy
 	}
-	t, chunks, name, stopwatch := d.text, s.tables.Chunks(), d.name, s.node.Stopwatch
+	t, chunks, name, node := d.text, s.tables.Chunks(), d.name, s.node
 	d.text, d.inJob = nil, true
 	s.startJob(class, func() job.Result {
-		b.run(t, chunks, name, stopwatch, mergeTime)
+		b.run(t, chunks, name, node, mergeTime)
 		if b.err == nil {
 			b.err = safely(func() { t.Tidy() })
 		}
@@ -307,12 +307,21 @@ type batch struct {
 
 	edits   []*text.Edit
 	changes []text.Change   // of the first few, if time ran out
-	times   []time.Duration // of each of those
+	times   []time.Duration // what each of those cost
 	err     error
 }
 
 // run merges until the limit has passed. It touches nothing but the text, so a job may call it.
-func (b *batch) run(t *text.Doc, chunks chunk.Store, name string, stopwatch func() time.Duration, limit time.Duration) {
+func (b *batch) run(t *text.Doc, chunks chunk.Store, name string, node *Resources, limit time.Duration) {
+	took, cost := node.Measure(func() { b.merge(t, chunks, name, node.Stopwatch, limit) })
+	if cost < took {
+		for i := range b.times {
+			b.times[i] = time.Duration(float64(b.times[i]) * float64(cost) / float64(took))
+		}
+	}
+}
+
+func (b *batch) merge(t *text.Doc, chunks chunk.Store, name string, stopwatch func() time.Duration, limit time.Duration) {
 	began := stopwatch()
 	now := began
 	for group := range slices.Chunk(b.queued, b.group) {
@@ -367,7 +376,7 @@ func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
 	suspected := d.pace > jobTime
 	for i, q := range done {
 		surprise := max(0, b.times[i]-q.size().Time())
-		// One slow merge proves nothing, because the stopwatch also counts the time that its goroutine was kept from running.
+		// One slow merge proves nothing, because it may have been made to help the garbage collector.
 		d.slow = d.slow || suspected && surprise > jobTime
 		d.pace = max(surprise/2, d.pace+(surprise-d.pace)/4)
 		d.manifest.Replay += max(0, b.times[i]-q.expected-freeTime)

@@ -15,6 +15,8 @@ import (
 type Resources struct {
 	// Stopwatch reads a monotonic clock. Jobs call it too.
 	Stopwatch func() time.Duration
+	// ProcessorTime does some work, and returns how long a processor ran it. It may be nil. Jobs call it too.
+	ProcessorTime func(work func()) time.Duration
 
 	// Disk is asked before an image is written. It may be nil.
 	Disk *capacity.Disk
@@ -178,6 +180,21 @@ func PayerOf(author, id string) string {
 		return id[:colon]
 	}
 	return author
+}
+
+// Measure does some work, and returns how long it took and how much of that was its own cost.
+// The rest was spent waiting for a processor or a disk, which on a busy machine can be a hundred times as long, and is no client's doing.
+// Jobs may call it.
+func (r *Resources) Measure(work func()) (took, cost time.Duration) {
+	began := r.Stopwatch()
+	if r.ProcessorTime == nil {
+		work()
+		took = r.Stopwatch() - began
+		return took, took
+	}
+	cost = r.ProcessorTime(work)
+	took = r.Stopwatch() - began
+	return took, min(took, cost) // Some systems count a processor's time in steps of 10 ms.
 }
 
 // Charge counts time that one edit took, or is sure to take, against its payer.

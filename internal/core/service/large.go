@@ -29,14 +29,19 @@ func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	l, own, size, nonce := new(large), signer{secret: s.signer.secret}, c.size, s.config.Random()
 	c.large = l
 	s.config.Start(job.Compute, func() job.Result {
-		began := resources.Stopwatch()
-		encoded := make(wire.Writer, 0, size.Bytes()+32)
-		document.WriteBody(&encoded, edit.body())
-		key := own.keyOfEncoded(edit, base, encoded)
-		payload, data := document.PackPayload(encoded, size, nonce)
-		took := resources.Stopwatch() - began
+		var (
+			key     uint64
+			payload *document.Payload
+			data    []byte
+		)
+		_, cost := resources.Measure(func() {
+			encoded := make(wire.Writer, 0, size.Bytes()+32)
+			document.WriteBody(&encoded, edit.body())
+			key = own.keyOfEncoded(edit, base, encoded)
+			payload, data = document.PackPayload(encoded, size, nonce)
+		})
 		return job.Result{Then: func() {
-			resources.Charge(edit.payer(), took, s.now())
+			resources.Charge(edit.payer(), cost, s.now())
 			l.payload, l.id, l.data, c.key = payload, chunk.ID{Doc: edit.Doc, Ref: payload.Ref}, data, key
 			s.Wake()
 		}}
