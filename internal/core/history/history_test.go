@@ -407,3 +407,25 @@ func TestALegalHoldKeepsHistory(t *testing.T) {
 		t.Error("segments were deleted")
 	}
 }
+
+func TestAReplicaThatHasJustStartedIndexesOnlyForAQuery(t *testing.T) {
+	for _, asked := range []bool{false, true} {
+		r := newRig(t, 0)
+		r.editMany(100)
+		r.restartKeeper()
+		r.pass(0)
+		r.keeper.get(r.doc.Name()).behind = true
+		if asked {
+			r.reader()
+		}
+		isIndexed := func() bool { return r.keeper.get(r.doc.Name()).indexed != nil }
+		r.pass(time.Second)
+		if isIndexed() != asked {
+			t.Errorf("asked: %v; indexed in the first second: %v", asked, isIndexed())
+		}
+		r.pass(20 * time.Second)
+		if !isIndexed() {
+			t.Errorf("asked: %v; it is still not indexed", asked)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type Clock struct {
 type Keeper struct {
 	config Config
 	clock  Clock
+	opened mesh.Moment
 	docs   []*kept // in the order in which they came
 	byName map[string]*kept
 	ready  bool // there may be a job to start
@@ -104,6 +105,9 @@ func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) 
 // Advance starts the jobs that are due. Call it after the turn's requests.
 func (k *Keeper) Advance(docs *document.Set, clock Clock, tick bool) {
 	k.clock = clock
+	if k.opened.IsZero() {
+		k.opened = mesh.At(clock.Now)
+	}
 	if !tick && !k.ready {
 		return
 	}
@@ -128,7 +132,8 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	if idle && d.text != nil && !d.indexed.Includes(docs.Peek(d.name)) {
 		d.behind, d.usedAt, idle = true, k.clock.Now, false // It is cheap now, and spares the next query the making of a text.
 	}
-	if (d.wanted || d.behind) && !idle {
+	due := d.wanted || d.behind && !k.tooEarlyFor(d)
+	if due && !idle {
 		k.index(docs, d)
 	}
 	awaited := k.clock.Now.Sub(d.askedAt) < k.config.Tuning.IdleAfter/6 // A client that gave up waiting will be back.
@@ -137,6 +142,12 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 		k.weigh(d, 0)
 	}
 	return !idle
+}
+
+// tooEarlyFor reports whether a job would have to replay seconds of edits to make its text,
+// while a replica that has just started or moved needs the processors itself.
+func (k *Keeper) tooEarlyFor(d *kept) bool {
+	return d.text == nil && k.clock.Now.Since(k.opened) < k.config.Tuning.IdleAfter/4
 }
 
 func (k *Keeper) weigh(d *kept, weight int) {
