@@ -40,8 +40,8 @@ type batching struct {
 	starvation starvation
 }
 
-// adjust takes the entries a second that the node's shards have kept up lately, and how late this call is.
-func (b *batching) adjust(rate float64, late time.Duration) {
+// adjust takes the entries a second that the node's shards have kept up lately, how late this call is, and whether the node is ready.
+func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	b.damper.Keep(rate > damperRate)
 	busy := rate > busyRate || b.busy.Load() && rate > 0.75*busyRate
 	starved := b.starvation.observe(late) && rate > starvedRate
@@ -56,7 +56,7 @@ func (b *batching) adjust(rate float64, late time.Duration) {
 	b.links.Gather(writes)
 	b.disk.Gather(syncs)
 	heap.Busy(busy)
-	heap.Starved(starved)
+	heap.Starved(starved || !ready) // A start is short of CPU before it has any rate of entries.
 }
 
 func (b *batching) stop() { b.damper.Keep(false) }

@@ -19,7 +19,7 @@ import (
 func (n *Node) reconcile(ctx context.Context) {
 	var late time.Duration
 	for ticks := time.Tick(reconciler.StepEvery); ctx.Err() == nil; {
-		n.batching.adjust(n.replicas.Step(), late)
+		n.batching.adjust(n.replicas.Step(), late, n.replicas.Ready())
 		select {
 		case due := <-ticks:
 			late = time.Since(due)
