@@ -239,6 +239,7 @@ var mutants = []mutant{
 	one("review-settling-closes-nothing", "core/review/decision.go", "decision.Settles = &", "_ = &"),
 	one("review-settlement-in-flight", "core/decider/docket.go", " || f.settles && busy.settling", ""),
 	one("bug-successor-forgets-decisions", "core/replica/handoff.go", "r.fresh.Decided(h.Decided)", ""),
+	one("bug-snapshot-of-a-past-timeline", "core/replica/control.go", "r.snapshots.GiveUpOn(from.Site)", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),

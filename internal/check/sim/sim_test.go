@@ -176,6 +176,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	if _, err := RunWithReviews(9202202, nil); err != nil { // bug-snapshot-of-a-past-timeline
+		t.Error(err)
+	}
 }
 
 func TestReportedExitCostsNoAvailability(t *testing.T) {

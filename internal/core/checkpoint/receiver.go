@@ -69,6 +69,13 @@ func (r *Receiver) ReceivingOn(timeline view.Timeline) bool {
 	return r.incoming != nil && r.incoming.View.Timeline == timeline
 }
 
+// GiveUpOn drops a snapshot whose donor has gone on to another timeline, and so can no longer give its history. The next will be on that timeline.
+func (r *Receiver) GiveUpOn(donor mesh.Site) {
+	if in := r.incoming; in != nil && in.Donor.Has(donor) && in.stopHistory != nil {
+		r.drop()
+	}
+}
+
 // Installing reports whether a snapshot is being installed. Until that ends, nothing else may change the logs, the state or the hard state.
 func (r *Receiver) Installing() bool { return r.incoming != nil && r.incoming.installing }
 

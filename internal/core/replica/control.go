@@ -97,6 +97,8 @@ func (m *control) deliver(r *Replica, from Address) {
 	}
 	if history, ok := m.body.(*pb.ManifestReply); ok && r.snapshots.ReceivingOn(m.timeline) {
 		r.transfer.ReceiveEarly(history)
+	} else if ok {
+		r.snapshots.GiveUpOn(from.Site)
 	}
 	if m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
