@@ -240,6 +240,12 @@ var mutants = []mutant{
 	one("review-settlement-in-flight", "core/decider/docket.go", " || f.settles && busy.settling", ""),
 	one("bug-successor-forgets-decisions", "core/replica/handoff.go", "r.fresh.Decided(h.Decided)", ""),
 	one("bug-snapshot-of-a-past-timeline", "core/replica/control.go", "r.snapshots.GiveUpOn(from.Site)", ""),
+	one("early-decision-outlives-its-request", "core/replica/viewchange.go", "noOps = append(noOps, next)", ""),
+	one("early-decision-beside-a-rival", "core/decider/docket.go", "slices.ContainsFunc(busy.words, f.requestIn(d).Span.Touches)", "false"),
+	one("early-decision-claims-nothing", "core/decider/docket.go", "busy.add(f.requestIn(d), f.flight)", ""),
+	one("early-decision-lands-at-once", "core/decider/docket.go", "f.seq <= seq && ", ""),
+	one("early-decision-loses-its-docket", "core/service/decide.go", " && !k.AwaitsRequests()", ""),
+	one("early-decision-at-an-end", "core/review/decision.go", "g.AtStart || g.AtEnd || ", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),

@@ -38,10 +38,27 @@ func RunWithReviews(seed uint64, trace io.Writer) (ReviewCoverage, error) {
 	return w.Reviewed, err
 }
 
+// RunWithReusedIDs is RunWithReviews with clients that send a rewrite and a plain edit under one ID. The rewrite's decision may then be logged before it loses.
+func RunWithReusedIDs(seed uint64, trace io.Writer) error {
+	setup := drawSetup(reviewSeeds + reviewSeeds/100 + seed)
+	setup.Reviews = true
+	if setup.AllShards {
+		setup.AllShards, setup.Limit = false, 300*mesh.Shards
+	}
+	w := NewWorld(seed, setup, trace)
+	w.reviewShare, w.reusesIDs = 0.5, true
+	_, err := w.runSeed(seed)
+	return err
+}
+
 // actOnReview is one thing that some agent or reviewer does.
 func (w *World) actOnReview(doc string) {
 	d := w.docs[doc]
 	switch n := w.rand.IntN(100); {
+	case n < 30 && w.reusesIDs:
+		p := w.composeProposal(doc, w.recentReading(doc), review.IfUnchanged)
+		w.propose(w.anyProcess(), p)
+		w.sendEdit(w.compose(doc, p.request.ID, p.request.Tokens))
 	case n < 7:
 		w.raceToSettle(doc)
 	case n < 20:

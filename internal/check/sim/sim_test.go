@@ -65,6 +65,11 @@ func TestReviewsUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithReviews)
 }
 
+func TestReviewsUnderReusedIDs(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/50, RunWithReusedIDs)
+}
+
 func TestHistoryUnderFaults(t *testing.T) {
 	t.Parallel()
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithHistory)

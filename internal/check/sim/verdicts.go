@@ -17,6 +17,7 @@ type reviewing struct {
 	reviewShare   float64 // of the acts that are not reads
 	Reviewed      ReviewCoverage
 	lastDecisions map[uint64]uint64 // by incarnation
+	reusesIDs     bool
 }
 
 // ReviewCoverage counts what a run with reviews reached.

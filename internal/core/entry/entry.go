@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -62,6 +63,13 @@ type Local struct {
 	Payer     *dedup.Record // the copy of the edit that is charged
 	Duplicate bool          // another copy of the edit was applied first, or the document existed
 	Erased    bool          // its document is gone, through this entry or another
+}
+
+// Decides reports whether e is a verdict on the suggestion that another entry records.
+// One that directly follows its suggestion in a log was made before that was committed, so it becomes a no-op if that does.
+func (e *Entry) Decides(suggestion *Entry) bool {
+	act, subject := review.ParseID(e.Edit.ID)
+	return e.Kind == Edit && e.Doc == suggestion.Doc && act != "" && subject == suggestion.Edit.ID && !e.Edit.Asks
 }
 
 // NoOp is what remains of an edit that lost an ID conflict: its place in the log, and the end of its hold.

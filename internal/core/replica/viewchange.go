@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
@@ -103,7 +105,16 @@ func (r *Replica) settleConflicts(start mesh.Vector) []shardlog.Dot {
 			candidates = append(candidates, view.Candidate{Copy: copyOf(mine), Copies: copies})
 		}
 	}
-	return r.view.NoOps(candidates)
+	losers := r.view.NoOps(candidates)
+	noOps := slices.Clone(losers)
+	for _, loser := range losers {
+		// Votes cover a prefix, so what follows a loser in its log is not committed either.
+		next := shardlog.Dot{Site: loser.Site, Seq: loser.Seq + 1}
+		if next.Seq <= start[next.Site] && r.logs.At(next.Site, next.Seq).Entry.Decides(r.logs.At(loser.Site, loser.Seq).Entry) {
+			noOps = append(noOps, next)
+		}
+	}
+	return noOps
 }
 
 func copyOf(record *dedup.Record) view.Copy {

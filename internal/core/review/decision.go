@@ -98,13 +98,35 @@ func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector
 		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 		decision.Settles = &text.Settlement{ID: s.Conflict, From: old.Span().From, To: old.Span().To}
 		return decision
-	case s.Outdated, hasBase && slices.ContainsFunc(old.Guards, func(g Guard) bool { return !d.Unchanged(s.Base, g.From, g.To) }):
+	case s.Outdated, hasBase && old.changedIn(d):
 		return s.outdate().answering(r, t.at) // Words that were changed and changed back count as changed.
 	case hasBase:
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 	}
 	return s.accept().answering(r, t.at)
+}
+
+// DecideEarly answers the request that an edit carries, though the text does not have that edit yet. The request's Span is at the edit's base.
+// It leaves alone all but an if_unchanged edit whose words can be compared without their pins. The caller's duties are as for Decide.
+func DecideEarly(d *text.Doc, e *text.Edit) (decision Decision, r Request, decided bool) {
+	if len(e.Pins) <= requestPins || e.Pins[0].Kind != requestStart || e.Pins[0].Data != "" {
+		return Decision{}, Request{}, false
+	}
+	s := decodeSuggestion(text.PlacedPin{Pin: e.Pins[requestPins], ID: text.PinIDOf(e.Key, requestPins)}).atBase()
+	if s.Mode != IfUnchanged || slices.ContainsFunc(s.Guards, func(g Guard) bool { return g.AtStart || g.AtEnd || g.From == g.To }) {
+		return Decision{}, Request{}, false
+	}
+	r = Request{ID: text.PinIDOf(e.Key, 0), Span: s.Span()}
+	if s.changedIn(d) {
+		return s.outdate().answering(r, s.Base), r, true
+	}
+	return s.accept().answering(r, s.Base), r, true
+}
+
+// changedIn is for a suggestion as its author placed it.
+func (s *Suggestion) changedIn(d *text.Doc) bool {
+	return slices.ContainsFunc(s.Guards, func(g Guard) bool { return !d.Unchanged(s.Base, g.From, g.To) })
 }
 
 func (t Text) suggestionOf(r Request) *Suggestion {

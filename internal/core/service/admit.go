@@ -271,6 +271,7 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		why = s.payForEdit(c, e, edit)
 	}
 	if c.logged && e.Edit.Asks {
+		s.decideEarly(c, d, e)
 		s.nominate()
 	}
 	if c.logged && c.large == nil {

@@ -47,13 +47,20 @@ type ruling struct {
 	call   call
 }
 
-// decide does the decider's work, if that is this site.
-func (s *Service) decide(tick bool) {
+// inOffice reports whether this site may log decisions now. It also forgets the office of a term that has ended.
+func (s *Service) inOffice() bool {
 	o, state := &s.office, &s.state.Decider
 	if o.view != s.state.View() || o.term != state.Term() {
 		*o = office{view: s.state.View(), term: state.Term()}
 	}
-	if state.Site() != s.config.Site || o.resigned || !s.config.Log.Serving() || !s.config.Log.Writable() {
+	barred := state.Site() != s.config.Site || o.resigned
+	return !barred && s.config.Log.Serving() && s.config.Log.Writable()
+}
+
+// decide does the decider's work, if that is this site.
+func (s *Service) decide(tick bool) {
+	o, state := &s.office, &s.state.Decider
+	if !s.inOffice() {
 		o.due = nil
 		return
 	}
@@ -65,7 +72,9 @@ func (s *Service) decide(tick bool) {
 	due := o.due
 	if tick && (state.Waiting() || len(o.dockets) > 0) {
 		due = state.Docs()
-		maps.DeleteFunc(o.dockets, func(doc string, _ *docket) bool { return !state.Asked(doc) })
+		maps.DeleteFunc(o.dockets, func(doc string, k *docket) bool {
+			return !state.Asked(doc) && !k.AwaitsRequests() || s.state.Docs.Erased(doc)
+		})
 	}
 	o.due, o.nominee = nil, 0
 	for _, doc := range due {
@@ -94,6 +103,7 @@ func (s *Service) decideFor(doc string) {
 		s.noteRequests(doc)
 		return
 	}
+	k.Applied(s.state.Applied()[s.config.Site], d.Version())
 	usable := func(base mesh.Vector) bool { return d.Admits(base) && !t.IsCold(base) }
 	rulings, requests := k.Decide(t, usable, decisionsPerTurn)
 	if requests == 0 {
@@ -106,10 +116,35 @@ func (s *Service) decideFor(doc string) {
 	}
 	for _, r := range rulings {
 		s.addRuling(doc, k, r)
-		if r.Verdict == review.Outdated && s.config.Random()>>1%expireEvery == 0 {
-			s.expire(doc, k, t)
+		s.expireSometimes(doc, k, t, r.Verdict)
+	}
+}
+
+// decideEarly is called when this site has just logged a request. If it can, it logs the decision right behind, so that one round trip commits both.
+// Should the request become a no-op, so does its decision: see Entry.Decides.
+func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entry) {
+	// A decision is at most about as large as its request, and must not wait for a payload.
+	if !s.inOffice() || 2*c.size.Bytes() >= s.config.PayloadBytes || request.Record == nil {
+		return
+	}
+	t, _ := s.state.Docs.Text(d, d.Version())
+	if t == nil {
+		return
+	}
+	for _, verdict := range verdicts {
+		if logged, _, sure := s.lookUp(d.Name(), review.VerdictID(verdict, request.Edit.ID)); logged || !sure {
+			return
 		}
 	}
+	k := s.docketOf(d.Name(), d)
+	k.Applied(s.state.Applied()[s.config.Site], d.Version())
+	r, decided := k.DecideEarly(t, &request.Edit.Edit, request.Record.Seq+1)
+	if !decided {
+		return
+	}
+	edit := s.editOf(d.Name(), r)
+	s.config.Log.AppendDecision(s.entryOf(&call{key: s.signer.key(&edit, r.Base)}, d, &edit, r.Base))
+	s.expireSometimes(d.Name(), k, t, r.Verdict)
 }
 
 // docketOf keeps a docket until the document has had no request for a while.
@@ -135,7 +170,10 @@ func (s *Service) rest(doc string, k *docket, version mesh.Vector) {
 	s.config.Log.Append(e)
 }
 
-func (s *Service) expire(doc string, k *docket, t *text.Doc) {
+func (s *Service) expireSometimes(doc string, k *docket, t *text.Doc, verdict review.Act) {
+	if verdict != review.Outdated || s.config.Random()>>1%expireEvery != 0 {
+		return
+	}
 	decision, tooMany := review.TextOf(t, t.Version()).Expire(s.config.MaxOutdated)
 	if tooMany {
 		s.addRuling(doc, k, decider.Ruling{Decision: decision})
@@ -143,12 +181,16 @@ func (s *Service) expire(doc string, k *docket, t *text.Doc) {
 }
 
 func (s *Service) addRuling(doc string, k *docket, r decider.Ruling) {
+	s.office.rulings = append(s.office.rulings, &ruling{Ruling: r, docket: k, edit: s.editOf(doc, r)})
+}
+
+func (s *Service) editOf(doc string, r decider.Ruling) Edit {
 	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Reason}
 	edit.setBody(&r.Edit)
 	if r.Verdict == review.Cleared {
 		edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
 	}
-	s.office.rulings = append(s.office.rulings, &ruling{Ruling: r, docket: k, edit: edit})
+	return edit
 }
 
 // logRuling reports whether it is done with a ruling.

@@ -142,6 +142,14 @@ func (f *Frozen) around(v *versionSet, from, to int) iter.Seq2[*leaf, int] {
 	}
 }
 
+// Locate returns where a character of the text at base lies in the newest text, or lay if it has been deleted.
+func (d *Doc) Locate(base mesh.Vector, char int) int {
+	d.use(base)
+	v := versionSetOf(base)
+	c, rest := d.locate(&v, char)
+	return c.newest + min(rest, d.leafAt(c.address).segments[c.segment].newest())
+}
+
 // Unchanged reports whether the newest text still has all of the range [from, to) of the text at base,
 // with nothing new strictly inside it. Text that was inserted there and has been deleted again does not count.
 // The range is clamped to the text, and an empty one is unchanged.
