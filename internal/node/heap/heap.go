@@ -22,6 +22,8 @@ const (
 	leastPercent = 25
 	// A busy node gets more: each collection is a tenth of a second of late edits.
 	busyRoom = 512 << 20
+	// Stacks are far slower to scan than the heap, and their goroutines are made to help. Thousands of open streams get up to busyRoom too.
+	roomPerStackByte = 16
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
 	starvedPercent = 300
 	// A start replays and loads at full speed, which looks both busy and starved. So at first
@@ -60,22 +62,23 @@ func Pace(ctx context.Context) {
 			return
 		}
 		metrics.Read(samples)
-		total, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()
+		total, stacks := samples[0].Value.Uint64(), samples[2].Value.Uint64()
+		live := samples[1].Value.Uint64() + stacks
 		// The lesser of the averages over 2 and 32 seconds, so that a start does not pass for a load, and the end of a load shows soon.
 		rate := (total - allocated) * uint64(time.Second/adjustEvery)
 		lately, sustained = (7*lately+rate)/8, (127*sustained+rate)/128
 		perSecond := min(lately, sustained)
 		allocated = total
 		// A change stops the world for a moment, so small ones are not made, but for the last step down.
-		if want := percent(live, perSecond, time.Since(began)); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
+		if want := percent(live, stacks, perSecond, time.Since(began)); 4*want < 3*set || 4*want > 5*set || want == leastPercent && set != want {
 			set = want
 			debug.SetGCPercent(set)
 		}
 	}
 }
 
-func percent(live, perSecond uint64, age time.Duration) int {
-	room, extra := min(max(perSecond, minRoom), maxRoom), uint64(0)
+func percent(live, stacks, perSecond uint64, age time.Duration) int {
+	room, extra := min(max(perSecond, minRoom), maxRoom), min(roomPerStackByte*stacks, busyRoom)
 	if busy.Load() {
 		extra = busyRoom
 	}

@@ -8,12 +8,12 @@ import (
 // The figures are those of a node during an overload: 80 MB of heap and stacks, and 15 MB allocated a second.
 func TestAStarvedNodeCollectsNoMoreOftenAsItsHeapGrows(t *testing.T) {
 	const live, perSecond = 80 << 20, 15 << 20
-	if got := percent(live, perSecond, time.Hour); got != leastPercent {
+	if got := percent(live, 0, perSecond, time.Hour); got != leastPercent {
 		t.Errorf("a node with CPU to spare lets its heap grow by %d%%", got)
 	}
 	Starved(true)
 	defer Starved(false)
-	if got := percent(live, perSecond, time.Hour); got != starvedPercent {
+	if got := percent(live, 0, perSecond, time.Hour); got != starvedPercent {
 		t.Errorf("a starved node lets its heap grow by %d%%", got)
 	}
 }
@@ -23,10 +23,17 @@ func TestAStartGetsExtraRoomOnlyIfItsHeapIsSmall(t *testing.T) {
 	Busy(true)
 	defer Starved(false)
 	defer Busy(false)
-	if got := percent(280<<20, 15<<20, 2*time.Second); got != leastPercent {
+	if got := percent(280<<20, 0, 15<<20, 2*time.Second); got != leastPercent {
 		t.Errorf("a starting node lets a large heap grow by %d%%", got)
 	}
-	if got := percent(60<<20, 15<<20, 2*time.Second); got != starvedPercent {
+	if got := percent(60<<20, 0, 15<<20, 2*time.Second); got != starvedPercent {
 		t.Errorf("a starting node lets a small heap grow by %d%%", got)
+	}
+}
+
+func TestManyGoroutinesMakeCollectionsRare(t *testing.T) {
+	few, many := percent(200<<20, 2<<20, 30<<20, time.Hour), percent(200<<20, 25<<20, 30<<20, time.Hour)
+	if few != leastPercent || many != 200 {
+		t.Errorf("the heap may grow by %d%% with few stacks, and by %d%% with many", few, many)
 	}
 }
