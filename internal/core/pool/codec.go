@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"github.com/google/btree"
-
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -118,12 +116,8 @@ func decodeCounters(r *wire.Reader) (list []counter) {
 
 func (h *holds) encode(w *wire.Writer) {
 	w.Int(h.clock)
-	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
-		w.Count(ids.Len())
-		ids.Ascend(func(id string) bool {
-			w.Text(id)
-			return true
-		})
+	for _, ids := range [...]idSet{h.closed, h.closedBefore} {
+		ids.encode(w)
 	}
 	w.Count(h.open.Len())
 	h.open.Ascend(func(c *holdCopy) bool {
@@ -141,9 +135,9 @@ func (h *holds) encode(w *wire.Writer) {
 func decodeHolds(r *wire.Reader) holds {
 	h := newHolds()
 	h.clock = r.Int()
-	for _, ids := range [...]*btree.BTreeG[string]{h.closed, h.closedBefore} {
+	for _, ids := range [...]idSet{h.closed, h.closedBefore} {
 		for range r.Count() {
-			ids.ReplaceOrInsert(r.Text())
+			ids.add(r.Text())
 		}
 	}
 	for range r.Count() {

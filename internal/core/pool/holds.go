@@ -57,11 +57,11 @@ const closedFor = 30_000
 // No operation but encoding visits every hold, and the trees are copied on write, so a clone is cheap.
 type holds struct {
 	open  *btree.BTreeG[*holdCopy] // By key.
-	due   *btree.BTreeG[*holdCopy] // The same copies, by keeper and then by discardAt.
+	due   *btree.BTreeG[dueCopy]   // The same copies, by keeper and then by discardAt.
 	usage usageByHolder
 
 	// The IDs that were last closed in the period called clock, and in the one before it.
-	closed, closedBefore *btree.BTreeG[string]
+	closed, closedBefore idSet
 	clock                int64 // In units of closedFor.
 }
 
@@ -93,19 +93,29 @@ const atOnce = math.MinInt64
 
 func lessByKey(a, b *holdCopy) bool { return a.holdKey.less(b.holdKey) }
 
-func lessByDiscard(a, b *holdCopy) bool {
+// dueCopy repeats the fields that order it. A search then stays within the tree's nodes, which spares it most of its cache misses.
+type dueCopy struct {
+	keeper    mesh.Site
+	discardAt int64
+	copy      *holdCopy // nil in a bound, which comes before all that are due with it
+}
+
+func (c *holdCopy) asDue() dueCopy { return dueCopy{c.keeper, c.discardAt, c} }
+
+func lessByDiscard(a, b dueCopy) bool {
 	if a.keeper != b.keeper {
 		return a.keeper < b.keeper
 	}
 	if a.discardAt != b.discardAt {
 		return a.discardAt < b.discardAt
 	}
-	return lessByKey(a, b)
+	if a.copy == nil || b.copy == nil {
+		return b.copy != nil
+	}
+	return a.copy != b.copy && lessByKey(a.copy, b.copy)
 }
 
 const treeDegree = 16
-
-func newIDSet() *btree.BTreeG[string] { return btree.NewOrderedG[string](treeDegree) }
 
 func newHolds() holds {
 	h := holds{closed: newIDSet(), closedBefore: newIDSet()}
@@ -115,7 +125,7 @@ func newHolds() holds {
 
 func (h holds) clone() holds {
 	h.open, h.due, h.usage = h.open.Clone(), h.due.Clone(), h.usage.clone()
-	h.closed, h.closedBefore = h.closed.Clone(), h.closedBefore.Clone()
+	h.closed, h.closedBefore = h.closed.clone(), h.closedBefore.clone()
 	return h
 }
 
@@ -165,7 +175,7 @@ func (h *holds) put(c holdCopy) {
 	if old, replaced := h.open.ReplaceOrInsert(&c); replaced {
 		h.unlist(old)
 	}
-	h.due.ReplaceOrInsert(&c)
+	h.due.ReplaceOrInsert(c.asDue())
 	h.usage.add(c.holder, Usage{1, c.tokens})
 }
 
@@ -176,7 +186,7 @@ func (h *holds) remove(key holdKey) {
 }
 
 func (h *holds) unlist(c *holdCopy) {
-	h.due.Delete(c)
+	h.due.Delete(c.asDue())
 	h.usage.add(c.holder, Usage{-1, -c.tokens})
 }
 
@@ -205,14 +215,14 @@ func (h *holds) remember(id string, when int64) {
 	}
 	switch {
 	case when == h.clock:
-		h.closed.ReplaceOrInsert(id)
-		h.closedBefore.Delete(id)
-	case when == h.clock-1 && !h.closed.Has(id):
-		h.closedBefore.ReplaceOrInsert(id)
+		h.closed.add(id)
+		h.closedBefore.remove(id)
+	case when == h.clock-1 && !h.closed.has(id):
+		h.closedBefore.add(id)
 	}
 }
 
-func (h *holds) isClosed(id string) bool { return h.closed.Has(id) || h.closedBefore.Has(id) }
+func (h *holds) isClosed(id string) bool { return h.closed.has(id) || h.closedBefore.has(id) }
 
 // copies returns a hold's open copies, the lowest site's first.
 func (h *holds) copies(id string) (copies []*holdCopy) {
@@ -279,7 +289,7 @@ func (a *Account) Holds(v Inputs) *HoldList {
 	if a.day(v) > b.day {
 		return &HoldList{holds: newHolds(), debts: b.debts.byID.Clone()}
 	}
-	return &HoldList{b.day, holds{open: b.holds.open.Clone(), closed: b.holds.closed.Clone(), closedBefore: b.holds.closedBefore.Clone()}, b.debts.byID.Clone()}
+	return &HoldList{b.day, holds{open: b.holds.open.Clone(), closed: b.holds.closed.clone(), closedBefore: b.holds.closedBefore.clone()}, b.debts.byID.Clone()}
 }
 
 // After yields each hold and debt whose ID sorts beyond the given one, once and in that order.
@@ -337,8 +347,9 @@ func (a *Account) discardHolds(t *turn) {
 		if !a.keeps(keeper) {
 			continue
 		}
-		first, end := &holdCopy{keeper: keeper, discardAt: atOnce}, &holdCopy{keeper: keeper, discardAt: expiredBy + 1}
-		h.due.AscendRange(first, end, func(c *holdCopy) bool {
+		first, end := dueCopy{keeper: keeper, discardAt: atOnce}, dueCopy{keeper: keeper, discardAt: expiredBy + 1}
+		h.due.AscendRange(first, end, func(due dueCopy) bool {
+			c := due.copy
 			// A copy that is due at once counts again if its ID's closing has been forgotten meanwhile.
 			stands := c.expires > expiredBy && h.find(c.id) == c
 			if discards < maxDiscards && !stands && !slices.Contains(t.closing, c.holdKey) {

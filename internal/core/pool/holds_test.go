@@ -174,7 +174,7 @@ func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
 		var counting []Hold
 		h.open.Ascend(func(c *holdCopy) bool {
 			usage[c.holder.holder()] = usage[c.holder.holder()].Plus(Usage{1, c.tokens})
-			if indexed, _ := h.due.Get(c); indexed != c {
+			if indexed, _ := h.due.Get(c.asDue()); indexed.copy != c {
 				t.Fatalf("step %d: %+v is not in the index", step, c)
 			}
 			if h.find(c.id) == c {
