@@ -16,6 +16,7 @@ type Docket struct {
 	since    mesh.Vector
 	inFlight map[text.PinID]flight // by request
 	early    []earlyFlight
+	putOff   bool // a request waits for a decision in flight
 }
 
 type flight struct {
@@ -27,9 +28,9 @@ type flight struct {
 type earlyFlight struct {
 	flight
 	request review.Request // as it lies at base
-	base    mesh.Vector
-	seq     uint64       // its place in this site's log
-	landsAt *mesh.Vector // a version that has it, once it is applied
+	base    mesh.Vector    // the newest version when it was decided
+	seq     uint64         // its place in this site's log
+	landsAt *mesh.Vector   // a version that has it, once it is applied
 }
 
 // NewDocket is given the document's applied version, which has the decisions of all earlier terms.
@@ -51,17 +52,23 @@ type Ruling struct {
 func (k *Docket) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit int) (rulings []Ruling, requests int) {
 	all := review.TextOf(d, d.Version()).Requests()
 	busy := k.land(d, all)
+	k.putOff = false
 	for _, r := range all {
 		if len(rulings) == limit {
 			break
 		}
 		_, answered := k.inFlight[r.ID]
-		if answered || busy.requests[r.ID] || slices.ContainsFunc(busy.words, r.Span.Touches) {
+		if answered || busy.requests[r.ID] {
+			continue
+		}
+		if slices.ContainsFunc(busy.words, r.Span.Touches) {
+			k.putOff = true
 			continue
 		}
 		decision := review.Decide(d, r, usable)
 		f := flight{decision.Subject, decision.Verdict == review.Accepted, decision.Settles != nil}
 		if busy.subjects[f.subject] || f.settles && busy.settling {
+			k.putOff = true
 			continue
 		}
 		k.inFlight[r.ID] = f
@@ -79,18 +86,21 @@ func (k *Docket) DecideEarly(d *text.Doc, e *text.Edit, seq uint64) (ruling Ruli
 		return Ruling{}, false
 	}
 	f := earlyFlight{flight: flight{subject: decision.Subject, accepts: decision.Verdict == review.Accepted}, request: r, base: e.Base, seq: seq}
+	f.request, f.base = f.requestIn(d), d.Version()
 	busy := k.land(d, review.TextOf(d, d.Version()).Requests())
-	if busy.subjects[f.subject] || f.accepts && slices.ContainsFunc(busy.words, f.requestIn(d).Span.Touches) {
+	if busy.subjects[f.subject] || f.accepts && slices.ContainsFunc(busy.words, f.request.Span.Touches) {
 		return Ruling{}, false
 	}
 	k.early = append(k.early, f)
 	return Ruling{decision, r.ID}, true
 }
 
-// requestIn places the request in the newest text.
+// requestIn places the request in the newest text, if its decision changes any words.
 func (f *earlyFlight) requestIn(d *text.Doc) review.Request {
 	r := f.request
-	r.Span = review.Range{From: d.Locate(f.base, r.Span.From), To: d.Locate(f.base, r.Span.To-1) + 1}
+	if f.accepts {
+		r.Span = review.Range{From: d.Locate(f.base, r.Span.From), To: d.Locate(f.base, r.Span.To-1) + 1}
+	}
 	return r
 }
 
@@ -101,6 +111,12 @@ func (k *Docket) Applied(seq uint64, version mesh.Vector) {
 			f.landsAt = new(version)
 		}
 	}
+}
+
+// Affects reports whether Decide has new work once an edit is merged that adds a request, or else removes one.
+func (k *Docket) Affects(id string, asks bool) bool {
+	decided := func(f earlyFlight) bool { return f.subject == id }
+	return k.putOff || asks && !slices.ContainsFunc(k.early, decided)
 }
 
 // AwaitsRequests reports whether it has decided requests that may not be applied yet.

@@ -20,6 +20,8 @@ const (
 	decisionsPerTurn = 64
 	// restAfter is how long a document has no requests before the log is told so. It is also the least time between nominations.
 	restAfter = time.Second
+	// lookEvery is how often a document's requests are listed though no merge has called for it, as when its text was replaced.
+	lookEvery = 250 * time.Millisecond
 	// The outdated suggestions are counted after one in this many of them.
 	expireEvery = 256
 )
@@ -36,7 +38,8 @@ type office struct {
 
 type docket struct {
 	*decider.Docket
-	busyAt mesh.Instant // when it last held a request, or the log was told that it held none
+	busyAt   mesh.Instant // when it last held a request, or the log was told that it held none
+	lookedAt mesh.Moment
 }
 
 // ruling is a decision on its way to the log. It waits only to look up its ID, or for its payload if it is large.
@@ -69,13 +72,17 @@ func (s *Service) decide(tick bool) {
 		o.resigned = true
 		return
 	}
-	due := o.due
 	if tick && (state.Waiting() || len(o.dockets) > 0) {
-		due = state.Docs()
+		for _, doc := range state.Docs() {
+			if k := o.dockets[doc]; k == nil || s.now().Since(k.lookedAt) >= lookEvery {
+				s.noteRequests(doc)
+			}
+		}
 		maps.DeleteFunc(o.dockets, func(doc string, k *docket) bool {
 			return !state.Asked(doc) && !k.AwaitsRequests() || s.state.Docs.Erased(doc)
 		})
 	}
+	due := o.due
 	o.due, o.nominee = nil, 0
 	for _, doc := range due {
 		if state.Asked(doc) {
@@ -85,7 +92,14 @@ func (s *Service) decide(tick bool) {
 	o.rulings = slices.DeleteFunc(o.rulings, s.logRuling)
 }
 
-// noteRequests is called when a document's requests have changed.
+// requestsChanged is told of each merged edit that added or removed a request. Listing them all is the dearest part of deciding.
+func (s *Service) requestsChanged(doc, id string, asks bool) {
+	if k := s.office.dockets[doc]; k == nil || k.Affects(id, asks) {
+		s.noteRequests(doc)
+	}
+}
+
+// noteRequests has a document's requests looked at in this turn or the next.
 func (s *Service) noteRequests(doc string) {
 	if !slices.Contains(s.office.due, doc) {
 		s.office.due = append(s.office.due, doc)
@@ -104,6 +118,7 @@ func (s *Service) decideFor(doc string) {
 		return
 	}
 	k.Applied(s.state.Applied()[s.config.Site], d.Version())
+	k.lookedAt = mesh.At(s.now())
 	usable := func(base mesh.Vector) bool { return d.Admits(base) && !t.IsCold(base) }
 	rulings, requests := k.Decide(t, usable, decisionsPerTurn)
 	if requests == 0 {
@@ -154,7 +169,7 @@ func (s *Service) docketOf(doc string, d *document.Document) *docket {
 		if o.dockets == nil {
 			o.dockets = map[string]*docket{}
 		}
-		o.dockets[doc] = &docket{decider.NewDocket(d.Version()), s.now()}
+		o.dockets[doc] = &docket{Docket: decider.NewDocket(d.Version()), busyAt: s.now()}
 	}
 	return o.dockets[doc]
 }
@@ -198,6 +213,7 @@ func (s *Service) logRuling(r *ruling) (done bool) {
 	c, edit, d := &r.call, &r.edit, s.state.Docs.Get(r.edit.Doc)
 	if d == nil || !d.Admits(r.Base) {
 		r.docket.Withdraw(r.Request)
+		s.noteRequests(edit.Doc)
 		return true
 	}
 	if c.key == 0 && c.large == nil {

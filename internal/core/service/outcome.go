@@ -88,7 +88,7 @@ func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.
 	}
 	for i, edit := range edits {
 		if changes[i].PinKinds&review.RequestKinds != 0 {
-			s.noteRequests(d.Name())
+			s.requestsChanged(d.Name(), edit.ID, edit.Asks)
 		}
 		e, tagged := edit.Tag.(*entry.Entry)
 		if tagged {
