@@ -65,11 +65,11 @@ type Local struct {
 	Erased    bool          // its document is gone, through this entry or another
 }
 
-// Decides reports whether e is a verdict on the suggestion that another entry records.
+// Decides reports whether e accepts or outdates the suggestion that another entry records.
 // One that directly follows its suggestion in a log was made before that was committed, so it becomes a no-op if that does.
 func (e *Entry) Decides(suggestion *Entry) bool {
-	act, subject := review.ParseID(e.Edit.ID)
-	return e.Kind == Edit && e.Doc == suggestion.Doc && act != "" && subject == suggestion.Edit.ID && !e.Edit.Asks
+	is := func(verdict review.Act) bool { return e.Edit.ID == review.VerdictID(verdict, suggestion.Edit.ID) }
+	return e.Doc == suggestion.Doc && (is(review.Accepted) || is(review.Outdated))
 }
 
 // NoOp is what remains of an edit that lost an ID conflict: its place in the log, and the end of its hold.
