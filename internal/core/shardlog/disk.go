@@ -141,7 +141,7 @@ func (l *Logs[E]) Restore(p *Replay, decode func(dot Dot, data []byte) (E, error
 	}
 	held := l.Held()
 	l.disk = disk{written: held, durable: held, records: p.records}
-	l.votes.committed, l.withCauses = p.committed, mesh.Vector{}
+	l.votes.committed, l.closedPrefix = p.committed, mesh.Vector{}
 	if !held.Includes(p.committed) {
 		return errors.New("it ends before its committed entries")
 	}

@@ -10,7 +10,8 @@
 //	committed  two sites have voted for it in the same view, and its causes are held here
 //
 // Every stage from held onwards is a prefix of each log, so a mesh.Vector describes it.
-// The package never looks inside an entry. docs/protocol.md explains why the commit rule is safe.
+// Of an entry's contents the package knows only its size and its causes, through the functions given to New.
+// docs/protocol.md explains why the commit rule is safe.
 package shardlog
 
 import (
@@ -30,12 +31,12 @@ type Logs[E any] struct {
 	site  mesh.Site
 	admit func(site mesh.Site, data []byte) (decoded E, mayJoin bool)
 
-	causes     func(E) mesh.Vector
-	logs       [mesh.Sites]log[E]
-	withCauses mesh.Vector // the last result of heldWithCauses
-	inbox      inbox
-	disk       disk
-	votes      votes
+	causes       func(E) mesh.Vector
+	logs         [mesh.Sites]log[E]
+	closedPrefix mesh.Vector // the held entries whose causes are known to be held too
+	inbox        inbox
+	disk         disk
+	votes        votes
 }
 
 // New returns the empty logs of a replica at the given site.
@@ -56,15 +57,15 @@ func (l *Logs[E]) Held() mesh.Vector {
 	return mesh.Vector{l.logs[0].held(), l.logs[1].held(), l.logs[2].held()}
 }
 
-// WithCauses is the largest part of some held entries that includes all its own causes, and so can be applied with no other site's help.
-func (l *Logs[E]) WithCauses(entries mesh.Vector) mesh.Vector {
+// CausallyClosed is the largest part of some held entries that includes all its own causes, and so can be applied with no other site's help.
+func (l *Logs[E]) CausallyClosed(entries mesh.Vector) mesh.Vector {
 	return l.extend(l.votes.committed.Meet(entries), entries)
 }
 
-// heldWithCauses is WithCauses for all that is held. It goes on from its last result.
-func (l *Logs[E]) heldWithCauses() mesh.Vector {
-	l.withCauses = l.extend(l.withCauses.Join(l.votes.committed), l.Held())
-	return l.withCauses
+// advanceClosed is CausallyClosed for all that is held. It goes on from its last result, so that each entry is looked at once.
+func (l *Logs[E]) advanceClosed() mesh.Vector {
+	l.closedPrefix = l.extend(l.closedPrefix.Join(l.votes.committed), l.Held())
+	return l.closedPrefix
 }
 
 // extend adds entries, up to limit, for as long as their causes are among those found. The first to be added must not be committed.
@@ -123,7 +124,7 @@ func (l *Logs[E]) Cut(keep mesh.Vector) {
 	for s := range l.logs {
 		l.logs[s].cut(keep[s])
 	}
-	l.withCauses = mesh.Vector{}
+	l.closedPrefix = mesh.Vector{}
 	l.disk.forgetBeyond(keep)
 }
 

@@ -107,6 +107,6 @@ func (l *Logs[E]) Commit(installed bool) {
 // So what counts as committed here can be applied even if both other sites are lost.
 func (l *Logs[E]) Learn(committed mesh.Vector) bool {
 	before := l.votes.committed
-	l.votes.committed = before.Join(committed.Meet(l.heldWithCauses()))
+	l.votes.committed = before.Join(committed.Meet(l.advanceClosed()))
 	return l.votes.committed != before
 }

@@ -169,7 +169,7 @@ func (m *Machine) Decided() (View, bool) {
 		return View{}, false
 	}
 	// This leaves out nothing, unless two disks were lost and took with them the causes of some entries.
-	start = m.config.Logs.WithCauses(start)
+	start = m.config.Logs.CausallyClosed(start)
 	return m.change.promises.next(&m.current, start), true
 }
 

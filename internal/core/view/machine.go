@@ -12,7 +12,7 @@ import (
 // Logs is what a Machine reads of its replica's shardlog.Logs.
 type Logs interface {
 	Held() mesh.Vector
-	WithCauses(entries mesh.Vector) mesh.Vector
+	CausallyClosed(entries mesh.Vector) mesh.Vector
 	Voted() mesh.Vector
 	Committed() mesh.Vector
 	Open() bool

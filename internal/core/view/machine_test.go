@@ -54,11 +54,11 @@ type testSite struct {
 	err     error
 }
 
-func (s *testSite) Held() mesh.Vector                          { return s.held }
-func (s *testSite) WithCauses(entries mesh.Vector) mesh.Vector { return entries }
-func (s *testSite) Voted() mesh.Vector                         { return s.voted }
-func (s *testSite) Committed() mesh.Vector                     { return s.Current().Start }
-func (s *testSite) Open() bool                                 { return s.open }
+func (s *testSite) Held() mesh.Vector                              { return s.held }
+func (s *testSite) CausallyClosed(entries mesh.Vector) mesh.Vector { return entries }
+func (s *testSite) Voted() mesh.Vector                             { return s.voted }
+func (s *testSite) Committed() mesh.Vector                         { return s.Current().Start }
+func (s *testSite) Open() bool                                     { return s.open }
 
 // founded returns a cluster whose three sites are working in one view.
 func founded(t *testing.T) *cluster {
