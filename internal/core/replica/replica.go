@@ -286,7 +286,7 @@ func (r *Replica) advance(tick bool) {
 	r.startJobs()
 	r.report()
 	if tick {
-		r.fallAsleepIfSettled()
+		r.fallAsleepIfIdle()
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Most of a node's shards have nothing to do, and every answer to a probe would step them all. So a replica that is
-// settled sleeps: it takes a step only for an input, for an answer that brings news, and once in every SleepTick.
+// idle sleeps: it takes a step only for an input, for an answer that brings news, and once in every SleepTick.
 //
 // An answer that repeats the last one is still a proof of freshness. The sleeper has applied all that it and that site
 // have voted for, and casts no vote while it sleeps. So package freshness would accept the answer at once, and does when it wakes.
@@ -34,7 +34,7 @@ func (r *Replica) Reassure(clock *Clock, site mesh.Site, status *Status, sentAt 
 	}
 	last := &s.answers[site]
 	repeats := status == last.status || *status == *last.status
-	if !repeats || sentAt < last.sentAt || !r.state.Account.Settled(r.config.Board, clock.Today) {
+	if !repeats || sentAt < last.sentAt || !r.state.Account.Idle(r.config.Board, clock.Today) {
 		return 0, false
 	}
 	r.health.SetTime(clock.Now)
@@ -46,24 +46,24 @@ func (r *Replica) Reassure(clock *Clock, site mesh.Site, status *Status, sentAt 
 	return s.freshAt, true
 }
 
-// fallAsleepIfSettled ends a tick's turn.
-func (r *Replica) fallAsleepIfSettled() {
-	if !r.settled() {
+// fallAsleepIfIdle ends a tick's turn.
+func (r *Replica) fallAsleepIfIdle() {
+	if !r.idle() {
 		return
 	}
 	r.sleep.asleep, r.sleep.freshAt = true, r.out.FreshAt
 	r.out.Asleep, r.out.Wake = true, r.config.Tuning.SleepTick
 }
 
-// settled reports whether all three sites work in one view, and have the same entries, all of them applied here.
+// idle reports whether all three sites work in one view, and have the same entries, all of them applied here.
 // Only then is no timer of the protocol running, so sleeping never delays the response to a failure.
-func (r *Replica) settled() bool {
-	idle := r.out.Wake == r.config.Tuning.IdleTick && len(r.unsynced) == 0 && len(r.out.Lagging) == 0
-	if !idle || !r.serving || !r.writable() || r.health.Up() != r.others() {
+func (r *Replica) idle() bool {
+	nothingDue := r.out.Wake == r.config.Tuning.IdleTick && len(r.unsynced) == 0 && len(r.out.Lagging) == 0
+	if !nothingDue || !r.serving || !r.writable() || r.health.Up() != r.others() {
 		return false
 	}
 	own := &r.out.Status
-	if !r.atRest(own) || r.view.OverridePending() || !r.state.Account.Settled(r.config.Board, r.clock.Today) {
+	if !r.atRest(own) || r.view.OverridePending() || !r.state.Account.Idle(r.config.Board, r.clock.Today) {
 		return false
 	}
 	for site := range r.others().All() {

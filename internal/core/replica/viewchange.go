@@ -64,7 +64,7 @@ func (r *Replica) changeView() {
 
 	r.view.Advance()
 	if next, decided := r.view.Decided(); decided {
-		next.NoOps = r.settleConflicts(next.Start)
+		next.NoOps = r.resolveIDConflicts(next.Start)
 		r.adopt(next)
 	}
 	if r.view.OverridePending() {
@@ -88,9 +88,9 @@ func (r *Replica) promise(p *view.Proposal) {
 	r.startSpeculation(p, working)
 }
 
-// settleConflicts picks the edits that become no-ops in a view that starts with the given entries,
+// resolveIDConflicts picks the edits that become no-ops in a view that starts with the given entries,
 // so that an ID keeps one content.
-func (r *Replica) settleConflicts(start mesh.Vector) []shardlog.Dot {
+func (r *Replica) resolveIDConflicts(start mesh.Vector) []shardlog.Dot {
 	var candidates []view.Candidate
 	for s := range mesh.Everyone.All() {
 		for _, slot := range r.unapplied(s) {

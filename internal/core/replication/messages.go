@@ -2,7 +2,7 @@
 //
 // A Sender pushes each new entry once, and a Fetcher asks for whatever did not arrive. Messages may be lost,
 // repeated or overtaken. Nothing here decides what is committed, so a mistake costs time. There are two
-// exceptions, which the settling of ID conflicts relies on: Sender.Sent, and the Offered limit.
+// exceptions, which the resolving of ID conflicts relies on: Sender.Sent, and the Offered limit.
 package replication
 
 import (

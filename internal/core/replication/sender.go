@@ -151,7 +151,7 @@ func (s *Sender) SendingRuns(to mesh.Site, runs []shardlog.Run, size int) {
 }
 
 // Sent is the most that this incarnation has ever sent to each site.
-// A site cannot have voted for an entry that nobody sent it, which helps a view change to settle an ID conflict.
+// A site cannot have voted for an entry that nobody sent it, which helps a view change to resolve an ID conflict.
 func (s *Sender) Sent() (sent [mesh.Sites]mesh.Vector) {
 	for site := range s.links {
 		sent[site] = s.links[site].sent

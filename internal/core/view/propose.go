@@ -80,7 +80,7 @@ func (m *Machine) welcome() mesh.SiteSet {
 	return sites
 }
 
-// needed is the members whose promises are needed to settle an ID conflict, if there may be one.
+// needed is the members whose promises are needed to resolve an ID conflict, if there may be one.
 //
 // Only a site's own promise can say which of two conflicting copies it voted for, and so may have shown. A view change
 // without it keeps both. The promises to clients allow that only if the site is lost, so it must not be left out lightly.

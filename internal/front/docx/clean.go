@@ -96,7 +96,7 @@ func cutsNothing(string, ooxml.Relationship) bool { return false }
 func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	for _, r := range s.related {
 		if slices.Contains(revisedParts, r.Type) && s.Has(r.Target) && !s.cuts(s.main, r) {
-			out.Change(r.Target, "", ooxml.Change{Child: func(n *ooxml.Node) string { return s.settle(r.Target, n) }})
+			out.Change(r.Target, "", ooxml.Change{Child: func(n *ooxml.Node) string { return s.untrack(r.Target, n) }})
 		}
 	}
 	dropped, kept := map[string]bool{}, s.reachable(s.cuts)
@@ -122,12 +122,12 @@ func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	return dropped
 }
 
-func (s *scrubber) settle(part string, n *ooxml.Node) string {
+func (s *scrubber) untrack(part string, n *ooxml.Node) string {
 	if s.isOrphan(n) {
 		return ""
 	}
 	var xml strings.Builder
-	writeSettled(&xml, n)
+	writeUntracked(&xml, n)
 	s.saw(part, xml.String())
 	return xml.String()
 }

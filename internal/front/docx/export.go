@@ -162,7 +162,7 @@ func (e *exporter) copyNode(n *ooxml.Node) string {
 		return n.Raw
 	}
 	var b strings.Builder
-	writeSettled(&b, n)
+	writeUntracked(&b, n)
 	return b.String()
 }
 
@@ -188,7 +188,7 @@ func (e *exporter) writeBody(w *bufio.Writer) error {
 // writeKept writes whole elements.
 func (e *exporter) writeKept(xml string) {
 	if e.clean && mayHaveReview(xml) {
-		xml = settled(ooxml.Parse(xml))
+		xml = untracked(ooxml.Parse(xml))
 	}
 	if e.clean {
 		e.scrubber.saw(e.file.main, xml)

@@ -152,14 +152,14 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.isPending(b) {
-			head = settled(ooxml.Parse(head))
+			head = untracked(ooxml.Parse(head))
 		}
 		return props[keyOpen], head, props[keyClose]
 	}
 
 	head := ooxml.Parse(props[keyXML])
 	if isCopy || !e.isPending(b) {
-		head = ooxml.Parse(settled(head))
+		head = ooxml.Parse(untracked(head))
 	}
 	name := map[structure.ContainerKind]string{structure.Table: "tbl", structure.Row: "tr", structure.Cell: "tc"}[b.Kind]
 	all := elementsOf(head, strings.Fields("tblPrEx tblPr tblGrid trPr tcPr *"))
@@ -228,19 +228,19 @@ func cellProperties(old *ooxml.Node, cell, table *structure.Block) string {
 	return wrapped("tcPr", tcPr.String())
 }
 
-// settled writes what a node holds as if each tracked insertion and deletion had been rejected, and without comments' anchors.
+// untracked writes what a node holds as if each tracked insertion and deletion had been rejected, and without comments' anchors.
 // A tracked change of formatting is kept as the formatting that it made.
-func settled(holder *ooxml.Node) string {
+func untracked(holder *ooxml.Node) string {
 	var b strings.Builder
 	for n := range holder.Children() {
-		writeSettled(&b, n)
+		writeUntracked(&b, n)
 	}
 	return b.String()
 }
 
 var reviewMarkup = regexp.MustCompile(`^(comment(Range|Reference)|move(From|To)Range|customXml(Ins|Del|Move)|cellMerge$|trackRevisions$)|Change$`)
 
-func writeSettled(b *strings.Builder, n *ooxml.Node) {
+func writeUntracked(b *strings.Builder, n *ooxml.Node) {
 	open, end := n.Tag, ""
 	switch {
 	case n.Name == "":
@@ -262,7 +262,7 @@ func writeSettled(b *strings.Builder, n *ooxml.Node) {
 		return
 	}
 	for c := range n.Children() {
-		writeSettled(b, c)
+		writeUntracked(b, c)
 	}
 	b.WriteString(end)
 }

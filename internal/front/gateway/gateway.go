@@ -41,8 +41,8 @@ const (
 	longestStream = time.Hour
 	// reportWait is the longest that the end of an answer is kept back, so that an agent who has it finds its usage counted.
 	reportWait = 2 * time.Second
-	// holdSettles is how long after a failure a request for a hold may still be waiting at another node.
-	holdSettles = 4 * time.Second
+	// holdLingers is how long after a failure a request for a hold may still be waiting at another node.
+	holdLingers = 4 * time.Second
 
 	// callBytes is the memory of an open call: the stacks and buffers of its two connections.
 	callBytes = 64 << 10
@@ -166,7 +166,7 @@ func (c *call) withdraw(cause error) {
 	go func() {
 		defer c.done()
 		c.report(0)
-		time.Sleep(holdSettles)
+		time.Sleep(holdLingers)
 		c.report(0)
 	}()
 }

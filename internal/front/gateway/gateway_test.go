@@ -38,7 +38,7 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
 		err := g.Serve(httptest.NewRecorder(), Request{Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}})
 		synctest.Wait()
 		atOnce := pool.cancellations.Load()
-		time.Sleep(2 * holdSettles)
+		time.Sleep(2 * holdLingers)
 		if err == nil || atOnce != 1 || pool.cancellations.Load() != 2 || share.Used() != 0 {
 			t.Errorf("%v: %d cancellations at once and %d in all, and %d bytes are kept", err, atOnce, pool.cancellations.Load(), share.Used())
 		}

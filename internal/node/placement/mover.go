@@ -11,8 +11,8 @@ const (
 	// takeAfter is how long both other sites must miss a replica before a neighbour starts
 	// another. Clients go to those sites meanwhile, so there is no hurry.
 	takeAfter = 2 * time.Second
-	// settleFor is how long a site's nodes must stay the same before shards are evened out.
-	settleFor = time.Second
+	// stableFor is how long a site's nodes must stay the same before shards are evened out.
+	stableFor = time.Second
 	// learnAtOnce bounds the copying that one node does.
 	learnAtOnce = 16
 )
@@ -30,9 +30,9 @@ type RemoteHost struct {
 
 // Inputs is what a node knows when it thinks about moves.
 type Inputs struct {
-	Now     mesh.Instant
-	Plan    [mesh.Shards]string
-	Settled mesh.Instant // when the list behind Plan last changed
+	Now           mesh.Instant
+	Plan          [mesh.Shards]string
+	PlanChangedAt mesh.Instant // when the list behind Plan last changed
 	// Informed means that the table has had its chance to hear of every claim.
 	Informed bool
 	// Forced is an operator's word that the other copies need not be waited for.
@@ -45,7 +45,7 @@ type Inputs struct {
 // calm reports whether a copy is worth starting. It could not take over before the other
 // sites are sound, and would meanwhile compete with whatever is recovering.
 func (s *Inputs) calm(shard mesh.Shard) bool {
-	return s.Now.Sub(s.Settled) >= settleFor && s.RemoteHosts[shard][0].Sound && s.RemoteHosts[shard][1].Sound
+	return s.Now.Sub(s.PlanChangedAt) >= stableFor && s.RemoteHosts[shard][0].Sound && s.RemoteHosts[shard][1].Sound
 }
 
 // HeldElsewhere reports whether replicas that have kept running at the other sites hold all that was acknowledged.

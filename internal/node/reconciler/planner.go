@@ -13,8 +13,8 @@ import (
 const (
 	// gatherFor is how long a node waits for all its site's nodes before it places new shards without some.
 	gatherFor = 3 * time.Second
-	// claimsSettle is how long a site's first claims must stand before its shards are founded on them.
-	claimsSettle = 300 * time.Millisecond
+	// claimsStandFor is how long a site's first claims must stand before its shards are founded on them.
+	claimsStandFor = 300 * time.Millisecond
 )
 
 // planner turns what the directory knows into the input of a placement.Mover.
@@ -47,7 +47,7 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool)
 	layout, inputs := p.directory.Layout(), &p.inputs
 	slices.Sort(willing)
 	if !slices.Equal(willing, p.willing) {
-		p.willing, inputs.Settled = willing, now
+		p.willing, inputs.PlanChangedAt = willing, now
 	}
 	if p.claims != layout.Table.Claims[p.site] {
 		p.claims, p.claimsAt = layout.Table.Claims[p.site], now
@@ -119,7 +119,7 @@ func (p *planner) mayFound(shard mesh.Shard, layout *directory.Layout) bool {
 	if layout.Table.Founded.Has(shard) || len(p.directory.Unmet()) > 0 || p.directory.AnyHadDisk() {
 		return false
 	}
-	return layout.Mine == placement.All || p.inputs.Now.Sub(p.claimsAt) >= claimsSettle
+	return layout.Mine == placement.All || p.inputs.Now.Sub(p.claimsAt) >= claimsStandFor
 }
 
 // heardElsewhere reports whether another site hears some replica of this site.

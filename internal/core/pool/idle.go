@@ -1,8 +1,8 @@
 package pool
 
-// Settled reports whether Steer can wait for a second or so: nothing is spent, held, owed or asked for,
+// Idle reports whether Steer can wait for a second or so: nothing is spent, held, owed or asked for,
 // and since it last ran no day has begun and no tokens have come.
-func (a *Account) Settled(board *Board, today Day) bool {
+func (a *Account) Idle(board *Board, today Day) bool {
 	mark := inboxMark{board.arrivals[a.self.Shard].Load(), max(today, board.Day(), a.steeredOn)}
 	noNews := mark == a.inbox && a.takesChecked && a.lossesSeen == board.losses.Load()
 	return noNews && !a.Busy() && a.ahead.holds.open.Len() == 0 && a.ahead.debts.byID.Len() == 0
