@@ -98,6 +98,6 @@ func (r *Replica) resume(in *checkpoint.Incoming) {
 	r.counters.InstalledSnapshotBytes = in.Size()
 	r.fail(r.load(in.Donor, in.InUse()))
 	if r.out.Err == nil {
-		r.beginView()
+		r.completeLogs()
 	}
 }

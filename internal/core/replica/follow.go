@@ -76,12 +76,12 @@ func (r *Replica) adopt(next view.View) {
 	}
 	r.enter(next)
 	r.viewChanged = true
-	r.beginView()
+	r.completeLogs()
 }
 
-// beginView completes the logs of the view just entered. Every replica writes the same
+// completeLogs is called when a view has been entered. Every replica writes the same
 // begin entries for itself, so that a site's speculative entries can follow its own without waiting for it.
-func (r *Replica) beginView() {
+func (r *Replica) completeLogs() {
 	current := r.view.Current()
 	begin := (&entry.Entry{Kind: entry.Begin, Seen: current.Start, View: current.Number, Members: current.Members, Timeline: document.Timeline(current.Timeline)}).Encode()
 	for s := range current.Members.All() {
