@@ -327,17 +327,17 @@ func (x *HardState) GetVoters() *Voters {
 
 // ViewState is view.State.
 type ViewState struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	HardState        *HardState             `protobuf:"bytes,1,opt,name=hard_state,json=hardState,proto3" json:"hard_state,omitempty"`
-	Incarnation      uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	BornMilliseconds uint64                 `protobuf:"varint,3,opt,name=born_milliseconds,json=bornMilliseconds,proto3" json:"born_milliseconds,omitempty"`
-	View             *Ballot                `protobuf:"bytes,4,opt,name=view,proto3" json:"view,omitempty"`
-	Disks            []uint64               `protobuf:"fixed64,5,rep,packed,name=disks,proto3" json:"disks,omitempty"`
-	Installed        *Ballot                `protobuf:"bytes,6,opt,name=installed,proto3" json:"installed,omitempty"`
-	Successor        bool                   `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
-	MayFound         bool                   `protobuf:"varint,8,opt,name=may_found,json=mayFound,proto3" json:"may_found,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	HardState           *HardState             `protobuf:"bytes,1,opt,name=hard_state,json=hardState,proto3" json:"hard_state,omitempty"`
+	Incarnation         uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	StartedMilliseconds uint64                 `protobuf:"varint,3,opt,name=started_milliseconds,json=startedMilliseconds,proto3" json:"started_milliseconds,omitempty"`
+	View                *Ballot                `protobuf:"bytes,4,opt,name=view,proto3" json:"view,omitempty"`
+	Disks               []uint64               `protobuf:"fixed64,5,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	Installed           *Ballot                `protobuf:"bytes,6,opt,name=installed,proto3" json:"installed,omitempty"`
+	Successor           bool                   `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
+	MayFound            bool                   `protobuf:"varint,8,opt,name=may_found,json=mayFound,proto3" json:"may_found,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ViewState) Reset() {
@@ -384,9 +384,9 @@ func (x *ViewState) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *ViewState) GetBornMilliseconds() uint64 {
+func (x *ViewState) GetStartedMilliseconds() uint64 {
 	if x != nil {
-		return x.BornMilliseconds
+		return x.StartedMilliseconds
 	}
 	return 0
 }
@@ -1381,12 +1381,12 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\bpromised\x18\x04 \x01(\v2\x11.quillmesh.BallotR\bpromised\x12\x16\n" +
 	"\x06pledge\x18\x05 \x01(\rR\x06pledge\x12=\n" +
 	"\rregistrations\x18\x06 \x03(\v2\x17.quillmesh.RegistrationR\rregistrations\x12)\n" +
-	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\"\xb8\x02\n" +
+	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\"\xbe\x02\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
-	"\x11born_milliseconds\x18\x03 \x01(\x04R\x10bornMilliseconds\x12%\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
+	"\x14started_milliseconds\x18\x03 \x01(\x04R\x13startedMilliseconds\x12%\n" +
 	"\x04view\x18\x04 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x14\n" +
 	"\x05disks\x18\x05 \x03(\x06R\x05disks\x12/\n" +
 	"\tinstalled\x18\x06 \x01(\v2\x11.quillmesh.BallotR\tinstalled\x12\x1c\n" +

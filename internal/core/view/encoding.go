@@ -81,14 +81,14 @@ func HardStateFromProto(m *pb.HardState) (HardState, error) {
 
 func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
-		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, BornMilliseconds: s.BornMS, View: s.View.Proto(), Disks: s.Disks[:],
+		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound,
 	}
 }
 
 func (d *decoder) state(m *pb.ViewState) State {
 	return State{
-		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), BornMS: m.GetBornMilliseconds(), View: ballotOf(m.GetView()),
+		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
 	}
 }

@@ -94,7 +94,7 @@ func NewMachine(config Config, hard HardState) *Machine {
 // Start is called once, in the replica's first turn.
 func (m *Machine) Start(wall time.Time) {
 	m.started = m.now()
-	m.state.BornMS = uint64(max(0, wall.UnixMilli()))
+	m.state.StartedMS = uint64(max(0, wall.UnixMilli()))
 	for s := range m.others {
 		m.others[s].present = m.started
 	}
@@ -197,7 +197,7 @@ func (m *Machine) OthersAreBlank() bool {
 // Shown is the State that probes are told: as it is on disk, with what never goes there and promises nothing.
 func (m *Machine) Shown() State {
 	state := m.synced
-	state.MayFound, state.BornMS = m.state.MayFound, m.state.BornMS
+	state.MayFound, state.StartedMS = m.state.MayFound, m.state.StartedMS
 	if m.learner {
 		// Nobody proposes a view with a replica that names no disk.
 		// That would register the learner, and so fence the incarnation that it is about to become.

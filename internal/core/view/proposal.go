@@ -76,12 +76,12 @@ const era = 1 << 48
 // plan decides whether the sites may form a view, and on what ballot (rules 3 to 6, and 10).
 func plan(r *request) (*Proposal, error) {
 	p := &Proposal{Members: r.members, Founding: true}
-	var round, born uint64
+	var round, started uint64
 	for s := range p.Members.All() {
 		state := &r.states[s]
 		p.merge(s, state)
 		round = max(round, state.Promised.Round+1, state.View.Round+1)
-		born = max(born, state.BornMS)
+		started = max(started, state.StartedMS)
 	}
 	for s := range p.Members.All() {
 		state := &r.states[s]
@@ -111,7 +111,7 @@ func plan(r *request) (*Proposal, error) {
 		}
 	}
 	// The clock keeps a ballot above those that restarted replicas have forgotten, so that it need not be outbid first.
-	p.Ballot = Ballot{Round: max(round, round-round%era+born%era), Mark: p.digest()}
+	p.Ballot = Ballot{Round: max(round, round-round%era+started%era), Mark: p.digest()}
 	for s := range p.Members.All() {
 		state := &r.states[s]
 		if p.Registrations[s].Incarnation != state.Incarnation {

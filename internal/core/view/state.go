@@ -67,7 +67,7 @@ func (h *HardState) learn(other *HardState) bool {
 type State struct {
 	HardState
 	Incarnation uint64
-	BornMS      uint64 // by its wall clock, which helps only progress
+	StartedMS   uint64 // by its wall clock, which helps only progress
 	View        Ballot // of the logs on its disk
 	Disks       Disks  // of that view
 	Installed   Ballot // the last view that this incarnation installed; never on disk

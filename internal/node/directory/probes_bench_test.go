@@ -35,7 +35,7 @@ func sampleStatus() replica.Status {
 				Disk: random, Whole: true, DiskInstalled: ballot, Promised: ballot, Voters: view.Voters{Sites: mesh.Everyone, Since: ballot},
 				Registrations: [...]view.Registration{registration, registration, registration},
 			},
-			Incarnation: random, BornMS: 1 << 40, View: ballot, Disks: view.Disks{random, random, random}, Installed: ballot,
+			Incarnation: random, StartedMS: 1 << 40, View: ballot, Disks: view.Disks{random, random, random}, Installed: ballot,
 		},
 	}
 }

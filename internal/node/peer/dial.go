@@ -107,7 +107,7 @@ func (l *link) answered(c *conn, h hello) bool {
 }
 
 func (c *conn) greet(h hello) {
-	c.Greet(h.born, c.link.mesh.now())
+	c.Greet(h.started, c.link.mesh.now())
 	if c.link.refusal != nil {
 		c.link.refusal = nil
 		nudge(c.link.mesh.changed)

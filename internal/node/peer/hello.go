@@ -36,14 +36,14 @@ const (
 // A later build may add settings, or a protobuf message after the last field. This build ignores both.
 type hello struct {
 	from, to string
-	born     int64 // when the sender's process began: of two with one name, the later is preferred
+	started  int64 // when the sender's process began: of two with one name, the later is preferred
 	purpose  purpose
 	number   uint64 // a control connection's place among its dialler's attempts, or a stream's topic
 	settings map[string]string
 }
 
 func (m *Mesh) hello(to string, p purpose, number uint64) hello {
-	return hello{m.config.Self, to, m.born.UnixNano(), p, number, m.config.Settings}
+	return hello{m.config.Self, to, m.started.UnixNano(), p, number, m.config.Settings}
 }
 
 // encode returns the first bytes of a connection.
@@ -51,7 +51,7 @@ func (h hello) encode(f *framer) []byte {
 	var w, record wire.Writer
 	w.Text(h.from)
 	w.Text(h.to)
-	w.Int(h.born)
+	w.Int(h.started)
 	w.Uint(uint64(h.purpose))
 	w.Uint(h.number)
 	w.Count(len(h.settings))

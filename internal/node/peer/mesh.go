@@ -60,7 +60,7 @@ type Config struct {
 // Mesh is one node's links. It is safe for concurrent use.
 type Mesh struct {
 	config   Config
-	born     time.Time
+	started  time.Time
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -104,7 +104,7 @@ func New(config Config) (*Mesh, error) {
 	config.Settings = settings
 
 	m := &Mesh{
-		config: config, born: time.Now(), changed: make(chan struct{}, 1),
+		config: config, started: time.Now(), changed: make(chan struct{}, 1),
 		router: routes.New(config.Self, rand.NewPCG(rand.Uint64(), 0)),
 		links:  map[string]*link{}, listeners: map[Topic]*listener{},
 	}
@@ -124,7 +124,7 @@ func validName(name string) bool {
 }
 
 // now is never zero, so that zero can mean "never".
-func (m *Mesh) now() time.Duration { return time.Since(m.born) + time.Hour }
+func (m *Mesh) now() time.Duration { return time.Since(m.started) + time.Hour }
 
 // Gather has each control connection to a distant node write only so often, so that messages share packets. Zero ends that.
 func (m *Mesh) Gather(every time.Duration) { m.gather.Store(int64(every)) }

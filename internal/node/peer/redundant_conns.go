@@ -84,7 +84,7 @@ func (l *link) repetitionWorks(now time.Duration) bool {
 func (l *link) maintainRedundantConns(now time.Duration) {
 	s := &l.redundantConns
 	for _, c := range slices.Concat(s.ours, s.theirs) {
-		restarted := c.Greeted() && l.policy.Direct() && c.PeerBorn() != l.policy.PeerBorn()
+		restarted := c.Greeted() && l.policy.Direct() && c.PeerStarted() != l.policy.PeerStarted()
 		if restarted || c.waited(now) > closeAfter || now-c.LastSign() > bulkIdleTime {
 			l.drop(c)
 		}

@@ -51,11 +51,11 @@ type Conn struct {
 	detector  liveness.Detector
 	roundTrip atomic.Int64
 
-	greeted   bool  // the other end's hello has been accepted
-	peerBorn  int64 // when the other end's process started, by its own clock
-	heardBack bool  // the other end says that it hears us
-	worked    bool  // at some time
-	chosenAt  time.Duration
+	greeted     bool  // the other end's hello has been accepted
+	peerStarted int64 // when the other end's process started, by its own clock
+	heardBack   bool  // the other end says that it hears us
+	worked      bool  // at some time
+	chosenAt    time.Duration
 
 	toldHearing bool
 	spokeAt     time.Duration
@@ -77,14 +77,14 @@ func (c *Conn) Dialled() bool         { return c.dialled }
 func (c *Conn) Number() uint64        { return c.number }
 func (c *Conn) Opened() time.Duration { return c.opened }
 func (c *Conn) Greeted() bool         { return c.greeted }
-func (c *Conn) PeerBorn() int64       { return c.peerBorn }
+func (c *Conn) PeerStarted() int64    { return c.peerStarted }
 
 // RoundTrip is the latest measure, or 0.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.roundTrip.Load()) }
 
 // Greet records the other end's hello. If this node dialled, that is an answer to its own.
-func (c *Conn) Greet(peerBorn int64, now time.Duration) {
-	c.greeted, c.peerBorn = true, peerBorn
+func (c *Conn) Greet(peerStarted int64, now time.Duration) {
+	c.greeted, c.peerStarted = true, peerStarted
 	c.Heard(now)
 	if c.dialled {
 		c.heardBack = true

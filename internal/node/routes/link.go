@@ -45,13 +45,13 @@ type Link struct {
 	transport Transport
 	removed   bool
 
-	conns     []*Conn
-	best      *Conn // which may not work
-	direct    bool  // it does, or redundant connections do
-	sound     bool  // and it is not lagging
-	directAt  time.Duration
-	peerBorn  int64 // of the last process that was reached directly
-	roundTrip time.Duration
+	conns       []*Conn
+	best        *Conn // which may not work
+	direct      bool  // it does, or redundant connections do
+	sound       bool  // and it is not lagging
+	directAt    time.Duration
+	peerStarted int64 // of the last process that was reached directly
+	roundTrip   time.Duration
 
 	via       *Link
 	lastVia   *Link // outlasts via while there is no route
@@ -81,9 +81,9 @@ func (l *Link) Via() *Link { return l.via }
 func (l *Link) Reachable() bool          { return l.direct || l.via != nil }
 func (l *Link) ReachedAt() time.Duration { return l.reachedAt }
 
-// RoundTrip and PeerBorn are from when the link was last direct.
+// RoundTrip and PeerStarted are from when the link was last direct.
 func (l *Link) RoundTrip() time.Duration { return l.roundTrip }
-func (l *Link) PeerBorn() int64          { return l.peerBorn }
+func (l *Link) PeerStarted() int64       { return l.peerStarted }
 
 // Attach starts to use a connection.
 func (l *Link) Attach(c *Conn, now time.Duration) {
@@ -160,7 +160,7 @@ func (l *Link) chooseConn(now time.Duration) {
 	hadFailed := l.directAt != 0 && !l.sound
 	l.sound = direct && (!l.best.lagging() || l.transport.Redundant(now))
 	if direct {
-		l.directAt, l.peerBorn, l.roundTrip = now, l.best.peerBorn, l.best.RoundTrip()
+		l.directAt, l.peerStarted, l.roundTrip = now, l.best.peerStarted, l.best.RoundTrip()
 		l.best.worked = true
 	}
 	if hadFailed && l.sound {
@@ -184,14 +184,14 @@ func (l *Link) compare(a, b *Conn, now time.Duration) int {
 	if aWorks, bWorks := a.Works(now), b.Works(now); !aWorks || !bWorks {
 		return cmp.Or(
 			Prefer(aWorks, bWorks),
-			cmp.Compare(a.peerBorn, b.peerBorn),
+			cmp.Compare(a.peerStarted, b.peerStarted),
 			Prefer(a.worked, b.worked),
 			cmp.Compare(a.LastSign(), b.LastSign()),
 		)
 	}
 	weAreFirst := l.router.self < l.name
 	return cmp.Or(
-		cmp.Compare(a.peerBorn, b.peerBorn),
+		cmp.Compare(a.peerStarted, b.peerStarted),
 		Prefer(!a.lagging(), !b.lagging()),
 		Prefer(a.dialled == weAreFirst, b.dialled == weAreFirst),
 		cmp.Compare(b.number, a.number),
@@ -233,7 +233,7 @@ func (l *Link) lastRelayMayRecover(now time.Duration) bool {
 	if l.lastVia == nil || l.lastVia.best == nil || !l.lastVia.best.worked {
 		return false
 	}
-	restarted := l.best != nil && l.best.peerBorn > l.peerBorn
+	restarted := l.best != nil && l.best.peerStarted > l.peerStarted
 	return !restarted && now-l.reachedAt < CloseAfter
 }
 
