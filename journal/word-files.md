@@ -54,7 +54,7 @@ My first benchmark hid that: it said 10.9 MB, because the document that it compa
 | --- | --- | --- |
 | a serial number in every pin | not measured soundly | 41.5 MB |
 | boundaries ordered by the text, and paired by their IDs | 24.2 MB | 19.9 MB |
-| the data of marks and items on shelves, found by pin ID (`structure/shelf.go`) | 11.8 MB | 13.3 MB |
+| the data of marks and items in packs, found by pin ID (`structure/packed.go`) | 11.8 MB | 13.3 MB |
 
 ## An import is one entry
 

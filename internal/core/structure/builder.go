@@ -174,7 +174,7 @@ func (b *Builder) assemble(index Props) Fragment {
 			pins, page = append(pins, text.Pin{Kind: kindDefinitions, Data: string(page)}), page[:0]
 		}
 	}
-	return Fragment{b.text.String(), append(pins, shelve(b.pins)...)}
+	return Fragment{b.text.String(), append(pins, pack(b.pins)...)}
 }
 
 // WithPackage adds some bytes for Document.Package to return.

@@ -30,7 +30,7 @@ const (
 	kindDefinitions
 	kindPackage
 	kindUpdated // says that the references have been updated since the import
-	kindShelf
+	kindPack
 )
 
 // Kinds are the kinds of pin that belong to this package.
@@ -61,7 +61,7 @@ type Document struct {
 // Open reads nothing yet.
 func Open(t Text) *Document {
 	t = oneImport(t)
-	return &Document{text: unshelve(t), defs: &definitions{text: t}}
+	return &Document{text: unpack(t), defs: &definitions{text: t}}
 }
 
 // OpenFragment reads a piece that is not in the text yet, but uses its definitions.

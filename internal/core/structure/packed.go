@@ -11,71 +11,71 @@ import (
 )
 
 // A text keeps equal data once, but pays some hundreds of bytes for each pin whose data is unlike any other's.
-// Every mark and every item of an import is such a pin. So their data is moved to shelves, which are a few
+// Every mark and every item of an import is such a pin. So their data is moved into packs, which are a few
 // large pins, and is found again by the pin's ID: one edit's pins have consecutive IDs.
 //
-// A shelf is made of little-endian 32-bit numbers, and then the data:
+// A pack is made of little-endian 32-bit numbers, and then the data:
 //
 //	how far its first pin's ID lies beyond its own | its count of pins | where each pin's data starts, and where the last ends
 const (
-	shelved   = "\xff" // the data of a pin whose own is on a shelf; no varint ends so
-	shelfPins = 4096
+	packed      = "\xff" // the data of a pin whose own is in a pack; no varint ends so
+	pinsPerPack = 4096
 )
 
-// shelve returns the pins, with their shelves before them.
-func shelve(pins []text.Pin) []text.Pin {
-	count := (len(pins) + shelfPins - 1) / shelfPins
+// pack returns the pins, with their packs before them.
+func pack(pins []text.Pin) []text.Pin {
+	count := (len(pins) + pinsPerPack - 1) / pinsPerPack
 	all := append(make([]text.Pin, count, count+len(pins)), pins...)
 	for i := range count {
-		first := count + i*shelfPins
-		group := all[first:min(first+shelfPins, len(all))]
+		first := count + i*pinsPerPack
+		group := all[first:min(first+pinsPerPack, len(all))]
 		head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(first-i)), uint32(len(group)))
 		var data []byte
 		for k, pin := range group {
 			head = binary.LittleEndian.AppendUint32(head, uint32(len(data)))
 			if pin.Kind != kindBase && pin.Data != "" {
-				data, group[k].Data = append(data, pin.Data...), shelved
+				data, group[k].Data = append(data, pin.Data...), packed
 			}
 		}
 		head = binary.LittleEndian.AppendUint32(head, uint32(len(data)))
-		all[i] = text.Pin{Kind: kindShelf, Data: string(head) + string(data)}
+		all[i] = text.Pin{Kind: kindPack, Data: string(head) + string(data)}
 	}
 	return all
 }
 
-type shelf struct {
+type pinPack struct {
 	first text.PinID
 	data  string
 }
 
-func (s shelf) number(i int) int {
+func (s pinPack) number(i int) int {
 	return int(s.data[4*i]) | int(s.data[4*i+1])<<8 | int(s.data[4*i+2])<<16 | int(s.data[4*i+3])<<24
 }
 
-// unshelving is a text whose pins have their data back.
-type unshelving struct {
+// unpacked is a text whose pins have their data back.
+type unpacked struct {
 	source
-	shelves []shelf
+	packs []pinPack
 }
 
 // source lets a Text be embedded, though it has a method of that name.
 type source = Text
 
-func unshelve(t Text) Text {
-	u := unshelving{source: t}
-	for pin := range t.Pins(0, 0, text.KindsOf(kindShelf)) {
-		s := shelf{data: pin.Data}
+func unpack(t Text) Text {
+	u := unpacked{source: t}
+	for pin := range t.Pins(0, 0, text.KindsOf(kindPack)) {
+		s := pinPack{data: pin.Data}
 		s.first = pin.ID + text.PinID(s.number(0))
-		u.shelves = append(u.shelves, s)
+		u.packs = append(u.packs, s)
 	}
-	slices.SortFunc(u.shelves, func(a, b shelf) int { return cmp.Compare(a.first, b.first) })
+	slices.SortFunc(u.packs, func(a, b pinPack) int { return cmp.Compare(a.first, b.first) })
 	return u
 }
 
-func (u unshelving) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+func (u unpacked) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
 		for pin := range u.source.Pins(from, to, kinds) {
-			if pin.Data == shelved {
+			if pin.Data == packed {
 				pin.Data = u.dataOf(pin.ID)
 			}
 			if !yield(pin) {
@@ -85,12 +85,12 @@ func (u unshelving) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.Placed
 	}
 }
 
-func (u unshelving) dataOf(id text.PinID) string {
-	i := sort.Search(len(u.shelves), func(i int) bool { return u.shelves[i].first > id }) - 1
-	if i < 0 || id-u.shelves[i].first >= text.PinID(u.shelves[i].number(1)) {
+func (u unpacked) dataOf(id text.PinID) string {
+	i := sort.Search(len(u.packs), func(i int) bool { return u.packs[i].first > id }) - 1
+	if i < 0 || id-u.packs[i].first >= text.PinID(u.packs[i].number(1)) {
 		return ""
 	}
-	s := u.shelves[i]
+	s := u.packs[i]
 	k, data := int(id-s.first), s.data[4*(3+s.number(1)):]
 	return data[s.number(2+k):s.number(3+k)]
 }
