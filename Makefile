@@ -92,7 +92,8 @@ model:
 BASELINE ?= 834a5a7
 RUNS ?= 3
 performance:
-	perf/run.sh $(BASELINE) $(RUNS)
+	perf/build.sh $(BASELINE)
+	perf/run.sh $(RUNS)
 
 # The Go code for the .proto files is committed, so only whoever changes one needs protoc (Debian's protobuf-compiler).
 generate:

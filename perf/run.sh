@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# Takes every figure of docs/performance.md afresh. The arguments are the baseline, as for build.sh, and the number of runs.
+# Takes every figure of docs/performance.md afresh, with the programs that build.sh made. The argument is the number of runs.
 set -euo pipefail
-"$(dirname "$0")/build.sh" "$1"
-runs=$2
+runs=$1
 cd "$(dirname "$0")"
 perf=../out/perf/perf
 
