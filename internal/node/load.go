@@ -28,6 +28,9 @@ const (
 // damperRate is the entries a second from which a damper saves more than it costs.
 const damperRate = 200
 
+// calmFor is how long a node must have been running, and neither busy nor starved, before it does work that nobody waits for.
+const calmFor = 10 * time.Second
+
 // batching has a busy node make fewer and larger packets and syncs, since its time goes to those more
 // than to edits. That adds a few milliseconds to every edit, and takes more off the slowest.
 type batching struct {
@@ -36,6 +39,8 @@ type batching struct {
 	since  time.Time
 	damper alarm.MonitorDamper
 	busy   atomic.Bool
+	// pressedAt is when it was last busy or starved, counted from since. It is zero at first, so a start counts as that too.
+	pressedAt atomic.Int64
 
 	starvation starvation
 }
@@ -46,6 +51,9 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	busy := rate > busyRate || b.busy.Load() && rate > 0.75*busyRate
 	starved := b.starvation.observe(late) && rate > starvedRate
 	b.busy.Store(busy)
+	if busy || starved {
+		b.pressedAt.Store(int64(time.Since(b.since)))
+	}
 	var writes, syncs time.Duration
 	switch {
 	case starved:
@@ -57,6 +65,11 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	b.disk.Gather(syncs)
 	heap.Busy(busy)
 	heap.Starved(starved || !ready) // A start is short of CPU before it has any rate of entries.
+}
+
+// isPressed reports whether the node has lately been starting, busy or starved.
+func (b *batching) isPressed() bool {
+	return time.Since(b.since)-time.Duration(b.pressedAt.Load()) < calmFor
 }
 
 func (b *batching) stop() { b.damper.Keep(false) }

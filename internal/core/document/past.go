@@ -58,8 +58,9 @@ func onDisk(segments []Segment) []openSegment {
 
 // noteGrowth counts a large edit as much as many small ones. A named version is a single edit, and nobody reads its history.
 func (s *Set) noteGrowth(d *Document, e *Edit) {
-	grown := d.version.Sum()%max(s.tuning.GrowthEdits, 1) == 0 || e.Payload != nil && d.version.Sum() > 1
-	if grown && ownerOf(d.name) == d.name && !slices.Contains(s.grown, d.name) {
+	edits := d.version.Sum()
+	manySmall, oneLarge := edits >= s.tuning.ShortEdits && edits%max(s.tuning.GrowthEdits, 1) == 0, e.Payload != nil && edits > 1
+	if (manySmall || oneLarge) && ownerOf(d.name) == d.name && !slices.Contains(s.grown, d.name) {
 		s.grown = append(s.grown, d.name)
 	}
 }

@@ -21,6 +21,8 @@ type Resources struct {
 	// Disk is asked before an image is written. It may be nil.
 	Disk *capacity.Disk
 
+	Spare SpareTime
+
 	limit                int
 	texts, records, jobs *capacity.Share
 	replays              int // the part of texts that is replaying history

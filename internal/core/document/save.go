@@ -108,7 +108,7 @@ func (sv *Saving) Finish() {
 		d.beingSaved, d.busy = 0, false
 		sv.set.gaps.noteSaved(d.name, saved.record.Gap)
 		sv.set.activate(d)
-		if saved.closesGap && d.version.Sum() >= sv.set.tuning.GrowthEdits {
+		if saved.closesGap && d.version.Sum() >= max(sv.set.tuning.GrowthEdits, sv.set.tuning.ShortEdits) {
 			sv.set.grown = append(sv.set.grown, d.name)
 		}
 	}

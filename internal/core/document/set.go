@@ -32,6 +32,7 @@ type Tuning struct {
 	MinReplay   time.Duration // below which a new image is not worth writing
 	ChunkBytes  int           // of an image
 	GrowthEdits uint64        // between two reports by TakeGrown
+	ShortEdits  uint64        // a history of fewer small edits is not reported, since it is quick to replay whole
 	MaxBacklog  int           // of edits waiting to be merged, before the document takes no more from this site
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -136,10 +135,6 @@ func addExpiry(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) err
 		batch.DeleteRange(r.of(letter), r.of(letter).Key(h.first))
 	}
 	h.images = slices.DeleteFunc(h.images, func(i image) bool { return !i.version.Includes(start) })
-	var needed []chunk.Ref
-	for _, i := range h.images {
-		needed = append(needed, i.chunks...)
-	}
 	r.putHead(batch, &h)
-	return imageStore(past).DeleteOtherImages(batch, past.Name, needed)
+	return h.deleteOtherImages(batch, past)
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -24,11 +25,42 @@ type head struct {
 type image struct {
 	version mesh.Vector
 	weight  int
+	replay  time.Duration // from the image before
 	chunks  []chunk.Ref
 }
 
+// acrossHole is the replay of an image to which the history does not lead. It is so long that neither that image nor the one before is thinned out.
+const acrossHole = time.Hour
+
+// thinned drops each image without which no version would take too long to replay. That is usual for the newest versions,
+// and up to five times as long for older ones. The last image always stays.
+func thinned(images []image, usual time.Duration) []image {
+	var age time.Duration // of the oldest that is kept so far, as the replay from it to the last image
+	kept := []image{images[len(images)-1]}
+	for _, earlier := range slices.Backward(images[:len(images)-1]) {
+		next := &kept[len(kept)-1]
+		if earlier.replay+next.replay <= usual+min(age/4, 4*usual) {
+			next.replay += earlier.replay
+			continue
+		}
+		age += next.replay
+		kept = append(kept, earlier)
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// deleteOtherImages adds to a batch the removal of the chunks that none of its images needs.
+func (h *head) deleteOtherImages(batch *kv.Batch, p *document.Past) error {
+	var needed []chunk.Ref
+	for _, i := range h.images {
+		needed = append(needed, i.chunks...)
+	}
+	return imageStore(p).DeleteOtherImages(batch, p.Name, needed)
+}
+
 // layout changes whenever these rows do. An index with another is made afresh.
-const layout = 2
+const layout = 3
 
 func rowsOf(p *document.Past, disk kv.Reader) rows {
 	return rows{disk: disk, table: p.Tables.Index.Within(p.Name)}
@@ -57,6 +89,7 @@ func (r rows) putHead(batch *kv.Batch, h *head) {
 	for _, i := range h.images {
 		w.Vector(i.version)
 		w.Count(i.weight)
+		w.Int(int64(i.replay))
 		w.Count(len(i.chunks))
 		for _, ref := range i.chunks {
 			w.Bytes(ref.Hash[:])
@@ -79,7 +112,7 @@ func (r rows) head() (h head, sound bool, err error) {
 	h.version = document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
 	h.expired, h.first, h.last, h.replay = fields.Vector(), fields.Uint(), fields.Uint(), time.Duration(fields.Int())
 	for range fields.Count() {
-		i := image{version: fields.Vector(), weight: int(fields.Uint())}
+		i := image{version: fields.Vector(), weight: int(fields.Uint()), replay: time.Duration(fields.Int())}
 		for range fields.Count() {
 			ref := chunk.Ref{Kind: chunk.Image}
 			copy(ref.Hash[:], fields.Bytes())

@@ -25,6 +25,8 @@ type indexer struct {
 	head   head
 	// tidyWeight is what the text weighed when it was last purged.
 	tidyWeight int
+	// unloading ends the job without its text, and with an image if that would otherwise be slow to make again.
+	unloading bool
 
 	rows    rows
 	batch   kv.Batch
@@ -51,7 +53,7 @@ func (x *indexer) run() error {
 	if err := x.readHead(); err != nil {
 		return err
 	}
-	if x.head.version.Includes(x.past.Version) {
+	if x.head.version.Includes(x.past.Version) && !x.unloading {
 		return nil
 	}
 	err := x.resume()
@@ -64,7 +66,11 @@ func (x *indexer) run() error {
 	if err != nil {
 		return err
 	}
-	return x.commit()
+	err = x.commit()
+	if x.unloading {
+		x.text = nil
+	}
+	return err
 }
 
 // readHead deletes an index that is of no use. After an override or a restore, its numbers may stand for other edits.
@@ -113,6 +119,7 @@ func (x *indexer) crossHole() (err error) {
 		x.head.first, x.head.expired = x.text.Version().Sum(), x.text.Version()
 	}
 	x.blocks = append(x.blocks, newBlock(x.text.Version()))
+	x.head.replay = acrossHole
 	return x.saveImage()
 }
 
@@ -294,15 +301,23 @@ func (x *indexer) saveImage() error {
 	w := imageStore(x.past).NewWriter(x.past.Name, 1<<20)
 	_, err := frozen.WriteTo(w)
 	chunks, lastErr := w.Finish()
-	x.head.images, x.head.replay = append(x.head.images, image{x.text.Version(), x.text.Weight(), chunks}), 0
-	return errors.Join(err, lastErr)
+	newest := image{x.text.Version(), x.text.Weight(), x.head.replay, chunks}
+	x.head.images, x.head.replay = thinned(append(x.head.images, newest), x.tuning.ImageAfter), 0
+	return errors.Join(err, lastErr, x.head.deleteOtherImages(&x.batch, x.past))
 }
 
 // timePerByte of its weight is what a text's image must save before it is worth its room on the disk.
 const timePerByte = 20 * time.Nanosecond
 
+// unloadingShare of Tuning.ImageAfter is as much replay as the next query about an idle document should wait for.
+const unloadingShare = 30
+
 func (x *indexer) commit() error {
-	imageIsDue := x.head.replay > max(x.tuning.ImageAfter, time.Duration(x.text.Weight())*timePerByte)
+	imageAfter := x.tuning.ImageAfter
+	if x.unloading {
+		imageAfter /= unloadingShare
+	}
+	imageIsDue := x.head.replay > max(imageAfter, time.Duration(x.text.Weight())*timePerByte)
 	if imageIsDue || x.text.Weight() > x.tidyWeight*3/2 { // Purging reads the whole text, and costs more than many jobs' merging.
 		document.Tidy(x.text)
 		x.tidyWeight = x.text.Weight()

@@ -40,8 +40,9 @@ type Clock struct {
 
 // Keeper keeps the indexes of one shard's documents. It is for one goroutine.
 //
-// A document is indexed when a query needs that, and otherwise after every few thousand edits, so that no query has much to wait for.
-// So one that is small, and whose history nobody reads, has no index. Each document has one job at a time.
+// A document is indexed at once when a query needs that. Otherwise it is indexed in the node's spare time, after every few thousand edits,
+// so that a query seldom has much to wait for. One that has had few edits, and whose history nobody reads, has no index.
+// Each document has one job at a time.
 type Keeper struct {
 	config Config
 	clock  Clock
@@ -50,6 +51,8 @@ type Keeper struct {
 	byName map[string]*kept
 	ready  bool // there may be a job to start
 	closed bool
+	// hasSpareTime is set while one of its jobs has the node's spare time.
+	hasSpareTime bool
 
 	expiry expiry
 }
@@ -65,15 +68,17 @@ type kept struct {
 
 	tidyWeight int // as in an indexer
 
-	wanted, behind  bool // a query waits for it; it is to be indexed though none does
-	busy            bool
-	usedAt, askedAt mesh.Instant
+	wanted, behind bool // a query waits for it; it is to be indexed though none does
+	busy           bool
+	usedAt         mesh.Instant // by a query or a job
+	askedAt        mesh.Instant // by a query that had to wait
 }
 
 func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
 
-// Close gives back the Keeper's memory.
+// Close gives back the Keeper's memory and time. Its jobs may never be heard from again.
 func (k *Keeper) Close() {
+	k.endSpareTime(0)
 	for _, d := range k.docs {
 		k.weigh(d, 0)
 	}
@@ -86,13 +91,13 @@ func (k *Keeper) get(name string) *kept {
 		d = &kept{name: name}
 		k.byName[name], k.docs = d, append(k.docs, d)
 	}
-	d.usedAt = k.clock.Now
 	return d
 }
 
 // Has reports whether a document's index includes a version. If not, Config.Indexed will say when to ask again.
 func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) {
 	d := k.get(doc.Name())
+	d.usedAt = k.clock.Now
 	if i := d.indexed; i != nil && i.Includes(version) && doc.Version().Includes(i.Vector) && doc.VersionAt(i.Vector) == *i {
 		return true, nil
 	}
@@ -128,20 +133,21 @@ func (k *Keeper) Advance(docs *document.Set, clock Clock, tick bool) {
 
 // advance reports whether a document is still worth remembering.
 func (k *Keeper) advance(docs *document.Set, d *kept) bool {
-	idle := k.clock.Now.Sub(d.usedAt) >= k.config.Tuning.IdleAfter
-	if idle && d.text != nil && !d.indexed.Includes(docs.Peek(d.name)) {
-		d.behind, d.usedAt, idle = true, k.clock.Now, false // It is cheap now, and spares the next query the making of a text.
+	now, idleAfter := k.clock.Now, k.config.Tuning.IdleAfter
+	idle := now.Sub(d.usedAt) >= idleAfter
+	d.wanted = d.wanted && !idle
+	unloading := idle && d.text != nil && !d.behind
+	due := unloading || d.behind && !k.tooEarlyFor(d)
+	if d.wanted || due && k.config.Node.Spare.Available(now) {
+		k.index(docs, d, unloading)
 	}
-	due := d.wanted || d.behind && !k.tooEarlyFor(d)
-	if due && !idle {
-		k.index(docs, d)
-	}
-	awaited := k.clock.Now.Sub(d.askedAt) < k.config.Tuning.IdleAfter/6 // A client that gave up waiting will be back.
-	if d.text != nil && !awaited && !k.config.Node.RoomToReplay(0, false) {
+	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.
+	overdue := now.Sub(d.usedAt) >= 2*idleAfter // There has been no spare time to unload it.
+	if d.text != nil && (overdue || !awaited && !k.config.Node.RoomToReplay(0, false)) {
 		d.text = nil
 		k.weigh(d, 0)
 	}
-	return !idle
+	return !idle || d.busy || d.behind || d.text != nil
 }
 
 // tooEarlyFor reports whether a job would have to replay seconds of edits to make its text,
@@ -187,20 +193,38 @@ func (k *Keeper) end(d *kept, t *text.Doc) {
 	}
 }
 
-func (k *Keeper) index(docs *document.Set, d *kept) {
+// index starts a job. If there is no memory for one that nobody waits for, the document's next few thousand edits will bring it up again.
+func (k *Keeper) index(docs *document.Set, d *kept, unloading bool) {
+	d.behind = false
 	past := k.begin(docs, d)
 	if past == nil {
 		return
 	}
-	x, class := &indexer{past: past, tuning: k.config.Tuning, text: d.text, tidyWeight: d.tidyWeight}, job.Heavy
-	if d.wanted {
-		class = job.Compute
+	x := &indexer{past: past, tuning: k.config.Tuning, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
+	d.text = nil
+	inSpareTime, stopwatch := !d.wanted, k.config.Node.Stopwatch
+	if inSpareTime {
+		k.config.Node.Spare.Begin()
+		k.hasSpareTime = true
 	}
-	d.text, d.behind = nil, false
-	k.config.Start(class, func() job.Result {
+	k.config.Start(job.Compute, func() job.Result {
+		began := stopwatch()
 		err := document.Contain(x.run)
-		return job.Result{Then: func() { k.finish(d, x, err) }}
+		took := stopwatch() - began
+		return job.Result{Then: func() {
+			if inSpareTime {
+				k.endSpareTime(took)
+			}
+			k.finish(d, x, err)
+		}}
 	})
+}
+
+func (k *Keeper) endSpareTime(took time.Duration) {
+	if k.hasSpareTime {
+		k.config.Node.Spare.End(took, k.clock.Now)
+		k.hasSpareTime = false
+	}
 }
 
 // finish leaves it to the replica's own reads and writes to find that a disk has failed. An index can do it no harm.
