@@ -1,0 +1,109 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+)
+
+func (r *rig) head() head {
+	h, _, err := rowsOf(r.docs.Past(r.doc), r.tables.Disk).head()
+	r.must(err)
+	return h
+}
+
+func (r *rig) editSteadily(count int) {
+	for range count {
+		r.edit("author", 10)
+	}
+}
+
+func TestABusyNodeIndexesOnlyForAQueryAndCatchesUpLater(t *testing.T) {
+	r := newRig(t, 0)
+	r.node.Spare.Busy = func() bool { return true }
+	r.keeper.config.Tuning.JobEdits = 100
+	r.editSteadily(120)
+	if indexed := r.head().version.Sum(); indexed != 0 {
+		t.Fatalf("%d edits were indexed unasked", indexed)
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+
+	r.editSteadily(60)
+	r.pass(time.Hour)
+	if r.keeper.get(r.doc.Name()).text != nil {
+		t.Error("the second text stays in memory while it cannot be used")
+	}
+	r.node.Spare.Busy = nil
+	r.pass(time.Second)
+	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
+		t.Errorf("with time to spare, the index has %v of %v", indexed, r.doc.Version())
+	}
+}
+
+func TestAKeeperThatClosesDuringAJobGivesBackTheSpareTime(t *testing.T) {
+	r := newRig(t, 0)
+	r.editSteadily(20)
+	r.keeper.get(r.doc.Name()).behind = true
+	r.keeper.Advance(r.docs, r.clock, true)
+	if r.node.Spare.Available(r.clock.Now) {
+		t.Fatal("no job has the spare time")
+	}
+	r.keeper.Close()
+	if !r.node.Spare.Available(r.clock.Now) {
+		t.Error("the other shards would never index again")
+	}
+}
+
+func TestAnOccasionalEditDoesNotKeepTheSecondTextInMemory(t *testing.T) {
+	r := newRig(t, 0)
+	r.editSteadily(55)
+	r.reader()
+	for range 4 {
+		r.pass(20 * time.Second)
+		r.editSteadily(1)
+	}
+	if r.keeper.get(r.doc.Name()).text != nil {
+		t.Error("the second text is still in memory")
+	}
+	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+}
+
+func TestOldImagesAreThinnedOut(t *testing.T) {
+	const usual = time.Second
+	images := []image{{replay: usual}, {replay: acrossHole, weight: 1}}
+	for range 100 {
+		images = thinned(append(images, image{replay: usual}), usual)
+	}
+	if images[0].replay != usual || images[1].weight != 1 {
+		t.Error("an image beside the hole is gone")
+	}
+	var total time.Duration
+	for i, kept := range images[2:] {
+		total += kept.replay
+		if isRecent := i >= len(images)-5; kept.replay > 5*usual || isRecent && kept.replay > usual {
+			t.Errorf("image %d of %d follows %v of replay", i+2, len(images), kept.replay)
+		}
+	}
+	if total != 100*usual || len(images) > 35 {
+		t.Errorf("%d images are kept, for %v of replay", len(images), total)
+	}
+}
+
+func TestAThinnedImageLeavesTheDisk(t *testing.T) {
+	r := newRig(t, 0)
+	r.keeper.config.Tuning.ImageAfter = 5 * time.Millisecond
+	r.keeper.config.Tuning.JobEdits = 5
+	for range 10 {
+		r.editSteadily(15)
+		r.reader()
+		r.pass(time.Minute)
+	}
+	h := r.head()
+	var unneeded kv.Batch
+	r.must(h.deleteOtherImages(&unneeded, r.docs.Past(r.doc)))
+	if len(unneeded) > 0 || len(h.images) == 0 || len(h.images) > 5 {
+		t.Errorf("%d of 10 images are kept, and %d chunks of others", len(h.images), len(unneeded))
+	}
+	r.wantVersions(r.reader(), r.versions)
+}
