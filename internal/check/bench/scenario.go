@@ -26,7 +26,7 @@ type Scenario struct {
 
 // Scenarios returns them all, with their settings at the defaults. The first is Peak.
 func Scenarios() []*Scenario {
-	return []*Scenario{peak(), day(), hot(), ceiling(), overload(), firm(), catchUp(), starts(), refill(), dryPool(), siteFailure(), nodeFailure(), neighbours(), history(), streams()}
+	return []*Scenario{peak(), idle(), day(), hot(), ceiling(), overload(), firm(), catchUp(), starts(), refill(), dryPool(), siteFailure(), nodeFailure(), neighbours(), history(), streams()}
 }
 
 func newScenario(name, summary string) *Scenario {

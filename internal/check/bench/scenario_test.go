@@ -13,6 +13,7 @@ import (
 func TestScenariosPlayToTheEnd(t *testing.T) {
 	flags := map[string][]string{
 		"peak":         nil,
+		"idle":         nil,
 		"hot":          nil,
 		"day":          {"--documents=3", "--cold=5", "--longest-wait=1s", "--period=2s"},
 		"catch-up":     {"--behind=1000", "--fault=wipe", "--retire"},
