@@ -245,7 +245,6 @@ var mutants = []mutant{
 	one("early-decision-claims-nothing", "core/decider/docket.go", "busy.add(f.requestIn(d), f.flight)", ""),
 	one("early-decision-lands-at-once", "core/decider/docket.go", "f.seq <= seq && ", ""),
 	one("early-decision-loses-its-docket", "core/service/decide.go", " && !k.AwaitsRequests()", ""),
-	one("early-decision-at-an-end", "core/review/decision.go", "g.AtStart || g.AtEnd || ", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),

@@ -140,3 +140,17 @@ func TestTheOldestOutdatedSuggestionsExpire(t *testing.T) {
 		t.Errorf("%v are left, with %d pins", left, len(pins))
 	}
 }
+
+// An insert at an end guards that end too, which only its pins can show.
+func TestAnEarlyDecisionIsOnlyForWordsThatNeedNoPins(t *testing.T) {
+	for at, want := range map[int]review.Act{0: "", 2: review.Accepted, 4: review.Outdated, 7: ""} {
+		k := newDesk(t, "one two")
+		base := k.doc.Version()
+		k.apply(text.Edit{Base: base, Patches: []text.Patch{{Insert: "<"}, {At: 4, Insert: "+"}, {At: 7, Insert: ">"}}})
+		s := review.Suggestion{ID: "s", Mode: review.IfUnchanged, Base: base, Guards: review.TextOf(k.doc, base).Guards([]text.Patch{{At: at, Insert: "x"}})}
+		ruling, _ := k.docket.DecideEarly(k.doc, &text.Edit{Base: base, Pins: s.Pins()}, 1)
+		if ruling.Verdict != want {
+			t.Errorf("an insert at %d is %q, not %q", at, ruling.Verdict, want)
+		}
+	}
+}
