@@ -63,7 +63,7 @@ func (n *Node) History(ctx context.Context, q HistoryQuery) (HistoryPage, error)
 func (n *Node) withHistory(ctx context.Context, caller string, request replica.History, work func(context.Context, *service.Past, *history.Reader) error) (asOf time.Time, err error) {
 	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, caller), readWithin)
 	defer cancel()
-	endTurn, err := n.heavyWork.take(ctx, caller)
+	endTurn, err := n.takeTurn(ctx, caller)
 	defer endTurn()
 	if err != nil {
 		return asOf, err

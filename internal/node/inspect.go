@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"runtime"
-	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -12,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/turns"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -64,54 +64,22 @@ func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error)
 	endTurn := func() {}
 	defer func() { endTurn() }()
 	result.Answer, err = clause.Ask(reader, structure.At(a.Reading.Text, a.Reading.At), q.Question, func() (err error) {
-		endTurn, err = n.heavyWork.take(ctx, q.Caller)
+		endTurn, err = n.takeTurn(ctx, q.Caller)
 		return err
 	})
 	return result, err
 }
 
-// ownTurns keeps each caller's heavy work to a quarter of the cores. Nobody waits for anyone else's.
-type ownTurns struct {
-	mu       sync.Mutex
-	byCaller map[string]*callerTurns
-}
+// newHeavyWork keeps each caller's heavy work to a quarter of the cores.
+func newHeavyWork() *turns.PerCaller { return turns.NewPerCaller(max(1, runtime.GOMAXPROCS(0)/4)) }
 
-type callerTurns struct {
-	taken    chan struct{}
-	requests int
-}
-
-// take waits for a turn. The caller must call end, even after an error.
-func (ts *ownTurns) take(ctx context.Context, caller string) (end func(), err error) {
-	own := ts.join(caller)
-	select {
-	case own.taken <- struct{}{}:
-		return func() { <-own.taken; ts.leave(caller) }, nil
-	case <-ctx.Done():
-		return func() { ts.leave(caller) }, errInspectionsQueued
+// takeTurn waits until a caller may do more heavy work. After an error, end does nothing.
+func (n *Node) takeTurn(ctx context.Context, caller string) (end func(), err error) {
+	end, err = n.heavyWork.Take(ctx, caller)
+	if err != nil {
+		return end, errInspectionsQueued
 	}
-}
-
-func (ts *ownTurns) join(caller string) *callerTurns {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	if ts.byCaller == nil {
-		ts.byCaller = map[string]*callerTurns{}
-	}
-	if ts.byCaller[caller] == nil {
-		ts.byCaller[caller] = &callerTurns{taken: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
-	}
-	ts.byCaller[caller].requests++
-	return ts.byCaller[caller]
-}
-
-func (ts *ownTurns) leave(caller string) {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	ts.byCaller[caller].requests--
-	if ts.byCaller[caller].requests == 0 {
-		delete(ts.byCaller, caller)
-	}
+	return end, nil
 }
 
 // A quotation may be megabytes long, so it travels outside the JSON.

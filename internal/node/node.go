@@ -34,6 +34,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 // Config is all that a node is told.
@@ -83,7 +84,7 @@ type Node struct {
 	policy          *policy.List
 	audit           *audit.Log
 	texts           texts
-	heavyWork       ownTurns
+	heavyWork       *turns.PerCaller
 	ledgers         ledgers
 	listeners       listeners
 	openSuggestions openSuggestions
@@ -99,6 +100,7 @@ func Start(config Config) (*Node, error) {
 		clock: &clock{time.Now(), config.ClockOffset, pool.NewGate(site, config.Cluster.PoolPeriod)},
 		board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
+	n.heavyWork = newHeavyWork()
 	n.ledgers.open = map[uint64]*ledger{}
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)

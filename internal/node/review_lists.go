@@ -119,7 +119,7 @@ func (n *Node) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fr
 	}
 	defer a.Reading.Text.Release()
 	page := ReviewPage{Version: a.Version, Staleness: time.Since(n.clock.timeOf(a.FreshAt))}
-	endTurn, err := n.heavyWork.take(ctx, q.Caller)
+	endTurn, err := n.takeTurn(ctx, q.Caller)
 	defer endTurn()
 	if err == nil {
 		fill(a.Reading.Text, a.Reading.At, &page)

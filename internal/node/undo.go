@@ -47,9 +47,8 @@ func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
 	if err != nil {
 		return Ack{}, err
 	}
-	endTurn, err := n.heavyWork.take(ctx, r.Caller)
+	endTurn, err := n.takeTurn(ctx, r.Caller)
 	if err != nil {
-		endTurn()
 		return Ack{}, err
 	}
 	deadline := time.Now().Add(compareWithin)

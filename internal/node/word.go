@@ -42,7 +42,7 @@ func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file [
 		}
 		return cmp.Or(borrowed.raise(borrowed.held+bytes), ctx.Err())
 	}
-	endTurn, err := n.heavyWork.take(ctx, owner)
+	endTurn, err := n.takeTurn(ctx, owner)
 	var content *docx.Imported
 	if err == nil {
 		content, err = docx.Import(file, reserve)
@@ -93,7 +93,7 @@ func (n *Node) withReading(ctx context.Context, q Choice, work func(context.Cont
 		return Text{}, inTime(err)
 	}
 	defer a.Reading.Text.Release()
-	endTurn, err := n.heavyWork.take(ctx, q.Caller)
+	endTurn, err := n.takeTurn(ctx, q.Caller)
 	defer endTurn()
 	if err == nil {
 		err = contained(q.Doc, func() error { return work(ctx, a.Reading) })

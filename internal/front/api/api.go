@@ -20,6 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 // Node is what the API needs of a *node.Node.
@@ -140,8 +141,8 @@ type server struct {
 	largestBody int // that one caller can find room for
 	members     *recent[[]member]
 	agents      *agentTotals
-	redlines    *fairQueue
-	ledgerSums  *fairQueue
+	redlines    *turns.FairQueue
+	ledgerSums  *turns.FairQueue
 	gateway     *gateway.Gateway
 	cursors     *rooms
 	huge        *pacer
@@ -167,7 +168,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
-	s.ledgerSums = newFairQueue(1)
+	s.ledgerSums = turns.NewFairQueue(1)
 	s.gateway = gateway.New(ctx, n, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/redline"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 const (
@@ -24,7 +25,9 @@ const (
 )
 
 // newRedlineQueue runs few redlines at once, even on a large machine, since each holds two whole texts, and may work for over a second.
-func newRedlineQueue() *fairQueue { return newFairQueue(min(max(1, runtime.GOMAXPROCS(0)/4), 2)) }
+func newRedlineQueue() *turns.FairQueue {
+	return turns.NewFairQueue(min(max(1, runtime.GOMAXPROCS(0)/4), 2))
+}
 
 type redlineAnswer struct {
 	From    string           `json:"from"`
@@ -52,7 +55,7 @@ func (s *server) redline(c *call) error {
 		return err
 	}
 	answer := redlineAnswer{From: old.version, To: new.version}
-	err = s.redlines.run(ctx, c.who, func() (err error) {
+	err = s.redlines.Run(ctx, c.who.name(), func() (err error) {
 		answer.Changes, err = s.compare(ctx, c, old, new, around)
 		return err
 	})

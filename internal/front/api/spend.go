@@ -83,7 +83,7 @@ func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 		}
 		turn, cancel := context.WithTimeout(ctx, answerWithin)
 		defer cancel()
-		return s.ledgerSums.run(turn, c.who, func() error {
+		return s.ledgerSums.Run(turn, c.who.name(), func() error {
 			if c.doc != "" {
 				return s.node.ChargesOf(ctx, c.doc, day, count)
 			}
