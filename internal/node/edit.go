@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -10,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -64,6 +66,17 @@ func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
 	ack, twice, err := methodEdit.byAnyWay(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
 	if twice {
 		return ofSecondCopy(ack, err)
+	}
+	return ack, err
+}
+
+// AckIfApplied finds out whether an edit whose body can no longer be built has been applied before. If it has not, the error is refusal.
+// It sends an edit under the same ID that lies beyond any text. That can never be applied, but a replica looks at the ID first.
+func AckIfApplied(ctx context.Context, edit Edit, refusal error, send func(context.Context, Edit) (Ack, error)) (Ack, error) {
+	edit.Patches = []Patch{{At: math.MaxInt32, Delete: 1}}
+	ack, err := send(ctx, edit)
+	if problem.Has(err, problem.OutOfRange) {
+		return Ack{}, refusal
 	}
 	return ack, err
 }

@@ -11,19 +11,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
-// Listed is one document in a list.
-type Listed struct {
-	Doc string
-}
-
 type listing struct {
 	Shards placement.Set
 	replica.List
 }
 
-// List returns up to limit documents whose names begin with prefix and sort beyond after.
+// List returns, in order, up to limit names of documents that begin with prefix and sort beyond after.
 // The system's own documents are listed only if prefix holds a '~'.
-func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]Listed, error) {
+func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
 	list := replica.List{Prefix: prefix, After: after, Limit: limit, System: strings.Contains(prefix, "~")}
 	var parts []part[[]string]
 	if list.System { // They all sit in the shard of what comes before the '~'.
@@ -40,11 +35,7 @@ func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]Lis
 		}
 		docs = append(docs, p.answer...)
 	}
-	var listed []Listed
-	for _, doc := range first(docs, limit) {
-		listed = append(listed, Listed{doc})
-	}
-	return listed, nil
+	return first(docs, limit), nil
 }
 
 func (n *Node) listHere(ctx context.Context, l listing) ([]string, error) {

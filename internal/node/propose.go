@@ -133,13 +133,7 @@ func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Readin
 	if refusal == nil {
 		return n.editHere(ctx, edit)
 	}
-	// This edit lies beyond any text, and so can only be refused. But its ID is looked at first.
-	edit.Patches = []Patch{{At: review.Everywhere.To, Delete: 1}}
-	ack, err := n.editHere(ctx, edit)
-	if problem.Has(err, problem.OutOfRange) {
-		return Ack{}, refusal
-	}
-	return ack, err
+	return AckIfApplied(ctx, edit, refusal, n.editHere)
 }
 
 func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (*review.Suggestion, error) {

@@ -52,7 +52,7 @@ type Node interface {
 	Revert(ctx context.Context, r node.Reversion) (node.Reverted, error)
 	Erase(ctx context.Context, doc string) error
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
-	List(ctx context.Context, prefix, after string, limit int) ([]node.Listed, error)
+	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
 	Summaries(ctx context.Context, docs []string) ([]node.Summary, error)
 	SetTitle(ctx context.Context, t node.Titling) (node.Ack, error)
 

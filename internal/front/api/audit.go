@@ -209,7 +209,7 @@ type listedCredential struct {
 
 func (s *server) listCredentials(c *call) error {
 	q := c.query()
-	limit := q.number("limit", 100, 1, 1000)
+	limit := q.pageSize()
 	if q.err != nil {
 		return q.err
 	}

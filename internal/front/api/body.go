@@ -110,6 +110,14 @@ func (s *server) grow(b *body, declared int64, limit int) bool {
 	return true
 }
 
+// readPatches is readBody for a request that may hold very many patches.
+func (s *server) readPatches(c *call, b *body, limit int) error {
+	if err := s.readBody(c, b, limit); err != nil {
+		return err
+	}
+	return s.makeRoomForPatches(b)
+}
+
 // makeRoomForPatches counts what parsing will make of a body, if that is more than the body itself.
 func (s *server) makeRoomForPatches(b *body) error {
 	if b.taken == 0 || bytes.Count(b.bytes, []byte("{"))*parsedPatchBytes <= b.taken {
@@ -156,7 +164,13 @@ func tooLarge(limit int) error {
 func (s *server) decode(c *call, into any) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxOtherBody); err != nil {
+	return s.decodeLarge(c, &b, maxOtherBody, into)
+}
+
+// decodeLarge is decode for a body that may be large. The caller releases b only once it is done with
+// what was decoded, because the memory that was counted for the bytes then stands for that.
+func (s *server) decodeLarge(c *call, b *body, limit int, into any) error {
+	if err := s.readBody(c, b, limit); err != nil {
 		return err
 	}
 	return unmarshal(b.bytes, into)

@@ -128,6 +128,11 @@ func (q *query) number(name string, absent, least, most int) int {
 	return n
 }
 
+var pageSizeParameter = parameter{"limit", "integer", "at most 1,000; 100 if absent"}
+
+// pageSize reads the pageSizeParameter, which most lists share.
+func (q *query) pageSize() int { return q.number("limit", 100, 1, 1000) }
+
 func (q *query) flag(name string) bool {
 	if !q.Has(name) {
 		return false

@@ -34,10 +34,7 @@ func (s *server) catchUp(c *call) error {
 	}
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, limit); err != nil {
-		return err
-	}
-	if err := s.makeRoomForPatches(&b); err != nil {
+	if err := s.readPatches(c, &b, limit); err != nil {
 		return err
 	}
 	var request catchUpRequest

@@ -52,11 +52,8 @@ var (
 func (s *server) settle(c *call) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxEditBody); err != nil {
-		return err
-	}
 	var request settleRequest
-	if err := unmarshal(b.bytes, &request); err != nil {
+	if err := s.decodeLarge(c, &b, maxEditBody, &request); err != nil {
 		return err
 	}
 	edit, err := c.who.newEdit(c.doc, editTerms{ID: request.ID, Base: request.Base, Reason: request.Reason, Author: request.Author})

@@ -45,10 +45,7 @@ type ackAnswer struct {
 func (s *server) edit(c *call) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxEditBody); err != nil {
-		return err
-	}
-	if err := s.makeRoomForPatches(&b); err != nil {
+	if err := s.readPatches(c, &b, maxEditBody); err != nil {
 		return err
 	}
 	request, err := parseEdit(b.bytes)

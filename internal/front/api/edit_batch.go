@@ -59,10 +59,7 @@ type batchAnswer struct {
 func (s *server) editBatch(c *call) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxEditBody); err != nil {
-		return err
-	}
-	if err := s.makeRoomForPatches(&b); err != nil {
+	if err := s.readPatches(c, &b, maxEditBody); err != nil {
 		return err
 	}
 	items, err := splitBatch(b.bytes)

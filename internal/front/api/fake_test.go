@@ -222,13 +222,13 @@ func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
 
 func (w *fakeWatcher) Close() {}
 
-func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []node.Listed, err error) {
+func (n *fakeNode) List(_ context.Context, prefix, after string, limit int) (page []string, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, doc := range slices.Sorted(maps.Keys(n.docs)) {
 		visible := strings.Contains(prefix, "~") || !strings.Contains(doc, "~")
 		if visible && strings.HasPrefix(doc, prefix) && doc > after && len(page) < limit {
-			page = append(page, node.Listed{Doc: doc})
+			page = append(page, doc)
 		}
 	}
 	return page, n.fault

@@ -17,7 +17,7 @@ var (
 		{"suggestions", "boolean", "also the suggestions that were rejected or found outdated"},
 		{"after", "string", "the next of the page before, or a version that the list must include"},
 		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
-		{"limit", "integer", "at most 1,000; 100 if absent"},
+		pageSizeParameter,
 	}
 	pastTextParameters = []parameter{
 		{"version", "string", "a version of any age"},
@@ -36,7 +36,7 @@ func (s *server) history(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
 	query := node.HistoryQuery{
-		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.number("limit", 100, 1, 1000),
+		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
 	}
 	if q.err != nil {
 		return q.err

@@ -113,7 +113,7 @@ type listedHold struct {
 // holds shows an administrator every hold in its scope, and anyone else only their own.
 func (s *server) holds(c *call) error {
 	q := c.query()
-	query := node.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
+	query := node.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.pageSize()}
 	if q.err != nil {
 		return q.err
 	}

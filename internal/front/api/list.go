@@ -19,7 +19,7 @@ var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "s
 
 func (s *server) list(c *call) error {
 	q := c.query()
-	limit, after, words := q.number("limit", 100, 1, 1000), q.Get("after"), strings.Fields(strings.ToLower(q.Get("q")))
+	limit, after, words := q.pageSize(), q.Get("after"), strings.Fields(strings.ToLower(q.Get("q")))
 	if len(words) > 20 {
 		q.refuse("q may have up to 20 words")
 	}
@@ -101,10 +101,11 @@ func (s *server) eachDoc(ctx context.Context, prefix, after string, pageSize int
 				yield("", err)
 				return
 			}
-			for _, listed := range page {
-				if after = listed.Doc; !yield(after, nil) {
+			for _, doc := range page {
+				if !yield(doc, nil) {
 					return
 				}
+				after = doc
 			}
 			if len(page) < pageSize {
 				return

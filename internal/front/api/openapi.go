@@ -19,7 +19,7 @@ type parameter struct{ name, kind, about string }
 var (
 	listParameters = []parameter{
 		{"after", "string", "the next of the page before"},
-		{"limit", "integer", "at most 1,000; 100 if absent"},
+		pageSizeParameter,
 	}
 	holdsParameters = slices.Concat(listParameters, []parameter{
 		{"holder", "string", "only this name's holds; an administrator sees everyone's, and others only their own"},
@@ -37,7 +37,7 @@ var (
 		{"after", "string", "the next of the page before, or a version that the list must include"},
 		{"at", "string", "the exact version wanted"},
 		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
-		{"limit", "integer", "at most 1,000; 100 if absent"},
+		pageSizeParameter,
 	}
 	suggestionsParameters = slices.Concat(reviewParameters, []parameter{
 		{"author", "string", "only this author's"},

@@ -18,11 +18,8 @@ type restoreEditRequest struct {
 func (s *server) restoreEdit(c *call) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxEditBody); err != nil {
-		return err
-	}
 	var request restoreEditRequest
-	if err := unmarshal(b.bytes, &request); err != nil {
+	if err := s.decodeLarge(c, &b, maxEditBody, &request); err != nil {
 		return err
 	}
 	edit, err := c.who.newEdit(c.doc, editTerms{ID: request.ID, Base: request.Base})

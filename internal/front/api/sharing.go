@@ -138,7 +138,7 @@ func (s *server) changeRules(c *call, changes ...access.Change) error {
 
 func (s *server) listRules(c *call) (page []access.Change, next string, err error) {
 	q := c.query()
-	page, next = s.policy.Access().List(c.doc, q.Get("after"), q.number("limit", 100, 1, 1000))
+	page, next = s.policy.Access().List(c.doc, q.Get("after"), q.pageSize())
 	return page, next, q.err
 }
 

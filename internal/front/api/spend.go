@@ -35,7 +35,7 @@ type spendAnswer struct {
 func (s *server) spend(c *call) error {
 	q := c.query()
 	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
-	query := spend.Query{After: q.Get("after"), Limit: q.number("limit", 100, 1, 1000)}
+	query := spend.Query{After: q.Get("after"), Limit: q.pageSize()}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}

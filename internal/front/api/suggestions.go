@@ -132,7 +132,7 @@ func (c *call) reviewListing() (node.ReviewListing, error) {
 	read := q.read(c.doc)
 	listing := node.ReviewListing{
 		Doc: c.doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(),
-		Limit: q.number("limit", 100, 1, 1000), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
+		Limit: q.pageSize(), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
 	}
 	if read.Range != nil {
 		listing.Range = review.Range(*read.Range)

@@ -93,11 +93,8 @@ type replaceRequest struct {
 func (s *server) replace(c *call) error {
 	var b body
 	defer s.release(&b)
-	if err := s.readBody(c, &b, maxEditBody); err != nil {
-		return err
-	}
 	request := replaceRequest{To: maxOffset}
-	if err := unmarshal(b.bytes, &request); err != nil {
+	if err := s.decodeLarge(c, &b, maxEditBody, &request); err != nil {
 		return err
 	}
 	if request.Old == "" || request.New == nil || request.From < 0 || request.To < request.From {
@@ -141,18 +138,13 @@ func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, er
 	return at, err
 }
 
-// recall answers a replace whose base is too old to read: with its acknowledgement if it was
-// applied, else with tooOld. It asks by an edit that lies beyond any text, and so can only be
-// refused; the node looks at the ID first.
+// recall answers a replace whose base is too old to read: with its acknowledgement if it was applied, and otherwise with tooOld.
 func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node.Ack, error) {
-	edit.Tokens, edit.Hold, edit.Patches = 0, "", []node.Patch{{At: maxOffset, Delete: 1}}
-	ack, err := s.editInTime(ctx, edit)
-	switch {
-	case problem.Has(err, problem.IDReused): // the ID is taken, by content that can no longer be compared
+	edit.Tokens, edit.Hold = 0, ""
+	ack, err := node.AckIfApplied(ctx, edit, tooOld, s.editInTime)
+	if problem.Has(err, problem.IDReused) { // The ID is taken, by content that can no longer be compared.
 		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
 		return node.Ack{Version: text.Version, Duplicate: true}, err
-	case problem.Has(err, problem.OutOfRange):
-		return node.Ack{}, tooOld
 	}
 	return ack, err
 }
