@@ -117,7 +117,7 @@ type outcome struct {
 	err     error
 }
 
-func (b *batch) add(ctx context.Context, n Node, place int, edit node.Edit, mode review.Mode) {
+func (b *batch) add(ctx context.Context, n reviewNode, place int, edit node.Edit, mode review.Mode) {
 	if mode == review.Merge {
 		b.plain, b.places = append(b.plain, edit), append(b.places, place)
 		return
@@ -131,7 +131,7 @@ func (b *batch) add(ctx context.Context, n Node, place int, edit node.Edit, mode
 	})
 }
 
-func (b *batch) finish(n Node) []outcome {
+func (b *batch) finish(n documentNode) []outcome {
 	for i, result := range n.Edits(b.plain) {
 		o := &b.outcomes[b.places[i]]
 		o.Ack, o.State, o.err = result.Ack, node.Applied, result.Err
