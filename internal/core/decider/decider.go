@@ -3,7 +3,7 @@
 // Any site logs requests, and never waits for the decider to do so. Only the decider logs decisions, and only in a term:
 // a stretch of one view, which begins with that view or with the entry by which the last decider appointed this one.
 // A site writes in a view only once it has applied the view's start, and an appointment follows its maker's decisions in one log.
-// So when a term begins, its decider has applied every earlier decision that will ever be committed. Its own are in its Docket.
+// So when a term begins, its decider has applied every earlier decision that will ever be committed. Its own are in its Pipeline.
 //
 // The decider may answer a request of its own early, in the next entry of its log. That entry is committed only with the request.
 package decider
@@ -35,7 +35,7 @@ func (s *State) BeginView(members mesh.SiteSet) {
 	s.term++
 }
 
-// Appoint applies the decider's entry that hands its office to another member.
+// Appoint applies the decider's entry that hands its role to another member.
 func (s *State) Appoint(site mesh.Site) {
 	s.site = site
 	s.term++

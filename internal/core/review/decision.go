@@ -52,9 +52,10 @@ func (t Text) Requests() []Request {
 // Decision is the edit that answers a request. It lacks its Site, Seen and Key.
 type Decision struct {
 	text.Edit
-	Verdict Act    // Accepted, Rejected, Outdated or Cleared
-	Subject string // the ID of the suggestion
-	Reason  string // of one that is accepted
+	Verdict Act        // Accepted, Rejected, Outdated or Cleared
+	Subject string     // the ID of the suggestion
+	Reason  string     // of one that is accepted
+	Request text.PinID // that it answers; zero if it only expires suggestions
 }
 
 // Decide answers a request, from the newest text alone. So the caller must see to it that the text has every earlier decision
@@ -196,7 +197,7 @@ func (s *Suggestion) outdate() Decision {
 
 // answering completes a decision, given its request as it lies in the text at base.
 func (d Decision) answering(r Request, base mesh.Vector) Decision {
-	d.Base = base
+	d.Base, d.Request = base, r.ID
 	d.Unpins = append(d.Unpins, text.Unpin{ID: r.ID, At: r.Span.From}, text.Unpin{ID: r.ID + 1, At: r.Span.To})
 	return d
 }

@@ -26,83 +26,84 @@ const (
 	expireEvery = 256
 )
 
-// office is what this site remembers while it is the decider. It is forgotten when the term ends.
-type office struct {
-	view, term uint64
-	resigned   bool         // it has logged the appointment of another site
-	nominee    mesh.SiteSet // the site that another member would rather have
-	dockets    map[string]*docket
-	due        []string  // the documents whose requests may have changed
-	rulings    []*ruling // made, and not yet logged
+// termState is what this site remembers while it is the decider. It is forgotten when the term ends.
+type termState struct {
+	view, number uint64
+	resigned     bool         // it has logged the appointment of another site
+	nominee      mesh.SiteSet // the site that another member would rather have
+	pipelines    map[string]*pipeline
+	due          []string // the documents whose requests may have changed
+	unlogged     []*unloggedDecision
 }
 
-type docket struct {
-	*decider.Docket
+// pipeline is the decisions about one document, with the times that pace the work on it.
+type pipeline struct {
+	*decider.Pipeline
 	busyAt   mesh.Instant // when it last held a request, or the log was told that it held none
 	lookedAt mesh.Moment
 }
 
-// ruling is a decision on its way to the log. It waits only to look up its ID, or for its payload if it is large.
-type ruling struct {
-	decider.Ruling
-	docket *docket
-	edit   Edit
-	call   call
+// unloggedDecision is a decision on its way to the log. It waits only to look up its ID, or for its payload if it is large.
+type unloggedDecision struct {
+	review.Decision
+	pipeline *pipeline
+	edit     Edit
+	call     call
 }
 
-// inOffice reports whether this site may log decisions now. It also forgets the office of a term that has ended.
-func (s *Service) inOffice() bool {
-	o, state := &s.office, &s.state.Decider
-	if o.view != s.state.View() || o.term != state.Term() {
-		*o = office{view: s.state.View(), term: state.Term()}
+// mayDecide reports whether this site may log decisions now. It also forgets what it knew in a term that has ended.
+func (s *Service) mayDecide() bool {
+	term, state := &s.term, &s.state.Decider
+	if term.view != s.state.View() || term.number != state.Term() {
+		*term = termState{view: s.state.View(), number: state.Term()}
 	}
-	barred := state.Site() != s.config.Site || o.resigned
+	barred := state.Site() != s.config.Site || term.resigned
 	return !barred && s.config.Log.Serving() && s.config.Log.Writable()
 }
 
 // decide does the decider's work, if that is this site.
 func (s *Service) decide(tick bool) {
-	o, state := &s.office, &s.state.Decider
-	if !s.inOffice() {
-		o.due = nil
+	term, state := &s.term, &s.state.Decider
+	if !s.mayDecide() {
+		term.due = nil
 		return
 	}
-	if successor := o.nominee & s.state.Members() & s.config.Log.Heard(); successor != 0 {
+	if successor := term.nominee & s.state.Members() & s.config.Log.Heard(); successor != 0 {
 		s.config.Log.Append(&entry.Entry{Kind: entry.Appoint, Members: successor})
-		o.resigned = true
+		term.resigned = true
 		return
 	}
-	if tick && (state.Waiting() || len(o.dockets) > 0) {
+	if tick && (state.Waiting() || len(term.pipelines) > 0) {
 		for _, doc := range state.Docs() {
-			if k := o.dockets[doc]; k == nil || s.now().Since(k.lookedAt) >= lookEvery {
+			if p := term.pipelines[doc]; p == nil || s.now().Since(p.lookedAt) >= lookEvery {
 				s.noteRequests(doc)
 			}
 		}
-		maps.DeleteFunc(o.dockets, func(doc string, k *docket) bool {
-			return !state.Asked(doc) && !k.AwaitsRequests() || s.state.Docs.Erased(doc)
+		maps.DeleteFunc(term.pipelines, func(doc string, p *pipeline) bool {
+			return !state.Asked(doc) && !p.AwaitsRequests() || s.state.Docs.Erased(doc)
 		})
 	}
-	due := o.due
-	o.due, o.nominee = nil, 0
+	due := term.due
+	term.due, term.nominee = nil, 0
 	for _, doc := range due {
 		if state.Asked(doc) {
 			s.decideFor(doc)
 		}
 	}
-	o.rulings = slices.DeleteFunc(o.rulings, s.logRuling)
+	term.unlogged = slices.DeleteFunc(term.unlogged, s.logDecision)
 }
 
 // requestsChanged is told of each merged edit that added or removed a request. Listing them all is the dearest part of deciding.
 func (s *Service) requestsChanged(doc, id string, asks bool) {
-	if k := s.office.dockets[doc]; k == nil || k.Affects(id, asks) {
+	if p := s.term.pipelines[doc]; p == nil || p.Affects(id, asks) {
 		s.noteRequests(doc)
 	}
 }
 
 // noteRequests has a document's requests looked at in this turn or the next.
 func (s *Service) noteRequests(doc string) {
-	if !slices.Contains(s.office.due, doc) {
-		s.office.due = append(s.office.due, doc)
+	if !slices.Contains(s.term.due, doc) {
+		s.term.due = append(s.term.due, doc)
 	}
 }
 
@@ -111,27 +112,27 @@ func (s *Service) decideFor(doc string) {
 	if d == nil {
 		return // It has been erased, and the entry that says so will end its requests.
 	}
-	k := s.docketOf(doc, d)
-	t, _ := s.state.Docs.Text(d, k.Since())
-	if t == nil || !t.Version().Includes(k.Since()) {
+	p := s.pipelineOf(doc, d)
+	t, _ := s.state.Docs.Text(d, p.Since())
+	if t == nil || !t.Version().Includes(p.Since()) {
 		s.noteRequests(doc)
 		return
 	}
-	k.Applied(s.state.Applied()[s.config.Site], d.Version())
-	k.lookedAt = mesh.At(s.now())
+	p.Applied(s.state.Applied()[s.config.Site], d.Version())
+	p.lookedAt = mesh.At(s.now())
 	usable := func(base mesh.Vector) bool { return d.Admits(base) && !t.IsCold(base) }
-	rulings, requests := k.Decide(t, usable, decisionsPerTurn)
+	decisions, requests := p.Decide(t, usable, decisionsPerTurn)
 	if requests == 0 {
-		s.rest(doc, k, t.Version())
+		s.rest(doc, p, t.Version())
 		return
 	}
-	k.busyAt = s.now()
-	if len(rulings) == decisionsPerTurn {
+	p.busyAt = s.now()
+	if len(decisions) == decisionsPerTurn {
 		s.noteRequests(doc)
 	}
-	for _, r := range rulings {
-		s.addRuling(doc, k, r)
-		s.expireSometimes(doc, k, t, r.Verdict)
+	for _, r := range decisions {
+		s.addDecision(doc, p, r)
+		s.expireSometimes(doc, p, t, r.Verdict)
 	}
 }
 
@@ -139,7 +140,7 @@ func (s *Service) decideFor(doc string) {
 // Should the request become a no-op, so does its decision: see Entry.Decides.
 func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entry) {
 	// A decision is at most about as large as its request, and must not wait for a payload.
-	if !s.inOffice() || 2*c.size.Bytes() >= s.config.PayloadBytes || request.Record == nil {
+	if !s.mayDecide() || 2*c.size.Bytes() >= s.config.PayloadBytes || request.Record == nil {
 		return
 	}
 	t, _ := s.state.Docs.Text(d, d.Version())
@@ -151,55 +152,55 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 			return
 		}
 	}
-	k := s.docketOf(d.Name(), d)
-	k.Applied(s.state.Applied()[s.config.Site], d.Version())
-	r, decided := k.DecideEarly(t, &request.Edit.Edit, request.Record.Seq+1)
+	p := s.pipelineOf(d.Name(), d)
+	p.Applied(s.state.Applied()[s.config.Site], d.Version())
+	r, decided := p.DecideEarly(t, &request.Edit.Edit, request.Record.Seq+1)
 	if !decided {
 		return
 	}
 	edit := s.editOf(d.Name(), r)
 	s.config.Log.AppendDecision(s.entryOf(&call{key: s.signer.key(&edit, r.Base)}, d, &edit, r.Base))
-	s.expireSometimes(d.Name(), k, t, r.Verdict)
+	s.expireSometimes(d.Name(), p, t, r.Verdict)
 }
 
-// docketOf keeps a docket until the document has had no request for a while.
-func (s *Service) docketOf(doc string, d *document.Document) *docket {
-	o := &s.office
-	if o.dockets[doc] == nil {
-		if o.dockets == nil {
-			o.dockets = map[string]*docket{}
+// pipelineOf keeps a pipeline until the document has had no request for a while.
+func (s *Service) pipelineOf(doc string, d *document.Document) *pipeline {
+	term := &s.term
+	if term.pipelines[doc] == nil {
+		if term.pipelines == nil {
+			term.pipelines = map[string]*pipeline{}
 		}
-		o.dockets[doc] = &docket{Docket: decider.NewDocket(d.Version()), busyAt: s.now()}
+		term.pipelines[doc] = &pipeline{Pipeline: decider.NewPipeline(d.Version()), busyAt: s.now()}
 	}
-	return o.dockets[doc]
+	return term.pipelines[doc]
 }
 
 // rest tells the log that a version holds no request, so that no decider need load the document again.
-func (s *Service) rest(doc string, k *docket, version mesh.Vector) {
-	if s.now().Sub(k.busyAt) < restAfter {
+func (s *Service) rest(doc string, p *pipeline, version mesh.Vector) {
+	if s.now().Sub(p.busyAt) < restAfter {
 		return
 	}
-	k.busyAt = s.now()
+	p.busyAt = s.now()
 	e := &entry.Entry{Kind: entry.Decided, Doc: doc}
 	e.Edit.Base = version
 	s.config.Log.Append(e)
 }
 
-func (s *Service) expireSometimes(doc string, k *docket, t *text.Doc, verdict review.Act) {
+func (s *Service) expireSometimes(doc string, p *pipeline, t *text.Doc, verdict review.Act) {
 	if verdict != review.Outdated || s.config.Random()>>1%expireEvery != 0 {
 		return
 	}
 	decision, tooMany := review.TextOf(t, t.Version()).Expire(s.config.MaxOutdated)
 	if tooMany {
-		s.addRuling(doc, k, decider.Ruling{Decision: decision})
+		s.addDecision(doc, p, decision)
 	}
 }
 
-func (s *Service) addRuling(doc string, k *docket, r decider.Ruling) {
-	s.office.rulings = append(s.office.rulings, &ruling{Ruling: r, docket: k, edit: s.editOf(doc, r)})
+func (s *Service) addDecision(doc string, p *pipeline, r review.Decision) {
+	s.term.unlogged = append(s.term.unlogged, &unloggedDecision{Decision: r, pipeline: p, edit: s.editOf(doc, r)})
 }
 
-func (s *Service) editOf(doc string, r decider.Ruling) Edit {
+func (s *Service) editOf(doc string, r review.Decision) Edit {
 	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Reason}
 	edit.setBody(&r.Edit)
 	if r.Verdict == review.Cleared {
@@ -208,11 +209,11 @@ func (s *Service) editOf(doc string, r decider.Ruling) Edit {
 	return edit
 }
 
-// logRuling reports whether it is done with a ruling.
-func (s *Service) logRuling(r *ruling) (done bool) {
+// logDecision reports whether it is done with a decision.
+func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 	c, edit, d := &r.call, &r.edit, s.state.Docs.Get(r.edit.Doc)
 	if d == nil || !d.Admits(r.Base) {
-		r.docket.Withdraw(r.Request)
+		r.pipeline.Withdraw(r.Request)
 		s.noteRequests(edit.Doc)
 		return true
 	}
@@ -245,7 +246,7 @@ func (s *Service) logRuling(r *ruling) (done bool) {
 }
 
 // nominate is called when this site has logged a request. If the third site is much nearer than the decider, it asks for that one.
-// Each such change lengthens the link that avoids the decider, so the office comes to rest at the site between the other two.
+// Each such change lengthens the link that avoids the decider, so the role comes to rest at the site between the other two.
 func (s *Service) nominate() {
 	current := s.state.Decider.Site()
 	if current == s.config.Site || s.now().Since(s.nominatedAt) < restAfter || !s.config.Log.Writable() {

@@ -45,7 +45,7 @@ func (s *Service) Applied(e *entry.Entry) {
 	case e.Kind == entry.Edit:
 		s.appliedEdit(e)
 	case e.Kind == entry.Nominate:
-		s.office.nominee = e.Members.Without(s.config.Site)
+		s.term.nominee = e.Members.Without(s.config.Site)
 	case e.Kind == entry.Create && c != nil:
 		d := s.state.Docs.Get(e.Doc)
 		s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: e.Duplicate})

@@ -113,7 +113,7 @@ type Service struct {
 	steerSoon  bool
 
 	awaited     awaited
-	office      office
+	term        termState
 	history     *history.Keeper
 	nominatedAt mesh.Moment
 }

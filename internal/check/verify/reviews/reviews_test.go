@@ -93,9 +93,9 @@ func TestTheJudgePassesARealRunAndNoDoctoredOne(t *testing.T) {
 }
 
 var plantedBugs = []struct{ name, rule, file, from, to string }{
-	{"a rival in flight is ignored", "rivals-applied", "core/decider/docket.go", "(busy.words, r.Span.Touches)", "(busy.words[:0], r.Span.Touches)"},
+	{"a rival in flight is ignored", "rivals-applied", "core/decider/pipeline.go", "(busy.words, r.Span.Touches)", "(busy.words[:0], r.Span.Touches)"},
 	{"words added at the end change nothing", "garbled", "front/api/suggestions.go", "if p.Delete > 0 || 0 < p.At && p.At < length {", "if p.At >= 0 {"},
-	{"a verdict in flight is ignored", "decided-twice", "core/decider/docket.go", "c.subjects[f.subject] = true", ""},
+	{"a verdict in flight is ignored", "decided-twice", "core/decider/pipeline.go", "a.subjects[f.subject] = true", ""},
 	{"a verdict is given before its commit", "stale-read", "core/service/verdict.go", "applied || record.Applied()", "record != nil"},
 	{"each copy of a suggestion is another", "wrong-answer", "core/service/signer.go", "\t\tw.Text(e.Digest)\n", "\t\tdocument.WriteBody(w, e.body())\n"},
 	{"a suggestion is free", "wrong-charge", "node/propose.go", "\t\tedit.Patches = nil\n", "\t\tedit.Patches, edit.Tokens = nil, 0\n"},

@@ -1,0 +1,156 @@
+package decider
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// harness is one site's document, and a decider whose decisions take a while to reach it.
+type harness struct {
+	t        *testing.T
+	doc      *text.Doc
+	pipeline *Pipeline
+	inFlight []review.Decision
+	verdicts map[string][]review.Act
+	keys     uint64
+}
+
+func newHarness(t *testing.T, words string) *harness {
+	h := &harness{t: t, doc: text.New(), verdicts: map[string][]review.Act{}}
+	h.apply(text.Edit{Patches: []text.Patch{{Insert: words}}})
+	h.pipeline = NewPipeline(h.doc.Version())
+	return h
+}
+
+func (h *harness) apply(e text.Edit) {
+	h.keys++
+	e.Key, e.Seen = h.keys, h.doc.Version()
+	if h.doc.Apply(&e).Rejected {
+		h.t.Fatalf("the text rejects %+v", e)
+	}
+}
+
+func (h *harness) newest() review.Text { return review.TextOf(h.doc, h.doc.Version()) }
+
+func (h *harness) words(at mesh.Vector) string { return h.doc.Slice(at, 0, h.doc.Len(at)) }
+
+func (h *harness) propose(id string, mode review.Mode, base mesh.Vector, patch text.Patch) {
+	s := review.Suggestion{ID: id, Mode: mode, Base: base, UnixMS: int64(h.keys), Guards: review.TextOf(h.doc, base).Guards([]text.Patch{patch})}
+	h.apply(text.Edit{Base: base, Pins: s.Pins()})
+}
+
+func (h *harness) ask(id string, verdict review.Act) {
+	if s := h.newest().Find(id, review.Everywhere); s != nil {
+		h.apply(text.Edit{Base: h.doc.Version(), Pins: s.RequestPins(verdict, text.Author{Name: "ann"})})
+	}
+}
+
+func (h *harness) decide(baseIsUsable bool) (requests int) {
+	decisions, requests := h.pipeline.Decide(h.doc, func(mesh.Vector) bool { return baseIsUsable }, 5)
+	h.inFlight = append(h.inFlight, decisions...)
+	return requests
+}
+
+func (h *harness) commit(n int) {
+	n = min(n, len(h.inFlight))
+	for _, r := range h.inFlight[:n] {
+		h.apply(r.Edit)
+		if r.Verdict != review.Cleared {
+			h.verdicts[r.Subject] = append(h.verdicts[r.Subject], r.Verdict)
+		}
+	}
+	h.inFlight = h.inFlight[n:]
+}
+
+func (h *harness) finish() {
+	for h.decide(true) > 0 {
+		h.commit(len(h.inFlight))
+	}
+}
+
+func TestRivalsNeverMixAndEachSuggestionIsDecidedOnce(t *testing.T) {
+	for seed := range uint64(200) {
+		random, h := rand.New(rand.NewPCG(seed, 0)), newHarness(t, "<a><b><c>")
+		bases, ids := []mesh.Vector{h.doc.Version()}, []string{"none"}
+		for step := range 150 {
+			switch random.IntN(6) {
+			case 0, 1:
+				base, id := bases[len(bases)-1-random.IntN(min(len(bases), 12))], fmt.Sprint("s", step)
+				sentences := strings.SplitAfter(h.words(base), ">")
+				n := random.IntN(3)
+				patch := text.Patch{At: len(strings.Join(sentences[:n], "")), Delete: len(sentences[n]), Insert: "<" + id + ">"}
+				h.propose(id, []review.Mode{review.IfUnchanged, review.Suggest}[random.IntN(2)], base, patch)
+				ids = append(ids, id)
+			case 2:
+				h.ask(ids[len(ids)-1-random.IntN(min(len(ids), 3))], []review.Act{review.Accepted, review.Rejected}[random.IntN(2)])
+			case 3, 4:
+				h.decide(random.IntN(4) > 0)
+			case 5:
+				h.commit(random.IntN(4))
+			}
+			bases = append(bases, h.doc.Version())
+			if words := h.words(h.doc.Version()); strings.Count(words, "<") != 3 || strings.Count(words, "><") != 2 {
+				t.Fatalf("seed %d: the text is %q", seed, words)
+			}
+		}
+		h.finish()
+		for _, id := range ids[1:] {
+			verdicts, listed := h.verdicts[id], h.newest().Find(id, review.Everywhere) != nil
+			final := slices.Contains(verdicts, review.Accepted) || slices.Contains(verdicts, review.Rejected)
+			if listed == final || len(verdicts) > 1 && !slices.Equal(verdicts, []review.Act{review.Outdated, review.Rejected}) {
+				t.Fatalf("seed %d: %s has the verdicts %v, and is listed: %v", seed, id, verdicts, listed)
+			}
+		}
+	}
+}
+
+func TestWordsThatWereChangedAndChangedBackCountAsChanged(t *testing.T) {
+	h := newHarness(t, "within 30 days")
+	base := h.doc.Version()
+	h.apply(text.Edit{Base: base, Patches: []text.Patch{{At: 7, Delete: 2, Insert: "30"}}})
+	h.propose("late", review.IfUnchanged, base, text.Patch{Delete: 14, Insert: "at once"})
+	h.finish()
+	if !slices.Equal(h.verdicts["late"], []review.Act{review.Outdated}) {
+		t.Errorf("the verdicts are %v", h.verdicts)
+	}
+}
+
+func TestTheOldestOutdatedSuggestionsExpire(t *testing.T) {
+	h := newHarness(t, "one two")
+	base := h.doc.Version()
+	for i := range 6 {
+		h.propose(fmt.Sprint("s", i), review.IfUnchanged, base, text.Patch{At: 4 * (i % 2), Delete: 3, Insert: "x"})
+		h.finish()
+	}
+	decision, _ := h.newest().Expire(2)
+	h.apply(decision.Edit)
+	var left []string
+	for _, s := range h.newest().Suggestions(review.Whole(), "") {
+		left = append(left, s.ID)
+	}
+	pins := slices.Collect(h.doc.Pins(h.doc.Version(), 0, 100, review.Kinds))
+	if !slices.Equal(left, []string{"s4", "s5"}) || len(pins) != 6 {
+		t.Errorf("%v are left, with %d pins", left, len(pins))
+	}
+}
+
+// An insert at an end guards that end too, which only its pins can show.
+func TestAnEarlyDecisionIsOnlyForWordsThatNeedNoPins(t *testing.T) {
+	for at, want := range map[int]review.Act{0: "", 2: review.Accepted, 4: review.Outdated, 7: ""} {
+		h := newHarness(t, "one two")
+		base := h.doc.Version()
+		h.apply(text.Edit{Base: base, Patches: []text.Patch{{Insert: "<"}, {At: 4, Insert: "+"}, {At: 7, Insert: ">"}}})
+		s := review.Suggestion{ID: "s", Mode: review.IfUnchanged, Base: base, Guards: review.TextOf(h.doc, base).Guards([]text.Patch{{At: at, Insert: "x"}})}
+		decision, _ := h.pipeline.DecideEarly(h.doc, &text.Edit{Base: base, Pins: s.Pins()}, 1)
+		if decision.Verdict != want {
+			t.Errorf("an insert at %d is %q, not %q", at, decision.Verdict, want)
+		}
+	}
+}
