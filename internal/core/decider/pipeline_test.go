@@ -154,3 +154,24 @@ func TestAnEarlyDecisionIsOnlyForWordsThatNeedNoPins(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneSettlementIsInFlightHoweverFarApartTheirWordsAre(t *testing.T) {
+	k := newHarness(t, "one and then two")
+	first := k.doc.Version()
+	for _, author := range []string{"ann", "bob"} {
+		k.apply(text.Edit{Base: first, Author: text.Author{Name: author}, Patches: []text.Patch{{Delete: 3, Insert: author}, {At: 13, Delete: 3, Insert: author}}})
+	}
+	base := k.doc.Version()
+	for conflict := range k.doc.Freeze().Conflicts(base, 0) {
+		patch := text.Patch{At: conflict.From, Delete: conflict.To - conflict.From, Insert: "x"}
+		s := review.Suggestion{ID: conflict.ID.String(), Mode: review.Settle, Base: base, Conflict: conflict.ID, Guards: review.TextOf(k.doc, base).Guards([]text.Patch{patch})}
+		k.apply(text.Edit{Base: base, Pins: s.Pins()})
+	}
+	if requests := k.decide(true); requests != 2 || len(k.inFlight) != 1 {
+		t.Errorf("of %d requests, %d are decided at once", requests, len(k.inFlight))
+	}
+	k.finish()
+	if words := k.words(k.doc.Version()); words != "x and then x" {
+		t.Errorf("the text is %q", words)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/state"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -26,6 +27,7 @@ type rig struct {
 	jobs     jobtest.Queue
 	clock    mesh.Instant
 	serving  bool
+	replaced bool // it follows a view that it has not installed
 	appended []*entry.Entry
 	answers  map[any]Answer
 }
@@ -38,7 +40,7 @@ func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
 func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.appended, e) }
 func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
 func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
-func (r *rig) MayAcknowledgeDecisions() bool         { return true }
+func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
 func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) AwaitsOwn(entry.Kind) bool             { return false }
 func (r *rig) Crowded() bool                         { return false }
@@ -210,5 +212,18 @@ func TestErasingEndsADocumentsRequestsForADecision(t *testing.T) {
 	r.state.Decider.Ask("lease", r.state.Docs.Get("lease").Version())
 	if a := r.ask(&Erase{Doc: "lease"}); a.Err != nil || r.state.Decider.Waiting() {
 		t.Errorf("the decider would wait for ever: %v", a.Err)
+	}
+}
+
+func TestAReplacedProcessGivesNoVerdict(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert(review.VerdictID(review.Accepted, "bot:1"), "45 days")
+	question := Verdict{Doc: "lease", ID: "bot:1"}
+	if a := r.ask(&question); len(a.Verdicts) != 1 {
+		t.Errorf("the answer is %+v", a)
+	}
+	r.replaced = true
+	if a := r.ask(&question); codeOf(a) != "behind" {
+		t.Errorf("once replaced, it answers %+v", a)
 	}
 }

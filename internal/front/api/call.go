@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -130,8 +131,8 @@ func (q *query) number(name string, absent, least, most int) int {
 
 var pageSizeParameter = parameter{"limit", "integer", "at most 1,000; 100 if absent"}
 
-// pageSize reads the pageSizeParameter, which most lists share.
-func (q *query) pageSize() int { return q.number("limit", 100, 1, 1000) }
+// pageSize reads the pageSizeParameter, which most lists share. Whoever asks for more than a page can hold gets a full one, and its next.
+func (q *query) pageSize() int { return min(q.number("limit", 100, 1, math.MaxInt), 1000) }
 
 func (q *query) flag(name string) bool {
 	if !q.Has(name) {

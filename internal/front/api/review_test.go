@@ -312,6 +312,7 @@ func checkPages(t *testing.T, d reviewed) {
 			query = "?limit=3&after=" + page.Next
 		}
 	}
+	r.want("GET "+d.path+"/suggestions?limit=5000", "", 200)
 	if !slices.Equal(got, want) {
 		t.Errorf("the pages list %v", got)
 	}
