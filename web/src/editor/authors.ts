@@ -1,7 +1,7 @@
 import type { Passage } from "../client";
 import { agentHue, authorName, hue } from "../pages/words";
 import type { ParagraphStyle, Span } from "../view/decorations";
-import type { Desk } from "./desk";
+import type { EditorContext } from "./context";
 
 /** Every keystroke lays out and paints its whole paragraph again, at a cost for each mark in it. */
 const mostMarks = 80;
@@ -20,16 +20,16 @@ export class Authors {
   private asked = "";
   private busy = false;
 
-  constructor(private desk: Desk) {}
+  constructor(private editor: EditorContext) {}
 
   async refresh(): Promise<void> {
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     const { viewport } = view;
     // Edits elsewhere make new versions all the time, and are no reason to ask again.
     const key = `${this.shown} ${session.sync.settled} ${view.text.slice(viewport.from, viewport.to)}`;
     if (this.busy || key === this.asked) return;
     this.busy = true;
-    const placed = await this.desk.read<{ passages: Passage[] | null }>("passages", viewport);
+    const placed = await this.editor.read<{ passages: Passage[] | null }>("passages", viewport);
     this.busy = false;
     if (!placed) return;
 
@@ -54,7 +54,7 @@ export class Authors {
 
   /** Each paragraph's authors, for the margin. Where there is no room for all, people come first and the main author last. */
   private labels(passages: Passage[], main?: string): ParagraphStyle[] {
-    const { text } = this.desk.view;
+    const { text } = this.editor.view;
     const rank = ({ author, agent }: Passage) => (author === main ? 2 : agent ? 1 : 0);
     const byLine = new Map<number, Set<string>>();
     for (const passage of passages.toSorted((a, b) => rank(a) - rank(b))) {

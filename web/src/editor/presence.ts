@@ -92,7 +92,7 @@ export class Presence {
     if (rough < viewport.from - driftUnits || rough > viewport.to + driftUnits) return void (person.place = undefined);
     const position = this.session.sync.positionsAt(person.cursor.version);
     if (!position) return this.placeByContext(person, rough);
-    settle(person, position(person.cursor.anchor), position(person.cursor.head));
+    setPlace(person, position(person.cursor.anchor), position(person.cursor.head));
   }
 
   /** Sites apply concurrent edits in different orders, so under load this stream never passes through another site's versions. */
@@ -106,7 +106,7 @@ export class Presence {
     const found = nearest(text, before, before.length, rough - start) ?? nearest(text, after, 0, rough - start);
     if (found === undefined) return;
     const anchor = start + found + person.cursor.anchor - person.cursor.head;
-    settle(person, Math.min(Math.max(anchor, 0), this.view.text.length), start + found);
+    setPlace(person, Math.min(Math.max(anchor, 0), this.view.text.length), start + found);
   }
 
   private async fetchContext(person: Person): Promise<void> {
@@ -143,7 +143,7 @@ export class Presence {
   }
 }
 
-function settle(person: Person, anchor: number, head: number): void {
+function setPlace(person: Person, anchor: number, head: number): void {
   if (person.place?.head !== head) person.moves++;
   person.place = { anchor, head };
   person.current = true;

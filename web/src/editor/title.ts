@@ -2,7 +2,7 @@ import { isCatchUp } from "../client";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import { toTitle } from "../pages/words";
-import type { Desk } from "./desk";
+import type { EditorContext } from "./context";
 
 /** The document's title in the bar, where an editor can change it. Without one, the document goes by its name. */
 export class Title {
@@ -13,7 +13,7 @@ export class Title {
   private outdated = true;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     mayChange: boolean,
   ) {
     if (mayChange) {
@@ -21,19 +21,19 @@ export class Title {
         if (event.key === "Escape") this.input!.value = this.shown;
         if (event.key !== "Escape" && (event.key !== "Enter" || event.isComposing)) return;
         event.preventDefault();
-        desk.view.focus();
+        editor.view.focus();
       };
       this.input = h("input", { "aria-label": "Title", title: "Rename", onkeydown, onblur: () => this.save() });
       this.dom.append(this.input);
     }
-    this.show(desk.session.doc);
-    desk.onEdits((edits) => (this.outdated ||= edits.some((edit) => edit.act === "titled" || isCatchUp(edit))));
-    desk.every(700, () => void this.refresh());
+    this.show(editor.session.doc);
+    editor.onEdits((edits) => (this.outdated ||= edits.some((edit) => edit.act === "titled" || isCatchUp(edit))));
+    editor.every(700, () => void this.refresh());
     void this.refresh();
   }
 
   private async refresh(): Promise<void> {
-    const { client, doc, sync } = this.desk.session;
+    const { client, doc, sync } = this.editor.session;
     if (!this.outdated || this.input === document.activeElement) return;
     this.outdated = false;
     const listed = await client.describe(doc, sync.version).catch(() => undefined);
@@ -50,7 +50,7 @@ export class Title {
   }
 
   private async save(): Promise<void> {
-    const { client, doc, author } = this.desk.session;
+    const { client, doc, author } = this.editor.session;
     const title = toTitle(this.input!.value);
     if (title === this.shown) return;
     this.show(title || doc);

@@ -1,6 +1,6 @@
 import { type Host, Session } from "../client";
 import { Authors } from "../editor/authors";
-import { Desk } from "../editor/desk";
+import { EditorContext } from "../editor/context";
 import { storeDraft } from "../editor/drafts";
 import { Find } from "../editor/find";
 import { Indicator } from "../editor/indicator";
@@ -37,7 +37,7 @@ export async function showEditor(visit: Visit, doc: string): Promise<void> {
 class EditorPage implements Host {
   private session: Session;
   private view: TextView;
-  private desk: Desk;
+  private editor: EditorContext;
   private find: Find;
   private structure: StructureTools;
   private indicator: Indicator;
@@ -61,28 +61,28 @@ class EditorPage implements Host {
     const layout: Layout = { blocks: (lines, text) => lines.map((line) => plainParagraph(line, text)) };
     this.session = new Session(visit.client, doc, opened.sync, this, visit.me.secure ? visit.me.name : displayName(visit.me));
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
-    this.desk = new Desk(this.view, this.session);
+    this.editor = new EditorContext(this.view, this.session);
     this.find = new Find(this.view);
-    this.structure = new StructureTools(this.desk, visit, () => this.review.flush());
-    this.review = new ReviewTools(this.desk, visit, (changes) => this.noteKey(changes));
-    this.title = new Title(this.desk, mayEdit(visit.me) && !visit.me.suggest_only);
+    this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
+    this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
+    this.title = new Title(this.editor, mayEdit(visit.me) && !visit.me.suggest_only);
     this.indicator = new Indicator(this.session, () => this.structure.unsaved, this.review.outbox);
     this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
-    this.authors = new Authors(this.desk);
+    this.authors = new Authors(this.editor);
     this.overlaps = new Overlaps(this.view);
     this.setAside = new SetAsidePanel(this.view, this.session);
     this.versions = new Versions(this.session, mayEdit(visit.me));
   }
 
   async start(styles: Promise<Styles>): Promise<void> {
-    const { session, view, desk, doc } = this;
-    desk.panels.append(this.setAside.dom, this.overlaps.dom);
+    const { session, view, editor, doc } = this;
+    editor.panels.append(this.setAside.dom, this.overlaps.dom);
     this.addTools();
     await this.structure.start(styles);
     const spread = h("div", { class: "spread" }, view.dom, this.review.margin.dom);
     const column = h("div", { class: "column" }, this.structure.dom, this.review.bar, this.find.dom, spread);
-    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, desk.panels));
+    document.body.replaceChildren(this.bar(), h("main", { class: "desk" }, this.outline.dom, column, editor.panels));
     view.focus();
     this.resumeDraft();
     this.indicator.refresh();
@@ -92,7 +92,7 @@ class EditorPage implements Host {
     setInterval(() => this.watchSession(), 230);
     const presence = () => this.presence.refresh();
     setInterval(() => inNextLull(presence), 190);
-    desk.every(410, () => this.outline.refresh());
+    editor.every(410, () => this.outline.refresh());
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
@@ -137,7 +137,7 @@ class EditorPage implements Host {
     inNextLull(() => this.guard(flush));
   }
 
-  heard: Host["heard"] = (edits) => this.desk.hear(edits);
+  heard: Host["heard"] = (edits) => this.editor.hear(edits);
 
   cursor: Host["cursor"] = (cursor) => this.presence.hear(cursor);
 
@@ -186,23 +186,23 @@ class EditorPage implements Host {
   }
 
   private addTools(): void {
-    const { desk, versions } = this;
+    const { editor, versions } = this;
     const flipAuthors = () => {
       this.authors.shown = !this.authors.shown;
       void this.authors.refresh();
       return this.view.dom.classList.toggle("with-authors", this.authors.shown);
     };
-    desk.addButton("Outline", () => this.outline.dom.classList.toggle("asked"), false).classList.add("outline-switch");
-    desk.addButton("Find", () => this.find.open());
-    desk.addButton("Authors", flipAuthors, false);
+    editor.addButton("Outline", () => this.outline.dom.classList.toggle("asked"), false).classList.add("outline-switch");
+    editor.addButton("Find", () => this.find.open());
+    editor.addButton("Authors", flipAuthors, false);
     this.review.start();
-    desk.addPanel("Versions", versions.dom, () => versions.refresh());
-    if (this.visit.me.secure) desk.tools.append(shareButton(this.visit, this.doc));
-    desk.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
+    editor.addPanel("Versions", versions.dom, () => versions.refresh());
+    if (this.visit.me.secure) editor.tools.append(shareButton(this.visit, this.doc));
+    editor.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }
 
   private bar(): HTMLElement {
-    return h("header", { class: "bar" }, brand(), this.title.dom, this.indicator.dom, this.presence.dom, this.desk.tools, this.ownFace());
+    return h("header", { class: "bar" }, brand(), this.title.dom, this.indicator.dom, this.presence.dom, this.editor.tools, this.ownFace());
   }
 
   private ownFace(): HTMLElement {

@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import type { Range } from "../view/positions";
 import { byPlace, type Kind, type Mark, moveMark } from "./marks";
 import { Nearby } from "./nearby";
@@ -18,14 +18,14 @@ export class Board {
   private sought = false;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private isHidden: (mark: Mark) => boolean,
     private changed: () => void,
   ) {
-    this.lists = allKinds.map((kind) => new Nearby(desk, kind, () => this.listChanged(kind)));
+    this.lists = allKinds.map((kind) => new Nearby(editor, kind, () => this.listChanged(kind)));
     this.showClosed = false;
-    desk.view.follow((changes) => this.activeMark && moveMark(this.activeMark, changes));
-    desk.every(150, () => this.lists.forEach((list) => void list.refresh()));
+    editor.view.follow((changes) => this.activeMark && moveMark(this.activeMark, changes));
+    editor.every(150, () => this.lists.forEach((list) => void list.refresh()));
   }
 
   /** In the order of the text. */
@@ -83,7 +83,7 @@ export class Board {
       const mark = marks.at(direction > 0 ? 0 : -1);
       if (!mark) continue;
       [this.activeMark, this.sought] = [mark, true];
-      this.desk.view.select(mark.from, mark.from, "center");
+      this.editor.view.select(mark.from, mark.from, "center");
       this.changed();
       return mark;
     }
@@ -91,7 +91,7 @@ export class Board {
   }
 
   private place(): Pick<Mark, "from" | "key"> {
-    return this.activeMark ?? { from: this.desk.view.selection.head, key: "" };
+    return this.activeMark ?? { from: this.editor.view.selection.head, key: "" };
   }
 
   private shows(mark: Mark): boolean {

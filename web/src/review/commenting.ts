@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { moveRange, type Range } from "../view/positions";
 import { card, remarkForm } from "./cards";
@@ -20,14 +20,14 @@ export class Commenting {
 
   /** `ended` is called when the comment has been sent or given up. */
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private outbox: Outbox,
     private ended: () => void,
   ) {
     const cancel = h("button", { type: "button", onclick: () => this.end() }, "Cancel");
     const form = remarkForm("Comment", (text) => this.send(text), cancel);
     this.dom = card({ key: newCommentKey, kind: "comments" }, "New comment", h("div"), form);
-    desk.view.follow((changes) => {
+    editor.view.follow((changes) => {
       for (const range of [...this.unconfirmed, ...(this.range ? [this.range] : [])]) Object.assign(range, moveRange(range, changes));
     });
   }
@@ -38,7 +38,7 @@ export class Commenting {
 
   /** Begins a comment on the selection, or on the word at the cursor. */
   begin(): void {
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     view.readSelection();
     const { from, to } = view.selection;
     const [before] = /[\p{L}\p{N}]*$/u.exec(view.text.slice(Math.max(0, from - 50), from))!;
@@ -52,18 +52,18 @@ export class Commenting {
   }
 
   reply({ item }: CommentMark, text: string): void {
-    const { client, author } = this.desk.session;
+    const { client, author } = this.editor.session;
     const body = { reply_to: item.id, text, author };
     void this.outbox.send({ route: "comments", id: client.nextID(), body, about: clip(item.text, 400), typed: text });
   }
 
   private send(text: string): void {
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     const range = this.range!;
     const hadWords = range.from < range.to;
     const reword = () => {
       if (hadWords && range.from === range.to) return false;
-      outgoing.body = { base: session.sync.version, ...this.desk.offsets(range), text, author: session.author };
+      outgoing.body = { base: session.sync.version, ...this.editor.offsets(range), text, author: session.author };
       outgoing.provisional = !session.sync.settled;
       return true;
     };

@@ -1,5 +1,5 @@
 import { isRefusal, type Review } from "../client";
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
 import type { ConflictMark } from "./marks";
@@ -24,7 +24,7 @@ export class ConflictDialog {
   private dialog: HTMLDialogElement;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private source: ConflictSource,
     mark: ConflictMark,
   ) {
@@ -49,7 +49,7 @@ export class ConflictDialog {
 
   /** Everything shown is from the version at which the conflict was listed, and settling replaces just that. */
   private async show(mark: ConflictMark): Promise<void> {
-    const { client, doc } = this.desk.session;
+    const { client, doc } = this.editor.session;
     const { from, to, version, original } = mark.item;
     const start = Math.max(0, from - contextPoints);
     const points = [...(await client.read(doc, { at: version, from: start, to: to + contextPoints })).text];

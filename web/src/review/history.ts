@@ -1,5 +1,5 @@
 import type { HistoryEntry, Review } from "../client";
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import { authorName, number, plural, when } from "../pages/words";
@@ -27,7 +27,7 @@ export class HistoryPanel {
   private shownClause = "";
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private review: () => Review,
     private mayDecide: boolean,
   ) {
@@ -36,21 +36,21 @@ export class HistoryPanel {
     this.dom.append(h("h2", {}, "History"), h("div", { class: "row" }, this.scope, refresh), this.subject, this.list, this.more);
     // Only the cursor's moving to another clause counts: a list that others' edits kept redrawing could not be read.
     let moved = false;
-    desk.view.onSelect(() => (moved = true));
-    desk.every(600, () => {
-      if (!moved || this.dom.hidden || this.scope.value !== "clause" || !desk.session.sync.settled) return;
+    editor.view.onSelect(() => (moved = true));
+    editor.every(600, () => {
+      if (!moved || this.dom.hidden || this.scope.value !== "clause" || !editor.session.sync.settled) return;
       moved = false;
       if (this.clause().text !== this.shownClause) void this.load();
     });
   }
 
   async load(): Promise<void> {
-    const { desk, list, more } = this;
+    const { editor, list, more } = this;
     const clause = this.clause();
     const whole = this.scope.value === "all";
     this.loading.abort();
     const { signal } = (this.loading = new AbortController());
-    const entries = this.review().history({ signal, ...(!whole && { ...desk.offsets(clause), at: desk.session.sync.version }) });
+    const entries = this.review().history({ signal, ...(!whole && { ...editor.offsets(clause), at: editor.session.sync.version }) });
     this.shownClause = clause.text;
     this.subject.textContent = whole ? "" : `“${clip(clause.text.trim(), 90)}”`;
     list.replaceChildren();
@@ -75,7 +75,7 @@ export class HistoryPanel {
 
   /** The whole paragraphs of the selection. */
   private clause(): { from: number; to: number; text: string } {
-    const { text, selection } = this.desk.view;
+    const { text, selection } = this.editor.view;
     const [from, to] = [text.lineAt(selection.from).from, text.lineAt(selection.to).to];
     return { from, to, text: text.slice(from, Math.min(to, from + 1000)) };
   }
@@ -120,9 +120,9 @@ export class HistoryPanel {
 
   /** Restoring is based on the text that the comparison shows, so it deletes nothing that came later. */
   private async showVersion({ version, time, author }: HistoryEntry): Promise<void> {
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     const earlier = await this.review().textAt({ version });
-    if (!(await this.desk.whenSaved(() => false))) return;
+    if (!(await this.editor.whenSaved(() => false))) return;
     const [base, now] = [session.sync.version, view.text.toString()];
     const differences = differingParagraphs(now, earlier.text);
     const body = h("div", { class: "paragraphs" });

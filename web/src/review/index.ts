@@ -1,5 +1,5 @@
 import type { Review } from "../client";
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { mayEdit, type Visit } from "../pages/connect";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
@@ -40,19 +40,23 @@ export class ReviewTools {
 
   /** `typed` is told of each key that suggest mode takes. */
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private visit: Visit,
     typed: (changes: Change[]) => void,
   ) {
-    const { view, session } = desk;
+    const { view, session } = editor;
     const { me } = visit;
     const redraw = () => this.redraw();
     this.mayDecide = mayEdit(me) && !me.suggest_only;
     this.outbox = new Outbox(session, me);
     this.margin = new Margin(view);
-    this.board = new Board(desk, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
-    this.suggesting = new Suggesting(desk, this.outbox, { listed: () => this.ownSuggestions(), typed, redraw: () => this.decorateText() });
-    this.commenting = new Commenting(desk, this.outbox, () => (view.focus(), redraw()));
+    this.board = new Board(editor, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
+    this.suggesting = new Suggesting(editor, this.outbox, {
+      listed: () => this.ownSuggestions(),
+      typed,
+      redraw: () => this.decorateText(),
+    });
+    this.commenting = new Commenting(editor, this.outbox, () => (view.focus(), redraw()));
     this.cards = new Cards(view.text, {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
@@ -69,14 +73,14 @@ export class ReviewTools {
 
   /** Adds the panels, and sends what earlier pages left unsaved. */
   start(): void {
-    const { desk, outbox } = this;
-    const history = new HistoryPanel(desk, () => this.review(), this.mayDecide);
+    const { editor, outbox } = this;
+    const history = new HistoryPanel(editor, () => this.review(), this.mayDecide);
     const unsent = new UnsentPanel(outbox);
-    desk.panels.append(unsent.dom);
-    desk.addPanel("History", history.dom, () => void history.load());
+    editor.panels.append(unsent.dom);
+    editor.addPanel("History", history.dom, () => void history.load());
     outbox.changed = () => unsent.refresh();
     outbox.adoptOthers();
-    desk.every(270, () => {
+    editor.every(270, () => {
       unsent.refresh();
       this.placeCards();
     });
@@ -89,12 +93,12 @@ export class ReviewTools {
   }
 
   private review(): Review {
-    const { client, doc, author } = this.desk.session;
+    const { client, doc, author } = this.editor.session;
     return client.review(doc, author);
   }
 
   private get author(): string {
-    return this.visit.me.author ?? this.desk.session.author ?? "";
+    return this.visit.me.author ?? this.editor.session.author ?? "";
   }
 
   private isOwn({ item }: SuggestionMark): boolean {
@@ -113,7 +117,7 @@ export class ReviewTools {
 
   private fillBar(): void {
     const { board, modeButton } = this;
-    const { view } = this.desk;
+    const { view } = this.editor;
     const button = (label: string, title: string, onclick: () => void) => h("button", { class: "tab", title, onclick }, label);
     const flip = (work: () => void) => () => (work(), this.redraw());
     const show = menu("Show", () => ({
@@ -138,7 +142,7 @@ export class ReviewTools {
   }
 
   private listen(): void {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const { board, margin } = this;
     const keyOf = (event: Event) => (event.target as Element).closest<HTMLElement>("[data-mark]")?.dataset.mark;
     view.onSelect(() => board.activateAt(view.selection));
@@ -158,7 +162,7 @@ export class ReviewTools {
   private switchMode(): void {
     if (this.visit.me.suggest_only) return tell("Your credential lets you suggest and comment, but not change the text.");
     this.setMode(!this.suggesting.on);
-    sessionStorage.setItem(`suggesting ${this.desk.session.doc}`, String(this.suggesting.on));
+    sessionStorage.setItem(`suggesting ${this.editor.session.doc}`, String(this.suggesting.on));
   }
 
   private setMode(suggesting: boolean): void {
@@ -172,7 +176,7 @@ export class ReviewTools {
     this.board.activate(undefined);
     this.marginClosed = false;
     this.redraw();
-    this.desk.view.scrollTo(this.commenting.range!.from, "nearest");
+    this.editor.view.scrollTo(this.commenting.range!.from, "nearest");
     this.placeCards();
     this.commenting.focus();
   }
@@ -191,7 +195,7 @@ export class ReviewTools {
 
   private async stepToConflict(): Promise<void> {
     try {
-      const mark = await this.board.step(1, ["conflicts"], { from: this.desk.view.selection.head - 1, key: "~" });
+      const mark = await this.board.step(1, ["conflicts"], { from: this.editor.view.selection.head - 1, key: "~" });
       if (mark) this.compare(mark as ConflictMark);
       else tell("There are no conflicts.");
     } catch (error) {
@@ -203,7 +207,7 @@ export class ReviewTools {
     const { board, mayDecide } = this;
     const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
     board.activate(mark.key);
-    new ConflictDialog(this.desk, { mayDecide, review: () => this.review(), step, done: (settled) => board.hide(settled) }, mark);
+    new ConflictDialog(this.editor, { mayDecide, review: () => this.review(), step, done: (settled) => board.hide(settled) }, mark);
   }
 
   private redraw(): void {
@@ -215,7 +219,7 @@ export class ReviewTools {
     const { marks } = this.board;
     const any = marks.length > 0 || !!this.commenting.range || this.suggesting.unlisted.length > 0;
     if (any && !this.marginClosed) this.margin.dom.hidden = false;
-    this.desk.view.decorate("review", any ? (range) => this.decorations(range) : []);
+    this.editor.view.decorate("review", any ? (range) => this.decorations(range) : []);
   }
 
   private decorations(within: Range): Decoration[] {

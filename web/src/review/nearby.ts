@@ -1,6 +1,6 @@
 import { isCatchUp, type WatchedEdit } from "../client";
 import type { Query } from "../client/link";
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
 import { movePosition, type Range } from "../view/positions";
 import { byPlace, type Kind, type Mark, moveMark, toMark } from "./marks";
@@ -33,12 +33,12 @@ export class Nearby {
   private busy = false;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     readonly kind: Kind,
     private changed: () => void,
   ) {
-    desk.view.follow((changes) => this.follow(changes));
-    desk.onEdits((edits) => this.hear(edits));
+    editor.view.follow((changes) => this.follow(changes));
+    editor.onEdits((edits) => this.hear(edits));
   }
 
   askWithin(ms: number): void {
@@ -46,7 +46,7 @@ export class Nearby {
   }
 
   async refresh(): Promise<void> {
-    const { viewport, text } = this.desk.view;
+    const { viewport, text } = this.editor.view;
     const { range, crowdedAt } = this;
     const top = crowdedAt === undefined ? undefined : this.topOfScreen();
     const covered = top === undefined ? range.from <= viewport.from && viewport.to <= range.to : Math.abs(top - crowdedAt!) < 200;
@@ -67,13 +67,13 @@ export class Nearby {
 
   /** The wanted mark that comes next after a place, or before it, anywhere in the document. */
   async seek(place: Pick<Mark, "from" | "key">, direction: 1 | -1, wanted: (mark: Mark) => boolean): Promise<Mark | undefined> {
-    const { length } = this.desk.view.text;
+    const { length } = this.editor.view.text;
     const near = Math.min(place.from, length);
     // Lists only go forwards, so going back takes ever longer runs at it.
     for (let reach = marginUnits; ; reach *= 8) {
       const range = { from: Math.max(0, near - reach), to: direction > 0 ? length : near };
       const found: Mark[] = [];
-      const at = { ...this.desk.offsets(range), at: this.desk.session.sync.version };
+      const at = { ...this.editor.offsets(range), at: this.editor.session.sync.version };
       for (let after: string | undefined, more = true; more;) {
         const page = await this.read(undefined, { ...at, after }, AbortSignal.timeout(seekingMs));
         if (!page) throw new Error("That needs a connection.");
@@ -86,11 +86,11 @@ export class Nearby {
   }
 
   private topOfScreen(): number {
-    return Math.max(0, this.desk.view.positionNearTop - 400);
+    return Math.max(0, this.editor.view.positionNearTop - 400);
   }
 
   private async read(range?: Range, more?: Query, patience?: AbortSignal): Promise<{ marks: Mark[]; next?: string } | undefined> {
-    const placed = await this.desk.read<Answer>(this.kind, range, { ...this.query, limit: mostMarks, ...more }, patience);
+    const placed = await this.editor.read<Answer>(this.kind, range, { ...this.query, limit: mostMarks, ...more }, patience);
     if (!placed) return undefined;
     const { version, next, [this.kind]: items } = placed.answer;
     return { next, marks: (items ?? []).map((item) => toMark(this.kind, { ...item, version }, placed.position)) };

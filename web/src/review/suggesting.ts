@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
 import { moveRange, type Range } from "../view/positions";
 import type { Outbox, Outgoing } from "./outbox";
@@ -40,11 +40,11 @@ export class Suggesting {
   private timer?: ReturnType<typeof setTimeout>;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private outbox: Outbox,
     private host: SuggestingHost,
   ) {
-    const { view } = desk;
+    const { view } = editor;
     view.follow((changes) => this.follow(changes));
     view.onSelect(() => this.open && !touches(view.selection, this.open.changes[0]) && this.close());
     view.addKeys({
@@ -57,12 +57,12 @@ export class Suggesting {
   }
 
   get on(): boolean {
-    return !!this.desk.view.intercept;
+    return !!this.editor.view.intercept;
   }
 
   set on(on: boolean) {
     this.close();
-    this.desk.view.intercept = on ? (changes) => this.take(changes) : undefined;
+    this.editor.view.intercept = on ? (changes) => this.take(changes) : undefined;
   }
 
   /** Those that the cluster does not list yet. */
@@ -95,7 +95,7 @@ export class Suggesting {
 
   private take(changes: Change[]): true {
     const [change] = changes;
-    const { from, to } = this.desk.view.selection;
+    const { from, to } = this.editor.view.selection;
     const backspace = from === to && change.to === from && change.insert === "";
     this.host.typed(changes);
     if (changes.length > 1) {
@@ -112,7 +112,7 @@ export class Suggesting {
 
   /** Backspace, just after the new words of a suggestion of the person's. Reports whether the cursor was there. */
   private takeBack(unit: "character" | "word"): boolean {
-    const { selection } = this.desk.view;
+    const { selection } = this.editor.view;
     const own = this.on && selection.from === selection.to && this.ownAt(selection);
     if (!own || own.changes[0].to !== selection.to || own.changes[0].insert === "") return false;
     this.update(this.resume(own)!, [shorten(own.changes[0], unit)], selection.to);
@@ -134,7 +134,7 @@ export class Suggesting {
 
   private begin(changes: Change[], withdraws?: string): Proposal {
     this.close();
-    const id = this.desk.session.client.nextID();
+    const id = this.editor.session.client.nextID();
     const outgoing: Outgoing = { route: "edits", id, withdraws, about: "", typed: "", reword: () => this.word(proposal) };
     const proposal: Proposal = { id, changes, outgoing };
     return (this.open = proposal);
@@ -145,16 +145,16 @@ export class Suggesting {
     this.word(proposal);
     this.outbox.keep(proposal.outgoing);
     this.host.redraw();
-    this.desk.view.select(cursor, cursor, "nearest");
+    this.editor.view.select(cursor, cursor, "nearest");
     clearTimeout(this.timer);
     this.timer = setTimeout(() => this.close(), pauseMs);
   }
 
   private word({ changes, outgoing, disturbed }: Proposal): boolean {
     if (disturbed) return false;
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     const patches = changes
-      .map(({ insert, ...range }) => ({ ...this.desk.offsets(range), insert }))
+      .map(({ insert, ...range }) => ({ ...this.editor.offsets(range), insert }))
       .filter((change) => !isEmpty(change))
       .map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
     outgoing.body = patches.length > 0 ? { base: session.sync.version, mode: "suggest", author: session.author, patches } : undefined;

@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { type Heading, headings } from "../editor/headings";
 import { moveSorted } from "../view/positions";
 import type { OutlinePage } from "./protocol";
@@ -17,24 +17,24 @@ export class Clauses {
   private renumberings = -1;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private structured: Structured,
   ) {
-    desk.view.follow((changes) => moveSorted(this.starts, changes, -1));
+    editor.view.follow((changes) => moveSorted(this.starts, changes, -1));
   }
 
   list(): Heading[] {
     if (this.structured.hasStructure || this.known) void this.refresh();
     this.known?.forEach((heading, i) => (heading.from = this.starts[i]));
-    return this.known ?? (this.structured.looks.styles.word ? [] : headings(this.desk.view.text));
+    return this.known ?? (this.structured.looks.styles.word ? [] : headings(this.editor.view.text));
   }
 
   private async refresh(): Promise<void> {
     const { renumberings } = this.structured.feed;
-    const isDue = performance.now() - this.askedAt > leastMs + this.desk.view.text.length / unitsPerMs;
+    const isDue = performance.now() - this.askedAt > leastMs + this.editor.view.text.length / unitsPerMs;
     if (!isDue || renumberings === this.renumberings) return;
     this.askedAt = performance.now();
-    const placed = await this.desk.read<OutlinePage>("outline", undefined, { limit: mostHeadings });
+    const placed = await this.editor.read<OutlinePage>("outline", undefined, { limit: mostHeadings });
     if (!placed) return;
     this.renumberings = renumberings;
     this.known = (placed.answer.headings ?? []).map(({ level, title, from, label = "" }) => ({

@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import type { Range } from "../view/positions";
@@ -22,30 +22,30 @@ export class Formatter {
   private ahead?: { at: number; set: TextFormat };
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private structured: Structured,
   ) {
-    desk.view.follow((changes, own) => this.follow(changes, own));
-    desk.view.onSelect(() => {
-      if (this.ahead?.at !== desk.view.selection.head) this.ahead = undefined;
+    editor.view.follow((changes, own) => this.follow(changes, own));
+    editor.view.onSelect(() => {
+      if (this.ahead?.at !== editor.view.selection.head) this.ahead = undefined;
     });
   }
 
   /** Formatting cannot be suggested, so it is off while typing is. */
   get enabled(): boolean {
-    return this.desk.view.editable && !this.desk.view.intercept;
+    return this.editor.view.editable && !this.editor.view.intercept;
   }
 
   /** The paragraph at the selection's start, with what its style adds. */
   get paragraph() {
     const { excerpt, looks } = this.structured;
-    const { label = "", format = {}, cells = [] } = excerpt.paragraphAt(this.desk.view.selection.from) ?? {};
+    const { label = "", format = {}, cells = [] } = excerpt.paragraphAt(this.editor.view.selection.from) ?? {};
     return { ...looks.paragraphFormat(format), style: looks.styleOf(format)?.id, label, inTable: cells.length > 0 };
   }
 
   /** Whether all of the selection has an emphasis or, at a cursor, whether the next word would. */
   has(emphasis: Emphasis): boolean {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const { excerpt, looks } = this.structured;
     const { from, to, cells } = view.selection;
     const neighbour = view.text.lineAt(from).from === from ? from : from - 1;
@@ -60,7 +60,7 @@ export class Formatter {
   }
 
   toggle(emphasis: Emphasis): void {
-    const { view } = this.desk;
+    const { view } = this.editor;
     view.readSelection();
     const set = { [emphasis]: !this.has(emphasis) };
     const { from, to, cells } = view.selection;
@@ -82,7 +82,7 @@ export class Formatter {
     const isKind = (label = "") => label !== "" && /[\p{L}\p{N}…]/u.test(label) !== bulleted;
     const indents = { indent: null, first_line: null };
     if (isKind(this.paragraph.label)) return this.setParagraph({ list: "none", level: null, ...indents });
-    const { from } = this.desk.view.selection;
+    const { from } = this.editor.view.selection;
     const earlier = excerpt.paragraphs.findLast((paragraph) => paragraph.end < from && isKind(paragraph.label));
     const { list = bulleted ? "bullet" : newList("legal"), level = 0 } = earlier ? looks.paragraphFormat(earlier.format) : {};
     this.setParagraph({ list, level, ...indents });
@@ -100,7 +100,7 @@ export class Formatter {
   }
 
   insertTable(rows: number, columns: number): void {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const cells = rows * columns;
     const operations: Operation[] = [
       { op: "paragraph", from: 0, to: cells, set: {}, clear: true },
@@ -114,16 +114,16 @@ export class Formatter {
 
   /** Has the cluster change the table at the cursor, the references or a note. It acts on the text that is there when it is sent, so it is never kept for later. */
   async command(command: Command): Promise<void> {
-    const { view, session } = this.desk;
+    const { view, session } = this.editor;
     const { pending } = this.structured;
-    if (!(await this.desk.whenSaved(() => !pending.isInText))) return;
+    if (!(await this.editor.whenSaved(() => !pending.isInText))) return;
     const at = command.op === "update_references" || command.id ? undefined : session.sync.toOffset(view.selection.from);
     await pending.command({ ...command, at });
   }
 
   /** Formats the selection as one step of undo. */
   private async change(make: (range: Range, excerpt: StructureExcerpt) => Operation | Operation[]): Promise<void> {
-    const { view } = this.desk;
+    const { view } = this.editor;
     if (!this.enabled) return;
     view.readSelection();
     const ranges = view.selectedRanges;
@@ -142,7 +142,7 @@ export class Formatter {
     for (const operations of this.steps) moveOperations(operations, changes);
     const { ahead } = this;
     if (!ahead) return;
-    if (!own) return void (ahead.at = this.desk.view.selection.head);
+    if (!own) return void (ahead.at = this.editor.view.selection.head);
     const [{ from, insert }] = changes;
     this.ahead = undefined;
     if (from === ahead.at && insert !== "") this.structured.perform([{ op: "format", from, to: from + insert.length, set: ahead.set }]);

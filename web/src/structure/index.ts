@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Heading } from "../editor/headings";
 import { h } from "../pages/dom";
@@ -23,16 +23,16 @@ export class StructureTools {
   private toolbar?: Toolbar;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private visit: Visit,
     /** Whether a download has to wait for anything else. */
     private othersUnsaved: () => boolean,
   ) {
-    const { view } = desk;
-    this.structured = new Structured(desk);
-    this.formatter = new Formatter(desk, this.structured);
-    this.clauses = new Clauses(desk, this.structured);
-    const printer = new Printer(desk, this.structured);
+    const { view } = editor;
+    this.structured = new Structured(editor);
+    this.formatter = new Formatter(editor, this.structured);
+    this.clauses = new Clauses(editor, this.structured);
+    const printer = new Printer(editor, this.structured);
     const fileMenu = menu("File", () => ({
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
       "Download for Word, with changes and comments": () => void this.download(false),
@@ -42,7 +42,7 @@ export class StructureTools {
     this.dom.append(fileMenu);
     view.addKeys({ "Mod-Enter": () => this.followReference() });
     if (!view.editable) return;
-    this.toolbar = new Toolbar(desk, this.structured, this.formatter);
+    this.toolbar = new Toolbar(editor, this.structured, this.formatter);
     this.dom.append(this.toolbar.dom);
   }
 
@@ -54,7 +54,7 @@ export class StructureTools {
   start(styles: Promise<Styles>): Promise<void> {
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();
-      if (this.structured.looks.styles.word) new Notes(this.desk, this.structured, this.formatter);
+      if (this.structured.looks.styles.word) new Notes(this.editor, this.structured, this.formatter);
     });
   }
 
@@ -70,13 +70,13 @@ export class StructureTools {
   }
 
   private async download(clean: boolean): Promise<void> {
-    const { sync, doc } = this.desk.session;
-    if (!(await this.desk.whenSaved(() => this.othersUnsaved() || !this.structured.pending.isInText))) return;
+    const { sync, doc } = this.editor.session;
+    if (!(await this.editor.whenSaved(() => this.othersUnsaved() || !this.structured.pending.isInText))) return;
     await downloadWordFile(this.visit, doc, sync.version, clean).catch((error) => tell(`The download failed: ${error.message}`));
   }
 
   private followReference(): boolean {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const { head } = view.selection;
     const target = this.structured.excerpt.fields.find(({ from, to, target_at }) => from <= head && head <= to && target_at !== undefined);
     if (target) view.select(target.target_at!, target.target_at, "start");

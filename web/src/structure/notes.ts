@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { plural } from "../pages/words";
 import type { Formatter } from "./formatter";
@@ -13,7 +13,7 @@ export class Notes {
   private drawn?: string;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private structured: Structured,
     private formatter: Formatter,
   ) {
@@ -21,19 +21,22 @@ export class Notes {
     const items = kept.map(({ what, count }) => h("li", {}, plural(count, what.replaceAll("_", " "))));
     const explanation = "These are not shown here. They are in every download, just as they came.";
     if (kept.length > 0) this.dom.append(h("h2", {}, "Also in the Word file"), h("p", {}, explanation), h("ul", {}, ...items));
-    const button = desk.addPanel("Notes", this.dom, () => this.refresh());
-    desk.every(470, () => this.dom.hidden || this.refresh());
-    desk.view.dom.addEventListener("click", ({ target }) => (target as Element).closest(".note-mark") && this.dom.hidden && button.click());
+    const button = editor.addPanel("Notes", this.dom, () => this.refresh());
+    editor.every(470, () => this.dom.hidden || this.refresh());
+    editor.view.dom.addEventListener(
+      "click",
+      ({ target }) => (target as Element).closest(".note-mark") && this.dom.hidden && button.click(),
+    );
   }
 
   private draw(note: Embedded): HTMLElement {
     const remove = () =>
       confirm("Remove this note? Undo cannot bring it back.") && this.formatter.command({ op: "remove_object", id: note.id });
-    return h("div", {}, drawNote(note), this.desk.view.editable && h("button", { class: "link", onclick: remove }, "Remove"));
+    return h("div", {}, drawNote(note), this.editor.view.editable && h("button", { class: "link", onclick: remove }, "Remove"));
   }
 
   private refresh(): void {
-    const { from, to } = this.desk.view.viewport;
+    const { from, to } = this.editor.view.viewport;
     const notes = this.structured.excerpt.objects.filter((object) => isNote(object) && from <= object.at && object.at <= to);
     const key = JSON.stringify(notes.map(({ id, label }) => [id, label]));
     if (key === this.drawn) return;

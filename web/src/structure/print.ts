@@ -1,6 +1,6 @@
 // The screen has only a little of the text, so printing draws all of it afresh.
 
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import { h, onShortcut } from "../pages/dom";
 import { Canvas } from "../view/canvas";
@@ -14,7 +14,7 @@ export class Printer {
   private printout?: { dom: HTMLElement; canvas?: Canvas };
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private structured: Structured,
   ) {
     addEventListener("beforeprint", () => this.printFromBrowserMenu());
@@ -23,7 +23,7 @@ export class Printer {
   }
 
   async print(): Promise<void> {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const ready = await this.structured.feed.withRange({ from: 0, to: view.text.length }, (excerpt) => this.draw(excerpt));
     if (!ready && this.structured.hasStructure) return tell("The whole document cannot be printed without a connection.");
     print();
@@ -33,7 +33,7 @@ export class Printer {
   private printFromBrowserMenu(): void {
     const { excerpt, hasStructure } = this.structured;
     if (this.printout || document.querySelector("dialog[open]")) return;
-    if (!hasStructure || excerpt.covers({ from: 0, to: this.desk.view.text.length })) return this.draw(excerpt);
+    if (!hasStructure || excerpt.covers({ from: 0, to: this.editor.view.text.length })) return this.draw(excerpt);
     this.printout = {
       dom: h("div", { class: "printout" }, "To print the whole document, cancel this and choose File, then Print, in the page."),
     };
@@ -41,7 +41,7 @@ export class Printer {
   }
 
   private draw(excerpt: StructureExcerpt): void {
-    const { text } = this.desk.view;
+    const { text } = this.editor.view;
     const { looks } = this.structured;
     this.discard();
     const dom = h("div", { class: looks.styles.word ? "printout word" : "printout" });

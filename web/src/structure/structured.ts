@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import type { FlatText, Line } from "../view/flat-text";
@@ -29,8 +29,8 @@ export class Structured implements Layout {
   /** What was last copied here. Firefox has no room for it on the clipboard, and its styles mean nothing elsewhere. */
   private copied?: Clip;
 
-  constructor(private desk: Desk) {
-    const { view, session } = desk;
+  constructor(private editor: EditorContext) {
+    const { view, session } = editor;
     this.pending = new PendingOperations(session, (error) => {
       tell(`That change was not saved: ${error.message}`);
       this.feed.askWithin(0);
@@ -43,7 +43,7 @@ export class Structured implements Layout {
       this.pending.follow(changes);
       if (sequel) this.perform([sequel]);
     });
-    desk.onEdits((edits) => {
+    editor.onEdits((edits) => {
       for (const { id } of edits) this.pending.heard(id);
       this.feed.heard({ edits });
     });
@@ -61,7 +61,7 @@ export class Structured implements Layout {
 
   /** Resolves when the first screen can be drawn as it should look, or has waited long enough. */
   async start(styles: Promise<Styles>, styled: () => void): Promise<void> {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const applied = styles.then((answer) => {
       this.looks = new Looks(answer);
       view.dom.classList.toggle("word", answer.word);
@@ -85,15 +85,15 @@ export class Structured implements Layout {
 
   widen(range: Range): Range {
     // The empty line that ends a Word file's text is not drawn.
-    const isHidden = this.looks.styles.word && range.from >= this.desk.view.text.length;
-    return wholeRows(isHidden ? { from: this.desk.view.text.length - 1, to: range.to } : range, this.excerpt);
+    const isHidden = this.looks.styles.word && range.from >= this.editor.view.text.length;
+    return wholeRows(isHidden ? { from: this.editor.view.text.length - 1, to: range.to } : range, this.excerpt);
   }
 
   restrict(changes: Change[]): Change[] {
-    const { length } = this.desk.view.text;
-    const last = this.looks.styles.word && this.desk.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
+    const { length } = this.editor.view.text;
+    const last = this.looks.styles.word && this.editor.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
     const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
-    if (!this.desk.view.intercept && !this.mayLoseObjects(inside)) return [];
+    if (!this.editor.view.intercept && !this.mayLoseObjects(inside)) return [];
     return inside.flatMap((change) => sparingCells(change, this.excerpt));
   }
 
@@ -108,7 +108,7 @@ export class Structured implements Layout {
   }
 
   copy(data: DataTransfer): void {
-    const { selection, text } = this.desk.view;
+    const { selection, text } = this.editor.view;
     this.copied = undefined;
     if (!this.hasStructure || selection.cells || !this.excerpt.covers(selection)) return;
     this.copied = { text: text.slice(selection.from, selection.to), operations: formattingOf(selection, this.excerpt) };
@@ -124,7 +124,7 @@ export class Structured implements Layout {
 
   /** Puts formatted text in the place of the selection. A table is made only outside other tables, and from a paragraph's start. */
   insert({ text, operations }: Clip): void {
-    const { view } = this.desk;
+    const { view } = this.editor;
     const [{ from }] = view.selectedRanges;
     const inTable = !!this.excerpt.paragraphAt(from)?.cells.length;
     const kept = operations.filter(({ op }) => op !== "make_table" || !inTable);
@@ -139,7 +139,7 @@ export class Structured implements Layout {
   /** A paragraph's notes and pictures are deleted with it, and the API cannot make new ones. So the person is asked. */
   private mayLoseObjects(changes: Change[]): boolean {
     if (changes.every(({ from, to }) => from === to)) return true;
-    const { text } = this.desk.view;
+    const { text } = this.editor.view;
     const goesWhole = (line: Line) => changes.some(({ from, to }) => from <= line.from && line.to < to);
     const lost = this.excerpt.objects.filter(({ kind, at }) => kind !== "page_break" && goesWhole(text.lineAt(at)));
     const kinds = [...new Set(lost.map(({ kind }) => `${kind.replace("_", " ")}s`))].join(" and ");
@@ -167,7 +167,7 @@ export class Structured implements Layout {
     const html = data.getData("text/html");
     if (html === "") return undefined;
     // Clauses that are pasted among clauses are numbered with them.
-    const here = this.excerpt.paragraphAt(this.desk.view.selection.from);
+    const here = this.excerpt.paragraphAt(this.editor.view.selection.from);
     const joined = /\d/.test(here?.label ?? "") ? this.looks.paragraphFormat(here!.format).list : undefined;
     const lists = new Map<string, string>();
     const clip = parseHTML(html, (bulleted, source) => {

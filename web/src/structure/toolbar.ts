@@ -1,4 +1,4 @@
-import type { Desk } from "../editor/desk";
+import type { EditorContext } from "../editor/context";
 import { h, svg } from "../pages/dom";
 import { menu } from "../pages/menu";
 import type { Emphasis, Formatter } from "./formatter";
@@ -25,11 +25,11 @@ export class Toolbar {
   private update: HTMLElement;
 
   constructor(
-    private desk: Desk,
+    private editor: EditorContext,
     private structured: Structured,
     private formatter: Formatter,
   ) {
-    const { view } = desk;
+    const { view } = editor;
     const { styles, aligns } = this;
     const names = { left: "Left", center: "Centred", right: "Right", justify: "Justified" };
     aligns.append(...Object.entries(names).map(([value, name]) => h("option", { value }, name)));
@@ -77,7 +77,7 @@ export class Toolbar {
       Tab: () => inNewClause() && formatter.indent(1),
       "Shift-Tab": () => inNewClause() && formatter.indent(-1),
     });
-    desk.every(170, () => this.refresh());
+    editor.every(170, () => this.refresh());
   }
 
   /** Fills in the styles, once they are known. */
@@ -99,11 +99,11 @@ export class Toolbar {
       if (select.value !== value && select !== document.activeElement) select.value = value;
     }
     for (const [button, isOn] of this.switches) if (button.ariaPressed !== String(isOn())) button.ariaPressed = String(isOn());
-    this.update.hidden = !this.structured.excerpt.fields.some((field) => isOutdated(field, this.desk.view.text));
+    this.update.hidden = !this.structured.excerpt.fields.some((field) => isOutdated(field, this.editor.view.text));
   }
 
   private act(action: () => void): void {
-    this.desk.view.focus();
+    this.editor.view.focus();
     action();
     this.refresh();
   }

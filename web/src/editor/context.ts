@@ -16,7 +16,7 @@ export interface Placed<T> {
 }
 
 /** What a part of the editor's page is given: the view, the session, and places for its own controls. See docs/editor.md. */
-export class Desk {
+export class EditorContext {
   /** The buttons that open and close things. */
   readonly tools = h("nav", { "aria-label": "Tools" });
   /** What stands to the right of the text or, on a narrow screen, below it. */
