@@ -7,17 +7,23 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 *The design*, with its *model*, *studies* and *prototype*, is the work that came before this code. It is not in the repository, and its figures are marked as its own.
 Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *card* and *heir*. [This table](words.md) gives today's word for each.
 
+**A decision still stands unless its line says otherwise.** *Partly replaced* names the part that has gone, and what took its place; the rest of that entry stands.
+*Record* marks measurements or a check of one build. The fixes that it led to stand, but its figures are that build's alone.
+
 ## The protocol
 
 - [The main job](main-job.md): no leader, because of the wait for an acknowledgement; what prior art says of snapshots and budgets. **Start here.**
 - [Meetings](meetings.md): the card rides on the probe, and every participant works out the epoch for itself.
+  **Partly replaced:** who proposes a view, by [one rule](one-view-change-rule.md); the last pause, by [speculative entries](no-pause.md).
 - [No pause](no-pause.md): sites draft and go on witnessing through a meeting, so that no acknowledgement waits for one.
 - [One ID, one content](one-id-one-content.md): a replica that moves bequeaths its votes; a clash waits for its arbiter.
 - [Handing a shard over](handover.md): the process moves with its shard, so a move never needs both other sites.
 - [Staying fresh](staying-fresh.md): staleness waits only for what was acknowledged, so meetings and clashes do not cause it.
+  **Partly replaced:** its tests for a slow site, by [three grades](one-view-change-rule.md).
 - [One rule for a view change](one-view-change-rule.md): the protocol in six packages, three grades in place of 17 predicates, and 21 variants measured.
 - [Branches](branches.md): a version from a history that was given up is refused, and every other survives.
 - [Logs and snapshots](logs-and-snapshots.md): push once and fetch what is missing; a snapshot is a checkpoint; the ledger and the IDs are one stream.
+  **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
 - [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
@@ -26,14 +32,21 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 ## The text
 
 - [The merge rule](merge-rule.md): FugueMax, purged a leaf at a time.
-- [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
-- [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, and a merge that takes twice as long.
-- [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster.
+  **Partly replaced:** its marks of overlap, by [conflicts that last](conflicts.md).
 - [The index](text-index.md): finding an offset at an old version, with no rebuild.
+  **Partly replaced:** its totals, segments and purge, by [the second engine](text-speed.md).
 - [Faster and smaller](text-speed.md): the second engine, and the targets that it still misses.
 - [Giving memory back](flat-memory.md): what a burst left behind, and checkpoints that nobody feels.
 - [Old versions stay encoded](text-archive.md): a short document with a long history keeps a snapshot and a log, and decodes them when an old version is needed.
-- [Starts at any age, and refills](starts-and-refills.md): the new engine measured after 3,600,000 and 36,000,000 edits and with a 5 GB shard, six causes of wasted memory, and the targets that are still missed.
+- [Starts at any age, and refills](starts-and-refills.md): the new engine measured after 3,600,000 and 36,000,000 edits and with a 5 GB shard, six causes of wasted memory, and the targets that are still missed. *Record.*
+
+## Reviewing, history and Word
+
+- [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
+- [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, and a merge that takes twice as long.
+- [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
+- [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
+- [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
 
 ## The pool
 
@@ -48,30 +61,38 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
+  **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
+  **Partly replaced:** its own timeouts, by [one failure detector](node-parts.md).
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
+  **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
 - [Probes](node-probes.md): one for all the shards that two nodes share.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
+  **Partly replaced:** a planned move that began with a new incarnation, by [the handoff](handover.md).
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
+  **Partly replaced:** its wait of 1.8 s, which [a later trace](node-recovery-traced.md) took out.
 - [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
 - [Splits and slack](node-splits-and-slack.md): a split inside a site aged answers, not replicas; and what brings a healthy site nearest to stale.
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
-- [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes.
+- [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes. *Record.*
 
 ## What clients meet
 
 - [An edit's way through HTTP](api-edit-path.md): a strict parser, and bounded memory for slow clients.
+  **Partly replaced:** its fixed memory for bodies, by [a share of the budget](containment.md).
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
+  **Partly replaced:** the shared copy, by [searching in place](search-in-place.md).
 - [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
+  **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.
 - [Single sign-on](sign-on.md): no state at the nodes, one ID for each login, and a key that cannot make an administrator.
 - [The audit log](audit-log.md): a stream for each process, and what a flood of refusals costs.
@@ -79,52 +100,58 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Hostile readers](api-hostile-readers.md): bounds on redlines, outlines and bodies, turns shared among callers, and an index of named versions.
 - [Security](security.md): credentials that a cut-off site can check, and no signing key on any node.
 - [The editor's sync core](editor-sync.md): one edit on its way at a time, with no single authority.
+  **Partly replaced:** its comparing of texts, by [the cluster's own account](editor-identity.md).
 - [The editor deletes only what its user saw](editor-identity.md): the cluster says which character is which, and no texts are compared.
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
+  **Partly replaced:** CodeMirror, by [ProseMirror](editor-prosemirror.md).
 - [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
 
 ## Speed
 
 - [A load that can be believed](bench-load.md): open loop, with a record of every edit.
-- [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started.
+- [The baseline](baseline.md) and [the scenarios' first runs](bench-first-runs.md): where the figures started. *Record.*
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for 5 ms.
+  **Partly replaced:** the gap between pushes, which [the work on Peak](speed-peak.md) took out.
 - [Peak](speed-peak.md): a hush for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
+  **Partly replaced:** the shared writer for watchers, which [no longer paid](speed-hacks.md).
 - [Many edits in one request](batches.md): the same checks for each edit, no credits, and clients that pool only when edits crowd.
 - [Watching a range](range-watches.md): offsets that move, one index for each batch, and gzip made of shared pieces.
 - [One loop for each node](node-loop.md): less CPU on many documents, a longer wait on a very busy node, and why it has no tick.
 - [The loop at Peak, steps in parallel, and Day's tail](node-loop-parallel.md): a pool that kept nothing, four cores for a loop that is behind (removed), and why reservations wait for a view change.
+  **Partly replaced:** reservations that wait for a view change, by [ones that go through it](hot-day-and-pastes.md).
 - [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.
 - [Hot's collapse, Day's wait and pastes](hot-day-and-pastes.md): longer merge jobs, input before timers, reservations through a view change, and what conflicts then cost.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
 - [One hot document](speed-hot.md): short turns, huge pages (since removed), and the one goroutine that was the ceiling.
+  **Partly replaced:** merging on one goroutine, by [several cores](speed-lanes.md).
 - [Merging one document on several cores](speed-lanes.md): scouts and lanes; huge pages lose again; Hot holds for a minute, and then collapses.
 - [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
+  **Partly replaced:** stubs in the log, by [payloads that are chunks](chunks.md).
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
-- [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot.
+  **Partly replaced:** the ration of heavy edits, by [merging in jobs](documents-apart.md).
+- [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot. *Record.*
 - [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.
 - [A flood is slowed](flood-rate-limit.md): a rate limit from the memory that the last two minutes need, in place of a stall.
-- [Hot and overload after the rebuild](hot-and-overload.md): the targets that are missed, what images cost, and a 413 that should have been a 503.
+- [Hot and overload after the rebuild](hot-and-overload.md): the targets that are missed, what images cost, and a 413 that should have been a 503. *Record.*
 
 ## How we know
 
-- [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong.
+- [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong. *Record.*
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
-- [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found.
+- [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found. *Record.*
 - [The independent check](independent-check.md): a judge that sees only what clients see.
-- [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site.
-- [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines.
+- [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site. *Record.*
+- [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines. *Record.*
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
 - [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.
-- [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
+- [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster. *Record.*
 - [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.
-- [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice.
+- [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice. *Record.*
 - [A starved node starved itself further](starved-nodes.md): a check that collapsed on a slow machine, and a collector that was paced by the wrong signal.
-- [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended.
-- [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
-- [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
-- [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes.
-- [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
+- [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended. *Record.*
+- [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster. *Record.*
+- [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes. *Record.*
