@@ -38,7 +38,7 @@ type anchors struct {
 // totals spare those who visit every leaf from reading its claims and brackets.
 type totals struct {
 	opened     int32 // how many more open than close, whichever versions count them
-	rivalBytes int32 // what the brackets point to
+	rivalBytes int   // what the brackets point to
 }
 
 func (a *anchors) recount() {
@@ -54,7 +54,7 @@ func (a *anchors) recount() {
 func (t *totals) count(b *bracket) {
 	const bytesPerCondition = 48
 	t.opened += b.depth
-	t.rivalBytes += int32(len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil))
+	t.rivalBytes += len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil)
 }
 
 func (a *anchors) addClaim(c claim, author uint32, pileFrom int) {
@@ -68,7 +68,7 @@ func (a *anchors) addBracket(b bracket) {
 }
 
 func (a *anchors) weight() int {
-	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes)
+	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + a.rivalBytes
 }
 
 func (a *anchors) isEmpty() bool { return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() }
