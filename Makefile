@@ -1,28 +1,58 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-race test-random test-clustered lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-alerts-and-browsers lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
 
-# These packages' tests start clusters, or links with heartbeats, and would starve each other if run together.
-CLUSTERED = $(shell go list ./cmd/... ./internal/front/api ./internal/check/bench ./internal/check/attack ./internal/node/deploy ./internal/dev ./internal/front/mcp ./internal/front/gateway ./internal/node ./internal/node/peer ./internal/check/verify ./internal/check/verify/calls ./internal/check/verify/reviews)
+# Tests that start clusters get as many at once as the cores can carry: a starved cluster sees its links fail.
+# More than 12 in one process can use up 20,000 file descriptors.
+CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+cores_over = $(shell n=$$(($(CORES) / $(1))); echo $$((n < 1 ? 1 : n > $(2) ? $(2) : n)))
+GO_TEST = go test -timeout 40m
+# Go's cache of results does not know of the binary that these tests build.
+CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,3) -parallel $(call cores_over,2,12)
+
+# These start clusters, or links with heartbeats. The slowest come first.
+CLUSTERED = $(addprefix ./internal/,node check/verify front/api check/bench check/attack check/conformance node/store node/format2 node/peer \
+	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway) ./cmd/quillmesh
+# Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.
+PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
+	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
+HEAVY_TEXT = ColdHistoryIsSmall|ManyRivals|LoadIsTheSame|Forgery|WeightIsClose|PiecesAgree
+# In these the test's own process makes the load and carries the links, which it cannot do under the detector.
+LOADED = ASiteKilledAndWipedAtPeak|NoSplitNearTheLimit|CanSpend
 
 # First the tests that only compute, side by side. Then those that wait for real processes.
-test: lint
-	$(MAKE) -j3 --output-sync test-web test-race test-random test-alerts test-package
-	$(MAKE) -j2 --output-sync test-browser test-clustered
+test:
+	$(MAKE) -j$(call cores_over,2,8) --output-sync test-computing
+	$(MAKE) -j$(call cores_over,8,2) --output-sync test-clustered test-browser test-loaded
 
+test-computing: test-pure test-text-race test-race lint test-web test-text test-alerts-and-browsers test-package build
+
+# One after the other, since both may need apt-get.
+test-alerts-and-browsers:
+	$(MAKE) -j1 test-alerts firefox
+
+test-pure:
+	$(GO_TEST) $(PURE)
+
+test-text:
+	$(GO_TEST) ./internal/core/text -seeds 160
+
+# A text has readers on other goroutines.
+test-text-race:
+	$(GO_TEST) -race ./internal/core/text -skip '$(HEAVY_TEXT)'
+
+# Seeds that run side by side show whether replicas share anything that they should not.
 test-race:
-	go test -race $(filter-out $(CLUSTERED) %/docx %/structure,$(shell go list ./...))
-	go test -tags faults -run Faults ./internal/node/store
-
-# These loads and random faults are too slow under the race detector, which runs fewer of them.
-test-random:
-	go test ./internal/core/structure ./internal/front/docx # one goroutine each, so the detector has nothing to find
-	go test ./internal/core/pool ./internal/check/sim ./internal/check/model
-	go test ./internal/core/text -run "Model|Forgery" -seeds 160
+	$(GO_TEST) -race $(filter-out $(shell go list $(CLUSTERED) $(PURE) ./internal/core/text),$(shell go list ./...))
+	$(GO_TEST) -race ./internal/check/sim -run 'TestSeeds$$|Erasing|Reviews|HistoryUnder' -seeds 20
 
 test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
-	go test -race -p 1 -parallel 12 $(CLUSTERED) # more clusters at once can use up 20,000 file descriptors
+	$(CLUSTER_TEST) -race -skip '$(LOADED)' $(CLUSTERED)
+
+test-loaded:
+	$(CLUSTER_TEST) -run '$(LOADED)' ./internal/check/bench
+	$(CLUSTER_TEST) -tags faults -run Faults ./internal/node/store
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
