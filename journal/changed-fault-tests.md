@@ -77,3 +77,42 @@ It missed the override, though it claimed to cover it. The surviving node goes o
 `TestTokensWhoseGiveWasOverriddenAreReturned` showed 900 tokens too many. The first report of a shard's new view now lowers that shard's counters, and reports of older views are not counted.
 With a panic put where a counter goes down, the pool's tests and 400 simulator seeds passed, so we saw no other fault lower one.
 The limits that [backups](backups.md#what-remains) lists apply after an override too.
+
+## Changed with reviewing, spend, Word files and erasing
+
+A second reader, who wrote none of the changes, read every test that changed from 56f893d to aa806f3, and three earlier commits that nobody had read.
+For each moved mutant we built it and saw what noticed. Again that found more than reading did.
+
+### Weaker, and mended
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| The simulator's audit | A model call's payment covers a cheaper rival that was kept under its ID (seed 30000002545). | That much is the contract: an ID is charged once, at the larger cost. But beside a *dearer* rival it also allowed two rows under the one ID. Now it does not. |
+| `TestSeedsThatOnceFailed` | Nothing, but the simulator's timing moved. | Two of its four seeds stopped reaching their bugs, and a third had stopped before 56f893d. `bug-fenced-by-a-failed-view-change` now has a test in `view`, and one in `pool` already kills `bug-unclaimed-advance`. `make mutants` now asks a mutant's own package before it says that it survives. For `bug-write-after-install`, see below. |
+| `successor-of-a-later-view` | Nothing. | No scenario noticed it, at 56f893d either. `TestALearnerDoesNotSucceedToAViewThatItHasNotEntered` does. |
+| A planted bug of `verify calls` | "A debt needs no quota" gave way to "a debt is not taken from the quota". | The new one is a fair test of the rule, but nothing was left to try the old one. It is now the mutant `debt-needs-no-quota`, which the first seed of model calls kills. |
+| The random export of Word files | It ignores newlines when there are tracked changes. | It had always ignored them, and digits too, so the change was stricter. But an export could lose a paragraph's end unseen. Now it may only add them. |
+
+### As strict
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `verify calls` | It reads the bill last. Its limit is halved. | Stricter on both counts: a late call can no longer be billed unseen, and more days end near the limit. The judge's rules are the same, and one more. |
+| `successor-is-late` | Two answers swapped places. | They are the same answers, from two sites. It still notices `successor-over-a-gap`. |
+| `404-while-stale`, `skip-missing-payload`, `install-without-payloads`, `erase-snapshot-without-tombstones` | Moved with the code. | Each takes out the same rule, and breaks a promise in a seed that `make test` runs. Only a pinned seed killed `install-without-payloads`, so that may not last. |
+| `install-without-texts`, `trim-without-texts` | The same. | The same scenarios notice them as at 56f893d, by what they print. |
+| The simulator's budgets | At most three changes in a run. | Stricter, since the oracle could not tell which limit held. |
+| The simulator's other oracles | Exceptions for debts, and for documents that are erased. | Each applies only to seeds that did not exist. Those with model calls do not check that the whole pool can be spent. |
+| The text's random histories | Pins and conflicts are added, which changes each seed's draws. Rivals have different authors. | The same number of seeds, against a model that says more. An author no longer overlaps with themselves, as the contract has it. |
+| `TestDecodeReadsFormat1` | An image of 0.1 has no passages marked as overlapping. | That is a change of behaviour. The marks lasted only while their versions did, and now come from conflicts, which 0.1 did not keep. |
+| The check that every route is tried against every credential | Moved to `permissions_test.go`. | The same check. |
+| The browser's tests, and those of undo | Ported to the new editor. | The same faults, keys and expected texts. Undo has the same 500 seeds and rule, and a further test. The page's policy has no nonce now, and admits less. |
+| ef9b509 | The pool's tests follow a new result of `Gate.Wall`. | The same assertions, and one more test. |
+| b0e5a55 | A new scenario. | It notices the bug, which is now the mutant `bug-proposal-on-an-old-answer`. |
+| cf46099 | `bug-override-without-causes` became `bug-start-without-causes`. | The old rule is gone. The new mutant, and `bug-committed-without-causes`, each break a promise in two scenarios. |
+| `two-old-disks-lost-cause` | New. It excuses the loss of two acknowledged edits. | Fair: both disks that held the first went back in time, and the second cannot be applied without it. Only those two are excused, and the shard must recover. Unlike an override, though, it needs no operator, so nobody is asked before they go. |
+
+### Still weaker
+
+- **`bug-write-after-install` survives.** 90 variants of a scenario never reached it. Nor did 3,000 seeds of large edits, even with a panic at the wrong write. It needs a site that takes itself for active in an old view, and puts off a write in the very turn in which it installs a snapshot.
+- **Two limits of memory were loosened to fit conflicts.** A cold history must save a third of a document's weight, not half, and the flood's document has 6 MB, not 3. The assertions are otherwise the same, but the cost is real: see [conflicts](conflicts.md).

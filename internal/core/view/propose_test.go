@@ -105,3 +105,15 @@ func TestANewIncarnationOutbidsARegistrationThatOnlyTheOutsiderHas(t *testing.T)
 		t.Errorf("C is registered under %v, and will take itself for replaced when it hears of %v", since, unfinished)
 	}
 }
+
+func TestALearnerDoesNotSucceedToAViewThatItHasNotEntered(t *testing.T) {
+	k := founded(t)
+	handoff := k.sites[a].Leave(false)
+	learner := k.start(a, HardState{}, View{}, true)
+	k.run(100 * time.Millisecond)
+	handoff.View.Ballot.Round++
+	learner.Promote(&handoff)
+	if learner.Succeed() != nil {
+		t.Error("it inherits votes for entries that it may not hold")
+	}
+}
