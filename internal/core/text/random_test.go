@@ -20,24 +20,23 @@ var (
 	firstSeed = flag.Uint64("seed", 0, "the first of them")
 )
 
-func TestAgreesWithModel(t *testing.T) {
-	t.Parallel()
-	const workers = 4
-	for worker := range uint64(workers) {
-		t.Run(fmt.Sprint(worker), func(t *testing.T) {
-			t.Parallel()
-			for seed := worker; seed < *seeds; seed += workers {
-				runHistory(t, *firstSeed+seed, func(*limits) {})
-			}
-		})
-	}
-}
+func TestAgreesWithModel(t *testing.T) { runHistories(t, *seeds, func(*limits) {}) }
 
 // With leaves this small, most inserts are pastes.
 func TestPastesAgreeWithModel(t *testing.T) {
+	runHistories(t, *seeds/8, func(s *limits) { s.segmentBytes, s.leafBytes = 4, 12 })
+}
+
+func runHistories(t *testing.T, count uint64, adjust func(*limits)) {
 	t.Parallel()
-	for seed := range *seeds / 8 {
-		runHistory(t, *firstSeed+seed, func(s *limits) { s.segmentBytes, s.leafBytes = 4, 12 })
+	const workers = 16
+	for worker := range uint64(workers) {
+		t.Run(fmt.Sprint(worker), func(t *testing.T) {
+			t.Parallel()
+			for seed := worker; seed < count; seed += workers {
+				runHistory(t, *firstSeed+seed, adjust)
+			}
+		})
 	}
 }
 
