@@ -1,17 +1,22 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import type { TestContext } from "node:test";
 import { binary } from "./cluster";
 
+// These lie below the ports that the system gives to outgoing connections, which could take one before its node does, and below the lab's.
+const [firstPort, blocks, blockSize] = [7500, 100, 8];
+
+/** Claims a block of ports for as long as this process lives, by listening on its first. */
 export async function freePorts(count: number): Promise<number[]> {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const ports = servers.map((server) => (server.address() as AddressInfo).port);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
-  return ports;
+  for (let first = firstPort; first < firstPort + blocks * blockSize; first += blockSize) {
+    const guard = createServer().listen(first, "127.0.0.1").unref();
+    const claimed = await once(guard, "listening").catch(() => false);
+    if (claimed) return Array.from({ length: count }, (_, i) => first + 1 + i);
+  }
+  throw new Error("no free ports on loopback");
 }
 
 export async function stop(node: ChildProcess): Promise<void> {

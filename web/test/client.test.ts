@@ -104,3 +104,12 @@ test("a watch of a range goes on at another site from where the range has moved 
   assert.deepEqual(seen, ["reset", "change", "status"]);
   assert.deepEqual(second.asked, ["/v1/docs/d/watch?from=20&to=25&every=50&at=v3"]);
 });
+
+test("a refusal of a credential that has since been replaced is not passed on", async (t) => {
+  const { url } = await node(t, [401, { code: "unauthorized" }], [200, { version: "v1" }], [401, { code: "unauthorized" }]);
+  const client = new Client({ urls: [url], credential: "old" });
+  const creating = client.create("d");
+  client.credential = "new";
+  assert.equal((await creating).version, "v1");
+  await assert.rejects(client.create("d"), { status: 401 });
+});

@@ -292,12 +292,14 @@ export class Client {
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
     for (;;) {
       signal?.throwIfAborted();
-      const { link, leave } = this;
+      const { link, leave, credential } = this;
       try {
         const result = await attempt(link);
         this.failures = 0;
         return result;
       } catch (error) {
+        // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
+        if (isRefusal(error) && error.status === 401 && credential !== this.credential) continue;
         if (isRefusal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
