@@ -104,13 +104,8 @@ func (l *streamLoad) keepOpen(ctx context.Context, streams int, length time.Dura
 func (l *streamLoad) stream(ctx context.Context, length time.Duration) error {
 	words := max(int(length/l.gap), 1)
 	body := fmt.Sprintf(`{"model":"stand-in","stream":true,"max_tokens":%d,"messages":[{"role":"user","content":%q}]}`, words, standin.Paced(words, l.gap))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.site.senders[0].url+"/v1/docs/"+l.doc+"/openai/v1/chat/completions", strings.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+l.Credential)
 	sent := l.now()
-	response, err := l.http.Do(request)
+	response, err := l.callModel(ctx, body)
 	if err != nil {
 		return err
 	}
@@ -131,6 +126,24 @@ func (l *streamLoad) stream(ctx context.Context, length time.Duration) error {
 		return fmt.Errorf("%s, with %d of %d words: %v", response.Status, heard, words, lines.Err())
 	}
 	return nil
+}
+
+// callModel tries again after a 503, as the providers' SDKs do. That time counts in the wait for the first token.
+func (l *streamLoad) callModel(ctx context.Context, body string) (*http.Response, error) {
+	for began := l.now(); ; {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.site.senders[0].url+"/v1/docs/"+l.doc+"/openai/v1/chat/completions", strings.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+l.Credential)
+		response, err := l.http.Do(request)
+		if err != nil || response.StatusCode != http.StatusServiceUnavailable || l.now()-began > giveUp {
+			return response, err
+		}
+		response.Body.Close()
+		l.retries.count("model call")
+		_ = sleep(ctx, 50*time.Millisecond) // The next attempt sees its error.
+	}
 }
 
 // waitsIn is above the floor.
