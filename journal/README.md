@@ -74,7 +74,6 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Probes](node-probes.md): one for all the shards that two nodes share.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
-  **Partly replaced:** a planned move that began with a new incarnation, by [the handoff](handover.md).
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.
   **Partly replaced:** its wait of 1.8 s, which [a later trace](node-recovery-traced.md) took out.
 - [Late recoveries, traced](node-recovery-traced.md): a move at the wrong moment, a checker that delayed its own links, and a cure that made the crowd.
