@@ -142,7 +142,8 @@ func Apply(text string, patches []Patch) (string, bool) {
 		if !ok {
 			return "", false
 		}
-		if _, text, ok = cutRunes(rest, p.Delete); !ok {
+		_, text, ok = cutRunes(rest, p.Delete)
+		if !ok {
 			return "", false
 		}
 		result.WriteString(kept)

@@ -55,7 +55,8 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 		r.Base = now.Version
 	}
 	var ack client.Ack
-	if patch.Insert = r.New; r.Old != "" {
+	patch.Insert = r.New
+	if r.Old != "" {
 		ack, err = c.Replace(ctx, doc, r)
 	} else {
 		ack, err = c.Edit(ctx, doc, client.Edit{ID: r.ID, Base: r.Base, Tokens: r.Tokens, Mode: r.Mode, Reason: r.Reason, Patches: []client.Patch{patch}})

@@ -23,7 +23,8 @@ func listDocs(ctx context.Context, c *client.Client, _ []string) error {
 		for _, doc := range docs {
 			fmt.Println(doc)
 		}
-		if after = next; err != nil || next == "" {
+		after = next
+		if err != nil || next == "" {
 			return err
 		}
 	}

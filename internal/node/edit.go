@@ -150,7 +150,8 @@ func (a *Ack) write(w *wire.Writer, _ time.Time) {
 }
 
 func (a *Ack) read(r *wire.Reader, _ time.Time) {
-	if *a = (Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool()}); r.Bool() {
+	*a = Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool()}
+	if r.Bool() {
 		a.Day = time.Unix(0, r.Int()).UTC()
 	}
 }

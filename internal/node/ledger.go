@@ -146,7 +146,8 @@ func (l *ledger) read(ctx context.Context, shards []shardLedger) error {
 	var rows page
 	for _, shard := range shards {
 		err := shard.Each(func(row replica.Charge) (err error) {
-			if rows = append(rows, chargeOf(row)); len(rows) == pageRows {
+			rows = append(rows, chargeOf(row))
+			if len(rows) == pageRows {
 				rows, err = nil, l.hand(ctx, rows)
 			}
 			return err

@@ -146,7 +146,8 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 		if !r.includes(wanted) {
 			// Others wait too, and only the newest version is sure to suit them all.
 			a, err = n.ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version})
-			if a.FreshAt = max(a.FreshAt, freshAt); err == nil {
+			a.FreshAt = max(a.FreshAt, freshAt)
+			if err == nil {
 				defer a.Reading.Text.Release()
 			}
 		}

@@ -100,10 +100,12 @@ func (n *Node) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum to
 	var answers []share
 	asked, why, lost := n.clock.Now(), error(errNotHosted), placement.Set(0)
 	for _, p := range everywhere(ctx, n, methodTotals, func(shards placement.Set) dayOf { return dayOf{shards, day} }) {
-		if answers = append(answers, p.answer...); p.err == nil {
+		answers = append(answers, p.answer...)
+		if p.err == nil {
 			continue
 		}
-		if why = p.err; why == rpc.ErrUnreachable && p.node.Down(n.clock.Now()) {
+		why = p.err
+		if why == rpc.ErrUnreachable && p.node.Down(n.clock.Now()) {
 			lost |= p.shards
 		}
 	}

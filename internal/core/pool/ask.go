@@ -82,7 +82,8 @@ func (a *Account) answer(t *turn) {
 		case p.tokens == 0:
 			a.pass(t, p.Ask)
 		default:
-			if p.tokens -= a.give(t, p.Ask); p.tokens > 0 && p.ticket != 0 {
+			p.tokens -= a.give(t, p.Ask)
+			if p.tokens > 0 && p.ticket != 0 {
 				kept = append(kept, p)
 			}
 		}

@@ -159,7 +159,8 @@ func firstGiver(givers *[accounts]giver, asker Address) int {
 	}
 	skip := before / short * plenty
 	for i, g := range givers {
-		if skip -= float64(max(g[spare], 0)); skip < 0 {
+		skip -= float64(max(g[spare], 0))
+		if skip < 0 {
 			return i
 		}
 	}

@@ -174,7 +174,8 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.kind == opAdjust || op.span == later {
 		op.except = decodeDateSet(r)
 	}
-	if op.hold = r.Text(); op.hold != "" {
+	op.hold = r.Text()
+	if op.hold != "" {
 		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()
 	}
 	if op.kind == opHold || op.kind == opOwe {

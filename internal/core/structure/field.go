@@ -34,7 +34,8 @@ func fieldsOf(items []Item) (found []Field) {
 		case kind == WrapperEnd && len(wrappers) > 0:
 			f := wrappers[len(wrappers)-1]
 			wrappers = wrappers[:len(wrappers)-1]
-			if f.To = it.At; f.Kind != Wrapper {
+			f.To = it.At
+			if f.Kind != Wrapper {
 				found = append(found, f)
 			}
 		case top < 0:
@@ -45,7 +46,8 @@ func fieldsOf(items []Item) (found []Field) {
 		case kind == FieldEnd:
 			f := open[top]
 			open = open[:top]
-			if f.To = it.At; f.From >= 0 {
+			f.To = it.At
+			if f.From >= 0 {
 				found = append(found, f)
 			}
 		}

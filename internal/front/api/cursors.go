@@ -101,7 +101,8 @@ func (r *rooms) relay(ctx context.Context, doc string, out *stream) {
 	defer tick.Stop()
 	for sent := uint64(0); ; {
 		var events []feed.Chunk
-		if events, sent = r.since(room, sent); len(events) > 0 && out.send(events...) != nil {
+		events, sent = r.since(room, sent)
+		if len(events) > 0 && out.send(events...) != nil {
 			return
 		}
 		select {

@@ -82,7 +82,8 @@ func (c *handshakeConn) Read(b []byte) (int, error) {
 	c.yield()
 	n, err := c.Conn.Read(b)
 	if !c.greeted {
-		if c.hello += n; c.hello > maxHello {
+		c.hello += n
+		if c.hello > maxHello {
 			return 0, errLongHello
 		}
 	}

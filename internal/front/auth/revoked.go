@@ -39,7 +39,8 @@ func readRevokedNodes(dir string) (list revokedNodes, err error) {
 	}
 	for err == nil && len(rest) > 0 {
 		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
+		block, rest = pem.Decode(rest)
+		if block == nil {
 			return nil, fmt.Errorf("%s is not a PEM file", path)
 		}
 		var certificate *x509.Certificate

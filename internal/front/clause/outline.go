@@ -166,7 +166,8 @@ func shortTitle(title []byte) string {
 // markedHeading recognises "## Title".
 func markedHeading(line []byte) (rank int, title []byte) {
 	rest := bytes.TrimLeft(line, "#")
-	if rank = len(line) - len(rest); rank > 6 || !bytes.HasPrefix(rest, []byte(" ")) {
+	rank = len(line) - len(rest)
+	if rank > 6 || !bytes.HasPrefix(rest, []byte(" ")) {
 		return 0, nil
 	}
 	return rank, rest[1:]

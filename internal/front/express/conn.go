@@ -109,7 +109,8 @@ func (c *conn) fill() error {
 	}
 	c.unread = slices.Grow(c.unread, 512)
 	n, err := c.socket.Read(c.unread[len(c.unread):cap(c.unread)])
-	if c.unread = c.unread[:len(c.unread)+n]; n > 0 {
+	c.unread = c.unread[:len(c.unread)+n]
+	if n > 0 {
 		return nil
 	}
 	return err

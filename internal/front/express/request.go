@@ -82,7 +82,8 @@ func (r *request) parse(data []byte) error {
 	if !plain || r.Host == "" || r.ContentLength == 0 {
 		return errUnusual
 	}
-	if r.size = end + 4 + int(r.ContentLength); len(data) < r.size {
+	r.size = end + 4 + int(r.ContentLength)
+	if len(data) < r.size {
 		return errIncomplete
 	}
 	r.body.Reset(data[end+4 : r.size])
@@ -121,7 +122,8 @@ func (r *request) addHeader(line string) bool {
 		return first && inHost.spells(value)
 	case "Content-Length":
 		length, err := strconv.ParseUint(value, 10, 16)
-		if r.ContentLength = int64(length); err != nil || length > maxBody {
+		r.ContentLength = int64(length)
+		if err != nil || length > maxBody {
 			return false
 		}
 	}

@@ -122,7 +122,8 @@ type call struct {
 func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	c := &call{Gateway: g, Request: request}
 	var configured bool
-	if c.provider, configured = g.providers[c.Dialect.Name]; !configured {
+	c.provider, configured = g.providers[c.Dialect.Name]
+	if !configured {
 		return problem.New(problem.NotFound, "this node has no provider for %s: have the operator start it with --provider %[1]s=URL", c.Dialect.Name)
 	}
 	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {

@@ -105,7 +105,8 @@ func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
 		}
 		sums := firstRows{wanted: q.Limit + 1 - len(rows), rows: map[Key]Row{}}
 		err := ledger(day, func(key Key, tokens int64) {
-			if key = q.By.of(key); day.After(after.Day) || key.compare(after.Key) > 0 {
+			key = q.By.of(key)
+			if day.After(after.Day) || key.compare(after.Key) > 0 {
 				sums.add(day, key, tokens)
 			}
 		})

@@ -47,7 +47,8 @@ func (f *Feed) joinGroup(all *watcherSet) *wakeGroup {
 		g = slices.MinFunc(all.groups, func(a, b *wakeGroup) int { return cmp.Compare(a.members, b.members) })
 	} else {
 		g = &wakeGroup{woken: make(chan struct{})}
-		if all.groups = append(all.groups, g); len(all.groups) == 1 {
+		all.groups = append(all.groups, g)
+		if len(all.groups) == 1 {
 			close(all.hasGroups)
 		}
 	}

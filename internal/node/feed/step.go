@@ -126,7 +126,8 @@ func (s *step) follow(r Range, list []byte) (Range, []byte) {
 	}
 	for k := range s.edits {
 		var inside []text.Patch
-		if r, inside = s.edits[k].clip(r); len(inside) == 0 {
+		r, inside = s.edits[k].clip(r)
+		if len(inside) == 0 {
 			continue
 		}
 		if len(list) > 0 {

@@ -190,7 +190,8 @@ func (w *Watcher) startCatchUp() {
 // await works in the background, so that statuses go on while the source is away or others have the slots.
 func (w *Watcher) await(catchUp func() bridge) {
 	done, patience := make(chan bridge, 1), longestQueue
-	if w.catching = done; w.at.Version == "" {
+	w.catching = done
+	if w.at.Version == "" {
 		patience = longestFirstQueue
 	}
 	go func() {
@@ -211,7 +212,8 @@ func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 	if since == "" {
 		return f.bridge(ctx, "", newest)
 	}
-	if b.to, b.err = f.reach(ctx, newest.Vector); b.err != nil || b.to.Version == since {
+	b.to, b.err = f.reach(ctx, newest.Vector)
+	if b.err != nil || b.to.Version == since {
 		return b
 	}
 	if place, ok := f.recall(since); ok {
@@ -234,7 +236,8 @@ func (f *Feed) bridge(ctx context.Context, since string, newest Mark) bridge {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b := &s.last; b.event.Bytes == nil || b.err != nil || !b.to.Vector.Includes(newest.Vector) {
-		if b.to, b.err = f.reach(ctx, newest.Vector); b.err == nil {
+		b.to, b.err = f.reach(ctx, newest.Vector)
+		if b.err == nil {
 			var event []byte
 			event, b.err = f.source.Bridge(ctx, since, b.to)
 			b.event = sharedChunk(event)
@@ -251,7 +254,8 @@ func (f *Feed) share(since string, change int) *shared {
 		s = new(shared)
 		f.bridges[since] = s
 	}
-	if s.waiting += change; s.waiting == 0 {
+	s.waiting += change
+	if s.waiting == 0 {
 		delete(f.bridges, since)
 	}
 	return s

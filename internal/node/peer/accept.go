@@ -82,7 +82,8 @@ func (m *Mesh) identify(tcp net.Conn) (s socket, h hello, in *unframer, err erro
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 
-	if s = (socket{tcp, tcp}); m.config.TLS != nil {
+	s = socket{tcp, tcp}
+	if m.config.TLS != nil {
 		s.Conn = tls.Server(tcp, m.config.TLS)
 	}
 	if h, in, err = readHello(s); err != nil {

@@ -36,12 +36,14 @@ func (a *assembly) add(k chunk, now time.Duration) []byte {
 	if p == nil {
 		p = a.begin(k.largeMessage)
 	}
-	if p.lastAt = now; p.payload == nil || p.have[k.index] {
+	p.lastAt = now
+	if p.payload == nil || p.have[k.index] {
 		return nil
 	}
 	copy(p.payload[k.index*chunkSize:], k.data)
 	p.have[k.index] = true
-	if p.missing--; p.missing > 0 {
+	p.missing--
+	if p.missing > 0 {
 		return nil
 	}
 	payload := p.payload

@@ -127,7 +127,8 @@ func (m *Mesh) relayChunk(from *link, k chunk) {
 func (l *link) maintainBulk(now time.Duration) {
 	l.maintainBulkConns(now)
 	if l.queue.bytes == 0 {
-		if l.queue = (chunkQueue{}); l.inFlight() == 0 {
+		l.queue = chunkQueue{}
+		if l.inFlight() == 0 {
 			l.progressAt = now
 		}
 		return

@@ -45,7 +45,8 @@ func (k chunk) head() []byte {
 func readChunk(r *wire.Reader) chunk {
 	k := chunk{largeMessage: largeMessage{r.Text(), r.Text(), r.Fixed64(), readTopic(r), int(r.Below(MaxBulk + 1))}}
 	k.index = int(r.Below(uint64(k.chunks())))
-	if k.data = r.Rest(); len(k.data) != min(chunkSize, k.size-k.index*chunkSize) {
+	k.data = r.Rest()
+	if len(k.data) != min(chunkSize, k.size-k.index*chunkSize) {
 		r.Fail()
 	}
 	return k

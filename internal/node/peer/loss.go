@@ -36,7 +36,8 @@ func (s *losses) oneShort() bool { return s.streak == lossyStreak-1 }
 
 // note takes two readings of one connection.
 func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
-	if s.clean += after.sent - before.sent; s.clean > cleanPackets || now-s.lostAt > cleanTime {
+	s.clean += after.sent - before.sent
+	if s.clean > cleanPackets || now-s.lostAt > cleanTime {
 		s.streak, s.clean = 0, 0
 	}
 	switch resent, needless := after.resent-before.resent, after.needless-before.needless; {

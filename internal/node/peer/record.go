@@ -33,7 +33,8 @@ func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) 
 	if kind != kindMessage {
 		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
 	}
-	if head = binary.AppendUvarint(head, uint64(topic)); !c.link.repeatMessage(head, payload) {
+	head = binary.AppendUvarint(head, uint64(topic))
+	if !c.link.repeatMessage(head, payload) {
 		c.enqueue(head, payload)
 	}
 }

@@ -123,7 +123,8 @@ func (l *link) repeatLast(now time.Duration) {
 func (l *link) sendPiece(next piece, now time.Duration) {
 	b := &l.repeater
 	earlier := b.earlier
-	if b.earlier = [2]piece{earlier[1], next}; len(next.data) > pieceSize {
+	b.earlier = [2]piece{earlier[1], next}
+	if len(next.data) > pieceSize {
 		b.earlier[1] = piece{}
 	}
 	c := l.bestRedundantConn(now)

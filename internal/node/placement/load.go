@@ -60,7 +60,8 @@ func (m *Meter) Read(t *Table, shard mesh.Shard, now mesh.Instant, applied uint6
 		return
 	}
 	rate := float64(applied-min(applied, m.applied)) / now.Sub(m.at).Seconds() / loadUnit
-	if m.at, m.applied = now, applied; first {
+	m.at, m.applied = now, applied
+	if first {
 		return
 	}
 	m.rates = append(m.rates[max(0, len(m.rates)+1-fallAfter):], min(rate, maxUnits))

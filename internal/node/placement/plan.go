@@ -91,7 +91,8 @@ func (t *Table) shares(site mesh.Site, nodes []string, carried map[string]int) m
 	}
 	costs := make([]int, len(nodes))
 	price := func(i int) {
-		if costs[i] = 2 * (carried[nodes[i]] + shares[nodes[i]]); shares[nodes[i]] >= hosted[nodes[i]] {
+		costs[i] = 2 * (carried[nodes[i]] + shares[nodes[i]])
+		if shares[nodes[i]] >= hosted[nodes[i]] {
 			costs[i]++
 		}
 	}

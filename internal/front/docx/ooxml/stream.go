@@ -314,7 +314,8 @@ func cutToken(data string, isAll bool) (token, error) {
 		if err != nil {
 			return t, err
 		}
-		if rest = after; name == "" {
+		rest = after
+		if name == "" {
 			break
 		}
 	}
