@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
-	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/history"
@@ -60,18 +59,13 @@ const (
 	// fewGuarded characters of old words are not worth counting, even in a batch.
 	fewGuarded = 2000
 
-	maxOpenByAuthor = 5000
-	maxOpen         = 50_000
-
 	// verdictWithin leaves time to answer before a node that passed the request on gives up.
 	verdictWithin = 3 * time.Second
 )
 
 var (
 	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, maxGuardedBytes)
-	errManyByAuthor   = problem.New(problem.TooLarge, "this author has %d suggestions waiting in this document: have a person decide some first", maxOpenByAuthor)
 	errNotListed      = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
-	errManyOpen       = problem.New(problem.TooLarge, "this document has %d suggestions waiting: have a person decide some first", maxOpen)
 )
 
 // Propose records a suggestion. Unless that is for a person, it also waits a while for the decision.
@@ -219,49 +213,6 @@ func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range,
 	}
 	result.State, result.Ack.Version = Outdated, a.Version
 	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
-}
-
-// openSuggestions bounds the suggestions that wait in each document. Counting them takes a look at each, so a count serves for a second.
-// Within that second, each site adds only its own.
-type openSuggestions struct {
-	mu    sync.Mutex
-	since time.Time
-	byDoc map[string]*openCount
-}
-
-type openCount struct {
-	once sync.Once
-	review.Counts
-}
-
-func (o *openSuggestions) admit(edit *Edit, mode review.Mode, t *text.Frozen) error {
-	count := o.countOf(edit.Doc)
-	count.once.Do(func() { count.Counts = review.FrozenTextOf(t, t.Version()).CountOpen() })
-
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	switch author := edit.Author.Name; {
-	case count.All >= maxOpen:
-		return errManyOpen
-	case author != "" && count.ByAuthor[author] >= maxOpenByAuthor:
-		return errManyByAuthor
-	case mode == review.Suggest: // The others are decided within moments, unless the deciding site is lost.
-		count.All++
-		count.ByAuthor[author]++
-	}
-	return nil
-}
-
-func (o *openSuggestions) countOf(doc string) *openCount {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if time.Since(o.since) > time.Second {
-		o.since, o.byDoc = time.Now(), map[string]*openCount{}
-	}
-	if o.byDoc[doc] == nil {
-		o.byDoc[doc] = new(openCount)
-	}
-	return o.byDoc[doc]
 }
 
 func (p *Proposal) write(w *wire.Writer, origin time.Time) {
