@@ -158,7 +158,12 @@ func (n *Node) Stop() error {
 		}
 		return nil
 	case <-time.After(stopLimit):
-		n.Kill()
+		n.signal(syscall.SIGQUIT) // It then ends, with every goroutine's stack in its log.
+		select {
+		case <-p.done:
+		case <-time.After(time.Second):
+			n.Kill()
+		}
 		return fmt.Errorf("%s did not stop within %v\n%s", n, stopLimit, n.LogTail(20))
 	}
 }
