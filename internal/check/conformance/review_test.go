@@ -1,0 +1,113 @@
+package conformance
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+)
+
+// item has the fields that these tests read from the lists of suggestions, conflicts, comments and history.
+type item struct {
+	ID, Author, State, Original string
+	From, To                    int
+	Resolved                    bool
+}
+
+// list reads every page of a list of the document, each at the next node.
+func list(t *testing.T, c *lab.Cluster, name string) (items []item) {
+	t.Helper()
+	after := ""
+	for i := 0; ; i++ {
+		var page struct {
+			Suggestions, Conflicts, Comments, Entries []item
+			Next                                      string
+		}
+		request := "GET /v1/docs/d/" + name + "?fresh=true&limit=2&after=" + url.QueryEscape(after)
+		must(t, json.Unmarshal([]byte(want(t, c.Nodes[i%len(c.Nodes)], request, "", "200").body), &page))
+		items = slices.Concat(items, page.Suggestions, page.Conflicts, page.Comments, page.Entries)
+		if after = page.Next; after == "" {
+			return items
+		}
+	}
+}
+
+func idsOf(items []item) (ids []string) {
+	for _, i := range items {
+		ids = append(ids, i.ID)
+	}
+	return ids
+}
+
+// Each step goes to another site than the one before it, without waiting for that site to catch up.
+func TestReviewingUnderAwkwardIDsAtAnySite(t *testing.T) {
+	c, a, b := start(t, lab.Config{Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}})
+	ids := []string{"a/b:1", "a b?c#d", "%41%2F", "a+b&c=d", "x/accept", "//x/../y", `"\~{}|`, strings.Repeat("z", 127)}
+	text := strings.Repeat("old ", len(ids))
+	base := want(t, a, edits, edit("w:1", create(t, a, "d"), 0, fmt.Sprintf(`{"at":0,"insert":%q}`, text)), "200").Version
+
+	for i, id := range ids {
+		suggestion := fmt.Sprintf(`{"id":%q,"base":%q,"mode":"suggest","patches":[{"at":%d,"delete":3,"insert":"new"}]}`, id, base, 4*i)
+		want(t, a, edits, suggestion, "202")
+		want(t, b, edits, suggestion, "202")
+		want(t, a, "POST /v1/docs/d/comments", fmt.Sprintf(`{"id":%q,"base":%q,"from":%d,"to":%d,"text":"Why?"}`, id+"c", base, 4*i, 4*i+3), "200")
+		want(t, b, "POST /v1/docs/d/comments/"+url.PathEscape(id+"c")+"/resolve", "", "200")
+	}
+	if listed := idsOf(list(t, c, "suggestions")); !slices.Equal(listed, ids) {
+		t.Errorf("the suggestions are %q", listed)
+	}
+	for _, id := range ids {
+		path := "POST /v1/docs/d/suggestions/" + url.PathEscape(id)
+		want(t, b, path+"/accept", "", "200")
+		want(t, a, path+"/accept", "", "200")
+		want(t, a, path+"/reject", "", "409 already_decided")
+	}
+	if got := want(t, b, "GET /v1/docs/d?fresh=true", "", "200").Text; got != strings.ReplaceAll(text, "old", "new") {
+		t.Errorf("the text is %q", got)
+	}
+	comments := list(t, c, "comments")
+	if len(comments) != len(ids) || slices.ContainsFunc(comments, func(i item) bool { return !i.Resolved || i.From != i.To }) {
+		t.Errorf("every comment is resolved and has lost its words, but they are %+v", comments)
+	}
+	history := idsOf(list(t, c, "history"))
+	if slices.Reverse(history); !slices.Equal(history, append([]string{"w:1"}, ids...)) {
+		t.Errorf("the history, oldest first, is %q", history)
+	}
+}
+
+func TestConflictsThatTouchAreOneAndAnUnseenRivalOpensIt(t *testing.T) {
+	c, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	base := want(t, a, edits, edit("w:1", create(t, a, "d"), 0, `{"at":0,"insert":"aaa bbb ccc ddd"}`), "200").Version
+	rewrite := func(n *lab.Node, author string, at, length int) {
+		want(t, n, edits, edit(author+":1", base, 0, fmt.Sprintf(`{"at":%d,"delete":%d,"insert":%q}`, at, length, author)), "200")
+	}
+	rewrite(a, "A", 0, 3)
+	rewrite(b, "B", 0, 3)
+	rewrite(a, "C", 8, 3)
+	rewrite(b, "D", 8, 3)
+	apart := list(t, c, "conflicts")
+	rewrite(b, "E", 3, 5)
+	joined := list(t, c, "conflicts")
+	if len(apart) != 2 || len(joined) != 1 || joined[0].Original != "aaa bbb ccc" {
+		t.Fatalf("the conflicts were %+v, and then %+v", apart, joined)
+	}
+
+	seen := want(t, a, "GET /v1/docs/d?fresh=true", "", "200").Version
+	settle := "POST /v1/docs/d/conflicts/" + url.PathEscape(apart[1].ID) + "/settle"
+	for _, n := range c.Nodes {
+		want(t, n, settle, fmt.Sprintf(`{"id":"p:1","base":%q,"text":"agreed"}`, seen), "200")
+	}
+	want(t, b, settle, fmt.Sprintf(`{"id":"q:1","base":%q,"text":"too late"}`, seen), "409 already_decided")
+	text := want(t, b, "GET /v1/docs/d?fresh=true", "", "200").Text
+	if left := list(t, c, "conflicts"); text != "agreed ddd" || len(left) != 0 {
+		t.Errorf("after settling, the text is %q, with the conflicts %+v", text, left)
+	}
+	rewrite(b, "F", 4, 3)
+	if reopened := list(t, c, "conflicts"); len(reopened) != 1 {
+		t.Errorf("after a rival that the settler had not seen, the conflicts are %+v", reopened)
+	}
+}
