@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 var plant = flag.Bool("plant", false, "build programs with planted bugs, and check each: a few minutes")
@@ -61,6 +62,27 @@ func TestARealRunPassesAndADoctoredOneDoesNot(t *testing.T) {
 		call, row := exactlyCharged(&r)
 		if doctor(&r, call, row); !finds(Judge(&r), rule) {
 			t.Errorf("the judge misses %s", rule)
+		}
+	}
+}
+
+func TestAFaultExcusesACallOnlyWhileItMayBeRunning(t *testing.T) {
+	sent := time.Unix(1000, 0)
+	for _, c := range []struct {
+		heard, fault time.Duration // After it was sent.
+		excused      bool
+	}{
+		{100 * time.Millisecond, 2 * time.Second, true},
+		{100 * time.Millisecond, 2500 * time.Millisecond, false},
+		{2800 * time.Millisecond, 3100 * time.Millisecond, true},
+		{2800 * time.Millisecond, 5 * time.Second, false},
+	} {
+		j := judge{
+			Record: &Record{Faults: []Fault{{From: sent.Add(c.fault), To: sent.Add(time.Minute)}}},
+			bill:   map[string][]standin.Billed{"m": {{At: sent.Add(c.heard)}}},
+		}
+		if excused := j.disturbed(&Call{Model: "m", Sent: sent}); excused != c.excused {
+			t.Errorf("heard after %v, with a fault after %v: excused is %v", c.heard, c.fault, excused)
 		}
 	}
 }

@@ -83,6 +83,8 @@ type Verdict struct {
 const (
 	// A call is running, or its report is on its way, for at most a hang and this long. A fault may have cost it its report.
 	callSlack = 3 * time.Second
+	// Of that, this long may come after the provider has heard the call.
+	answerSlack = 2 * time.Second
 	// An answer that is not stale has all that was acknowledged this long before.
 	staleAfter = time.Second
 )
@@ -187,8 +189,13 @@ func (j *judge) mayBeUnknown(c *Call) bool {
 	return hidesUsage(c.Prompt) && len(j.bill[c.Model]) > 0 || c.Released || j.disturbed(c)
 }
 
+// disturbed reports whether a fault came near a call. A call may wait long for its hold, so one that the provider heard ends by that time.
 func (j *judge) disturbed(c *Call) bool {
-	return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(c.Sent.Add(callSlack)) && f.To.Add(callSlack).After(c.Sent) })
+	end := c.Sent.Add(callSlack)
+	if lines := j.bill[c.Model]; len(lines) > 0 {
+		end = lines[0].At.Add(answerSlack)
+	}
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(end) && f.To.Add(callSlack).After(c.Sent) })
 }
 
 // mayBeDayOf allows any day that was open between the call's sending and the provider's hearing it. A fault may keep a day open for longer.
