@@ -54,6 +54,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Two wrong clocks](pool-clocks.md): the day can go back, because quota belongs to a date and a change of the limit skips the dates already opened.
 - [Steering](pool-steering.md): accounts pull quota ahead of demand, and run dry together.
 - [Holds and the limit](pool-holds-and-limit.md): one log closes each hold; how the limit changes within a day; every way in which an edit that was paid for got 429.
+- [The deciding site](deciding-site.md): requests and decisions travel in the logs; one round trip at every site; what finding the requests cost.
 - [True spend](true-spend.md): a model call's hold is a debt that can only become a charge; budgets as escrow within a shard; what the gateway bounds, and what its checks found.
 - [Who holds the pool](pool-holders.md): holds are listed, bounded for each credential and freed by a revocation; how hard the bound is; no scan of open holds.
 

@@ -54,7 +54,30 @@ These are single runs of `quillmesh bench streams --age 0 --duration 15s --lengt
 | 2,000 streams, in batches | 27 to 41 | 1.97 | 14.1, 76.6 | 82 |
 
 Batches cut the streams' cost from 3.2 cores to 1.1, and were kept for that. The waits say little: the machine was overloaded, and the two sites that had no streams slowed as much as the one that had.
-So these runs do not show that the targets are met (the floor + 10 ms, and no change in Peak's p99). The streams added 76 to 84 MB of live heap.
+The streams added 76 to 84 MB of live heap.
+
+### On quiet machines
+
+The targets are a first token within the floor + 10 ms at p99, and no change in Peak's p99 beside 2,000 streams. **Both are missed beside 2,000. Beside 10 streams, the first was met in five of six runs of the final build on one machine, and never on separate ones.** Every stream arrived whole, and every run passed its checks.
+
+With a machine for each site, three runs had first tokens at 21, 17 and 12 ms beside 10 streams, and 51, 42 and 31 beside 2,000. Peak's p99 rose by 21, 24 and 14 ms, at the streams' site and its partner but not at the third.
+Peak's own p99 on those machines was 13 to 18.
+
+The profile pointed at the collector. The node gave garbage a quarter of its live heap, and so by our estimate collected every second or two. Each time it scanned the streams' stacks, and made their goroutines help.
+The room now grows with the stacks (ec3a4d9). That cut collecting from 2.6 s to 0.5 s in 12, and costs 200 to 290 MB of resident memory while the streams are open.
+
+The separate machines were too crowded afterwards to show its effect on the wait. These runs of `quillmesh bench streams --age 0 --secure` had everything on one 8-core machine, the two builds in turn. Times are p99, in ms above the floor.
+
+| | first token, beside 10 streams | beside 2,000 | added to Peak's p99 | the node's cores |
+| --- | --- | --- | --- | --- |
+| one machine, before | 8.4, 5.7, 3.9 | 27, 20, 9.3 | 16, 15, 4.0 | 1.25, 1.24, 0.92 |
+| with the room | 7.0, 5.5, 8.8 | 14, 12, 19 | 4.3, 6.4, 8.5 | 1.14, 1.19, 1.17 |
+| a slower machine, before | 13, 8.2, 11 | 33, 33, 35 | 23, 29, 27 | 1.45, 1.47, 1.44 |
+| with the room | 7.6, 11, 8.6 | 33, 36, 30 | 31, 20, 25 | 1.41, 1.40, 1.34 |
+
+The first machine became a quarter faster for its last run before the change. Leaving that out, the room helps there, and it makes no difference on the slower one. We kept it, on that thin evidence.
+In these runs all three sites slowed alike, though only one had streams. So we infer that much of the rest is the shared machine: the load, with its stand-in and its proxies, took over 2 cores.
+What remains in the node is a read and a write for each batch of each stream, about 0.6 cores.
 
 ## What the checks found
 
