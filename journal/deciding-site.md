@@ -78,11 +78,12 @@ They are of c0fb27c, with and without the one call, in turn, for 30 s each. Ever
 | --- | --- | --- | --- | --- | --- | --- |
 | target | | | | 10 | 20 | 2 |
 | deciding on committed requests | 37, 31 | 112, 106 | 37, 34 | 24, 18 | 7.5, 5.7 | 1.40, 1.42 |
-| **early decisions** | 31, 31 | **29, 29** | 34, 31 | 20, 19 | 6.4, 6.0 | 1.39, 1.38 |
+| **early decisions** | 31, 31, 34 | **29, 29, 87** | 34, 31, 31 | 20, 19, 20 | 6.4, 6.0, 5.9 | 1.39, 1.38, 1.40 |
 | `--merge-only` | | | | 18 | 7.0 | 1.37 |
 | early decisions, `--fault kill` of Kestrel Bay | 1,312 | | 1,431 | 38 | 15 | 2.07 |
 
 Kestrel Bay's median fell from 90 to 6 ms, and no cost shows, so early decisions stay.
+A rewrite still takes two round trips there if the text lags behind the log, or a rival is in flight. We infer that over 1% did in the third run.
 
 ## What is left
 
