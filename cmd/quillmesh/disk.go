@@ -15,8 +15,8 @@ import (
 func init() {
 	disk := &cobra.Command{
 		Use: "disk", Short: "Take a full backup, or restore one",
-		Long: `A full backup is a copy of every node's disk. It keeps the texts with their authors and history, named versions,
-edit IDs, the ledger, the pool and revocations. It is for the loss of all three sites: a node that loses its
+		Long: `A full backup is a copy of every node's disk. It keeps everything: documents with their formatting, reviews
+and history, the ledger, the pool, budgets, walls and revocations. It is for the loss of all three sites: a node that loses its
 disk needs no copy, and refills from the others.
 
 To take one, run "disk save" for every node of every site. To restore one, stop all the nodes, run

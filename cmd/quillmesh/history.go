@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/front/clause"
 )
 
 func init() {
@@ -29,7 +31,7 @@ func init() {
 	flags.IntVar(&part.From, "from", 0, "only the changes that made the text from this offset on")
 	flags.IntVar(&part.To, "to", math.MaxInt32, "and up to this one")
 	flags.BoolVar(&filter.Suggestions, "suggestions", false, "also the suggestions that were rejected or outdated")
-	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
+	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each, without shortening long passages")
 }
 
 func printHistoryEntry(e client.HistoryEntry) {
@@ -39,11 +41,21 @@ func printHistoryEntry(e client.HistoryEntry) {
 	}
 	fmt.Printf("%s, %s, version %s\n", byline(e.Byline), state, e.Version)
 	for _, p := range e.Patches {
-		fmt.Printf("  %q becomes %q\n", p.Deleted, p.Inserted)
+		fmt.Printf("  %q becomes %q\n", abridged(p.Deleted), abridged(p.Inserted))
 	}
 	if e.Reason != "" {
 		fmt.Printf("  because: %q\n", e.Reason)
 	}
+}
+
+// abridged keeps an import or a long paste from filling the screen. The JSON has all of it.
+func abridged(words string) string {
+	const most = 200
+	length := utf8.RuneCountInString(words)
+	if length <= 2*most {
+		return words
+	}
+	return fmt.Sprintf("%s… (%d characters in all)", clause.Head(words, most), length)
 }
 
 var errBadMoment = errors.New("give a time such as 2027-01-05T10:00:00Z, or how long ago, such as 90m")

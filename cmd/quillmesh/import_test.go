@@ -43,4 +43,12 @@ func TestCommandsDeleteOnlyWhatTheirUserSaw(test *testing.T) {
 	t.refuses("exists", "import", "deal", "deal.docx")
 	t.says("", "export", "deal", "clean.docx", "--clean")
 	t.says("suggestions: 0. Comments: 0.", "import", "clean", "clean.docx")
+	t.says("characters in all)", "history", "clean")
+
+	t.says("", "title", "deal", "Müller's supply agreement")
+	t.says("Müller's supply agreement\n", "title", "deal")
+	t.says("clean\ndeal\tMüller's supply agreement\nlease\n", "list")
+	if found, _ := t.try("list", "supply", "müller"); found != "deal\tMüller's supply agreement\n" {
+		t.Errorf("a search of the titles finds %q", found)
+	}
 }

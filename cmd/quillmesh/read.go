@@ -14,23 +14,6 @@ import (
 )
 
 func init() {
-	addClientCommand(&cobra.Command{Use: "list", Short: "List the documents", Args: cobra.NoArgs}, usualTimeout, listDocs)
-}
-
-func listDocs(ctx context.Context, c *client.Client, _ []string) error {
-	for after := ""; ; {
-		docs, next, err := c.List(ctx, after, 1000)
-		for _, doc := range docs {
-			fmt.Println(doc)
-		}
-		after = next
-		if err != nil || next == "" {
-			return err
-		}
-	}
-}
-
-func init() {
 	options, asJSON := client.ReadOptions{Range: &client.Range{}}, false
 	command := &cobra.Command{Use: "read DOC", Short: "Print a document, or a range of it", Args: cobra.ExactArgs(1)}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {

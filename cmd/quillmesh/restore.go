@@ -26,8 +26,8 @@ func init() {
 An administrator's restore keeps who wrote each passage and who named each version. With another
 credential, or from a zip made by version 0.1, they all become the work of whoever restores them.
 
-History, edit IDs, revocations and the ledger are not restored: "quillmesh disk restore" keeps those. So revoke
-again what was revoked, and lower the pool's limit for the day by what was already spent.`,
+` + zipLacks + `
+So first raise the walls, revoke again what was revoked, and lower the pool's limit for the day by what was already spent.`,
 	}, 0, func(ctx context.Context, c *client.Client, args []string) error {
 		return restoreBackup(ctx, c, args[0], &key)
 	}))
@@ -65,7 +65,7 @@ func restoreBackup(ctx context.Context, c *client.Client, name string, key *back
 			return fmt.Errorf("%s: %w", file, err)
 		}
 	}
-	fmt.Printf("Restored %d documents.\n", len(docs))
+	fmt.Printf("Restored %d documents, as plain text.\n", len(docs))
 	return nil
 }
 

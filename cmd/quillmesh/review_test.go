@@ -41,9 +41,13 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says("", "edit", "sale", "--id", "bob:1", "--base", base, "--old", "complain", "--new", "sue")
 	t.says("", "edit", "sale", "--id", "cy:1", "--base", base, "--old", "complain", "--new", "leave")
 	t.says(`"bob" wrote "sue"`, "conflicts", "sale")
+	t.says("nobody has settled", "export", "sale", "sale.docx", "--clean")
 	listed, _ := t.try("conflicts", "sale")
 	t.says("", "settle", "sale", strings.TrimSuffix(strings.Fields(listed)[6], ","), "sue", "--base", versionNow())
 	t.says("and may sue.", "read", "sale")
+	if said, _ := t.try("export", "sale", "sale.docx"); strings.TrimSpace(said) != "Wrote sale.docx." {
+		t.Errorf("with no conflict left, export says %q", said)
+	}
 
 	t.says(`"may" becomes "shall"`, "history", "sale", "--author", "bot", "--from", "16", "--to", "21")
 	undoing, err := t.try("revert", "sale", "bot", "--since", "1h")

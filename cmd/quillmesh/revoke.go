@@ -20,7 +20,7 @@ func init() {
 		if seen {
 			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
 		} else {
-			fmt.Printf("Recorded, but check the spelling: no running node has seen a credential of %q since it started.\n", r.ID+r.Name)
+			fmt.Printf("Revoked, but no running node has seen a credential of %q. If you expected that it had been used, check the spelling.\n", r.ID+r.Name)
 		}
 		return nil
 	}).Flags()

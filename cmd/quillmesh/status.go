@@ -85,7 +85,7 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f ms\t%d\t%s\t%s\n", n.Site, n.Node, nodeState(n), n.RoundTripMS, n.Shards, cmp.Or(n.Build, "-"), n.URL)
 	}
 	table.Flush()
-	fmt.Fprintln(table, "\nNODE\tSHARDS\tSTATE\tROSTER\tENTRIES\tOTHERS LACK\tSTALENESS\tQUOTA")
+	fmt.Fprintln(table, "\nNODE\tSHARDS\tSTATE\tMEMBERS\tENTRIES\tOTHERS LACK\tSTALENESS\tQUOTA")
 	for _, r := range shardRows(s.Shards, everyShard) {
 		shards := fmt.Sprint(r.count)
 		if everyShard {

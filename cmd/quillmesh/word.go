@@ -39,5 +39,23 @@ func exportWord(ctx context.Context, c *client.Client, doc, path string, clean b
 	if err := c.ExportWord(ctx, doc, clean, &file); err != nil {
 		return err
 	}
-	return os.WriteFile(path, file.Bytes(), 0o600)
+	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Wrote %s.\n", path)
+	return warnOfConflicts(ctx, c, doc)
+}
+
+// warnOfConflicts is for a file that may go to the other side, since nothing in it marks where rival wordings run together.
+func warnOfConflicts(ctx context.Context, c *client.Client, doc string) error {
+	for page, err := range c.Conflicts(ctx, doc, client.ReadOptions{Fresh: true}) {
+		if err != nil {
+			return fmt.Errorf("looking for conflicts: %w", err)
+		}
+		if len(page.Items) > 0 {
+			fmt.Fprintf(os.Stderr, "Warning: it has rival wordings that nobody has settled. Before you send it, see: quillmesh conflicts %s\n", doc)
+			break
+		}
+	}
+	return nil
 }

@@ -28,7 +28,7 @@ func (s server) addTools() {
 		return &sdk.Tool{Name: name, Description: description, Annotations: &hints}
 	}
 	reads := sdk.ToolAnnotations{ReadOnlyHint: true}
-	add(s, tool("list_documents", "List the names of the documents.", reads), list)
+	add(s, tool("list_documents", "List the documents, with their titles. The other tools take a document's name.", reads), list)
 	add(s, tool("outline", "List a document's headings and numbered clauses, with the range of each. Start with depth 1, then narrow with from and to.", reads), outline)
 	add(s, tool("search", "Find literal words in a document. Gives each place with its surroundings and its heading.", reads), search)
 	add(s, tool("read", "Read a range of a document, of at most 20,000 characters.", reads), read)
@@ -49,16 +49,17 @@ func (s server) addTools() {
 }
 
 type listInput struct {
+	Q     string `json:"q,omitempty" jsonschema:"words that must all be in the name or the title"`
 	After string `json:"after,omitempty" jsonschema:"the next of the page before"`
 }
 
 type listOutput struct {
-	Docs []string `json:"docs"`
-	Next string   `json:"next,omitempty"`
+	Docs []client.Summary `json:"docs"`
+	Next string           `json:"next,omitempty"`
 }
 
 func list(ctx context.Context, c *client.Client, in listInput) (out listOutput, err error) {
-	out.Docs, out.Next, err = c.List(ctx, in.After, 0)
+	out.Docs, out.Next, err = c.Find(ctx, in.Q, in.After, 0)
 	return out, err
 }
 
