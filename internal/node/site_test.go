@@ -109,6 +109,20 @@ func TestOneFastClockOpensNoDay(t *testing.T) {
 	}
 }
 
+func TestTheFirstNodeOfANewClusterAdvisesNoOverride(t *testing.T) {
+	t.Parallel()
+	first := labtest.New(t, sized(t, 1, 1, 1)).Nodes[0]
+	must(t, first.Start())
+	var waiting string
+	eventually(t, func() error {
+		waiting = strings.Join(statusOf(t, first).Waiting, "; ")
+		return complain(!strings.Contains(waiting, "a new cluster opens") || !strings.Contains(waiting, "hears no other site"), "waiting for %q", waiting)
+	})
+	if strings.Contains(waiting, "override") {
+		t.Errorf("a cluster that has never had an edit is waiting for %q", waiting)
+	}
+}
+
 func TestTwoBlankDisksWaitForAnOverride(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, 1, 1, 1)

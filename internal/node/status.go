@@ -101,7 +101,9 @@ func (n *Node) Status(ctx context.Context) Status {
 	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have heard from each other: start %v, or check the addresses", silent))
 	}
-	s.Awaited = n.awaited(s.Shards, layout)
+	if layout.Table.Founded.Len() > 0 { // Before that, this node knows of no edits to give up, so an override is no remedy.
+		s.Awaited = n.awaited(s.Shards, layout)
+	}
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}

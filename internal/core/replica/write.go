@@ -62,7 +62,7 @@ var errCutOff = problem.New(problem.CutOff, "no second site is working with this
 	"send the same request to another site")
 
 var errAlone = problem.New(problem.Recovering, "this node has started and hears no other site, and it answers only once it has joined a view with them: "+
-	"start them, or check the --peer addresses and the links")
+	"start them, or check their addresses and the links")
 
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry.Entry) {

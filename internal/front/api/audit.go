@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -70,7 +71,7 @@ func (s *server) serveAudited(route route, c *call) error {
 	case err == nil:
 		record()
 	case !reads && !route.needs.open() && answerFor(err).Status >= 500:
-		c.detail += " (outcome unknown)"
+		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
 		record()
 	}
 	return err

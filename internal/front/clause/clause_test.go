@@ -73,6 +73,13 @@ func TestOutline(t *testing.T) {
 	}
 }
 
+func TestATableOfContentsIsNotInTheOutline(t *testing.T) {
+	headings, _ := written("1. Rent\t1\n1.1 Review\t12\r\n1. Rent\n1.1 Review in 2030\n").outline(0, math.MaxInt, 9, 100)
+	if len(headings) != 2 || headings[0].Title != "1. Rent" || headings[1].Title != "1.1 Review in 2030" {
+		t.Errorf("got %v", headings)
+	}
+}
+
 func TestSearchIgnoresCaseBeyondASCII(t *testing.T) {
 	found := written("İ K ZOË ΟΔΟΣ zoë οδος").search(SearchQuery{Words: "Zoë Οδοσ", Limit: 9})
 	if want := []Match{{From: 4, To: 12, Text: "ZOË ΟΔΟΣ"}, {From: 13, To: 21, Text: "zoë οδος"}}; !slices.Equal(found.Matches, want) {

@@ -46,6 +46,7 @@ func occurrences(chars, words []rune, step, from, to int) (found []int) {
 var (
 	marked   = regexp.MustCompile(`^(#{1,6}) `)
 	numbered = regexp.MustCompile(`^[ \t]*(\d+\.|\d+(?:\.\d+)+\.?) `)
+	contents = regexp.MustCompile(`\t\d+[\r\n]*$`)
 )
 
 func (o oracle) headings() (all []Heading) {
@@ -55,7 +56,7 @@ func (o oracle) headings() (all []Heading) {
 		rank, title := 0, ""
 		if m := marked.FindStringSubmatch(line); m != nil {
 			rank, title, underMarks = len(m[1]), line[len(m[0]):], len(m[1])
-		} else if m := numbered.FindStringSubmatch(line); m != nil {
+		} else if m := numbered.FindStringSubmatch(line); m != nil && !contents.MatchString(line) {
 			rank, title = underMarks+len(strings.Split(strings.TrimSuffix(m[1], "."), ".")), strings.TrimLeft(line, " \t")
 		}
 		if rank > 0 {

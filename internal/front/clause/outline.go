@@ -184,5 +184,15 @@ func numberedHeading(line []byte) (rank int, title []byte) {
 	if !bytes.HasPrefix(rest, []byte(" ")) || !bytes.Contains(number, dot) || bytes.Contains(number, []byte("..")) {
 		return 0, nil
 	}
+	if endsInPageNumber(title) {
+		return 0, nil
+	}
 	return bytes.Count(bytes.TrimSuffix(number, dot), dot) + 1, title
+}
+
+// endsInPageNumber recognises a line of a table of contents, by the tab and the number at its end.
+func endsInPageNumber(line []byte) bool {
+	line = bytes.TrimRight(line, "\r\n")
+	rest := bytes.TrimRight(line, "0123456789")
+	return len(rest) < len(line) && bytes.HasSuffix(rest, []byte("\t"))
 }
