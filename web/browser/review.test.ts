@@ -275,6 +275,9 @@ function details(stage: Stage): void {
     const choice = (name: string) => ada.page.locator(".choices .card", { hasText: name });
     await eventually(async () => assert.equal(await card(ada, "at the same time").count(), 2));
     await picture(ada, "conflicts");
+    await ada.page.click('.toolbar button:text-is("File")');
+    await ada.page.click(".menu >> text=clean");
+    await eventually(async () => assert.match(ada.troubles.pop() ?? "", /^dialog: This document has conflicts/));
     await tool(ada, "Conflicts");
     await choice("Original").locator("text=30 days").waitFor();
     await choice("buyer-bot").locator("button").click();

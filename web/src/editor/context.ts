@@ -46,8 +46,11 @@ export class EditorContext {
     this.panels.append(panel);
     const toggle = () => {
       panel.hidden = !panel.hidden;
-      if (!panel.hidden) opened?.();
-      return !panel.hidden;
+      if (panel.hidden) return false;
+      this.panels.prepend(panel); // Below a long panel that is already open, nobody would see it.
+      this.panels.scrollTop = 0;
+      opened?.();
+      return true;
     };
     return this.addButton(label, toggle, false);
   }

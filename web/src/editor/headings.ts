@@ -15,10 +15,14 @@ export const firstClauseRank = 7;
 
 const pattern = /^(?:(#{1,6})[ \t]+|[ \t]{0,8}(\d{1,4}\.(?:\d{1,4}\.?)*)[ \t]+)(?=\S)/;
 
+/** How a line of a table of contents ends. */
+const pageNumber = /\t\d+\r?$/;
+
 export function parseHeading(line: string, from: number): Heading | undefined {
   const match = pattern.exec(line);
   if (!match) return undefined;
   const [lead, marks, clause] = match;
+  if (clause && pageNumber.test(line)) return undefined;
   const rank = marks ? marks.length : firstClauseRank - 1 + clause.split(".").filter(Boolean).length;
   return { from, rank, lead, label: clause ?? "", title: line.slice(lead.length, lead.length + 80) };
 }

@@ -72,7 +72,7 @@ export async function showDocuments(visit: Visit): Promise<void> {
 
 function row(doc: Listed, unsaved: boolean): HTMLElement {
   const { name, title, changed } = doc;
-  const names = h("span", {}, titleOf(doc), !!title && h("small", {}, name));
+  const names = h("span", {}, titleOf(doc), !!title && title !== name && h("small", {}, name));
   const note = unsaved && h("span", { class: "note" }, "Has unsaved changes on this computer");
   return h("li", {}, h("a", { href: `/d/${name}` }, names, note, !!changed && h("time", { datetime: changed }, when(changed))));
 }

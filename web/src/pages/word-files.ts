@@ -8,6 +8,12 @@ import { slug, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
+const forbiddenName =
+  "a document is named after its file, and you may not add one of this name. " +
+  "Rename the file to begin as your matter's documents do, or ask an administrator.";
+const unsettledWarning =
+  "This document has conflicts that nobody has settled. The rival wordings will run together in the file, with nothing to mark them. " +
+  "To settle them, cancel and press Conflicts.\n\nDownload it anyway?";
 
 /** Lets a Word file be dropped anywhere on the page. It becomes a new document. */
 export function acceptWordFiles(visit: Visit): void {
@@ -36,7 +42,8 @@ async function openWordFile(visit: Visit, file: File): Promise<void> {
     await client.setTitle(name, toTitle(file.name.replace(/\.docx$/i, "")), me.secure ? undefined : displayName(me));
     location.assign(`/d/${name}`);
   } catch (error) {
-    tell(`${file.name} could not be opened: ${(error as Error).message}`);
+    const isForbidden = isRefusal(error) && error.code === "forbidden";
+    tell(`${file.name} could not be opened: ${isForbidden ? forbiddenName : (error as Error).message}`);
   }
 }
 
@@ -56,6 +63,9 @@ async function importFile({ client }: Visit, file: File): Promise<string> {
 
 /** The file has at least what `version` has. A clean one has no tracked changes and no comments. */
 export async function downloadWordFile({ client }: Visit, doc: string, version: string, clean: boolean): Promise<void> {
+  const conflicts = client.review(doc).conflicts({ limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) });
+  const firstConflict = await conflicts.next();
+  if (!firstConflict.done && !confirm(unsettledWarning)) return;
   const file = await client.exportWord(doc, { after: version, clean }, AbortSignal.timeout(downloadPatienceMs));
   const href = URL.createObjectURL(file);
   h("a", { href, download: `${doc}${clean ? " (clean)" : ""}.docx` }).click();

@@ -31,7 +31,7 @@ export class HistoryPanel {
     private review: () => Review,
     private mayDecide: boolean,
   ) {
-    this.scope.append(h("option", { value: "clause" }, "The clause at the cursor"), h("option", { value: "all" }, "The whole document"));
+    this.scope.append(h("option", { value: "clause" }, "This clause"), h("option", { value: "all" }, "Whole document"));
     const refresh = h("button", { onclick: () => this.load() }, "Refresh");
     this.dom.append(h("h2", {}, "History"), h("div", { class: "row" }, this.scope, refresh), this.subject, this.list, this.more);
     // Only the cursor's moving to another clause counts: a list that others' edits kept redrawing could not be read.
