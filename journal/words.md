@@ -43,7 +43,7 @@ These do not follow from it: the scenario `witness` is `second-disk`, `second-ne
 
 ## What kept its name
 
-- **What users and their scripts see.** The status has the fields `epoch` and `roster` and the column `ROSTER`, the metric is `meetings_total`, and `verify` has `--clashes` and the fault `handover`.
+- **What users and their scripts see.** The status has the fields `epoch` and `roster` (its column is now `MEMBERS`), the metric is `meetings_total`, and `verify` has `--clashes` and the fault `handover`.
 - **Words that the glossary defines:** pledge, retire, learner.
 - **Words in their everyday sense:** the pool's *book* of accounts, a node's *claim* on a shard, and a person's *draft* in the editor.
 
