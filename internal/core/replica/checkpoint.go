@@ -64,7 +64,7 @@ func (r *Replica) recoverable() mesh.Vector {
 	if r.installing() || !r.state.Docs.HasAllTexts() {
 		return mesh.Vector{}
 	}
-	return r.savedCommitted
+	return r.savedCommitted.Join(r.checkpoints.Saved()) // A log that gets no more entries never records its last commits.
 }
 
 // installSnapshot puts a snapshot on the disk once it is ready for that, and then starts from the disk, as after a restart.
