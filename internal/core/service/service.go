@@ -335,6 +335,9 @@ func (s *Service) refuse(c *call, why *problem.Error) *problem.Error {
 
 // refuseOnceFresh is for refusals that news from another site might overturn.
 func (s *Service) refuseOnceFresh(c *call, why *problem.Error) *problem.Error {
+	if c.recalled && !s.config.Log.Writable() {
+		return ErrRejoining // Another site may hold its entry, which the next view would then keep.
+	}
 	if s.sureFor(c) {
 		return s.refuse(c, why)
 	}
