@@ -25,7 +25,7 @@ type Segment struct {
 	Payloads []chunk.Ref
 
 	Watermark mesh.Vector // no edit beyond From has a base that lacks any of it
-	UnixMS    int64       // by when all its edits had been made, both by their own stamps and by this site's clock
+	UnixMS    int64       // by when all its edits had been made, both by their own stamps and by the fastest site's clock
 	// Origin marks a segment that holds no edits. Its chunks are an image of the text at To, with which the history begins.
 	Origin bool
 }

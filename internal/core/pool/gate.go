@@ -158,6 +158,19 @@ func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.D
 	return wall, middle(latest[:n]).Sub(wall), n == 1
 }
 
+// Latest is the time by the fastest of the sites' clocks, however long ago each was heard.
+func (g *Gate) Latest(now mesh.Instant, own time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	latest := own
+	for _, r := range g.readings {
+		if theirs := r.wall.Add(now.Sub(r.at) + r.trip); !r.wall.IsZero() && theirs.After(latest) {
+			latest = theirs
+		}
+	}
+	return latest
+}
+
 func middle(times []time.Time) time.Time {
 	slices.SortFunc(times, time.Time.Compare)
 	return times[(len(times)-1)/2]

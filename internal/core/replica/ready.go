@@ -17,13 +17,15 @@ type Clock struct {
 	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
 
-	WallUnconfirmed bool // no other site's clock has been heard lately
+	WallUnconfirmed bool      // no other site's clock has been heard lately
+	LatestWall      time.Time // by the fastest site's clock, so that one slow clock cannot make history look old
 }
 
 // ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.
 func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
 	c := Clock{Now: now, Today: gate.Today(now, wall)}
 	c.Wall, c.WallLag, c.WallUnconfirmed = gate.Wall(now, wall)
+	c.LatestWall = gate.Latest(now, wall)
 	c.Dawning = gate.Dawning(now, wall, c.Today)
 	return c
 }
