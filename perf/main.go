@@ -7,11 +7,12 @@ import (
 	"errors"
 	"flag"
 	"log"
+	"slices"
 	"time"
 )
 
 const usage = `usage: perf [flags] STEP
-  age          both builds age documents with a site away, and time its return
+  age [BUILD]  both builds, or one, age documents with a site away, and time its return
   round BUILD  plays every other scenario once against "baseline" or "final"
   sustain RATE holds the final build at so many edits a second for three minutes
   engine       replays the peers' trace in our text engine once
@@ -29,6 +30,7 @@ var (
 	docsDir    = flag.String("docs", "../docs", "the `folder` with performance.md")
 	age        = flag.Int("age", 3_600_000, "the `edits` by which documents are aged")
 	ageTail    = flag.Duration("age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
+	only       = flag.String("only", "", "the `scenarios` of a round, by their result files and with commas (default: all)")
 	runs       = flag.Int("runs", 3, "how many documents each build ages")
 )
 
@@ -42,9 +44,11 @@ func main() {
 
 func step(name, argument string) error {
 	switch {
-	case name == "age":
-		return ageDocuments()
-	case name == "round" && (argument == baseline || argument == final):
+	case name == "age" && argument == "":
+		return ageDocuments(builds...)
+	case name == "age" && slices.Contains(builds, argument):
+		return ageDocuments(argument)
+	case name == "round" && slices.Contains(builds, argument):
 		return playRound(argument)
 	case name == "sustain" && argument != "":
 		return sustain(argument)

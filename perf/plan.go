@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 )
 
 // A job is one scenario of "quillmesh bench", and the figures that we keep from it.
@@ -43,9 +44,13 @@ var (
 		{name: "paste", args: "neighbours --duration 5s --only paste", figures: "ack_p99_ms paste_adds_ms"},
 	}
 
-	// These have the machine to themselves.
-	peak  = job{name: "peak", args: "peak", figures: steadyFigures}
+	// These have the machine to themselves. Peak warms up until the node has begun to index its history.
+	peak  = job{name: "peak", args: "peak --warm-up 20s --duration 30s", figures: steadyFigures}
 	heavy = []job{
+		{name: "idle", args: "idle --warm-up 1s --duration 10s", figures: "idle_cores", fresh: true},
+		// Version 0.1 has no if_unchanged.
+		{name: "day", args: "day --merge-only --duration 20s --longest-wait 10s --period 15s", figures: steadyFigures + " search_p99_ms", fresh: true},
+		{name: "warm", args: "hot --rate 15000 --duration 10s --warm-up 2s", figures: steadyFigures},
 		{name: "hot", args: "hot --duration 15s --warm-up 2s", figures: steadyFigures},
 		{name: "ceiling", args: "ceiling --rate 30000 --duration 4s --warm-up 2s", figures: "ceiling rate node_cores"},
 		// Twice the ceiling that latency sets is no overload, so this offers twice Hot.
@@ -54,9 +59,9 @@ var (
 	}
 )
 
-// ageDocuments plays the full catch-up from a stale disk, every run of both builds at once.
+// ageDocuments plays the full catch-up from a stale disk, every run of the builds at once.
 // Each build's first cluster is kept, as the aged document of the other scenarios.
-func ageDocuments() error {
+func ageDocuments(builds ...string) error {
 	staleDisk := job{name: "stale-disk", fresh: true,
 		args:    fmt.Sprintf("catch-up --fault kill --behind %d --age-tail %v", *age, *ageTail),
 		figures: returnFigures + " live_heap_mb resident_above_idle_mb ageing_rate"}
@@ -77,7 +82,7 @@ func ageDocuments() error {
 
 // playRound lays all the disks first and removes them last, so that neither disturbs a measurement.
 func playRound(build string) error {
-	if err := layDisks(build, slices.Concat([]job{peak}, light, bursty, heavy)); err != nil {
+	if err := layDisks(build, chosen(slices.Concat([]job{peak}, light, bursty, heavy))); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -97,8 +102,15 @@ func sustain(rate string) error {
 	return errors.Join(inLanes(runtime.NumCPU(), tasks(final, j)), os.RemoveAll(roundDir()))
 }
 
+// chosen leaves out the jobs that the flag -only does not name.
+func chosen(jobs []job) []job {
+	return slices.DeleteFunc(slices.Clone(jobs), func(j job) bool {
+		return *only != "" && !slices.Contains(strings.Split(*only, ","), j.name)
+	})
+}
+
 func tasks(build string, jobs ...job) (all []task) {
-	for _, j := range jobs {
+	for _, j := range chosen(jobs) {
 		all = append(all, func(cores string) error { return j.playIn(filepath.Join(roundDir(), j.name), build, cores) })
 	}
 	return all
