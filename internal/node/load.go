@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/alarm"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -28,8 +29,12 @@ const (
 // damperRate is the entries a second from which a damper saves more than it costs.
 const damperRate = 200
 
-// calmFor is how long a node must have been running, and neither busy nor starved, before it does work that nobody waits for.
-const calmFor = 10 * time.Second
+const (
+	// quietRate is the entries a second below which a node may do long work that nobody waits for.
+	quietRate = 200
+	// loadLasts is how long a node counts as loaded after it has been.
+	loadLasts = 10 * time.Second
+)
 
 // batching has a busy node make fewer and larger packets and syncs, since its time goes to those more
 // than to edits. That adds a few milliseconds to every edit, and takes more off the slowest.
@@ -39,8 +44,8 @@ type batching struct {
 	since  time.Time
 	damper alarm.MonitorDamper
 	busy   atomic.Bool
-	// pressedAt is when it was last busy or starved, counted from since. It is zero at first, so a start counts as that too.
-	pressedAt atomic.Int64
+	// These are when it was last busy or starved, and last above quietRate. They count from since, so a start is busy too.
+	pressedAt, workedAt atomic.Int64
 
 	starvation starvation
 }
@@ -51,8 +56,12 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	busy := rate > busyRate || b.busy.Load() && rate > 0.75*busyRate
 	starved := b.starvation.observe(late) && rate > starvedRate
 	b.busy.Store(busy)
+	now := int64(time.Since(b.since))
 	if busy || starved {
-		b.pressedAt.Store(int64(time.Since(b.since)))
+		b.pressedAt.Store(now)
+	}
+	if rate > quietRate {
+		b.workedAt.Store(now)
 	}
 	var writes, syncs time.Duration
 	switch {
@@ -67,9 +76,16 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	heap.Starved(starved || !ready) // A start is short of CPU before it has any rate of entries.
 }
 
-// isPressed reports whether the node has lately been starting, busy or starved.
-func (b *batching) isPressed() bool {
-	return time.Since(b.since)-time.Duration(b.pressedAt.Load()) < calmFor
+// load may be called on any goroutine.
+func (b *batching) load() document.Load {
+	lately := int64(time.Since(b.since) - loadLasts)
+	switch {
+	case b.pressedAt.Load() > lately:
+		return document.Busy
+	case b.workedAt.Load() > lately:
+		return document.Working
+	}
+	return document.Quiet
 }
 
 func (b *batching) stop() { b.damper.Keep(false) }

@@ -129,7 +129,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.runner = loop.NewRunner(n.disk.Store, n.clock, n.budget.messages)
 	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
-	n.budget.documents.Spare.Busy = n.batching.isPressed
+	n.budget.documents.Spare.Load = n.batching.load
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
 	close(n.wired)
 	for _, work := range []func(context.Context){

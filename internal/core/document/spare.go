@@ -7,18 +7,27 @@ import (
 )
 
 // SpareTime is a node's time for work that nobody waits for. It allows one such job at once, and then a rest
-// as long as the job, so they take at most half a core between them. They take nothing from a busy node.
+// as long as the job, so they take at most half a core between them.
 type SpareTime struct {
-	// Busy, if it is set, reports whether the node needs all its time for its clients.
-	Busy func() bool
+	// Load may be nil, for a node that is always Quiet.
+	Load func() Load
 
 	inUse     bool
 	restUntil mesh.Instant
 }
 
-// Available reports whether a job may begin.
-func (s *SpareTime) Available(now mesh.Instant) bool {
-	return !s.inUse && now >= s.restUntil && (s.Busy == nil || !s.Busy())
+// Load is how much a node's clients have lately asked of it.
+type Load uint8
+
+const (
+	Quiet Load = iota
+	Working
+	Busy
+)
+
+// Available reports whether a job may begin that is meant for a node with no more than the given load.
+func (s *SpareTime) Available(most Load, now mesh.Instant) bool {
+	return !s.inUse && now >= s.restUntil && (s.Load == nil || s.Load() <= most)
 }
 
 // Begin must be followed by End.

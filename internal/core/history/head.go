@@ -32,14 +32,17 @@ type image struct {
 // acrossHole is the replay of an image to which the history does not lead. It is so long that neither that image nor the one before is thinned out.
 const acrossHole = time.Hour
 
-// thinned drops each image without which no version would take too long to replay. That is usual for the newest versions,
-// and up to five times as long for older ones. The last image always stays.
+// longestReplay is how far a version may lie from an image: the usual time for the newest, and up to five times that for older ones.
+// Its age is the time that the later edits would take to replay.
+func longestReplay(age, usual time.Duration) time.Duration { return usual + min(age/4, 4*usual) }
+
+// thinned drops each image without which no version would take too long to replay. The last always stays.
 func thinned(images []image, usual time.Duration) []image {
-	var age time.Duration // of the oldest that is kept so far, as the replay from it to the last image
+	var age time.Duration // of the oldest that is kept so far
 	kept := []image{images[len(images)-1]}
 	for _, earlier := range slices.Backward(images[:len(images)-1]) {
 		next := &kept[len(kept)-1]
-		if earlier.replay+next.replay <= usual+min(age/4, 4*usual) {
+		if earlier.replay+next.replay <= longestReplay(age, usual) {
 			next.replay += earlier.replay
 			continue
 		}

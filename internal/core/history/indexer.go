@@ -27,6 +27,8 @@ type indexer struct {
 	tidyWeight int
 	// unloading ends the job without its text, and with an image if that would otherwise be slow to make again.
 	unloading bool
+	// Without mayCatchUp, the job does nothing for an index that it finds to be far behind.
+	mayCatchUp bool
 
 	rows    rows
 	batch   kv.Batch
@@ -53,7 +55,8 @@ func (x *indexer) run() error {
 	if err := x.readHead(); err != nil {
 		return err
 	}
-	if x.head.version.Includes(x.past.Version) && !x.unloading {
+	isCurrent := x.head.version.Includes(x.past.Version)
+	if isCurrent && !x.unloading || x.isFarBehind() && !x.mayCatchUp {
 		return nil
 	}
 	err := x.resume()
@@ -71,6 +74,10 @@ func (x *indexer) run() error {
 		x.text = nil
 	}
 	return err
+}
+
+func (x *indexer) isFarBehind() bool {
+	return x.past.Version.Sum() > x.head.version.Sum()+x.tuning.FarBehind
 }
 
 // readHead deletes an index that is of no use. After an override or a restore, its numbers may stand for other edits.
@@ -313,7 +320,9 @@ const timePerByte = 20 * time.Nanosecond
 const unloadingShare = 30
 
 func (x *indexer) commit() error {
-	imageAfter := x.tuning.ImageAfter
+	// An image that later edits would soon thin out is not worth writing.
+	later := time.Duration(x.past.Version.Sum()-x.text.Version().Sum()) * document.Size{Patches: 1}.Time()
+	imageAfter := longestReplay(later, x.tuning.ImageAfter)
 	if x.unloading {
 		imageAfter /= unloadingShare
 	}

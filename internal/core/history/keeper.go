@@ -17,6 +17,7 @@ type Tuning struct {
 	Keep       time.Duration // for which history is kept; for ever if it is zero
 	BlockEdits uint64
 	JobEdits   int
+	FarBehind  uint64        // in edits: an index that lacks more catches up only on a quiet node, or for a query
 	ImageAfter time.Duration // of merging, between two images
 	IdleAfter  time.Duration // until a replayed text leaves memory
 }
@@ -69,9 +70,19 @@ type kept struct {
 	tidyWeight int // as in an indexer
 
 	wanted, behind bool // a query waits for it; it is to be indexed though none does
+	farBehind      bool // as its last job found
 	busy           bool
 	usedAt         mesh.Instant // by a query or a job
 	askedAt        mesh.Instant // by a query that had to wait
+}
+
+// mostLoad is the load up to which it is indexed in spare time. To catch up from far behind takes minutes, and the memory for
+// a flood's versions. That is left for a quiet hour, unless somebody has asked and may come back.
+func (d *kept) mostLoad() document.Load {
+	if d.farBehind && d.askedAt == 0 {
+		return document.Quiet
+	}
+	return document.Working
 }
 
 func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
@@ -138,7 +149,7 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	d.wanted = d.wanted && !idle
 	unloading := idle && d.text != nil && !d.behind
 	due := unloading || d.behind && !k.tooEarlyFor(d)
-	if d.wanted || due && k.config.Node.Spare.Available(now) {
+	if d.wanted || due && k.config.Node.Spare.Available(d.mostLoad(), now) {
 		k.index(docs, d, unloading)
 	}
 	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.
@@ -201,6 +212,7 @@ func (k *Keeper) index(docs *document.Set, d *kept, unloading bool) {
 		return
 	}
 	x := &indexer{past: past, tuning: k.config.Tuning, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
+	x.mayCatchUp = d.wanted || d.farBehind
 	d.text = nil
 	inSpareTime, stopwatch := !d.wanted, k.config.Node.Stopwatch
 	if inSpareTime {
@@ -231,7 +243,7 @@ func (k *Keeper) endSpareTime(took time.Duration) {
 func (k *Keeper) finish(d *kept, x *indexer, err error) {
 	if err == nil {
 		d.indexed, d.behind = &x.head.version, d.behind || !x.head.version.Includes(x.past.Version)
-		d.tidyWeight = x.tidyWeight
+		d.tidyWeight, d.farBehind = x.tidyWeight, x.isFarBehind()
 		k.end(d, x.text)
 	} else {
 		d.indexed = nil

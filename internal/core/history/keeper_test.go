@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
@@ -13,6 +14,8 @@ func (r *rig) head() head {
 	return h
 }
 
+func (r *rig) setLoad(load document.Load) { r.node.Spare.Load = func() document.Load { return load } }
+
 func (r *rig) editSteadily(count int) {
 	for range count {
 		r.edit("author", 10)
@@ -21,7 +24,7 @@ func (r *rig) editSteadily(count int) {
 
 func TestABusyNodeIndexesOnlyForAQueryAndCatchesUpLater(t *testing.T) {
 	r := newRig(t, 0)
-	r.node.Spare.Busy = func() bool { return true }
+	r.setLoad(document.Busy)
 	r.keeper.config.Tuning.JobEdits = 100
 	r.editSteadily(120)
 	if indexed := r.head().version.Sum(); indexed != 0 {
@@ -34,10 +37,31 @@ func TestABusyNodeIndexesOnlyForAQueryAndCatchesUpLater(t *testing.T) {
 	if r.keeper.get(r.doc.Name()).text != nil {
 		t.Error("the second text stays in memory while it cannot be used")
 	}
-	r.node.Spare.Busy = nil
+	r.setLoad(document.Working)
 	r.pass(time.Second)
 	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
 		t.Errorf("with time to spare, the index has %v of %v", indexed, r.doc.Version())
+	}
+}
+
+func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
+	for name, wake := range map[string]func(*rig){
+		"quiet": func(r *rig) { r.setLoad(document.Quiet) },
+		"asked": func(r *rig) { r.keeper.Has(r.doc, r.doc.Version()) },
+	} {
+		r := newRig(t, 0)
+		r.setLoad(document.Busy)
+		r.editSteadily(200)
+		r.setLoad(document.Working)
+		r.pass(time.Hour)
+		if indexed := r.head().version.Sum(); indexed != 0 {
+			t.Errorf("%d edits were indexed on a working node", indexed)
+		}
+		wake(r)
+		r.pass(time.Second)
+		if indexed := r.head().version.Vector; indexed != r.doc.Version() {
+			t.Errorf("%s: the index has %v of %v", name, indexed, r.doc.Version())
+		}
 	}
 }
 
@@ -46,11 +70,11 @@ func TestAKeeperThatClosesDuringAJobGivesBackTheSpareTime(t *testing.T) {
 	r.editSteadily(20)
 	r.keeper.get(r.doc.Name()).behind = true
 	r.keeper.Advance(r.docs, r.clock, true)
-	if r.node.Spare.Available(r.clock.Now) {
+	if r.node.Spare.Available(document.Quiet, r.clock.Now) {
 		t.Fatal("no job has the spare time")
 	}
 	r.keeper.Close()
-	if !r.node.Spare.Available(r.clock.Now) {
+	if !r.node.Spare.Available(document.Quiet, r.clock.Now) {
 		t.Error("the other shards would never index again")
 	}
 }
