@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
@@ -109,16 +111,19 @@ func TestOneFastClockOpensNoDay(t *testing.T) {
 	}
 }
 
-func TestTheFirstNodeOfANewClusterAdvisesNoOverride(t *testing.T) {
+func TestAClusterThatHasNeverOpenedAdvisesNoOverride(t *testing.T) {
 	t.Parallel()
-	first := labtest.New(t, sized(t, 1, 1, 1)).Nodes[0]
-	must(t, first.Start())
-	var waiting string
+	two := labtest.New(t, sized(t, 1, 1, 1)).Nodes[:2]
+	must(t, two.Start())
 	eventually(t, func() error {
-		waiting = strings.Join(statusOf(t, first).Waiting, "; ")
-		return complain(!strings.Contains(waiting, "a new cluster opens") || !strings.Contains(waiting, "hears no other site"), "waiting for %q", waiting)
+		nodes := statusOf(t, two[0]).Nodes
+		hosts := slices.ContainsFunc(nodes, func(n node.NodeStatus) bool { return n.Node == two[1].Name && n.Up && n.Shards > 0 })
+		return complain(!hosts, "the nodes are %v", nodes)
 	})
-	if strings.Contains(waiting, "override") {
+	two[1].Kill()
+	time.Sleep(2 * time.Second) // longer than it takes to count a node as silent
+	waiting := strings.Join(statusOf(t, two[0]).Waiting, "; ")
+	if !strings.Contains(waiting, "a new cluster opens") || strings.Contains(waiting, "override") {
 		t.Errorf("a cluster that has never had an edit is waiting for %q", waiting)
 	}
 }
