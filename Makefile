@@ -17,7 +17,7 @@ CLUSTERED = $(addprefix ./internal/,node check/verify front/api check/bench chec
 # Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.
 PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
 	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
-HEAVY_TEXT = ColdHistoryIsSmall|ManyRivals|LoadIsTheSame|Forgery|WeightIsClose|PiecesAgree
+HEAVY_TEXT = ColdHistoryIsSmall|OldVersions|ManyRivals|LoadIsTheSame|Forgery|TestWeight|PiecesAgree|FollowAgrees
 # In these the test's own process makes the load and carries the links, which it cannot do under the detector.
 LOADED = ASiteKilledAndWipedAtPeak|NoSplitNearTheLimit|CanSpend
 
