@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"runtime/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,22 @@ import (
 
 // finishWithin is how long requests in flight may hold up a clean stop.
 const finishWithin = time.Second
+
+// closeWithin is how long the node then has to stop. Ending the process sooner is safe, as a crash is.
+const closeWithin = 15 * time.Second
+
+// closeNode reports what it was waiting for, if the node does not stop in time.
+func closeNode(n *node.Node) error {
+	closed := make(chan error, 1)
+	go func() { closed <- n.Close() }()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(closeWithin):
+		pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
+		return fmt.Errorf("the node did not stop within %v, which is a bug: nothing is lost, and please report the stacks above", closeWithin)
+	}
+}
 
 func init() {
 	var flags serveFlags
@@ -109,7 +126,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 	defer cancel()
 	server.Shutdown(finishing)
 	defer server.Close()
-	if err = errors.Join(err, n.Close()); errors.Is(err, store.ErrDamaged) {
+	if err = errors.Join(err, closeNode(n)); errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", errFoundDamage, err)
 	}
 	return err

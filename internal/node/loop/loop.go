@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -93,7 +94,7 @@ type Slot struct {
 	probed  bool           // it has an answer to a probe, for which no client is likely to be waiting
 	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
 	ready   *replica.Ready // of this turn
-	stopped bool
+	stopped atomic.Bool    // which its jobs read too
 
 	unwritten      kv.Batch // waits for a commit
 	unwrittenBytes int
@@ -136,10 +137,10 @@ func (s *Slot) dueAt() mesh.Instant {
 	return s.timerAt
 }
 
-// Stop ends the replica, between two turns. The writes that it has already asked for are still made.
+// Stop ends the replica, between two turns. The writes that it has already asked for are still made, but jobs that have not begun never will.
 func (s *Slot) Stop(why error) {
-	if !s.stopped {
-		s.stopped = true
+	if !s.stopped.Load() {
+		s.stopped.Store(true)
 		s.owner.Stopped(why)
 	}
 }
@@ -187,7 +188,7 @@ func (l *Loop) goRound(next *int, began mesh.Instant, limit time.Duration, isDue
 	for range len(l.slots) {
 		*next %= len(l.slots)
 		s := l.slots[*next]
-		if s.stopped || !isDue(s) {
+		if s.stopped.Load() || !isDue(s) {
 			*next++
 			continue
 		}
@@ -287,7 +288,12 @@ func (l *Loop) start(s *Slot, j job.Job) {
 	var result job.Result
 	var err error
 	s.jobs++
-	work := func() { err = catch(func() { result = j.Run() }) }
+	work := func() {
+		// Slow jobs queue for cores. Running those of a replica that has stopped would only keep it, and its node, from ending.
+		if !s.stopped.Load() {
+			err = catch(func() { result = j.Run() })
+		}
+	}
 	l.env.Background(j.Class, work, func() {
 		s.jobs--
 		if err != nil {
@@ -301,7 +307,7 @@ func (l *Loop) start(s *Slot, j job.Job) {
 // release removes the stopped replicas that no longer use the disk.
 func (l *Loop) release() {
 	for i, s := range slices.Backward(l.slots) {
-		if s.stopped && !s.Writing() && s.jobs == 0 {
+		if s.stopped.Load() && !s.Writing() && s.jobs == 0 {
 			l.slots = slices.Delete(l.slots, i, i+1)
 			s.owner.Released()
 		}
@@ -311,7 +317,7 @@ func (l *Loop) release() {
 func (l *Loop) untilDue(now mesh.Instant) time.Duration {
 	first := now.Add(longestSleep)
 	for _, s := range l.slots {
-		if !s.stopped {
+		if !s.stopped.Load() {
 			first = min(first, s.dueAt())
 		}
 	}
@@ -320,7 +326,7 @@ func (l *Loop) untilDue(now mesh.Instant) time.Duration {
 
 // protect runs code of a replica that has not stopped. A panic in it stops that replica alone.
 func (s *Slot) protect(f func()) {
-	if s.stopped {
+	if s.stopped.Load() {
 		return
 	}
 	if err := catch(f); err != nil {

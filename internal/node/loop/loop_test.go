@@ -263,7 +263,9 @@ func TestAStoppedReplicaHoldsTheDiskUntilItsWritesAndJobsEnd(t *testing.T) {
 	b := newBench(t)
 	a := b.add("a")[0]
 	a.write(10)
-	a.give(func(r *replica.Ready) { r.Jobs = []job.Job{{Run: func() job.Result { return job.Result{} }}} })
+	a.give(func(r *replica.Ready) {
+		r.Jobs = []job.Job{{Run: func() job.Result { t.Error("the job began after the stop"); return job.Result{} }}}
+	})
 	b.turn("step a, commit a1")
 	a.write(10)
 	b.turn("step a")
