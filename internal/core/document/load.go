@@ -127,7 +127,8 @@ type load struct {
 	name     string
 	manifest Manifest
 	unsaved  []openSegment
-	target   mesh.Vector // later edits are left out, because they are queued
+	target   mesh.Vector  // later edits are left out, because they are queued
+	stopped  func() error // as in a Past
 }
 
 func (l *load) run() (t *text.Doc, err error) {
@@ -191,6 +192,12 @@ func (l *load) replay(t *text.Doc, from mesh.Vector, raw []byte) error {
 		version[e.Site], group = number, append(group, whole)
 		if len(group) == together || e.Payload != nil {
 			flush()
+		}
+		if len(group) == 0 && l.stopped != nil {
+			err = l.stopped()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	flush()

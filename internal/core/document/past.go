@@ -112,7 +112,7 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 }
 
 func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
-	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version}
+	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version, stopped: p.Stopped}
 	t, err = decodeImage(image.Store, p.Name, image.Chunks)
 	if err != nil {
 		return nil, err

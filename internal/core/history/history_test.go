@@ -81,7 +81,7 @@ func (r *rig) restartKeeper() {
 	if r.keeper != nil {
 		r.keeper.Close()
 	}
-	tuning := Tuning{Keep: keep, BlockEdits: 7, JobEdits: 30, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
+	tuning := Tuning{Keep: keep, BlockEdits: 7, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
 	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
 }
 

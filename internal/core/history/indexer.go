@@ -19,10 +19,11 @@ import (
 
 // indexer is one job, which takes one document's index some way further.
 type indexer struct {
-	past   *document.Past
-	tuning Tuning
-	text   *text.Doc // at the head's version. It is nil until it is needed, unless an earlier job has left it.
-	head   head
+	past      *document.Past
+	tuning    Tuning
+	stopwatch func() time.Duration
+	text      *text.Doc // at the head's version. It is nil until it is needed, unless an earlier job has left it.
+	head      head
 	// tidyWeight is what the text weighed when it was last purged.
 	tidyWeight int
 	// unloading ends the job without its text, and with an image if that would otherwise be slow to make again.
@@ -36,6 +37,7 @@ type indexer struct {
 	tokens  map[string]int64 // the rows of tokensRows that it has changed. Zero deletes one.
 	edits   int
 	bytes   int
+	took    time.Duration // in merging
 	effects []effect
 	steps   steps
 }
@@ -133,7 +135,10 @@ func (x *indexer) crossHole() (err error) {
 // add merges one edit, and notes what it did.
 func (x *indexer) add(e *document.Edit) (more bool, err error) {
 	before := x.text.Version()
+	began := x.stopwatch()
 	change := x.text.Apply(&e.Edit)
+	took := x.stopwatch() - began
+	x.took += took
 	x.effects = appendEffects(x.effects[:0], change.Patches)
 	var entry *Entry
 	if !change.Rejected {
@@ -143,12 +148,13 @@ func (x *indexer) add(e *document.Edit) (more bool, err error) {
 		x.blocks = append(x.blocks, newBlock(before))
 	}
 	x.lastBlock().add(e.Site, x.effects, entry)
-	x.head.replay += document.SizeOf(&e.Edit).Time()
+	// Some edits cost far more than their size suggests, such as a pin among thousands. The stopwatch also counts waiting, so it is half believed.
+	x.head.replay += max(document.SizeOf(&e.Edit).Time(), took/2)
 	x.edits++
 	if entry != nil {
 		x.bytes += entry.Bytes()
 	}
-	return x.edits < x.tuning.JobEdits && x.bytes < jobBytes, err
+	return x.edits < x.tuning.JobEdits && x.bytes < jobBytes && x.took < x.tuning.JobTime, err
 }
 
 func appendEffects(effects []effect, patches []text.Patch) []effect {

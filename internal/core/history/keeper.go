@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
@@ -17,6 +18,7 @@ type Tuning struct {
 	Keep       time.Duration // for which history is kept; for ever if it is zero
 	BlockEdits uint64
 	JobEdits   int
+	JobTime    time.Duration // of merging, after which a job ends however few its edits
 	FarBehind  uint64        // in edits: an index that lacks more catches up only on a quiet node, or for a query
 	ImageAfter time.Duration // of merging, between two images
 	IdleAfter  time.Duration // until a replayed text leaves memory
@@ -51,7 +53,8 @@ type Keeper struct {
 	docs   []*kept // in the order in which they came
 	byName map[string]*kept
 	ready  bool // there may be a job to start
-	closed bool
+	// closed is also read by its jobs, which then give up.
+	closed atomic.Bool
 	// hasSpareTime is set while one of its jobs has the node's spare time.
 	hasSpareTime bool
 
@@ -93,7 +96,7 @@ func (k *Keeper) Close() {
 	for _, d := range k.docs {
 		k.weigh(d, 0)
 	}
-	k.closed = true
+	k.closed.Store(true)
 }
 
 func (k *Keeper) get(name string) *kept {
@@ -168,7 +171,7 @@ func (k *Keeper) tooEarlyFor(d *kept) bool {
 }
 
 func (k *Keeper) weigh(d *kept, weight int) {
-	if !k.closed {
+	if !k.closed.Load() {
 		k.config.Node.CountReplay(weight-d.weight, k.clock.Now)
 		d.weight = weight
 	}
@@ -187,10 +190,20 @@ func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
 	}
 	past := docs.Past(doc)
 	if past != nil {
+		past.Stopped = k.stopped
 		d.busy = true
 		k.weigh(d, weight)
 	}
 	return past
+}
+
+var errClosed = errors.New("the replica has stopped")
+
+func (k *Keeper) stopped() error {
+	if k.closed.Load() {
+		return errClosed
+	}
+	return nil
 }
 
 // end takes back a document from its job. The text may be nil.
@@ -211,10 +224,11 @@ func (k *Keeper) index(docs *document.Set, d *kept, unloading bool) {
 	if past == nil {
 		return
 	}
-	x := &indexer{past: past, tuning: k.config.Tuning, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
+	stopwatch := k.config.Node.Stopwatch
+	x := &indexer{past: past, tuning: k.config.Tuning, stopwatch: stopwatch, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
 	x.mayCatchUp = d.wanted || d.farBehind
 	d.text = nil
-	inSpareTime, stopwatch := !d.wanted, k.config.Node.Stopwatch
+	inSpareTime := !d.wanted
 	if inSpareTime {
 		k.config.Node.Spare.Begin()
 		k.hasSpareTime = true

@@ -79,6 +79,30 @@ func TestAKeeperThatClosesDuringAJobGivesBackTheSpareTime(t *testing.T) {
 	}
 }
 
+// A node waits for its replicas' jobs before it stops.
+func TestAJobEndsSoonHoweverSlowItsEdits(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		r := newRig(t, 0)
+		r.editSteadily(25)
+		var elapsed time.Duration
+		r.node.Stopwatch = func() time.Duration {
+			elapsed += 250 * time.Millisecond
+			return elapsed
+		}
+		r.keeper.Has(r.doc, r.doc.Version())
+		r.keeper.Advance(r.docs, r.clock, true)
+		want := uint64(4)
+		if closes {
+			r.keeper.Close()
+			want = 0
+		}
+		r.jobs[0]()
+		if indexed := r.head().version.Sum(); indexed != want {
+			t.Errorf("closed: %v; one job indexed %d edits, and not %d", closes, indexed, want)
+		}
+	}
+}
+
 func TestAnOccasionalEditDoesNotKeepTheSecondTextInMemory(t *testing.T) {
 	r := newRig(t, 0)
 	r.editSteadily(55)

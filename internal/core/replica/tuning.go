@@ -53,7 +53,10 @@ var Standard = Tuning{
 		IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: 10 * time.Millisecond, ChunkBytes: chunk.Size, MaxBacklog: 5000,
 		GrowthEdits: 2048, ShortEdits: 8192,
 	},
-	History: history.Tuning{BlockEdits: 512, JobEdits: 16_384, FarBehind: 250_000, ImageAfter: 3 * time.Second, IdleAfter: time.Minute},
+	History: history.Tuning{
+		BlockEdits: 512, JobEdits: 16_384, JobTime: 500 * time.Millisecond, FarBehind: 250_000,
+		ImageAfter: 3 * time.Second, IdleAfter: time.Minute,
+	},
 
 	PayloadBytes: bulkBytes, PayloadWait: 1500 * time.Millisecond,
 	TailBytes: 2 << 20, FetchBytes: 4 << 20, CheckpointBytes: 4 << 20, ArchiveRecords: 4096,
