@@ -42,8 +42,8 @@ type Text interface {
 	Text(from, to int) string
 	// Pins yields those with from <= At <= to, in the text's order.
 	Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
-	// Pieces yields the whole text. Each piece is valid until the next.
-	Pieces() iter.Seq[[]byte]
+	// Pieces yields the text up to an offset. Each piece is valid until the next.
+	Pieces(to int) iter.Seq[[]byte]
 }
 
 // Document is the structure of one version of a text. It reads what it needs when it is asked, and is for one goroutine.
@@ -63,6 +63,30 @@ func Open(t Text) *Document {
 	t = oneImport(t)
 	return &Document{text: unpack(t), defs: &definitions{text: t}}
 }
+
+// OpenUpTo opens only as much of a text's start as decides the labels and the headings up to an offset.
+// A paragraph without a mark takes the next one's, so that is as far as the next live mark.
+func OpenUpTo(t Text, offset int) *Document {
+	d := Open(t)
+	for pin := range d.text.Pins(offset, t.Len(), text.KindsOf(kindMark)) {
+		if pin.Dead {
+			continue
+		}
+		if t.Text(pin.At, pin.At+1) == "\n" {
+			d.text = shortened{d.text, pin.At + 1}
+		}
+		break
+	}
+	return d
+}
+
+// shortened is the start of a text.
+type shortened struct {
+	source
+	length int
+}
+
+func (s shortened) Len() int { return s.length }
 
 // OpenFragment reads a piece that is not in the text yet, but uses its definitions.
 func (d *Document) OpenFragment(f Fragment) *Document {
@@ -93,9 +117,9 @@ func (f frozen) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
 	return f.doc.Pins(f.version, from, to, kinds)
 }
 
-func (f frozen) Pieces() iter.Seq[[]byte] {
+func (f frozen) Pieces(to int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for piece := range f.Reader.Pieces(0, f.Len()) {
+		for piece := range f.Reader.Pieces(0, to) {
 			if !yield(piece.Text) {
 				return
 			}
@@ -107,7 +131,7 @@ func (f frozen) Pieces() iter.Seq[[]byte] {
 func lineEnds(t Text) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		offset := 0
-		for piece := range t.Pieces() {
+		for piece := range t.Pieces(t.Len()) {
 			for line := range bytes.Lines(piece) {
 				offset += text.CountRunes(line)
 				if line[len(line)-1] == '\n' && !yield(offset-1) {
@@ -141,8 +165,8 @@ func (f flat) Text(from, to int) string {
 	return string(f.runes[min(from, len(f.runes)):min(to, len(f.runes))])
 }
 
-func (f flat) Pieces() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) { yield([]byte(f.fragment.Text)) }
+func (f flat) Pieces(to int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) { yield([]byte(f.Text(0, to))) }
 }
 
 func (f flat) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
@@ -164,7 +188,7 @@ const ParagraphBytes = 400
 func (d *Document) CountParagraphs() int {
 	if d.lines == 0 {
 		d.lines = 1
-		for piece := range d.text.Pieces() {
+		for piece := range d.text.Pieces(d.text.Len()) {
 			d.lines += bytes.Count(piece, []byte{'\n'})
 		}
 	}

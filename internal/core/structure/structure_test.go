@@ -276,6 +276,37 @@ func TestRandomEditsConverge(t *testing.T) {
 	}
 }
 
+func TestTheStartOfATextHasTheLabelsOfTheWhole(t *testing.T) {
+	labelled, shortened := 0, 0
+	for seed := range uint64(*seeds) {
+		s := structuretest.Start(strings.Repeat("The Buyer shall pay.\n", 8), nil)
+		s.Storm(rand.New(rand.NewPCG(seed, 0)), 200)
+		version := structure.At(s.Docs[0].Freeze(), s.Docs[0].Version())
+		whole := structure.Open(version)
+		for i, p := range whole.Paragraphs() {
+			for _, offset := range []int{p.From, p.To} {
+				start := structure.OpenUpTo(version, offset)
+				for _, before := range whole.Paragraphs()[:i+1] {
+					got, _ := start.Heading(before.From)
+					want, _ := whole.Heading(before.From)
+					if got != want || start.Label(before.To) != whole.Label(before.To) {
+						t.Fatalf("seed %d: opened up to %d, the paragraph at %d is %+v and not %+v", seed, offset, before.From, got, want)
+					}
+				}
+				if start.Text().Len() < version.Len() {
+					shortened++
+				}
+			}
+			if whole.Label(p.From) != "" {
+				labelled++
+			}
+		}
+	}
+	if labelled == 0 || shortened == 0 {
+		t.Fatalf("%d paragraphs had labels, and %d texts were shortened", labelled, shortened)
+	}
+}
+
 // checkGrids wants each row's cells to lie side by side, and to fill their table.
 func checkGrids(v structure.View) error {
 	var before []structure.CellView

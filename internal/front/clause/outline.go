@@ -36,6 +36,7 @@ const (
 // outline lists the headings that start in [from, to).
 // It keeps only the page that was asked for, since a text can have a heading in every three bytes.
 func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
+	t.useStructure(t.Len())
 	const notOnPage = -1
 	type section struct{ rank, heading int }
 	var open []section // not yet ended, outermost first

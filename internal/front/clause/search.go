@@ -48,6 +48,9 @@ func (t *scan) search(q SearchQuery, from, to int) (found Found) {
 		}
 		found.Total++
 	}
+	if len(found.Matches) > 0 {
+		t.useStructure(found.Matches[len(found.Matches)-1].From)
+	}
 	for i := range found.Matches {
 		t.quote(&found.Matches[i], q.Context)
 		if t.structure != nil {

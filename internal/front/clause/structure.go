@@ -27,15 +27,16 @@ func (t *scan) headingOf(offset int, line []byte) heading {
 	return heading{rank: rank, numbered: true, title: title}
 }
 
-// maxParagraphs bounds the memory that labels take. A text with more is treated as plain.
+// maxParagraphs bounds the memory that labels take. A question that needs more treats the text as plain.
 const maxParagraphs = 200_000
 
-// useStructure is for a text that has some. Labels depend on all the paragraphs, so the question is then a heavy one.
-func (t *scan) useStructure(pinned structure.Text) {
-	if pinned != nil && structure.Has(pinned) && t.spend(t.Len()) {
-		t.structure = structure.Open(pinned)
-		if t.structure.CountParagraphs() > maxParagraphs {
-			t.structure = nil
-		}
+// useStructure prepares the labels up to an offset, if the text has any. A label depends on all the paragraphs before it.
+func (t *scan) useStructure(upTo int) {
+	if t.pinned == nil || !structure.Has(t.pinned) {
+		return
+	}
+	d := structure.OpenUpTo(t.pinned, upTo)
+	if t.spend(d.Text().Len()) && d.CountParagraphs() <= maxParagraphs {
+		t.structure = d
 	}
 }

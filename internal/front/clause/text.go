@@ -47,12 +47,9 @@ func Ask(r *text.Reader, pinned structure.Text, q Question, beginHeavy func() er
 	if err := CheckLength(r.Len()); err != nil && q.Quotation == "" {
 		return Answer{}, err
 	}
-	t := &scan{Reader: r, beginHeavy: beginHeavy}
+	t := &scan{Reader: r, pinned: pinned, beginHeavy: beginHeavy}
 	r.Meter(t.spend)
 	from, to := min(q.From, r.Len()), min(q.To, r.Len())
-	if q.Quotation == "" {
-		t.useStructure(pinned)
-	}
 	var a Answer
 	switch {
 	case q.Outline != nil:
@@ -71,7 +68,8 @@ func Ask(r *text.Reader, pinned structure.Text, q Question, beginHeavy func() er
 // A scan is the work on one question.
 type scan struct {
 	*text.Reader
-	structure  *structure.Document // nil for plain text
+	pinned     structure.Text
+	structure  *structure.Document // nil for plain text, and until labels are needed
 	beginHeavy func() error
 	work       int
 	err        error

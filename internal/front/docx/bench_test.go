@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
 )
 
@@ -67,6 +68,25 @@ func BenchmarkLabel(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		o.Open(0).Label(1_500_000)
+	}
+}
+
+// BenchmarkSearch asks for ten matches: of words that are everywhere, nowhere, and only in the middle or at the end.
+func BenchmarkSearch(b *testing.B) {
+	o := open(b, contract())
+	d := o.Docs[0]
+	o.Patch(0, 1_500_000, 0, "a halfway house")
+	o.Patch(0, d.Len(d.Version())-2, 0, "the bitter end")
+	for _, words := range []string{"indemnif", "not in this contract", "a halfway house", "the bitter end"} {
+		b.Run(words, func(b *testing.B) {
+			frozen, q := d.Freeze(), clause.Question{To: 1 << 30, Search: &clause.SearchQuery{Words: words, Limit: 10, Context: 80}}
+			for b.Loop() {
+				_, err := clause.Ask(frozen.Reader(d.Version()), structure.At(frozen, d.Version()), q, func() error { return nil })
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
 
