@@ -45,7 +45,7 @@ type peak struct {
 }
 
 func (p *peak) note(r reading) {
-	if age := r.at.Sub(p.since); age > readingLife {
+	if age := r.at.Sub(p.since); age > readingLife || p.current.IsZero() {
 		*p = peak{first: r.at, since: r.at}
 	} else if age >= readingLife/2 {
 		*p = peak{first: p.since, since: r.at, previous: p.current}

@@ -131,3 +131,19 @@ func TestAClockThatFellSilentTeamsUpWithNoOther(t *testing.T) {
 		t.Errorf("both are now known to be slow, and the day is %d", got)
 	}
 }
+
+func TestAClockHeardForTheFirstTimeTeamsUpWithNoOlderReading(t *testing.T) {
+	g, right, slow := NewGate(0, 10*time.Second), time.Unix(1005, 0), time.Unix(500, 0)
+	g.Opened(100)
+	now := mesh.Instant(100 * time.Millisecond)
+	g.Heard(now, now, 1, slow)
+	now = now.Add(500 * time.Millisecond) // Site 1's clock may have been put right by the time that site 2's goes wrong.
+	g.Heard(now, now, 2, slow)
+	if got := g.Today(now, right); got != 100 {
+		t.Errorf("the day went back to %d", got)
+	}
+	g.Heard(now, now, 1, slow)
+	if got := g.Today(now, right); got != dayOf(1, 50) {
+		t.Errorf("both are now known to be slow, and the day is %d", got)
+	}
+}
