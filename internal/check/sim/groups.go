@@ -138,11 +138,17 @@ func (g *groups) unsettled() string {
 func (g *groups) settle() {
 	g.await(time.Minute, func() bool { return g.faults == 0 })
 	g.tracef("no fault is left")
-	if !g.await(30*time.Second, func() bool { return g.unsettled() == "" }) {
+	end := g.now + 30*time.Second
+	g.awaitRest(end)
+	g.expectEverySite(3 * time.Second)
+	g.awaitRest(end) // A takeover that fell due as the last fault ended may have begun only now.
+	g.tracef("settled")
+}
+
+func (g *groups) awaitRest(end time.Duration) {
+	if !g.await(end-g.now, func() bool { return g.unsettled() == "" }) {
 		g.failf("stuck: %s", g.unsettled())
 	}
-	g.tracef("settled")
-	g.expectEverySite(3 * time.Second)
 }
 
 // expectEverySite wants a fresh read and an acknowledged edit of every document at every site, within a limit.
