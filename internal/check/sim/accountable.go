@@ -49,13 +49,17 @@ func RunWithHistory(seed uint64, trace io.Writer) (HistoryCoverage, error) {
 // readHistory asks for a fresh history, which must have every edit that had been acknowledged anywhere.
 func (w *World) readHistory() {
 	doc := pick(w, w.setup.Docs...)
-	acknowledged := slices.DeleteFunc(slices.Clone(w.docs[doc].edits), func(e *edit) bool { return e.acked == 0 })
+	acknowledged := w.acknowledgedEdits(doc)
 	w.submit(w.anyProcess(), doc, &pendingRequest{request: &replica.History{Doc: doc, Fresh: true}, then: func(a replica.Answer) {
 		if a.Err == nil {
 			w.Traced.ListsUnderFaults++
 			w.withIndex(a, func(r *index.Reader) { w.wantListed(w.listHistory(r, index.Query{}), acknowledged) })
 		}
 	}})
+}
+
+func (w *World) acknowledgedEdits(doc string) []*edit {
+	return slices.DeleteFunc(slices.Clone(w.docs[doc].edits), func(e *edit) bool { return e.acked == 0 })
 }
 
 // withIndex does nothing if the index has been deleted since the answer, as by an erasure.

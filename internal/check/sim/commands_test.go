@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	index "quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -32,6 +33,7 @@ var commands = map[string]func(*scenario, command){
 	"spend":   (*scenario).spend,
 	"read":    (*scenario).readText,
 	"ledger":  each((*scenario).ledger),
+	"history": each((*scenario).countHistory),
 
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
@@ -232,6 +234,19 @@ func (s *scenario) slowest(c command) {
 		s.say("%s: the longest wait was %v", name, s.waits[name].Truncate(20*time.Millisecond))
 		delete(s.waits, name)
 	}
+}
+
+func (s *scenario) countHistory(name string) {
+	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.History{Doc: scenarioDoc, Fresh: true}})
+	if a.Err != nil {
+		s.say("%s: history refused: %s", name, a.Err.Code)
+		return
+	}
+	s.withIndex(a, func(r *index.Reader) {
+		listed := s.listHistory(r, index.Query{})
+		s.wantListed(listed, s.acknowledgedEdits(scenarioDoc))
+		s.say("%s lists %d changes", name, len(listed))
+	})
 }
 
 func (s *scenario) readText(c command) {

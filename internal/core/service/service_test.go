@@ -215,6 +215,27 @@ func TestErasingEndsADocumentsRequestsForADecision(t *testing.T) {
 	}
 }
 
+// Its client would be told 404, and then be charged.
+func TestARecalledEditIsNotRefusedWhileTheNextViewMayKeepItsEntry(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "a")
+	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Insert: "b"}}}, "edit")
+	r.turn(true)
+	sent := r.appended[0]
+	r.appended = nil
+	r.Recall(sent)
+	r.apply(1, &entry.Entry{Kind: entry.Erase, Doc: "lease"})
+	r.turn(true)
+	if a, answered := r.answers["edit"]; answered {
+		t.Fatalf("it got %s while another site may hold its entry", codeOf(a))
+	}
+	r.apply(0, sent)
+	r.turn(true)
+	if a, answered := r.answers["edit"]; !answered || a.Err != nil {
+		t.Errorf("its entry was kept, and it got %s (answered: %v)", codeOf(a), answered)
+	}
+}
+
 func TestAReplacedProcessGivesNoVerdict(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.insert(review.VerdictID(review.Accepted, "bot:1"), "45 days")
