@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -71,6 +72,28 @@ func TestPowerCutAtEveryInstantOfAHandoff(t *testing.T) {
 			}))
 		}
 	}
+}
+
+// No client has asked the learner for the text, and after the handoff they would all have to wait while it was loaded.
+func TestALearnerLoadsTheTextsThatAreBeingEdited(t *testing.T) {
+	t.Parallel()
+	var preloaded bool
+	var atHandoff replica.Condition
+	t.Run("move", sweep(1, func(h *handoff) mesh.SiteSet {
+		for at := time.Duration(0); at < 2*time.Second; at += 50 * time.Millisecond {
+			h.after(at, func() {
+				atHandoff = h.successor.hosted[0].Condition()
+				preloaded = preloaded || atHandoff.Preloading
+			})
+		}
+		h.after(2*time.Second, func() { h.promote(h.successor) })
+		t.Cleanup(func() {
+			if !preloaded || atHandoff.Preloading || atHandoff.Docs != 1 {
+				t.Errorf("it held the handoff back: %v; in the end it was %+v", preloaded, atHandoff)
+			}
+		})
+		return mesh.Everyone.Without(h.site.id)
+	}))
 }
 
 // sweep takes each pair of sites in turn, as the seed goes up.

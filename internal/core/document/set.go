@@ -101,6 +101,7 @@ type Set struct {
 	grown    []string // see TakeGrown
 
 	jobBytes   int // of the node's share for jobs
+	mergeAll   bool
 	newWork    bool
 	saveWanted bool
 	loadingFor *Document // the one that is being loaded only to get a new image
@@ -225,11 +226,14 @@ func (s *Set) Create(name string, at Position) *Document {
 	return d
 }
 
+// MergeAll says whether every edit is to be merged, and its text loaded for that, though nobody has asked for it.
+func (s *Set) MergeAll(all bool) { s.mergeAll = all }
+
 // Apply adds an edit to a document, which must have applied its Base and its Seen.
 // If tag is not nil, the Listener will hear of the edit, and get the tag back.
 func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	size := e.size()
-	if d.isResident() || len(d.queue) > 0 || tag != nil || s.listener.Wants(d.name) {
+	if d.isResident() || len(d.queue) > 0 || tag != nil || s.mergeAll || s.listener.Wants(d.name) {
 		s.enqueue(d, Queued{Edit: e, Tag: tag, expected: size.worstTime()})
 	}
 	if n := len(d.unsaved); n == d.beingSaved || len(d.unsaved[n-1].edits) >= segmentBytes {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -33,6 +34,23 @@ func (p *Predecessor) HandOff(committed mesh.Vector) []byte {
 	}
 	*p = Predecessor{handoff: view.Handoff{Votes: h.Votes}}
 	return encode(h.Write)
+}
+
+// preload has a learner that has caught up load the texts that are being edited. Their clients would otherwise wait for that after the handoff.
+func (r *Replica) preload() {
+	if r.view.Learner() && r.preloadAt.IsZero() && r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() {
+		r.preloadAt = r.now()
+	}
+	r.state.Docs.MergeAll(r.view.Learner() && !r.preloadAt.IsZero())
+}
+
+// preloading reports whether a handoff should wait for those texts. It waits a moment for edits to show which they are,
+// and gives up on texts that do not fit in memory, or whose merging never rests.
+func (r *Replica) preloading() bool {
+	lagging := false
+	r.state.Docs.Lagging(func(*document.Document) { lagging = true })
+	waited := r.since(r.preloadAt)
+	return waited < r.config.Tuning.FetchAfter || lagging && waited < r.config.Tuning.BulkRetry
 }
 
 // Promote lets a learner speak for its site. Without a usable handoff it is a new incarnation like any other.

@@ -89,6 +89,7 @@ type Replica struct {
 	latest    Progress
 	unseen    int         // others' entries applied since this site last logged anything; large ones count for more
 	partnered mesh.Moment // when another site was last active in this view, or changing views with this one
+	preloadAt mesh.Moment // when this learner began to load the texts that are being edited
 	serving   bool
 	counters  Counters
 	usage     usage
@@ -263,6 +264,7 @@ func (r *Replica) advance(tick bool) {
 
 	// Commit and apply before serving, so that requests see the newest state.
 	r.commit()
+	r.preload()
 	r.apply()
 	r.cleaner.Advance(r.state.Docs)
 	r.freshen(tick)

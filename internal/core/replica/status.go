@@ -55,6 +55,7 @@ type Condition struct {
 	Waiting    string       // what for, and what an operator can do; empty while it can acknowledge edits
 	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
 	Backfilled bool         // it has every text, all history and the whole ledger
+	Preloading bool         // it is a learner, and is still loading the texts that are being edited
 	Erasures   bool         // some document of the shard has been erased
 	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
 	View       uint64
@@ -80,7 +81,7 @@ func (r *Replica) Condition() Condition {
 		Serving: r.serving, Foreign: r.peers.Foreign(), Backfilled: r.state.Complete(), Retiring: r.view.Retiring(),
 		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
 	}
-	c.Erasures = r.state.Docs.HasErasures()
+	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
 	c.Counters.Counters = r.checkpoints.Counters
 	c.PulledChunkBytes = r.transfer.Puller.Pulled
 	if why, _ := r.unwritable(); why != nil {

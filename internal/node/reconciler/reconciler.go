@@ -242,7 +242,9 @@ func (r *Reconciler[R]) announce() {
 		if learner == nil {
 			continue
 		}
-		if status, ok := learner.role.lastStatus(); ok && status.CaughtUp && learner.replica.Condition().Backfilled {
+		status, ok := learner.role.lastStatus()
+		condition := learner.replica.Condition()
+		if ok && status.CaughtUp && condition.Backfilled && !condition.Preloading {
 			a.Learned = a.Learned.With(shard)
 		}
 	}
