@@ -1,0 +1,82 @@
+package review
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Deciding is tested in package decider, which drives it.
+
+type sheet struct {
+	*text.Doc
+	keys uint64
+}
+
+func newSheet(words string) *sheet {
+	s := &sheet{Doc: text.New()}
+	s.edit(text.Edit{Patches: []text.Patch{{Insert: words}}})
+	return s
+}
+
+func (s *sheet) edit(e text.Edit) {
+	s.keys++
+	e.Key, e.Base, e.Seen = s.keys, s.Version(), s.Version()
+	s.Apply(&e)
+}
+
+func (s *sheet) newest() Text { return TextOf(s.Doc, s.Version()) }
+
+func (s *sheet) suggest(id string, patches ...text.Patch) {
+	suggestion := Suggestion{ID: id, Mode: Suggest, Author: text.Author{Name: "Åsa"}, Reason: "why", Guards: s.newest().Guards(patches)}
+	s.edit(text.Edit{Pins: suggestion.Pins()})
+}
+
+func TestASuggestionFollowsItsWordsUntilTheyChange(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		suggested text.Patch
+		later     text.Patch
+		at        int
+		outdated  bool
+	}{
+		{"typing before a replacement", text.Patch{At: 4, Delete: 2, Insert: "45"}, text.Patch{At: 4, Insert: "é"}, 5, false},
+		{"typing after it", text.Patch{At: 4, Delete: 2, Insert: "45"}, text.Patch{At: 6, Insert: "é"}, 4, false},
+		{"typing inside it", text.Patch{At: 4, Delete: 2, Insert: "45"}, text.Patch{At: 5, Insert: "é"}, 4, true},
+		{"an insert's neighbour is deleted", text.Patch{At: 4, Insert: "1"}, text.Patch{At: 4, Delete: 1}, 4, true},
+		{"a rival insert at the start", text.Patch{Insert: "1"}, text.Patch{Insert: "2"}, 0, true},
+		{"a rival insert at the end", text.Patch{At: 11, Insert: "."}, text.Patch{At: 11, Insert: "!"}, 11, true},
+	} {
+		s := newSheet("påy 30 days")
+		s.suggest("bot:1", c.suggested)
+		s.edit(text.Edit{Patches: []text.Patch{c.later}})
+		found := s.newest().Find("bot:1", Everywhere)
+		want := []Change{{c.at, string([]rune("påy 30 days")[c.suggested.At:][:c.suggested.Delete]), c.suggested.Insert}}
+		if found.Outdated != c.outdated || !reflect.DeepEqual(found.Changes(), want) || found.Author.Name != "Åsa" || found.Reason != "why" {
+			t.Errorf("%s: %+v, with the changes %+v", c.name, found, found.Changes())
+		}
+	}
+}
+
+func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
+	s := newSheet("one two three")
+	for i, r := range []Range{{8, 13}, {0, 3}, {4, 7}} {
+		comment := Comment{Remark: Remark{ID: fmt.Sprint("c", i)}, Range: r, Quote: s.newest().Quote(r)}
+		s.edit(text.Edit{Pins: comment.Pins()})
+	}
+	s.edit(text.Edit{Pins: []text.Pin{ReplyPin("c2", Remark{ID: "late", UnixMS: 9}), ResolvedPin("c2")}})
+	s.edit(text.Edit{Pins: []text.Pin{ReplyPin("c2", Remark{ID: "early", UnixMS: 1})}})
+
+	page := &Page{Within: Everywhere, Skip: 1, Limit: 1, MaxBytes: 1000}
+	want := Comment{Remark: Remark{ID: "c2"}, Range: Range{4, 7}, Quote: "two", Resolved: true, Replies: []Remark{{ID: "early", UnixMS: 1}, {ID: "late", UnixMS: 9}}}
+	got := s.newest().Comments(page)
+	want.Pin = got[0].Pin
+	if len(got) != 1 || !reflect.DeepEqual(*got[0], want) || !page.More {
+		t.Errorf("the page is %+v, with more: %v", got[0], page.More)
+	}
+	if thread, _ := s.newest().Thread("late"); thread != (Thread{Comment: "c2", Replies: 2, Resolved: true}) {
+		t.Errorf("the thread of a reply is %+v", thread)
+	}
+}
