@@ -3,7 +3,7 @@
 **Problem.** Promise 8: where two authors' edits meet unseen, every site lists the place until a person settles it. The old overlap marks saw only two rewrites of one character, and lapsed after two minutes.
 The list must be the same at every site for each version, since a settlement replaces the range that its base listed. At Peak most rewrites collide, so what lasts must be bounded by the text.
 
-**The result is exact, and it is not cheap.** At Peak it more than doubles the time of a merge, and makes the image four times as large. The last section says what would cure that.
+**The result is exact, and it is not cheap.** At Peak a merge takes 1.8 times as long as without it, and the image is three times as large. [Making it cheaper](#making-it-cheaper) says what helped, and what we did not build.
 
 ## When do two patches meet?
 
@@ -45,11 +45,11 @@ Edits a second for 60,000 at one place (`BenchmarkRivals`):
 
 The last is still linear in the crowd, since only claims to a single slot are piled.
 
-## Cost
+## What it cost at first
 
 `BenchmarkPeak -age 1500000`, with the same edits for each build, on a shared machine with a load average of 12 to 68 on 32 cores. Times include purging.
 
-| | before | dfe7d58: rivals in each leaf, log in rows | now: one set for each conflict, log in columns |
+| | before | dfe7d58: rivals in each leaf, log in rows | eb46992: one set for each conflict, log in columns |
 | --- | --- | --- | --- |
 | µs for each edit | 8 to 12 | 29 | 20 to 27 |
 | heap, MB | 30 | 106 | 76 |
@@ -64,11 +64,73 @@ So one document can no longer be counted on for 50,000 edits a second. The tenth
 On separate machines, side by side at 3d5db60, a node at Peak used 12% more CPU, and the acknowledgement's p99 went from 5 to 7.8 ms in one pair and from 16 to 23 in another. Day's live heap went from 195 to 285 MB.
 A third of the merge there was a search of every pile in a leaf, and the page compressor was made anew after each garbage collection. Both have been mended since, and not measured again on a cluster.
 
-Reads count the open claims from the document's start. At Peak, passages near the end take 16 ms, finding a conflict by its ID up to 280 ms, and listing all of them 0.7 s.
-A reader holds up to 60 MB of the patch log unpacked, and a sweep holds its share of the window. Neither is in the document's weight.
+## Making it cheaper
 
-**What would cure it.** The patch log and the rivals' words repeat what the history has on disk. If a conflict kept only its rivals' dots and the list read the rest from there,
-about 20 of the 46 MB and the time for compressing would go. The history could not yet be read by edit when this was built.
+A profile at Peak gave conflicts over half of the time: 21% for folding in sweeps, 9% for compressing the patch log, 8% for claiming, and the rest for moving claims with their characters.
+These are single runs of `BenchmarkPeak -age 1500000` on one separate machine. The last column leaves out about 1.3 µs an edit for compressing, which another goroutine does.
+
+| | without conflicts (acc99a7) | before (5d207ec) | after (4386a24) |
+| --- | --- | --- | --- |
+| µs for each edit | 9.4 | 19.8 | 16.9 |
+| heap, MB | 30 | 76 | 76 |
+| garbage, bytes for each edit | 1,099 | 2,277 | 1,320 |
+| image, MB | 7.4 | 28.6 | 24.6 |
+| decoding, ms | 70 | 112 | 87 |
+| tenth longest merge, ms | 1.0 | 2.3 | 1.2 |
+| tenth longest step of purging, ms | 1.3 | 3.5 | 1.5 |
+
+**So the pauses are nearly back to what they were, and the memory and the image are not.** We did not run Hot again at its full size.
+
+| what we changed | why, and what it gave |
+| --- | --- |
+| The first image that needs a page of the log compresses it | Each page had stopped the edits for 1.4 ms. The p99.9 of one merge went from 1.4 ms to 0.17. Until then a page takes 82 bytes a patch, not 31. |
+| A rival is a rank and an encoded body | Folding had parsed and written 20 whole rivals for each conflict that it touched. It now copies their bytes. |
+| A sweep carries a conflict's rivals as a list | It had packed them again in each leaf, and a busy clause has hundreds. It now puts them down only for a reader or a settlement, or once there are 192. With the row above, folding went from 4.4 µs an edit to about 2. |
+| A sweep opens its pages first, one in each step | The first busy leaf had opened them all. They now count in the document's weight. |
+| An image leaves out a patch's ID and author if its edit's record gives them, and a patch that is born in conflict names no rivals | The records went from 2.8 MB to 0.5, and the log from 9.8 to 8.3. Coding a claim by its distance from the same patch's last saved another 0.5. |
+| Claims are decoded on several cores | At 1,000,000 edits, decoding went from 194 ms to 123. |
+| A leaf counts how many more claims open than close in it | A read starts at the nearest place that no claim spans, and not at the document's start. Passages went from 17 ms to 0.4. |
+| Finding a conflict looks for its ID first, and reads only that place | It went from 261 ms to 22. A conflict with rivals on every page of the log still costs a pass over that, about 100 ms. |
+| The history's second text ignores conflicts | It never lists one. On a real node at Peak the live heap went from 158 MB to 108, indexing from 1.1 s in 15 to 0.8, and the history's images lose two thirds of their size. |
+
+**Two things that we tried and took back** (0428905).
+Sweeping half as often saved 1.4 µs an edit, and made the image up to 8% larger. The image matters more.
+That also took the window just past the 24 MB of pages that a list might keep open, and listing everything went from 0.7 s to 10.7.
+A list now reads the rivals of many conflicts in one pass over the log. It works in about 10 MB, which the node's budget counts. A first page takes about 110 ms, as before, and all 8,900 conflicts take 1.1 s.
+
+### On real nodes
+
+Three 4-core machines ran `quillmesh bench peak`, with round trips of 80, 160 and 240 ms and TCP segments of 1,460 bytes. Once the window was full, the farthest site was wiped again and again.
+The time runs from its launch until a client had read the whole text there, not stale. Each column is one run.
+
+| | before (5d207ec) | after (4386a24) |
+| --- | --- | --- |
+| live heap of the other two nodes, MB | 182, 183 | 128, 126 |
+| their cores | 0.85, 0.84 | 0.72, 0.84 |
+| the acknowledgement's p99 above the floor, median of 5 s periods before the first wipe, ms | about 13 | about 10 |
+| a wiped site is current, s | 2.7, 3.9, 3.5, 3.3 | 2.5, 3.3, 2.5, 2.6 |
+| the same on three slower machines, 20 times | | 2.6 to 4.4, with a median of 3.2 |
+
+**Promise 2 is therefore not kept reliably on such machines.** [Without conflicts](starts-and-refills.md#promise-2-on-separate-machines) it took 2.0 to 2.6 s, though on other machines.
+In nine traced returns on the slower ones, the image of 17 to 20 MB was there after 2.1 to 3.0 s, decoding took 0.2 to 0.3, and replaying up to 37,000 later edits 0.1 to 0.6.
+
+On one 8-core machine, `quillmesh bench catch-up --fault wipe --behind 400000` was current in 2.3 s, and passed its checks.
+
+### What we did not build
+
+These lost on paper. Of the 23 MB of an image at 1,000,000 edits, the text is 7.2, the log's words 4.6, the rest of the log 3.7, settled rivals about 4, claims about 3, and records 0.5.
+
+| option | why not |
+| --- | --- |
+| Keep only dots, and read rivals from the history | The history's edits lack the deleted words, it expires, and a refilled site gets it late. A conflict outlasts it, so each sweep would have to copy from the disk. |
+| Read the words from the text's own tombstones | A rival's deletion often settles first, and purges what a patch in the window also deleted. And a patch's letters may lie in dozens of leaves, which a sweep would have to look ahead through. It would save 4.6 MB at most. |
+| Leave the words out of the image alone | Writing an image would have to unpack the whole log, and a load to walk every segment and claim again. That costs about what it saves on the link. |
+| Keep no claims, and work them out on demand or in the sweep | A patch is offsets into its base. The watermark passes that base up to a minute before it passes the patch, and then the offsets mean nothing. |
+| Drop a born patch's claim to characters that two other authors had deleted | This is the best idea left for memory, since 83% of claims are born at 20,000 edits a second. But a long deletion meets claims to characters that it never saw, so the rule for meeting would have to change, in the model too. |
+| Send the log and the settled rivals after the text | This is the best idea left for promise 2: a site could merge with 11 MB of the 23. But sweeps, images, lists and the merging of a retried edit would all have to wait for the rest. |
+
+**The constants that were raised stay so.** A short document with 36,000 edits still takes 3.6 MB, against 1.5 without conflicts and 4.0 before, so cold histories keep their limits.
+The flood test's document needs its 6 MB, and fails with 3, 4 or 5.
 
 ## How we know
 
