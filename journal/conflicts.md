@@ -113,8 +113,10 @@ The time runs from its launch until a client had read the whole text there, not 
 
 **Promise 2 is therefore not kept reliably on such machines.** [Without conflicts](starts-and-refills.md#promise-2-on-separate-machines) it took 2.0 to 2.6 s, though on other machines.
 In nine traced returns on the slower ones, the image of 17 to 20 MB was there after 2.1 to 3.0 s, decoding took 0.2 to 0.3, and replaying up to 37,000 later edits 0.1 to 0.6.
+We tried an image every 10 s in the place of every 17. In 20 more returns the median replay fell from 0.39 s to 0.22, but the whole took 2.7 to 4.1 s, with a median of 3.3, so we did not keep it. It is the copying that must shrink.
 
-On one 8-core machine, `quillmesh bench catch-up --fault wipe --behind 400000` was current in 2.3 s, and passed its checks.
+On one 8-core machine, two pairs of `quillmesh bench peak` gave a p99 of 9.8 and 5.7 ms before, and 6.5 and 5.2 after. The live heap went from about 92 MB to 68, and the cores stayed at 0.82 to 0.85.
+There `quillmesh bench catch-up --fault wipe --behind 400000` was current in 2.3 s, and passed its checks.
 
 ### What we did not build
 
