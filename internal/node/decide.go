@@ -38,6 +38,12 @@ func (n *Node) Decide(ctx context.Context, d Decision) (Decided, error) {
 func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 	began := time.Now()
 	decided, err := n.outcomeOf(ctx, d, 0)
+	if err == errWordsChanged { // Someone may have rejected it since, at another site.
+		_, err = n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Fresh: true, Brief: true, Bare: true})
+		if err == nil {
+			decided, err = n.outcomeOf(ctx, d, 0)
+		}
+	}
 	if err != errUndecided {
 		return decided, err
 	}

@@ -177,8 +177,8 @@ func checkRivals(t *testing.T, d reviewed) {
 	loser := fmt.Sprintf("bot%d:1", (winner+1)%3)
 	d.sites[2].want("GET "+d.path+"/suggestions?fresh=true", "", 200, `"id":"`+loser+`"`, `"state":"outdated"`)
 	d.sites[2].want("POST "+d.path+"/suggestions/"+loser+"/accept", "", 409, `"code":"outdated"`)
-	d.sites[1].want("POST "+d.path+"/suggestions/"+loser+"/reject", "", 200, `"state":"rejected"`)
-	d.sites[0].want("POST "+d.path+"/suggestions/"+loser+"/accept", "", 409, `"code":"already_decided"`)
+	d.sites[0].want("POST "+d.path+"/suggestions/"+loser+"/reject", "", 200, `"state":"rejected"`)
+	d.sites[2].want("POST "+d.path+"/suggestions/"+loser+"/accept", "", 409, `"code":"already_decided"`)
 }
 
 func checkDecisions(t *testing.T, d reviewed) {
