@@ -153,6 +153,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster.
 - [New faults for the check](extended-faults.md): double faults, two clocks, revocation and holds, without changing old seeds.
 - [Fault tests that changed after 0.1](changed-fault-tests.md): an independent reading of each, the eight that had become weaker, and tokens that an override counted twice. *Record.*
+- [The late answers of the release's seeds, traced](late-answers.md): a busy node that blamed its client, a text loaded after its handoff, and what is only a machine with no idle core.
 - [A starved node starved itself further](starved-nodes.md): a check that collapsed on a slow machine, and a collector that was paced by the wrong signal.
 - [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended. *Record.*
 - [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster. *Record.*

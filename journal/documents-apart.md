@@ -31,7 +31,7 @@ An image of the text is written separately, when replaying the history would tak
 | On the loop if the edit looks small | Unsound: a deletion of two characters can span a million tombstones. That was the old rate limit's mistake. |
 | **On the loop while it is measured to be quick, and otherwise in a job** | Chosen. The stopwatch is read after each edit, so a surprise costs one edit's time, once. A document over 128 MB is never merged on the loop, which bounds that one edit. |
 
-The same measurement is charged to the edit's author, beyond a free 200 µs. An author who owes two seconds gets 503 until a quarter of a core has paid that off.
+The same measurement is charged to the edit's author, beyond a free 200 µs. An author who owes two seconds gets 503 until a quarter of a core has paid that off. Since [a later check](late-answers.md), waiting for a core is not counted.
 
 | remembering IDs | |
 | --- | --- |

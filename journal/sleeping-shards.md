@@ -41,5 +41,5 @@ What remains at idle is waking up: about 300 times a second, for probes in both 
 
 - The scenario `sleeper-misses-an-edit` shows that replicas do sleep, and kills the mutant `sleeps-through-news`. **No random seed of 200 killed it**, probably because their load seldom pauses, so that scenario is the main check.
 - A second mutant, which lets a replica sleep while it lacks entries, survived and was not kept. We think that the fetcher keeps such a replica awake too.
-- The liveness check failed seed 15313 of 30,000 before this change, and seeds 15313 and 18919 after it and the two commits that followed, by 9 and 1 ms. In both, a site had just restarted, so nobody slept. We did not trace 18919. The two checks of handoffs passed. At 649489f, 5,000 seeds of each passed.
+- The liveness check failed seed 15313 of 30,000 before this change, and seeds 15313 and 18919 after it and the two commits that followed, by 9 and 1 ms. In both, a site had just restarted, so nobody slept. Seed 18919 was [traced later](late-answers.md#liveness-seed-18919). The two checks of handoffs passed. At 649489f, 5,000 seeds of each passed.
 - `successor-is-late` expected two answers, at different sites and 0.2 ms apart, in an order that the network's jitter decides. They changed places, and we swapped those two lines. Its mutant is still killed.
