@@ -109,7 +109,7 @@ func (r *run) age(ctx context.Context, edits int) error {
 	if edits == 0 {
 		return nil
 	}
-	const inFlight = 3_000
+	inFlight := min(3_000, 1+edits/30) // Each takes a connection, and a short run would be all handshakes.
 	tail := min(edits, int(r.AgeTail.Seconds()*peakRate))
 	for _, part := range []struct {
 		pace  pace

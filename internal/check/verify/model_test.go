@@ -38,6 +38,7 @@ type modelDoc struct {
 type modelChar struct {
 	r          rune
 	born, died int
+	leftOver   bool // A planted bug failed to delete it.
 }
 
 type modelEdit struct {
@@ -106,7 +107,7 @@ func (d *modelDoc) apply(id string, base int, patches []record.Patch) {
 		advance(p.At, false)
 		var inserted []modelChar
 		for _, r := range p.Insert {
-			inserted = append(inserted, modelChar{r, now, alive})
+			inserted = append(inserted, modelChar{r: r, born: now, died: alive})
 		}
 		d.chars, i = slices.Insert(d.chars, i, inserted...), i+len(inserted)
 		advance(p.At+p.Delete, true)

@@ -33,7 +33,33 @@ func (m *model) replace(site string, d *modelDoc, r *http.Request) any {
 		patch.Delete -= record.Width
 	}
 	e.Patches = []record.Patch{patch}
-	return m.edit(site, d, e.Request)
+	edits := len(d.history)
+	answer := m.edit(site, d, e.Request)
+	if m.planted("leaves the quotation's last word", d) && len(d.history) > edits {
+		d.markLeftOver(base, patch.At+patch.Delete)
+	}
+	return answer
+}
+
+func (d *modelDoc) markLeftOver(version, offset int) {
+	for i, c := range d.chars {
+		if c.in(version) {
+			d.chars[i].leftOver = c.leftOver || offset == 0
+			offset--
+		}
+	}
+}
+
+// leftOversAreGone reports whether other edits happened to delete every word that a replace left, so that the final texts are right.
+func (m *model) leftOversAreGone() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, d := range m.docs {
+		if slices.ContainsFunc(d.chars, func(c modelChar) bool { return c.leftOver && c.died == alive }) {
+			return false
+		}
+	}
+	return m.bug == "leaves the quotation's last word"
 }
 
 // search knows only the search that the check makes: for the first space of a range.

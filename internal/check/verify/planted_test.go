@@ -18,8 +18,13 @@ import (
 )
 
 // modelLoad starts three sites of the model, and returns a load for them.
-func modelLoad(t *testing.T, bug string) drive.Config {
-	m := &model{bug: bug, limit: 20_000, docs: map[string]*modelDoc{}}
+func newModel(bug string) *model {
+	return &model{bug: bug, limit: 20_000, docs: map[string]*modelDoc{}}
+}
+
+func modelLoad(t *testing.T, bug string) drive.Config { return newModel(bug).load(t) }
+
+func (m *model) load(t *testing.T) drive.Config {
 	load := drive.Config{
 		HTTP: drive.NewHTTP(nil), Seed: 7, Recorders: 1, Docs: 2, Size: 1600, Rate: 3000, Clashes: 30, Duration: 100 * time.Millisecond, Clients: 8,
 		Watchers: 4, Limit: m.limit, Period: 24 * time.Hour, Patience: time.Minute,
@@ -153,19 +158,33 @@ func TestPlantedBugsInTheAgentsTools(t *testing.T) {
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			load := modelLoad(t, bug)
-			load.Tools, load.Duration = true, 2*load.Duration
-			driver, err := drive.New(load)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if verdict := oneRound(t, driver, time.Minute); bug == "" {
+			if verdict := roundWithTools(t, bug); bug == "" {
 				mustBeRight(t, verdict)
 			} else {
 				mustFind(t, verdict, rule)
 			}
 		})
 	}
+}
+
+// roundWithTools begins afresh if the model itself, and not the checker, says that its bug has left nothing to find.
+func roundWithTools(t *testing.T, bug string) *judge.Verdict {
+	for range 10 {
+		m := newModel(bug)
+		load := m.load(t)
+		load.Tools, load.Duration = true, 2*load.Duration
+		driver, err := drive.New(load)
+		if err != nil {
+			t.Fatal(err)
+		}
+		verdict := oneRound(t, driver, time.Minute)
+		if !m.leftOversAreGone() {
+			return verdict
+		}
+		t.Log("the bug left no trace in the final texts")
+	}
+	t.Fatal("no round set up the case")
+	return nil
 }
 
 func TestSoundModelPassesRoundAfterRound(t *testing.T) {
