@@ -82,6 +82,7 @@ The limits that [backups](backups.md#what-remains) lists apply after an override
 
 A second reader, who wrote none of the changes, read every test that changed from 56f893d to aa806f3, and three earlier commits that nobody had read.
 For each moved mutant we built it and saw what noticed. Again that found more than reading did.
+We also ran every mutant against the scenarios. No mutant that a scenario noticed at 56f893d goes unnoticed now, although replicas now sleep.
 
 ### Weaker, and mended
 
@@ -97,7 +98,7 @@ For each moved mutant we built it and saw what noticed. Again that found more th
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `verify calls` | It reads the bill last. Its limit is halved. | Stricter on both counts: a late call can no longer be billed unseen, and more days end near the limit. The judge's rules are the same, and one more. |
+| `verify calls` | It reads the bill last. Its limit is halved. | Stricter on both counts: a late call can no longer be billed unseen, and more days end near the limit. The judge's rules are the same, and one more, and it still finds all nine planted bugs. |
 | `successor-is-late` | Two answers swapped places. | They are the same answers, from two sites. It still notices `successor-over-a-gap`. |
 | `404-while-stale`, `skip-missing-payload`, `install-without-payloads`, `erase-snapshot-without-tombstones` | Moved with the code. | Each takes out the same rule, and breaks a promise in a seed that `make test` runs. Only a pinned seed killed `install-without-payloads`, so that may not last. |
 | `install-without-texts`, `trim-without-texts` | The same. | The same scenarios notice them as at 56f893d, by what they print. |
@@ -116,3 +117,11 @@ For each moved mutant we built it and saw what noticed. Again that found more th
 
 - **`bug-write-after-install` survives.** 90 variants of a scenario never reached it. Nor did 3,000 seeds of large edits, even with a panic at the wrong write. It needs a site that takes itself for active in an old view, and puts off a write in the very turn in which it installs a snapshot.
 - **Two limits of memory were loosened to fit conflicts.** A cold history must save a third of a document's weight, not half, and the flood's document has 6 MB, not 3. The assertions are otherwise the same, but the cost is real: see [conflicts](conflicts.md).
+
+### Changed by that reader, and not yet read by another
+
+| test | what changed | why |
+| --- | --- | --- |
+| The bench's tests of splits, of a wiped site and of spending the pool | They run without the race detector. | Their own process makes the load and carries the links. Starved, it took all links down at once, and an edit was never answered. The nodes never had the detector. |
+| `TestPlantedBugsInTheAgentsTools` | A round begins afresh if the model says that every word which its bug left has since been deleted. | Then the final text is right, and there is no lost edit to find. On two cores that failed 3 runs of 27. The same finding is still demanded. |
+| `TestScenariosPlayToTheEnd` | `streams` tries a model call again after a 503. Ageing by fewer than 90,000 edits has fewer in flight. | An edit is tried again too. `day` opened 9,000 connections for 3,333 edits, and on two cores they timed out. |
