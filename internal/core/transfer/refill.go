@@ -53,6 +53,9 @@ type refill struct {
 // maxRunning documents are copied at once, besides those that clients are waiting for.
 const maxRunning = 32
 
+// maxEndedInTurn bounds a turn's work when many documents turn out to need nothing, since each costs a read of its record.
+const maxEndedInTurn = 512
+
 // NewRefiller starts on the gaps of documents that have just been opened. If that was after a snapshot,
 // donor is the site that sent it, and inUse the documents to copy first, the most likely to be wanted at their head.
 func NewRefiller(config Config, puller *Puller, docs Documents, donor mesh.SiteSet, inUse []string) *Refiller {
@@ -81,10 +84,12 @@ func (r *Refiller) Advance() {
 	for _, name := range wanted {
 		r.hurry(name)
 	}
-	for i := 0; i < len(r.running) || r.startNext(); {
+	ended := 0
+	for i := 0; i < len(r.running) || ended < maxEndedInTurn && r.startNext(); {
 		r.step(r.running[i])
 		if r.running[i].ended {
 			r.running = slices.Delete(r.running, i, i+1)
+			ended++
 		} else {
 			i++
 		}
