@@ -132,15 +132,21 @@ func failingScenarios(t *testing.T, binary string) (broken, differs []string) {
 
 var seedFailure = regexp.MustCompile(`(seed \d+): at \S+ ([^:\n]{1,40})`)
 
+const seedTests = "TestSeeds|TestLargeEdits|TestErasing|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls"
+
 // firstFailingSeed looks less far for a mutant that is already dead.
+// The kinds of seed run one after another, so it tries a few of each before it tries many.
 func firstFailingSeed(binary string, dead bool) string {
-	seeds := *mutantSeeds
+	limit := *mutantSeeds
 	if dead {
-		seeds /= 20
+		limit /= 20
 	}
-	match := seedFailure.FindStringSubmatch(output(binary, "-test.run=TestSeeds|TestLargeEdits|TestErasing|TestReviews|TestHistory|TestConflictsAreListed|TestHolds|TestTwoWrongClocks|TestModelCalls", "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
-	if match == nil {
-		return ""
+	for seeds := 0; seeds < limit; {
+		seeds = min(max(5*seeds, 20), limit)
+		match := seedFailure.FindStringSubmatch(output(binary, "-test.run="+seedTests, "-test.failfast", "-failures=1", fmt.Sprint("-seeds=", seeds)))
+		if match != nil {
+			return match[1] + ": " + match[2]
+		}
 	}
-	return match[1] + ": " + match[2]
+	return ""
 }
