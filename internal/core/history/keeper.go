@@ -256,7 +256,8 @@ func (k *Keeper) endSpareTime(took time.Duration) {
 // finish leaves it to the replica's own reads and writes to find that a disk has failed. An index can do it no harm.
 func (k *Keeper) finish(d *kept, x *indexer, err error) {
 	if err == nil {
-		d.indexed, d.behind = &x.head.version, d.behind || !x.head.version.Includes(x.past.Version)
+		d.indexed = new(x.head.version) // A pointer into x would keep all the job's memory.
+		d.behind = d.behind || !x.head.version.Includes(x.past.Version)
 		d.tidyWeight, d.farBehind = x.tidyWeight, x.isFarBehind()
 		k.end(d, x.text)
 	} else {

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -115,6 +117,24 @@ func TestAnOccasionalEditDoesNotKeepTheSecondTextInMemory(t *testing.T) {
 		t.Error("the second text is still in memory")
 	}
 	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+}
+
+func TestATextThatIsNoLongerCountedIsFreed(t *testing.T) {
+	r := newRig(t, 0)
+	r.editSteadily(55)
+	r.reader()
+	r.setLoad(document.Busy)
+	second := weak.Make(r.keeper.get(r.doc.Name()).text)
+	if second.Value() == nil {
+		t.Fatal("a query left no second text")
+	}
+	r.editSteadily(60)
+	r.pass(2 * time.Minute)
+	runtime.GC()
+	if second.Value() != nil {
+		t.Error("something still holds the second text")
+	}
+	runtime.KeepAlive(r)
 }
 
 func TestOldImagesAreThinnedOut(t *testing.T) {
