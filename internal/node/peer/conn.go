@@ -39,6 +39,9 @@ type conn struct {
 }
 
 func (l *link) newConn(s socket, p purpose, dialled bool, number uint64) *conn {
+	if p == forBulk {
+		pace(s.tcp)
+	}
 	now := l.mesh.now()
 	c := &conn{link: l, socket: s, purpose: p, flight: flight{movedAt: now, window: firstWindow}, wake: make(chan struct{}, 1)}
 	c.Conn = routes.NewConn(c, dialled, number, now)

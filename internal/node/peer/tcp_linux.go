@@ -16,18 +16,33 @@ func useReno(socket syscall.RawConn) {
 	})
 }
 
+// pace has the kernel spread each window over the round trip. Otherwise all the bulk connections of a link
+// send theirs in one burst, which overflows a queue on the way, and the losses end slow start early.
+// Setting any highest rate turns pacing on, and this one is too high to hold a connection back.
+func pace(tcp net.Conn) {
+	const bytesPerSecond = 1000 << 20
+	withSocket(tcp, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+	})
+}
+
 // countPackets asks the kernel.
 func countPackets(tcp net.Conn) (count packets, known bool) {
+	withSocket(tcp, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count, known = packets{info.Data_segs_out, info.Total_retrans, info.Dsack_dups}, true
+		}
+	})
+	return count, known
+}
+
+// withSocket does nothing if the connection has no socket, or is closed.
+func withSocket(tcp net.Conn, use func(fd int)) {
 	conn, ok := tcp.(syscall.Conn)
 	if !ok {
-		return count, false
+		return
 	}
 	if socket, err := conn.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				count, known = packets{info.Data_segs_out, info.Total_retrans, info.Dsack_dups}, true
-			}
-		})
+		_ = socket.Control(func(fd uintptr) { use(int(fd)) })
 	}
-	return count, known
 }

@@ -9,4 +9,6 @@ import (
 
 func useReno(syscall.RawConn) {}
 
+func pace(net.Conn) {}
+
 func countPackets(net.Conn) (packets, bool) { return packets{}, false }
