@@ -111,12 +111,47 @@ The time runs from its launch until a client had read the whole text there, not 
 | a wiped site is current, s | 2.7, 3.9, 3.5, 3.3 | 2.5, 3.3, 2.5, 2.6 |
 | the same on three slower machines, 20 times | | 2.6 to 4.4, with a median of 3.2 |
 
-**Promise 2 is therefore not kept reliably on such machines.** [Without conflicts](starts-and-refills.md#promise-2-on-separate-machines) it took 2.0 to 2.6 s, though on other machines.
+**Promise 2 was therefore not kept reliably on such machines,** before [the copy was paced](#pacing-the-copy). [Without conflicts](starts-and-refills.md#promise-2-on-separate-machines) it took 2.0 to 2.6 s, though on other machines.
 In nine traced returns on the slower ones, the image of 17 to 20 MB was there after 2.1 to 3.0 s, decoding took 0.2 to 0.3, and replaying up to 37,000 later edits 0.1 to 0.6.
 We tried an image every 10 s in the place of every 17. In 20 more returns the median replay fell from 0.39 s to 0.22, but the whole took 2.7 to 4.1 s, with a median of 3.3, so we did not keep it. It is the copying that must shrink.
 
 On one 8-core machine, two pairs of `quillmesh bench peak` gave a p99 of 9.8 and 5.7 ms before, and 6.5 and 5.2 after. The live heap went from about 92 MB to 68, and the cores stayed at 0.82 to 0.85.
 There `quillmesh bench catch-up --fault wipe --behind 400000` was current in 2.3 s, and passed its checks.
+
+### Pacing the copy
+
+We traced returns on three 8-core machines, with the same load, round trips and segments, and without TLS. The farthest site was wiped every 8 s. This is a quick return, in seconds from the launch:
+
+| | |
+| --- | --- |
+| 0.37 | the first link is up |
+| 0.94 | the snapshot, of 0.7 MB, is here, from the site 160 ms away. The first 16 MB of the text are asked for 20 ms later |
+| 1.30, 1.48, 1.65, 1.82, 1.97 | 1, 2, 5, 17 and all 20 MB are written: six round trips of slow start, on 32 connections |
+| 2.19 | the image is decoded |
+| 2.29 | the later edits are replayed |
+| 2.34 | a client has read the text, not stale |
+
+**We guessed that the copy was bound by round trips, and that was true only of the quick ones.** Half of the copies took twice as long. They began alike, and ended with about one chunk in each round trip.
+The donor had sent 36,000 packets again in 16 returns, though no loss was injected. We take it that the 32 connections send their windows at one moment and overflow a queue, which we did not find. A connection that loses packets then crawls through what it has been given.
+
+One build took its settings from a file, and the settings took turns. The first four rows are one run, with texts of 15 to 24 MB, and the rest another, with 23 to 27 MB.
+
+| | returns | the copy, s | current, s | median, s | over 3 s |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 6 | 1.01 to 2.21 | 2.24 to 3.42 | 2.68 | 2 |
+| ask for 32 MB at once, not 16 | 6 | 1.02 to 2.51 | 2.47 to 3.96 | 3.50 | 4 |
+| that, on 64 connections | 6 | 0.86 to 2.30 | 2.19 to 4.00 | 2.88 | 3 |
+| that, on 128 | 6 | 0.86 to 2.17 | 2.34 to 3.90 | 2.88 | 3 |
+| as it was | 17 | 1.01 to 2.18 | 2.39 to 3.92 | 3.30 | 12 |
+| ask for 8 MB at once | 7 | 1.06 to 2.77 | 2.46 to 4.17 | 2.78 | 1 |
+| at most 192 KB in flight on a connection | 7 | 1.01 to 1.15 | 2.32 to 2.87 | 2.50 | 0 |
+| the kernel paces each connection, up to 3 MB/s | 8 | 1.01 to 1.06 | 2.37 to 3.35 | 2.69 | 1 |
+| **it paces them, with no limit that matters** | 16 | 0.99 to 1.17 | 2.39 to 2.95 | 2.58 | 0 |
+
+We kept the last, which is one socket option on Linux. The limit of 192 KB did as well, but would hold every link to 6 MB in a round trip, and so slow a long refill.
+
+**The margin is thin.** The return of 3.35 s had a quick copy, and then spent 1.0 s on replay, which otherwise took 0.1 to 0.8 s. We did not measure the slower 4-core machines again, nor with TLS, nor a larger window together with pacing.
+Pacing may add a part of a round trip to a large message on new connections: the snapshot seemed to come some tens of milliseconds later. We did not time large pastes.
 
 ### What we did not build
 

@@ -21,6 +21,7 @@ We put the difference down to CUBIC's early exit from slow start, but did not co
 
 What it may cost: on a link with steady random loss BBR keeps its rate and Reno does not. Snapshots are striped over 32 connections, which softens that.
 It did cost: [a lossy link is now braided](links-loss.md).
+Reno also sends in bursts, so [bulk connections are paced](conflicts.md#pacing-the-copy).
 
 ## What must not be on a new link
 
