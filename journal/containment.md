@@ -124,10 +124,50 @@ The second rule alone was not enough, because interruptions come in bursts. A li
 Its edits still leave the loop, and their author is still charged.
 On eight cores of a machine with a load of 130, the chosen rule gave 385 to 623 ms in six runs, four of them over the bound. Each had 13 to 17 turns over 100 ms; we did not trace those gaps.
 
+## All the attacks again, on quiet machines
+
+`make attacks`, split over three virtual machines of 8 cores that ran nothing else. The first three gaps of each list are at 608a663. The fourth is a build with the two fixes below (2b3ce56 and 5f69487).
+The peak is the highest of the four runs. No paste took over 0.8 s, and no bystander lost an edit.
+
+| attack | 512 MB: peak, MB | gaps, ms | 1 GB: peak, MB | gaps, ms |
+| --- | --- | --- | --- | --- |
+| none | 79 | 31, 20, 19, 16 | 80 | 15, 16, 17, 27 |
+| tombstones | 211 | 165, 136, 214, 283 | 305 | 123, 170, 159, 169 |
+| restart | 243 | 119, 158, 124, 133 | 354 | 169, 189, 128, 199 |
+| inspections | 220 | 87, 40, 104, 47 | 398 | 35, 82, 66, 83 |
+| named-versions | 447 | 208, 186, 137, 200 | 762 | 154, 178, 205, 373 |
+| holds | 85 | 25, 28, 25, 31 | 87 | 26, 36, 32, 30 |
+| full-logs | 449 | 401, 380, 351, 380 | 578 | 267, 354, 427, 369 |
+| comments | 431 | 126, 188, 202, 205 | 571 | 344, 295, 205, 351 |
+| refused-edits | 266 | 72, 58, 53, 70 | 408 | 53, 207, 107, 54 |
+| half-sent | 162 | 312, 263, 173, 302 | 182 | 293, 227, 197, 279 |
+| paste-and-delete | 454 | 159, 106, 122, 133 | 902 | 239, 322, 181, 185 |
+| refill | 459 | 166, 168, 149, 94 | 926 | 247, 288, 215, 207 |
+| heavy-documents | 460 | 88, 86, 87, 121 | 694 | 66, 84, 88, 137 |
+| heavy-restart | 457 | 95, 95, 128, 127 | 900 | 183, 109, 114, 125 |
+| many-patches | 447 | 49, 81, 56, 59 | 732 | 83, 84, 68, 77 |
+| old-bases | 117 | 22, 34, 30, 23 | 119 | 30, 42, 22, 27 |
+| tiny-documents | 161 | 88, 81, 74, 70 | 243 | 178, 159, 148, 183 |
+| tiny-refill | 296 | **561, 624, 590**, 86 | 280 | 377, 368, 358, 154 |
+| unread-answers | 244 | 129, 81, 176, 99 | 444 | 151, 112, 151, 110 |
+| unread-changes | 473 | 211, 129, 183, 123 | 904 | 183, 170, 133, 150 |
+| suggestions | 435 | 81, 70, 68, 106 | 721 | 148, 106, 145, 142 |
+| formatting | 468 | 217, 213, 201, 185 | 590 | 232, 170, 241, 207 |
+| word-files | 442 | 61, 64, 86, 106 | 752 | 106, 112, 101, 115 |
+| going-back | 299 | 146, 229, 195, 152 | 614 | 325, 320, 423, 309 |
+| conflicts | 300 | 89, 84, 73, 61 | 258 | 69, 91, 58, 99 |
+
+`comments` and `full-logs`, which we suspected, passed every time. **`tiny-refill` failed every time at 512 MB.**
+A build that printed the loop's stack during slow turns showed one turn of 627 ms at the wiped site, eight seconds after its start, all of it in `Refiller.Advance`.
+That copies 32 documents at a time, but a document that needs nothing gives up its place at once. So one call went through the whole queue, tens of thousands of documents, and read each one's record from the disk.
+It now ends at most 512 in a turn (2b3ce56). Six more runs gave 92 to 95 ms at 512 MB, and 148 to 187 ms at 1 GB.
+
+The other fix came from [a heap profile of a hundred documents](starts-and-refills.md#a-hundred-documents-with-conflicts-and-history), and no attack had found it.
+
 ## What is left
 
-- **`make attacks` has not been run on a quiet machine since that change.** `full-logs`, at 406 and 422 ms, is the nearest to the bound of the attacks that it does not touch.
+- `full-logs` and `going-back`, at up to 427 and 423 ms, are the nearest to the bound. `full-logs` [once passed it](rebuild.md), with 542 ms.
 - A bystander's document of over 670 KB can still be sent to the heavy jobs by two interruptions close together. No attack has such a bystander.
 - Nothing bounds how much of the disk one credential takes, and nothing can be deleted.
-- A snapshot lists all of a shard's documents in one message, and no share counts it.
+- A snapshot lists all of a shard's documents in one message, and no share counts it. In `tiny-refill` on a busy machine, encoding it held the donor's loop for up to 316 ms, and decoding it the wiped site's for 375.
 - Compressed watches, watches of ranges, cursors and several nodes to a site were not attacked.

@@ -49,7 +49,19 @@ Those are of 400 keys. The final form, with 600 keys (the last two rows are a pa
 | a plain text | 72 | 18 / 43 | 15 / 39 | 15 / 35 | 693 |
 | the Word contract | 69 | 19 / 52 | 19 / 54 | 20 / 55 | 731 |
 
-**The target of 1 s to open is met. That of 50 ms is mostly met in a plain text. In a Word contract it is narrowly missed, and by more in a table's cell.** We have no run from a quiet machine.
+At 5f69487, in three pairs on the same machine when it was less busy at first. The load average is that at a run's start and end, and includes both runs.
+
+| | load average | plain | authors shown | suggesting | as its site is killed | open: median, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| a plain text | 41, 23 | 15 / 32 | 14 / 35 | 22 / 39 | 14 / 31 | 429, 503 |
+| the Word contract | 41, 23 | 17 / 32 | 20 / 45 | 29 / **57** | 19 / 44 | 448, 482 |
+| a plain text with 5,000 suggestions | 23, 54 | 16 / 34 | 14 / 36 | 18 / 36 | 14 / 36 | 503, 555 |
+| the Word contract | 23, 54 | 18 / 36 | 20 / **56** | 29 / **66** | 18 / 49 | 522, 552 |
+| a plain text with 5,000 suggestions | 54, 114 | 13 / 28 | 15 / 37 | 26 / **66** | 16 / 43 | 561, 630 |
+| a plain text | 54, 114 | 13 / 27 | 15 / 44 | 26 / **64** | 16 / 37 | 535, 640 |
+
+**The target of 1 s to open is met. That of 50 ms was met in all six for ordinary typing, also as the site is killed. In a Word contract it was missed in suggest mode both times, and once with authors shown.**
+A plain text missed it only in suggest mode, on the overloaded machine. We did not measure a table's cell again, and still have no run from a quiet machine.
 
 Printing the 3 MB Word contract takes 2.8 s to fetch and draw, and Chromium then takes 72 s to make its 1,236 pages.
 

@@ -47,6 +47,21 @@ At Peak the indexer took 0.09 cores, or 12% of a node's time.
 **The images are the cost to cut next.** Each has all the usable versions of its moment, with their conflicts, and most of these edits came at four times Peak's rate, which makes those many.
 Fewer images would make old versions slower in proportion. Thinning out the older ones is the obvious thing to try.
 
+### On a quiet machine
+
+`quillmesh bench history` at 608a663, with all three nodes and Peak on one quiet machine of 8 cores. Each cell is the median and the longest of one run.
+
+| after 3,600,000 edits | first run | second | third |
+| --- | --- | --- | --- |
+| a page of a random clause, ms | 56, 160 | 90, **207** | 90, **219** |
+| a page of a random author, ms | 15, 22 | 21, 44 | 28, 42 |
+| an old version, s | 1.1, 2.1 | 2.1, 5.7 | 2.5, 4.7 |
+| the very first page at a site, s | 83, 93 | 85, 98 | 100, 100 |
+
+The median page meets the target of 200 ms, and in two runs the slowest of a clause missed it narrowly. **But a site's first page after such a flood takes about a minute and a half**, since the index is now made only when it is asked for, or when the node is quiet.
+During the first run's queries, Peak's p99 was 7.6 ms above the floor, against 6.3 before them.
+The disk had 73 bytes for each edit before the index was made. At the end of the second run, a node's folder had 697 to 737 MiB for 4,240,000 edits: about 180 bytes an edit in all.
+
 ## What failed
 
 - **A page at another site lost an edit.** A retry that two sites logged was listed under whichever copy each site had applied first, and a cursor could have one copy without the other.

@@ -38,7 +38,7 @@ The page asks for each list only around the screen, at most 200 items, and again
 | 5,000 | 79 | 564 ms | 13.8, 26.1 ms | 28.7, 65.7 ms |
 | 5,000, and cards no longer placed at each suggested key | 90 | 769 ms | 19.6, 64.6 ms | 22.3, 54.6 ms |
 
-The suggestions made no difference that shows through that noise. These runs do not show the target of 50 ms to be met.
+The suggestions made no difference that shows through that noise. These runs do not show the target of 50 ms to be met. [Later ones](editor-prosemirror.md#speed) do for typing, and not always for suggesting.
 
 ## Titles
 

@@ -26,9 +26,9 @@ I considered giving each name one turn at a time for such work instead. That nee
 An export could not borrow as it went, because it already holds an estimate, and a name's second piece must fit in half of what is free. So the import records what reading the package took, and each export adds that to its estimate.
 Its output is now cut off at the estimate. Three smaller cases were found by reading and fixed: a field's code was joined in quadratic time, a batch could answer with 1,000 wordings of 256 KB, and a model's answer with `logprobs` was counted as 8 bytes a token.
 
-**`comments` still fails the bound on gaps on this machine.** In runs of 15 s at 512 MB and at 1 GB, the other five attacks passed, and it gave gaps of 704 and 929 ms, with peaks of 473 and 907 MB.
+**`comments` still failed the bound on gaps on this machine.** In runs of 15 s at 512 MB and at 1 GB, the other five attacks passed, and it gave gaps of 704 and 929 ms, with peaks of 473 and 907 MB.
 A profile showed each list copying its replies twice. Without the copies the peaks were 357 and 574 MB, but the gaps were 688 and 571 ms, at a load of about 150.
-The node's loop used 0.54 s of CPU in 14 s, so its slow turns were waits and not work. I did not find out whether it waited for a core or for the collector. Run it on a quiet machine.
+The node's loop used 0.54 s of CPU in 14 s, so its slow turns were waits and not work. I did not find out whether it waited for a core or for the collector. [On a quiet machine](containment.md#all-the-attacks-again-on-quiet-machines) it later passed eight runs of eight, with gaps of 126 to 351 ms.
 
 ## A clean export kept what had been deleted
 

@@ -10,6 +10,8 @@ Those machines differ in speed by up to a factor of two. Each figure is one run,
 
 ## What is met, and what is not
 
+This table is from before conflicts and history. With them, [the hundred documents miss both their targets by far](#a-hundred-documents-with-conflicts-and-history).
+
 | target | result |
 | --- | --- |
 | A 5 GB shard is refilled, with no node over 1 GB | met, with `--memory 1GB` |
@@ -129,3 +131,23 @@ For its first 15 s, a node's heap now gets that extra room only up to 240 MB.
 
 So the memory is back near what it was, a blank start may be slower for it, and **the targets of 300 MB and 3 s are still missed**.
 Of 190 MB of live heap after a restart, a heap profile has about 50 in the byte slices that we take for the texts' encoded old versions, and no other part above 15. Leaving those on the disk is still the one large saving.
+
+## A hundred documents, with conflicts and history
+
+`quillmesh bench starts --documents 100 --rounds 3`, on a quiet machine of 8 cores. Every run passed its checks. The memory is the highest of a run's three rounds.
+
+| | one restarts, s; MB | all restart, s; MB | blank, s; MB | above idle, MB | peak while ageing, MB | disk, bytes an edit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 608a663 | 2.9, 2.9, 3.0; 933 | 6.0, 6.0, 6.4; 1,077 | 6.0, 5.5, 6.5; 1,302 | 1,462 | 4,070 | 180 |
+| the same again, while we took and read profiles there | 2.5, 2.9, 6.4; 910 | 4.7, 5.7, 5.5; 1,025 | 3.5, 4.8, 4.3; 1,259 | 1,464 | 4,975 | 186 |
+| with the leak below mended (5f69487) | 2.5, 2.5, 2.4; 926 | 5.3, 5.7, 5.3; 1,039 | 5.2, 4.6, 5.5; 1,274 | 1,220 | 4,032 | 192 |
+
+**Restarting all three, or a blank node, now takes nearly twice the 3 s, and over three times the 300 MB.** Most of what the new engine had gained on 0.1 (7 s and 1,436 MB) is gone.
+These nodes had the default budget, which is a share of a machine with 32 GB.
+
+After a restart of all, a node's live heap was 696 MB. Byte slices, which we take for the encoded old versions, were 254 MB of it, where they had been 50.
+The claims of [conflicts](conflicts.md) were 111 MB, and rows unpacked from the images 60. A document of 30 KB has had 36,000 edits on bases up to a minute old here, and nobody settles its conflicts.
+So we put the loss down to conflicts, though we did not run a build without them. It is not mended.
+
+Before the restarts, 478 MB of a live heap of 912 had been allocated by the history's index, and 140 MB of that were blocks that were already on the disk.
+The keeper remembered how far an index had come by a pointer to one field of the last job, and so kept the whole job: its blocks, its batch, and a second text that the budget had been told was gone. It now copies the field (5f69487).

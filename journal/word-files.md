@@ -15,6 +15,17 @@ Figures are for two files of 3 million characters, on a busy 32-core machine. **
 | the structure of 60,000 characters | 29 ms | 35 ms | |
 | a search, with labels | 27 ms | 14 ms | |
 
+Later, at 608a663, we took the playground's contract of 3 million characters on a quiet machine of 8 cores, with all three nodes and Peak's 2,000 edits/s on it. It has 16,664 paragraphs, and no tracked changes.
+
+| | three runs | target |
+| --- | --- | --- |
+| `quillmesh import` of another copy | 1.74, 1.77, 1.71 s | 5 s |
+| `quillmesh export` of the one that is being edited, twice in each run | 0.58 to 0.92 s | 5 s |
+| a wiped site, from its launch until it served the whole text, not stale | 1.53, 1.68, 1.54 s; at 2b3ce56, 1.53, 1.64, 1.48 | 3 s |
+
+That is `quillmesh bench catch-up --fault wipe --behind 40000 --doc contract` against `quillmesh dev`, with the clauses marked as in `web/browser/bench.ts`, after about 160,000 edits.
+The snapshot was 25 MB. Those links have the standard delays and no limit on bandwidth, and [a plain contract takes longer on separate machines](conflicts.md#on-real-nodes).
+
 ## Exactness comes from a hash, not from the model
 
 One way to be exact is a model that holds everything: each run's boundaries, editing-session IDs and spelling marks. The generated file would then need a pin for every 17 characters, and any gap in the model would be a silent change.
@@ -75,3 +86,16 @@ We now follow it in restarting a list only once. We keep three: it ignores `isLg
 ## Left slow
 
 A read of structure goes through all the paragraphs, for the labels. It was 48 ms, and is about 20 ms in `BenchmarkView`. An index that follows edits would make the cost follow the range, and has not been built.
+
+A search did the same. Keeping the labels of a version would not help, since at Peak nearly every search reads a new one.
+A label depends only on the paragraphs before it, and on the next mark, so a search now stops there after its last match (a0c9d92).
+
+| `BenchmarkSearch`, one run each on a busy machine, ms | before | after |
+| --- | --- | --- |
+| no match | 0.23 | 0.03 |
+| a common word, all of whose matches are counted | 13.1 | 5.4 |
+| one match, in the middle | 7.3 | 3.8 |
+| one match, at the end | 7.6 | 7.3 |
+
+Under Peak, 15 searches for that common word took 14 to 43 ms before, and 15 more 7 to 19 ms after. A read of structure took 19 to 44 ms.
+**So a search that finds something in a long Word document still misses the target of 1 ms of CPU.** Meeting it needs that index.
