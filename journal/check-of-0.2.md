@@ -3,7 +3,8 @@
 An independent check, by someone who had read the contract, the documents and [the checker](independent-check.md), and who read the implementation only to explain findings.
 [The promises](../docs/promises.md) were listed afresh. It had about an hour, so it is much shorter than [the check of 0.1](release-check.md).
 
-The first runs were of **c93bf7d**, and the last of **5f69487**, "the final build".
+The first runs were of **c93bf7d**, and the last of **5f69487**, "the final build" here.
+One change came after that: 2abfcce paces bulk connections, to speed up a refill. It had only one round, of a minute (`--seed 417258903 --tools`: 11 faults, 86,226 edits, nothing wrong or late), and promise 2's times below are from before it.
 
 | | faults | edits acknowledged | rival rewrites | model calls | lost, charged twice, tokens over, wrong reads, conflicts unlisted | nodes that did not recover |
 | --- | --- | --- | --- | --- | --- | --- |
