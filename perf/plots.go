@@ -34,8 +34,7 @@ func (all results) plots() map[string]string {
 			both("the ceiling", "ceiling", "ceiling"), both("the same for each core", "ceiling", "rate/node_cores"),
 			other("Hocuspocus, saturated, one core", "hocuspocus", "4000", "rate")),
 		"img/perf-memory.svg": plot("A node after 3,600,000 edits with a site away (MB)",
-			both("resident above idle", "stale-disk", "resident_above_idle_mb"), both("live heap", "stale-disk", "live_heap_mb"),
-			both("snapshot", "stale-disk", "snapshot_mb")),
+			both("resident above idle", "stale-disk", "resident_above_idle_mb"), both("live heap", "stale-disk", "live_heap_mb")),
 	}
 }
 

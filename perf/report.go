@@ -53,7 +53,7 @@ func (all results) tables() map[string]string {
 			"ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "longest_gap_ms: longest gap, ms"),
 		"hocuspocus": all.table("edits/s offered", "hocuspocus", []string{"2000", "3000", "4000"},
 			"rate: acknowledged", "ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "node_cores: cores"),
-		"sustained": all.table("edits/s offered", "sustained", []string{"20000", "30000", "50000"},
+		"sustained": all.table("edits/s offered", "sustained", []string{"10000", "20000"},
 			"rate: acknowledged", "ack_p50_ms: p50, ms", "ack_p99_ms: p99, ms", "node_cores: cores", "resident_mb: resident, MB"),
 		"engines": all.table("engine", "engines", []string{"quillmesh", "loro", "yjs"},
 			"edits: edits made", "rate: edits/s", "resident_mb: resident, MB", "snapshot_mb: snapshot, MB", "load_ms: load, ms"),

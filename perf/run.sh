@@ -13,7 +13,7 @@ for _ in $(seq "$runs"); do
 	$perf engine
 	$perf peers
 done
-for rate in 20000 30000 50000; do
+for rate in 10000 20000; do
 	$perf sustain $rate
 done
 $perf report
