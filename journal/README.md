@@ -122,6 +122,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
   **Partly replaced:** reservations that wait for a view change, by [ones that go through it](hot-day-and-pastes.md).
 - [Shards that sleep](sleeping-shards.md): an answer that brings no news needs no step. Idle is below 0.1's, and still misses its target.
 - [Hot's collapse, Day's wait and pastes](hot-day-and-pastes.md): longer merge jobs, input before timers, reservations through a view change, and what conflicts then cost.
+- [The figures after the rebuild](figures-after-the-rebuild.md): the first whole run of `make performance`, where each table comes from, and the runs that failed.
 - [Fan-out](speed-fan-out.md): 10 ms between a watcher's batches.
 - [Which speed-ups still pay](speed-hacks.md): five hand-made parts, each switched off and measured. Only the shared writer for watchers could go.
 - [The express lane](speed-express.md): a loop of our own beside `net/http`, for runs of edits.
