@@ -510,3 +510,20 @@ func TestShardsTakeTurnsToEvict(t *testing.T) {
 		wantedAt[r.clock.Instant] = shard
 	}
 }
+
+func TestATextIsKeptHoweverManyEditsCameWhileItWasLoading(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "first", text.Patch{Insert: "a"})
+	r.save()
+	r.restart()
+	r.Text(r.Get("lease"), r.Get("lease").version)
+	r.StartJobs()
+	edits := 2 * reloadBacklogs * testTuning.MaxBacklog
+	for i := range edits {
+		r.apply("lease", fmt.Sprint("w:", i), text.Patch{Insert: "b"})
+	}
+	r.settle()
+	if len(r.merged) != edits || len(r.skipped) != 0 {
+		t.Errorf("of %d edits, %d were merged and %d dropped with the text", edits, len(r.merged), len(r.skipped))
+	}
+}

@@ -90,7 +90,7 @@ func (s *Set) startLoad(d *Document) {
 			if s.loadingFor == d {
 				s.loadingFor = nil
 			}
-			d.inJob = false
+			d.inJob, d.queuedInLoad = false, len(d.queue)
 			s.countJob(-bytes)
 			if err != nil {
 				s.giveUp(d, err)

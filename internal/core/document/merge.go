@@ -30,6 +30,9 @@ type residence struct {
 	slow   bool          // a second merge has borne out a pace above jobTime
 	shown  mesh.Vector   // named to a client, though perhaps not yet merged
 
+	// queuedInLoad is the part of the queue that came while the text was loading. Dropping the text for its sake would only begin a longer load.
+	queuedInLoad int
+
 	earlier *earlier // while the text is being copied after a snapshot
 }
 
@@ -157,7 +160,8 @@ func (s *Set) MergeInline() {
 			d.earlier = nil
 			s.skipQueue(d)
 		}
-		if len(d.queue) > reloadBacklogs*s.tuning.MaxBacklog && !d.inJob {
+		d.queuedInLoad = min(d.queuedInLoad, len(d.queue))
+		if len(d.queue)-d.queuedInLoad > reloadBacklogs*s.tuning.MaxBacklog && !d.inJob {
 			s.unload(d)
 		}
 		if d.text == nil || len(d.queue) == 0 || d.weight > inlineWeight {
