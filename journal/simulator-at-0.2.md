@@ -30,4 +30,40 @@ In a process under two seconds old, every clock therefore seemed to have been he
 At 20.3 s a neighbour took over shards that both other sites had been missing for 2.3 s, as it should. The test then cut a link between sites, and blamed that for the shards' return.
 It now waits for rest a second time, after every site has acknowledged an edit, and within the same 30 seconds (a9af8d1). No check or limit was removed, and a seed that is already at rest runs as before.
 
+## How many seeds
 
+No seed was run twice, and only finished batches are counted. About a third of the seeds are plain ones, and the rest are of the special kinds. After c0fb27c, erasing, reviewing and history had three times their usual share.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| c0fb27c | 210,000 | 10, above |
+| 87f50b1, with the first three fixes | 105,185 | none |
+| e440841, with all five | 97,660 | none |
+| a683c91 | 102,559 | none |
+| 5f69487 | 144,697 | none |
+| 11634b0, after a late change to the loading of texts | 28,434 | none |
+| in all | 688,535 | 10 |
+
+We had meant to run a million, and ran out of time. Many small batches also complained that none of their 25 or 50 history seeds had expired an entry, and a few that no seed had emptied the pool.
+Those complaints are about coverage, and break no promise. But they show that expiry is seldom reached.
+
+**`make liveness`** ran 6,000 seeds at 87f50b1, which passed, and 24,000 at 5f69487. One of those failed, and is not fixed: in `TestHealthySitesStayFresh` 56005350 a healthy site was stale for over 0.95 s.
+It had ID conflicts beside a slow site, and took several view changes. That is the [known limit](one-view-change-rule.md), at the rate that was known. We read its trace and went no deeper.
+
+**`make model`** ran whole at 87f50b1, and passed in 382 s on 8 cores.
+
+## Mutants
+
+All 209 ran at a683c91, with `-mutants 100`, and the 13 that survived ran again with 500. `make mutants` gives 2,000, which we had no time for.
+The kinds of seed run one after another, so a mutant that only reviewing could catch first sat through all the plain seeds. It now meets a few of each kind before it meets many.
+
+| | mutants |
+| --- | --- |
+| break a promise in a scenario or a seed | 177 |
+| only change a scenario's transcript | 15 |
+| are caught only by their own package's tests | 9 |
+| is known to be redundant | 1 |
+| **survive** | 7 |
+
+The survivors are `bug-early-409`, `bug-seen-not-committed`, `bug-write-after-install`, `snapshot-drops-own-tail`, `erase-behind-own-hold`, `erase-waits-for-deleted-payload` and `review-fresh-without-own-decisions`.
+The first two have scenarios that no longer set up their case, and the third a kept seed that no longer reaches it. So `make mutants` may well fail, and nothing in these runs would notice the loss of those seven rules. Each needs a scenario.
