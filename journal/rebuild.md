@@ -43,6 +43,18 @@ In node groups on eight cores, late answers are **more frequent than in 0.1**. T
 Seed 916473025, with the extended faults, very large edits, batches and watches of ranges, ran 20 rounds of two minutes on c21c6b1 with no wrong answer. One round had 16,952 late ones.
 In it a retired site came back, and a second site was killed 0.8 s later, before three shards had taken the first back. Those waited 32 s for the second to return, which is a [stated limit](../docs/architecture.md#limits).
 
+### The seeds again, with review, Word and spend
+
+They ran once more, each on one machine of eight cores. Two failed, and neither has since run to its full length.
+
+| seed | 0.1: rounds, late answers | build | rounds | wrong | late |
+| --- | --- | --- | --- | --- | --- |
+| 583920147 | 10, 3 | d885264 | 9; the machine was lost before the tenth was read | 0 | 2 |
+| 274058319 | 10, 412 | d885264 | 6 | **6,249** in the last: [four shards never recovered](late-answers.md#four-shards-that-never-recovered), so their final texts were old | 75,669 |
+| | | 0639bf5, with that mended | 3, for lack of time | 0 | 2 |
+| 358146920 | 7, 2,332 | d885264 | 7 | **1** in the last: a node on the overloaded machine was not seen to recover | 82,493 |
+| | | 0639bf5 | 3, for lack of time | 0 | 18 |
+
 ## The simulator
 
 The default count of seeds passed all along. Tens of thousands found more, so run `make sim` after any change to the engine.
@@ -56,8 +68,7 @@ The default count of seeds passed all along. Tens of thousands found more, so ru
 | a restart fenced itself for ever | once | [mended](recovery-without-an-operator.md) |
 | **a refilled site lacks part of a document's history** | twice: 500001003729 and 250001102117 at 91595df | [mended](whole-history.md) later |
 
-In both open cases, disks were wiped and shards moved in quick succession. The text, the IDs and the ledger are whole, and nothing reads the history yet.
-We have not traced them. Our guess is that a refill ends once it has asked both other sites, though one of them was itself still being refilled. It must be mended before history is shown to anyone.
+In both of the last cases, disks were wiped and shards moved in quick succession. They were [traced and mended](whole-history.md) before anything read the history.
 
 About 24,000 seeds of all kinds passed on the last engine change (cf46099), and [an independent check](check-of-the-rebuild.md) of it on real processes found no wrong answer.
 The liveness check fails [1 of 30,000 seeds](one-view-change-rule.md), where 0.1 failed 7. `make mutants`, with 300 seeds for each, passed for all 138 at c21c6b1. `make model` has not been run whole.
