@@ -61,7 +61,8 @@ At Peak there is one document to copy. Here there were 201, and the contract cam
 
 The benchmark exited with `wrong replace (3 times)`, in 4,100,000 edits. It prints only the first, and each of three watchers checks every edit, so this may be one edit.
 That one was an `if_unchanged` rewrite of "Licensee Buyer corporate deduct Insu milestones Subsidi". The text got the right words, but the first and last were deleted and inserted again, where they should have been left alone.
-We have not found out whether the system or the check is at fault. Every other check passed.
+The same words are trimmed properly when tried alone. The likely cause is `trimWithin`: the comparison gives up after 20 ms by the clock, and then replaces everything.
+A busy node can wait that long for a core. A bound on the work would not have that fault. This is neither proved nor mended. Every other check passed.
 
 ## Promise 2 at Peak
 
