@@ -127,3 +127,12 @@ The window now ends 2 s after the provider heard the call. That is shorter than 
 - Packets of 1,500 bytes, partitions and wrong clocks on separate machines, and an outage of over five minutes.
 - Of `make attacks` we ran only the first 17 runs at 512 MB, on 40bfda3. No node passed its budget. `tiny-refill` failed, with a gap of 516 ms; 2b3ce56 is meant to mend that, and we did not repeat it.
 - The simulator, which others ran.
+
+## After the last change
+
+Two changes came after 5f69487: the pacing of copies, and the cure for [a text that was loaded again for ever](long-outage.md). We, and not the independent checker, then ran two rounds of two minutes on 11634b0, each on eight cores. Every promise held.
+
+| `quillmesh verify` | faults | edits acknowledged |
+| --- | --- | --- |
+| `--seed 830417526 --secure --mixed-connections --tools --batches` | 27 | 180,325 |
+| `--seed 492750163 --nodes 2 --clashes 2 --secure --docs 40 --faults usual,drain` | 22 | 210,855 |

@@ -51,9 +51,9 @@ They ran once more, each on one machine of eight cores. Two failed, and neither 
 | --- | --- | --- | --- | --- | --- |
 | 583920147 | 10, 3 | d885264 | 9; the machine was lost before the tenth was read | 0 | 2 |
 | 274058319 | 10, 412 | d885264 | 6 | **6,249** in the last: [four shards never recovered](late-answers.md#four-shards-that-never-recovered), so their final texts were old | 75,669 |
-| | | 0639bf5, with that mended | 3, for lack of time | 0 | 2 |
+| | | 0639bf5, with that mended | 4, for lack of time | 0 | 2 |
 | 358146920 | 7, 2,332 | d885264 | 7 | **1** in the last: a node on the overloaded machine was not seen to recover | 82,493 |
-| | | 0639bf5 | 3, for lack of time | 0 | 18 |
+| | | 0639bf5 | 4, for lack of time | 0 | 20 |
 
 ## The simulator
 
