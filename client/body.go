@@ -16,10 +16,11 @@ type body struct {
 	stream   io.ReadCloser
 }
 
-func newBody(ctx context.Context, patience time.Duration) *body {
+// newBody starts the wait for an answer, which cannot begin while the request is still being sent.
+func newBody(ctx context.Context, sending, patience time.Duration) *body {
 	b := &body{patience: patience}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
-	b.timer = time.AfterFunc(patience, func() { b.cancel(fmt.Errorf("no answer for %v", patience)) })
+	b.timer = time.AfterFunc(sending+patience, func() { b.cancel(fmt.Errorf("no answer for %v", patience)) })
 	return b
 }
 

@@ -38,7 +38,7 @@ type Config struct {
 	// and no earlier run of this one, may have used it. If empty, a random one is made.
 	Writer string
 	// Patience is how long to wait for one node's answer before trying the next.
-	// The default is just over the 5 seconds within which a node answers everything.
+	// The default is just over the 5 seconds within which a node answers everything. A large request also gets the time to send it.
 	Patience time.Duration
 	// HTTP replaces the default HTTP client, and then CA is not used.
 	HTTP *http.Client

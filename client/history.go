@@ -50,6 +50,7 @@ func (c *Client) History(ctx context.Context, doc string, filter HistoryFilter, 
 type PastText struct {
 	Version string `json:"version"`
 	Text    string `json:"text"`
+	Stale   bool   `json:"stale"` // The document may have been erased since.
 }
 
 // ReadVersion reads a version of any age, for as long as the history holds it.

@@ -1,6 +1,10 @@
 package client
 
-import "net/url"
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
 
 // A mark is what the next read of a document must include. Versions are opaque, so the client knows
 // that one includes another only when it built the one on the other, or a node told it so.
@@ -45,4 +49,19 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 			c.marks[doc] = mark{version, true, node, m.writes}
 		}
 	}
+}
+
+// awaitWrites makes sure that a node has our writes, before a request that cannot ask for them. Its text never goes backwards.
+func (c *Client) awaitWrites(ctx context.Context, doc, node string) error {
+	query := ReadOptions{Range: &Range{}}.query()
+	read := c.includeWrites(doc, node, query)
+	if !query.Has("after") && !query.Has("fresh") {
+		return nil
+	}
+	var d Document
+	err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc), query: query}, &d)
+	if err == nil {
+		read(d.Version)
+	}
+	return err
 }

@@ -36,9 +36,9 @@ func (c *Client) Pool(ctx context.Context, day string) (p Pool, err error) {
 	return p, err
 }
 
-// Charges returns a day's whole ledger, or today's if day is "".
+// Charges returns a day's whole ledger, or today's if day is "", with every charge acknowledged anywhere so far.
 func (c *Client) Charges(ctx context.Context, day string) (charges []Charge, err error) {
-	r := request{method: http.MethodGet, path: "/v1/pool/charges", query: setIfAny(url.Values{}, "day", day)}
+	r := request{method: http.MethodGet, path: "/v1/pool/charges", query: setIfAny(fresh(), "day", day)}
 	err = c.retry(ctx, func(node string) error {
 		response, err := c.open(ctx, node, r)
 		if err != nil {

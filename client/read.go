@@ -64,6 +64,9 @@ func (o ReadOptions) query() url.Values {
 	return query
 }
 
+// fresh is the query of a call whose result has no way to say that it is stale.
+func fresh() url.Values { return url.Values{"fresh": {"true"}} }
+
 func setIfAny(query url.Values, key, value string) url.Values {
 	if value != "" {
 		query.Set(key, value)

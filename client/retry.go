@@ -120,13 +120,12 @@ func (c *Client) callAt(ctx context.Context, node string, r request, answer any)
 
 // open sends a request and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, node string, r request) (*body, error) {
-	b := newBody(ctx, c.patience)
-	request, err := c.build(b.ctx, node, r)
+	request, err := c.build(node, r)
 	if err != nil {
-		b.Close()
 		return nil, &Error{Status: http.StatusBadRequest, Code: "bad_request", Detail: err.Error()}
 	}
-	response, err := c.http.Do(request)
+	b := newBody(ctx, timeToSend(request.ContentLength), c.patience)
+	response, err := c.http.Do(request.WithContext(b.ctx))
 	if err != nil {
 		b.Close()
 		return nil, err
@@ -139,7 +138,12 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 	return b, nil
 }
 
-func (c *Client) build(ctx context.Context, node string, r request) (*http.Request, error) {
+// timeToSend is what a node allows for a request's body. Buffers on the way hide how much of it has really arrived.
+func timeToSend(bytes int64) time.Duration {
+	return time.Duration(bytes) * 4 * time.Second / (256 << 10)
+}
+
+func (c *Client) build(node string, r request) (*http.Request, error) {
 	var content bytes.Buffer
 	contentType := "application/json"
 	if file, isFile := r.body.(wordFile); isFile {
@@ -149,7 +153,7 @@ func (c *Client) build(ctx context.Context, node string, r request) (*http.Reque
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, r.method, node+r.path, &content)
+	request, err := http.NewRequest(r.method, node+r.path, &content)
 	if err != nil {
 		return nil, err
 	}

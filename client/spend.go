@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 )
@@ -52,6 +53,7 @@ type SpendRow struct {
 
 func (q SpendQuery) request(more url.Values) request {
 	r := request{method: http.MethodGet, path: "/v1/pool/spend", query: numbers(map[string]int{"days": q.Days, "limit": 1000})}
+	maps.Copy(r.query, fresh())
 	if q.Doc != "" {
 		r.path = docPath(q.Doc) + "/spend"
 	}
@@ -64,7 +66,7 @@ func (q SpendQuery) request(more url.Values) request {
 	return r
 }
 
-// Spend returns every row, in order of day, document, agent and model.
+// Spend returns every row, in order of day, document, agent and model, with every charge acknowledged anywhere so far.
 func (c *Client) Spend(ctx context.Context, q SpendQuery) (rows []SpendRow, err error) {
 	for after := ""; ; {
 		var page struct {

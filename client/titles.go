@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -13,32 +15,36 @@ type Summary struct {
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
 }
 
-// Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words.
-// It also returns the after of the next page, if any. A page may be empty and still have a next.
-func (c *Client) Find(ctx context.Context, words, after string, limit int) (docs []Summary, next string, err error) {
-	var page struct {
-		Docs []Summary
-		Next string
-	}
-	query := numbers(map[string]int{"limit": limit})
-	setIfAny(query, "q", words)
-	setIfAny(query, "after", after)
-	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/docs", query: query}, &page)
-	return page.Docs, page.Next, err
+// DocPage is part of the list of documents, as one site knows it.
+type DocPage struct {
+	Docs  []Summary `json:"docs"`
+	Next  string    `json:"next,omitempty"` // the next page's after, or "" on the last. A page may be empty and still have one.
+	Stale bool      `json:"stale"`
 }
 
-// List is Find for every document, and gives only their names.
+// Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words.
+func (c *Client) Find(ctx context.Context, words, after string, limit int) (DocPage, error) {
+	return c.find(ctx, setIfAny(url.Values{}, "q", words), after, limit)
+}
+
+// List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.
 func (c *Client) List(ctx context.Context, after string, limit int) (names []string, next string, err error) {
-	docs, next, err := c.Find(ctx, "", after, limit)
-	for _, doc := range docs {
+	page, err := c.find(ctx, fresh(), after, limit)
+	for _, doc := range page.Docs {
 		names = append(names, doc.Name)
 	}
-	return names, next, err
+	return names, page.Next, err
+}
+
+func (c *Client) find(ctx context.Context, query url.Values, after string, limit int) (page DocPage, err error) {
+	maps.Copy(query, numbers(map[string]int{"limit": limit}))
+	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/docs", query: setIfAny(query, "after", after)}, &page)
+	return page, err
 }
 
 // Describe returns a document's title, with every change acknowledged anywhere so far.
 func (c *Client) Describe(ctx context.Context, doc string) (summary Summary, err error) {
-	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/title", query: ReadOptions{Fresh: true}.query()}, &summary)
+	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/title", query: fresh()}, &summary)
 	return summary, err
 }
 

@@ -14,7 +14,7 @@ func (c *Client) NameVersion(ctx context.Context, doc, name, version string) err
 // ReadNamed returns the text of a named version.
 func (c *Client) ReadNamed(ctx context.Context, doc, name string) (text string, err error) {
 	var version struct{ Text string }
-	err = c.call(ctx, request{method: http.MethodGet, path: versionPath(doc, name)}, &version)
+	err = c.call(ctx, request{method: http.MethodGet, path: versionPath(doc, name), query: fresh()}, &version)
 	return version.Text, err
 }
 

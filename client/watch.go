@@ -52,8 +52,8 @@ type Applied struct {
 var errSiteStale = errors.New("the site is stale")
 
 // Watch follows a document from a version, or from a Reset if since is "". When its node fails, or
-// stays stale, it resumes at another, missing nothing and repeating nothing. It ends with an
-// error, when ctx does or a node refuses for good.
+// stays stale, it resumes at another, missing nothing and repeating nothing. It starts only at a node that has this client's writes.
+// It ends with an error, when ctx does or a node refuses for good.
 func (c *Client) Watch(ctx context.Context, doc, since string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		w := watch{client: c, doc: doc, since: since, yield: yield}
@@ -124,6 +124,9 @@ func (w *watch) note(event Event) {
 
 // follow returns nil only when the caller has had enough.
 func (w *watch) follow(ctx context.Context, node string) error {
+	if err := w.client.awaitWrites(ctx, w.doc, node); err != nil {
+		return err
+	}
 	stream, err := w.client.open(ctx, node, request{method: http.MethodGet, path: docPath(w.doc) + "/watch", query: w.query()})
 	if Code(err) == VersionTooOld && w.since != "" && w.part == nil {
 		w.since = ""

@@ -35,7 +35,7 @@ func (c *Client) ImportWord(ctx context.Context, doc string, file []byte) (repor
 // ExportWord writes any document as a .docx, with every edit acknowledged so far. Pending suggestions become tracked changes.
 // A clean file has the agreed text only, with no tracked changes and no comments. After an error, discard what was written.
 func (c *Client) ExportWord(ctx context.Context, doc string, clean bool, to io.Writer) error {
-	query := url.Values{"fresh": {"true"}}
+	query := url.Values{}
 	if clean {
 		query.Set("clean", "true")
 	}

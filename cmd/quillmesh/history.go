@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"time"
 	"unicode/utf8"
 
@@ -12,6 +13,7 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/front/redline"
 )
 
 func init() {
@@ -80,23 +82,42 @@ func readEarlier(ctx context.Context, c *client.Client, doc, when string) (clien
 	return c.ReadAsOf(ctx, doc, moment)
 }
 
+// showWayBack changes nothing, because a command deletes only words that its user has seen.
+func showWayBack(ctx context.Context, c *client.Client, doc string, past client.PastText) error {
+	now, err := c.Read(ctx, doc, client.ReadOptions{Fresh: true})
+	if err != nil {
+		return err
+	}
+	for _, change := range redline.Compare(now.Text, past.Text, 0, time.Now().Add(time.Second)) {
+		fmt.Printf("at %d: %q becomes %q\n", change.At, change.Deleted, change.Inserted)
+	}
+	return fmt.Errorf("nothing has been changed. To make these changes, run: quillmesh earlier %s %s --restore --base %s", doc, past.Version, now.Version)
+}
+
 func init() {
 	var restore bool
-	addClientCommand(&cobra.Command{
+	var base string
+	flags := addClientCommand(&cobra.Command{
 		Use: "earlier DOC VERSION|TIME", Short: "Print an earlier version, or go back to it", Args: cobra.ExactArgs(2),
 		Example: "  quillmesh earlier contract 2027-01-05T10:00:00Z\n  quillmesh earlier contract 90m --restore",
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		past, err := readEarlier(ctx, c, args[0], args[1])
-		if err != nil || !restore {
-			fmt.Print(past.Text)
-			return err
-		}
-		now, err := c.Read(ctx, args[0], client.ReadOptions{Range: &client.Range{}, Fresh: true})
-		if err == nil {
-			_, err = c.GoBack(ctx, args[0], now.Version, past.Version)
+		switch {
+		case err != nil:
+		case !restore:
+			if past.Stale {
+				fmt.Fprintln(os.Stderr, "This site is stale: the document may have been erased elsewhere.")
+			}
+			_, err = fmt.Print(past.Text)
+		case base == "":
+			err = showWayBack(ctx, c, args[0], past)
+		default:
+			_, err = c.GoBack(ctx, args[0], base, past.Version)
 		}
 		return err
-	}).Flags().BoolVar(&restore, "restore", false, "make the document read like that again, by one edit")
+	}).Flags()
+	flags.BoolVar(&restore, "restore", false, "make the document read like that again, by one edit; without --base, only show what that would change")
+	flags.StringVar(&base, "base", "", "the version of the present text that you have read; what others have written since is kept")
 
 	var since string
 	revert := &cobra.Command{Use: "revert DOC AUTHOR", Short: "Suggest undoing what an author has done", Args: cobra.ExactArgs(2)}

@@ -21,16 +21,16 @@ func init() {
 
 // listDocs prints each name, and then a tab and the title if there is one.
 func listDocs(ctx context.Context, c *client.Client, words []string) error {
-	for after := ""; ; {
-		docs, next, err := c.Find(ctx, strings.Join(words, " "), after, 1000)
-		for _, doc := range docs {
-			fmt.Println(strings.TrimSuffix(doc.Name+"\t"+doc.Title, "\t"))
+	pages := func(yield func(client.Page[client.Summary], error) bool) {
+		for after := ""; ; {
+			page, err := c.Find(ctx, strings.Join(words, " "), after, 1000)
+			if !yield(client.Page[client.Summary]{Items: page.Docs, Stale: page.Stale}, err) || page.Next == "" {
+				return
+			}
+			after = page.Next
 		}
-		if err != nil || next == "" {
-			return err
-		}
-		after = next
 	}
+	return printList(pages, false, func(doc client.Summary) { fmt.Println(strings.TrimSuffix(doc.Name+"\t"+doc.Title, "\t")) })
 }
 
 func showOrSetTitle(ctx context.Context, c *client.Client, args []string) error {

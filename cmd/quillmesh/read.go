@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +65,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(args[1], []byte(doc.Text), 0o600); err != nil {
+		if err := saveExport(ctx, args[1], []byte(doc.Text)); err != nil {
 			return err
 		}
 		if name == "" {
@@ -74,26 +77,48 @@ func init() {
 	flags.BoolVar(&clean, "clean", false, "leave tracked changes and comments out of a .docx, to send it to the other side")
 }
 
+// saveExport leaves any earlier file alone unless it can write the whole of the new one.
+func saveExport(ctx context.Context, path string, content []byte) error {
+	if found, err := os.Stat(path); err == nil && !found.Mode().IsRegular() { // such as /dev/stdout
+		return os.WriteFile(path, content, 0o600)
+	}
+	if linked, err := filepath.EvalSymlinks(path); err == nil {
+		path = linked
+	}
+	return saveWhole(ctx, path, func(_ context.Context, to io.Writer) error {
+		_, err := to.Write(content)
+		return err
+	})
+}
+
 func init() {
 	var since string
 	command := &cobra.Command{Use: "watch DOC", Short: "Print a document's changes as they happen, a line of JSON each", Args: cobra.ExactArgs(1)}
 	addClientCommand(command, 0, func(ctx context.Context, c *client.Client, args []string) error {
-		if err := printChanges(ctx, c, args[0], since); ctx.Err() == nil {
+		if following, err := printChanges(ctx, c, args[0], since); ctx.Err() == nil || !following {
 			return err
 		}
-		return nil // Ctrl-C is how a watch ends.
+		return nil // Ctrl-C or --timeout is how a watch ends.
 	}).Flags().StringVar(&since, "since", "", "start from this version rather than from now")
 }
 
-func printChanges(ctx context.Context, c *client.Client, doc, since string) error {
+// silenceLimit is well beyond the second within which a node sends a watcher some event.
+const silenceLimit = 3 * time.Second
+
+// printChanges also reports whether some node was still answering at the end.
+func printChanges(ctx context.Context, c *client.Client, doc, since string) (following bool, _ error) {
 	if since == "" {
 		now, err := c.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}})
 		if err != nil {
-			return err
+			return false, err
 		}
 		since = now.Version
 	}
+	var heard time.Time
 	for event, err := range c.Watch(ctx, doc, since) {
+		if err == nil {
+			heard = time.Now()
+		}
 		switch line := map[string]any{"event": event.Kind, "version": event.Version}; {
 		case err != nil:
 		case event.Kind == client.Change:
@@ -107,10 +132,10 @@ func printChanges(ctx context.Context, c *client.Client, doc, since string) erro
 			err = printJSONLine(line)
 		}
 		if err != nil {
-			return err
+			return time.Since(heard) < silenceLimit, err
 		}
 	}
-	return nil
+	return true, nil
 }
 
 func printJSONLine(v any) error {

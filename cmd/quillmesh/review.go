@@ -19,7 +19,11 @@ func init() {
 	flags := addClientCommand(&cobra.Command{
 		Use: "suggestions DOC", Short: "List the suggestions that wait for a decision", Args: cobra.ExactArgs(1),
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		return printList(c.Suggestions(ctx, args[0], author, client.ReadOptions{}), asJSON, func(s client.Suggestion) {
+		now, err := announceBase(ctx, c, args[0], "To decide them with --all-by")
+		if err != nil {
+			return err
+		}
+		return printList(c.Suggestions(ctx, args[0], author, now), asJSON, func(s client.Suggestion) {
 			fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
 			for _, p := range s.Patches {
 				fmt.Printf("  at %d: %q becomes %q\n", p.At, p.Old, p.New)
@@ -36,17 +40,29 @@ func init() {
 	addDecision("reject", "Reject suggestions", (*client.Client).Reject)
 }
 
+// announceBase chooses the version of a list, and prints it for the command that will act on what was listed.
+func announceBase(ctx context.Context, c *client.Client, doc, purpose string) (client.ReadOptions, error) {
+	now, err := c.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}})
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "%s, give --base %s\n", purpose, now.Version)
+	}
+	return client.ReadOptions{At: now.Version}, err
+}
+
 func addDecision(verb, short string, decide func(*client.Client, context.Context, string, string) (string, error)) {
-	var author string
-	addClientCommand(&cobra.Command{
+	var author, base string
+	flags := addClientCommand(&cobra.Command{
 		Use: verb + " DOC [ID...]", Short: short, Args: cobra.MinimumNArgs(1),
 	}, 10*time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
 		doc, ids := args[0], args[1:]
 		if (author == "") == (len(ids) == 0) {
 			return errors.New(`give either the IDs that "quillmesh suggestions" lists, or --all-by`)
 		}
+		if author != "" && base == "" {
+			return errors.New(`--all-by decides only suggestions that you have seen: give the --base that "quillmesh suggestions" names`)
+		}
 		if author != "" {
-			list, err := client.All(c.Suggestions(ctx, doc, author, client.ReadOptions{Fresh: true}))
+			list, err := client.All(c.Suggestions(ctx, doc, author, client.ReadOptions{At: base}))
 			if err != nil {
 				return err
 			}
@@ -62,7 +78,9 @@ func addDecision(verb, short string, decide func(*client.Client, context.Context
 		}
 		fmt.Printf("%d of %d %sed.\n", len(ids)-len(failures), len(ids), verb)
 		return errors.Join(failures...)
-	}).Flags().StringVar(&author, "all-by", "", "all the suggestions of this `author`")
+	}).Flags()
+	flags.StringVar(&author, "all-by", "", "all the suggestions of this `author` that were listed at --base")
+	flags.StringVar(&base, "base", "", `the version that "quillmesh suggestions" named`)
 }
 
 func init() {
@@ -106,12 +124,11 @@ func init() {
 	addClientCommand(&cobra.Command{
 		Use: "conflicts DOC", Short: "List the places where rival edits met", Args: cobra.ExactArgs(1),
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		now, err := c.Read(ctx, args[0], client.ReadOptions{Range: &client.Range{}})
+		now, err := announceBase(ctx, c, args[0], "To settle one")
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(os.Stderr, "To settle one, give --base", now.Version)
-		return printList(c.Conflicts(ctx, args[0], client.ReadOptions{At: now.Version}), asJSON, func(conflict client.Conflict) {
+		return printList(c.Conflicts(ctx, args[0], now), asJSON, func(conflict client.Conflict) {
 			fmt.Printf("%s, from %d to %d, was %q\n", conflict.ID, conflict.From, conflict.To, conflict.Original)
 			for _, rival := range conflict.Rivals {
 				fmt.Printf("  %q wrote %q\n", rival.Author, rival.Text)

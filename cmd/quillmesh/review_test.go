@@ -19,7 +19,7 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says(`"state":"pending"`, "edit", "sale", "--id", "bot:2", "--old", "Buyer", "--new", "Purchaser", "--mode", "suggest")
 	t.says(`"state":"pending"`, "edit", "sale", "--id", "ann:1", "--old", "complain", "--new", "object", "--mode", "suggest")
 	t.says("at 16: \"may\" becomes \"shall\"\n  because: \"Firmer.\"", "suggestions", "sale")
-	t.says("2 of 2 accepted", "accept", "sale", "--all-by", "bot")
+	t.says("2 of 2 accepted", "accept", "sale", "--all-by", "bot", "--base", t.base("suggestions", "sale"))
 	t.says("1 of 1 rejected", "reject", "sale", "ann:1")
 	t.refuses("already_decided", "accept", "sale", "ann:1")
 	t.says("shall sell.\n2. The Purchaser shall pay, and may complain.", "read", "sale")
@@ -32,11 +32,7 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says("on \"shall pay\" at 45, resolved\n  \"When?\"", "comments", "sale")
 	t.says(`"text":"On delivery."`, "comments", "sale", "--json")
 
-	versionNow := func() string {
-		listed, err := t.try("conflicts", "sale")
-		t.check(err)
-		return strings.Fields(listed)[5]
-	}
+	versionNow := func() string { return t.base("conflicts", "sale") }
 	base := versionNow()
 	t.says("", "edit", "sale", "--id", "bob:1", "--base", base, "--old", "complain", "--new", "sue")
 	t.says("", "edit", "sale", "--id", "cy:1", "--base", base, "--old", "complain", "--new", "leave")
@@ -57,6 +53,17 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	changes, err := t.try("history", "sale", "--author", "bot")
 	t.check(err)
 	_, version, _ := strings.Cut(changes, "version ")
-	t.says("", "earlier", "sale", strings.Fields(version)[0], "--restore")
+	t.says("", "earlier", "sale", strings.Fields(version)[0], "--restore", "--base", versionNow())
 	t.says("shall sell.\n2. The Purchaser shall pay, and may complain.", "read", "sale")
+}
+
+// base runs a command, and returns the version that it tells its user to give as --base.
+func (t terminal) base(args ...string) string {
+	t.Helper()
+	out, _ := t.try(args...)
+	_, rest, found := strings.Cut(out, "--base ")
+	if !found {
+		t.Fatalf("%q names no base: %.300s", args, out)
+	}
+	return strings.Fields(rest)[0]
 }

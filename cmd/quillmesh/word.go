@@ -33,13 +33,12 @@ func importWord(ctx context.Context, c *client.Client, doc, path string) error {
 	return nil
 }
 
-// exportWord leaves any earlier file alone unless it has the whole of the new one.
 func exportWord(ctx context.Context, c *client.Client, doc, path string, clean bool) error {
 	var file bytes.Buffer
 	if err := c.ExportWord(ctx, doc, clean, &file); err != nil {
 		return err
 	}
-	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
+	if err := saveExport(ctx, path, file.Bytes()); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s.\n", path)

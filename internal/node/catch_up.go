@@ -23,6 +23,9 @@ type CatchUp struct {
 type CaughtUp struct {
 	Version string
 	text.SplitDiff
+	Staleness time.Duration // as of the moment CatchUp returns
+
+	asOf time.Time
 }
 
 // CatchUp returns the difference from a version to the newest, with the client's own inserts set apart.
@@ -30,6 +33,7 @@ func (n *Node) CatchUp(ctx context.Context, q CatchUp) (CaughtUp, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	answer, err := methodCatchUp.on(ctx, n, mesh.ShardOf(q.Doc), q)
+	answer.Staleness = time.Since(answer.asOf)
 	return answer, inTime(err)
 }
 
@@ -48,7 +52,7 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 		}
 		keys = append(keys, key)
 	}
-	answer := CaughtUp{Version: a.Version}
+	answer := CaughtUp{Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 	err = n.rendering(ctx, view.Text.Len(view.At), differenceBytes(view), func() []memory.Piece {
 		answer.SplitDiff = view.Text.DiffAround(view.Since, view.At, keys)
 		return answer.pieces()
@@ -80,13 +84,15 @@ func (q *CatchUp) read(r *wire.Reader, origin time.Time) {
 	}
 }
 
-func (c *CaughtUp) write(w *wire.Writer, _ time.Time) {
+func (c *CaughtUp) write(w *wire.Writer, origin time.Time) {
 	w.Text(c.Version)
+	w.Int(int64(c.asOf.Sub(origin)))
 	writePatches(w, c.Others)
 	writePatches(w, c.Own)
 	writePatches(w, c.OwnDeleted)
 }
 
-func (c *CaughtUp) read(r *wire.Reader, _ time.Time) {
-	*c = CaughtUp{r.Text(), text.SplitDiff{Others: readPatches(r), Own: readPatches(r), OwnDeleted: readPatches(r)}}
+func (c *CaughtUp) read(r *wire.Reader, origin time.Time) {
+	*c = CaughtUp{Version: r.Text(), asOf: origin.Add(time.Duration(r.Int()))}
+	c.SplitDiff = text.SplitDiff{Others: readPatches(r), Own: readPatches(r), OwnDeleted: readPatches(r)}
 }

@@ -23,7 +23,7 @@ type PastRead struct {
 	Range       *Range // nil for the whole text
 }
 
-// ReadPast gives a Text without its staleness.
+// ReadPast gives a Text without its staleness. Only a site that is fresh can tell which version a time means.
 func (n *Node) ReadPast(ctx context.Context, read PastRead) (Text, error) {
 	t, _, err := methodReadPast.byAnyWay(ctx, n, mesh.ShardOf(read.Doc), read)
 	return t, err
@@ -33,7 +33,7 @@ func (n *Node) readPastHere(ctx context.Context, read PastRead) (t Text, err err
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	if read.Version == "" {
-		_, err = n.withHistory(ctx, read.Caller, replica.History{Doc: read.Doc}, func(_ context.Context, past *service.Past, r *history.Reader) error {
+		_, err = n.withHistory(ctx, read.Caller, replica.History{Doc: read.Doc, Fresh: true}, func(_ context.Context, past *service.Past, r *history.Reader) error {
 			version, err := r.VersionAt(read.Time.UnixMilli())
 			read.Version = past.NameOf(version)
 			return err

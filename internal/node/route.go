@@ -35,6 +35,7 @@ var (
 	methodList        = method[listing, []string]{7, (*Node).listHere}
 	methodSummaries   = method[[]string, []Summary]{120, (*Node).summariesHere}
 	methodSetTitle    = method[Titling, Ack]{121, (*Node).setTitleHere}
+	methodStaleness   = method[stalenessOf, time.Duration]{122, (*Node).stalenessHere}
 	methodPool        = method[poolRequest, struct{}]{8, (*Node).poolHere}
 	methodTotals      = method[dayOf, []share]{9, (*Node).totalsHere}
 	methodLedger      = method[dayOf, uint64]{10, (*Node).ledgerHere}
@@ -83,7 +84,7 @@ type servable interface {
 }
 
 var methods = []servable{
-	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList, methodSummaries, methodSetTitle,
+	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList, methodSummaries, methodSetTitle, methodStaleness,
 	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
 	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
 	methodCallStep, methodSetBudget, methodBudget,

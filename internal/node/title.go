@@ -20,7 +20,7 @@ type Summary = document.Summary
 // MaxTitle is in bytes.
 const MaxTitle = document.MaxTitle
 
-// Titling gives a document a title, in the place of any that this site knows of.
+// Titling gives a document a title, in the place of any that was acknowledged before.
 type Titling struct {
 	Doc, Title string
 	Author     Author
@@ -32,7 +32,7 @@ func (n *Node) SetTitle(ctx context.Context, t Titling) (Ack, error) {
 }
 
 func (n *Node) setTitleHere(ctx context.Context, t Titling) (Ack, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(t.Doc), &replica.Read{Doc: t.Doc, Brief: true})
+	a, err := n.ask(ctx, mesh.ShardOf(t.Doc), &replica.Read{Doc: t.Doc, Brief: true, Fresh: true})
 	if err != nil {
 		return Ack{}, err
 	}

@@ -26,7 +26,7 @@ func samples() []packed {
 		&handoffState{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
 		&CatchUp{Doc: "d", Since: "s", After: "a", Own: []Edit{{Doc: "d", ID: "w:1", Base: "b", Author: author, Patches: []Patch{{At: 1}}}}},
-		&CaughtUp{"v", text.SplitDiff{Others: []Patch{{At: 1}}, Own: []Patch{{Insert: "é"}}, OwnDeleted: []Patch{{Delete: 1}}}},
+		&CaughtUp{Version: "v", asOf: origin, SplitDiff: text.SplitDiff{Others: []Patch{{At: 1}}, Own: []Patch{{Insert: "é"}}, OwnDeleted: []Patch{{Delete: 1}}}},
 	}
 }
 

@@ -20,6 +20,7 @@ type (
 	Create      = service.Create
 	Read        = service.Read
 	History     = service.History
+	Staleness   = service.Staleness
 	List        = service.List
 	Summaries   = service.Summaries
 	Ledger      = service.Ledger

@@ -84,6 +84,13 @@ func (s *Service) parseInto(v *mesh.Vector, d *document.Document, spelt string) 
 	return nil
 }
 
+func (q *Staleness) try(s *Service, c *call) *problem.Error {
+	if q.Fresh && !s.sureFor(c) {
+		return s.awaitNews(c, errUnsure)
+	}
+	return s.answer(c, Answer{})
+}
+
 func (list *List) try(s *Service, c *call) *problem.Error {
 	names, err := s.state.Docs.List(list.Prefix, list.After, list.Limit, func(name string) bool { return list.System || !strings.Contains(name, "~") })
 	s.config.Fail(err)

@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -58,6 +58,9 @@ type Read struct {
 	ForEdit bool
 	Bare    bool // only the version is wanted, so the Reading has no Text
 }
+
+// Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.
+type Staleness struct{ Fresh bool }
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
 type List struct {

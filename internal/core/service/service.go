@@ -277,7 +277,12 @@ func (s *Service) try(c *call) {
 
 func (s *Service) outOfPatience(c *call) bool {
 	patience := s.config.Patience
-	if read, ok := c.request.(*Read); ok && read.Brief && c.atLeast == nil {
+	switch request := c.request.(type) {
+	case *Read:
+		if request.Brief && c.atLeast == nil {
+			patience /= 2
+		}
+	case *Staleness:
 		patience /= 2
 	}
 	return s.now().Sub(c.arrived) >= patience

@@ -66,9 +66,9 @@ func TestListInPages(t *testing.T) {
 	for _, doc := range []string{"a", "b", "b~v~draft", "d"} {
 		r.put(doc, "x")
 	}
-	r.want("GET /v1/docs?limit=2", "", 200, `{"docs":[{"name":"a"},{"name":"b"}],"next":"b"}`)
-	r.want("GET /v1/docs?limit=2&after=b", "", 200, `{"docs":[{"name":"contract"},{"name":"d"}]}`)
-	r.want("GET /v1/docs?after=d", "", 200, `{"docs":[]}`)
+	r.want("GET /v1/docs?limit=2", "", 200, `{"docs":[{"name":"a"},{"name":"b"}],"next":"b","stale":false}`)
+	r.want("GET /v1/docs?limit=2&after=b", "", 200, `{"docs":[{"name":"contract"},{"name":"d"}],"stale":false}`)
+	r.want("GET /v1/docs?after=d", "", 200, `{"docs":[],"stale":false}`)
 }
 
 func TestLedgerThatFailsIsNeverTakenForWhole(t *testing.T) {
@@ -221,12 +221,12 @@ func TestNamedVersionsAndRedline(t *testing.T) {
 	r.want("PUT "+versions+"/draft", `{"version":"v1"}`, 200, label)
 	r.want("PUT "+versions+"/late", `{"version":"v1"}`, 410)
 	r.node.Create(t.Context(), "contract~v~abandoned")
-	r.want("GET "+versions, "", 200, `{"versions":[`+label+`]}`)
+	r.want("GET "+versions, "", 200, `{"versions":[`+label+`],"stale":false}`)
 	r.want("PUT "+versions+"/abandoned", `{"version":"v2"}`, 200)
-	r.want("GET "+versions+"/draft", "", 200, `"text":"# Sale\n`, `Buyer may`, `None.\n"}`)
+	r.want("GET "+versions+"/draft", "", 200, `"text":"# Sale\n`, `Buyer may`, `None.\n","stale":false}`)
 	r.want("GET /v1/docs/contract/redline?from=@draft&context=6", "", 200,
-		`{"from":"v1","to":"v2","changes":[{"at":68,"new_at":68,"before":"Buyer ","deleted":"may","inserted":"must not","after":" termi"}]}`)
-	r.want("GET /v1/docs", "", 200, `{"docs":[{"name":"contract"}]}`)
+		`{"from":"v1","to":"v2","stale":false,"changes":[{"at":68,"new_at":68,"before":"Buyer ","deleted":"may","inserted":"must not","after":" termi"}]}`)
+	r.want("GET /v1/docs", "", 200, `{"docs":[{"name":"contract"}],"stale":false}`)
 }
 
 func TestBackup(t *testing.T) {
@@ -300,7 +300,7 @@ func TestBothCopiesKeptUnderANameCanBeRead(t *testing.T) {
 	r := newRig(t, Options{})
 	r.put("contract~v~draft", `{"name":"draft","version":"v1","bytes":5}`+"\né\n{\n"+`{"name":"draft","version":"v2","bytes":3}`+"\ntwo")
 	r.want("GET /v1/docs/contract/versions/draft", "", 200,
-		`{"name":"draft","version":"v1","author":"","text":"é\n{\n","rivals":[{"name":"draft","version":"v2","author":"","text":"two"}]}`)
+		`{"name":"draft","version":"v1","author":"","text":"é\n{\n","rivals":[{"name":"draft","version":"v2","author":"","text":"two"}],"stale":false}`)
 	r.want("PUT /v1/docs/contract/versions/draft", `{"version":"v2"}`, 200, `"version":"v2"`)
 	r.want("PUT /v1/docs/contract/versions/draft", `{"version":"v3"}`, 409, "name_taken")
 }

@@ -23,7 +23,7 @@ type manifest struct {
 	Docs  map[string]string `json:"docs"` // the version of each
 }
 
-// backup holds every edit that this site had when it began. Each document is at one version,
+// backup holds everything that was acknowledged before it began. Each document is at one version,
 // but different documents and the ledger are read at different moments.
 func (s *server) backup(c *call) error {
 	ctx := c.r.Context()
@@ -31,12 +31,11 @@ func (s *server) backup(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.w.Header().Set("Content-Type", "application/zip")
-	c.w.Header().Set("Cache-Control", "no-store")
+	c.beginFile("application/zip")
 	if http.NewResponseController(c.w).Flush() != nil {
 		return nil
 	}
-	b := &backupWriter{s, zip.NewWriter(&patientWriter{w: c.w}), manifest{s.node.Site(), time.Now().UTC(), pool.Limit, map[string]string{}}}
+	b := &backupWriter{s, c, zip.NewWriter(&patientWriter{w: c.w}), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}}}
 	if err := b.write(ctx, pool.Day); err != nil {
 		breakOff("a backup", err)
 	}
@@ -61,6 +60,7 @@ func (s *server) copyDisk(c *call) error {
 
 type backupWriter struct {
 	*server
+	call     *call
 	archive  *zip.Writer
 	manifest manifest
 }
@@ -106,7 +106,7 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 			return err
 		}
 	}
-	text, err := b.node.Read(ctx, node.Read{Doc: doc, Passages: true})
+	text, err := b.readPart(ctx, b.call, node.Read{Doc: doc, Passages: true})
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 
 func (b *backupWriter) addLedger(ctx context.Context, day time.Time) error {
 	pool, err := b.node.Pool(ctx, day)
-	if err != nil || pool.Spent == 0 {
+	if err != nil || pool.Spent == 0 && !pool.Stale {
 		return err
 	}
 	file, err := b.create("ledger/" + day.UTC().Format("20060102T150405.999Z") + ".ndjson")

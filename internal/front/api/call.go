@@ -23,6 +23,10 @@ type call struct {
 	needs right
 	doc   string // checked, if the route has one
 
+	due time.Time // see deadline
+	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.
+	asOf, freshAfter time.Time
+
 	charged int // bytes counted against the credential
 	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
 	detail string
@@ -30,9 +34,12 @@ type call struct {
 	issued *auth.Credential
 }
 
-// deadline bounds a handler that calls the node more than once.
+// deadline bounds a handler that calls the node more than once. Its time runs from the first use.
 func (c *call) deadline() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.r.Context(), answerWithin)
+	if c.due.IsZero() {
+		c.due = time.Now().Add(answerWithin)
+	}
+	return context.WithDeadline(c.r.Context(), c.due)
 }
 
 // chargeAnswer counts the text of an answer against the caller, who might never read it.
@@ -66,6 +73,14 @@ var (
 func (c *call) begin() {
 	h := c.w.Header()
 	h["Content-Type"], h["Cache-Control"] = jsonType, noStore
+	c.markHeaders()
+}
+
+// beginFile sets the headers of any other answer.
+func (c *call) beginFile(contentType string) {
+	h := c.w.Header()
+	h["Content-Type"], h["Cache-Control"] = []string{contentType}, noStore
+	c.markHeaders()
 }
 
 // reply answers 200. A failed write means that the client has gone, which is nobody's error.

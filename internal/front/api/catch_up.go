@@ -23,6 +23,7 @@ type catchUpAnswer struct {
 	Others     []node.Patch `json:"others" jsonschema:"first: every deletion from the text at since, and everyone else's inserts"`
 	Own        []node.Patch `json:"own" jsonschema:"second: all that the client's edits inserted, if version has them"`
 	OwnDeleted []node.Patch `json:"own_deleted" jsonschema:"third: those characters of own that have been deleted since"`
+	Stale      bool         `json:"stale"`
 }
 
 // catchUp tells a client which characters are which, after it has missed some of the stream.
@@ -64,7 +65,8 @@ func (s *server) catchUp(c *call) error {
 	if err := c.chargeAnswer(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
 		return err
 	}
-	return c.reply(catchUpAnswer{answer.Version, answer.Others, answer.Own, answer.OwnDeleted})
+	c.restsOn(answer.Staleness)
+	return c.reply(catchUpAnswer{answer.Version, answer.Others, answer.Own, answer.OwnDeleted, c.stale()})
 }
 
 func sizeOfPatches(patches []node.Patch) (bytes int) {

@@ -74,7 +74,7 @@ func TestListingTakesAContestedOrUnfinishedNameFromItsCopy(t *testing.T) {
 {"name":"draft","version":"v1"}
 {"name":"abandoned","version":"v1"}
 `)
-	r.want("GET /v1/docs/contract/versions", "", 200, `{"versions":[{"name":"draft","version":"v1","author":""}]}`)
+	r.want("GET /v1/docs/contract/versions", "", 200, `{"versions":[{"name":"draft","version":"v1","author":""}],"stale":false}`)
 }
 
 func TestHugeTextsAreRefusedBeforeTheyAreCopied(t *testing.T) {

@@ -87,6 +87,15 @@ func (n *fakeNode) find(doc string) (*fakeDoc, error) {
 	return n.docs[doc], n.fault
 }
 
+func (n *fakeNode) Staleness(_ context.Context, _ string, fresh bool) (time.Duration, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if fresh && n.staleness > node.StaleAfter {
+		return 0, problem.New(problem.Behind, "not sure")
+	}
+	return n.staleness, nil
+}
+
 func (n *fakeNode) Create(_ context.Context, doc string) (node.Created, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -270,8 +270,8 @@ func TestListShowsOnlyTheScope(t *testing.T) {
 	}
 	scoped := r.as("ann", auth.Reader, "d", "b1", "b*", "a1")
 	for query, want := range map[string]string{
-		"?limit=3":          `{"docs":[{"name":"a1"},{"name":"b"},{"name":"b1"}],"next":"b1"}`,
-		"?limit=2&after=b1": `{"docs":[{"name":"b2"},{"name":"d"}]}`,
+		"?limit=3":          `{"docs":[{"name":"a1"},{"name":"b"},{"name":"b1"}],"next":"b1","stale":false}`,
+		"?limit=2&after=b1": `{"docs":[{"name":"b2"},{"name":"d"}],"stale":false}`,
 	} {
 		if a := r.wantAs(scoped, "GET /v1/docs"+query, "", 200); a.body != want {
 			t.Errorf("%s: got %s, want %s", query, a.body, want)

@@ -16,7 +16,7 @@ var (
 		{"at", "string", "the history as of this version, which from and to then refer to"},
 		{"suggestions", "boolean", "also the suggestions that were rejected or found outdated"},
 		{"after", "string", "the next of the page before, or a version that the list must include"},
-		{"fresh", "boolean", "include everything acknowledged anywhere before now"},
+		freshParameter,
 		pageSizeParameter,
 	}
 	pastTextParameters = []parameter{
@@ -24,6 +24,7 @@ var (
 		{"time", "string", "in place of version: the one just after the last change made by this time"},
 		{"from", "integer", "the start of a range, in code points"},
 		{"to", "integer", "the end of that range"},
+		freshParameter,
 	}
 )
 
@@ -57,6 +58,7 @@ type pastTextAnswer struct {
 	Version string `json:"version"`
 	Text    string `json:"text"`
 	Length  int    `json:"length" jsonschema:"of the whole text at that version"`
+	Stale   bool   `json:"stale"`
 }
 
 func (s *server) pastText(c *call) error {
@@ -70,14 +72,16 @@ func (s *server) pastText(c *call) error {
 		return q.err
 	}
 	read.Time = at
-	t, err := s.node.ReadPast(c.r.Context(), read)
+	ctx, cancel := c.deadline()
+	defer cancel()
+	t, err := s.node.ReadPast(ctx, read)
 	if err == nil {
 		err = c.chargeAnswer(len(t.Text))
 	}
 	if err != nil {
 		return err
 	}
-	return c.reply(pastTextAnswer{t.Version, t.Text, t.Length})
+	return c.reply(pastTextAnswer{t.Version, t.Text, t.Length, c.stale()})
 }
 
 type restorationRequest struct {

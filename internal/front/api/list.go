@@ -8,14 +8,15 @@ import (
 )
 
 type listAnswer struct {
-	Docs []listed `json:"docs"`
-	Next string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Docs  []listed `json:"docs"`
+	Next  string   `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Stale bool     `json:"stale"`
 }
 
 // mostSearched is how many documents one request looks at. A search goes on in its next page.
 const mostSearched = 2000
 
-var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"})
+var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"}, freshParameter)
 
 func (s *server) list(c *call) error {
 	q := c.query()
@@ -51,6 +52,7 @@ func (s *server) list(c *call) error {
 	} else if more {
 		answer.Next = names[len(names)-1]
 	}
+	answer.Stale = c.stale()
 	return c.reply(answer)
 }
 

@@ -44,6 +44,7 @@ type documentNode interface {
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
 	Edits(edits []node.Edit) []node.Outcome
 
+	Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error)
 	Read(ctx context.Context, read node.Read) (node.Text, error)
 	Inspect(ctx context.Context, q node.Inspection) (node.Inspected, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)

@@ -67,6 +67,7 @@ var (
 		{"from", "string", "@name or a version; required"},
 		{"to", "string", "@name or a version; the newest text if absent"},
 		contextParameter,
+		freshParameter,
 	}
 	dayParameters    = []parameter{{"day", "string", "the start of a pool day, in RFC 3339; today if absent"}}
 	contextParameter = parameter{"context", "integer", "characters to give on each side, at most 1,000; 60 if absent"}

@@ -173,7 +173,7 @@ func TestSharesAreMadeRetriedAndEnded(t *testing.T) {
 	r.wantAs(ann, share, terms, 204)
 	r.wantAs(ann, share, terms, 204)
 	r.wantAs(ann, share, `{"name":"eve","role":"editor"}`, 409)
-	if a := r.wantAs(bob, "GET /v1/docs", "", 200); a.body != `{"docs":[{"name":"contract"}]}` {
+	if a := r.wantAs(bob, "GET /v1/docs", "", 200); a.body != `{"docs":[{"name":"contract"}],"stale":false}` {
 		t.Errorf("bob's list: %s", a.body)
 	}
 	if a := r.wantAs(bob, "GET /v1/docs/contract/shares", "", 200); strings.Count(a.body, `"by":"ann"`) != 1 {

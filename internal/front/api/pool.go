@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,13 +66,14 @@ type chargeAnswer struct {
 	Model  string `json:"model,omitzero"`
 }
 
+var ledgerParameters = append(slices.Clone(dayParameters), freshParameter)
+
 func (s *server) charges(c *call) error {
 	day, err := c.day()
 	if err != nil {
 		return err
 	}
-	c.w.Header().Set("Content-Type", string(ledgerMedia))
-	c.w.Header().Set("Cache-Control", "no-store")
+	c.beginFile(string(ledgerMedia))
 	out := &patientWriter{w: c.w}
 	if err = s.writeLedger(c.r.Context(), day, out); err != nil && !out.extended.IsZero() {
 		breakOff("the ledger", err)

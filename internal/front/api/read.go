@@ -12,19 +12,14 @@ import (
 
 // state says which text an answer speaks of, and how old that may be.
 type state struct {
-	Version     string `json:"version"`
-	Length      int    `json:"length" jsonschema:"of the whole document, in code points"`
-	Stale       bool   `json:"stale"`
-	StalenessMS int64  `json:"staleness_ms"`
+	Version string `json:"version"`
+	Length  int    `json:"length" jsonschema:"of the whole document, in code points"`
+	staleness
 }
 
 func stateOf(t node.Text, since time.Duration) state {
-	ms := millisecondsUp(min(t.Staleness, math.MaxInt64/2) + since)
-	return state{t.Version, t.Length, ms > node.StaleAfter.Milliseconds(), ms}
+	return state{t.Version, t.Length, stalenessOf(min(t.Staleness, longestAge) + since)}
 }
-
-// millisecondsUp rounds up, because a bound must stay a bound.
-func millisecondsUp(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }
 
 type readAnswer struct {
 	Text string `json:"text"`

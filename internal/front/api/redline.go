@@ -33,6 +33,7 @@ type redlineAnswer struct {
 	From    string           `json:"from"`
 	To      string           `json:"to"`
 	Changes []redline.Change `json:"changes"`
+	Stale   bool             `json:"stale"`
 }
 
 func (s *server) redline(c *call) error {
@@ -46,11 +47,11 @@ func (s *server) redline(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	old, err := s.findSide(ctx, c.doc, from)
+	old, err := s.findSide(ctx, c, from)
 	if err != nil {
 		return err
 	}
-	new, err := s.findSide(ctx, c.doc, to)
+	new, err := s.findSide(ctx, c, to)
 	if err != nil {
 		return err
 	}
@@ -62,6 +63,7 @@ func (s *server) redline(c *call) error {
 	if err != nil {
 		return err
 	}
+	answer.Stale = c.stale()
 	c.begin()
 	answer.stream(c.w)
 	return nil
@@ -74,15 +76,15 @@ type side struct {
 }
 
 // findSide looks up @name, a version, or for nothing the newest text. It may wait, but copies no text.
-func (s *server) findSide(ctx context.Context, doc, which string) (side, error) {
+func (s *server) findSide(ctx context.Context, c *call, which string) (side, error) {
 	if name, named := strings.CutPrefix(which, "@"); named {
-		version, err := s.readVersion(ctx, doc, name, false)
+		version, err := s.readVersion(ctx, c.doc, name, false)
 		if err != nil {
 			return side{}, err
 		}
 		return side{version.Version, name}, clause.CheckLength(version.length)
 	}
-	text, err := s.node.Read(ctx, node.Read{Doc: doc, At: which, Range: &node.Range{}})
+	text, err := s.readPart(ctx, c, node.Read{Doc: c.doc, At: which, Range: &node.Range{}})
 	if err != nil {
 		return side{}, err
 	}
@@ -126,7 +128,7 @@ func (s *server) compare(ctx context.Context, c *call, old, new side, around int
 func (a redlineAnswer) stream(w io.Writer) {
 	b := appendQuoted([]byte(`{"from":`), a.From)
 	b = appendQuoted(append(b, `,"to":`...), a.To)
-	b = append(b, `,"changes":[`...)
+	b = fmt.Appendf(b, `,"stale":%t,"changes":[`, a.Stale)
 	for i, change := range a.Changes {
 		if i > 0 {
 			b = append(b, ',')

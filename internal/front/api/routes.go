@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -33,10 +32,10 @@ type media string
 
 func (s *server) routes() []route {
 	return []route{
-		{"GET /v1/docs", toRead, unaudited, s.list, "listDocuments", "List or search documents, in pages", documentsParameters, nil, listAnswer{}},
-		{"PUT /v1/docs/{doc}", toCreate, "create", s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
+		{"GET /v1/docs", toRead, unaudited, s.marked(s.list), "listDocuments", "List or search documents, in pages", documentsParameters, nil, listAnswer{}},
+		{"PUT /v1/docs/{doc}", toCreate, "create", s.marked(s.create), "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
 		{"GET /v1/docs/{doc}", toRead, opens, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
-		{"GET /v1/docs/{doc}/title", toRead, unaudited, s.title, "title", "Show a document's title, and when it last changed", titleParameters, nil, listed{}},
+		{"GET /v1/docs/{doc}/title", toRead, unaudited, s.title, "title", "Show a document's title, and when it last changed", titleParameters, nil, describedAnswer{}},
 		{"PUT /v1/docs/{doc}/title", toImport, "set_title", s.setTitle, "setTitle", "Give a document a title", nil, titleRequest{}, titleAnswer{}},
 		{"POST /v1/docs/{doc}/edits", toEdit, unaudited, s.edit, "edit", "Edit a document, exactly once", nil, editRequest{}, ackAnswer{}},
 		{"POST /v1/edits", toEdit, unaudited, s.editBatch, "editBatch", "Make many edits, each exactly once and each by itself", nil, batchRequest{}, batchAnswer{}},
@@ -65,17 +64,17 @@ func (s *server) routes() []route {
 		{"GET /v1/docs/{doc}/docx", toRead, "export", s.exportWord, "exportWord", "Write any document as a Word file", exportParameters, nil, wordMedia},
 		{"GET /v1/docs/{doc}/structure", toRead, opens, s.structure, "readStructure", "Read paragraphs with their formatting, labels and tables, in pages", structureParameters, nil, structureAnswer{}},
 		{"POST /v1/docs/{doc}/structure", toFormat, unaudited, s.editStructure, "editStructure", "Change formatting, lists and tables, exactly once", nil, structureRequest{}, ackAnswer{}},
-		{"GET /v1/docs/{doc}/styles", toRead, unaudited, s.styles, "styles", "List a document's styles and lists", choiceParameters, nil, structure.Styles{}},
+		{"GET /v1/docs/{doc}/styles", toRead, unaudited, s.styles, "styles", "List a document's styles and lists", choiceParameters, nil, stylesAnswer{}},
 
 		{"GET /v1/docs/{doc}/history", toRead, opens, s.history, "listHistory", "List changes, newest first and in pages, by author or by range", historyParameters, nil, historyAnswer{}},
-		{"GET /v1/docs/{doc}/history/text", toRead, opens, s.pastText, "readPast", "Read a version of any age, or the one at a time", pastTextParameters, nil, pastTextAnswer{}},
+		{"GET /v1/docs/{doc}/history/text", toRead, opens, s.marked(s.pastText), "readPast", "Read a version of any age, or the one at a time", pastTextParameters, nil, pastTextAnswer{}},
 		{"POST /v1/docs/{doc}/restore", toDecide, "restore_version", s.restoreEarlier, "restoreEarlier", "Go back to an earlier version, by an edit that is made exactly once", nil, restorationRequest{}, ackAnswer{}},
 		{"POST /v1/docs/{doc}/revert", toCreate, "revert", s.revert, "revert", "Suggest undoing what an author has done since a time, exactly once", nil, revertRequest{}, revertAnswer{}},
 
-		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.versions, "listVersions", "List named versions", nil, nil, versionsAnswer{}},
+		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.marked(s.versions), "listVersions", "List named versions", []parameter{freshParameter}, nil, versionsAnswer{}},
 		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
-		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.version, "readVersion", "Read a named version", nil, nil, versionAnswer{}},
-		{"GET /v1/docs/{doc}/redline", toRead, opens, s.redline, "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
+		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.marked(s.version), "readVersion", "Read a named version", []parameter{freshParameter}, nil, namedVersionAnswer{}},
+		{"GET /v1/docs/{doc}/redline", toRead, opens, s.marked(s.redline), "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
 
 		{"DELETE /v1/docs/{doc}", toErase, "erase", s.erase, "erase", "Erase a document for good, with its versions and history", nil, nil, nil},
 		{"DELETE /v1/docs/{doc}/versions/{name}", toErase, "delete_version", s.deleteVersion, "deleteVersion", "Erase a named version for good", nil, nil, nil},
@@ -87,11 +86,11 @@ func (s *server) routes() []route {
 		{"POST /v1/docs/{doc}" + gateway.Anthropic.Route, toReserve, unaudited, s.callModel(gateway.Anthropic), "callAnthropic", "Call a model by Anthropic's messages, at the pool's cost", nil, providersOwn{}, providersOwn{}},
 		{"GET /v1/docs/{doc}/budget", toRead, unaudited, s.budget, "budget", "Show a document's budget, and how much of it is used today", nil, nil, budgetAnswer{}},
 		{"PUT /v1/docs/{doc}/budget", toSetBudget, "set_budget", s.setBudget, "setBudget", "Cap a day's tokens for a document, and for each agent in it", nil, budgetLimits{}, budgetLimits{}},
-		{"GET /v1/docs/{doc}/spend", toRead, unaudited, s.spend, "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
-		{"GET /v1/pool/spend", toReadAll, unaudited, s.spend, "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},
+		{"GET /v1/docs/{doc}/spend", toRead, unaudited, s.marked(s.spend), "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
+		{"GET /v1/pool/spend", toReadAll, unaudited, s.marked(s.spend), "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},
 
 		{"GET /v1/pool", toRead, unaudited, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
-		{"GET /v1/pool/charges", toReadAll, "export_ledger", s.charges, "charges", "Stream one day's ledger", dayParameters, nil, ledgerMedia},
+		{"GET /v1/pool/charges", toReadAll, "export_ledger", s.marked(s.charges), "charges", "Stream one day's ledger", ledgerParameters, nil, ledgerMedia},
 		{"GET /v1/pool/holds", toRead, unaudited, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},
 		{"GET /v1/pool/usage", toReadAll, unaudited, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
 		{"PUT /v1/pool/limit", toAdminister, "set_limit", s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
@@ -115,7 +114,7 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/retire", toRepair, "retire", s.aboutSite(s.node.Retire), "retire", "Retire an absent site now", nil, siteRequest{}, nil},
 		{"POST /v1/admin/override", toRepair, "override", s.aboutSite(s.node.Override), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
 		{"POST /v1/admin/drain", toAdminister, "drain", s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
-		{"GET /v1/admin/backup", toAdminister, "backup", s.backup, "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
+		{"GET /v1/admin/backup", toAdminister, "backup", s.onlyFresh(s.backup), "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
 		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
 		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
 		{"GET /v1/admin/disk", toAdminister, "full_backup", s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},

@@ -22,6 +22,7 @@ var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
 	{"agent", "string", "only this agent's charges"},
 	{"model", "string", "only this model's charges"},
 	{"format", "string", "csv gives every row as text/csv, and no pages"},
+	freshParameter,
 })
 
 type spendAnswer struct {
@@ -66,7 +67,7 @@ func (s *server) spend(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(spendAnswer{rows, next, query.Days, pool.Stale})
+	return c.reply(spendAnswer{rows, next, query.Days, c.stale()})
 }
 
 // ledgerFor reads the charges that a caller sees and has asked for. Callers take turns, a day at a time.
@@ -106,8 +107,7 @@ func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
 	if err != nil {
 		return err
 	}
-	c.w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	c.w.Header().Set("Cache-Control", "no-store")
+	c.beginFile("text/csv; charset=utf-8")
 	out := csv.NewWriter(&patientWriter{w: c.w})
 	defer out.Flush()
 	out.Write(spend.Columns)

@@ -30,6 +30,11 @@ func (doc listed) matches(words []string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
+type describedAnswer struct {
+	listed
+	Stale bool `json:"stale"`
+}
+
 func (s *server) title(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
@@ -39,7 +44,7 @@ func (s *server) title(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	// A read says whether the document exists, and waits for the version that was asked for.
-	_, err := s.node.Read(ctx, node.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &node.Range{}})
+	_, err := s.readPart(ctx, c, node.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &node.Range{}})
 	if err != nil {
 		return err
 	}
@@ -50,12 +55,12 @@ func (s *server) title(c *call) error {
 	if len(summaries) == 0 {
 		return problem.New(problem.NoSuchDocument, "this document has just been erased")
 	}
-	return c.reply(listedOf(summaries[0]))
+	return c.reply(describedAnswer{listedOf(summaries[0]), c.stale()})
 }
 
 var titleParameters = []parameter{
 	{"after", "string", "a version that the answer must include"},
-	{"fresh", "boolean", "include every change that has been acknowledged anywhere"},
+	freshParameter,
 }
 
 type titleRequest struct {

@@ -33,8 +33,8 @@ func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 
 	s[2].want("PUT /v1/docs/spa/title", `{"title":"Müller & Søn – SPA (v2)"}`, 200)
 	s[1].shows("GET /v1/docs?q=M%C3%9CLLER+v2", `{"docs":[{"name":"spa","title":"Müller `)
-	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa"}`)
-	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}]}`)
+	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa","stale":false}`)
+	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}],"stale":false}`)
 	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", node.MaxTitle+1)+`"}`, 400)
 	s[0].want("GET /v1/docs/absent/title", "", 404)
 }

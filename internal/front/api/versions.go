@@ -87,6 +87,11 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 	return answer, nil
 }
 
+type namedVersionAnswer struct {
+	versionAnswer
+	Stale bool `json:"stale"`
+}
+
 func (s *server) version(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
@@ -97,7 +102,7 @@ func (s *server) version(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(version)
+	return c.reply(namedVersionAnswer{version, c.stale()})
 }
 
 type nameRequest struct {
@@ -201,6 +206,7 @@ func (s *server) prepend(ctx context.Context, doc, id, author, text string) erro
 
 type versionsAnswer struct {
 	Versions []label `json:"versions"`
+	Stale    bool    `json:"stale"`
 }
 
 func (s *server) versions(c *call) error {
@@ -227,6 +233,7 @@ func (s *server) versions(c *call) error {
 			return err
 		}
 	}
+	answer.Stale = c.stale()
 	return c.reply(answer)
 }
 

@@ -56,13 +56,14 @@ func (c *call) choice(read node.Read) node.Choice {
 	return node.Choice{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name()}
 }
 
-// exportWord says in headers what a read says in its body.
+// exportWord gives a version that was named, or else a fresh one, since a file cannot say that it is stale.
 func (s *server) exportWord(c *call) error {
 	q := c.query()
 	export := node.WordExport{Choice: c.choice(q.read(c.doc)), Clean: q.flag("clean")}
 	if q.err != nil {
 		return q.err
 	}
+	export.Fresh = export.Fresh || export.At == ""
 	if export.Clean {
 		c.detail = "clean"
 	}
@@ -73,14 +74,12 @@ func (s *server) exportWord(c *call) error {
 	if err != nil {
 		return err
 	}
-	h, of := c.w.Header(), stateOf(file.Of, 0)
-	h["Cache-Control"] = noStore
-	h.Set("Content-Type", docx.MediaType)
+	c.restsOn(file.Of.Staleness)
+	c.beginFile(docx.MediaType)
+	h := c.w.Header()
 	h.Set("Content-Length", strconv.Itoa(len(file.Bytes)))
 	h.Set("Content-Disposition", `attachment; filename="`+c.doc+`.docx"`)
-	h.Set("Quillmesh-Version", of.Version)
-	h.Set("Quillmesh-Stale", strconv.FormatBool(of.Stale))
-	h.Set("Quillmesh-Staleness-Ms", strconv.FormatInt(of.StalenessMS, 10))
+	h.Set("Quillmesh-Version", file.Of.Version)
 	c.w.Write(file.Bytes)
 	return nil
 }
@@ -113,6 +112,14 @@ func (s *server) structure(c *call) error {
 	return c.reply(structureAnswer{stateOf(answer.Of, 0), answer.View})
 }
 
+type stylesAnswer struct {
+	state
+	stylesAndLists
+}
+
+// Embedded under its own name, the type would hide its field Styles from the schema.
+type stylesAndLists = structure.Styles
+
 func (s *server) styles(c *call) error {
 	q := c.query()
 	query := node.StructureQuery{Choice: c.choice(q.read(c.doc)), Styles: true}
@@ -126,7 +133,7 @@ func (s *server) styles(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(answer.Styles)
+	return c.reply(stylesAnswer{stateOf(answer.Of, 0), answer.Styles})
 }
 
 type structureRequest struct {

@@ -53,14 +53,8 @@ type listInput struct {
 	After string `json:"after,omitempty" jsonschema:"the next of the page before"`
 }
 
-type listOutput struct {
-	Docs []client.Summary `json:"docs"`
-	Next string           `json:"next,omitempty"`
-}
-
-func list(ctx context.Context, c *client.Client, in listInput) (out listOutput, err error) {
-	out.Docs, out.Next, err = c.Find(ctx, in.Q, in.After, 0)
-	return out, err
+func list(ctx context.Context, c *client.Client, in listInput) (client.DocPage, error) {
+	return c.Find(ctx, in.Q, in.After, 0)
 }
 
 // place is a document, or a range of it.

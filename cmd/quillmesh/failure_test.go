@@ -1,0 +1,91 @@
+package main
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/prose"
+)
+
+// A limit on the size of a file stands in for a full disk.
+func TestAFailedExportLeavesTheEarlierFile(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	t.write("in.docx", string(prose.New(1).WordContract(prose.WordOptions{Size: 200_000})))
+	t.says("", "import", "deal", "in.docx")
+	for _, name := range []string{"deal.docx", "deal.txt"} {
+		t.says("", "export", "deal", name)
+		good, err := os.ReadFile(filepath.Join(t.dir, name))
+		t.check(err)
+		out, err := t.command("sh", "-c", `ulimit -f 8; exec "$0" export deal "$1"`, labtest.Binary(t), name).CombinedOutput()
+		if err == nil {
+			t.Fatalf("the export of %s should have failed: %s", name, out)
+		}
+		if now, _ := os.ReadFile(filepath.Join(t.dir, name)); string(now) != string(good) {
+			t.Errorf("%s had %d good bytes, and has %d after: %s", name, len(good), len(now), out)
+		}
+	}
+}
+
+func TestAWatchThatReachesNoNodeFails(test *testing.T) {
+	t := terminal{T: test, dir: test.TempDir()}
+	if out, err := t.try("watch", "lease", "--url", "http://127.0.0.1:1", "--timeout", "2s"); err == nil {
+		t.Errorf("no node answered, but the exit status is 0, as if nothing had changed, and it said %q", out)
+	}
+}
+
+func TestAnImportFinishesOnASlowLine(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}
+	line, err := net.Listen("tcp", "127.0.0.1:0")
+	t.check(err)
+	defer line.Close()
+	go func() {
+		for near, err := line.Accept(); err == nil; near, err = line.Accept() {
+			go carrySlowly(near, strings.TrimPrefix(nodes[0].URL, "http://"))
+		}
+	}()
+	t.write("lease.txt", strings.Repeat("The Seller shall deliver the goods to the named place.\n", 55_000))
+	t.says("3025000 characters", "import", "lease", "lease.txt", "--url", "http://"+line.Addr().String())
+}
+
+// carrySlowly sends 2 Mbit/s, and drops what is still on its way when the client hangs up.
+func carrySlowly(near net.Conn, address string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go io.Copy(near, far)
+	parts, gone := make(chan []byte, 4096), make(chan struct{})
+	go func() {
+		defer close(gone)
+		for {
+			part := make([]byte, 25_000)
+			n, err := near.Read(part)
+			if err != nil {
+				return
+			}
+			parts <- part[:n]
+		}
+	}()
+	for {
+		select {
+		case part := <-parts:
+			far.Write(part)
+			time.Sleep(time.Duration(len(part)) * time.Second / 250_000)
+		case <-gone:
+			return
+		}
+	}
+}
