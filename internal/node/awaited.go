@@ -43,6 +43,22 @@ func (n *Node) awaited(shards []ShardStatus, layout *directory.Layout) (awaited 
 	return awaited
 }
 
+// failingNodes names the nodes that answer and do no work. They are told of only if some shard waits, or if this node is one.
+func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
+	if stall := n.stall(); stall != "" {
+		sentences = append(sentences, stall)
+	}
+	if !slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Waiting != "" }) {
+		return sentences
+	}
+	for _, c := range n.directory.Peers() {
+		if c.Up(n.clock.Now()) && c.News().Failing {
+			sentences = append(sentences, fmt.Sprintf("%s answers, but its disk is full, failing or hung: its log says which. Make room or mend the disk, and it rejoins by itself", c.ID))
+		}
+	}
+	return sentences
+}
+
 // remedy says how to end the wait for a silent node, with the safe way first.
 func (n *Node) remedy(silent *directory.Peer, now mesh.Instant) string {
 	site := n.sites[silent.Site]

@@ -61,6 +61,8 @@ type Node struct {
 	wired    chan struct{} // closed once messages can be handled
 	stopping atomic.Bool
 
+	diskPulse, loopPulse pulse
+
 	// Its I/O.
 	clock    *clock
 	disk     *disk
@@ -134,7 +136,7 @@ func Start(config Config) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers,
+		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}
@@ -148,8 +150,10 @@ func (n *Node) Site() string { return n.config.Self.Site }
 func (n *Node) Name() string { return n.config.Self.Name }
 
 // Ready reports whether the replicas that this node hosts have caught up and may answer.
-// Once ready, a node stays so until it is closed: cut off, it still serves reads, marked stale.
-func (n *Node) Ready() bool { return n.replicas.Ready() && !n.stopping.Load() }
+// Once ready, a node stays so until it is closed, unless its loop hangs: cut off, it still serves reads, marked stale.
+func (n *Node) Ready() bool {
+	return n.replicas.Ready() && !n.stopping.Load() && !n.loopPulse.stalled()
+}
 
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }

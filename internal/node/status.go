@@ -104,6 +104,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	if layout.Table.Founded.Len() > 0 { // Before that, this node knows of no edits to give up, so an override is no remedy.
 		s.Awaited = n.awaited(s.Shards, layout)
 	}
+	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}

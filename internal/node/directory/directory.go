@@ -70,6 +70,8 @@ type Directory struct {
 	mu           sync.Mutex // so that a pong's statuses and announcement are of one moment
 	statuses     *probe.Board
 	announcement Announcement
+
+	outOfService atomic.Bool
 }
 
 // peerSet is copied when it grows, so that reading it takes no lock.
@@ -190,3 +192,10 @@ func (d *Directory) Announce(a Announcement) {
 	defer d.mu.Unlock()
 	d.announcement = a
 }
+
+// SetOutOfService says whether this node's replicas have stopped doing their share, whatever they last posted.
+// For as long as they have, pongs name none of them, so to the other sites they are silent.
+func (d *Directory) SetOutOfService(out bool) { d.outOfService.Store(out) }
+
+// OutOfService is as SetOutOfService last said.
+func (d *Directory) OutOfService() bool { return d.outOfService.Load() }

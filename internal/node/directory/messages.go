@@ -18,7 +18,7 @@ type Announcement struct {
 	// Watching is the shards, besides those that it hosts, whose hosts it probes. It is not sent.
 	Watching placement.Set
 	Draining bool
-	Failing  bool // a write to its disk has failed lately
+	Failing  bool // a write to its disk has failed lately, or it is out of service
 }
 
 // Unwilling reports whether the node wants no shards.

@@ -101,6 +101,9 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	pong := d.statuses.Answer(ping)
 	news.Announcement = d.announcement
 	d.mu.Unlock()
+	if d.OutOfService() {
+		pong.Hosted = 0 // The changes still go, so that the asker's copy is right afterwards.
+	}
 	if p.repeats(pong, d.env.Now()) {
 		return
 	}

@@ -63,6 +63,9 @@ func (r *Runner) Close() {
 	<-r.closed
 }
 
+// BetweenTurns has f called on the loop's goroutine, which shows that the loop is not stuck.
+func (r *Runner) BetweenTurns(f func()) { r.post(f) }
+
 // post has an event called on the loop's goroutine, between two turns.
 func (r *Runner) post(event func()) {
 	r.mu.Lock()

@@ -168,7 +168,9 @@ func (r *Reconciler[R]) Force() { r.forcedUntil.Store(int64(r.env.Now().Add(forc
 // Unwilling reports whether this node is draining, or its disk is failing.
 func (r *Reconciler[R]) Unwilling() bool { return r.draining.Load() || r.failing() }
 
-func (r *Reconciler[R]) failing() bool { return r.env.Now() < mesh.Instant(r.failingUntil.Load()) }
+func (r *Reconciler[R]) failing() bool {
+	return r.env.Now() < mesh.Instant(r.failingUntil.Load()) || r.directory.OutOfService()
+}
 
 // HasWillingNeighbour reports whether another node could take this one's shards.
 func (r *Reconciler[R]) HasWillingNeighbour() bool {

@@ -1,0 +1,17 @@
+# replication-7: a site with a full or stalled disk was never retired
+
+## How it showed
+40 s after a site had stopped following, `retire` was refused, and a clean restart of another node stopped all writes. A site that lacked a payload asked only the full one for it, and stayed stale.
+
+## Cause
+Such a node does no work but answers probes. Retiring needs silence, and a fetch keeps to a site for as long as it is heard.
+
+## Fix
+A node whose disk is all but full, or has completed no write for 5 s, is out of service, as in [replication-6](replication-6.md). The others count that as silence. If shards wait, `status` names the node and its disk.
+
+## Tests
+`TestASiteWithAFullDiskIsRetired` and `TestASiteWithAHungDiskIsRetired` (the reproductions; tag `long`). The reproduction with the payload passed with this fix alone.
+
+## Cost
+Such a site is now retired after 15 s, so if a second site is then lost, writes wait for that one, as after any retirement. Its answers no longer help another site to prove that a read is fresh.
+In a group, a full node's shards move to its neighbours, and some come back once that has made room.
