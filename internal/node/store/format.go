@@ -15,16 +15,21 @@ import (
 const (
 	stampPrefix = "format-"
 	stamp       = stampPrefix + wire.Format
+	// Every record of format 8 still means what it did, so such a store needs only a new stamp. That keeps out the builds that would misread what follows.
+	previousStamp = stampPrefix + "8"
 )
 
 // ErrOtherFormat means that another build wrote the store. It is not damage, and the store is left as it was.
 var ErrOtherFormat = errors.New("this build cannot read that data, and has left it alone")
 
-// checkFormat stamps a store that holds nothing yet.
+// checkFormat stamps a store that holds nothing yet, or is of the previous format.
 func (s *Store) checkFormat() error {
 	names, err := s.fs.List(s.root)
 	if err != nil || slices.Contains(names, stampPrefix+s.format) {
 		return err
+	}
+	if slices.Contains(names, previousStamp) {
+		return errors.Join(s.fs.Rename(filepath.Join(s.root, previousStamp), filepath.Join(s.root, stamp)), syncDir(s.fs, s.root))
 	}
 	found := "does not say its format"
 	if i := slices.IndexFunc(names, isStamp); i >= 0 {

@@ -24,7 +24,9 @@ var keepSample = flag.Bool("keep-sample", false, "after raising wire.Format, kee
 // The sample's clocks are set, so that it never ages.
 var sampleTaken = time.Date(2026, 1, 1, 12, 0, 0, 0, time.UTC)
 
-func sampleOf(n *lab.Node) string { return filepath.Join("testdata", stamp, n.Name+".tar.zst") }
+func sampleOf(stamp string, n *lab.Node) string {
+	return filepath.Join("testdata", stamp, n.Name+".tar.zst")
+}
 
 func clusterAt(t *testing.T, now time.Time) *lab.Cluster {
 	return labtest.New(t, lab.Config{Binary: labtest.Binary(t, "faults"), Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
@@ -57,12 +59,12 @@ func writeSample(ctx context.Context, t *testing.T) {
 	}
 	writeMatter(ctx, api, loggedMatter)
 	for _, n := range c.Nodes {
-		must(0, os.MkdirAll(filepath.Dir(sampleOf(n)), 0o755))
-		file := must(os.OpenFile(sampleOf(n), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+		must(0, os.MkdirAll(filepath.Dir(sampleOf(stamp, n)), 0o755))
+		file := must(os.OpenFile(sampleOf(stamp, n), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 		must(0, clientOf(t, n).CopyDisk(ctx, file))
 		must(0, file.Close())
 	}
-	must(0, os.WriteFile(sampleAnswers, describeMatters(ctx, api), 0o644))
+	must(0, os.WriteFile(sampleAnswers(stamp), describeMatters(ctx, api), 0o644))
 }
 
 // Two Word documents share the contract's shard. One is written before the checkpoint, and the other after it.
@@ -92,7 +94,7 @@ func writeMatter(ctx context.Context, api *client.Client, doc string) {
 }
 
 // sampleAnswers has what the build that wrote the sample said of those documents.
-var sampleAnswers = filepath.Join("testdata", stamp, "answers.json")
+func sampleAnswers(stamp string) string { return filepath.Join("testdata", stamp, "answers.json") }
 
 func describeMatters(ctx context.Context, api *client.Client) []byte {
 	fresh, answers := client.ReadOptions{Fresh: true}, map[string]any{}
@@ -132,19 +134,29 @@ func includes(got, want any) bool {
 	return got == want
 }
 
-// If this fails, a change is incompatible. Undo that, or raise wire.Format and replace the sample with -keep-sample.
+// If this fails, a change is incompatible. Undo that, or raise wire.Format and add a sample with -keep-sample. Never make a sample again.
 func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
 	t.Parallel()
+	if *keepSample {
+		writeSample(t.Context(), t)
+	}
+	checkSample(t, stamp)
+}
+
+func TestDisksOfThePreviousFormatStillMeanTheSame(t *testing.T) {
+	t.Parallel()
+	checkSample(t, previousStamp)
+}
+
+// checkSample starts nodes on the sample's very files, as after an upgrade.
+func checkSample(t *testing.T, stamp string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	if *keepSample {
-		writeSample(ctx, t)
-	}
 	c := clusterAt(t, sampleTaken.Add(time.Hour))
 	for _, n := range c.Nodes {
-		file := must(os.Open(sampleOf(n)))
+		file := must(os.Open(sampleOf(stamp, n)))
 		defer file.Close()
-		must(0, Restore(n.Data, file))
+		must(0, unpack(rootIn(n.Data), file))
 	}
 	must(0, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
@@ -157,8 +169,8 @@ func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
 		if charges := must(api.Charges(ctx, "")); len(charges) != 3 || charges[0].Tokens != 60 {
 			t.Errorf("the ledger at %s is %v", n, charges)
 		}
-		if got := describeMatters(ctx, api); !includes(decoded(got), decoded(must(os.ReadFile(sampleAnswers)))) {
-			t.Errorf("%s does not give the answers in %s, but\n%s", n, sampleAnswers, got)
+		if got := describeMatters(ctx, api); !includes(decoded(got), decoded(must(os.ReadFile(sampleAnswers(stamp))))) {
+			t.Errorf("%s does not give the answers in %s, but\n%s", n, sampleAnswers(stamp), got)
 		}
 		_, err := api.Edit(ctx, "contract", client.Edit{ID: "agent:2", Base: doc.Version, Patches: []client.Patch{{Insert: "other"}}})
 		if client.Code(err) != client.IDReused {
