@@ -600,8 +600,10 @@ type PoolAsk struct {
 	Hold           []byte                 `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
 	BudgetDocument uint64                 `protobuf:"fixed64,8,opt,name=budget_document,json=budgetDocument,proto3" json:"budget_document,omitempty"`
 	BudgetAgent    uint64                 `protobuf:"fixed64,9,opt,name=budget_agent,json=budgetAgent,proto3" json:"budget_agent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// hold names a debt.
+	Debt          bool `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolAsk) Reset() {
@@ -695,6 +697,13 @@ func (x *PoolAsk) GetBudgetAgent() uint64 {
 		return x.BudgetAgent
 	}
 	return 0
+}
+
+func (x *PoolAsk) GetDebt() bool {
+	if x != nil {
+		return x.Debt
+	}
+	return false
 }
 
 // PoolReport is pool.Report.
@@ -1488,7 +1497,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
 	"ExitReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xe3\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\xf7\x01\n" +
 	"\aPoolAsk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x10\n" +
@@ -1498,7 +1507,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x06ticket\x18\x06 \x01(\x03R\x06ticket\x12\x12\n" +
 	"\x04hold\x18\a \x01(\fR\x04hold\x12'\n" +
 	"\x0fbudget_document\x18\b \x01(\x06R\x0ebudgetDocument\x12!\n" +
-	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\"\x90\x06\n" +
+	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\x12\x12\n" +
+	"\x04debt\x18\n" +
+	" \x01(\bR\x04debt\"\x90\x06\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +

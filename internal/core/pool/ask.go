@@ -21,6 +21,7 @@ type Ask struct {
 	tokens int64 // 0 asks for the hold to be passed, or without one, the right to change the limit.
 	ticket int64 // If requests wait for these tokens: since when, in Unix ms.
 	hold   string
+	debt   bool    // hold names a debt.
 	budget Spender // If set, the tokens are room under this cap, and not quota.
 }
 
@@ -28,7 +29,8 @@ type Ask struct {
 func (k Ask) Encode(w *wire.Writer) {
 	pb.Write(w, &pb.PoolAsk{
 		From: uint32(k.From.index()), To: uint32(k.To.index()), Day: uint64(k.day), Span: uint32(k.span),
-		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent,
+		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), Debt: k.debt,
+		BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent,
 	})
 }
 
@@ -39,7 +41,7 @@ func DecodeAsk(r *wire.Reader) Ask {
 	var check checker
 	ask := Ask{
 		From: check.address(m.From), To: check.address(m.To), day: Day(check.amount(m.Day)), span: span(check.Below(uint64(m.Span), uint64(spans))),
-		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), budget: Spender{m.BudgetDocument, m.BudgetAgent},
+		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), debt: m.Debt, budget: Spender{m.BudgetDocument, m.BudgetAgent},
 	}
 	if check.Err() != nil {
 		r.Fail()
@@ -116,28 +118,30 @@ func (a *Account) give(t *turn, ask Ask) int64 {
 	return tokens
 }
 
-// pass lets another site close a hold or change the limit, unless this one is about to.
+// pass lets another site close a hold or a debt, or change the limit, unless this one is about to.
 func (a *Account) pass(t *turn, ask Ask) {
-	key, keeper, ok := a.keeper(ask.hold, t.day)
-	if ok && keeper == a.self.Site && ask.From.Shard == a.self.Shard && !slices.Contains(t.closing, key) {
-		t.ops = append(t.ops, Op{kind: opPass, Day: t.day, peer: ask.From, hold: key.id, copy: key.maker})
-		t.closing = append(t.closing, key)
+	op, keeper, ok := a.passing(ask)
+	key := holdKey{op.hold, op.copy}
+	if ok && a.keeps(keeper) && ask.From.Shard == a.self.Shard && !slices.Contains(t.closing, key) {
+		t.ops, t.closing = append(t.ops, op), append(t.closing, key)
 	}
 }
 
-// keeper is the site whose log may close a hold or, for no hold, change the limit.
-func (a *Account) keeper(hold string, day Day) (holdKey, mesh.Site, bool) {
-	if hold == "" {
-		return holdKey{}, a.ahead.agent(a.ahead.limitOwner), true
+// passing returns the op that would meet an ask for a pass, and the site whose agent may log it. It is false if there is nothing to pass.
+func (a *Account) passing(ask Ask) (op Op, keeper mesh.Site, ok bool) {
+	op = Op{kind: opPass, Day: ask.day, peer: ask.From, hold: ask.hold}
+	if ask.hold == "" {
+		return op, a.ahead.limitOwner, true
 	}
-	if d := a.ahead.debts.find(hold); d != nil {
-		return holdKey{id: hold}, a.ahead.agent(d.keeper), true
+	if d := a.ahead.debts.find(ask.hold); ask.debt && d != nil {
+		op.kind = opPassDebt
+		return op, d.keeper, true
 	}
-	c := a.ahead.findHold(hold, day)
-	if c == nil {
-		return holdKey{}, 0, false
+	if c := a.ahead.findHold(ask.hold, ask.day); !ask.debt && c != nil {
+		op.kind, op.copy = opPassHold, c.maker
+		return op, c.keeper, true
 	}
-	return c.holdKey, a.ahead.agent(c.keeper), true
+	return Op{}, 0, false
 }
 
 // A rank orders rivals for the last tokens. All accounts agree on the order,

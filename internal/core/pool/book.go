@@ -8,6 +8,7 @@ import (
 
 // A book is one shard's part of the pool. It is a function of the ops applied
 // to it and of the views' starts, whatever causal order the ops came in.
+// So an op must say all that it means: what it finds in the book differs from site to site.
 //
 // Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
 // on an earlier day again. Quota belongs to a date, which a later day may open again.
@@ -114,7 +115,7 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.budgets.adopt(site, op)
 	case opShift:
 		b.shift(site, op)
-	case opPass:
+	case opPass, opPassHold, opPassDebt:
 		b.pass(op)
 	case opGive:
 		b.counters(op).given[op.peer.index()] += op.Tokens
@@ -133,14 +134,12 @@ func (b *book) apply(site mesh.Site, op Op) {
 }
 
 func (b *book) pass(op Op) {
-	if op.hold == "" {
+	switch {
+	case op.hold == "":
 		b.limitOwner = op.peer.Site
-		return
-	}
-	if d, open := b.takeDebt(op.hold); open {
-		d.keeper = op.peer.Site
-		b.addDebt(d)
-	} else if op.Day == b.day {
+	case op.kind == opPassDebt, op.kind == opPass && b.debts.find(op.hold) != nil:
+		b.passDebt(op)
+	case op.Day == b.day:
 		b.holds.pass(op)
 	}
 }

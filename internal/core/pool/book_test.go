@@ -51,7 +51,7 @@ func TestAHoldIsPassedToOneSite(t *testing.T) {
 	for site := range mesh.SiteSetOf(1, 2).All() {
 		a.Asked(v.Now, Ask{From: Address{0, site}, To: a.self, day: 5, hold: "h"})
 	}
-	if ops, _ := a.Steer(v, nil); len(ops) != 1 || ops[0].kind != opPass {
+	if ops, _ := a.Steer(v, nil); len(ops) != 1 || ops[0].kind != opPassHold {
 		t.Errorf("got %+v, want one pass", ops)
 	}
 }
@@ -95,5 +95,27 @@ func TestOnlyTheFirstInLineWaitsLongForTheLastTokens(t *testing.T) {
 	second.Apply(1, Op{kind: opHold, Day: 5, Tokens: 100, hold: "h"})
 	if _, verdict := second.Admit(v, settle("h", 100)); verdict != Pending {
 		t.Errorf("verdict %d for an edit that waits only for its hold", verdict)
+	}
+}
+
+// Site 2 passes a hold, while site 0 makes and pays a debt of the same ID. The pass may come between those two, or not.
+func TestAPassOfAHoldLeavesADebtOfTheSameIDAlone(t *testing.T) {
+	v := Inputs{Wall: time.UnixMilli(1), Today: 5, Board: NewBoard(0, roundLimit)}
+	keeper, other := NewAccount(0, 2, roundLimit), NewAccount(0, 1, roundLimit)
+	hold := Op{kind: opHold, Day: 5, Tokens: 10, hold: "h", at: 1000}
+	owe, pay := Op{kind: opOwe, Day: 5, Tokens: 3, hold: "h", at: 1000}, Op{kind: opPay, Day: 5, Tokens: 3, hold: "h", frees: 3}
+	keeper.Apply(2, hold)
+	keeper.Asked(v.Now, Ask{From: other.self, To: keeper.self, day: 5, hold: "h"})
+	passes, _ := keeper.Steer(v, nil)
+
+	keeper.Apply(0, owe)
+	keeper.Apply(2, passes[0])
+	keeper.Apply(0, pay)
+	other.Apply(2, hold)
+	other.Apply(0, owe)
+	other.Apply(0, pay)
+	other.Apply(2, passes[0])
+	if !bytes.Equal(bytesOf(keeper), bytesOf(other)) {
+		t.Errorf("one site has %+v, and the other %+v", *keeper.applied.holds.find("h"), *other.applied.holds.find("h"))
 	}
 }

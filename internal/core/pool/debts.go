@@ -83,6 +83,13 @@ func (b *book) takeDebt(id string) (debt, bool) {
 	return *d, true
 }
 
+func (b *book) passDebt(op Op) {
+	if d, open := b.takeDebt(op.hold); open {
+		d.keeper = op.peer.Site
+		b.addDebt(d)
+	}
+}
+
 // applyToDebt applies an op that makes, changes or pays a debt.
 func (b *book) applyToDebt(site mesh.Site, op Op) {
 	d, open := b.takeDebt(op.hold)
@@ -219,6 +226,14 @@ func (a *Account) withhold(t *turn) {
 
 func (d *debt) asHold() Hold {
 	return Hold{ID: d.id, Holder: d.holder.holder(), Day: d.day, Tokens: d.tokens, Expires: time.UnixMilli(d.expires).UTC(), Model: d.model.name(), Owed: true}
+}
+
+// Debt returns an open debt as the applied entries have it.
+func (a *Account) Debt(id string) (Hold, bool) {
+	if d := a.applied.debts.find(id); d != nil {
+		return d.asHold(), true
+	}
+	return Hold{}, false
 }
 
 // Owes reports whether a debt is open, counting this site's entries that are not yet applied.

@@ -263,12 +263,9 @@ func (c *holdCopy) on(day Day) Hold {
 	return Hold{ID: c.id, Holder: c.holder.holder(), Day: day, Tokens: c.tokens, Expires: time.UnixMilli(c.expires).UTC()}
 }
 
-// Hold returns a reservation or a debt as the applied entries have it. It is false for
+// Hold returns a reservation as the applied entries have it. It is false for
 // one that is unknown, settled, released or discarded, or whose day is over.
 func (a *Account) Hold(v Inputs, id string) (Hold, bool) {
-	if d := a.applied.debts.find(id); d != nil {
-		return d.asHold(), true
-	}
 	c := a.applied.findHold(id, a.day(v))
 	if c == nil {
 		return Hold{}, false

@@ -92,7 +92,7 @@ func TestAnEditThatCameJustInTimeGetsItsHoldFromAnotherSite(t *testing.T) {
 	a, arrives := NewAccount(0, 2, roundLimit), time.Second-ms+delays[0][2]
 	a.Apply(2, holdOp(time.Second))
 	a.Asked(mesh.Instant(arrives), Ask{From: Address{0, 0}, To: a.self, day: 5, hold: "h"})
-	if ops := steered(a, arrives); len(ops) != 1 || ops[0].kind != opPass {
+	if ops := steered(a, arrives); len(ops) != 1 || ops[0].kind != opPassHold {
 		t.Errorf("got %+v, want one pass", ops)
 	}
 }

@@ -15,7 +15,7 @@ type Op struct {
 	kind  opKind
 	span  span      // give, take
 	peer  Address   // give: the beneficiary. take, claim: the giving shard, and the site it named. pass: the new keeper.
-	hold  string    // The hold's ID. A pass without one passes the right to change the limit.
+	hold  string    // The ID of a hold or a debt. One of each may have the same ID, so the kind says which is meant.
 	copy  mesh.Site // The site that made the copy of the hold that is meant.
 	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
 	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
@@ -39,7 +39,7 @@ const (
 	opHold            // Set Tokens aside.
 	opRelease         // Close a hold unspent.
 	opDiscard         // Undo an expired or second copy of a hold, leaving its ID open.
-	opPass            // Let another site's log close a hold, or change the limit.
+	opPass            // Let another site's log change the limit. In logs up to format 8 it may name a hold or a debt instead.
 	opAdjust          // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
 	opClaim           // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one.
 	opOwe             // Set Tokens aside as a debt.
@@ -49,6 +49,8 @@ const (
 	opWithhold        // Set Tokens aside for good, to make up for the overrun that peer's site recorded.
 	opBudget          // Set or adopt a budget. Tokens is the document's limit, standing is each agent's, and at is its version.
 	opShift           // Give peer's site some of this site's room under one cap of a budget.
+	opPassHold        // Let another site's log close one copy of a hold.
+	opPassDebt        // Let another site's log change or pay a debt.
 	opKinds
 )
 
@@ -101,7 +103,7 @@ func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.sta
 
 func (op Op) hasPeer() bool {
 	switch op.kind {
-	case opGive, opTake, opPass, opClaim, opWithhold, opShift:
+	case opGive, opTake, opPass, opPassHold, opPassDebt, opClaim, opWithhold, opShift:
 		return true
 	}
 	return false

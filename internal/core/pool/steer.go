@@ -97,7 +97,7 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 		p := a.price(t.Inputs, t.day, req)
 		raiseWaits = raiseWaits || p.op.raises()
 		if p.elsewhere {
-			a.askToPass(t, p.op.hold)
+			a.askToPass(t, p.op)
 			continue
 		}
 		if key := (holdKey{p.op.hold, p.op.copy}); (p.op.frees > 0 || req.Kind == SetLimit) && !slices.Contains(t.closing, key) {
@@ -122,11 +122,13 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 	}
 }
 
-func (a *Account) askToPass(t *turn, hold string) {
-	if _, asked := a.passAt[hold]; !asked {
-		_, keeper, _ := a.keeper(hold, t.day)
-		a.passAt[hold] = t.Now
-		t.asks = append(t.asks, Ask{From: a.self, To: Address{a.self.Shard, keeper}, day: t.day, hold: hold})
+// askToPass asks for what another site must pass before this one may log the op.
+func (a *Account) askToPass(t *turn, op Op) {
+	if _, asked := a.passAt[op.hold]; !asked {
+		ask := Ask{From: a.self, day: t.day, hold: op.hold, debt: op.isAboutDebt()}
+		_, keeper, _ := a.passing(ask)
+		ask.To = Address{a.self.Shard, a.ahead.agent(keeper)}
+		a.passAt[op.hold], t.asks = t.Now, append(t.asks, ask)
 	}
 }
 

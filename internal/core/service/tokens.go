@@ -147,11 +147,19 @@ func (s *Service) answerPool(e *entry.Entry) {
 	request := c.request.(*PoolRequest)
 	if request.Kind != pool.Reserve && request.Kind != pool.Owe {
 		s.answer(c, Answer{})
-	} else if hold, ok := s.state.Account.Hold(s.PoolInputs(), request.Hold); ok {
+	} else if hold, ok := s.granted(request); ok {
 		s.answer(c, Answer{Hold: &hold, Receipt: s.receipt(hold)})
 	} else {
 		s.Recall(e)
 	}
+}
+
+// granted finds what a Reserve or an Owe has made. A client may give a hold the ID of a debt.
+func (s *Service) granted(request *PoolRequest) (pool.Hold, bool) {
+	if request.Kind == pool.Owe {
+		return s.state.Account.Debt(request.Hold)
+	}
+	return s.state.Account.Hold(s.PoolInputs(), request.Hold)
 }
 
 func (*Holds) try(s *Service, c *call) *problem.Error {

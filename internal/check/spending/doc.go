@@ -1,0 +1,2 @@
+// Package spending holds the pool, the budgets and model calls to their promises, on real processes. It has only tests.
+package spending
