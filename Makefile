@@ -1,4 +1,4 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-alerts-and-browsers lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-long test-known test-alerts-and-browsers lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -7,7 +7,9 @@ build:
 # More than 12 in one process can use up 20,000 file descriptors.
 CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 cores_over = $(shell n=$$(($(CORES) / $(1))); echo $$((n < 1 ? 1 : n > $(2) ? $(2) : n)))
-GO_TEST = go test -timeout 40m
+# The tests of open bugs have a target of their own.
+KNOWN = ^TestBug
+GO_TEST = go test -timeout 40m -skip '$(KNOWN)'
 # Go's cache of results does not know of the binary that these tests build.
 CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,3) -parallel $(call cores_over,2,12)
 
@@ -40,7 +42,7 @@ test-text:
 
 # A text has readers on other goroutines.
 test-text-race:
-	$(GO_TEST) -race ./internal/core/text -skip '$(HEAVY_TEXT)'
+	$(GO_TEST) -race ./internal/core/text -skip '$(KNOWN)|$(HEAVY_TEXT)'
 
 # Seeds that run side by side show whether replicas share anything that they should not.
 test-race:
@@ -48,16 +50,26 @@ test-race:
 	$(GO_TEST) -race ./internal/check/sim -run 'TestSeeds$$|Erasing|Reviews|HistoryUnder' -seeds 20
 
 test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
-	$(CLUSTER_TEST) -race -skip '$(LOADED)' $(CLUSTERED)
+	$(CLUSTER_TEST) -race -skip '$(KNOWN)|$(LOADED)' $(CLUSTERED)
 
 test-loaded:
 	$(CLUSTER_TEST) -run '$(LOADED)' ./internal/check/bench
 	$(CLUSTER_TEST) -tags faults -run Faults ./internal/node/store
 
+# Tests that take minutes or gigabytes are in files with the build tag "long".
+LONG_FILES = $(shell grep -rl --include '*_test.go' '^//go:build long' client cmd internal)
+LONG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' $(LONG_FILES) | paste -sd '|' -)
+test-long:
+	$(CLUSTER_TEST) -tags long -run '^($(LONG_TESTS))$$' $(addprefix ./,$(sort $(dir $(LONG_FILES))))
+
+# The tests of the README's known issues. Each must fail, and for its stated reason.
+test-known:
+	$(CLUSTER_TEST) -tags long -skip '' -run '$(KNOWN)' ./client ./cmd/... ./internal/...
+
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
-	go vet ./...
-	go tool staticcheck ./...
+	go vet -tags long ./...
+	go tool staticcheck -tags long ./...
 
 # The npm MCP client and the providers' SDKs, for the tests in internal/front.
 internal/front/%/testdata/node_modules/.package-lock.json: internal/front/%/testdata/package-lock.json
