@@ -75,21 +75,32 @@ func formatEverything(ctx context.Context, c *client) error {
 
 // wordFiles are small, and each would take far more memory than its size to import, to show or to export.
 func wordFiles() [][]byte {
-	document := func(body string) string {
-		return `<w:document xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"><w:body>` + body + "</w:body></w:document>"
-	}
-	withBody := func(body string) []byte { return prose.Zip(map[string]string{"word/document.xml": document(body)}) }
+	withBody := func(body string) []byte { return prose.Zip(map[string]string{"word/document.xml": wordDocument(body)}) }
 	paragraph := func(runs string) string { return "<w:p><w:r>" + runs + "</w:r></w:p>" }
 	begin, end := `<w:fldChar w:fldCharType="begin"/><w:fldChar w:fldCharType="separate"/>`, `<w:fldChar w:fldCharType="end"/>`
 	nestedFields := paragraph(strings.Repeat(begin, 3000)) + strings.Repeat(paragraph("<w:t>a</w:t>"), 3000) + paragraph(strings.Repeat(end, 3000))
 
 	folder := strings.Repeat("a", 60_000)
 	longNames := zipOf(map[string]string{
-		"[Content_Types].xml": "<Types/>", folder + "/d": document("<w:p/>"),
+		"[Content_Types].xml": "<Types/>", folder + "/d": wordDocument("<w:p/>"),
 		"_rels/.rels":            `<Relationships><Relationship Type="officeDocument" Target="` + folder + `/d"/></Relationships>`,
 		folder + "/_rels/d.rels": "<Relationships>" + strings.Repeat(`<Relationship Target="b"/>`, 20_000) + "</Relationships>",
 	})
-	return [][]byte{withBody(nestedFields), longNames, withBody(paragraph(strings.Repeat("<w:t/>", 240_000) + "<w:t>" + strings.Repeat("a", 14<<20) + "</w:t>"))}
+	return [][]byte{withBody(nestedFields), longNames, repeatedProperties(), withBody(paragraph(strings.Repeat("<w:t/>", 240_000) + "<w:t>" + strings.Repeat("a", 14<<20) + "</w:t>"))}
+}
+
+// repeatedProperties is a Word file whose one run has 1 MB of properties and 4,000 different children, each of which would keep a copy.
+func repeatedProperties() []byte {
+	var run strings.Builder
+	run.WriteString(`<w:rPr><w:x w:val="` + strings.Repeat("a", 1<<20) + `"/></w:rPr>`)
+	for i := range 4000 {
+		fmt.Fprintf(&run, `<w:x%d/>`, i)
+	}
+	return prose.Zip(map[string]string{"word/document.xml": wordDocument("<w:p><w:r>" + run.String() + "</w:r></w:p>")})
+}
+
+func wordDocument(body string) string {
+	return `<w:document xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"><w:body>` + body + "</w:body></w:document>"
 }
 
 func zipOf(parts map[string]string) []byte {

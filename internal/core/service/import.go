@@ -1,14 +1,21 @@
 package service
 
 import (
+	"slices"
+	"time"
+
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Import makes a document and fills it, in one entry: an edit of the empty text, which creates its document when it is applied.
-// So a crash or a refusal leaves nothing behind. Imports all have one ID, so of several that race, at most one is applied.
+// So a crash or a refusal leaves nothing behind.
+//
+// Only the decider logs an import, so a site takes that role first. It has then applied every import of an earlier term that
+// will ever be committed. Imports all have one ID, by which it knows of its own that are still in flight.
 type Import struct {
 	Doc    string
 	Author text.Author
@@ -60,8 +67,30 @@ func (im *Import) try(s *Service, c *call) *problem.Error {
 		return s.refuse(c, errDiskFull)
 	case c.large != nil && !c.large.pushed():
 		return s.push(c, edit)
+	case !s.mayDecide():
+		return s.awaitTerm(c)
 	}
 	return s.logEdit(c, blank, edit, mesh.Vector{})
 }
+
+// nominateAgainAfter allows for a nomination that another site's has overtaken.
+const nominateAgainAfter = 250 * time.Millisecond
+
+// awaitTerm is the try of a call that only the decider may log. It asks for this site to be appointed.
+func (s *Service) awaitTerm(c *call) *problem.Error {
+	c.awaitsTerm = true
+	if s.state.Decider.Site() != s.config.Site && s.now().Since(s.nominatedAt) >= nominateAgainAfter && !s.config.Log.AwaitsOwn(entry.Nominate) {
+		s.nominatedAt = mesh.At(s.now())
+		s.config.Log.Append(&entry.Entry{Kind: entry.Nominate, Members: mesh.SiteSetOf(s.config.Site)})
+	}
+	return s.awaitNews(c, errNotAppointed)
+}
+
+// needsDecider reports whether a request about a suggestion, or an import, waits for the decider.
+func (s *Service) needsDecider() bool {
+	return s.state.Decider.Waiting() || slices.ContainsFunc(s.waiting, func(c *call) bool { return c.awaitsTerm })
+}
+
+var errNotAppointed = problem.New(problem.Behind, "this site cannot yet be sure that no other is importing a file of this name: try again, or at another site")
 
 var errImportTooHeavy = problem.New(problem.TooLarge, "this document would take too much of a node's memory: split it, or have the operator raise --memory")

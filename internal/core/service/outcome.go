@@ -46,6 +46,8 @@ func (s *Service) Applied(e *entry.Entry) {
 		s.appliedEdit(e)
 	case e.Kind == entry.Nominate:
 		s.term.nominee = e.Members.Without(s.config.Site)
+	case e.Kind == entry.Appoint:
+		s.Wake() // An import that waits for the role must use it before it passes on.
 	case e.Kind == entry.Create && c != nil:
 		d := s.state.Docs.Get(e.Doc)
 		s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: e.Duplicate})

@@ -130,6 +130,8 @@ type call struct {
 	admitted bool // its document's rate limit has counted it
 	done     bool
 
+	awaitsTerm bool // it has had to wait for this site to become the decider
+
 	key     uint64        // of an edit, once it has been worked out
 	size    document.Size // likewise
 	large   *large        // if the edit is one

@@ -139,12 +139,12 @@ func (b *bodyReader) blocks() {
 	for b.refusal == nil {
 		b.addStray(b.until(b.isBlock))
 		n := b.stream.Peek()
-		if n == nil {
+		if n == nil || b.refusal != nil {
 			return
 		}
 		if n.Name == "p" {
 			b.paragraph()
-		} else if b.refusal == nil {
+		} else {
 			b.container(b.kindOf(n.Name))
 		}
 	}
@@ -210,11 +210,11 @@ func (b *bodyReader) container(kind structure.ContainerKind) {
 	case structure.Cell:
 		b.nearest(structure.Table).starts[c.column] = true
 	}
-	c.define(b.builder)
+	b.finish(c)
 }
 
-func (c *container) define(builder *structure.Builder) {
-	c.Def = builder.Define(c.props)
+func (b *bodyReader) finish(c *container) {
+	c.Def = b.keep(c.props)
 	c.props, c.members, c.starts = nil, nil, nil
 }
 
@@ -284,7 +284,7 @@ func (b *bodyReader) endTable(table *container) {
 		if row.column < columns {
 			row.props[structure.RowEnd] = strconv.Itoa(row.column)
 		}
-		row.define(b.builder)
+		b.finish(row)
 	}
 }
 

@@ -24,7 +24,7 @@ type changes struct {
 
 func (im *importer) build(tokens []token, comments *importedComments) *changes {
 	c := &changes{importer: im, comments: comments, lastEnd: -1}
-	for len(tokens) > 0 {
+	for len(tokens) > 0 && im.refusal == nil {
 		if tokens[0].tracking == (tracking{}) {
 			c.write(im.builder.Writer, tokens[0])
 			tokens = tokens[1:]

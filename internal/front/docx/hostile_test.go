@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,6 +100,37 @@ func TestAnImportStopsWhenItsMemoryIsRefused(t *testing.T) {
 		})
 		if err != refused {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Each of these repeats something long with a few bytes.
+func TestAnImportBuildsNothingOnceItsMemoryIsRefused(t *testing.T) {
+	const budget = 10 << 20
+	long, children, references := strings.Repeat("a", 30<<10), "", ""
+	for i := range 4000 {
+		children += fmt.Sprintf("<w:x%d/>", i)
+		references += fmt.Sprintf(`<w:footnoteReference w:id="1" w:x="%d"/>`, i)
+	}
+	note := partsOf(t, bodyFile("<w:p><w:r>"+references+"</w:r></w:p>"))
+	note["word/footnotes.xml"] = strings.Replace(note["word/footnotes.xml"], "Net of tax.", long, 1)
+	for name, file := range map[string][]byte{
+		"properties":      bodyFile(`<w:p><w:r><w:rPr><w:x w:val="` + long + `"/></w:rPr>` + children + "</w:r></w:p>"),
+		"huge properties": bodyFile(`<w:p><w:r><w:rPr><w:x w:val="` + strings.Repeat(long, 3) + `"/></w:rPr>` + children + "</w:r></w:p>"),
+		"a note":          zipOf(note),
+	} {
+		var before, after runtime.MemStats
+		left := budget
+		runtime.ReadMemStats(&before)
+		_, err := Import(file, func(bytes int) error {
+			if left -= bytes; left < 0 {
+				return problem.New(problem.TooLarge, "no more")
+			}
+			return nil
+		})
+		runtime.ReadMemStats(&after)
+		if taken := after.TotalAlloc - before.TotalAlloc; !problem.Has(err, problem.TooLarge) || taken > 3*budget {
+			t.Errorf("%s: %d bytes were allocated, and the answer is %v", name, taken, err)
 		}
 	}
 }

@@ -126,6 +126,21 @@ func (im *importer) affordAgain(bytes int) bool {
 	return im.afford(bytes)
 }
 
+// definitionCopies is how often a definition is in memory at the worst moment of an import.
+const definitionCopies = 4
+
+// keep makes a definition, unless its memory is refused. All go through here, since a few bytes of a file can repeat a long one.
+func (im *importer) keep(props structure.Props) structure.Def {
+	bytes := 0
+	for key, value := range props {
+		bytes += len(key) + len(value)
+	}
+	if !im.afford(definitionCopies * bytes) {
+		return 0
+	}
+	return im.builder.Define(props)
+}
+
 func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	im.file, err = openFile(bytes, im.affordAgain)
 	if err != nil || !im.afford(2*len(bytes)) {
@@ -144,6 +159,9 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 		return nil, err
 	}
 	changes := im.build(body.tokens, comments)
+	if im.refusal != nil {
+		return nil, nil
+	}
 
 	catalog := im.catalog.catalog
 	catalog.PackageBytes = im.again

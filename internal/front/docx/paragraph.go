@@ -161,16 +161,21 @@ func withoutMarks(holder *ooxml.Node) string {
 // largestProperties bounds what an export repeats for each piece into which edits have cut a run or a paragraph.
 const largestProperties = 32 << 10
 
-func (b *bodyReader) define(cache map[string]structure.Def, holder *ooxml.Node, read func(*ooxml.Node) structure.Props) structure.Def {
-	if holder == nil {
-		return 0
-	}
-	if len(holder.Raw) > largestProperties {
+// checkProperties reports whether to go on.
+func (b *bodyReader) checkProperties(holder *ooxml.Node) bool {
+	if holder != nil && len(holder.Raw) > largestProperties && b.refusal == nil {
 		b.refusal = problem.New(problem.TooLarge, "this Word file cannot be taken: a paragraph or a run has over %d bytes of properties", largestProperties)
 	}
+	return b.refusal == nil
+}
+
+func (b *bodyReader) define(cache map[string]structure.Def, holder *ooxml.Node, read func(*ooxml.Node) structure.Props) structure.Def {
+	if holder == nil || !b.checkProperties(holder) {
+		return 0
+	}
 	def, known := cache[holder.Raw]
-	if !known && b.afford(tokenBytes+4*len(holder.Raw)) {
-		def = b.builder.Define(read(holder).With(structure.Props{keyXML: withoutMarks(holder)}))
+	if !known && b.afford(tokenBytes+len(holder.Raw)) {
+		def = b.keep(read(holder).With(structure.Props{keyXML: withoutMarks(holder)}))
 		cache[strings.Clone(holder.Raw)] = def
 	}
 	return def
@@ -185,9 +190,8 @@ func (b *bodyReader) paragraphDef(pPr *ooxml.Node) structure.Def {
 }
 
 func (b *bodyReader) addItem(props structure.Props, t tracking) {
-	b.afford(4 * (len(props[keyXML]) + len(props[keyRunXML]) + len(props[structure.ItemText]) + len(props[structure.ItemTarget])))
 	b.add(token{
-		kind: itemToken, tracking: t, def: b.builder.Define(props), itemType: props[structure.ItemType],
+		kind: itemToken, tracking: t, def: b.keep(props), itemType: props[structure.ItemType],
 		comment: strings.Clone(props[keyComment]), opens: props[keyOpens] != "", inRun: props[keyRun] != "",
 	})
 }
@@ -267,6 +271,9 @@ var fieldParts = map[string]string{"begin": structure.FieldStart, "separate": st
 func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 	rPr := r.Child("rPr")
 	for n := range r.Children() {
+		if !b.checkProperties(rPr) {
+			return
+		}
 		if words := charactersOf(n); words != "" {
 			b.addWords(words, b.runDef(rPr), t)
 			continue

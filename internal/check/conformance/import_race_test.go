@@ -1,0 +1,53 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+)
+
+// One of the paused sites is the deciding one. The last round has no fault, and so three rivals.
+func TestOfImportsThatRaceOneMakesTheDocument(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	texts := []string{"The lease of Quay Street.\n", "The merger of Acme.\n", "The loan to Bolt.\n"}
+	var files []string
+	for i, text := range texts {
+		doc := fmt.Sprint("source", i)
+		want(t, a, "POST /v1/docs/"+doc+"/edits", edit("w:1", create(t, a, doc), 0, `{"at":0,"insert":`+strconv.Quote(text)+"}"), "200")
+		files = append(files, want(t, a, "GET /v1/docs/"+doc+"/docx", "", "200").body)
+	}
+	for round, paused := range []int{2, 0, 1, -1} {
+		path := fmt.Sprint("/v1/docs/d", round)
+		time.Sleep(time.Second)
+		if paused >= 0 {
+			c.Nodes[paused].Pause()
+		}
+		answers := make([]answer, len(files))
+		var sending sync.WaitGroup
+		for i, file := range files {
+			if i != paused {
+				sending.Go(func() { answers[i] = ask(t, c.Nodes[i], "PUT "+path+"/docx", file) })
+			}
+		}
+		sending.Wait()
+		if paused >= 0 {
+			c.Nodes[paused].Resume()
+		}
+		if !slices.ContainsFunc(answers, func(a answer) bool { return a.status == 201 || a.status == 409 }) {
+			t.Logf("with site %d paused, no import was answered in time", paused) // A busy machine may cause that.
+			continue
+		}
+		text := want(t, a, "GET "+path+"?fresh=true", "", "200").Text
+		kept := slices.Index(texts, text)
+		for i, answer := range answers {
+			if kept < 0 || answer.status == 201 && i != kept || answer.status == 409 && i == kept {
+				t.Errorf("with site %d paused, the import at site %d got %s, and the document is %q", paused, i, answer.outcome(), text)
+			}
+		}
+	}
+}

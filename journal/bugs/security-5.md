@@ -1,0 +1,21 @@
+# security-5: a Word file of 15 KB took memory without bound
+
+## How it showed
+
+One run with 1 MB of properties and 4,000 different children took a node with `--memory 512MB` past 1.5 GB.
+
+## Cause
+
+Each child became a definition with a copy of the properties, even after its memory had been refused. The bound on properties was checked only for runs with text.
+
+## Fix
+
+Every definition is made by `importer.keep`, which counts all its bytes first and makes nothing after a refusal. The loops over runs, blocks and tokens stop at a refusal, and the bound on properties holds for every run.
+
+## Tests
+
+`TestAnImportBuildsNothingOnceItsMemoryIsRefused` (docx) measures what is allocated, also for repeated references to one long note. `TestASmallWordFileStaysWithinTheBudget` (attack) uses real nodes, and the file has joined `make attacks`.
+
+## Cost
+
+Tables' properties are now counted, so a file that is mostly tables reaches the budget a little sooner.
