@@ -29,6 +29,9 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Bool(reviewer.Agent)
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
+	if s.isRankedInsertion() {
+		pins[0].Side, pins[1].Side = text.Left, text.Right // It must wait for any acceptance in its group, however that grows.
+	}
 	return pins[:]
 }
 
@@ -173,11 +176,11 @@ func (s *Suggestion) accept() Decision {
 	growth, end := 0, 0
 	for _, g := range s.Guards {
 		for _, pin := range g.Pins {
-			pin.At += g.From + growth
+			pin.At += g.From + g.Offset + growth
 			decision.Pins = append(decision.Pins, pin)
 		}
 		for _, p := range g.Patches {
-			p.At += g.From
+			p.At += g.From + g.Offset
 			if p.At < end {
 				return s.outdate() // Its guards have come to overlap, and the log takes no such edit.
 			}
@@ -186,6 +189,7 @@ func (s *Suggestion) accept() Decision {
 			end = p.At + p.Delete
 		}
 	}
+	decision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)
 	return decision
 }
 

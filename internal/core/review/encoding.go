@@ -61,6 +61,9 @@ func (s *Suggestion) encode() string {
 		document.WriteBody(&w, &text.Edit{Patches: g.Patches, Pins: g.Pins})
 	}
 	w.EmptyExtension()
+	if s.Rank > 0 {
+		w.Count(s.Rank)
+	}
 	return string(w)
 }
 
@@ -86,6 +89,10 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 		document.ReadBody(r, &body, r.Bool())
 		g.Patches, g.Pins = body.Patches, body.Pins
 		s.Guards[i] = g
+	}
+	r.SkipExtension()
+	if len(r.Rest()) > 0 {
+		s.Rank = int(r.Uint())
 	}
 	return s
 }

@@ -31,6 +31,7 @@ const (
 	commentEnd
 	commentReply
 	commentResolved
+	rankEdge // see rank.go
 )
 
 var (
@@ -38,7 +39,7 @@ var (
 	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
 	CommentKinds    = text.KindsOf(commentStart, commentReply, commentResolved)
 	// Kinds is all of this package's.
-	Kinds = text.KindsOf(commentResolved+1) - text.KindsOf(openHead)
+	Kinds = text.KindsOf(rankEdge+1) - text.KindsOf(openHead)
 	// RequestKinds are the pins that the deciding site must act on.
 	RequestKinds = text.KindsOf(requestStart, requestEnd)
 )

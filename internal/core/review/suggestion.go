@@ -27,6 +27,8 @@ type Suggestion struct {
 	Mode   Mode
 	Guards []Guard // in order
 	Extra  string  // means nothing here. It keeps what a Word file said of a tracked change.
+	// Rank, if it is not 0, orders the tracked changes of a file that touch: see rank.go. The suggestion then has one guard.
+	Rank int
 
 	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
 	Outdated bool
@@ -45,6 +47,8 @@ type Guard struct {
 	// Patches and Pins are what acceptance adds. Their offsets count from the start of the range.
 	Patches []text.Patch
 	Pins    []text.Pin
+	// Offset is to be added to those. It is where a ranked insertion belongs in its group, and is set when that is read.
+	Offset int
 
 	// A pure insert guards its neighbours. Where it has none, it guards the start or the end of the text.
 	AtStart, AtEnd bool
@@ -94,7 +98,7 @@ func (s *Suggestion) Pins() []text.Pin {
 	}
 	pins := s.pinsAs(openHead, openBound)
 	if s.Mode == Suggest {
-		return pins
+		return append(pins, s.edgesAtImport()...)
 	}
 	request := around(s.Span(), requestStart, requestEnd)
 	request[0].Side = pins[0].Side // The deciding site looks for the head where the request starts, whatever is inserted there.
@@ -116,6 +120,9 @@ func (s *Suggestion) pinsAs(head, bound text.PinKind) []text.Pin {
 	// The head lies with the bound that comes first, so that a search from the head finds them all.
 	first := slices.MinFunc(pins[1:], func(a, b text.Pin) int { return 2*(a.At-b.At) + int(a.Side) - int(b.Side) })
 	pins[0] = text.Pin{At: first.At, Side: first.Side, Kind: head, Data: s.encode()}
+	if s.isRankedInsertion() {
+		pins[0].At, pins[0].Side = first.At+s.Guards[0].Offset, text.Right // Lists are in the order of the heads.
+	}
 	return pins
 }
 
@@ -133,7 +140,7 @@ func (s *Suggestion) Changes() []Change {
 		for _, p := range g.Patches {
 			rest = rest[bytesOf(rest, p.At-passed):]
 			passed = p.At
-			changes = append(changes, Change{min(g.From+p.At, g.To), rest[:bytesOf(rest, p.Delete)], p.Insert})
+			changes = append(changes, Change{min(g.From+g.Offset+p.At, g.To), rest[:bytesOf(rest, p.Delete)], p.Insert})
 		}
 	}
 	return changes
@@ -184,27 +191,46 @@ func (t Text) place(list ...*Suggestion) {
 	if len(list) == 0 {
 		return
 	}
-	wanted := map[text.PinID]*int{}
+	bounds, edges := t.boundsOf(list), map[Range][]edge{}
+	for _, s := range list {
+		for i := range s.Guards {
+			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
+		}
+		if !s.isRankedInsertion() {
+			s.Outdated = s.head.Kind == outdatedHead || slices.ContainsFunc(s.Guards, t.differs)
+			continue
+		}
+		group := s.Span()
+		if _, known := edges[group]; !known {
+			edges[group] = t.edgesIn(group)
+		}
+		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead
+	}
+}
+
+func (t Text) boundsOf(list []*Suggestion) map[text.PinID]text.PlacedPin {
+	bounds, from := map[text.PinID]text.PlacedPin{}, list[0].head.At
 	var kinds []text.PinKind
 	for _, s := range list {
 		kinds = append(kinds, s.head.Kind+1)
 		for i := range s.Guards {
-			start := s.boundID(i)
-			wanted[start], wanted[start+1] = &s.Guards[i].From, &s.Guards[i].To
+			bounds[s.boundID(i)], bounds[s.boundID(i)+1] = text.PlacedPin{}, text.PlacedPin{}
+		}
+		if s.isRankedInsertion() {
+			from = 0 // Its head may lie anywhere in its group.
 		}
 	}
-	for bound := range t.pinsFrom(list[0].head.At, kinds...) {
-		if offset := wanted[bound.ID]; offset != nil {
-			*offset = bound.At
-			delete(wanted, bound.ID)
+	missing := len(bounds)
+	for bound := range t.pinsFrom(from, kinds...) {
+		if _, wanted := bounds[bound.ID]; wanted {
+			bounds[bound.ID] = bound
+			missing--
 		}
-		if len(wanted) == 0 {
+		if missing == 0 {
 			break
 		}
 	}
-	for _, s := range list {
-		s.Outdated = s.head.Kind == outdatedHead || slices.ContainsFunc(s.Guards, t.differs)
-	}
+	return bounds
 }
 
 // boundID names the pin at the start of a guard. The next ID is that of its end.

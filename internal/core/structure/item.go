@@ -100,6 +100,11 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	return items
 }
 
+// HasItems reports whether a fragment would add any.
+func (f Fragment) HasItems() bool {
+	return slices.ContainsFunc(f.Pins, func(pin text.Pin) bool { return itemKinds.Has(pin.Kind) })
+}
+
 // Removed is the set of items, by Order, that accepted suggestions have deleted. For a fragment, it is those that it would delete.
 func (d *Document) Removed() map[int]bool {
 	removed := map[int]bool{}

@@ -18,12 +18,10 @@ type changes struct {
 	*importer
 	comments    *importedComments
 	suggestions []*review.Suggestion
-	pins        []text.Pin
-	lastEnd     int // of the last suggestion
 }
 
 func (im *importer) build(tokens []token, comments *importedComments) *changes {
-	c := &changes{importer: im, comments: comments, lastEnd: -1}
+	c := &changes{importer: im, comments: comments}
 	for len(tokens) > 0 && im.refusal == nil {
 		if tokens[0].tracking == (tracking{}) {
 			c.write(im.builder.Writer, tokens[0])
@@ -36,6 +34,7 @@ func (im *importer) build(tokens []token, comments *importedComments) *changes {
 		c.suggest(who, tokens[:deleted], tokens[deleted:deleted+inserted])
 		tokens = tokens[deleted+inserted:]
 	}
+	c.rank()
 	return c
 }
 
@@ -110,16 +109,45 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 		ID: "word-change:" + strconv.Itoa(len(c.suggestions)+1), Author: text.Author{Name: who.author}, UnixMS: who.unixMS,
 		Mode: review.Suggest, Guards: []review.Guard{guard}, Extra: detail.encode(),
 	}
-	pins := s.Pins()
-	// Changes that touch must not outdate each other, so an insertion guards no neighbours.
-	// It stays with the words before it, unless another change ends there, so that they keep their order.
-	for i := range pins {
-		if from == to && from != c.lastEnd {
-			pins[i].Side = text.Left
+	c.afford(2 * tokenBytes)
+	c.suggestions = append(c.suggestions, s)
+}
+
+// rank orders each group of changes that touch, if there is an insertion among them, and has its insertions guard the group.
+// Other changes have words of their own, which keep them in order.
+func (c *changes) rank() {
+	for first, end := 0, 0; first < len(c.suggestions); first = end {
+		span := c.suggestions[first].Span()
+		for end = first + 1; end < len(c.suggestions) && c.suggestions[end].Span().From == span.To; end++ {
+			span.To = c.suggestions[end].Span().To
+		}
+		group := c.suggestions[first:end]
+		if !slices.ContainsFunc(group, onlyInserts) {
+			continue
+		}
+		for i, s := range group {
+			g := &s.Guards[0]
+			if onlyInserts(s) {
+				g.Range, g.Offset, g.AtStart, g.AtEnd = span, g.From-span.From, true, true
+			} else if g.Words == "" {
+				continue // It only removes objects, wherever they are.
+			}
+			s.Rank = first + i + 1
 		}
 	}
-	c.afford(tokenBytes)
-	c.suggestions, c.pins, c.lastEnd = append(c.suggestions, s), append(c.pins, pins...), to
+}
+
+// onlyInserts is true of a change that adds words or objects, and deletes no words.
+func onlyInserts(s *review.Suggestion) bool {
+	g := s.Guards[0]
+	return g.Words == "" && (len(g.Patches) > 0 || structure.Fragment{Pins: g.Pins}.HasItems())
+}
+
+func (c *changes) pins() (pins []text.Pin) {
+	for _, s := range c.suggestions {
+		pins = append(pins, s.Pins()...)
+	}
+	return pins
 }
 
 // keepWithdrawn records an insertion as the file had it, if someone has deleted part of it. That part is in neither the old text nor the new.

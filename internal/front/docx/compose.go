@@ -82,6 +82,9 @@ func ownAlterations(s *review.Suggestion) (own []*alteration) {
 		if s.Extra != "" {
 			detail := decodeDetail(s.Extra)
 			a := &alteration{from: g.From, to: g.To, inserted: structure.Fragment{Pins: g.Pins}, by: by, detail: &detail}
+			if g.Words == "" {
+				a.from, a.to = g.From+g.Offset, g.From+g.Offset
+			}
 			for _, p := range g.Patches {
 				a.inserted.Text = p.Insert
 			}

@@ -127,17 +127,26 @@ func (o opened) suggest(author string, patch text.Patch) {
 	o.Apply(0, structure.Edit{Pins: s.Pins()})
 }
 
-// decideAll goes through the suggestions as the deciding site does.
+func (o opened) suggestion(id string) *review.Suggestion {
+	return review.TextOf(o.Docs[0], o.Docs[0].Version()).Find(id, review.Everywhere)
+}
+
+// decide does as the deciding site does.
+func (o opened) decide(id string, verdict review.Act) {
+	o.Helper()
+	d, s := o.Docs[0], o.suggestion(id)
+	o.Apply(0, structure.Edit{Pins: s.RequestPins(verdict, text.Author{Name: "partner"})})
+	decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
+	if decision.Verdict != verdict {
+		o.Fatalf("%+v was %s", s.Changes(), decision.Verdict)
+	}
+	o.Merge(0, decision.Edit)
+}
+
 func (o opened) decideAll(verdict review.Act) {
 	o.Helper()
-	for left := o.at(0).Suggestions; len(left) > 0; left = o.at(0).Suggestions {
-		d := o.Docs[0]
-		o.Apply(0, structure.Edit{Pins: left[0].RequestPins(verdict, text.Author{Name: "partner"})})
-		decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
-		if decision.Verdict != verdict {
-			o.Fatalf("%+v was %s", left[0].Changes(), decision.Verdict)
-		}
-		o.Apply(0, structure.Edit{Patches: decision.Patches, Pins: decision.Pins, Unpins: decision.Unpins})
+	for _, s := range o.at(0).Suggestions {
+		o.decide(s.ID, verdict)
 	}
 }
 

@@ -173,7 +173,7 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	body.origin.hadSuggestions = len(doc.Suggestions) > 0
 	newExporter(doc, im.file, &body.origin, false).hashSources()
 
-	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins)
+	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins())
 	for _, comment := range doc.Comments {
 		comment.Quote = doc.Structure.Text().Text(comment.From, min(comment.To, comment.From+review.MaxQuote))
 		if !im.afford(2 * len(comment.Quote)) {

@@ -3,6 +3,7 @@ package docx
 import (
 	"encoding/json"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -125,6 +126,15 @@ func (j judge) wantText(what string, o opened, path, changes string) {
 	}
 }
 
+// wantAnyOrder holds random orders of acceptance against the file's accepted view.
+func (j judge) wantAnyOrder(path string) {
+	for seed := range uint64(3) {
+		o := open(j, []byte(readFile(j, path)))
+		o.decideAtRandom(rand.New(rand.NewPCG(seed, 0)), acceptEach)
+		j.wantText("a random order", o, path, "accept")
+	}
+}
+
 // numberedLine is how LibreOffice writes a paragraph of a list. It does not indent a numbered heading.
 var numberedLine = regexp.MustCompile(`^    +\S*[\d.)] `)
 
@@ -167,6 +177,14 @@ func TestByOutsideTools(t *testing.T) {
 		t.Parallel()
 		judgeFile(t, prose.New(2).WordContract(prose.WordOptions{Size: 700_000, Negotiated: true}))
 	})
+	t.Run("negotiated", func(t *testing.T) {
+		t.Parallel()
+		for seed := range uint64(50) {
+			body, _ := negotiated(rand.New(rand.NewPCG(seed, 0)))
+			j := judge{t, t.TempDir()}
+			j.wantAnyOrder(j.save("original", bodyFile(body)))
+		}
+	})
 	t.Run("plain", func(t *testing.T) {
 		t.Parallel()
 		judgeFile(t, opened{TB: t, Sites: structuretest.Start(prose.New(3).Contract(5000), nil)}.export(false))
@@ -192,6 +210,7 @@ func judgeFile(t *testing.T, file []byte) {
 	if pandocErr == nil {
 		j.wantText("the original", agreed, original, "reject")
 		j.wantText("the original", accepted, original, "accept")
+		j.wantAnyOrder(original)
 		j.wantText("the clean export", agreed, exports["clean"], "accept")
 		j.wantText("the rewritten export", agreed, exports["rewritten"], "reject")
 		rewritten.decideAll(review.Accepted)

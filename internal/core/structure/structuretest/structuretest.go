@@ -38,12 +38,14 @@ func (s *Sites) Text(site mesh.Site) string {
 
 // Apply makes an edit of a site's newest version.
 func (s *Sites) Apply(site mesh.Site, e structure.Edit) {
+	s.Merge(site, text.Edit{Base: s.Docs[site].Version(), Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins})
+}
+
+// Merge makes an edit of the version that it names.
+func (s *Sites) Merge(site mesh.Site, e text.Edit) {
 	s.edits++
-	d := s.Docs[site]
-	edit := &text.Edit{
-		Site: site, Base: d.Version(), Seen: d.Version(), Key: uint64(text.PinIDOf(uint64(s.edits), 0)), Author: text.Author{Name: fmt.Sprint("author", site)},
-		Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins,
-	}
+	d, edit := s.Docs[site], &e
+	e.Site, e.Seen, e.Key, e.Author = site, d.Version(), uint64(text.PinIDOf(uint64(s.edits), 0)), text.Author{Name: fmt.Sprint("author", site)}
 	if d.Apply(edit).Rejected {
 		panic(fmt.Sprintf("an edit does not fit: %+v", e))
 	}

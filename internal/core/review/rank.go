@@ -1,0 +1,97 @@
+package review
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A file's tracked changes often touch, and accepting them in any order must give the file's own text. But the neighbours
+// of an insertion among them come and go as the others are decided, so it can guard no fixed words. Instead:
+//
+//   - Changes that touch are a group, and each has a Rank, in the file's order.
+//   - An insertion's bounds lie around its whole group, and stay with the characters outside it.
+//   - The words of each change have an edge at either end: the old words from the import on, and the new ones from their acceptance.
+//
+// An insertion belongs between the last edge of a lower rank and the first of a higher, or else its bounds.
+// It is outdated if the character of either has been deleted, or if anything has come between the two.
+
+// An edge is a pin that stays with the first or the last character of a change's words.
+type edge struct {
+	rank  int
+	words edgeWords
+	text.PlacedPin
+}
+
+// edgeWords says which words an edge belongs to. Those that an acceptance adds take the place of the old ones.
+type edgeWords byte
+
+const (
+	oldWords edgeWords = iota
+	newWords
+	noWords // a deletion has been accepted
+)
+
+func (s *Suggestion) isRankedInsertion() bool { return s.Rank > 0 && s.Guards[0].Words == "" }
+
+// edges returns those of some words of a suggestion, if it has a rank.
+func (s *Suggestion) edges(words edgeWords, r Range) []text.Pin {
+	if s.Rank == 0 {
+		return nil
+	}
+	var w wire.Writer
+	w.Count(s.Rank)
+	w.Byte(byte(words))
+	pins := around(r, rankEdge, rankEdge)
+	pins[0].Data, pins[1].Data = string(w), string(w)
+	return pins[:]
+}
+
+func (s *Suggestion) edgesAtImport() []text.Pin {
+	if s.isRankedInsertion() {
+		return nil
+	}
+	return s.edges(oldWords, s.Guards[0].Range)
+}
+
+// edgesAtAcceptance is given the patches as they are applied. A suggestion with a rank has at most one.
+func (s *Suggestion) edgesAtAcceptance(patches []text.Patch) []text.Pin {
+	if len(patches) == 0 {
+		return nil
+	}
+	p := patches[0]
+	if p.Insert == "" {
+		return s.edges(noWords, Range{p.At, p.At})
+	}
+	return s.edges(newWords, Range{p.At, p.At + utf8.RuneCountInString(p.Insert)})
+}
+
+// edgesIn returns those that count, by rank, and each start before its end.
+func (t Text) edgesIn(group Range) (edges []edge) {
+	latest := map[int]edgeWords{}
+	for pin := range t.pins(t.at, group.From, group.To, text.KindsOf(rankEdge)) {
+		r := wire.NewReader([]byte(pin.Data))
+		e := edge{int(r.Uint()), edgeWords(r.Byte()), pin}
+		edges, latest[e.rank] = append(edges, e), max(latest[e.rank], e.words)
+	}
+	edges = slices.DeleteFunc(edges, func(e edge) bool { return e.words != latest[e.rank] || e.words == noWords })
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.ID, b.ID)) })
+	return edges
+}
+
+// placeAmong finds where an insertion belongs, given its bounds and the edges between them. It reports whether its neighbours are unchanged.
+func (s *Suggestion) placeAmong(before, after text.PlacedPin, edges []edge) (unchanged bool) {
+	i := sort.Search(len(edges), func(i int) bool { return edges[i].rank > s.Rank })
+	if i > 0 {
+		before = edges[i-1].PlacedPin
+	}
+	if i < len(edges) {
+		after = edges[i].PlacedPin
+	}
+	s.Guards[0].Offset = before.At - s.Guards[0].From
+	return before.At == after.At && !before.Dead && !after.Dead
+}

@@ -1,0 +1,170 @@
+package docx
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/decider"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func para(content ...string) string { return "<w:p>" + strings.Join(content, "") + "</w:p>" }
+func plain(words string) string     { return `<w:r><w:t xml:space="preserve">` + words + "</w:t></w:r>" }
+
+// by gives the attributes of a tracked change. Those with different numbers are different changes.
+func by(change int) string {
+	return fmt.Sprintf(` w:id="%d" w:author="Ann" w:date="%d-01-01T10:00:00Z"`, 1000+change, 2000+change)
+}
+func ins(change int, runs string) string { return "<w:ins" + by(change) + ">" + runs + "</w:ins>" }
+func del(change int, runs string) string {
+	return "<w:del" + by(change) + ">" + strings.ReplaceAll(runs, "w:t", "w:delText") + "</w:del>"
+}
+
+// negotiated makes a body in which most changes touch, and says how it reads once they are accepted.
+func negotiated(r *rand.Rand) (body, accepted string) {
+	change := 0
+	next := func() int { change++; return change }
+	for range 6 {
+		var content string
+		for range r.IntN(7) {
+			word := fmt.Sprint("w", next(), " ")
+			switch r.IntN(6) {
+			case 0:
+				content, accepted = content+plain(word), accepted+word
+			case 1:
+				content += del(change, plain(word))
+			case 2:
+				replaced := strings.Replace(del(change, plain("old ")), `w:id="`, `w:id="5`, 1)
+				content, accepted = content+replaced+ins(change, plain(word)), accepted+word
+			default:
+				content, accepted = content+ins(change, plain(word)), accepted+word
+			}
+		}
+		mark := []string{"", "ins", "del"}[r.IntN(3)]
+		if mark != "del" {
+			accepted += "\n"
+		}
+		if mark != "" {
+			mark = "<w:pPr><w:rPr><w:" + mark + by(next()) + "/></w:rPr></w:pPr>"
+		}
+		body += para(mark, content)
+	}
+	return body + para(plain("End.")), accepted + "End.\n"
+}
+
+// decideAtRandom asks for verdicts in a random order, while earlier decisions are still in flight.
+func (o opened) decideAtRandom(r *rand.Rand, verdictOf func(*review.Suggestion) review.Act) {
+	o.Helper()
+	d, left := o.Docs[0], o.at(0).Suggestions
+	r.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	pipeline, inFlight := decider.NewPipeline(d.Version()), []review.Decision(nil)
+	for requests := 0; len(left)+requests > 0; {
+		if len(left) > 0 && r.IntN(3) > 0 {
+			s := review.TextOf(d, d.Version()).Find(left[0].ID, review.Everywhere)
+			o.Apply(0, structure.Edit{Pins: s.RequestPins(verdictOf(s), text.Author{Name: "partner"})})
+			left = left[1:]
+		} else if len(inFlight) > 0 {
+			if inFlight[0].Verdict == review.Outdated {
+				o.Fatalf("%s is outdated", inFlight[0].Subject)
+			}
+			o.Merge(0, inFlight[0].Edit)
+			inFlight = inFlight[1:]
+		}
+		var decisions []review.Decision
+		decisions, requests = pipeline.Decide(d, func(mesh.Vector) bool { return true }, 64)
+		inFlight = append(inFlight, decisions...)
+	}
+}
+
+func acceptEach(*review.Suggestion) review.Act { return review.Accepted }
+
+func TestAnyOrderOfAcceptanceGivesTheFilesOwnText(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		body, accepted := negotiated(r)
+		o := open(t, bodyFile(body))
+		o.decideAtRandom(r, acceptEach)
+		o.want(fmt.Sprint("seed ", seed), o.Text(0), accepted)
+	}
+	eachFile(t, func(t *testing.T, file []byte) {
+		inOrder := open(t, file)
+		inOrder.decideAll(review.Accepted)
+		for seed := range uint64(*storms) {
+			o := open(t, file)
+			o.decideAtRandom(rand.New(rand.NewPCG(seed, 0)), acceptEach)
+			o.want(fmt.Sprint("seed ", seed), o.Text(0), inOrder.Text(0))
+		}
+	})
+}
+
+// applied is the text with some of the suggestions applied, in the order in which they are listed.
+func (o opened) applied(suggestions []*review.Suggestion, chosen func(*review.Suggestion) bool) string {
+	words := []rune(o.Text(0))
+	for _, s := range slices.Backward(suggestions) {
+		for _, c := range s.Changes() {
+			if chosen(s) {
+				words = slices.Replace(words, c.At, c.At+len([]rune(c.Old)), []rune(c.New)...)
+			}
+		}
+	}
+	return string(words)
+}
+
+// Part of the way, the file goes out and comes back, and old text is purged.
+func TestChangesKeepTheirOrderWhateverIsDecidedOfTheOthers(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		body, _ := negotiated(r)
+		o, rejected := open(t, bodyFile(body)), map[string]bool{}
+		all := o.at(0).Suggestions
+		r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		for _, s := range all[:len(all)/4] {
+			rejected[s.ID] = true
+		}
+		wanted := o.applied(o.at(0).Suggestions, func(s *review.Suggestion) bool { return !rejected[s.ID] })
+		for _, s := range all[:len(all)/2] {
+			o.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[rejected[s.ID]])
+		}
+		o.Age(0, 0)
+		for _, o := range []opened{open(t, o.export(false)), o} {
+			o.decideAtRandom(r, acceptEach)
+			o.want(fmt.Sprint("seed ", seed), o.Text(0), wanted)
+		}
+	}
+}
+
+func TestAnImportedInsertionGuardsItsNeighbours(t *testing.T) {
+	body := para(plain("The Seller shall "), ins(1, plain("never ")), ins(2, plain("not ")), del(3, plain("ever ")), plain("be liable.")) + para(plain("End."))
+	for _, c := range []struct {
+		accepted, old, new string
+		outdated           bool
+	}{
+		{"", "The Seller shall ever be liable.\n", "", true},
+		{"", "shall ", "may ", true},
+		{"", "ever", "", true},
+		{"", "Seller", "Buyer", false},
+		{"", "be", "stay", false},
+		{"word-change:1", "never ", "", true},
+		{"word-change:1", "shall ", "may ", false},
+		{"word-change:3", "be", "stay", true},
+		{"word-change:3", "liable", "bound", false},
+	} {
+		o := open(t, bodyFile(body))
+		if c.accepted != "" {
+			o.decide(c.accepted, review.Accepted)
+		}
+		o.replace(c.old, c.new)
+		o.Age(0, 0)
+		o.want(fmt.Sprint(c), o.suggestion("word-change:2").Outdated, c.outdated)
+	}
+	o := open(t, bodyFile(body))
+	_, at := o.find("shall ")
+	o.Patch(0, at, 0, "always ")
+	o.want("words came between", o.suggestion("word-change:2").Outdated, true)
+}

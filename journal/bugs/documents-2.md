@@ -1,0 +1,21 @@
+# documents-2: accepting tracked changes that touch turned "15 days" into "51 days"
+
+## How it showed
+
+`[del 30][ins 1][ins 5]`, accepted in three of its six orders or with "Accept all", gave "51".
+
+## Cause
+
+Every insertion after another change stayed with the same next character, so whichever was accepted first went first.
+
+## Fix
+
+Changes that touch have ranks, and their words have edges: the old words from the import on, and the new ones once accepted. An insertion's place is worked out from the nearest edges whenever it is read (`internal/core/review/rank.go`). A request for one spans its whole group, so the decider takes them one at a time.
+
+## Tests
+
+`TestImportedChangesThatTouchKeepTheirOrder` (conformance). `TestAnyOrderOfAcceptanceGivesTheFilesOwnText` and `TestChangesKeepTheirOrderWhateverIsDecidedOfTheOthers` (docx) use the decider's pipeline on generated and real files. `make word` holds random orders against pandoc.
+
+## Cost
+
+A new kind of pin, of which up to four stay in the text for each such change. Suggestions that version 0.2 imported have no ranks, and behave as they did.
