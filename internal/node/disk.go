@@ -167,7 +167,7 @@ func (d *disk) checkIdentity(config Config, joined bool) error {
 	}
 	for _, flag := range slices.Sorted(maps.Keys(identity)) {
 		if recorded[flag] != identity[flag] {
-			return fmt.Errorf("the disk in %s was made with %s %s, not %s: restore the command line, or start on an empty directory (the pool's limit is changed with PUT /v1/pool/limit)",
+			return fmt.Errorf("the disk in %s was made with %s %s, not %s: restore the command line, or give this node its own disk and keep this one (the pool's limit is changed with PUT /v1/pool/limit)",
 				config.Dir, flag, recorded[flag], identity[flag])
 		}
 	}

@@ -70,12 +70,7 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 		n.replicas.Force()
 		return none, nil
 	case c.Override:
-		for shard := range placement.All.Each() {
-			if h := n.replicas.Current(shard); h != nil {
-				h.Do((*replica.Replica).Override)
-			}
-		}
-		return none, nil
+		return none, n.override(c.Site)
 	}
 	mine := n.directory.Layout().Mine
 	for shard := range mine.Each() {
@@ -90,6 +85,25 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 		}
 	}
 	return none, nil
+}
+
+// override passes an override on to this node's replicas. It refuses one that none of them could act on, since it names the wrong site.
+func (n *Node) override(gone mesh.Site) error {
+	mine, third := n.directory.Layout().Mine, mesh.Third(n.site, gone)
+	wrongSite := mine != 0
+	for shard := range mine.Each() {
+		wrongSite = wrongSite && n.directory.OwnStatus(shard).Hears.Without(n.site) == mesh.SiteSetOf(gone)
+	}
+	if wrongSite {
+		return problem.New(problem.BadRequest, "%s is running, and it is %s that does not answer, whose disk may hold acknowledged edits: "+
+			"start it or mend its links, and name it only if it is gone for good", n.sites[gone], n.sites[third])
+	}
+	for shard := range placement.All.Each() {
+		if h := n.replicas.Current(shard); h != nil {
+			h.Do(func(r *replica.Replica) { r.Override(gone) })
+		}
+	}
+	return nil
 }
 
 // retireAbsent retires a site that is away, as this node stops, so that it can start again without that site.

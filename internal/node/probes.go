@@ -83,7 +83,8 @@ func (d directoryIO) Probed(site mesh.Site, asked mesh.Instant, statuses iter.Se
 
 func (d directoryIO) Foreign(p *directory.Peer, outvoted bool) {
 	if outvoted {
-		d.node.end(fmt.Errorf("the disk in %s belongs to another cluster than the other two sites' disks: give this node its own disk, or an empty directory", d.node.config.Dir))
+		d.node.end(fmt.Errorf("the disk in %s belongs to another cluster than the other two sites' disks. It may be the only copy of that cluster's documents, "+
+			"so do not delete it: find out which cluster is the right one, and move the other's disks aside", d.node.config.Dir))
 	} else {
 		slog.Error("a node's disk belongs to another cluster, so it is ignored", "peer", p.ID)
 	}

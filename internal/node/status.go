@@ -99,7 +99,7 @@ func (n *Node) Status(ctx context.Context) Status {
 		}
 	}
 	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
-		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once most nodes of every site have heard from each other: start %v, or check the addresses", silent))
+		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once its nodes have heard from each other, since a silent one may hold an earlier cluster: start %v, or check the addresses", silent))
 	}
 	if layout.Table.Founded.Len() > 0 { // Before that, this node knows of no edits to give up, so an override is no remedy.
 		s.Awaited = n.awaited(s.Shards, layout)

@@ -16,7 +16,11 @@ func (m *Model) mayRestartOn(s *state, site uint8, d disk) bool {
 	if d == sameDisk {
 		return true
 	}
-	if s.used.BadDisks >= m.BadDisks || !s.mayLoseDisk(site) && m.Weakened != TwoBadDisks {
+	allowed := s.mayLoseDisk(site) || m.Weakened == TwoBadDisks
+	if m.OneGoodDisk {
+		allowed = site != goodSite
+	}
+	if s.used.BadDisks >= m.BadDisks || !allowed {
 		return false
 	}
 	if d == emptyDisk {

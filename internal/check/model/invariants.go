@@ -28,6 +28,14 @@ func (m *Model) commit(s *state, entries set, view ballot) violation {
 	return ""
 }
 
+// promisedToLast is those of some newly committed entries that must never be lost, given the sites that voted for them.
+func (m *Model) promisedToLast(entries, voters set) set {
+	if m.OneGoodDisk && !voters.has(goodSite) {
+		return 0
+	}
+	return entries
+}
+
 // check must pass in every state. It looks one uninterrupted view change, or one fresh read, ahead.
 func (m *Model) check(s *state) (found violation) {
 	s.eachGroup(running, func(g group) {

@@ -28,6 +28,7 @@ var shortSearches = []search{
 	{"view changes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, CatchUps: 1}}},
 	{"a bad disk", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Backups: 1, Zombies: 1}, Symmetric: true}},
 	{"failover beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Failovers: 1}, Start: OneRetired}},
+	{"two bad disks beside a good one", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
 	{"tokens", Model{Bounds: Bounds{Writes: 2, ViewChanges: 1}, Limit: 1, Days: 1}},
 }
 
@@ -103,13 +104,19 @@ func TestRandomWalks(t *testing.T) {
 	}
 }
 
+func TestRandomWalksBesideOneGoodDisk(t *testing.T) {
+	if err := firstViolation(OneGoodDiskSeeds, OneGoodDiskSeeds+*walks/4, ""); err != nil {
+		t.Error(err)
+	}
+}
+
 // headStart skips the walks that are known to find nothing, where a counterexample is very rare.
-var headStart = map[Weakening]uint64{CachedAnswers: 283_000}
+var headStart = map[Weakening]uint64{CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds}
 
 // With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, weakened := range Weakenings {
-		err := firstViolation(headStart[weakened], 2_000_000, weakened)
+		err := firstViolation(headStart[weakened], headStart[weakened]+2_000_000, weakened)
 		if _, found := errors.AsType[*Counterexample](err); !found {
 			t.Errorf("nothing breaks if we %s", weakened)
 		}

@@ -101,6 +101,9 @@ func (e *exhaustion) firstVisit(s *state) bool {
 
 func (e *exhaustion) fail(err error) { e.failure.CompareAndSwap(nil, &err) }
 
+// OneGoodDiskSeeds is the first of the seeds whose walks have [Model.OneGoodDisk].
+const OneGoodDiskSeeds = 1 << 40
+
 // Walk takes one random walk, within far wider bounds than can be searched exhaustively.
 // The same seed gives the same walk. A violation is returned as a [*Counterexample].
 func Walk(seed uint64, weakened Weakening) error {
@@ -112,6 +115,10 @@ func Walk(seed uint64, weakened Weakening) error {
 	m := w.drawModel()
 	m.Weakened = weakened
 	m.SafetyOnly = weakened != "" && weakened != NeverStuck // A weakened rule must be shown to break safety.
+	if seed >= OneGoodDiskSeeds {
+		m.OneGoodDisk, m.Clocked, m.SafetyOnly = true, true, true
+		m.ViewChanges, m.Zombies, m.Failovers, m.Limit = 12, 0, 0, 0
+	}
 	w.drawWeights()
 
 	s := m.initial()

@@ -19,6 +19,9 @@ import "math/bits"
 
 const numSites = 3
 
+// goodSite is C, whose disk is never bad under OneGoodDisk.
+const goodSite = 2
+
 // set is a set of sites, of entries or of incarnations' slots, by their numbers.
 type set uint8
 
@@ -186,6 +189,8 @@ type Model struct {
 	Symmetric   bool // the first backup or restart is at A, which is enough if the start treats all sites alike
 	Clocked     bool // ballots follow real time, as they do when clocks are sane
 	SafetyOnly  bool // being stuck is no violation
+	// OneGoodDisk lets A's and B's disks be bad at once, and C's never. Only what C has voted for must then last.
+	OneGoodDisk bool
 	Weakened    Weakening
 
 	tieBreaks  uint8 // permutes the order of the coordinators' tie-breaks

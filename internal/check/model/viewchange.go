@@ -36,7 +36,7 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 		return change, highest, twoBlankDisks
 	}
 
-	mayPair := true
+	mayPair, anyRecovered := true, m.Weakened == RestartedVotersPair
 	for _, slot := range g {
 		if slot == noSlot {
 			continue
@@ -45,12 +45,13 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 			return change, highest, fenced
 		}
 		mayPair = mayPair && m.mayPair(&change, &s.slots[slot])
+		anyRecovered = anyRecovered || change.recovered(&s.slots[slot])
 	}
 	if change.sites == allSites {
 		return change, highest, ""
 	}
 	change.soleVoters = change.sites == change.voters.sites || m.Weakened == AnyRetirement && change.sites == anyRetirement
-	if !change.soleVoters && !mayPair {
+	if !(change.soleVoters && anyRecovered) && !mayPair {
 		return change, highest, noQuorum
 	}
 	return change, highest, ""
@@ -92,6 +93,12 @@ func (m *Model) mayPair(c *viewChange, p *incarnation) bool {
 	case MemberByPromise:
 		return p.installed != 0 && registration.incarnation == p.id
 	}
+	return c.recovered(p)
+}
+
+// recovered reports whether an incarnation has installed a view since it last became its site's member.
+func (c *viewChange) recovered(p *incarnation) bool {
+	registration := c.membership[p.site]
 	return p.installed != 0 && registration.incarnation == p.id && p.installed >= registration.since
 }
 
@@ -241,7 +248,7 @@ func (m *Model) open(s *state, c *viewChange) violation {
 			s.entries[i].cutBy = max(s.entries[i].cutBy, c.ballot)
 		}
 	}
-	return m.commit(s, c.log, c.ballot)
+	return m.commit(s, m.promisedToLast(c.log, c.installed), c.ballot)
 }
 
 func (s *state) viewChange(b ballot) *viewChange {

@@ -25,11 +25,12 @@ const (
 	MemberByPromise   Weakening = "count a member that has installed no view since it became one"
 
 	// Retirement.
-	IgnorePledge      Weakening = "let a pledged site pair with the retired one"
-	RetireInOneStep   Weakening = "retire before the partner has pledged"
-	EndRetirementLate Weakening = "end a retirement at the install, not at the promise"
-	AnyRetirement     Weakening = "count either disk's retirement, however old"
-	NoPledgeRenewal   Weakening = "do not renew the pledge in a view of the two voters"
+	IgnorePledge        Weakening = "let a pledged site pair with the retired one"
+	RetireInOneStep     Weakening = "retire before the partner has pledged"
+	EndRetirementLate   Weakening = "end a retirement at the install, not at the promise"
+	AnyRetirement       Weakening = "count either disk's retirement, however old"
+	NoPledgeRenewal     Weakening = "do not renew the pledge in a view of the two voters"
+	RestartedVotersPair Weakening = "let two voters that have both restarted form a view"
 
 	// Failover.
 	FailoverBesideRestart     Weakening = "fail over beside a restarted replica whose disk has all that the running one has"
@@ -61,7 +62,7 @@ var Weakenings = []Weakening{
 	AckFromOneDisk, VoteAfterPromise, VoteForFellowsAfterPromise, CommitAcrossViews,
 	DropOwnTail, MergeAllViews, KeepTailInCatchUp, PromiseAnyBallot, CachedAnswers, AddressSites,
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
-	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal,
+	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,

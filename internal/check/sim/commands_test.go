@@ -59,7 +59,7 @@ var commands = map[string]func(*scenario, command){
 	"skew":    func(s *scenario, c command) { s.setClock(s.site(c.words[0]), c.duration("by", 0)) },
 
 	"retire":   each(func(s *scenario, name string) { s.named(name).hosted[0].Retire() }),
-	"override": each(func(s *scenario, name string) { s.named(name).hosted[0].Override() }),
+	"override": func(s *scenario, c command) { s.named(c.words[0]).hosted[0].Override(s.site(c.options["gone"]).id) },
 	"ended":    each(func(s *scenario, name string) { s.reportEnded(s.site(name).id) }),
 	"give-up":  (*scenario).giveUp,
 	"learn":    each(func(s *scenario, name string) { s.launch(&s.site(name).learner, s.site(name), newDisk()) }),
@@ -333,6 +333,7 @@ func (s *scenario) giveUp(c command) {
 func (s *scenario) startOn(c command) {
 	for _, name := range c.words {
 		site := s.site(name)
+		site.givenUp = c.options["timeline"] == "given-up"
 		switch disk := c.options["disk"]; disk {
 		case "":
 		case "empty":

@@ -215,8 +215,10 @@ func (w *World) putClocksRight() {
 	}
 }
 
-func (w *World) retire() {
-	if p := w.sites[w.anySite()].process; p != nil {
+func (w *World) retire() { w.retireAt(w.anySite()) }
+
+func (w *World) retireAt(id mesh.Site) {
+	if p := w.sites[id].process; p != nil {
 		p.handle(func() {
 			for _, h := range p.hosted {
 				h.Retire()

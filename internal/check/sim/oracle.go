@@ -76,6 +76,9 @@ func (o *oracle) init(setup Setup) {
 // observe sees each status before anything that follows from it is sent.
 func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	was, s := &h.status, p.site
+	if s.givenUp && !now.Installed {
+		return
+	}
 	w.checkLastDecision(p, now)
 	if now.State.Successor && !was.State.Successor {
 		w.tracef("%s inherits shard %d, having voted for %v", p.name(), h.shard, now.Voted)

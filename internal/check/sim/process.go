@@ -25,6 +25,7 @@ type site struct {
 	disk         *disk
 	backups      []*disk
 	bad          bool // its disk is old or empty, and has not been made whole
+	givenUp      bool // its disk is from a timeline that was given up, so what it has committed does not count
 	skew         time.Duration
 	syncTime     time.Duration
 }

@@ -29,16 +29,30 @@ func RunWithErasures(seed uint64, trace io.Writer) (ErasingCoverage, error) {
 	return w.Erased, err
 }
 
-func (w *World) runSeed(seed uint64) (coverage Coverage, err error) {
+// play runs the phases of a seed, until one fails.
+func (w *World) play(seed uint64, phases ...func()) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			w.failf("panic: %v\n%s", p, debug.Stack())
 		}
-		if coverage = w.Coverage; w.failure != nil {
+		if w.failure != nil {
 			err = fmt.Errorf("seed %d: %w", seed, w.failure)
 		}
 	}()
+	for _, phase := range phases {
+		if w.failure == nil {
+			phase()
+		}
+	}
+	return nil
+}
 
+func (w *World) runSeed(seed uint64) (Coverage, error) {
+	err := w.play(seed, func() { w.runPhases(seed) })
+	return w.Coverage, err
+}
+
+func (w *World) runPhases(seed uint64) {
 	calm := seed%8 == 0
 	w.reserves, w.dearest = w.chance(0.5), 1+w.allotted()/20%50
 	if calm || w.chance(0.4) {
@@ -71,7 +85,6 @@ func (w *World) runSeed(seed uint64) (coverage Coverage, err error) {
 			w.Snapshots += int(h.Condition().SnapshotsInstalled)
 		}
 	}
-	return
 }
 
 // allShardsEvery says which seeds run all 64 shards, so that the whole pool can be emptied. Each costs as much as 50 others.

@@ -158,6 +158,7 @@ func reason(err error) string {
 	}{
 		{replica.ErrFenced, "fenced"}, {replica.ErrAbandoned, "its history was given up"},
 		{view.ErrNoQuorum, "no quorum"}, {view.ErrLostDisks, "two disks are lost"}, {view.ErrFounded, "the shard is not new"},
+		{view.ErrDiverged, "two histories"},
 	} {
 		if strings.Contains(err.Error(), known.err.Error()) {
 			return known.short

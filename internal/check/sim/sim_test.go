@@ -55,6 +55,11 @@ func TestErasingUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/5, 50, RunWithErasures)
 }
 
+func TestOldDisksUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/10, 30, RunWithOldDisks)
+}
+
 func TestConflictsAreListedUnderFaults(t *testing.T) {
 	t.Parallel()
 	eachSeedWithCoverage(t, *seeds/10, 10, RunWithAuthors)

@@ -31,6 +31,9 @@ type news struct {
 }
 
 func (p *process) watch(h *hosted, ready *replica.Ready) {
+	if p.site.givenUp && !h.status.Installed {
+		return
+	}
 	w := p.w
 	for _, doc := range w.setup.Docs {
 		if d, applied := w.docs[doc], h.AppliedTo(doc); !d.newest().Includes(applied) {

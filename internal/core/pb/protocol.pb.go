@@ -336,6 +336,7 @@ type ViewState struct {
 	Installed           *Ballot                `protobuf:"bytes,6,opt,name=installed,proto3" json:"installed,omitempty"`
 	Successor           bool                   `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	MayFound            bool                   `protobuf:"varint,8,opt,name=may_found,json=mayFound,proto3" json:"may_found,omitempty"`
+	Timeline            uint32                 `protobuf:"fixed32,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *ViewState) GetMayFound() bool {
 	return false
 }
 
+func (x *ViewState) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 type View struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -439,6 +447,7 @@ type View struct {
 	Override      *Ballot                `protobuf:"bytes,9,opt,name=override,proto3" json:"override,omitempty"`
 	OverrideStart []uint64               `protobuf:"varint,10,rep,packed,name=override_start,json=overrideStart,proto3" json:"override_start,omitempty"`
 	NoOps         []*View_NoOp           `protobuf:"bytes,11,rep,name=no_ops,json=noOps,proto3" json:"no_ops,omitempty"`
+	Forks         []*View_Fork           `protobuf:"bytes,12,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +555,13 @@ func (x *View) GetOverrideStart() []uint64 {
 func (x *View) GetNoOps() []*View_NoOp {
 	if x != nil {
 		return x.NoOps
+	}
+	return nil
+}
+
+func (x *View) GetForks() []*View_Fork {
+	if x != nil {
+		return x.Forks
 	}
 	return nil
 }
@@ -1189,6 +1205,66 @@ func (x *View_NoOp) GetSeq() uint64 {
 	return 0
 }
 
+type View_Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"fixed32,1,opt,name=from,proto3" json:"from,omitempty"`
+	Base          *Ballot                `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
+	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View_Fork) Reset() {
+	*x = View_Fork{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View_Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View_Fork) ProtoMessage() {}
+
+func (x *View_Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View_Fork.ProtoReflect.Descriptor instead.
+func (*View_Fork) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *View_Fork) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *View_Fork) GetBase() *Ballot {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *View_Fork) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 type Proposal_Fingerprint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1203,7 +1279,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1291,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,13 +1357,14 @@ type Promises_Promise struct {
 	Conflict      bool                   `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	Votes         *Votes                 `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
 	Sent          []*VersionVector       `protobuf:"bytes,6,rep,name=sent,proto3" json:"sent,omitempty"`
+	Known         []uint64               `protobuf:"varint,7,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1376,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,6 +1434,13 @@ func (x *Promises_Promise) GetSent() []*VersionVector {
 	return nil
 }
 
+func (x *Promises_Promise) GetKnown() []uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_protocol_proto_rawDesc = "" +
@@ -1381,7 +1465,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\bpromised\x18\x04 \x01(\v2\x11.quillmesh.BallotR\bpromised\x12\x16\n" +
 	"\x06pledge\x18\x05 \x01(\rR\x06pledge\x12=\n" +
 	"\rregistrations\x18\x06 \x03(\v2\x17.quillmesh.RegistrationR\rregistrations\x12)\n" +
-	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\"\xbe\x02\n" +
+	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\"\xda\x02\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1391,7 +1475,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\x06R\x05disks\x12/\n" +
 	"\tinstalled\x18\x06 \x01(\v2\x11.quillmesh.BallotR\tinstalled\x12\x1c\n" +
 	"\tsuccessor\x18\a \x01(\bR\tsuccessor\x12\x1b\n" +
-	"\tmay_found\x18\b \x01(\bR\bmayFound\"\x9b\x03\n" +
+	"\tmay_found\x18\b \x01(\bR\bmayFound\x12\x1a\n" +
+	"\btimeline\x18\t \x01(\aR\btimeline\"\x9e\x04\n" +
 	"\x04View\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1404,10 +1489,15 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\boverride\x18\t \x01(\v2\x11.quillmesh.BallotR\boverride\x12%\n" +
 	"\x0eoverride_start\x18\n" +
 	" \x03(\x04R\roverrideStart\x12+\n" +
-	"\x06no_ops\x18\v \x03(\v2\x14.quillmesh.View.NoOpR\x05noOps\x1a,\n" +
+	"\x06no_ops\x18\v \x03(\v2\x14.quillmesh.View.NoOpR\x05noOps\x12*\n" +
+	"\x05forks\x18\f \x03(\v2\x14.quillmesh.View.ForkR\x05forks\x1a,\n" +
 	"\x04NoOp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xbe\x04\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x1aU\n" +
+	"\x04Fork\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\aR\x04from\x12%\n" +
+	"\x04base\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04base\x12\x12\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\"\xbe\x04\n" +
 	"\bProposal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12C\n" +
@@ -1428,17 +1518,18 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x14\n" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
-	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\"\xc1\x02\n" +
+	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\"\xd7\x02\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xca\x01\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xe0\x01\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
 	"\x04held\x18\x03 \x03(\x04R\x04held\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12&\n" +
 	"\x05votes\x18\x05 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12,\n" +
-	"\x04sent\x18\x06 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\"4\n" +
+	"\x04sent\x18\x06 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\x12\x14\n" +
+	"\x05known\x18\a \x03(\x04R\x05known\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\x94\x02\n" +
 	"\aHandoff\x12&\n" +
@@ -1476,7 +1567,7 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),               // 0: quillmesh.Ballot
 	(*VersionVector)(nil),        // 1: quillmesh.VersionVector
@@ -1495,8 +1586,9 @@ var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Speculative)(nil),          // 14: quillmesh.Speculative
 	(*Status)(nil),               // 15: quillmesh.Status
 	(*View_NoOp)(nil),            // 16: quillmesh.View.NoOp
-	(*Proposal_Fingerprint)(nil), // 17: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),     // 18: quillmesh.Promises.Promise
+	(*View_Fork)(nil),            // 17: quillmesh.View.Fork
+	(*Proposal_Fingerprint)(nil), // 18: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),     // 19: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -1512,35 +1604,37 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 10: quillmesh.View.base:type_name -> quillmesh.Ballot
 	0,  // 11: quillmesh.View.override:type_name -> quillmesh.Ballot
 	16, // 12: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	0,  // 13: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	17, // 14: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	2,  // 15: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	3,  // 16: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 17: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 18: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	7,  // 19: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	18, // 20: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 21: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	8,  // 22: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	5,  // 23: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	1,  // 24: quillmesh.Handoff.sent:type_name -> quillmesh.VersionVector
-	6,  // 25: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 26: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	6,  // 27: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 28: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 29: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	5,  // 30: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 31: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 32: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 33: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 34: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	8,  // 35: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	1,  // 36: quillmesh.Promises.Promise.sent:type_name -> quillmesh.VersionVector
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 13: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	0,  // 14: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	18, // 15: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	2,  // 16: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	3,  // 17: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 18: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 19: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	7,  // 20: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	19, // 21: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 22: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	8,  // 23: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	5,  // 24: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	1,  // 25: quillmesh.Handoff.sent:type_name -> quillmesh.VersionVector
+	6,  // 26: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 27: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	6,  // 28: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 29: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 30: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	5,  // 31: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 32: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 33: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 34: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 35: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 36: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	8,  // 37: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	1,  // 38: quillmesh.Promises.Promise.sent:type_name -> quillmesh.VersionVector
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -1554,7 +1648,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

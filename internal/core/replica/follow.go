@@ -15,6 +15,9 @@ func (r *Replica) follow() {
 		return
 	}
 	r.drainInbox()
+	if r.view.Abandoned() {
+		r.fail(ErrAbandoned)
+	}
 	next := r.view.Later()
 	if next == nil || r.view.Bypasses(next.Ballot) {
 		return
@@ -98,13 +101,8 @@ func (r *Replica) completeLogs() {
 	}
 }
 
-// mayAdopt stops the replica rather than let it forget a committed entry.
-func (r *Replica) mayAdopt(next *view.View) bool {
-	if r.view.Abandons(next) {
-		r.fail(ErrAbandoned)
-	}
-	return r.out.Err == nil
-}
+// mayAdopt never lets the replica forget a committed entry, or take another for it.
+func (r *Replica) mayAdopt(next *view.View) bool { return r.out.Err == nil && !r.view.Abandons(next) }
 
 // enter has each part forget all that held only within the view before.
 func (r *Replica) enter(next view.View) {

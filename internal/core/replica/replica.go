@@ -36,8 +36,8 @@ import (
 var (
 	ErrFenced    = view.ErrFenced
 	ErrDamaged   = kv.ErrDamaged
-	ErrAbandoned = errors.New("this disk holds edits that were given up by an operator's override: " +
-		"keep a copy of it, and start the node on an empty one")
+	ErrAbandoned = errors.New("this disk holds edits that the other two sites have given up, by an override or by going back to older disks. " +
+		"It may be the only copy of them, so do not delete it. To go on without them, move it aside and start the node on a new directory")
 )
 
 // Config is what a replica is opened with.
@@ -256,7 +256,7 @@ func (r *Replica) documentTime() document.Time {
 // advance is one turn, after its inputs.
 func (r *Replica) advance(tick bool) {
 	// Learn what the inputs have brought: who answers, new entries, and steps of a view change.
-	r.health.Ignore(r.peers.Strangers())
+	r.health.Ignore(r.peers.Strangers() | r.view.Outvoted())
 	r.view.Observe()
 	r.follow()
 	r.succeed()

@@ -19,7 +19,7 @@ func (u *update) write(w *wire.Writer) {
 }
 
 func (u *update) deliver(r *Replica, from Address) {
-	if !r.hear(from.Site, &u.Progress) {
+	if !r.hear(from.Site, &u.Progress) || r.view.Outvoted().Has(from.Site) {
 		return
 	}
 	if u.View != nil {

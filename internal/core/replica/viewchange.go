@@ -137,9 +137,8 @@ func (r *Replica) ProcessEnded(site mesh.Site) {
 	r.inputs = append(r.inputs, func() { r.health.ReportEnded(site) })
 }
 
-// Override is an operator's word that whatever is missing now is gone for good: the sites within hearing
-// form a view though the rules forbid it, and edits that only the missing disks held are lost.
-func (r *Replica) Override() {
-	r.view.Retire()
-	r.inputs = append(r.inputs, r.view.Override)
+// Override is an operator's word that a site is gone for good: the other two form a view though the rules forbid it,
+// and edits that only the missing disks held are lost.
+func (r *Replica) Override(gone mesh.Site) {
+	r.inputs = append(r.inputs, func() { r.view.Override(gone) })
 }

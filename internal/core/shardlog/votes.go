@@ -16,6 +16,7 @@ type votes struct {
 
 	open      bool
 	committed mesh.Vector // never beyond the logs
+	known     mesh.Vector // to be committed, though they may not be held
 }
 
 // Report is what another site says of its votes.
@@ -29,6 +30,9 @@ type Report struct {
 
 // Committed is the entries that are held here and known to be committed.
 func (l *Logs[E]) Committed() mesh.Vector { return l.votes.committed }
+
+// KnownCommitted also has the entries that are known to be committed in this view, and are not held.
+func (l *Logs[E]) KnownCommitted() mesh.Vector { return l.votes.known.Join(l.votes.committed) }
 
 // Voted is this site's vote.
 func (l *Logs[E]) Voted() mesh.Vector { return l.votes.own }
@@ -107,6 +111,7 @@ func (l *Logs[E]) Commit(installed bool) {
 // So what counts as committed here can be applied even if both other sites are lost.
 func (l *Logs[E]) Learn(committed mesh.Vector) bool {
 	before := l.votes.committed
+	l.votes.known = l.votes.known.Join(committed)
 	l.votes.committed = before.Join(committed.Meet(l.advanceClosed()))
 	return l.votes.committed != before
 }

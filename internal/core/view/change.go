@@ -12,6 +12,7 @@ type change struct {
 	promises  *Promises   // nil before the first
 	began     mesh.Moment // of the current timeout
 	refused   bool
+	loses     bool         // all have promised, and their logs lack committed entries
 	judged    bool         // it has failed, and the site to blame, if any, has been excluded
 	sentAt    mesh.Moment  // when this site last sent its promise
 	relayedTo mesh.SiteSet // the participants that have been sent all the promises
@@ -50,7 +51,8 @@ func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vecto
 	if pair := p.workingIn(m.current.Ballot); working && pair.Len() == 2 && pair.Has(site) {
 		continues = pair
 	}
-	own := Promise{View: m.current.Ballot, Held: m.config.Logs.Held(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
+	logs := m.config.Logs
+	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.KnownCommitted(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
 	own.Votes.Continues = continues
 
 	promises, last := &Promises{Proposal: p}, m.change
@@ -170,7 +172,24 @@ func (m *Machine) Decided() (View, bool) {
 	}
 	// This leaves out nothing, unless two disks were lost and took with them the causes of some entries.
 	start = m.config.Logs.CausallyClosed(start)
+	if promises := m.change.promises; !promises.Proposal.Override && promises.provesLoss(start) {
+		m.change.loses = true
+		return View{}, false
+	}
 	return m.change.promises.next(&m.current, start), true
+}
+
+// wouldLoseAgain reports whether the last view change found committed entries missing, and was among these same incarnations.
+func (m *Machine) wouldLoseAgain(r *request) bool {
+	if !m.change.loses || m.Invited() != r.members || !m.PromisedLater() {
+		return false
+	}
+	for s := range r.members.All() {
+		if r.states[s].Incarnation != m.change.promises.Proposal.Fingerprints[s].Incarnation {
+			return false
+		}
+	}
+	return true
 }
 
 // Install makes this incarnation a member of the view that it has just entered, if that is the one that it is promised to.

@@ -82,7 +82,7 @@ func HardStateFromProto(m *pb.HardState) (HardState, error) {
 func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
-		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound,
+		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
 	}
 }
 
@@ -90,6 +90,7 @@ func (d *decoder) state(m *pb.ViewState) State {
 	return State{
 		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
+		Timeline: Timeline(m.GetTimeline()),
 	}
 }
 
@@ -108,6 +109,9 @@ func (v View) Proto() *pb.View {
 	for _, dot := range v.NoOps {
 		m.NoOps = append(m.NoOps, &pb.View_NoOp{Site: uint32(dot.Site), Seq: dot.Seq})
 	}
+	for _, fork := range v.Forks {
+		m.Forks = append(m.Forks, &pb.View_Fork{From: uint32(fork.From), Base: fork.Base.Proto(), Kept: pb.Numbers(fork.Kept)})
+	}
 	return m
 }
 
@@ -119,6 +123,9 @@ func (d *decoder) view(m *pb.View) View {
 	}
 	for _, noOp := range m.GetNoOps() {
 		v.NoOps = append(v.NoOps, shardlog.Dot{Site: d.Site(noOp.GetSite()), Seq: noOp.GetSeq()})
+	}
+	for _, fork := range m.GetForks() {
+		v.Forks = append(v.Forks, Fork{Timeline(fork.GetFrom()), ballotOf(fork.GetBase()), pb.Vector(fork.GetKept())})
 	}
 	return v
 }
@@ -182,7 +189,7 @@ func (p *Promises) Write(w *wire.Writer) {
 		promise := &p.Of[s]
 		m.Promises = append(m.Promises, &pb.Promises_Promise{
 			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held), Conflict: promise.Conflict,
-			Votes: promise.Votes.proto(), Sent: sentProto(promise.Sent),
+			Votes: promise.Votes.proto(), Sent: sentProto(promise.Sent), Known: pb.Numbers(promise.Known),
 		})
 	}
 	pb.Write(w, m)
@@ -196,7 +203,7 @@ func ReadPromises(r *wire.Reader) Promises {
 	for _, promise := range m.Promises {
 		p.add(d.Site(promise.GetSite()), Promise{
 			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()), Conflict: promise.GetConflict(),
-			Votes: d.votes(promise.GetVotes()), Sent: sentOf(promise.GetSent()),
+			Votes: d.votes(promise.GetVotes()), Sent: sentOf(promise.GetSent()), Known: pb.Vector(promise.GetKnown()),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

@@ -15,6 +15,7 @@ type Logs interface {
 	CausallyClosed(entries mesh.Vector) mesh.Vector
 	Voted() mesh.Vector
 	Committed() mesh.Vector
+	KnownCommitted() mesh.Vector
 	Open() bool
 }
 
@@ -124,14 +125,6 @@ func (m *Machine) KeptIn(next *View) mesh.Vector {
 	return m.config.Logs.Committed()
 }
 
-// Abandons reports whether a later view has given up entries that are committed here. Only an override,
-// or two bad disks at once, can do that. The replica must then stop, so that its disk can be kept.
-func (m *Machine) Abandons(next *View) bool {
-	committed := m.config.Logs.Committed()
-	overridden := m.current.Ballot.Less(next.Override) && !next.OverrideStart.Includes(committed)
-	return overridden || !next.Start.Includes(committed)
-}
-
 // Enter notes that the logs are now those of a later view. That gives no right to write or vote there: see Install.
 func (m *Machine) Enter(next View) {
 	if next.Ballot.Less(m.current.Ballot) {
@@ -158,6 +151,9 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	if other.askedAt.IsZero() || sentAt >= other.askedAt.Instant() {
 		other.state, other.askedAt, other.saving = *state, mesh.At(sentAt), progress.Saving
 	}
+	if m.mayBeFromAnotherHistory(site, state) {
+		return nil
+	}
 	if m.state.replaced(m.config.Site, state) {
 		return ErrFenced
 	}
@@ -172,6 +168,7 @@ func (m *Machine) IsQuorumWith(site mesh.Site, state *State) bool {
 
 // Observe notes which members are doing their share. Call it in every turn, once the grades are up to date.
 func (m *Machine) Observe() {
+	m.forgetDivergedView()
 	for s := range m.config.Health.Heard().All() {
 		peer, answered := m.config.Peers.Of(s), m.config.Health.LastAnswer(s)
 		sharing := peer.Active && peer.CaughtUp && peer.View == m.current.Ballot

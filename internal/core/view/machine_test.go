@@ -58,6 +58,7 @@ func (s *testSite) Held() mesh.Vector                              { return s.he
 func (s *testSite) CausallyClosed(entries mesh.Vector) mesh.Vector { return entries }
 func (s *testSite) Voted() mesh.Vector                             { return s.voted }
 func (s *testSite) Committed() mesh.Vector                         { return s.Current().Start }
+func (s *testSite) KnownCommitted() mesh.Vector                    { return s.Committed() }
 func (s *testSite) Open() bool                                     { return s.open }
 
 // founded returns a cluster whose three sites are working in one view.

@@ -18,6 +18,7 @@ type View struct {
 	NoOps    []shardlog.Dot // entries of Base that lost an ID conflict, and are no-ops from this view on
 	Secret   Secret
 	Timeline Timeline
+	Forks    []Fork // the latest, oldest first
 	Disks    Disks
 	// The last override may have cut committed entries. A disk from before it
 	// that holds more than OverrideStart belongs to a history that was given up.
@@ -25,16 +26,11 @@ type View struct {
 	OverrideStart mesh.Vector
 }
 
-// Timeline names a stretch of history. A new one begins wherever committed entries may have been lost:
-// at an override, and when two sites start afresh, since both their disks may be old copies.
-type Timeline uint32
-
-func (p *Proposal) beginsTimeline() bool { return p.Override || p.comingFrom(Ballot{}).Len() >= 2 }
-
 // Promise is one participant's account of its logs, at the moment that it stopped writing in its view.
 type Promise struct {
 	View     Ballot
 	Held     mesh.Vector
+	Known    mesh.Vector             // to be committed, whether or not it holds them
 	Conflict bool                    // it holds two contents under one ID
 	Votes    Votes                   // its own or, if it has never installed a view, those that its predecessor handed over
 	Sent     [mesh.Sites]mesh.Vector // the most that this incarnation ever sent to each site
@@ -85,6 +81,19 @@ func (p *Promises) start() (base Ballot, start mesh.Vector) {
 	return base, start
 }
 
+// provesLoss reports whether a participant that has kept running can tell that a view with the given start would lack
+// committed entries (rule 10). That takes two bad disks. If all have restarted, it is a restore, which is meant to go back.
+func (p *Promises) provesLoss(start mesh.Vector) bool {
+	base, needed := p.start()
+	running := p.From &^ p.Proposal.comingFrom(Ballot{})
+	for s := range running.All() {
+		if p.Of[s].View == base {
+			needed = needed.Join(p.Of[s].Known)
+		}
+	}
+	return running != 0 && !start.Includes(needed)
+}
+
 // next is the view that follows base, but for its NoOps.
 func (p *Promises) next(base *View, start mesh.Vector) View {
 	proposal, next := p.Proposal, *base
@@ -97,7 +106,7 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 		next.Disks[s] = proposal.Registrations[s].Disk
 	}
 	if proposal.beginsTimeline() {
-		next.Timeline = Timeline(proposal.digest())
+		next.forkFrom(base, Timeline(proposal.digest()))
 	}
 	if proposal.Override {
 		next.Override, next.OverrideStart = proposal.Ballot, next.Start

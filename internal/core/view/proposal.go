@@ -48,11 +48,13 @@ func (p *Proposal) workingIn(view Ballot) (sites mesh.SiteSet) {
 // Why a view change cannot be proposed. Each says what the operator can do.
 var (
 	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits for both other sites: " +
-		"start the missing node, even on an empty disk, or run `quillmesh override` if it is gone for good")
-	ErrLostDisks = errors.New("two or more sites have lost their disks, so acknowledged edits may be missing: " +
+		"start the missing node, on its own disk if that still exists and else on an empty one, or run `quillmesh override` if it is gone for good")
+	ErrLostDisks = errors.New("two or more sites are on empty or old disks, so acknowledged edits may be missing: " +
 		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
 	ErrFounded = errors.New("all three replicas are blank, and not every node agrees that this shard is new: " +
 		"start the missing nodes, or bring back one that held the data")
+	ErrDiverged = errors.New("this site's disk and another's hold histories that parted at a restore or an override, " +
+		"and the third site has not shown which one goes on: start it, or put back the disks that were last in use. Delete none of them")
 )
 
 // ErrFenced means that an incarnation was replaced, and must stop (rule 4).
@@ -65,6 +67,7 @@ type request struct {
 	states   [mesh.Sites]State // the others' were read after the proposer's own last changed (rule 3)
 	secret   Secret            // used if the shard is being founded
 	override bool
+	lacking  bool // they are known to lack committed entries
 	// outsider is the registrations last shown by a site that is not invited.
 	outsider [mesh.Sites]Registration
 }
@@ -187,12 +190,16 @@ func (p *Proposal) merge(site mesh.Site, state *State) {
 	}
 }
 
+// recovered reports whether an incarnation has installed a view since it was last registered.
+// It then knows all that its site has voted for.
+func (p *Proposal) recovered(site mesh.Site, state *State) bool {
+	return !state.Installed.IsZero() && !state.Installed.Less(p.Registrations[site].Since)
+}
+
 // countsInPair reports whether an incarnation may be half of a quorum of two (rule 5).
-// It has recovered if it installed a view since it was last registered: it then knows all that its site has voted for.
 func (p *Proposal) countsInPair(site mesh.Site, state *State) bool {
-	recovered := !state.Installed.IsZero() && !state.Installed.Less(p.Registrations[site].Since)
 	free := state.Pledge == 0 || state.Pledge == p.Members
-	return recovered && free
+	return p.recovered(site, state) && free
 }
 
 // isQuorum reports whether two incarnations may form a view without the third site, because both have recovered (rule 5).
@@ -215,22 +222,24 @@ func (p *Proposal) supplanted(site mesh.Site, state, newest *State) bool {
 
 // check applies the rules on quorums and on lost disks (rules 5 and 10).
 func (p *Proposal) check(r *request) error {
-	allCount, mayFound, lost := true, true, 0
+	allCount, anyRecovered, mayFound, lost := true, false, true, 0
 	for s := range p.Members.All() {
 		state := &r.states[s]
 		allCount = allCount && p.countsInPair(s, state)
+		anyRecovered = anyRecovered || p.recovered(s, state)
 		mayFound = mayFound && state.MayFound
 		if !state.Whole || p.supplanted(s, state, r.newest()) {
 			lost++
 		}
 	}
-	quorum := p.Members == mesh.Everyone || p.Members == p.Voters.Sites || allCount
+	// Two voters that have both restarted may both be on old disks, from a retirement that has long since ended.
+	quorum := p.Members == mesh.Everyone || p.Members == p.Voters.Sites && anyRecovered || allCount
 	switch {
 	case !quorum:
 		return ErrNoQuorum
 	case p.Founding && !mayFound:
 		return ErrFounded
-	case !p.Founding && lost >= 2:
+	case !p.Founding && lost >= 2, r.lacking:
 		return ErrLostDisks
 	}
 	return nil

@@ -37,7 +37,12 @@ type proposer struct {
 }
 
 // Obstacle is why the view change that this replica wants cannot be proposed, or nil.
-func (m *Machine) Obstacle() error { return m.proposer.obstacle }
+func (m *Machine) Obstacle() error {
+	if m.Diverged() {
+		return ErrDiverged
+	}
+	return m.proposer.obstacle
+}
 
 // Busy reports whether a view change is wanted or under way, so that a timer may soon have something to do.
 func (m *Machine) Busy() bool { return !m.proposer.wantedSince.IsZero() || m.Changing() }
@@ -128,7 +133,9 @@ func (m *Machine) invitees() mesh.SiteSet {
 
 // mayPairWith reports whether this replica and another are a quorum without the third (rule 5).
 func (m *Machine) mayPairWith(site mesh.Site) bool {
-	return m.state.Voters.Sites == mesh.SiteSetOf(m.config.Site, site) || m.IsQuorumWith(site, &m.others[site].state)
+	theirs := &m.others[site].state
+	oneKeptRunning := !m.state.Installed.IsZero() || !theirs.Installed.IsZero()
+	return oneKeptRunning && m.state.Voters.Sites == mesh.SiteSetOf(m.config.Site, site) || m.IsQuorumWith(site, theirs)
 }
 
 // withoutAbsentMember is the view of two that should follow a view of three, if one member has stopped doing its share.
@@ -233,7 +240,10 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 
 // plan makes a proposal for the given sites, if the rules allow one.
 func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
-	r := request{proposer: m.config.Site, members: sites, override: m.overriding()}
+	if m.isOutvoted() {
+		return nil, ErrDiverged
+	}
+	r := request{proposer: m.config.Site, members: sites, override: m.overridesFor(sites)}
 	r.states[r.proposer] = m.state
 	for s := range sites.Without(r.proposer).All() {
 		r.states[s] = m.others[s].state
@@ -244,10 +254,12 @@ func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
 	if m.current.Ballot.IsZero() {
 		r.secret = Secret{m.config.Random(), m.config.Random()}
 	}
+	r.lacking = m.wouldLoseAgain(&r)
 	proposal, err := plan(&r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
 		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
 		r.members, r.outsider = mesh.SiteSetOf(r.proposer, partner), m.others[mesh.Third(r.proposer, partner)].state.Registrations
+		r.lacking = false
 		return plan(&r)
 	}
 	return proposal, err
@@ -279,7 +291,7 @@ func (m *Machine) awaited() (mesh.Site, bool) {
 // givenUp reports whether the last view change can no longer be expected to succeed.
 func (m *Machine) givenUp() bool {
 	c := &m.change
-	if c.refused || m.inviteeRestarted() {
+	if c.refused || c.loses || m.inviteeRestarted() {
 		return true
 	}
 	if !c.promises.From.Has(m.config.Site) {

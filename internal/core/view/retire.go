@@ -14,6 +14,7 @@ type retirement struct {
 	pledgeSynced Ballot // the same, once that is on disk
 
 	overrideAsked, overriding mesh.Moment
+	gone                      mesh.Site // the one that the override names
 }
 
 // Retire drops and retires a site that is silent now, if there is one.
@@ -22,9 +23,13 @@ func (m *Machine) Retire() { m.retirement.asked = true }
 // Retiring reports whether Retire was called, and that is not yet on disk at both survivors.
 func (m *Machine) Retiring() bool { return m.retirement.asked }
 
-// Override is an operator's word that whatever is missing now is gone for good (rule 10).
+// Override is an operator's word that a site's disk is gone for good, with any that has been replaced (rule 10).
 // It takes effect only if the replica finds, within a few seconds, that it cannot write: see HeedOverride.
-func (m *Machine) Override() { m.retirement.overrideAsked = m.now() }
+func (m *Machine) Override(gone mesh.Site) {
+	r := &m.retirement
+	r.overrideAsked, r.gone = m.now(), gone
+	r.asked = r.asked || !m.config.Health.Heard().Has(gone)
+}
 
 // OverridePending reports whether an override waits for this replica to notice the loss that the operator knows of.
 func (m *Machine) OverridePending() bool {
@@ -38,6 +43,11 @@ func (m *Machine) HeedOverride() {
 
 // overriding lapses, so that a forgotten override cannot act on a later fault.
 func (m *Machine) overriding() bool { return m.since(m.retirement.overriding) < m.config.DropAfter }
+
+// overridesFor reports whether the override covers a view of these sites. It may leave out only the site that it names.
+func (m *Machine) overridesFor(members mesh.SiteSet) bool {
+	return m.overriding() && members.With(m.retirement.gone) == mesh.Everyone
+}
 
 func (m *Machine) retired() bool {
 	return m.current.Members != mesh.Everyone && m.synced.Voters.Sites == m.current.Members

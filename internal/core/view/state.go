@@ -67,16 +67,17 @@ func (h *HardState) learn(other *HardState) bool {
 type State struct {
 	HardState
 	Incarnation uint64
-	StartedMS   uint64 // by its wall clock, which helps only progress
-	View        Ballot // of the logs on its disk
-	Disks       Disks  // of that view
-	Installed   Ballot // the last view that this incarnation installed; never on disk
-	Successor   bool   // it has moved to this disk since then; never on disk
-	MayFound    bool   // its node knows of no earlier life of this shard
+	StartedMS   uint64   // by its wall clock, which helps only progress
+	View        Ballot   // of the logs on its disk
+	Disks       Disks    // of that view
+	Timeline    Timeline // of that view
+	Installed   Ballot   // the last view that this incarnation installed; never on disk
+	Successor   bool     // it has moved to this disk since then; never on disk
+	MayFound    bool     // its node knows of no earlier life of this shard
 }
 
 // enter notes that the logs on this disk are now those of v.
-func (s *State) enter(v *View) { s.View, s.Disks = v.Ballot, v.Disks }
+func (s *State) enter(v *View) { s.View, s.Disks, s.Timeline = v.Ballot, v.Disks, v.Timeline }
 
 // active reports whether the incarnation has installed the view that it is in, and has promised nothing since (rule 2).
 func (s *State) active() bool {

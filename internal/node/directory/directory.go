@@ -139,8 +139,12 @@ func (d *Directory) Admit(id string) *Peer {
 	return p
 }
 
-// Unmet lists the configured nodes not yet heard from, at the sites where they are not a minority.
+// Unmet lists the configured nodes not yet heard from, unless they are all at one site, and a minority there.
+//
+// The list of nodes may have grown, so a majority of it proves nothing: the silent nodes may be a whole cluster.
+// But that would have a node at every site, and so at one of two that have been heard in full, even if the other has lost its disks.
 func (d *Directory) Unmet() (silent []cluster.Node) {
+	minority := false
 	for _, site := range d.sites {
 		var missing []cluster.Node
 		size := 0
@@ -153,9 +157,13 @@ func (d *Directory) Unmet() (silent []cluster.Node) {
 				missing = append(missing, node)
 			}
 		}
-		if 2*len(missing) >= size {
+		if len(missing) > 0 {
+			minority = len(silent) == 0 && 2*len(missing) < size
 			silent = append(silent, missing...)
 		}
+	}
+	if minority {
+		return nil
 	}
 	return silent
 }

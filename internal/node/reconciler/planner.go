@@ -101,7 +101,9 @@ func (p *planner) informed(alive []string, now mesh.Instant) bool {
 		}
 	}
 	waitedEnough := heard == mesh.Everyone && now.Sub(p.startedAt) > gatherFor
-	return alone || gathered && heard.Len() > 1 || waitedEnough
+	// If nobody who is heard knows of a cluster, the silent nodes may hold one, and a claim made now could outbid theirs.
+	mayHideCluster := p.directory.Layout().Table.Founded == 0 && len(p.directory.Unmet()) > 0
+	return alone || gathered && heard.Len() > 1 || waitedEnough && !mayHideCluster
 }
 
 // replacesSite reports whether this is a new node for a site that has lost all of its own: it started
@@ -113,8 +115,7 @@ func (p *planner) replacesSite() bool {
 	return p.startedEmpty && !slices.ContainsFunc(p.directory.Peers(), neighbour)
 }
 
-// mayFound reports whether a shard has never existed, as far as most nodes of every site know.
-// Two foundings would need two such majorities, and they would have a node in common.
+// mayFound reports whether a shard has never existed, as far as enough nodes know: see directory.Unmet.
 func (p *planner) mayFound(shard mesh.Shard, layout *directory.Layout) bool {
 	if layout.Table.Founded.Has(shard) || len(p.directory.Unmet()) > 0 || p.directory.AnyHadDisk() {
 		return false

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// OldDiskCoverage counts what the runs with old disks reached.
+type OldDiskCoverage struct {
+	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden int
+}
+
+// RunWithOldDisks goes beyond one bad disk of the cluster's own history. After faults under load, every disk is restored,
+// and later one comes back from the timeline that this gave up. Then two disks go bad at once, beside one that has everything.
+func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err error) {
+	setup := drawSetup(seed)
+	setup.AllShards = false
+	w := NewWorld(seed, setup, trace)
+
+	// The same seed lives through the same Monday twice. Only the other world has a Tuesday, so this one's clients never saw it.
+	other := NewWorld(seed, setup, nil)
+	monday := func(w *World) { w.chaos(3*time.Second, false); w.heal(); w.chaos(w.upTo(time.Second), true) }
+	err = other.play(seed, func() { monday(other) }, func() {
+		other.rand = rand.New(rand.NewPCG(seed, 2))
+		other.chaos(other.upTo(6*time.Second), false)
+	}, other.heal)
+	if err != nil {
+		return reached, err
+	}
+	err = w.play(seed, func() { monday(w) }, func() { w.restoreAll(other.now) },
+		func() { w.chaos(4*time.Second, false) }, w.heal,
+		func() { w.returnFromGivenUpTimeline(other, &reached) }, w.heal,
+		w.copyDuringARetirement, w.heal, func() { w.spoilTwo(&reached) }, w.heal,
+		func() { w.audit(true) })
+	return reached, err
+}
+
+// restoreAll is a restore of copies that were taken just now. If it comes at once, the timeline that is given up may have the higher ballots.
+func (w *World) restoreAll(tuesdayEnds time.Duration) {
+	for s := range mesh.Everyone.All() {
+		w.stop(s)
+	}
+	if w.chance(0.5) {
+		w.run(tuesdayEnds - w.now)
+	}
+	for s := range mesh.Everyone.All() {
+		w.revive(s)
+	}
+	w.heal()
+}
+
+// returnFromGivenUpTimeline starts one site on its disk of the other world. It may stop, and the other two must not notice.
+func (w *World) returnFromGivenUpTimeline(other *World, reached *OldDiskCoverage) {
+	s := w.sites[w.anySite()]
+	if w.newest[w.shards[0]].Less(other.newest[w.shards[0]]) {
+		reached.GivenUpOutranked++
+	}
+	w.tracef("%s gets a disk from the timeline that was given up", siteName(s.id))
+	w.stop(s.id)
+	s.disk, s.givenUp = other.sites[s.id].disk, true
+	w.onStop = func(p *process, err error) {
+		if p.site != s || !errors.Is(err, replica.ErrAbandoned) {
+			w.failf("%s stopped: %v", p.name(), err)
+		}
+	}
+	w.revive(s.id)
+	w.expectProgress(mesh.Everyone.Without(s.id))
+	if !w.runUntil(30*time.Second, func() bool { return s.process == nil || s.process.sound() }) {
+		w.failf("stuck: %s neither stops nor comes back:%s", siteName(s.id), w.describe())
+	}
+	w.onStop, s.givenUp = w.restartIfFenced, false
+	if s.process == nil {
+		reached.GivenUpStopped++
+		s.bad, s.disk = true, newDisk()
+		w.revive(s.id)
+	}
+}
+
+// copyDuringARetirement has A and B retire C, and copies their disks. Then C returns, and has its share of more edits.
+func (w *World) copyDuringARetirement() {
+	pair := mesh.SiteSetOf(0, 1)
+	w.cutBoth(pair, mesh.SiteSetOf(2), 6*time.Second)
+	w.run(2 * time.Second)
+	for s := range pair.All() {
+		w.retireAt(s)
+	}
+	w.run(3 * time.Second)
+	for s := range pair.All() {
+		w.sites[s].backups = append(w.sites[s].backups[:0], w.sites[s].disk.Clone())
+	}
+	w.heal()
+	w.chaos(time.Second, true)
+}
+
+// spoilTwo gives A and B old or empty disks, perhaps while C is out of reach. C has every edit, so none may be lost.
+func (w *World) spoilTwo(reached *OldDiskCoverage) {
+	pair, good := mesh.SiteSetOf(0, 1), w.sites[2]
+	if w.chance(0.5) {
+		reached.PairsWaited++
+		w.cutBoth(pair, mesh.SiteSetOf(good.id), w.outage())
+	}
+	for s := range pair.All() {
+		w.stop(s)
+		w.spoil(w.sites[s])
+		w.revive(s)
+	}
+	asksForOverride := func() bool { return good.process.waitsBecause(view.ErrLostDisks) }
+	overridden := false
+	for w.runUntil(30*time.Second, func() bool { return w.allSound() || asksForOverride() }) && !w.allSound() {
+		overridden = true
+		w.overrideAt(good.process, 0)
+		w.run(5 * time.Second)
+	}
+	if overridden {
+		reached.PairsOverridden++
+	} else {
+		reached.PairsRecovered++
+	}
+}
+
+func (w *World) overrideAt(p *process, gone mesh.Site) {
+	w.tracef("%s is told to override", p.name())
+	p.handle(func() {
+		for _, h := range p.hosted {
+			h.Override(gone)
+		}
+	})
+}
+
+func (p *process) waitsBecause(why error) bool {
+	for _, h := range p.hosted {
+		if h.Condition().Waiting == why.Error() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,144 @@
+package view
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// This file keeps apart histories that have forked (rule 13). Entries are named only by their places in the logs,
+// and after a fork both histories use the same places for different entries.
+
+// Timeline names a stretch of history. A new one begins wherever committed entries may have been lost:
+// at an override, and when two sites start afresh, since both their disks may be old copies.
+type Timeline uint32
+
+func (p *Proposal) beginsTimeline() bool { return p.Override || p.comingFrom(Ballot{}).Len() >= 2 }
+
+// Fork is where a view's history left an earlier timeline.
+type Fork struct {
+	From Timeline
+	Base Ballot      // the last view of that timeline which this history descends from
+	Kept mesh.Vector // how much of that view's logs it carried on
+}
+
+// maxForks bounds a view's size, even if two sites restart together for ever.
+const maxForks = 256
+
+// forkFrom begins a timeline in v, which follows base.
+func (v *View) forkFrom(base *View, timeline Timeline) {
+	v.Timeline = timeline
+	if !base.Ballot.IsZero() {
+		latest := base.Forks[max(0, len(base.Forks)+1-maxForks):]
+		v.Forks = slices.Concat(latest, []Fork{{base.Timeline, base.Ballot, v.Start}})
+	}
+}
+
+// leaves finds where v's history left a timeline.
+func (v *View) leaves(timeline Timeline) (Fork, bool) {
+	i := slices.IndexFunc(v.Forks, func(f Fork) bool { return f.From == timeline })
+	if i < 0 {
+		return Fork{}, false
+	}
+	return v.Forks[i], true
+}
+
+// sharedWith is how many of the entries that are committed in v are the same entries in a later view.
+func (v *View) sharedWith(later *View) mesh.Vector {
+	shared := later.Start
+	if v.Ballot.Less(later.Override) {
+		shared = shared.Meet(later.OverrideStart) // The views of an earlier build record no forks.
+	}
+	if v.Timeline == later.Timeline {
+		return shared
+	}
+	if theirs, ok := later.leaves(v.Timeline); ok && !theirs.Base.Less(v.Ballot) {
+		return shared.Meet(theirs.Kept)
+	}
+	// The later view does not descend from v, and so has nothing that was written in it. Find the last timeline that both were on.
+	for _, ours := range slices.Backward(append(slices.Clip(v.Forks), Fork{v.Timeline, v.Base, v.Start})) {
+		theirs, ok := later.leaves(ours.From)
+		switch {
+		case ours.From == later.Timeline:
+			return shared.Meet(ours.Kept)
+		case ok && theirs.Base.Less(ours.Base):
+			return mesh.Vector{} // They parted at a view whose start is no longer known.
+		case ok:
+			return shared.Meet(ours.Kept).Meet(theirs.Kept)
+		}
+	}
+	if len(later.Forks) > 0 {
+		return shared.Meet(later.Forks[0].Kept) // v is older than all that the later view remembers.
+	}
+	return shared
+}
+
+// outvoted reports whether a restarted replica's disk is from a timeline that was given up, although its view has the highest ballot.
+// A timeline begins only with all three sites, unless by an override. So a replica that has kept running would have promised it.
+func outvoted(restarted, a, b *State) bool {
+	if !restarted.Installed.IsZero() || a.Timeline != b.Timeline || a.Timeline == restarted.Timeline {
+		return false
+	}
+	neverJoined := func(s *State) bool { return s.View.Less(restarted.View) && s.Promised.Less(restarted.View) }
+	oneKeptRunning := !a.Installed.IsZero() || !b.Installed.IsZero()
+	return oneKeptRunning && neverJoined(a) && neverJoined(b)
+}
+
+// Outvoted is the other site, if any, whose disk is from a timeline that was given up. Nothing that it says may be believed.
+func (m *Machine) Outvoted() (sites mesh.SiteSet) {
+	for s := range m.otherSites().All() {
+		if outvoted(&m.others[s].state, &m.state, &m.others[mesh.Third(m.config.Site, s)].state) {
+			sites = sites.With(s)
+		}
+	}
+	return sites
+}
+
+// mayBeFromAnotherHistory reports whether a site's registrations may have been given up with its timeline, and so must fence nobody.
+func (m *Machine) mayBeFromAnotherHistory(site mesh.Site, state *State) bool {
+	onEarlierTimeline := !state.View.IsZero() && state.View.Less(m.current.Ballot) && state.Timeline != m.current.Timeline
+	return state.Installed.IsZero() && onEarlierTimeline || m.Outvoted().Has(site)
+}
+
+func (m *Machine) isOutvoted() bool {
+	first, second := m.bothOthers()
+	return outvoted(&m.state, &first.state, &second.state)
+}
+
+func (m *Machine) bothOthers() (first, second *otherSite) {
+	s := m.otherSites().First()
+	return &m.others[s], &m.others[mesh.Third(m.config.Site, s)]
+}
+
+// Abandons reports whether a later view has given up entries that are committed here.
+// Only an override, or two bad disks at once, can do that. The replica must never enter that view.
+func (m *Machine) Abandons(next *View) bool {
+	return !m.current.sharedWith(next).Includes(m.config.Logs.Committed())
+}
+
+// Abandoned reports whether both other sites have gone on without entries that are committed here. The replica must then stop,
+// so that its disk can be kept. One other site's word is not enough, since the disk that was given up may be that site's.
+func (m *Machine) Abandoned() bool {
+	first, second := m.bothOthers()
+	if m.Diverged() {
+		return m.current.Ballot.Less(first.state.View) && m.current.Ballot.Less(second.state.View)
+	}
+	askedSince := min(first.askedAt.Instant(), second.askedAt.Instant()) > m.proposer.enteredAt.Instant()
+	return askedSince && first.state.active() && second.state.active() && m.isOutvoted()
+}
+
+// Diverged reports whether another site is in a later view that this replica can never enter.
+func (m *Machine) Diverged() bool { return m.later != nil && m.Abandons(m.later) }
+
+// forgetDivergedView forgets such a view once no site that is heard is in it, as when its disk has been replaced.
+func (m *Machine) forgetDivergedView() {
+	if !m.Diverged() {
+		return
+	}
+	for s := range m.config.Health.Heard().All() {
+		if m.current.Ballot.Less(m.config.Peers.Of(s).View) {
+			return
+		}
+	}
+	m.later = nil
+}

@@ -1,0 +1,53 @@
+package view
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// after is the view that follows v, from logs of the given length.
+func after(v View, round, start uint64) View {
+	v.Base, v.Ballot, v.Start = v.Ballot, Ballot{Round: round}, mesh.Vector{start, start, start}
+	return v
+}
+
+// restored is after, on a new timeline.
+func restored(v View, round, start uint64) View {
+	next := after(v, round, start)
+	next.forkFrom(&v, Timeline(round))
+	return next
+}
+
+func TestADiskSharesOnlyWhatCameBeforeTheFork(t *testing.T) {
+	monday := restored(View{}, 1, 0)
+	tuesday := after(monday, 2, 8)
+	now := after(restored(restored(monday, 10, 10), 11, 50), 12, 90)
+	for name, c := range map[string]struct {
+		disk   View
+		shared uint64
+	}{
+		"the same timeline":          {restored(restored(monday, 10, 10), 11, 50), 90},
+		"the timeline before":        {restored(monday, 10, 10), 50},
+		"the view that was restored": {monday, 10},
+		"a view that was given up":   {tuesday, 8},
+		"two views that were":        {after(tuesday, 3, 9), 0},
+		"another restore, of less":   {restored(monday, 5, 7), 7},
+		"another restore, of more":   {restored(monday, 5, 20), 10},
+		"older than the oldest fork": {View{Ballot: Ballot{Round: 1}, Timeline: 77}, 10},
+	} {
+		if got := c.disk.sharedWith(&now); got != (mesh.Vector{c.shared, c.shared, c.shared}) {
+			t.Errorf("%s: it shares %v, and not %d of each log", name, got, c.shared)
+		}
+	}
+}
+
+func TestAViewRemembersOnlyItsLatestForks(t *testing.T) {
+	var v View
+	for round := range uint64(2 * maxForks) {
+		v = restored(v, round+1, round)
+	}
+	if len(v.Forks) != maxForks || v.Forks[maxForks-1].From != v.Timeline-1 {
+		t.Errorf("it has %d, and the last is %+v", len(v.Forks), v.Forks[len(v.Forks)-1])
+	}
+}

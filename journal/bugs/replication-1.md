@@ -1,0 +1,20 @@
+# replication-1: a disk from before a restore served another text, and wrecked the shard at both good sites
+
+## How it showed
+A cluster was restored to Monday, and went on. One node then started on its copy of Tuesday. It served another text as fresh, and an edit there was committed that neither good site could apply.
+
+## Cause
+Whether a view had given up a disk's entries was judged by counting them. Once the new history was longer in each log, the old entries passed for the new.
+
+## Fix
+Rule 13. A view lists where its history left each earlier timeline, and a replica that has committed anything beyond the fork never enters it. Its node stops, and says to keep the disk.
+
+The same mistake was next door. If Tuesday had seen an override or a fast clock, its disk had the *higher* ballot, and fenced or stopped both good sites. They now ignore it, and no replica stops on one other site's word.
+
+## Tests
+`TestADiskFromAGivenUpHistoryServesNoOtherText` and `TestADiskFromAGivenUpHistoryDoesNotHarmTheGoodSites` (the reproductions); the scenarios `timeline-given-up-*`; `TestOldDisksUnderFaults`, which draws such a disk in every seed;
+and the model `internal/check/model/timelines`, with five weakenings. The model's check is of one log.
+
+## Cost
+A view grows by about 40 bytes at each restart of two sites, up to 256 times. The node on that disk needs an operator, who moves it aside: it may hold the only copy of Tuesday's edits.
+If the good sites restart while a disk with a higher ballot is running, all wait until it is taken away. A disk that parted before the oldest fork on record, or before format 9, is still judged by its counts.

@@ -1,0 +1,24 @@
+# replication-4: an old disk and an empty one formed a view without the third site (also known-22)
+
+## How it showed
+One site started on a copy from a time when the third was retired, and another on an empty disk. They served without acknowledged edits, and the third, which had them, exited and advised an empty disk.
+Two old disks did the same. Beside a running third site they also dropped edits that it knew of, and the scenario `two-old-disks-lost-cause` excused that.
+
+## Cause
+Two sites that were the voters were a quorum on the word of their disks alone. And nothing compared a view's start with what a running site knew to be committed.
+
+## Fix
+Rule 5: the voters are a quorum only if one of them has kept running. Rule 10: a view whose start lacks an entry that a running participant knows to be committed is not installed, and all wait for a good disk or an override.
+A node that stops on a disk which was given up says that it may be the only copy.
+
+## Tests
+`TestAnOldDiskBesideAnEmptyOneWaitsForTheThirdSite` (the reproduction); the scenarios `two-restarted-voters`, `two-old-disks-lost-edit` and `two-old-disks-lost-cause`, which now excuses nothing; `TestOldDisksUnderFaults`.
+The model has a mode with two bad disks beside a good one, and the weakening `RestartedVotersPair`. It has no causes and no knowledge of commits, so the change to rule 10 is checked only by the scenarios and their mutants.
+
+## Cost
+If one site is retired and both others restart together, writes wait for any node at the third site, or for an override, which loses nothing if the two disks are good. Before, they went on.
+The scenarios `timeline-missed` and `history-from-a-new-timeline` began a timeline that way, and now give an override.
+
+## Tried and failed
+Two bad disks still lose, with no override, an edit that the third site never heard of. If it has restarted too, that is just what a restore looks like.
+If it was only cut off, it could often tell that both disks had gone back. But it cannot tell whether they took an edit meanwhile, and the reproduction, in which they did not, requires the three to carry on by themselves.

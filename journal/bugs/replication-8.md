@@ -1,0 +1,16 @@
+# replication-8: `override SITE` gave up a site that it did not name
+
+## How it showed
+Northmoor was replaced by an empty node while Kestrel Bay was briefly out of reach. `override northmoor` formed a view with Northmoor, and lost an edit that was on Kestrel Bay's good disk.
+
+## Cause
+The site's name never reached the replicas, so they gave up whichever site was silent.
+
+## Fix
+An override covers only a view that leaves out no site but the named one. If the named site runs and the other is silent, the command gets 400, which names the silent one.
+
+## Tests
+`TestAnOverrideGivesUpOnlyTheSiteThatItNames` (the reproduction), and the scenario `override-names-its-site`.
+
+## Cost
+Where two sites are lost and an empty node is started at one, the operator must name the other.
