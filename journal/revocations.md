@@ -22,6 +22,8 @@ Only the last was built. The others fail on reading.
 
 ## How it works
 
+The rules for confirming and for starting have since changed: see [security-2](bugs/security-2.md) and [security-3](bugs/security-3.md).
+
 The node that takes a revocation enforces it, saves it, and offers it to every node that answers. It acknowledges once two sites have it on disk, and waits up to a second for the other nodes.
 So a 200 normally means that every reachable node already refuses the credential. Twice a second each node sends the others 32 checksums of its list, and gets back the parts that differ. That repairs every loss, and fills an empty disk.
 

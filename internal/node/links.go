@@ -83,11 +83,21 @@ func (n *Node) isWired() bool {
 	}
 }
 
-func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
+func (n *Node) receive(from string, stamped peer.Topic, payload []byte) {
 	c := n.directory.Admit(from)
 	if c == nil || !n.isWired() {
 		return
 	}
+	topic, stamp := splitStamp(stamped)
+	// Lists are compared only with a node that has answered a probe, so its first answer cannot wait for that.
+	if n.policy.Covers(from, stamp) || topic == topicPong && !c.HasAnswered() {
+		n.dispatch(c, topic, payload)
+	} else {
+		n.policy.Hold(from, stamp, len(payload), func() { n.dispatch(c, topic, payload) })
+	}
+}
+
+func (n *Node) dispatch(c *directory.Peer, topic peer.Topic, payload []byte) {
 	switch {
 	case topic == topicPing:
 		n.directory.HearPing(c, payload)
@@ -103,13 +113,13 @@ func (n *Node) receive(from string, topic peer.Topic, payload []byte) {
 	case topic == topicBroadcast:
 		n.listeners.hear(payload)
 	case topic == topicPolicy && c.HasAnswered(): // A node that has never answered may belong to another cluster.
-		n.policy.Hear(from, payload)
+		n.policy.Hear(c.ID, payload)
 	case topic == topicAudit && c.HasAnswered():
-		n.audit.Hear(from, payload)
+		n.audit.Hear(c.ID, payload)
 	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)
 	case topic == topicCall && c.Site == n.site:
-		n.calls.Receive(from, payload)
+		n.calls.Receive(c.ID, payload)
 	case topic == topicGroup && c.Site == n.site:
 		n.group.Hear(payload)
 	}

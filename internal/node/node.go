@@ -107,7 +107,7 @@ func Start(config Config) (*Node, error) {
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
-	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
+	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, n.stamped(topicCall), message) }, n.serve)
 	n.feeds = feed.NewHub(n.life, n.budget.feeds, func(doc string) feed.Source { return &source{node: n, doc: doc} })
 
 	listener, err := net.Listen("tcp", config.Self.PeerListen)

@@ -3,6 +3,7 @@ package node
 import (
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 )
 
@@ -33,10 +34,36 @@ func (n *Node) clusterForPolicy() (cluster policy.Cluster) {
 		}
 	}
 	for shard := range layout.Mine.Each() {
-		h, members := n.replicas.Current(shard), n.directory.OwnStatus(shard).Members
-		if h != nil && h.Condition().Serving && members.Len() == 2 && members.Has(n.site) {
-			cluster.Partners |= members.Without(n.site)
+		if h := n.replicas.Current(shard); h != nil && h.Condition().Serving {
+			for site := range n.partnersFor(shard).All() {
+				cluster.Standing[site] = cluster.Standing[site].With(shard)
+			}
 		}
 	}
 	return cluster
+}
+
+// partnersFor is the sites with which this node's replica of a shard may commit.
+func (n *Node) partnersFor(shard mesh.Shard) mesh.SiteSet {
+	switch status := n.directory.OwnStatus(shard); {
+	case status.State.Pledge == 0:
+		return mesh.Everyone.Without(n.site)
+	case status.Members.Len() == 2: // They are those of the pledge, unless an operator has overridden that.
+		return status.Members.Without(n.site)
+	default:
+		return status.State.Pledge.Without(n.site)
+	}
+}
+
+// topicBits is what a stamp leaves of a peer.Topic.
+const topicBits = 64 - policy.StampBits
+
+// stamped is for the topic of any message from which a node may learn of an edit, or of its commit.
+// The receiver then takes no notice of it until it has all the revocations, walls and shares that this node has now.
+func (n *Node) stamped(topic peer.Topic) peer.Topic {
+	return topic | peer.Topic(n.policy.Stamp())<<topicBits
+}
+
+func splitStamp(stamped peer.Topic) (peer.Topic, policy.Stamp) {
+	return stamped & (1<<topicBits - 1), policy.Stamp(stamped >> topicBits)
 }

@@ -932,6 +932,7 @@ type PolicyMessage struct {
 	//	*PolicyMessage_Difference_
 	//	*PolicyMessage_Offer_
 	//	*PolicyMessage_Saved_
+	//	*PolicyMessage_News_
 	Kind          isPolicyMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1010,6 +1011,15 @@ func (x *PolicyMessage) GetSaved() *PolicyMessage_Saved {
 	return nil
 }
 
+func (x *PolicyMessage) GetNews() *PolicyMessage_News {
+	if x != nil {
+		if x, ok := x.Kind.(*PolicyMessage_News_); ok {
+			return x.News
+		}
+	}
+	return nil
+}
+
 type isPolicyMessage_Kind interface {
 	isPolicyMessage_Kind()
 }
@@ -1030,6 +1040,10 @@ type PolicyMessage_Saved_ struct {
 	Saved *PolicyMessage_Saved `protobuf:"bytes,4,opt,name=saved,proto3,oneof"`
 }
 
+type PolicyMessage_News_ struct {
+	News *PolicyMessage_News `protobuf:"bytes,5,opt,name=news,proto3,oneof"`
+}
+
 func (*PolicyMessage_Compare_) isPolicyMessage_Kind() {}
 
 func (*PolicyMessage_Difference_) isPolicyMessage_Kind() {}
@@ -1037,6 +1051,8 @@ func (*PolicyMessage_Difference_) isPolicyMessage_Kind() {}
 func (*PolicyMessage_Offer_) isPolicyMessage_Kind() {}
 
 func (*PolicyMessage_Saved_) isPolicyMessage_Kind() {}
+
+func (*PolicyMessage_News_) isPolicyMessage_Kind() {}
 
 type PlacementTable_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1220,10 +1236,11 @@ func (x *PoolReport_Counters) GetTotals() []uint64 {
 }
 
 type PolicyMessage_Compare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Complete      bool                   `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
-	Summary       []uint64               `protobuf:"varint,3,rep,packed,name=summary,proto3" json:"summary,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Summary []uint64               `protobuf:"varint,3,rep,packed,name=summary,proto3" json:"summary,omitempty"`
+	// By the asker's own clock.
+	Asked         int64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,13 +1282,6 @@ func (x *PolicyMessage_Compare) GetRun() uint64 {
 	return 0
 }
 
-func (x *PolicyMessage_Compare) GetComplete() bool {
-	if x != nil {
-		return x.Complete
-	}
-	return false
-}
-
 func (x *PolicyMessage_Compare) GetSummary() []uint64 {
 	if x != nil {
 		return x.Summary
@@ -1279,12 +1289,23 @@ func (x *PolicyMessage_Compare) GetSummary() []uint64 {
 	return nil
 }
 
-// Difference answers a Compare, with the asker's run and the records that it may lack.
+func (x *PolicyMessage_Compare) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+// Difference answers a Compare, whose run and time it repeats, with the records that the asker may lack.
 type PolicyMessage_Difference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Complete      bool                   `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
-	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Records [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Asked   int64                  `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	// For each site, the shards that the sender could commit with it.
+	Standing []uint64 `protobuf:"fixed64,5,rep,packed,name=standing,proto3" json:"standing,omitempty"`
+	// Of the sender's whole list.
+	Stamp         uint64 `protobuf:"varint,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,14 +1347,89 @@ func (x *PolicyMessage_Difference) GetRun() uint64 {
 	return 0
 }
 
-func (x *PolicyMessage_Difference) GetComplete() bool {
+func (x *PolicyMessage_Difference) GetRecords() [][]byte {
 	if x != nil {
-		return x.Complete
+		return x.Records
 	}
-	return false
+	return nil
 }
 
-func (x *PolicyMessage_Difference) GetRecords() [][]byte {
+func (x *PolicyMessage_Difference) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Difference) GetStanding() []uint64 {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Difference) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+// News has the records by which the stamp of its sender's list has just changed.
+type PolicyMessage_News struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyMessage_News) Reset() {
+	*x = PolicyMessage_News{}
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyMessage_News) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyMessage_News) ProtoMessage() {}
+
+func (x *PolicyMessage_News) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyMessage_News.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_News) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 2}
+}
+
+func (x *PolicyMessage_News) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *PolicyMessage_News) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *PolicyMessage_News) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
 	}
@@ -1349,7 +1445,7 @@ type PolicyMessage_Offer struct {
 
 func (x *PolicyMessage_Offer) Reset() {
 	*x = PolicyMessage_Offer{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1457,7 @@ func (x *PolicyMessage_Offer) String() string {
 func (*PolicyMessage_Offer) ProtoMessage() {}
 
 func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1470,7 @@ func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_Offer.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 2}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *PolicyMessage_Offer) GetRecord() []byte {
@@ -1389,14 +1485,15 @@ type PolicyMessage_Saved struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Its sender has seen a credential that the record revokes.
-	Seen          bool `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen          bool     `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Standing      []uint64 `protobuf:"fixed64,3,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PolicyMessage_Saved) Reset() {
 	*x = PolicyMessage_Saved{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1505,7 @@ func (x *PolicyMessage_Saved) String() string {
 func (*PolicyMessage_Saved) ProtoMessage() {}
 
 func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1518,7 @@ func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyMessage_Saved.ProtoReflect.Descriptor instead.
 func (*PolicyMessage_Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 3}
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *PolicyMessage_Saved) GetRecord() []byte {
@@ -1436,6 +1533,13 @@ func (x *PolicyMessage_Saved) GetSeen() bool {
 		return x.Seen
 	}
 	return false
+}
+
+func (x *PolicyMessage_Saved) GetStanding() []uint64 {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
 }
 
 var File_internal_core_pb_node_proto protoreflect.FileDescriptor
@@ -1539,28 +1643,36 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x10given_in_advance\x18\x16 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\x0egivenInAdvance\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x8b\x04\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xdf\x05\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
 	"difference\x18\x02 \x01(\v2#.quillmesh.PolicyMessage.DifferenceH\x00R\n" +
 	"difference\x126\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
-	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x1aQ\n" +
+	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x123\n" +
+	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x1aQ\n" +
 	"\aCompare\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
-	"\asummary\x18\x03 \x03(\x04R\asummary\x1aT\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
+	"\x05asked\x18\x04 \x01(\x03R\x05askedJ\x04\b\x02\x10\x03\x1a\x86\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\arecords\x18\x03 \x03(\fR\arecords\x12\x14\n" +
+	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x1a\n" +
+	"\bstanding\x18\x05 \x03(\x06R\bstanding\x12\x14\n" +
+	"\x05stamp\x18\x06 \x01(\x04R\x05stampJ\x04\b\x02\x10\x03\x1aN\n" +
+	"\x04News\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x1a\x1f\n" +
 	"\x05Offer\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x1a3\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x1aO\n" +
 	"\x05Saved\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\bR\x04seenB\x06\n" +
+	"\x04seen\x18\x02 \x01(\bR\x04seen\x12\x1a\n" +
+	"\bstanding\x18\x03 \x03(\x06R\bstandingB\x06\n" +
 	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
@@ -1575,7 +1687,7 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_node_proto_rawDescData
 }
 
-var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
 	(*Ping)(nil),                     // 1: quillmesh.Ping
@@ -1593,15 +1705,16 @@ var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PoolReport_Counters)(nil),      // 13: quillmesh.PoolReport.Counters
 	(*PolicyMessage_Compare)(nil),    // 14: quillmesh.PolicyMessage.Compare
 	(*PolicyMessage_Difference)(nil), // 15: quillmesh.PolicyMessage.Difference
-	(*PolicyMessage_Offer)(nil),      // 16: quillmesh.PolicyMessage.Offer
-	(*PolicyMessage_Saved)(nil),      // 17: quillmesh.PolicyMessage.Saved
-	(*Status)(nil),                   // 18: quillmesh.Status
+	(*PolicyMessage_News)(nil),       // 16: quillmesh.PolicyMessage.News
+	(*PolicyMessage_Offer)(nil),      // 17: quillmesh.PolicyMessage.Offer
+	(*PolicyMessage_Saved)(nil),      // 18: quillmesh.PolicyMessage.Saved
+	(*Status)(nil),                   // 19: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
 	11, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
 	12, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
 	1,  // 2: quillmesh.Pong.ping:type_name -> quillmesh.Ping
-	18, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
+	19, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
 	1,  // 4: quillmesh.Probe.ping:type_name -> quillmesh.Ping
 	4,  // 5: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
 	2,  // 6: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
@@ -1613,13 +1726,14 @@ var file_internal_core_pb_node_proto_depIdxs = []int32{
 	13, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
 	14, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
 	15, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
-	16, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
-	17, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
+	18, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
+	16, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_node_proto_init() }
@@ -1633,6 +1747,7 @@ func file_internal_core_pb_node_proto_init() {
 		(*PolicyMessage_Difference_)(nil),
 		(*PolicyMessage_Offer_)(nil),
 		(*PolicyMessage_Saved_)(nil),
+		(*PolicyMessage_News_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1640,7 +1755,7 @@ func file_internal_core_pb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_node_proto_rawDesc), len(file_internal_core_pb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

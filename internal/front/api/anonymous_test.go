@@ -10,10 +10,13 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 func newLimitedServer(t *testing.T, l *anonymousLimiter, handler http.HandlerFunc) *httptest.Server {
-	server := httptest.NewUnstartedServer(l.serve(handler, func(r *http.Request) bool { return r.URL.Path == "/genuine" }))
+	credentials := map[string]*auth.Credential{"/genuine": {Grant: auth.Grant{Connections: auth.DefaultConnections}}}
+	server := httptest.NewUnstartedServer(l.serve(handler, func(r *http.Request) *auth.Credential { return credentials[r.URL.Path] }))
 	server.Config.ConnContext = l.admit
 	t.Cleanup(server.Close)
 	return server

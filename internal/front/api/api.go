@@ -117,7 +117,8 @@ func Server(handler http.Handler) *express.Server {
 	}
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
 		strangers := &anonymousLimiter{size: min(anonymousSlots, fileLimit()/4), grace: anonymousGrace}
-		plain.ConnContext, plain.Handler = strangers.admit, strangers.serve(s, s.isGenuine)
+		plain.ConnContext, plain.Handler = strangers.admit, strangers.serve(s, s.validCredential)
+		go strangers.keepSweeping(s.life)
 	}
 	return express.New(plain, isEdit)
 }

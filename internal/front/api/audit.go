@@ -42,8 +42,8 @@ const anonymous = "(anonymous)"
 // flushWithin is how long an administrator's act waits for its record to reach the disk.
 const flushWithin = 500 * time.Millisecond
 
-// serveAudited records a stream as it begins, since a reader may keep what it got of one that was broken off.
-// It records any other call once it has succeeded, and a change whose outcome is unknown.
+// serveAudited records a read before its first byte, since a reader may keep what it got of one that was broken off.
+// It records a change once it has succeeded, or if its outcome is unknown.
 func (s *server) serveAudited(route route, c *call) error {
 	if route.audit == unaudited {
 		return route.serve(c)
@@ -57,12 +57,11 @@ func (s *server) serveAudited(route route, c *call) error {
 		}
 	}
 	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
-	if _, streams := route.answer.(media); streams && reads {
-		w := &announcingWriter{ResponseWriter: c.w, announce: record}
-		c.w = w
+	if reads {
+		c.out.announce = record
 		err := route.serve(c)
-		if err == nil {
-			w.begin() // It may have been empty.
+		if err == nil && !c.out.begun && c.out.lapse == nil { // The answer is empty.
+			record()
 		}
 		return err
 	}
@@ -70,7 +69,7 @@ func (s *server) serveAudited(route route, c *call) error {
 	switch {
 	case err == nil:
 		record()
-	case !reads && !route.needs.open() && answerFor(err).Status >= 500:
+	case !route.needs.open() && answerFor(err).Status >= 500:
 		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
 		record()
 	}
@@ -83,27 +82,6 @@ func (s *server) recordQuoting(c *call, doc string) {
 	r.Doc = doc
 	s.audit.Add(r)
 }
-
-// announcingWriter calls announce before the first byte of an answer.
-type announcingWriter struct {
-	http.ResponseWriter
-	announce func()
-}
-
-func (w *announcingWriter) begin() {
-	if w.announce != nil {
-		w.announce()
-		w.announce = nil
-	}
-}
-
-func (w *announcingWriter) Write(b []byte) (int, error) {
-	w.begin()
-	return w.ResponseWriter.Write(b)
-}
-
-// Unwrap is for http.ResponseController.
-func (w *announcingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (c *call) record(what action) audit.Record {
 	r := audit.Record{Who: cmp.Or(c.who.name(), anonymous), Action: string(what), Doc: c.doc, From: c.r.RemoteAddr, Detail: c.detail}

@@ -83,12 +83,15 @@ func (s *server) readBody(c *call, b *body, limit int) error {
 			drain(c)
 			return tooLarge(limit)
 		case err == io.EOF:
-			return nil
+			return s.authorize(c) // The body may have been kept back for minutes.
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return errSlowBody
 		case err != nil:
 			return problem.New(problem.BadRequest, "the body was cut short (%v): send it again", err)
 		case len(b.bytes) >= progress:
+			if err := c.lapse(); err != nil {
+				return err
+			}
 			progress = len(b.bytes) + bodyProgress
 			setReadDeadline(c.w, bodyWithin)
 		}

@@ -17,11 +17,13 @@ import (
 
 // call is one request on its way through a handler.
 type call struct {
-	w     http.ResponseWriter
-	r     *http.Request
-	who   caller
-	needs right
-	doc   string // checked, if the route has one
+	w       http.ResponseWriter // out, once the caller is known
+	out     guardedWriter
+	r       *http.Request
+	who     caller
+	needs   right
+	changes bool   // see right.changes
+	doc     string // checked, if the route has one
 
 	due time.Time // see deadline
 	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.

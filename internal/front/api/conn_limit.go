@@ -20,6 +20,7 @@ const (
 //
 // Nor can connected clients keep others out. The last eighth of the slots is for short connections: while
 // any of it is taken, idle connections are closed, and new ones end with their first answer.
+// If all of it is taken, so are those in it that have had time for one.
 func Limit(server *http.Server, listener net.Listener, secure bool) net.Listener {
 	files := fileLimit()
 	own := min(ownFiles, files/4)
@@ -59,8 +60,8 @@ func (l *connLimiter) attach(server *http.Server) {
 		next.ServeHTTP(w, r)
 	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if from, ok := conn.RemoteAddr().(address); ok {
-			from.conn.waiting.Store(state == http.StateActive)
+		if c := trackedUnder(conn); c != nil {
+			c.waiting.Store(state == http.StateActive)
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (l *connLimiter) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	c := &trackedConn{Conn: conn, limiter: l}
+	c := &trackedConn{Conn: conn, limiter: l, short: l.isNearlyFull(), accepted: time.Now()}
 	c.touch()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -108,8 +109,10 @@ func (l *connLimiter) closeIdle() {
 	var idle []*trackedConn
 	since := int64(time.Since(l.opened) - l.idleAfter)
 	l.mu.Lock()
+	full := len(l.conns) >= l.slots
 	for c := range l.conns {
-		if c.used.Load() < since && !c.waiting.Load() && len(idle) <= l.slots/16 {
+		overdue := full && c.short && time.Since(c.accepted) > l.idleAfter
+		if (overdue || c.used.Load() < since && !c.waiting.Load()) && len(idle) <= l.slots/16 {
 			idle = append(idle, c)
 		}
 	}
@@ -122,15 +125,30 @@ func (l *connLimiter) closeIdle() {
 // trackedConn is a connection that knows when it was last read or written.
 type trackedConn struct {
 	net.Conn
-	limiter *connLimiter
-	used    atomic.Int64 // since the limiter was made
-	waiting atomic.Bool  // for net/http's answer, which an operator's request may take long to get
+	limiter  *connLimiter
+	accepted time.Time
+	short    bool         // it took one of the last slots
+	counted  *countedConn // at a secure node
+	closed   atomic.Bool
+	used     atomic.Int64 // since the limiter was made
+	waiting  atomic.Bool  // for net/http's answer, which an operator's request may take long to get
 }
 
 // address passes a trackedConn up through the layers that wrap it.
 type address struct {
 	net.Addr
 	conn *trackedConn
+}
+
+// trackedUnder returns nil for a connection that no connLimiter accepted.
+func trackedUnder(conn net.Conn) *trackedConn {
+	from, _ := conn.RemoteAddr().(address)
+	return from.conn
+}
+
+func isClosed(conn net.Conn) bool {
+	c := trackedUnder(conn)
+	return c != nil && c.closed.Load()
 }
 
 func (c *trackedConn) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr(), c} }
@@ -150,6 +168,7 @@ func (c *trackedConn) CloseWrite() error {
 
 func (c *trackedConn) Close() error {
 	err := c.Conn.Close()
+	c.closed.Store(true)
 	c.limiter.mu.Lock()
 	defer c.limiter.mu.Unlock()
 	delete(c.limiter.conns, c)

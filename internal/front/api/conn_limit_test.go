@@ -135,3 +135,20 @@ func TestAConnectionThatAwaitsItsAnswerIsNotIdle(t *testing.T) {
 	}
 	answer.Body.Close()
 }
+
+func TestTheLastSlotsAreNotKeptFromANewcomer(t *testing.T) {
+	l, dial := echoBehind(t, 16, time.Hour)
+	for range 16 {
+		if err := echo(dial(), time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.mu.Lock()
+	for conn := range l.conns {
+		conn.accepted = conn.accepted.Add(-2 * time.Hour)
+	}
+	l.mu.Unlock()
+	if err := echo(dial(), time.Minute); err != nil {
+		t.Errorf("the newcomer: %v", err)
+	}
+}

@@ -85,6 +85,9 @@ func (s *server) editBatch(c *call) error {
 
 	results := newResults(len(items))
 	for _, o := range batch.finish(s.node) {
+		if o.doc != "" && c.who.permit(toEdit, o.doc) != nil {
+			o = outcome{err: errLapsedMeanwhile}
+		}
 		if o.Current != nil {
 			s.recordQuoting(c, o.doc)
 		}

@@ -352,6 +352,10 @@ func (l fakePolicy) Complete() (complete bool) {
 	return complete
 }
 
+func (l fakePolicy) Current() bool                      { return l.Complete() }
+func (l fakePolicy) AwaitCurrent(context.Context) error { return nil }
+func (l fakePolicy) AsOf() time.Time                    { return time.Time{} }
+
 func (l fakePolicy) Enforce(e policy.Enforcer) {
 	l.with(func() { l.enforcers = append(l.enforcers, e) })
 }

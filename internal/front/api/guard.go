@@ -19,7 +19,8 @@ type right struct {
 	everyDoc    bool        // the answer names or affects documents beyond any narrower scope
 	ownScope    bool        // a share is not enough
 	early       bool        // needed to mend a node that cannot read the revocations yet
-	risky       bool        // and while early, only for a credential too new to have been revoked long ago
+	risky       bool        // and unless the list is current, only for a credential that is newer than it
+	shutsOut    bool        // it only takes rights away, so even a node that is cut off does it
 	tokenURLs   bool        // the credential may come in the URL
 	changesText bool        // so it is not for a credential that may only suggest
 }
@@ -44,16 +45,27 @@ var (
 	toRestore    = right{roles: administrators}
 	toErase      = right{roles: administrators}
 	toAdminister = right{roles: administrators, everyDoc: true}
+	toShutOut    = right{roles: administrators, everyDoc: true, shutsOut: true}
+	toUnshare    = right{roles: toShare.roles, ownScope: true, changesText: true, shutsOut: true}
+	toSignOut    = right{roles: auth.Roles, shutsOut: true}
 	toRepair     = right{roles: administrators, everyDoc: true, early: true, risky: true}
 )
 
 func (r right) open() bool { return r.roles == nil }
 
+// changes reports whether a request with this right and method may change something, and so needs a current list of revocations.
+// What a reader may do changes nothing, and a repair must work without such a list.
+func (r right) changes(method string) bool {
+	reads := method == http.MethodGet || method == http.MethodHead || slices.Contains(r.roles, auth.Reader)
+	return !reads && !r.open() && !r.early && !r.shutsOut
+}
+
 // newFor is how long a credential shows that its holder has just had the signing key.
 const newFor = 15 * time.Minute
 
-var errNotNew = problem.New(problem.Forbidden, "this node cannot read which credentials are revoked, so it takes this command only "+
-	`with one made in the last %.0f minutes: run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
+var errNotNew = problem.New(problem.Forbidden, "this node cannot tell which credentials have been revoked since it started, or last heard enough other sites, "+
+	"so it takes this command only with one made since then, and in the last %.0f minutes: "+
+	`run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
 
 // caller is who sent a request. Without security it holds no credential, and may do anything.
 type caller struct {
@@ -67,7 +79,7 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 		return caller{}, nil
 	}
 	// Ask this first: the list may arrive between the two questions.
-	listed := s.knowsPolicy()
+	listed, doubtful := s.knowsPolicy(), needs.risky && !s.policy.Current()
 	credential, err := s.Verifier.Verify(tokenOf(r, needs.tokenURLs))
 	if err != nil {
 		return caller{}, err
@@ -75,7 +87,7 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if !listed && !needs.early {
 		return caller{}, errPolicyUnknown
 	}
-	if !listed && needs.risky && time.Since(credential.Issued) > newFor {
+	if doubtful && (time.Since(credential.Issued) > newFor || credential.Issued.Before(s.policy.AsOf())) {
 		return caller{}, errNotNew
 	}
 	if credential.FirstUse() {
@@ -93,10 +105,13 @@ func tokenOf(r *http.Request, inURL bool) string {
 	return first(r.Header["X-Api-Key"]) // where Anthropic's SDK puts it
 }
 
-func (s *server) isGenuine(r *http.Request) bool {
-	_, err := s.Verifier.Verify(tokenOf(r, true))
-	return err == nil
+// validCredential returns nil for a stranger's request.
+func (s *server) validCredential(r *http.Request) *auth.Credential {
+	credential, _ := s.Verifier.Verify(tokenOf(r, true))
+	return credential
 }
+
+func (s *server) isGenuine(r *http.Request) bool { return s.validCredential(r) != nil }
 
 func (who caller) permit(needs right, doc string) error {
 	switch c := who.credential; {
@@ -158,11 +173,6 @@ func (d *documentDenied) Unwrap() error {
 // sees reports whether the caller may know of a document. The router asks for a route with {doc}.
 // A handler must ask for every other document that its answer names or counts.
 func (who caller) sees(doc string) bool { return who.permit(toRead, doc) == nil }
-
-// lapsed reports whether the caller has lost its credential, or the document, since the request began. A stream asks before each write.
-func (c *call) lapsed() bool {
-	return c.who.credential != nil && (c.who.credential.Valid() != nil || c.who.permit(c.needs, c.doc) != nil)
-}
 
 // name is empty without security.
 func (who caller) name() string {

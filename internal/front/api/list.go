@@ -43,7 +43,7 @@ func (s *server) list(c *call) error {
 	}
 	var answer listAnswer
 	for _, summary := range summaries {
-		if doc := listedOf(summary); doc.matches(words) {
+		if doc := listedOf(summary); doc.matches(words) && c.who.sees(doc.Name) { // A wall may have come meanwhile.
 			answer.Docs = append(answer.Docs, doc)
 		}
 	}

@@ -17,6 +17,9 @@ type Policy interface {
 	Change(context.Context, access.Change) error
 	Access() *access.Table
 	Complete() bool
+	Current() bool
+	AwaitCurrent(context.Context) error
+	AsOf() time.Time
 	Enforce(policy.Enforcer)
 }
 

@@ -97,15 +97,15 @@ func (s *server) routes() []route {
 
 		{"GET /v1/docs/{doc}/shares", toRead, unaudited, s.shares, "listShares", "List a document's shares, in pages", listParameters, nil, sharesAnswer{}},
 		{"PUT /v1/docs/{doc}/shares/{id}", toShare, "share", s.share, "share", "Share a document with a name or a group", nil, shareRequest{}, nil},
-		{"DELETE /v1/docs/{doc}/shares/{id}", toShare, "unshare", s.liftRule, "unshare", "End a share, for good", nil, nil, nil},
+		{"DELETE /v1/docs/{doc}/shares/{id}", toUnshare, "unshare", s.liftRule, "unshare", "End a share, for good", nil, nil, nil},
 		{"GET /v1/admin/walls", toAdminister, unaudited, s.walls, "listWalls", "List the ethical walls, in pages", listParameters, nil, wallsAnswer{}},
-		{"PUT /v1/admin/walls/{id}", toAdminister, "raise_wall", s.raiseWall, "raiseWall", "Keep names and groups out of a matter", nil, wallRequest{}, nil},
+		{"PUT /v1/admin/walls/{id}", toShutOut, "raise_wall", s.raiseWall, "raiseWall", "Keep names and groups out of a matter", nil, wallRequest{}, nil},
 		{"DELETE /v1/admin/walls/{id}", toAdminister, "lift_wall", s.liftRule, "liftWall", "Lift a wall, for good", nil, nil, nil},
 
 		{"GET /v1/sign-in", toNothing, unaudited, s.offersSignOn, "offersSignOn", "Say whether the cluster has single sign-on", nil, nil, signOnAnswer{}},
 		{"POST /v1/sign-in", toNothing, unaudited, s.beginSignIn, "beginSignIn", "Begin single sign-on", nil, beginSignInRequest{}, beginSignInAnswer{}},
 		{"POST /v1/sign-in/finish", toNothing, "sign_in", s.finishSignIn, "finishSignIn", "Exchange the provider's code for a credential", nil, signon.Return{}, signInAnswer{}},
-		{"POST /v1/sign-out", toRead, "sign_out", s.signOut, "signOut", "End a credential from single sign-on, at every site", nil, nil, nil},
+		{"POST /v1/sign-out", toSignOut, "sign_out", s.signOut, "signOut", "End a credential from single sign-on, at every site", nil, nil, nil},
 		{"GET /v1/me", toRead, unaudited, s.me, "me", "Say whom the node takes the caller for", meParameters, nil, meAnswer{}},
 		{"GET /v1/nodes", toRead, unaudited, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
 		{"GET /v1/cluster", toObserve, unaudited, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
@@ -118,7 +118,7 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
 		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
 		{"GET /v1/admin/disk", toAdminister, "full_backup", s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
-		{"POST /v1/admin/revocations", toAdminister, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
+		{"POST /v1/admin/revocations", toShutOut, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, unaudited, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 		{"GET /v1/admin/credentials", toAdminister, unaudited, s.listCredentials, "listCredentials", "List the credentials that nodes have issued or been shown, in pages", listParameters, nil, credentialsAnswer{}},
 		{"GET /v1/admin/audit", toAdminister, "read_audit", s.readAudit, "audit", "Stream the audit log of every site, oldest first", auditParameters, nil, auditMedia},
@@ -156,7 +156,7 @@ func (s *server) newMux() *http.ServeMux {
 
 func (s *server) handler(route route) http.HandlerFunc {
 	refuse := refuserFor(route.pattern)
-	hasDoc := strings.Contains(route.pattern, "{doc}")
+	hasDoc, edits := strings.Contains(route.pattern, "{doc}"), isEdit(strings.TrimPrefix(route.pattern, "POST "))
 	serve := func(c *call) (err error) {
 		if c.who, err = s.enter(c.r, route.needs); err != nil {
 			return err
@@ -168,16 +168,21 @@ func (s *server) handler(route route) http.HandlerFunc {
 				return err
 			}
 		}
-		if err := c.who.permit(route.needs, c.doc); err != nil {
+		if err := s.authorize(c); err != nil {
 			return err
 		}
-		if name := c.who.name(); name != "" && !isEdit(c.r.URL.Path) { // An edit renders nothing, and is spared the copy.
+		if name := c.who.name(); name != "" && !edits { // An edit renders nothing and is soon over, so it is spared the copies.
 			c.r = c.r.WithContext(memory.WithOwner(c.r.Context(), name))
+			if !route.needs.shutsOut {
+				defer c.endAtRevocation()()
+			}
 		}
-		return s.serveAudited(route, c)
+		c.out = guardedWriter{ResponseWriter: c.w, call: c, harmless: route.needs.shutsOut} // A caller may shut out itself.
+		c.w = &c.out
+		return c.out.finish(s.serveAudited(route, c))
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{w: w, r: r, needs: route.needs}
+		c := &call{w: w, r: r, needs: route.needs, changes: route.needs.changes(r.Method)}
 		if err := serve(c); err != nil {
 			s.recordRefusal(c, err)
 			refuse(w, err)

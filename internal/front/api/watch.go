@@ -75,6 +75,7 @@ func (s *server) watch(c *call) error {
 	}
 	cancel()
 	relay.Wait()
+	c.out.harmless = true
 	out.encoder.Close() // It fails only if the client has gone.
 	return nil
 }

@@ -61,7 +61,15 @@ func (set *revoked) has(c *Credential) bool {
 }
 
 // SetRevocations replaces the whole list.
-func (v *Verifier) SetRevocations(all []Revocation) { v.revoked.Store(newRevoked(all...)) }
+func (v *Verifier) SetRevocations(all []Revocation) {
+	set := newRevoked(all...)
+	v.revoked.Store(set)
+	for _, known := range v.known.Range {
+		if c := known.(*Credential); set.has(c) {
+			c.end()
+		}
+	}
+}
 
 // HasSeen reports whether this verifier has been shown a credential that r revokes. It forgets expired ones.
 func (v *Verifier) HasSeen(r Revocation) bool {

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"strings"
@@ -69,10 +70,11 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	}
 	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
 	c.Holds, c.HoldPercent = cmp.Or(c.Holds, DefaultHolds), cmp.Or(c.HoldPercent, DefaultHoldPercent)
+	life, end := context.WithCancel(context.Background())
 	return &Credential{
 		Grant: c.Grant, ID: c.ID, SignOn: c.SignOn, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
 		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
-		verifier: v, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
+		verifier: v, life: life, end: end, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
 	}, nil
 }
 
@@ -112,6 +114,8 @@ type Credential struct {
 	lowerID, lowerName string // as revocations are keyed
 
 	verifier    *Verifier
+	life        context.Context
+	end         context.CancelFunc
 	requests    *rate.Limiter
 	used        atomic.Bool
 	open        atomic.Int64
@@ -131,6 +135,9 @@ func (c *Credential) Valid() error {
 	}
 	return nil
 }
+
+// Life ends when the credential is revoked, if it was valid before.
+func (c *Credential) Life() context.Context { return c.life }
 
 // Enter counts a request against the credential's bounds. Unless it fails, call Leave when the request ends.
 func (c *Credential) Enter() error {

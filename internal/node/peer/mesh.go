@@ -27,7 +27,7 @@ import (
 )
 
 // Topic tells the receiver what a message or a stream is about. It means nothing here.
-type Topic uint32
+type Topic uint64
 
 // Config describes one node. Every name has the form SITE/NODE.
 type Config struct {

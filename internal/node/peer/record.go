@@ -3,7 +3,6 @@ package peer
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -39,7 +38,7 @@ func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) 
 	}
 }
 
-func readTopic(r *wire.Reader) Topic { return Topic(r.Below(math.MaxUint32 + 1)) }
+func readTopic(r *wire.Reader) Topic { return Topic(r.Uint()) }
 
 // handle acts on one record. An error ends the connection.
 func (c *conn) handle(record []byte) error {

@@ -1,65 +1,149 @@
 package policy
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// currentFor is how old a list may be, for a change to be allowed by it. It is within the 2 s in which a revocation must hold.
+	currentFor = 1500 * time.Millisecond
+	// awaitCurrentFor leaves the change itself time to be answered within the contract's five seconds.
+	awaitCurrentFor = 700 * time.Millisecond
+)
+
+var (
+	errAlone = problem.New(problem.CutOff, "this node hears no other site, so it cannot tell whether you still have the right to this: "+
+		"send the same request again, to another site")
+	errOld = problem.New(problem.Behind, "this node is still finding out from the other sites whether you have the right to this: "+
+		"send the same request again, to any site")
+)
+
+// answer is a peer's last answer to a comparison.
+type answer struct {
+	asked    time.Duration // since the list was opened
+	standing Standing
+}
+
+// Complete reports whether the list has every record that was confirmed before this node started.
+// Until then the node must not honour credentials. Once true, it stays so.
+func (l *List) Complete() bool { return l.asOf.Load() != 0 }
+
+// AsOf is a time before which every confirmed record is in the list. Until the list is complete, it is when the node started.
+func (l *List) AsOf() time.Time { return l.opened.Add(time.Duration(l.asOf.Load())) }
+
+// Current reports whether the list is recent enough to allow a change.
+func (l *List) Current() bool { return l.currentAt(time.Now()) }
+
+func (l *List) currentAt(t time.Time) bool { return l.Complete() && t.Sub(l.AsOf()) < currentFor }
+
+// AwaitCurrent waits briefly, for a list that would have been current when it was called.
+func (l *List) AwaitCurrent(ctx context.Context) error {
+	began := time.Now()
+	if l.currentAt(began) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, awaitCurrentFor)
+	defer cancel()
+	for {
+		l.mu.Lock()
+		advanced := l.advanced
+		l.mu.Unlock()
+		switch {
+		case l.currentAt(began):
+			return nil
+		case !l.hearsAnotherSite():
+			return errAlone
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return errOld
+		}
+	}
+}
+
+func (l *List) hearsAnotherSite() bool {
+	for _, peer := range l.config.Cluster().Peers {
+		if peer.Answering && peer.Site != l.config.Site {
+			return true
+		}
+	}
+	return false
+}
 
 // compare asks the other nodes for whatever this list lacks.
-func (l *List) compare() {
-	cluster := l.config.Cluster()
+// In a hurry it also asks those that do not answer yet, which saves a round trip.
+func (l *List) compare(hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.checkComplete(cluster)
-	message := compareMessage(l.run, l.Complete(), l.records.summary)
-	for _, peer := range cluster.Peers {
-		// A starting node also asks those that it has not heard yet, which saves a round trip.
-		if peer.Answering || !l.Complete() {
+	message := compareMessage(round{l.run, max(time.Since(l.opened), 1)}, l.records.summary)
+	for _, peer := range l.config.Cluster().Peers {
+		if peer.Answering || hurried {
 			l.config.Send(peer.Name, message)
 		}
 	}
 }
 
-func (l *List) hearCompare(from string, run uint64, askerComplete bool, theirs summary) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	records := l.records.differingFrom(theirs)
-	if len(records) > 0 || !askerComplete {
-		l.config.Send(from, differenceMessage(run, l.Complete(), records))
-	}
+// round names one comparison.
+type round struct {
+	run   uint64
+	asked time.Duration
 }
 
-func (l *List) hearDifference(from string, run uint64, senderComplete bool, records []record) {
-	cluster := l.config.Cluster()
+func (l *List) hearCompare(from string, asked round, theirs summary) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.config.Send(from, differenceMessage(asked, l.config.Cluster().Standing, l.Stamp(), l.records.differingFrom(theirs)))
+}
+
+func (l *List) hearDifference(from string, asked round, standing Standing, theirs Stamp, records []record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.add(records...)
-	if run == l.run {
-		l.merged[from] = l.merged[from] || senderComplete
-		l.checkComplete(cluster)
+	if asked.run != l.run {
+		return // The records are what an earlier process lacked.
+	}
+	l.gate.learn(from, theirs)
+	if asked.asked > l.answers[from].asked {
+		l.answers[from] = answer{asked.asked, standing}
+		l.advanceTo(asked.asked)
 	}
 }
 
-// checkComplete wants the list of every node that answers, and enough lists to cover two sites.
-// Where the third site is retired or gone, the partner's list is enough, as it is for the documents.
-func (l *List) checkComplete(cluster Cluster) {
-	if l.Complete() {
-		return
+// advanceTo moves AsOf to when a comparison was sent, if enough nodes have answered that or a later one.
+func (l *List) advanceTo(asked time.Duration) {
+	answered := func(peer string) (Standing, bool) { return l.answers[peer].standing, l.answers[peer].asked >= asked }
+	if int64(asked) > l.asOf.Load() && newQuorum(l.config.Site, l.config.Cluster(), answered).vouches() {
+		l.asOf.Store(int64(asked))
+		close(l.advanced)
+		l.advanced = make(chan struct{})
 	}
-	var byCompleteNode, missingHost mesh.SiteSet
-	for _, peer := range cluster.Peers {
-		complete, merged := l.merged[peer.Name]
-		switch {
-		case complete:
-			byCompleteNode = byCompleteNode.With(peer.Site)
-		case !merged && peer.Answering:
-			return
-		case !merged && peer.Hosts:
-			missingHost = missingHost.With(peer.Site)
+}
+
+// maxNews is the most records that a node passes on unasked. More come only to one that is catching up, and the others have those.
+const maxNews = 64
+
+// announce gives the list its new stamp. It first tells the other nodes what has made the difference,
+// so that they need not hold up the messages that follow. The caller holds the lock.
+func (l *List) announce(added []record) {
+	before, after := l.Stamp(), l.records.summary.stamp()
+	if len(added) <= maxNews {
+		message := newsMessage(before, after, added)
+		for _, peer := range l.config.Cluster().Peers {
+			l.config.Send(peer.Name, message)
 		}
 	}
-	// Nodes that are starting too speak for their site only all together. This node's
-	// own disk may be an old one, so only a complete neighbour speaks for its own site.
-	byAllHosts := (cluster.Placed &^ missingHost).Without(l.config.Site)
-	covered := byCompleteNode | byAllHosts
-	if covered.Len() >= 2 || covered&cluster.Partners != 0 {
-		l.complete.Store(true)
+	l.gate.setOwn(after)
+}
+
+func (l *List) hearNews(from string, before, after Stamp, records []record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.add(records...)
+	if l.gate.covers(from, before) {
+		l.gate.learn(from, after)
 	}
 }

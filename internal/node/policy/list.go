@@ -2,11 +2,15 @@
 // so that nothing a client does to a document can delay them.
 //
 // The list only grows and has no order, so nodes need no agreement: each keeps the union of all
-// that it has heard. A record is enforced as soon as a node hears of it, and is acknowledged
-// once it is on disk at two sites. Nodes also compare their lists regularly, which repairs any loss.
+// that it has heard. A record is enforced as soon as a node hears of it. Nodes also compare their lists regularly, which repairs any loss.
 //
-// A node that starts may have an old or empty disk. Its list is complete once it has merged the
-// lists of two sites, since any two sites include one of the two that acknowledged a record.
+// Three rules tie the list to the documents:
+//
+//   - A record is confirmed once every shard has two replicas, which could commit together, on nodes that have saved it (quorum.go).
+//   - A node acts on a message about a shard only when it has all that its sender's list had (gate.go). Every later edit
+//     is committed by a node that has the record, so the record reaches each node before the edit does.
+//   - A node knows up to when its list is whole, from comparisons with such a pair of any one shard (compare.go).
+//     It honours no credential until that is after its start, and allows no change unless it is recent.
 package policy
 
 import (
@@ -28,7 +32,7 @@ import (
 const (
 	// retryEvery spaces out the messages and writes that somebody is waiting for.
 	retryEvery = 100 * time.Millisecond
-	// compareEvery spaces out the comparisons of a complete list with the other nodes' lists.
+	// compareEvery spaces out the comparisons of a current list with the other nodes' lists.
 	compareEvery = 500 * time.Millisecond
 	forgetEvery  = time.Minute
 )
@@ -46,12 +50,11 @@ type Cluster struct {
 	Peers []Peer
 	// Placed is the sites at which every shard has a host.
 	Placed mesh.SiteSet
-	// Partners is the sites with which a replica of this node has caught up as a pair,
-	// which it does only if the third site was retired or declared gone.
-	Partners mesh.SiteSet
+	// Standing is this node's own.
+	Standing Standing
 }
 
-// Config connects a list to its node. Send must not block, and may lose a message.
+// Config connects a list to its node. Send and Cluster must not block, nor call the list. Send may lose a message.
 type Config struct {
 	Site    mesh.Site
 	Disk    kv.Disk
@@ -67,17 +70,21 @@ type Enforcer interface {
 
 // List is one node's copy. It is safe for concurrent use.
 type List struct {
-	config   Config
-	run      uint64 // tells answers to this process from answers to an earlier one
-	complete atomic.Bool
-	toSave   chan struct{}
-	access   access.Table
+	config    Config
+	run       uint64 // tells answers to this process from answers to an earlier one
+	opened    time.Time
+	asOf      atomic.Int64 // since opened; zero until the list is complete
+	toSave    chan struct{}
+	toCompare chan struct{}
+	access    access.Table
+	gate      gate
 
 	mu       sync.Mutex
 	records  set
 	unsaved  map[digest]record
 	enforcer Enforcer
-	merged   map[string]bool            // the peers whose lists this process has merged, and whether each was complete
+	answers  map[string]answer
+	advanced chan struct{}              // closed when asOf moves
 	offers   map[*offer]digest          // a retry may offer a record while the first attempt still does
 	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
 }
@@ -102,8 +109,9 @@ func Import(disk kv.Disk, revocations []auth.Revocation) error {
 // Open reads what is on disk. Call Run next.
 func Open(config Config) (*List, error) {
 	l := &List{
-		config: config, run: rand.Uint64(), toSave: make(chan struct{}, 1),
-		unsaved: map[digest]record{}, merged: map[string]bool{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
+		config: config, run: rand.Uint64(), opened: time.Now(),
+		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
+		unsaved: map[digest]record{}, answers: map[string]answer{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
@@ -117,6 +125,7 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
+	l.gate.setOwn(l.records.summary.stamp())
 	return l, nil
 }
 
@@ -126,22 +135,21 @@ func (l *List) Run(ctx context.Context) {
 	defer saving.Wait()
 	saving.Go(func() { l.keepSaving(ctx) })
 	for {
-		l.compare()
+		holding := l.gate.expire()
+		hurried := holding || !l.currentAt(time.Now().Add(compareEvery/2))
+		l.compare(hurried)
 		pause := compareEvery
-		if !l.Complete() {
+		if hurried {
 			pause = retryEvery
 		}
 		select {
 		case <-time.After(pause):
+		case <-l.toCompare:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
-
-// Complete reports whether the list has every record that was acknowledged before this node started.
-// Until then the node must not honour credentials. Once true, it stays so.
-func (l *List) Complete() bool { return l.complete.Load() }
 
 // Access is the walls and shares in the list, now and as it grows.
 func (l *List) Access() *access.Table { return &l.access }
@@ -165,16 +173,20 @@ func (l *List) Enforce(e Enforcer) {
 
 // add enforces records at once, and has them saved. The caller holds the lock.
 func (l *List) add(records ...record) {
+	var added []record
 	revoked := false
 	for _, r := range records {
 		if !r.spent() && l.take(r) {
-			l.unsaved[r.digest] = r
+			l.unsaved[r.digest], added = r, append(added, r)
 			revoked = revoked || r.revocation != nil
 			signal(l.toSave)
 		}
 	}
 	if revoked && l.enforcer != nil {
 		l.enforcer.SetRevocations(l.records.revocations())
+	}
+	if len(added) > 0 {
+		l.announce(added)
 	}
 }
 
@@ -196,6 +208,9 @@ func (l *List) forgetSpent() error {
 	l.mu.Lock()
 	for _, r := range l.records.removeSpent() {
 		batch.Delete(r.key())
+	}
+	if len(batch) > 0 {
+		l.announce(nil)
 	}
 	l.mu.Unlock()
 	if len(batch) == 0 {

@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // disk holds only what was committed.
@@ -60,11 +61,13 @@ type network struct {
 	*testing.T
 	disks map[string]*disk
 
-	mu       sync.Mutex
-	lists    map[string]*List
-	stops    map[string]func()
-	cut      map[string]bool
-	partners mesh.SiteSet
+	mu      sync.Mutex
+	lists   map[string]*List
+	stops   map[string]func()
+	cut     map[string]bool
+	apart   map[string]bool // these reach only each other
+	drained map[string]bool
+	pair    mesh.SiteSet // that has retired the third site
 }
 
 func run(t *testing.T, names []string, scenario func(*network)) {
@@ -91,7 +94,7 @@ func (n *network) with(change func()) {
 
 func (n *network) reach(from, to string) (l *List) {
 	n.with(func() {
-		if !n.cut[from] && !n.cut[to] {
+		if !n.cut[from] && !n.cut[to] && n.apart[from] == n.apart[to] {
 			l = n.lists[to]
 		}
 	})
@@ -119,12 +122,40 @@ func (n *network) start(names ...string) {
 	}
 }
 
+// hosted divides each site's shards in its own way, so that any two nodes of different sites share some.
+func (n *network) hosted(name string) (shards placement.Set) {
+	neighbour := name[:1] + map[byte]string{'1': "2", '2': "1"}[name[1]]
+	for shard := range placement.All.Each() {
+		usual := byte(shard>>siteOf(name)&1) == name[1]-'1'
+		if !n.drained[name] && (usual || n.disks[neighbour] == nil || n.drained[neighbour]) {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
+}
+
+// standing takes a node's replicas to have caught up once its list is complete, or at once if it is one of a pair.
+func (n *network) standing(name string) (s Standing) {
+	partners := mesh.Everyone
+	if n.pair.Has(siteOf(name)) {
+		partners = n.pair
+	} else if l := n.lists[name]; l == nil || !l.Complete() {
+		return s
+	}
+	for site := range partners.Without(siteOf(name)).All() {
+		s[site] = n.hosted(name)
+	}
+	return s
+}
+
 func (n *network) seenFrom(self string) Cluster {
 	c := Cluster{Placed: mesh.Everyone}
-	n.with(func() { c.Partners = n.partners })
+	n.with(func() { c.Standing = n.standing(self) })
 	for name := range n.disks {
 		if name != self {
-			c.Peers = append(c.Peers, Peer{Name: name, Site: siteOf(name), Answering: n.reach(self, name) != nil, Hosts: true})
+			peer := Peer{Name: name, Site: siteOf(name), Answering: n.reach(self, name) != nil}
+			n.with(func() { peer.Hosts = n.hosted(name) != 0 })
+			c.Peers = append(c.Peers, peer)
 		}
 	}
 	return c
@@ -200,6 +231,7 @@ func TestAcknowledgementNeedsDisksAtTwoSites(t *testing.T) {
 			n.Fatal("acknowledged with the disks of only one site")
 		}
 		n.wantListed(1, six...)
+		n.disks["b1"].setBroken(false)
 		n.disks["b2"].setBroken(false)
 		n.mustRevoke("c1", "eve")
 	})
@@ -242,7 +274,7 @@ func TestPartnerIsEnoughOnceTheThirdSiteIsRetired(t *testing.T) {
 		n.mustRevoke("a1", "mallory")
 		n.restartEmpty("b1")
 		n.wantComplete(false, "b1")
-		n.with(func() { n.partners = mesh.SiteSetOf(siteOf("a1")) })
+		n.with(func() { n.pair = mesh.Everyone.Without(siteOf("c1")) })
 		n.wantComplete(true, "b1")
 		n.wantListed(1, "b1")
 	})
@@ -250,8 +282,9 @@ func TestPartnerIsEnoughOnceTheThirdSiteIsRetired(t *testing.T) {
 
 func TestRunningNeighbourSpeaksForItsSite(t *testing.T) {
 	run(t, six, func(n *network) {
-		n.stop("c1", "c2", "b2")
+		n.stop("c1", "c2")
 		n.mustRevoke("a1", "mallory")
+		n.stop("b2")
 		n.restartEmpty("a1")
 		n.wantComplete(true, "a1")
 		n.wantListed(1, "a1")
@@ -260,20 +293,23 @@ func TestRunningNeighbourSpeaksForItsSite(t *testing.T) {
 
 func TestStartingNodesSpeakForTheirSiteOnlyAllTogether(t *testing.T) {
 	run(t, six, func(n *network) {
+		n.with(func() { n.drained = map[string]bool{"a2": true, "b2": true} })
 		n.stop("a2", "b2", "c1", "c2")
 		n.mustRevoke("a1", "mallory")
 		n.stop("a1", "b1")
 		n.start("a2", "b2", "c1", "c2")
 		n.wantComplete(false, "a2", "b2", "c1", "c2")
 		n.start("b1")
-		n.wantComplete(true, "a2", "b1", "b2", "c1", "c2")
+		n.wantComplete(false, "a2", "b1", "b2", "c1", "c2") // Its disk may be the bad one.
+		n.start("a1")
+		n.wantComplete(true, six...)
 		n.wantListed(1, "a2", "b2", "c1", "c2")
 	})
 }
 
 func TestAnswerToAnEarlierProcessCountsForNothing(t *testing.T) {
 	run(t, three, func(n *network) {
-		late := differenceMessage(n.lists["a1"].run, true, nil)
+		late := differenceMessage(round{n.lists["a1"].run, time.Second}, Standing{placement.All, placement.All, placement.All}, 0, nil)
 		n.with(func() { n.cut["a1"] = true })
 		n.restartEmpty("a1")
 		n.lists["a1"].Hear("b1", late)

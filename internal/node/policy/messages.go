@@ -1,9 +1,12 @@
 package policy
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 // Hear takes a message from another node. It does not block, and ignores a message that it cannot read or whose kind it does not know.
@@ -12,16 +15,23 @@ func (l *List) Hear(from string, message []byte) {
 	if proto.Unmarshal(message, &m) != nil {
 		return
 	}
+	defer l.gate.release()
 	switch kind := m.Kind.(type) {
 	case *pb.PolicyMessage_Compare_:
 		var theirs summary
 		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
-			l.hearCompare(from, kind.Compare.Run, kind.Compare.Complete, theirs)
+			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs)
 		}
 	case *pb.PolicyMessage_Difference_:
-		records, err := decodeRecords(kind.Difference.Records)
+		d := kind.Difference
+		records, err := decodeRecords(d.Records)
 		if err == nil {
-			l.hearDifference(from, kind.Difference.Run, kind.Difference.Complete, records)
+			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, decodeStanding(d.Standing), Stamp(d.Stamp), records)
+		}
+	case *pb.PolicyMessage_News_:
+		records, err := decodeRecords(kind.News.Records)
+		if err == nil {
+			l.hearNews(from, Stamp(kind.News.Before), Stamp(kind.News.After), records)
 		}
 	case *pb.PolicyMessage_Offer_:
 		offered, err := decodeRecord(kind.Offer.Record)
@@ -31,22 +41,26 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Saved_:
 		saved, err := decodeRecord(kind.Saved.Record)
 		if err == nil {
-			l.hearSaved(from, saved, kind.Saved.Seen)
+			l.hearSaved(from, saved, kind.Saved.Seen, decodeStanding(kind.Saved.Standing))
 		}
 	}
 }
 
-func compareMessage(run uint64, complete bool, ours summary) []byte {
-	compare := &pb.PolicyMessage_Compare{Run: run, Complete: complete, Summary: ours[:]}
+func compareMessage(r round, ours summary) []byte {
+	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:]}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(run uint64, complete bool, records []record) []byte {
-	difference := &pb.PolicyMessage_Difference{Run: run, Complete: complete}
-	for _, r := range records {
-		difference.Records = append(difference.Records, r.encoded)
+func differenceMessage(r round, standing Standing, stamp Stamp, records []record) []byte {
+	difference := &pb.PolicyMessage_Difference{
+		Run: r.run, Asked: int64(r.asked), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
+}
+
+func newsMessage(before, after Stamp, records []record) []byte {
+	news := &pb.PolicyMessage_News{Before: uint64(before), After: uint64(after), Records: encodeRecords(records)}
+	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_News_{News: news}})
 }
 
 func offerMessage(r record) []byte {
@@ -54,9 +68,30 @@ func offerMessage(r record) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Offer_{Offer: offer}})
 }
 
-func savedMessage(r record, seen bool) []byte {
-	saved := &pb.PolicyMessage_Saved{Record: r.encoded, Seen: seen}
+func savedMessage(r record, seen bool, standing Standing) []byte {
+	saved := &pb.PolicyMessage_Saved{Record: r.encoded, Seen: seen, Standing: standing.encode()}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Saved_{Saved: saved}})
+}
+
+func (s Standing) encode() (encoded []uint64) {
+	for _, shards := range s {
+		encoded = append(encoded, uint64(shards))
+	}
+	return encoded
+}
+
+func decodeStanding(encoded []uint64) (s Standing) {
+	for site := range min(len(s), len(encoded)) {
+		s[site] = placement.Set(encoded[site])
+	}
+	return s
+}
+
+func encodeRecords(records []record) (encoded [][]byte) {
+	for _, r := range records {
+		encoded = append(encoded, r.encoded)
+	}
+	return encoded
 }
 
 func decodeRecords(encoded [][]byte) (records []record, err error) {

@@ -6,7 +6,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -18,17 +17,17 @@ const (
 )
 
 var errNotDurable = problem.New(problem.CutOff, "this node enforces the change and will pass it on, "+
-	"but it is not yet on disk at two sites: send it again, to another site")
+	"but it is not yet on disk at two sites that can write every document: send it again, to another site")
 
 // offer is a record that this node took, and is waiting to acknowledge.
 type offer struct {
-	savedBy map[string]bool // other nodes
+	savedBy map[string]Standing // other nodes
 	seen    bool
 	changed chan struct{}
 }
 
-// Revoke enforces a revocation here and offers it to every other node. It returns once that is on disk
-// at two sites, and at every node that answers promptly. Seen says whether any of those nodes has been
+// Revoke enforces a revocation here and offers it to every other node. It returns once that is confirmed,
+// and on disk at every node that answers promptly. Seen says whether any of those nodes has been
 // shown a credential that it revokes. After an error the revocation still stands, and still spreads.
 func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
 	return l.offer(ctx, content{Revocation: revocation})
@@ -45,7 +44,7 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	o := &offer{savedBy: map[string]bool{}, changed: make(chan struct{}, 1)}
+	o := &offer{savedBy: map[string]Standing{}, changed: make(chan struct{}, 1)}
 	l.mu.Lock()
 	l.offers[o] = r.digest
 	o.seen = l.hasSeen(r)
@@ -64,14 +63,12 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 		p := l.progressOf(r, o)
 		waited := time.Since(start)
 		switch {
-		case p.durable && (len(p.awaited) == 0 || waited >= awaitAllFor):
+		case p.durable && (!p.awaiting || waited >= awaitAllFor):
 			return p.seen, nil
 		case waited >= awaitDurableFor:
 			return p.seen, errNotDurable
 		case send:
-			for _, name := range p.awaited {
-				l.config.Send(name, offerMessage(r))
-			}
+			l.sendOffer(r)
 		}
 		select {
 		case <-retry.C:
@@ -84,28 +81,39 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	}
 }
 
+// sendOffer also asks the nodes that have saved the record, since their standing may have changed.
+func (l *List) sendOffer(r record) {
+	message := offerMessage(r)
+	for _, peer := range l.config.Cluster().Peers {
+		if peer.Answering {
+			l.config.Send(peer.Name, message)
+		}
+	}
+}
+
 type progress struct {
 	durable, seen bool
-	awaited       []string // nodes that answer, and have not saved it
+	awaiting      bool // a node that answers has not saved it
 }
 
 func (l *List) progressOf(r record, o *offer) progress {
-	peers := l.config.Cluster().Peers
+	cluster := l.config.Cluster()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p := progress{seen: o.seen}
-	var sites mesh.SiteSet
-	if _, unsaved := l.unsaved[r.digest]; !unsaved {
-		sites = sites.With(l.config.Site)
-	}
-	for _, peer := range peers {
-		if o.savedBy[peer.Name] {
-			sites = sites.With(peer.Site)
-		} else if peer.Answering {
-			p.awaited = append(p.awaited, peer.Name)
+	for _, peer := range cluster.Peers {
+		if _, saved := o.savedBy[peer.Name]; !saved && peer.Answering {
+			p.awaiting = true
 		}
 	}
-	p.durable = sites.Len() >= 2
+	if _, unsaved := l.unsaved[r.digest]; unsaved {
+		cluster.Standing, cluster.Placed = Standing{}, 0 // This node counts for nothing, and so not all do.
+	}
+	savers := newQuorum(l.config.Site, cluster, func(peer string) (standing Standing, saved bool) {
+		standing, saved = o.savedBy[peer]
+		return standing, saved
+	})
+	p.durable = savers.confirms()
 	return p
 }
 
@@ -125,7 +133,7 @@ func (l *List) hearOffer(from string, r record) {
 // confirmSaved tells whoever waits for a record that it is on this node's disk. The caller holds the lock.
 func (l *List) confirmSaved(r record) {
 	for name := range l.owed[r.digest] {
-		l.config.Send(name, savedMessage(r, l.hasSeen(r)))
+		l.config.Send(name, savedMessage(r, l.hasSeen(r), l.config.Cluster().Standing))
 	}
 	delete(l.owed, r.digest)
 	for o, offered := range l.offers {
@@ -135,12 +143,12 @@ func (l *List) confirmSaved(r record) {
 	}
 }
 
-func (l *List) hearSaved(from string, r record, seen bool) {
+func (l *List) hearSaved(from string, r record, seen bool, standing Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for o, offered := range l.offers {
 		if offered == r.digest {
-			o.savedBy[from] = true
+			o.savedBy[from] = standing
 			o.seen = o.seen || seen
 			signal(o.changed)
 		}

@@ -63,6 +63,14 @@ const buckets = 32
 // summary holds a checksum of each bucket.
 type summary [buckets]uint64
 
+func (s *summary) stamp() Stamp {
+	var all uint64
+	for _, checksum := range s {
+		all ^= checksum
+	}
+	return Stamp(all >> (64 - StampBits))
+}
+
 type set struct {
 	buckets [buckets]map[digest]record
 	summary summary

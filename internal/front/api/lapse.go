@@ -1,0 +1,135 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// A caller's right is checked when the headers arrive, again after the body, and before every piece of the answer.
+// The last is what keeps new text from someone who has been shut out: a node has a wall or a revocation before
+// it has anything that was written after it (see package policy), so a check that follows the reading is never too old.
+
+// errLapsedMeanwhile is no 4xx, which would promise that nothing was done.
+var errLapsedMeanwhile = problem.New(problem.Behind, "your right to this ended while it was under way, so the node will not say how it ended: ask an administrator")
+
+// lapse says why the caller no longer has the right to the call, or returns nil.
+func (c *call) lapse() error {
+	if c.who.credential == nil || c.needs.open() {
+		return nil
+	}
+	return cmp.Or(c.who.credential.Valid(), c.who.permit(c.needs, c.doc))
+}
+
+func (c *call) lapsed() bool { return c.lapse() != nil }
+
+// authorize checks the caller's right. For a change it wants a current list, since a change cannot be taken back.
+func (s *server) authorize(c *call) error {
+	if err := c.lapse(); err != nil || c.who.credential == nil || !c.changes || s.policy.Current() {
+		return err
+	}
+	err := s.policy.AwaitCurrent(c.r.Context())
+	return cmp.Or(c.lapse(), err)
+}
+
+// lastWords is how long a client whose credential is revoked has to read its refusal.
+const lastWords = time.Second
+
+// endAtRevocation ends the call's context, and any write that it waits for, when its credential is revoked. Call stop before it returns.
+func (c *call) endAtRevocation() (stop func()) {
+	ctx, cancel := context.WithCancel(c.r.Context())
+	c.r = c.r.WithContext(ctx)
+	w, ended := c.w, make(chan struct{})
+	forget := context.AfterFunc(c.who.credential.Life(), func() {
+		setWriteDeadline(w, lastWords)
+		cancel()
+		close(ended)
+	})
+	return func() {
+		if !forget() {
+			<-ended // Nothing may touch a writer after its handler.
+		}
+		cancel()
+	}
+}
+
+// guardedWriter is every handler's writer. It passes nothing on once the caller's right has lapsed.
+type guardedWriter struct {
+	http.ResponseWriter
+	call *call
+	// announce, if it is set, is called before the first byte.
+	announce func()
+	// harmless says that what is written shows nothing, so that it needs no right.
+	harmless bool
+	begun    bool
+	lapse    error
+}
+
+func (w *guardedWriter) admit() error {
+	if w.lapse == nil && !w.harmless {
+		w.lapse = w.call.lapse()
+	}
+	if w.lapse == nil && !w.begun {
+		w.begun = true
+		if w.announce != nil {
+			w.announce()
+		}
+	}
+	return w.lapse
+}
+
+func (w *guardedWriter) WriteHeader(status int) {
+	if w.admit() == nil {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
+func (w *guardedWriter) Write(b []byte) (int, error) {
+	if err := w.admit(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(b)
+}
+
+// FlushError is for http.ResponseController.
+func (w *guardedWriter) FlushError() error {
+	if err := w.admit(); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// Unwrap is for http.ResponseController.
+func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// finish takes what the handler returned, and gives the error with which the call must be refused, if any.
+func (w *guardedWriter) finish(err error) error {
+	switch c := w.call; {
+	case w.lapse != nil && w.begun:
+		panic(http.ErrAbortHandler) // No client must take it for a whole answer.
+	case w.lapse != nil:
+		for _, name := range []string{"Content-Disposition", "Content-Encoding", "Content-Length", "Transfer-Encoding"} {
+			w.Header().Del(name)
+		}
+		if c.changes {
+			return errLapsedMeanwhile
+		}
+		return w.lapse
+	case err == nil || c.needs.shutsOut:
+		return err
+	default:
+		return c.refusalFor(err)
+	}
+}
+
+// refusalFor hides a handler's error from a caller whose right has lapsed, since it may quote the text.
+func (c *call) refusalFor(err error) error {
+	lapse := c.lapse()
+	if lapse == nil || c.changes && answerFor(err).Status >= 500 {
+		return err
+	}
+	return lapse
+}

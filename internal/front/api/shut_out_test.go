@@ -1,0 +1,347 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+)
+
+const secret = "Our client will settle for 4 million."
+
+// startPlainFirm has clients that speak HTTP/1.1, so that their edits take the express lane.
+func startPlainFirm(t *testing.T, config lab.Config) *firm {
+	f := startFirm(t, config)
+	f.client = &http.Client{Transport: &http.Transport{TLSClientConfig: f.TLS.Clone(), MaxIdleConnsPerHost: 300}, Timeout: time.Minute}
+	t.Cleanup(f.client.CloseIdleConnections)
+	for _, n := range f.Nodes {
+		f.definitely(n, f.admin, "GET /v1/me", "", 200)
+	}
+	return f
+}
+
+func (f *firm) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+var editCount atomic.Int64
+
+func editBy(name, base string, at, deleted int, inserted string) string {
+	return fmt.Sprintf(`{"id":"%s:%d","base":%q,"patches":[{"at":%d,"delete":%d,"insert":%q}]}`, name, editCount.Add(1), base, at, deleted, inserted)
+}
+
+// insert is by the administrator, and returns the version.
+func (f *firm) insert(n *lab.Node, doc, base string, at int, text string) string {
+	f.Helper()
+	return f.definitely(n, f.admin, "POST /v1/docs/"+doc+"/edits", editBy("root", base, at, 0, text), 200).version()
+}
+
+// write makes a document with a text, and returns its version.
+func (f *firm) write(n *lab.Node, doc, text string) string {
+	f.Helper()
+	return f.insert(n, doc, f.definitely(n, f.admin, "PUT /v1/docs/"+doc, "", 201).version(), 0, text)
+}
+
+func (f *firm) freshText(n *lab.Node, doc string) string {
+	f.Helper()
+	var read readAnswer
+	f.must(json.Unmarshal([]byte(f.definitely(n, f.admin, "GET /v1/docs/"+doc+"?fresh=true", "", 200).body), &read))
+	return read.Text
+}
+
+func (f *firm) raiseWall(n *lab.Node, doc, name string) {
+	f.Helper()
+	f.definitely(n, f.admin, "PUT /v1/admin/walls/"+doc, fmt.Sprintf(`{"docs":[%q],"names":[%q]}`, doc, name), 204)
+}
+
+func (f *firm) revoke(n *lab.Node, name string) {
+	f.Helper()
+	f.definitely(n, f.admin, "POST /v1/admin/revocations", fmt.Sprintf(`{"name":%q}`, name), 200)
+}
+
+// get makes a request that the caller sends itself.
+func (f *firm) get(n *lab.Node, who, path string) *http.Request {
+	request, err := http.NewRequestWithContext(f.Context(), http.MethodGet, n.URL+path, nil)
+	if err != nil {
+		panic(err)
+	}
+	request.Header.Set("Authorization", strings.TrimPrefix(who, "Authorization: "))
+	return request
+}
+
+// watchFor says, at any later time, whether a watch has delivered the secret.
+func (f *firm) watchFor(n *lab.Node, who, doc string) *atomic.Bool {
+	watch, err := f.client.Do(f.get(n, who, "/v1/docs/"+doc+"/watch"))
+	f.must(err)
+	var delivered atomic.Bool
+	go func() {
+		defer watch.Body.Close()
+		for lines := bufio.NewScanner(watch.Body); lines.Scan(); {
+			if strings.Contains(lines.Text(), secret) {
+				delivered.Store(true)
+			}
+		}
+	}()
+	return &delivered
+}
+
+// staggered runs so many copies of some work, each a while after the last.
+func staggered(copies int, gap time.Duration, work func()) {
+	var all sync.WaitGroup
+	for range copies {
+		all.Go(work)
+		time.Sleep(gap)
+	}
+	all.Wait()
+}
+
+func TestHealedSiteHasTheWallBeforeTheNewText(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Standard})
+	near, far := f.Nodes[0], f.Nodes[2]
+	for round := range 5 {
+		doc, name := fmt.Sprint("acme-", round), fmt.Sprint("mallory", round)
+		mallory := f.as(name, auth.Editor, "*")
+		version := f.write(near, doc, "The parties agree. ")
+		f.definitely(far, mallory, "GET /v1/docs/"+doc+"?after="+version, "", 200)
+		watched := f.watchFor(far, mallory, doc)
+
+		f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+		time.Sleep(time.Second)
+		f.raiseWall(near, doc, name)
+		f.insert(near, doc, version, 0, secret)
+		time.Sleep(2*time.Second + time.Duration(round)*100*time.Millisecond)
+		f.Heal()
+
+		for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			a := f.once(far, mallory, "GET /v1/docs/"+doc, "")
+			if strings.Contains(a.body, secret) {
+				t.Fatalf("round %d: someone behind a wall read words that were written after it was confirmed", round)
+			} else if a.StatusCode == 403 {
+				break
+			}
+		}
+		f.insert(far, doc, version, 0, ".")
+		time.Sleep(time.Second)
+		if watched.Load() {
+			t.Errorf("round %d: the open watch of someone behind a wall delivered words that were written after it was confirmed", round)
+		}
+	}
+}
+
+func TestHealedSiteTakesNoEditOfARevokedCredential(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Standard})
+	near, far := f.Nodes[0], f.Nodes[2]
+	for round := range 5 {
+		const text = "The parties agree."
+		doc, name := fmt.Sprint("acme-", round), fmt.Sprint("mallory", round)
+		mallory := f.as(name, auth.Editor, "*")
+		version := f.write(near, doc, text)
+		f.definitely(far, mallory, "GET /v1/docs/"+doc+"?after="+version, "", 200)
+
+		f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+		time.Sleep(time.Second)
+		f.revoke(near, name)
+		time.Sleep(2*time.Second + time.Duration(round)*100*time.Millisecond)
+		f.Heal()
+
+		staggered(50, 30*time.Millisecond, func() {
+			if f.once(far, mallory, "POST /v1/docs/"+doc+"/edits", editBy(name, version, 0, len(text), "")).StatusCode == 200 {
+				t.Errorf("round %d: an edit of a revoked credential was acknowledged", round)
+			}
+		})
+		f.insert(far, doc, version, 0, ".")
+		if got := f.freshText(near, doc); got != "."+text {
+			t.Errorf("round %d: the document reads %q", round, got)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestCutOffSiteTakesRightsAwayAndGivesNone(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	leaver, walled, friend := f.as("leaver", auth.Administrator, "*"), f.as("walled", auth.Reader, "*"), f.as("friend", auth.Reader, "nothing")
+	other := f.as("other", auth.Reader, "*")
+	f.definitely(far, other, "GET /v1/docs/acme?after="+f.write(near, "acme", secret), "", 200)
+	f.raiseWall(far, "acme", "walled")
+
+	f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+	f.revoke(near, "leaver")
+	time.Sleep(2 * time.Second)
+	f.once(far, leaver, "DELETE /v1/admin/walls/acme", "")
+	f.once(far, leaver, "PUT /v1/docs/acme/shares/s", `{"name":"friend","role":"reader"}`)
+	f.definitely(far, other, "GET /v1/docs/acme", "", 200)
+	f.once(far, f.admin, "POST /v1/admin/revocations", `{"name":"other"}`)
+	f.definitely(far, other, "GET /v1/docs/acme", "", 401)
+
+	f.Heal()
+	f.eventually("the lists have met", func() bool { return f.once(near, other, "GET /v1/me", "").StatusCode == 401 })
+	for _, n := range f.Nodes {
+		f.definitely(n, walled, "GET /v1/docs/acme", "", 403)
+		f.definitely(n, friend, "GET /v1/docs/acme", "", 403)
+	}
+}
+
+// hold sends a request's headers, and keeps its body open with white space. Each 256 KB of that buys four more seconds.
+func (f *firm) hold(n *lab.Node, who, request string) (finish func(body string) answer) {
+	rest, answered := make(chan string), make(chan answer, 1)
+	body, feed := io.Pipe()
+	go func() { answered <- f.send(f.Context(), n, who, request, body) }()
+	go func() {
+		defer feed.Close()
+		for {
+			feed.Write(bytes.Repeat([]byte(" "), 300<<10))
+			select {
+			case last := <-rest:
+				io.WriteString(feed, last)
+				return
+			case <-time.After(2 * time.Second):
+			case <-f.Context().Done():
+				return
+			}
+		}
+	}()
+	return func(last string) answer {
+		rest <- last
+		return <-answered
+	}
+}
+
+func TestRequestBegunEarlierEndsWithItsRight(t *testing.T) {
+	t.Parallel()
+	for name, bar := range map[string]func(*firm){
+		"revocation": func(f *firm) { f.revoke(f.Nodes[0], "mallory") },
+		"wall":       func(f *firm) { f.raiseWall(f.Nodes[0], "acme", "mallory") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const opening = "The parties agree. "
+			f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+			n, mallory := f.Nodes[0], f.as("mallory", auth.Editor, "*")
+			seen := f.write(n, "acme", opening)
+			finishRead, finishEdit := f.hold(n, mallory, "POST /v1/docs/acme/catch-up"), f.hold(n, mallory, "POST /v1/docs/acme/edits")
+			time.Sleep(time.Second)
+
+			bar(f)
+			time.Sleep(10 * time.Second)
+			f.insert(n, "acme", seen, len(opening), secret)
+			if read := finishRead(fmt.Sprintf(`{"since":%q}`, seen)); strings.Contains(read.body, secret) {
+				t.Errorf("mallory read words that were written after it: %s", read.body)
+			}
+			written := finishEdit(editBy("mallory", seen, 0, len(opening), "gone"))
+			if text := f.freshText(f.Nodes[1], "acme"); text != opening+secret {
+				t.Errorf("mallory's edit got %d, and the document reads %q", written.StatusCode, text)
+			}
+		})
+	}
+}
+
+func TestWallConfirmedBesideARetiredSiteOutlivesADisk(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	a, b, retired := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	walled, leaver := f.as("walled", auth.Editor, "*"), f.as("leaver", auth.Editor, "*")
+	base := f.write(a, "acme", secret)
+	time.Sleep(2 * time.Second)
+	retired.Kill()
+	f.eventually("retired", func() bool {
+		return strings.Count(f.once(a, f.admin, "GET /v1/status", "").body, `"retired":"northmoor"`) >= 64
+	})
+	time.Sleep(time.Second)
+
+	// The retired site is back for a moment, while the partner is cut off.
+	f.Isolate(lab.Group{b}, lab.Silent)
+	f.must(retired.Start())
+	time.Sleep(2 * time.Second)
+	hasWall := f.once(a, f.admin, "PUT /v1/admin/walls/acme", `{"docs":["acme*"],"names":["walled"]}`).StatusCode == 204
+	hasRevoked := f.once(a, f.admin, "POST /v1/admin/revocations", `{"name":"leaver"}`).StatusCode == 200
+	lab.Group{retired, a}.Kill()
+	f.must(a.Wipe())
+	f.must(a.Start())
+	f.Heal()
+	labtest.WaitReady(t, lab.Group{a})
+	time.Sleep(3 * time.Second)
+
+	for _, n := range []*lab.Node{a, b} {
+		if hasWall && f.once(n, walled, "GET /v1/docs/acme?fresh=true", "").StatusCode == 200 {
+			t.Errorf("the wall was confirmed, but %s shows the matter to someone behind it", n)
+		}
+		if hasRevoked && f.once(n, leaver, "POST /v1/docs/acme/edits", editBy("leaver", base, 0, 3, "")).StatusCode == 200 {
+			t.Errorf("the revocation was confirmed, but %s acknowledges that credential's edit", n)
+		}
+	}
+}
+
+// Here v2 and Northmoor can go on writing the shards that they share, and nothing that they know tells them of the revocation.
+func TestRevocationIsNotConfirmedBesideAGroupThatWritesWithoutIt(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Nodes: 2, Delays: &lab.Delays{}})
+	v1, n1 := f.Find("v1")[0], f.Find("n1")[0]
+	leaver, doc := f.as("leaver", auth.Editor, "*"), ""
+	for i := 0; doc == ""; i++ {
+		if strings.Contains(f.definitely(n1, f.admin, fmt.Sprintf("GET /v1/docs/matter-%d/owner", i), "", 200).body, `"n2"`) {
+			doc = fmt.Sprint("matter-", i)
+		}
+	}
+	f.write(n1, doc, secret)
+	n1.Kill()
+	f.Isolate(append(f.Site(lab.Northmoor), f.Find("v2")...), lab.Reset)
+	confirmed := f.once(v1, f.admin, "POST /v1/admin/revocations", `{"name":"leaver"}`).StatusCode == 200
+	f.must(n1.Start())
+	for end := time.Now().Add(10 * time.Second); confirmed && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if f.once(n1, leaver, "GET /v1/docs/"+doc, "").StatusCode == 200 {
+			t.Fatal("a node that started after the revocation was confirmed gives the revoked credential the text")
+		}
+	}
+	f.definitely(v1, leaver, "GET /v1/me", "", 401)
+	f.Heal()
+	f.revoke(v1, "leaver")
+}
+
+// A revoked administrator must not be able to give up acknowledged edits, and its own revocation with them.
+func TestRevokedAdministratorCannotOverride(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"killed", "cut off"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+			v, k, n := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+			mallory := f.as("mallory", auth.Administrator, "*")
+			base := f.write(n, "lease", "Draft.")
+			starting := lab.Group{k}
+			if how == "killed" {
+				n.Kill()
+				starting = append(starting, n)
+			} else {
+				time.Sleep(2 * time.Second) // for the list to be newer than the credential
+				f.Isolate(lab.Group{n}, lab.Reset)
+			}
+			f.revoke(v, "mallory")
+			f.insert(v, "lease", base, 0, "Signed. ")
+			v.Kill() // It is only restarting, and its disk has everything.
+			f.must(k.Wipe())
+			f.must(starting.Start())
+			f.Heal()
+			time.Sleep(4 * time.Second)
+			f.definitely(n, mallory, "POST /v1/admin/override", `{"site":"varnholm"}`, 403)
+			f.definitely(n, f.as("root", auth.Administrator, "*"), "POST /v1/admin/override", `{"site":"varnholm"}`, 204)
+		})
+	}
+}

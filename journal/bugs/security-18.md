@@ -1,0 +1,16 @@
+# security-18: reads of a document named `edits` were counted against nobody
+
+## How it showed
+One editor's unread reads of `/v1/docs/edits` took all the memory for answers.
+
+## Cause
+The router took any path that ends in `/edits` for an edit, which renders nothing and so has no owner.
+
+## Fix
+It goes by the route.
+
+## Tests
+`TestDocumentNamedEditsCountsAgainstItsReader`.
+
+## Cost
+None.
