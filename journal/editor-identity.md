@@ -73,7 +73,7 @@ The text's own model checks the three lists, character by character, in every ra
 
 ## Limits
 
-- The first key of a run can still hit a character that arrived an instant before it.
+- The first key of a run could still hit a character that arrived an instant before it, until [clients-8](bugs/clients-8.md).
 - While an input method composes, the page shows no one else's changes and sends no second edit, however long that takes.
 - An overlap that arrives on an unbroken stream is quoted without the keystrokes that were already saved.
 - When an edit was on its way and its version is forgotten, it is set aside although it may have been applied. The panel says to look.

@@ -15,8 +15,8 @@ export function launch(engine: "Chromium" | "Firefox" = "Chromium", downloadsPat
 }
 
 /** Repeats a check until it stops throwing. */
-export async function eventually<T>(check: () => Promise<T>): Promise<T> {
-  for (const deadline = Date.now() + patienceMs; ; await pause(50)) {
+export async function eventually<T>(check: () => Promise<T>, withinMs = patienceMs): Promise<T> {
+  for (const deadline = Date.now() + withinMs; ; await pause(50)) {
     try {
       return await check();
     } catch (error) {

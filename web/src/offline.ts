@@ -9,6 +9,9 @@ interface WorkerEvent extends Event {
   respondWith(response: Promise<Response>): void;
 }
 
+const policy = "Content-Security-Policy";
+const reachable = /(?<=connect-src )[^;]*/;
+
 const worker = self as unknown as {
   addEventListener(type: string, listener: (event: WorkerEvent) => void): void;
   skipWaiting(): Promise<void>;
@@ -35,10 +38,23 @@ async function install(): Promise<void> {
 /** Every page is the same file. The kept copy is renewed each time, because its policy lists the other nodes. */
 async function page(request: Request): Promise<Response> {
   const cache = await caches.open("pages");
+  const kept = await cache.match("/", { ignoreVary: true });
   const response = await fetch(request.url, { signal: AbortSignal.timeout(3000) }).catch(() => undefined);
-  if (response?.ok) await cache.put("/", response.clone());
-  if (response && response.status < 500) return response;
-  return (await cache.match("/", { ignoreVary: true })) ?? Response.error();
+  if (!response || response.status >= 500) return kept ?? Response.error();
+  if (!response.ok) return response;
+  const renewed = kept ? withNodesOf(kept, response) : response;
+  await cache.put("/", renewed.clone());
+  return renewed;
+}
+
+/** A node that has restarted lists only the nodes that it has met since, just when the page most needs the rest. */
+function withNodesOf(kept: Response, response: Response): Response {
+  const nodesOf = ({ headers }: Response) => reachable.exec(headers.get(policy) ?? "")?.[0].split(" ") ?? [];
+  const [known, listed] = [nodesOf(kept), nodesOf(response)];
+  if (listed.length >= known.length) return response;
+  const headers = new Headers(response.headers);
+  headers.set(policy, headers.get(policy)!.replace(reachable, [...new Set([...listed, ...known])].join(" ")));
+  return new Response(response.body, { headers });
 }
 
 export {};

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { Client } from "../src/client";
+import { Client, Uncertain } from "../src/client";
 
 type Reply = [status: number, body: object | string] | "hang up";
 
@@ -112,4 +112,24 @@ test("a refusal of a credential that has since been replaced is not passed on", 
   client.credential = "new";
   assert.equal((await creating).version, "v1");
   await assert.rejects(client.create("d"), { status: 401 });
+});
+
+test("only a refusal that follows an unanswered attempt is uncertain", async (t) => {
+  const refusal: Reply = [429, { code: "no_headroom" }];
+  const [first, second] = [await node(t, "hang up"), await node(t, refusal, refusal)];
+  const client = new Client({ urls: [first.url, second.url] });
+  await assert.rejects(client.edit("d", { ...edit, id: "ada:7" }), { status: 429, uncertain: true, id: "ada:7" });
+  await assert.rejects(client.edit("d", edit), (error) => !(error instanceof Uncertain));
+});
+
+test("a watch does not start at a site that lacks the client's edit", async (t) => {
+  const behind = await node(t, [200, { version: "v1" }], [503, { code: "behind" }]);
+  const current = await node(t, [200, {}], [404, {}], [200, {}], [404, {}]);
+  const client = new Client({ urls: [behind.url, current.url] });
+  const ignore = () => undefined;
+  await client.edit("d", edit);
+  await assert.rejects(client.watch("d", ignore, ignore));
+  await assert.rejects(client.watchRange("d", { from: 0, to: 1 }, ignore));
+  const check = "/v1/docs/d?after=v1&to=0";
+  assert.deepEqual(current.asked, [check, "/v1/docs/d/watch?cursors=true", check, "/v1/docs/d/watch?from=0&to=1"]);
 });

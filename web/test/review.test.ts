@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { differingParagraphs } from "../src/review/compare";
 import { stack } from "../src/review/margin";
-import { disturbs, extend, shorten } from "../src/review/proposal";
+import { acceptedAt, disturbs, extend, remainder, shorten } from "../src/review/proposal";
 import { wordings } from "../src/review/wordings";
+import { FlatText } from "../src/view/flat-text";
 
 test("a suggestion grows at either end, and Backspace takes whole characters off its new words", () => {
   const struck = extend({ from: 4, to: 5, insert: "" }, { from: 3, to: 4, insert: "" });
@@ -18,6 +19,17 @@ test("only a change among a suggestion's words disturbs it, or one at the place 
     [2, 3, 4, 5].filter((at) => disturbs({ from: at, to: at, insert: "x" }, range));
   assert.deepEqual(insertsAt({ from: 3, to: 5 }), [4]);
   assert.deepEqual(insertsAt({ from: 3, to: 3 }), [3]);
+});
+
+test("once a shorter suggestion is accepted, a longer one keeps only what differs from it", () => {
+  // "Pay in 30 days" becomes "Pay in ten days".
+  const shorter = { from: 7, to: 9, insert: "ten" };
+  assert.equal(acceptedAt(shorter, [{ ...shorter, insert: "six" }], new FlatText("Pay in six days")), undefined);
+  assert.equal(acceptedAt(shorter, [shorter], new FlatText("Pay in ten days")), 10);
+  const rest = (from: number, to: number, insert: string) => remainder({ from, to, insert }, shorter, 10, [shorter]);
+  assert.deepEqual(rest(7, 9, "ten working"), [{ from: 10, to: 10, insert: " working" }]);
+  assert.deepEqual(rest(7, 14, "two"), [{ from: 8, to: 15, insert: "wo" }]);
+  assert.deepEqual(rest(4, 9, "ten")[0], { from: 4, to: 7, insert: "" });
 });
 
 test("a rival's wording has the rest of the original, and a person's keystrokes are one wording", () => {

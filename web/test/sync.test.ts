@@ -188,3 +188,63 @@ test("an offset at a recent version is carried to the view", () => {
   assert.equal(sync.toOffset(sync.view().indexOf("two")), 8);
   assert.equal(sync.positionsAt("unknown"), undefined);
 });
+
+test("words whose ID is taken are set aside, and never sent under another", () => {
+  const { sync, type } = open("EUR 1");
+  type("1", "", "000");
+  sync.refused(sync.outgoing(true)!, "id_reused");
+  assert.equal(sync.outgoing(true), undefined);
+  assert.ok(sync.missing() && sync.lost);
+  sync.startOver({ version: "2", text: "EUR 1000" }, true);
+  assert.deepEqual([sync.outgoing(true), sync.setAside.map(({ mine }) => mine)], [undefined, ["000"]]);
+});
+
+test("each wording of a redone edit is tried once before it is set aside", () => {
+  const { sync, type } = open("a");
+  type("a", "", "1");
+  sync.refused(sync.outgoing(true)!, "version_too_old");
+  sync.caughtUp({ version: "9", others: [], own: [], own_deleted: [] });
+  for (const base of ["9", "0"]) {
+    assert.equal(sync.outgoing(true)?.base, base);
+    sync.refused(sync.outgoing(true)!, "id_reused");
+  }
+  assert.ok(sync.lost);
+});
+
+test("a draft's typing keeps the ID that its own page would have given it, and later typing has a new writer", () => {
+  const { sync, type } = open("a");
+  type("a", "", "1");
+  const snapshot = { version: "0", text: "a" };
+  const resumed = Sync.resume(stored(Sync.resume(stored(sync), snapshot, false, "second")), snapshot, false, "third");
+  resumed.caughtUp({ version: "0", others: [], own: [], own_deleted: [] });
+  const edit = resumed.outgoing(true)!;
+  assert.equal(edit.id, "me:1");
+  resumed.receive({ version: "1", edits: [edit] });
+  resumed.type([{ from: 2, to: 2, insert: "2" }]);
+  assert.match(resumed.outgoing(true)!.id, /^third:/);
+});
+
+test("an edit that one site finds too large keeps its ID, and what was added is set aside if an earlier attempt lands", () => {
+  const { sync, type } = open("a");
+  type("a", "", "huge");
+  const first = sync.outgoing(true)!;
+  sync.refused(first, "too_large");
+  type("huge", "", "r");
+  assert.equal(sync.outgoing(true)?.id, first.id);
+  sync.receive({ version: "1", edits: [first] });
+  sync.startOver({ version: "1", text: "ahuge" }, true);
+  assert.equal(sync.setAside[0].mine, "huger");
+});
+
+test("what is held on unsaved words moves with them through a reload, and has offsets once they are saved", () => {
+  const { sync, type } = open("a.");
+  type("a", "", " tax");
+  sync.held = [{ what: "comment", changes: [{ from: 2, to: 5, insert: "" }] }];
+  const resumed = Sync.resume(stored(sync), { version: "0", text: "a." });
+  resumed.caughtUp({ version: "1", others: [{ at: 0, insert: "Z " }], own: [], own_deleted: [] });
+  const [range] = resumed.held[0].changes;
+  assert.deepEqual([resumed.view().slice(range.from, range.to), resumed.hasOffsets(range)], ["tax", false]);
+  resumed.receive({ version: "2", edits: [resumed.outgoing(true)!] });
+  assert.ok(resumed.hasOffsets(range) && resumed.draft());
+  assert.ok(Sync.resume(stored(resumed), { version: "9", text: "" }).held[0].lost);
+});

@@ -2,7 +2,7 @@ import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, WatchEvent } from "./protocol";
-import { isRefusal } from "./protocol";
+import { isRefusal, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 
 export interface Options {
@@ -31,6 +31,9 @@ export interface RangeOptions {
   /** The least time between two changes, in milliseconds. By default, 100. */
   every?: number;
 }
+
+/** A write, with an `id` only if it is being sent again. */
+type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
@@ -89,11 +92,13 @@ export class Client {
 
   /** Makes a request that is safe to repeat. It fails only on a refusal, or on `signal`. */
   call<T>(path: string, call?: Call, signal?: AbortSignal): Promise<T> {
-    return this.persist((link) => link.json<T>(path, call), signal);
+    const attempt = (link: Link) => link.json<T>(path, call);
+    const writes = call?.method ? call.method !== "GET" : call?.body !== undefined;
+    return writes ? this.persistWrite(attempt, (call?.body as { id?: string } | undefined)?.id, signal) : this.persist(attempt, signal);
   }
 
   create(doc: string): Promise<{ version: string }> {
-    return this.call(`/v1/docs/${doc}`, { method: "PUT" });
+    return this.write(doc, "", { method: "PUT" });
   }
 
   /** Erases a document for good, with its history. It is for an administrator. */
@@ -107,11 +112,11 @@ export class Client {
   }
 
   describe(doc: string, after?: string): Promise<Listed> {
-    return this.call(`/v1/docs/${doc}/title`, { query: { after } });
+    return this.including(doc, after ? [after] : this.ownAnd(doc), (link, query) => link.json(`/v1/docs/${doc}/title`, { query }));
   }
 
   setTitle(doc: string, title: string, author?: string): Promise<{ version: string }> {
-    return this.call(`/v1/docs/${doc}/title`, { method: "PUT", body: { title, author } });
+    return this.write(doc, "title", { method: "PUT", body: { title, author } });
   }
 
   /** A document's suggestions, conflicts, comments and history. Without security, `author` says who acts. */
@@ -152,12 +157,13 @@ export class Client {
 
   /** Creates a document from a .docx. If an attempt went unanswered, the refusal `exists` may mean that it made the document. */
   importWord(doc: string, file: Blob): Promise<{ version: string }> {
-    return this.call(`/v1/docs/${doc}/docx`, { method: "PUT", body: file });
+    return this.write(doc, "docx", { method: "PUT", body: file });
   }
 
-  /** Gives a document as a .docx that includes the version `after`. A clean one has no tracked changes and no comments. */
-  exportWord(doc: string, query: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
-    return this.persist((link) => link.file(`/v1/docs/${doc}/docx`, { query }), signal);
+  /** Gives a document as a .docx that includes this client's writes, and the version `after`. A clean one has no tracked changes and no comments. */
+  exportWord(doc: string, { after, clean }: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
+    const ask = (link: Link, query: Query) => link.file(`/v1/docs/${doc}/docx`, { query: { ...query, clean } });
+    return this.including(doc, this.ownAnd(doc, after), ask, signal);
   }
 
   /** Begins later IDs with another name, as after signing in. */
@@ -171,23 +177,23 @@ export class Client {
   }
 
   /**
-   * Makes an edit under the next ID. It is applied and charged once, however often it has to be sent.
+   * Makes an edit under the next ID, or again under its `id`. It is applied and charged once, however often it has to be sent.
    * Edits that are made together share requests.
    */
-  async edit(doc: string, edit: Omit<Edit, "id">, signal?: AbortSignal): Promise<Ack> {
-    const numbered = { ...edit, id: this.nextID() };
-    const ack = await this.persist(() => this.batcher.send(doc, numbered), signal);
+  async edit(doc: string, edit: Unnumbered<Edit>, signal?: AbortSignal): Promise<Ack> {
+    const numbered = { ...edit, id: edit.id ?? this.nextID() };
+    const ack = await this.persistWrite(() => this.batcher.send(doc, numbered), numbered.id, signal);
     this.noteWritten(doc, ack.version, edit.base);
     return ack;
   }
 
-  replace(doc: string, replacement: Omit<Replacement, "id">, signal?: AbortSignal): Promise<Ack> {
-    return this.write(doc, "replace", { body: { ...replacement, id: this.nextID() } }, signal);
+  replace(doc: string, replacement: Unnumbered<Replacement>, signal?: AbortSignal): Promise<Ack> {
+    return this.write(doc, "replace", { body: { ...replacement, id: replacement.id ?? this.nextID() } }, signal);
   }
 
   /** Posts to a route of a document that makes a new version, which this client's reads will then include. */
   async write<T extends { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
-    const answer = await this.call<T>(`/v1/docs/${doc}/${route}`, { method: "POST", ...call }, signal);
+    const answer = await this.call<T>(`/v1/docs/${doc}${route && "/"}${route}`, { method: "POST", ...call }, signal);
     this.noteWritten(doc, answer.version);
     return answer;
   }
@@ -209,15 +215,25 @@ export class Client {
     if (query.at) return this.call(path, { query }, signal);
 
     const written = this.written.get(doc);
-    const versions = after ?? written ?? [];
-    const reading = await this.persist(async (link) => {
-      if (query.fresh || versions.length > mostVersions) return link.json<Reading>(path, { query: { ...query, fresh: true } });
-      // A node's text never goes backwards, so it is enough that it has had each version in turn.
-      for (const version of versions.slice(0, -1)) await link.json(path, { query: { after: version, to: 0 } });
-      return link.json<Reading>(path, { query: { ...query, after: versions.at(-1) } });
-    }, signal);
+    const ask = (link: Link, rest: Query) => link.json<Reading>(path, { query: { ...query, ...rest } });
+    const reading = await this.including(doc, query.fresh ? [] : (after ?? written ?? []), ask, signal);
     if (!after && this.written.get(doc) === written) this.written.set(doc, [reading.version]);
     return reading;
+  }
+
+  private ownAnd(doc: string, version?: string): string[] {
+    return [...(this.written.get(doc) ?? []), ...(version ? [version] : [])];
+  }
+
+  /** Asks for something that must include some versions. `ask` gets what to add to its query. */
+  private including<T>(doc: string, versions: string[], ask: (link: Link, query: Query) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions)), signal);
+  }
+
+  /** A watch cannot ask for a version to be included, so its node is asked first. */
+  private async reachOwnWrites(link: Link, doc: string): Promise<void> {
+    const written = this.written.get(doc);
+    if (written) await link.json(`/v1/docs/${doc}`, { query: { ...(await reachAllButLast(link, doc, written)), to: 0 } });
   }
 
   /**
@@ -229,6 +245,7 @@ export class Client {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
       const call = { query: { since: since(), cursors: true }, patienceMs: 4000 };
+      if (!call.query.since) await this.reachOwnWrites(link, doc);
       for await (const text of link.stream(`/v1/docs/${doc}/watch`, call, signal)) {
         this.failures = 0;
         receive(parser.feed(text));
@@ -245,6 +262,7 @@ export class Client {
     let place = { ...range };
     return this.persist(async (link) => {
       const parser = new EventParser();
+      await this.reachOwnWrites(link, doc);
       for await (const text of link.stream(`/v1/docs/${doc}/watch`, { query: place, patienceMs: 4000 }, signal)) {
         this.failures = 0;
         const events = parser.feed(text) as RangeEvent[];
@@ -289,6 +307,20 @@ export class Client {
     if (fresh && here === this.link.node) this.moveTo(this.nodes.indexOf(fresh));
   }
 
+  /** A refusal speaks only of its own attempt. */
+  private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal): Promise<T> {
+    let unanswered = false;
+    const note = (error: unknown) => {
+      unanswered ||= !isRefusal(error);
+      throw error;
+    };
+    try {
+      return await this.persist((link) => attempt(link).catch(note), signal);
+    } catch (error) {
+      throw unanswered && isRefusal(error) ? new Uncertain(error, id) : error;
+    }
+  }
+
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
     for (;;) {
       signal?.throwIfAborted();
@@ -326,6 +358,13 @@ export class Client {
     this.leave.abort();
     this.leave = new AbortController();
   }
+}
+
+/** Has a node wait for versions, and gives the query that makes it wait for the rest. Its text never goes backwards, so each in turn is enough. */
+async function reachAllButLast(link: Link, doc: string, versions: string[]): Promise<Query> {
+  if (versions.length > mostVersions) return { fresh: true };
+  for (const version of versions.slice(0, -1)) await link.json(`/v1/docs/${doc}`, { query: { after: version, to: 0 } });
+  return { after: versions.at(-1) };
 }
 
 /** The length of a range after an event, in code points. */

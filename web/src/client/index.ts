@@ -3,5 +3,6 @@ export { Client, newWriter, type RangeOptions } from "./client";
 export * from "./protocol";
 export * from "./review";
 export { type Host, Session } from "./session";
+export type { Held } from "../sync/held";
 export type { SetAside } from "../sync/set-aside";
 export { type Draft, Sync } from "../sync/sync";

@@ -16,6 +16,16 @@ export interface Call {
 const answerMs = 6000;
 /** A whole file has this long to go either way. */
 const fileMs = 120_000;
+/** A node allows a body 4 seconds for each 256 KB, and is rightly silent meanwhile. */
+const bytesPerMs = (256 * 1024) / 4000;
+
+type Body = string | Blob | undefined;
+
+const encode = (body: unknown): Body => (body === undefined || body instanceof Blob ? body : JSON.stringify(body));
+
+function sendingMs(body: Body = ""): number {
+  return (typeof body === "string" ? new TextEncoder().encode(body).length : body.size) / bytesPerMs;
+}
 
 /** The way to one node, for as long as it is the one in use. */
 export class Link {
@@ -41,8 +51,9 @@ export class Link {
       timer = setTimeout(() => stop.abort(new Error(`${this.node.url} does not answer`)), ms);
     };
     try {
-      allow(call.body instanceof Blob ? fileMs : answerMs);
-      const response = await this.request(path, call, [stop.signal, signal]);
+      const body = encode(call.body);
+      allow((call.body instanceof Blob ? fileMs : answerMs) + sendingMs(body));
+      const response = await this.request(path, call, body, [stop.signal, signal]);
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       while (reader) {
@@ -60,17 +71,15 @@ export class Link {
   }
 
   async file(path: string, call: Call = {}): Promise<Blob> {
-    return (await this.request(path, call, [AbortSignal.timeout(fileMs)])).blob();
+    return (await this.request(path, call, encode(call.body), [AbortSignal.timeout(fileMs)])).blob();
   }
 
-  private async request(path: string, call: Call, signals: (AbortSignal | undefined)[]): Promise<Response> {
-    const json = call.body === undefined || call.body instanceof Blob ? undefined : JSON.stringify(call.body);
-    const body = json ?? (call.body as Blob | undefined);
+  private async request(path: string, call: Call, body: Body, signals: (AbortSignal | undefined)[]): Promise<Response> {
     const response = await fetch(this.url(path, call.query), {
       method: call.method ?? (body ? "POST" : "GET"),
       headers: {
         ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
-        ...(json && { "Content-Type": "application/json" }),
+        ...(typeof body === "string" && { "Content-Type": "application/json" }),
       },
       body,
       cache: "no-store",

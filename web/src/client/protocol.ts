@@ -183,7 +183,7 @@ export interface Usage {
   agents: { name: string; spent: number }[] | null;
 }
 
-/** An answer other than success. After a 4xx nothing was applied or charged. */
+/** An answer other than success. After a 4xx nothing was applied or charged, unless it is an `Uncertain`. */
 export class Problem extends Error {
   constructor(
     readonly status: number,
@@ -191,6 +191,21 @@ export class Problem extends Error {
     detail: string,
   ) {
     super(detail);
+  }
+}
+
+/**
+ * A refusal of a write, after an attempt that got no definite answer and may yet be applied. To find out, send the
+ * same write again under the same `id`. Under a new one it could be applied and charged twice.
+ */
+export class Uncertain extends Problem {
+  readonly uncertain = true;
+
+  constructor(
+    refusal: Problem,
+    readonly id?: string,
+  ) {
+    super(refusal.status, refusal.code, `${refusal.message} (an earlier attempt got no answer, and may still be applied)`);
   }
 }
 

@@ -76,6 +76,8 @@ export interface ListOptions {
   to?: number;
   /** Exactly this version. By default, one that includes this client's own writes. */
   at?: string;
+  /** Includes every edit that was acknowledged anywhere before the request. */
+  fresh?: boolean;
   /** How many items to fetch at a time. */
   limit?: number;
   signal?: AbortSignal;
@@ -154,7 +156,7 @@ export class Review {
   }
 
   private withOwnWrites(query: Query): Query {
-    return query.at ? query : { ...query, ...this.client.afterOwnWrites(this.doc) };
+    return query.at || query.fresh ? query : { ...query, ...this.client.afterOwnWrites(this.doc) };
   }
 
   private act<T extends { version: string }>(route: string, signal?: AbortSignal): Promise<T> {

@@ -1,9 +1,10 @@
-import type { Change } from "../sync/change";
+import { type Change, countPoints } from "../sync/change";
+import type { Held } from "../sync/held";
 import type { Overlap } from "../sync/overlap";
 import type { SetAside } from "../sync/set-aside";
 import { type Draft, Sync } from "../sync/sync";
-import { type Client, pause } from "./client";
-import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Snapshot, Status, WatchEvent } from "./protocol";
+import { type Client, newWriter, pause } from "./client";
+import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Edit, Snapshot, Status, WatchEvent } from "./protocol";
 import { isRefusal, isUnknownVersion } from "./protocol";
 
 /** What a session needs from the page that shows it. */
@@ -29,6 +30,9 @@ const echoMs = 5000;
 const openingMs = 1500;
 const afterRefusalMs = 2000;
 const whileBusyMs = 50;
+/** How long, and how far back, the history is searched for an edit before the person is asked about it. */
+const searchMs = 15_000;
+const mostSearched = 5000;
 
 /** Does the I/O for a Sync: one loop sends its edits, and another follows the document. */
 export class Session {
@@ -59,16 +63,17 @@ export class Session {
   ) {}
 
   /** Reads the text that a draft was made on or, if that version has been forgotten, the newest. */
-  static async resume(client: Client, doc: string, draft: Draft): Promise<Sync> {
+  static async resume(client: Client, doc: string, draft: Draft, signal?: AbortSignal): Promise<Sync> {
+    const writer = newWriter(draft.writer.replace(/\/[^/]*$/, ""));
     if (draft.exactlyAt) {
       try {
-        return Sync.resume(draft, await client.read(doc, { at: draft.exactlyAt }));
+        return Sync.resume(draft, await client.read(doc, { at: draft.exactlyAt, signal }), false, writer);
       } catch (error) {
         if (!isUnknownVersion(error)) throw error;
       }
     }
-    const { snapshot, complete } = await readNewest(client, doc, draft.sent?.saved ? [draft.sent.saved] : []);
-    return Sync.resume(draft, snapshot, complete);
+    const { snapshot, complete } = await readNewest(client, doc, draft.sent?.saved ? [draft.sent.saved] : [], signal);
+    return Sync.resume(draft, snapshot, complete, writer);
   }
 
   /** For how long no site has sent anything. */
@@ -109,6 +114,22 @@ export class Session {
     this.keep();
   }
 
+  /** Keeps something with the unsaved typing, or stores it again after a change, until `release`. */
+  hold(held: Held): void {
+    if (!this.sync.held.includes(held)) this.sync.held = [...this.sync.held, held];
+    this.keep();
+  }
+
+  release(held: Held): void {
+    this.sync.held = this.sync.held.filter((other) => other !== held);
+    this.keep();
+  }
+
+  /** Resolves once something that is held has offsets at `sync.version`, or has lost its place. */
+  async placed(held: Held): Promise<void> {
+    await this.until(() => held.lost || held.changes.every((range) => this.sync.hasOffsets(range)));
+  }
+
   /** Resolves once everything typed is on two sites' disks, and in the text at `sync.version`, or has been set aside. */
   async saved(): Promise<void> {
     await this.until(() => this.sync.settled);
@@ -138,12 +159,28 @@ export class Session {
       void this.expectEcho(edit.id);
     } catch (error) {
       if (!isRefusal(error)) throw error;
-      sync.refused(edit, error.code);
-      if (error.code !== "version_too_old") throw error;
+      const version = error.code === "id_reused" && sync.onLastWording && (await this.findInHistory(edit));
+      if (version) sync.savedEarlier(edit, version);
+      else sync.refused(edit, error.code);
+      if (error.code !== "version_too_old" && error.code !== "id_reused") throw error;
     } finally {
       this.keep();
       this.advance();
     }
+  }
+
+  /**
+   * The version in which the cluster has this edit's words under its ID. An earlier page may have sent them on
+   * another base, or with a credential that spells the author's name otherwise.
+   */
+  private async findInHistory({ id, author, patches }: Edit): Promise<string | undefined> {
+    const signal = AbortSignal.any([this.closed.signal, AbortSignal.timeout(searchMs)]);
+    const entries = this.client.review(this.doc).history({ author, fresh: true, signal });
+    const entry = await findAmong(entries, mostSearched, (other) => other.id === id).catch(() => undefined);
+    if (!entry?.patches) return undefined;
+    const inserted = entry.patches.map((patch) => patch.inserted).join("") === patches.map((patch) => patch.insert ?? "").join("");
+    const deleted = countPoints(entry.patches.map((patch) => patch.deleted).join(""));
+    return inserted && deleted === patches.reduce((sum, patch) => sum + (patch.delete ?? 0), 0) ? entry.version : undefined;
   }
 
   private async follow(): Promise<void> {
@@ -290,6 +327,14 @@ export class Session {
       await new Promise<void>((resolve) => this.waiting.push(resolve));
     }
   }
+}
+
+async function findAmong<T>(items: AsyncIterable<T>, most: number, wanted: (item: T) => boolean): Promise<T | undefined> {
+  for await (const item of items) {
+    if (wanted(item)) return item;
+    if (--most === 0) break;
+  }
+  return undefined;
 }
 
 /** Reads a text that includes some versions. If the cluster has given those up, it reads what is left, which is not `complete`. */

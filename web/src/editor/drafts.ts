@@ -3,6 +3,11 @@
 
 import type { Draft, Me } from "../client";
 
+const askingChannel = "drafts";
+const askEveryMs = 100;
+
+type Release = () => void;
+
 const owner = (me: Me) => `draft ${JSON.stringify(me.secure ? me.name : "")} `;
 const prefix = (doc: string, me: Me) => `${owner(me)}${doc} `;
 const keysFrom = (start: string) => Object.keys(localStorage).filter((key) => key.startsWith(start));
@@ -39,21 +44,64 @@ export function storeDraft(key: string, draft: object | undefined): boolean {
   }
 }
 
-/** Takes a key for the life of this page. By default it waits for the tab that has it. */
-export function claim(key: string, options: LockOptions = {}): Promise<boolean> {
+/** Takes a key, and gives the way to let go of it. By default it waits for the tab that has it. */
+export function claim(key: string, options: LockOptions = {}): Promise<Release | undefined> {
   if (!navigator.locks) return Promise.resolve(claimWithoutLocks(key));
   return new Promise((resolve) => {
-    navigator.locks.request(key, options, (lock) => (resolve(!!lock), lock && new Promise(() => {}))).catch(() => resolve(false));
+    const hold = (lock: Lock | null) => (lock ? new Promise<void>((release) => resolve(release)) : resolve(undefined));
+    navigator.locks.request(key, options, hold).catch(() => resolve(undefined));
   });
 }
 
+/** Takes the key that this tab had before a reload. Another tab that has begun to finish its draft gives it up. */
+export async function claimBack(key: string, signal: AbortSignal): Promise<Release | undefined> {
+  const channel = new BroadcastChannel(askingChannel);
+  const asking = setInterval(() => channel.postMessage(key), askEveryMs);
+  const release = await claim(key, { signal });
+  clearInterval(asking);
+  channel.close();
+  return release;
+}
+
+export function onAskedBack(listener: (key: string) => void): void {
+  new BroadcastChannel(askingChannel).onmessage = ({ data }) => listener(data);
+}
+
 /** Plain HTTP beyond loopback has no locks. There a tab signs its key, and is given up for dead a day after its last sign of life. */
-function claimWithoutLocks(key: string): boolean {
+function claimWithoutLocks(key: string): Release | undefined {
   const held = `held ${key}`;
-  if (Date.now() - Number(localStorage.getItem(held)) < 86_400_000) return false;
+  if (Date.now() - Number(localStorage.getItem(held)) < 86_400_000) return undefined;
   const sign = () => localStorage.setItem(held, String(Date.now()));
   sign();
-  setInterval(sign, 60_000);
-  addEventListener("pagehide", () => localStorage.removeItem(held));
-  return true;
+  const signing = setInterval(sign, 60_000);
+  const release = () => {
+    clearInterval(signing);
+    removeEventListener("pagehide", release);
+    localStorage.removeItem(held);
+  };
+  addEventListener("pagehide", release);
+  return release;
+}
+
+/** A tab that has unsaved work only in its memory says so with a lock, which ends with the tab as the work does. */
+export class Unstored {
+  /** Whether another tab had any, when last asked. */
+  elsewhere = false;
+
+  private anyTab: string;
+  private thisTab: string;
+  private lock?: Promise<Release | undefined>;
+
+  constructor(doc: string, me: Me, ownKey: string) {
+    this.anyTab = `unstored ${prefix(doc, me)}`;
+    this.thisTab = `unstored ${ownKey}`;
+  }
+
+  async exchange(here: boolean): Promise<void> {
+    if (!navigator.locks) return;
+    if (!here) void this.lock?.then((release) => release?.());
+    this.lock = here ? (this.lock ?? claim(this.thisTab)) : undefined;
+    const { held = [] } = await navigator.locks.query();
+    this.elsewhere = held.some(({ name }) => name !== this.thisTab && name?.startsWith(this.anyTab));
+  }
 }

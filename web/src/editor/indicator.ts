@@ -2,6 +2,7 @@ import type { Session } from "../client";
 import { h, setText } from "../pages/dom";
 import { duration, plural, siteName } from "../pages/words";
 import type { Outbox } from "../review/outbox";
+import type { OtherTabs } from "./other-tabs";
 
 type State = "saved" | "saving" | "stale" | "offline" | "refused";
 
@@ -19,6 +20,7 @@ export class Indicator {
     private session: Session,
     private formatting: () => boolean,
     private outbox: Outbox,
+    private otherTabs: OtherTabs,
   ) {}
 
   refresh(): void {
@@ -30,7 +32,8 @@ export class Indicator {
 
   private describe(): [State, string, string] {
     const { client, sync, refusal, stalenessMs, silentMs } = this.session;
-    const unsaved = sync.unsaved || this.formatting() || this.outbox.waiting;
+    const unsavedHere = sync.unsaved || this.formatting() || this.outbox.waiting;
+    const unsaved = unsavedHere || this.otherTabs.unsaved;
     const stored = this.stored && this.outbox.stored;
     const danger = this.formatting() ? "your formatting is not stored" : !stored && "your changes are too large to store";
     const kept = danger ? `Keep this page open: ${danger}` : "Your changes are kept on this computer";
@@ -38,8 +41,11 @@ export class Indicator {
     if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];
     if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
     if (this.outbox.refused > 0) return ["refused", "Not saved", "Some of your suggestions or comments were refused"];
+    if (this.otherTabs.refusal) return ["refused", "Not saved", `What you typed in another tab: ${this.otherTabs.refusal.message}`];
     if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];
-    return unsaved ? ["saving", "Saving…", site] : ["saved", "Saved on two sites", site];
+    if (unsavedHere && !stored) return ["saving", "Saving…", kept];
+    if (unsaved) return ["saving", "Saving…", unsavedHere ? site : "Another tab has changes that are not saved yet"];
+    return ["saved", "Saved on two sites", site];
   }
 }

@@ -4,7 +4,7 @@ import type { TextView } from "../view/text-view";
 import { quote } from "./overlaps";
 
 const explanation =
-  "The document has changed too much since you typed these for anyone to know where they belong, so they were not saved. " +
+  "Nobody can tell any more where these belong, or whether they were saved before the browser or the network failed. " +
   "Select the words that each should replace, and put yours there. If yours are there already, discard the change.";
 
 /** Keeps the changes that were set aside in front of the person, until they have placed or discarded each. */
@@ -34,9 +34,9 @@ export class SetAsidePanel {
     };
     const place = () => {
       view.readSelection();
-      view.replaceSelection(change.mine);
+      const placed = view.replace(view.selectedRanges, change.mine) || !!view.intercept;
       view.focus();
-      session.dismiss(change);
+      if (placed) session.dismiss(change);
     };
     const texts = h(
       "dl",

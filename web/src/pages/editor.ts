@@ -5,7 +5,8 @@ import { storeDraft } from "../editor/drafts";
 import { Find } from "../editor/find";
 import { Indicator } from "../editor/indicator";
 import { inNextLull, noteTyping } from "../editor/lull";
-import { finishDrafts, leave, open, type Opened } from "../editor/open";
+import { leave, open, type Opened } from "../editor/open";
+import { OtherTabs } from "../editor/other-tabs";
 import { Outline } from "../editor/outline";
 import { face, Presence } from "../editor/presence";
 import { Overlaps } from "../editor/overlaps";
@@ -41,6 +42,7 @@ class EditorPage implements Host {
   private find: Find;
   private structure: StructureTools;
   private indicator: Indicator;
+  private otherTabs: OtherTabs;
   private outline: Outline;
   private presence: Presence;
   private authors: Authors;
@@ -66,7 +68,11 @@ class EditorPage implements Host {
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayEdit(visit.me) && !visit.me.suggest_only);
-    this.indicator = new Indicator(this.session, () => this.structure.unsaved, this.review.outbox);
+    this.otherTabs = new OtherTabs(visit, this.session, [opened.key, this.review.outbox.key], {
+      overlaps: (overlaps) => this.overlaps.add(overlaps),
+      adopt: (finished) => this.adopt(finished),
+    });
+    this.indicator = new Indicator(this.session, () => this.structure.unsaved, this.review.outbox, this.otherTabs);
     this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.editor);
@@ -96,17 +102,8 @@ class EditorPage implements Host {
     setInterval(() => document.hidden || this.authors.refresh(), 530);
     addEventListener("pagehide", () => leave(doc, this.opened));
     addEventListener("pageshow", (event) => event.persisted && location.reload()); // Another tab may have taken the draft.
-    addEventListener(
-      "beforeunload",
-      (event) => (this.indicator.stored && this.review.outbox.stored && !this.structure.unsaved) || event.preventDefault(),
-    );
-    finishDrafts(this.visit, doc, this.opened.key, session.author!, {
-      overlaps: (overlaps) => this.overlaps.add(overlaps),
-      adopt: (changes) => {
-        session.adopt(changes);
-        return this.indicator.stored;
-      },
-    });
+    addEventListener("beforeunload", (event) => this.hasUnstored && event.preventDefault());
+    this.otherTabs.start();
     session.run().catch((error) => this.fail(error));
   }
 
@@ -174,7 +171,20 @@ class EditorPage implements Host {
     this.setAside.refresh();
   }
 
+  /** Takes over what is left of another tab's draft once its typing is saved, and reports whether that is stored. */
+  private adopt(finished: Session): boolean {
+    this.session.adopt(finished.sync.setAside);
+    this.review.outbox.adoptHeld(finished);
+    return this.indicator.stored && this.review.outbox.stored;
+  }
+
+  /** Whether closing the page would lose something. */
+  private get hasUnstored(): boolean {
+    return !this.indicator.stored || !this.review.outbox.stored || this.structure.unsaved;
+  }
+
   private watchSession(): void {
+    this.otherTabs.exchange(this.hasUnstored);
     this.indicator.refresh();
     if (!this.session.signedOut || this.signingIn) return;
     this.signingIn = true;

@@ -63,8 +63,7 @@ export class Commenting {
     const hadWords = range.from < range.to;
     const reword = () => {
       if (hadWords && range.from === range.to) return false;
-      outgoing.body = { base: session.sync.version, ...this.editor.offsets(range), text, author: session.author };
-      outgoing.provisional = !session.sync.settled;
+      this.outbox.place(outgoing, [{ ...range, insert: "" }]);
       return true;
     };
     const about = view.text.slice(range.from, Math.min(range.to, range.from + 400));

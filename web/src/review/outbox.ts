@@ -1,16 +1,19 @@
-import { isRefusal, type Me, type Session } from "../client";
+import { type Held, isRefusal, type Me, type Session } from "../client";
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
+import type { Change } from "../sync/change";
+import { isEmpty } from "./proposal";
 
 const afterSignOutMs = 2000;
 /** Browsers finish a request of up to 64 kB for a page that has closed. */
 const keepaliveUnits = 16_000;
+const placeLost = "The document has changed too much since, so its place is lost.";
 
 /** A suggestion or a comment of the person's that the cluster has yet to confirm. */
 export interface Outgoing {
   route: "edits" | "comments";
   id: string;
-  /** Without one, there is only something to withdraw. */
+  /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
   /** The person's earlier suggestion, which this one takes the place of. */
   withdraws?: string;
@@ -19,22 +22,25 @@ export interface Outgoing {
   typed: string;
   /** Why the cluster will not take it. */
   refusal?: string;
-  /** Its offsets are only approximate, because they were taken while some typing was unsaved. */
-  provisional?: boolean;
   /** Gives the body offsets at the newest version, and reports whether it could. Only the page that made it can. */
   reword?(): boolean;
 }
 
-/** Keeps suggestions and comments in the browser until they are on two sites' disks, and sends them in order, each once. */
+/**
+ * Keeps suggestions and comments in the browser until they are on two sites' disks, and sends them in order, each once.
+ * One that is about unsaved typing is held in that typing's draft, so that whoever finishes the draft can place it.
+ */
 export class Outbox {
   /** Whether the browser had room for them. */
   stored = true;
   /** Called when one has been confirmed, refused, discarded or taken over from another page. */
   changed = () => {};
 
+  /** Where they are stored. */
+  readonly key: string;
+
   private items: Outgoing[] = [];
   private queue = Promise.resolve();
-  private key: string;
 
   constructor(
     private session: Session,
@@ -56,10 +62,14 @@ export class Outbox {
     return this.items.filter((item) => item.refusal).length;
   }
 
-  /** Stores an item that may still change. If the page goes, the next one sends it as it is. */
-  keep(item: Outgoing): void {
-    if (!this.items.includes(item)) this.items.push(item);
-    this.store();
+  /** Stores an item that may still change, with its place in the view. If the page goes, the next one sends it as it is. */
+  place(item: Outgoing, changes: Change[]): void {
+    const { session } = this;
+    const hasOffsets = changes.every((range) => session.sync.hasOffsets(range));
+    this.release(item);
+    item.body = hasOffsets ? bodyOf(item, changes, session) : undefined;
+    if (!hasOffsets) session.hold({ what: item, changes });
+    this.keep(item);
   }
 
   /** Resolves once the item is confirmed, or has its `refusal`. Its body must no longer change. */
@@ -70,19 +80,23 @@ export class Outbox {
 
   discard(item: Outgoing): void {
     this.items = this.items.filter((other) => other !== item);
+    this.release(item);
     this.store();
     this.changed();
   }
 
-  /** Takes over what other pages of this document leave behind, now and as they close. */
+  /** Takes over what another session holds, whose typing is saved. */
+  adoptHeld(finished: Session): void {
+    for (const held of heldIn(finished)) void this.send(complete(held, finished));
+  }
+
+  /** Takes over what earlier and other pages of this document leave behind, now and as they close. */
   adoptOthers(): void {
+    for (const { what } of heldIn(this.session)) void this.send(what);
     const seen = new Set([this.key]);
     const adopt = async (key: string) => {
       const items = ((await claim(key)) && loadDraft<Outgoing[]>(key)) || [];
-      for (const item of items) {
-        if (item.refusal) this.keep(item);
-        else void this.send(item);
-      }
+      for (const item of items) void this.send(item);
       if (items.length > 0 && this.stored) storeDraft(key, undefined);
       this.changed();
     };
@@ -96,17 +110,38 @@ export class Outbox {
     addEventListener("storage", look);
   }
 
+  private keep(item: Outgoing): void {
+    if (!this.items.includes(item)) this.items.push(item);
+    this.store();
+  }
+
   private store(): void {
-    this.stored = storeDraft(this.key, this.items.length > 0 ? this.items : undefined);
+    const free = this.items.filter((item) => !this.heldFor(item));
+    this.stored = storeDraft(this.key, free.length > 0 ? free : undefined);
+  }
+
+  private heldFor(item: Outgoing): Held<Outgoing> | undefined {
+    return heldIn(this.session).find(({ what }) => what === item);
+  }
+
+  private release(item: Outgoing): void {
+    const held = this.heldFor(item);
+    if (held) this.session.release(held);
+  }
+
+  private async waitForOffsets(item: Outgoing): Promise<void> {
+    const held = this.heldFor(item);
+    if (!held) return;
+    await this.session.placed(held);
+    complete(held, this.session);
+    this.release(item);
+    this.store();
   }
 
   private async deliver(item: Outgoing): Promise<void> {
-    if (item.provisional && item.reword) {
-      await this.session.saved();
-      item.reword();
-      this.store();
-    }
     for (;;) {
+      await this.waitForOffsets(item);
+      if (item.refusal) return this.changed();
       try {
         await this.post(item);
         return this.discard(item);
@@ -114,7 +149,7 @@ export class Outbox {
         if (!isRefusal(error)) throw error;
         const tooOld = error.code === "version_too_old";
         if (error.status !== 401 && !(tooOld && item.reword?.())) {
-          item.refusal = tooOld ? "The document has changed too much since, so its place is lost." : error.message;
+          item.refusal = tooOld ? placeLost : error.message;
           this.store();
           return this.changed();
         }
@@ -139,4 +174,21 @@ export class Outbox {
         .reject(withdraws)
         .catch(ignoring([403, 404, 409]));
   }
+}
+
+const heldIn = ({ sync }: Session) => sync.held as readonly Held<Outgoing>[];
+
+/** Gives an item that was held its body, now that its words are saved, or else its refusal. */
+function complete({ what: item, changes, disturbed, lost }: Held<Outgoing>, session: Session): Outgoing {
+  if (lost) item.refusal = placeLost;
+  else if (disturbed && item.route === "edits") item.refusal = "Its words were changed before it could be saved.";
+  else item.body = bodyOf(item, changes, session);
+  return item;
+}
+
+function bodyOf({ route, typed }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+  const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
+  if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, author };
+  const patches = inOffsets.filter((change) => !isEmpty(change)).map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
+  return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }

@@ -1,9 +1,9 @@
 // What a key does to a suggestion that is being typed. The text itself never changes: the suggestion is
 // a range that is struck through, and some words that are shown after it.
 
-import type { Change } from "../sync/change";
+import { type Change, snap } from "../sync/change";
 import { FlatText } from "../view/flat-text";
-import type { Range } from "../view/positions";
+import { moveRange, type Range, takingIn } from "../view/positions";
 import { deletedRange } from "../view/typing";
 
 export const touches = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
@@ -27,6 +27,30 @@ export function extend(suggested: Change, typed: Change): Change {
 export function shorten(suggested: Change, unit: "character" | "word"): Change {
   const { insert } = suggested;
   return { ...suggested, insert: insert.slice(0, deletedRange(new FlatText(insert), insert.length, -1, unit).from) };
+}
+
+/** If some changes have made `text` read as a suggestion would have it, this gives the position after its new words. */
+export function acceptedAt(suggested: Change, changes: readonly Change[], text: FlatText): number | undefined {
+  let place: Range = suggested;
+  let touched = false;
+  for (const change of changes) {
+    touched ||= disturbs(change, place) || (change.insert !== "" && touches(change, place));
+    place = takingIn(place, change);
+  }
+  const reads = touched && place.to - place.from === suggested.insert.length && text.slice(place.from, place.to) === suggested.insert;
+  return reads ? place.to : undefined;
+}
+
+/** What is left of a suggestion once `changes` have applied a `shorter` one that it grew from, whose new words now `end` there. */
+export function remainder(longer: Change, shorter: Change, end: number, changes: readonly Change[]): Change[] {
+  const start = end - shorter.insert.length;
+  const before = moveRange({ from: longer.from, to: shorter.from }, changes);
+  const after = moveRange({ from: shorter.to, to: longer.to }, changes);
+  let kept = 0;
+  while (kept < shorter.insert.length && shorter.insert[kept] === longer.insert[kept]) kept++;
+  kept = snap(longer.insert, kept);
+  const last = { from: start + kept, to: after.from < after.to ? after.to : end, insert: longer.insert.slice(kept) };
+  return before.from < before.to ? [{ ...before, insert: "" }, last] : [last];
 }
 
 export const isEmpty = ({ from, to, insert }: Change) => from === to && insert === "";

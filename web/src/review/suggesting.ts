@@ -2,7 +2,7 @@ import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
 import { moveRange, type Range } from "../view/positions";
 import type { Outbox, Outgoing } from "./outbox";
-import { disturbs, extend, isEmpty, shorten, touches } from "./proposal";
+import { acceptedAt, disturbs, extend, isEmpty, remainder, shorten, touches } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
 const pauseMs = 2500;
@@ -19,6 +19,10 @@ interface Proposal extends Own {
   outgoing: Outgoing;
   /** Someone else has changed its words, so it keeps the offsets of the text that the person saw. */
   disturbed?: boolean;
+  /** The person has taken back all of it. */
+  blank?: boolean;
+  /** The shorter suggestions that it takes the place of, latest first. Any may be accepted before it is withdrawn. */
+  earlier: Change[];
 }
 
 export interface SuggestingHost {
@@ -37,6 +41,8 @@ export class Suggesting {
   private withdrawn = new Set<string>();
   /** What undo takes back, oldest first. */
   private made: string[] = [];
+  /** The person's suggestion whose new words the cursor is just after. */
+  private beforeCursor?: Change;
   private timer?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -45,8 +51,8 @@ export class Suggesting {
     private host: SuggestingHost,
   ) {
     const { view } = editor;
-    view.follow((changes) => this.follow(changes));
-    view.onSelect(() => this.open && !touches(view.selection, this.open.changes[0]) && this.close());
+    view.follow((changes, own) => this.follow(changes, own));
+    view.onSelect(() => this.noteSelection(view.selection));
     view.addKeys({
       Backspace: () => this.takeBack("character"),
       "Ctrl-Backspace": () => this.takeBack("word"),
@@ -82,8 +88,8 @@ export class Suggesting {
     if (!proposal) return;
     const { id, outgoing } = proposal;
     this.open = undefined;
-    if (!outgoing.body && !outgoing.withdraws) return this.outbox.discard(outgoing);
-    if (outgoing.body) this.made.push(id);
+    if (proposal.blank && !outgoing.withdraws) return this.outbox.discard(outgoing);
+    if (!proposal.blank) this.made.push(id);
     this.sent.push(proposal);
     const forget = () => {
       this.sent = this.sent.filter((other) => other !== proposal);
@@ -91,6 +97,12 @@ export class Suggesting {
       this.host.redraw();
     };
     void this.outbox.send(outgoing).then(() => setTimeout(forget, outgoing.refusal ? 0 : handoverMs));
+  }
+
+  private noteSelection(selection: Range): void {
+    if (this.open && !touches(selection, this.open.changes[0])) this.close();
+    const own = this.ownAt(selection)?.changes[0];
+    this.beforeCursor = own?.to === selection.from && own.to === selection.to ? own : undefined;
   }
 
   private take(changes: Change[]): true {
@@ -129,21 +141,23 @@ export class Suggesting {
   private resume(own?: Own): Proposal | undefined {
     if (!own || own === this.open) return own && this.open;
     this.withdrawn.add(own.id);
-    return this.begin(own.changes, own.id);
+    const proposal = this.begin(own.changes, own.id);
+    proposal.earlier = [own.changes[0], ...(this.sent.find(({ id }) => id === own.id)?.earlier ?? [])];
+    return proposal;
   }
 
   private begin(changes: Change[], withdraws?: string): Proposal {
     this.close();
     const id = this.editor.session.client.nextID();
     const outgoing: Outgoing = { route: "edits", id, withdraws, about: "", typed: "", reword: () => this.word(proposal) };
-    const proposal: Proposal = { id, changes, outgoing };
+    const proposal: Proposal = { id, changes, outgoing, earlier: [] };
     return (this.open = proposal);
   }
 
   private update(proposal: Proposal, changes: Change[], cursor: number): void {
     proposal.changes = changes;
+    proposal.blank = changes.every(isEmpty);
     this.word(proposal);
-    this.outbox.keep(proposal.outgoing);
     this.host.redraw();
     this.editor.view.select(cursor, cursor, "nearest");
     clearTimeout(this.timer);
@@ -152,15 +166,9 @@ export class Suggesting {
 
   private word({ changes, outgoing, disturbed }: Proposal): boolean {
     if (disturbed) return false;
-    const { view, session } = this.editor;
-    const patches = changes
-      .map(({ insert, ...range }) => ({ ...this.editor.offsets(range), insert }))
-      .filter((change) => !isEmpty(change))
-      .map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
-    outgoing.body = patches.length > 0 ? { base: session.sync.version, mode: "suggest", author: session.author, patches } : undefined;
-    outgoing.provisional = !session.sync.settled;
-    outgoing.about = view.text.slice(changes[0].from, Math.min(changes[0].to, changes[0].from + 400));
-    outgoing.typed = changes[0].insert;
+    outgoing.about = this.editor.view.text.slice(changes[0].from, Math.min(changes[0].to, changes[0].from + 400));
+    outgoing.typed = changes.map(({ insert }) => insert).join("");
+    this.outbox.place(outgoing, changes);
     return true;
   }
 
@@ -180,13 +188,43 @@ export class Suggesting {
     this.host.redraw();
   }
 
-  private follow(changes: readonly Change[]): void {
+  private follow(changes: readonly Change[], own: boolean): void {
+    const { text } = this.editor.view;
+    const accepted = (suggested: Change) => (own ? undefined : acceptedAt(suggested, changes, text));
+    const cursor = this.beforeCursor && accepted(this.beforeCursor);
+    this.beforeCursor &&= cursor === undefined ? move(this.beforeCursor, changes) : { from: cursor, to: cursor, insert: "" };
     for (const proposal of [...this.sent, ...(this.open ? [this.open] : [])]) {
-      for (const change of changes) {
-        proposal.disturbed ||= proposal.changes.some((suggested) => disturbs(change, suggested));
-        proposal.changes = proposal.changes.map((suggested) => ({ ...suggested, ...moveRange(suggested, [change]) }));
-      }
+      const earlier = proposal.disturbed ? undefined : proposal.earlier.find((suggested) => accepted(suggested) !== undefined);
+      if (earlier) this.cutDown(proposal, remainder(proposal.changes[0], earlier, accepted(earlier)!, changes));
+      else moveProposal(proposal, changes);
     }
     if (this.open?.disturbed) this.close();
+    // The view is in the middle of a change. No key can come before this does.
+    if (cursor !== undefined) queueMicrotask(() => this.beforeCursor && this.editor.view.select(this.beforeCursor.to));
   }
+
+  /** A shorter suggestion has been accepted while the person typed on, so only the rest is left to suggest. */
+  private cutDown(proposal: Proposal, rest: Change[]): void {
+    const hadCursor = proposal === this.open;
+    Object.assign(proposal, { changes: rest, earlier: [] });
+    queueMicrotask(() => {
+      if (this.hides(proposal.id) || proposal.disturbed) return;
+      const successor = this.resume(proposal)!;
+      Object.assign(successor, { earlier: [], blank: successor.changes.every(isEmpty) });
+      this.word(successor);
+      if (hadCursor) this.editor.view.select(successor.changes.at(-1)!.to);
+      if (!hadCursor || rest.length > 1) this.close();
+      this.host.redraw();
+    });
+  }
+}
+
+const move = (suggested: Change, changes: readonly Change[]): Change => ({ ...suggested, ...moveRange(suggested, changes) });
+
+function moveProposal(proposal: Proposal, changes: readonly Change[]): void {
+  for (const change of changes) {
+    proposal.disturbed ||= proposal.changes.some((suggested) => disturbs(change, suggested));
+    proposal.changes = proposal.changes.map((suggested) => move(suggested, [change]));
+  }
+  proposal.earlier = proposal.earlier.map((suggested) => move(suggested, changes));
 }

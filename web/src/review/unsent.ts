@@ -6,18 +6,20 @@ import { sentence } from "./parts";
 /** Longer than it takes to send a suggestion after the last key. */
 const overdueMs = 6000;
 
+const wordsOf = ({ about, typed }: Outgoing) => about + typed;
+
 /** Lists the suggestions and comments that the cluster has refused, or that have waited long. */
 export class UnsentPanel {
   readonly dom = h("aside", { class: "panel unsent", hidden: true, "aria-label": "Not saved yet" });
 
   /** When each last changed. */
-  private seen = new WeakMap<Outgoing, { body?: object; at: number }>();
+  private seen = new WeakMap<Outgoing, { words: string; at: number }>();
   private drawn = "[]";
 
   constructor(private outbox: Outbox) {}
 
   refresh(): void {
-    const items = this.outbox.all.filter((item) => item.body && (item.refusal || this.isOverdue(item)));
+    const items = this.outbox.all.filter((item) => item.refusal || (wordsOf(item) !== "" && this.isOverdue(item)));
     const key = JSON.stringify(items.map(({ id, refusal }) => [id, refusal]));
     if (key === this.drawn) return;
     this.drawn = key;
@@ -26,7 +28,7 @@ export class UnsentPanel {
   }
 
   private isOverdue(item: Outgoing): boolean {
-    if (this.seen.get(item)?.body !== item.body) this.seen.set(item, { body: item.body, at: performance.now() });
+    if (this.seen.get(item)?.words !== wordsOf(item)) this.seen.set(item, { words: wordsOf(item), at: performance.now() });
     return performance.now() - this.seen.get(item)!.at > overdueMs;
   }
 

@@ -47,6 +47,16 @@ export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation
   return shift(operations, -range.from);
 }
 
+/** Some ranges, one after the other. */
+export function clipOf(ranges: readonly Range[], text: FlatText, excerpt: StructureExcerpt): Clip {
+  const clip: Clip = { text: "", operations: [] };
+  for (const range of ranges) {
+    clip.operations = clip.operations.concat(shift(formattingOf(range, excerpt), clip.text.length));
+    clip.text += text.slice(range.from, range.to);
+  }
+  return clip;
+}
+
 const escape = (text: string) => text.replace(/[&<>]/g, (character) => `&#${character.charCodeAt(0)};`);
 
 /** A range as simple HTML, for other programs. Clause numbers become text, which our own paste leaves out again. */

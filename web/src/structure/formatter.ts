@@ -2,6 +2,7 @@ import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import type { Range } from "../view/positions";
+import { CellTarget } from "./cell-target";
 import type { StructureExcerpt } from "./excerpt";
 import { moveOperations } from "./pending";
 import type { Command, Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
@@ -18,6 +19,8 @@ const indentPoints = 36;
 export class Formatter {
   /** The operations of undo's steps, in both directions. They move with the text. */
   private steps: Operation[][] = [];
+  /** The cells of the table commands that wait for the typing to be saved. */
+  private targets = new Set<CellTarget>();
   /** What was chosen at a cursor, for the words that are typed there next. */
   private ahead?: { at: number; set: TextFormat };
 
@@ -112,13 +115,29 @@ export class Formatter {
     view.select(from === to ? to : to + 1);
   }
 
-  /** Has the cluster change the table at the cursor, the references or a note. It acts on the text that is there when it is sent, so it is never kept for later. */
+  /** Has the cluster update the references or remove a note. It acts on the text that is there when it is sent, so it is never kept for later. */
   async command(command: Command): Promise<void> {
+    if (await this.whenSaved()) await this.structured.pending.command(command);
+  }
+
+  /** Has the cluster change the table, at the cell that has the cursor now. That too is never kept for later. */
+  async changeTable(command: Command): Promise<void> {
     const { view, session } = this.editor;
-    const { pending } = this.structured;
-    if (!(await this.editor.whenSaved(() => !pending.isInText))) return;
-    const at = command.op === "update_references" || command.id ? undefined : session.sync.toOffset(view.selection.from);
-    await pending.command({ ...command, at });
+    const { excerpt, pending } = this.structured;
+    const end = view.text.lineAt(view.selection.from).to;
+    const table = excerpt.tables.get(excerpt.paragraphAt(end)?.cells[0]?.table ?? "");
+    const target = new CellTarget(end, table ?? { from: 0, to: view.text.length });
+    this.targets.add(target);
+    const saved = await this.whenSaved();
+    this.targets.delete(target);
+    if (!saved) return;
+    if (target.gone || (target.written && command.op.startsWith("delete_")))
+      return tell("The table has just been changed by someone else, so nothing was done. Look at it, and try again.");
+    await pending.command({ ...command, at: session.sync.toOffset(target.end) });
+  }
+
+  private whenSaved(): Promise<boolean> {
+    return this.editor.whenSaved(() => !this.structured.pending.isInText);
   }
 
   /** Formats the selection as one step of undo. */
@@ -140,6 +159,7 @@ export class Formatter {
 
   private follow(changes: readonly Change[], own: boolean): void {
     for (const operations of this.steps) moveOperations(operations, changes);
+    for (const target of this.targets) target.follow(changes, own);
     const { ahead } = this;
     if (!ahead) return;
     if (!own) return void (ahead.at = this.editor.view.selection.head);

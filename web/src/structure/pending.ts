@@ -34,7 +34,6 @@ export class PendingOperations {
   private waiting: Operation[] = [];
   private sent: Batch[] = [];
   private sending = false;
-  private count = 0;
 
   constructor(
     private session: Session,
@@ -111,7 +110,7 @@ export class PendingOperations {
   /** Repeats the request until it is answered. `shown` is what the view shows for it meanwhile. */
   private async post(shown: Operation[], operations: object[]): Promise<void> {
     const { client, doc, sync, author } = this.session;
-    const batch: Batch = { id: `${sync.writer}/format:${++this.count}`, operations: shown };
+    const batch: Batch = { id: client.nextID(), operations: shown };
     this.sent.push(batch);
     try {
       await client.call(`/v1/docs/${doc}/structure`, { body: { id: batch.id, base: sync.version, author, operations } });

@@ -5,10 +5,11 @@ import type { FlatText, Line } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import type { Layout } from "../view/text-view";
 import { drawBlocks, sparingCells, wholeRows } from "./blocks";
-import { type Clip, exactly, formattingOf, shift, toHTML } from "./clip";
+import { type Clip, clipOf, exactly, formattingOf, shift, toHTML } from "./clip";
 import type { StructureExcerpt } from "./excerpt";
 import { StructureFeed } from "./feed";
 import { Looks, noStyles } from "./looks";
+import { questionBefore } from "./losses";
 import { decorateObjects } from "./objects";
 import { parseHTML } from "./paste";
 import { PendingOperations } from "./pending";
@@ -93,8 +94,12 @@ export class Structured implements Layout {
     const { length } = this.editor.view.text;
     const last = this.looks.styles.word && this.editor.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
     const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
-    if (!this.editor.view.intercept && !this.mayLoseObjects(inside)) return [];
-    return inside.flatMap((change) => sparingCells(change, this.excerpt));
+    const spared = inside.flatMap((change) => this.sparingUnknownCells(change)).flatMap((change) => sparingCells(change, this.excerpt));
+    const question =
+      !this.editor.view.intercept &&
+      this.hasStructure &&
+      questionBefore(spared, this.editor.view.text, this.excerpt, this.looks.styles.word);
+    return !question || confirm(question) ? spared : [];
   }
 
   remember(range: Range): ((position: number) => void) | undefined {
@@ -107,12 +112,12 @@ export class Structured implements Layout {
     return (position) => this.perform(shift(operations, position));
   }
 
-  copy(data: DataTransfer): void {
+  copy(data: DataTransfer, ranges: Range[]): void {
     const { selection, text } = this.editor.view;
     this.copied = undefined;
     if (!this.hasStructure || selection.cells || !this.excerpt.covers(selection)) return;
-    this.copied = { text: text.slice(selection.from, selection.to), operations: formattingOf(selection, this.excerpt) };
-    data.setData("text/html", toHTML(selection, text, this.excerpt, this.looks));
+    this.copied = clipOf(ranges, text, this.excerpt);
+    if (ranges.length === 1) data.setData("text/html", toHTML(ranges[0], text, this.excerpt, this.looks));
   }
 
   paste(data: DataTransfer): boolean {
@@ -136,14 +141,24 @@ export class Structured implements Layout {
     view.redraw();
   }
 
-  /** A paragraph's notes and pictures are deleted with it, and the API cannot make new ones. So the person is asked. */
-  private mayLoseObjects(changes: Change[]): boolean {
-    if (changes.every(({ from, to }) => from === to)) return true;
-    const { text } = this.editor.view;
-    const goesWhole = (line: Line) => changes.some(({ from, to }) => from <= line.from && line.to < to);
-    const lost = this.excerpt.objects.filter(({ kind, at }) => kind !== "page_break" && goesWhole(text.lineAt(at)));
-    const kinds = [...new Set(lost.map(({ kind }) => `${kind.replace("_", " ")}s`))].join(" and ");
-    return lost.length === 0 || confirm(`These paragraphs have ${kinds}, which neither undo nor pasting can bring back. Delete them?`);
+  /**
+   * Where the structure has not been fetched, any LF may end a cell. A deletion that starts or stops there keeps
+   * the LF of the words before it, so that no others can move up into their cell.
+   */
+  private sparingUnknownCells(change: Change): Change[] {
+    const { view, session } = this.editor;
+    const { from, to } = change;
+    const isKnown = (at: number) => at === 0 || at >= view.text.length - 1 || this.excerpt.covers({ from: at, to: at });
+    if (from === to || !this.hasStructure || (isKnown(from) && isKnown(to))) return [change];
+    const line = view.text.lineAt(from);
+    const goesWithItsWords = from === line.from && line.text !== "";
+    const isUnsaved = session.sync.toOffset(line.to) === session.sync.toOffset(line.to + 1);
+    if (line.to >= to || goesWithItsWords || isUnsaved) return [change];
+    tell("The end of the paragraph was kept, because the page does not know yet whether there is a table here.");
+    return [
+      { ...change, to: line.to },
+      { from: line.to + 1, to, insert: "" },
+    ];
   }
 
   /**

@@ -120,7 +120,7 @@ export class Toolbar {
     const insert = (columns: number) => () => this.act(() => formatter.insertTable(3, columns));
     if (!formatter.paragraph.inTable)
       return Object.fromEntries([2, 3, 4, 5].map((columns) => [`Insert a table of ${columns} columns`, insert(columns)]));
-    const run = (op: Command["op"], after?: boolean) => () => this.act(() => void formatter.command({ op, after }));
+    const run = (op: Command["op"], after?: boolean) => () => this.act(() => void formatter.changeTable({ op, after }));
     const remove = (what: "row" | "column" | "table") => () =>
       confirm(`Delete this ${what} and its words? Undo cannot bring it back.`) && run(`delete_${what}`)();
     return {

@@ -1,5 +1,5 @@
 import type { Change } from "./change";
-import { isPlain, type Piece, sent, shared, split, type Stage, sum, tidy, visible } from "./pieces";
+import { isPlain, type Piece, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
 import { Rope } from "./rope";
 
 /**
@@ -106,9 +106,10 @@ export class Layer {
    */
   align(actual: readonly Change[]): Change[] {
     let inserted = 0;
-    for (const { insert } of actual) split(this.pieces, sent, (inserted += insert.length));
+    const ends = actual.map(({ insert }) => (inserted += insert.length));
+    this.pieces = splitAll(this.pieces, sent, ends);
     const targets = this.targets(actual);
-    for (const target of targets) split(this.pieces, shared, target);
+    this.pieces = splitAll(this.pieces, shared, targets);
 
     const own = this.pieces.filter((piece) => piece.added);
     const arranged: Piece[] = [];

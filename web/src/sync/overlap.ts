@@ -71,11 +71,3 @@ function collisions(mine: readonly Change[], theirs: readonly Change[], collide:
   }
   return groups;
 }
-
-/** Moves an overlap's ends through a change to its text. What is inserted at either end is taken in. */
-export function moveOverlap(overlap: Overlap, change: Change): Overlap {
-  const { from, to } = overlap;
-  if (change.from > to) return overlap;
-  if (change.to < from) return { ...overlap, from: from + growth(change), to: to + growth(change) };
-  return { ...overlap, from: Math.min(from, change.from), to: Math.max(to, change.to) + growth(change) };
-}

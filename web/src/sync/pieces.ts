@@ -25,19 +25,35 @@ export const isPlain = (piece: Piece) => !piece.added && !piece.removed;
 export function split(pieces: Piece[], measure: Measure, position: number): number {
   let i = 0;
   for (; position > 0; i++) {
-    const piece = pieces[i];
-    if (position < measure(piece)) {
-      const { length, text } = piece;
-      pieces.splice(
-        i,
-        1,
-        { ...piece, length: position, text: text?.slice(0, position) },
-        { ...piece, length: length - position, text: text?.slice(position) },
-      );
-    }
+    if (position < measure(pieces[i])) pieces.splice(i, 1, ...cut(pieces[i], position));
     position -= measure(pieces[i]);
   }
   return i;
+}
+
+/** Cuts the pieces at many sorted positions, in one pass. */
+export function splitAll(pieces: readonly Piece[], measure: Measure, positions: readonly number[]): Piece[] {
+  const result: Piece[] = [];
+  let [at, next] = [0, 0];
+  for (let rest of pieces) {
+    for (const end = at + measure(rest); positions[next] < end; next++) {
+      if (positions[next] <= at) continue;
+      const [head, tail] = cut(rest, positions[next] - at);
+      result.push(head);
+      [rest, at] = [tail, positions[next]];
+    }
+    result.push(rest);
+    at += measure(rest);
+  }
+  return result;
+}
+
+function cut(piece: Piece, position: number): [Piece, Piece] {
+  const { length, text } = piece;
+  return [
+    { ...piece, length: position, text: text?.slice(0, position) },
+    { ...piece, length: length - position, text: text?.slice(position) },
+  ];
 }
 
 /** The measure of the pieces before an index. */

@@ -8,10 +8,12 @@
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
 import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, type Patch, type Snapshot } from "../client/protocol";
+import { lastIndex, type Range, takingIn } from "../view/positions";
 import type { Change } from "./change";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
+import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
-import { type Collision, findOverlaps, intersect, intersectOrTouch, moveOverlap, type Overlap } from "./overlap";
+import { type Collision, findOverlaps, intersect, intersectOrTouch, type Overlap } from "./overlap";
 import { isPlain, sum, visible } from "./pieces";
 import { type SetAside, setAside } from "./set-aside";
 import { Trail } from "./trail";
@@ -25,19 +27,24 @@ interface Sent {
   copies: Edit[];
   /** The version in its acknowledgement. */
   saved?: string;
-  /** Refused for its base, and to be redone on a newer text. */
+  /** Refused, and not to be sent again as it is: it is redone on a newer text, or set aside. */
   outdated?: boolean;
+  /** How many of the copies have been refused because the ID has another content. */
+  clashes?: number;
 }
 
 /** All that a later page needs to finish what this one could not. */
 export interface Draft {
   writer: string;
   count: number;
+  /** The ID that the typed changes must be sent under, if it is not the writer's next. */
+  reserved?: string;
   /** The version whose text the excerpts are from. Without one, they are from no version's. */
   exactlyAt?: string;
   sent?: Sent;
   excerpts: Excerpt[];
   setAside?: readonly SetAside[];
+  held?: readonly Held[];
 }
 
 /** Changes to the view, each to the result of the one before, and then the places to show the person. */
@@ -51,15 +58,19 @@ export class Sync {
   version: string;
   /** The stream is of no use until after `caughtUp` or `startOver`. */
   adrift = false;
-  /** The cluster's account of our edit did not fit, so the shared text is at no version. Only `startOver` helps. */
+  /** Our edit's ID stands for something else in the cluster, so nobody can say which characters are ours. Only `startOver` helps. */
   lost = false;
   /** Changes that wait for the person to place or discard them. */
   setAside: readonly SetAside[] = [];
+  /** What waits for the typing to be saved. It moves with the view. */
+  held: readonly Held[] = [];
 
   private layer: Layer;
   private trail: Trail;
   private sent?: Sent;
   private count = 0;
+  /** An ID under which some of the typed changes may have been sent before. They never get another. */
+  private reserved?: string;
 
   /** `writer` must never have been used before. */
   constructor(
@@ -74,17 +85,23 @@ export class Sync {
   /**
    * Takes up a draft. On any other text than the one that it was made on, its changes are set aside;
    * `hasSaved` then says whether that text includes the draft's acknowledged edit.
+   *
+   * After a crash the draft may be older than what its page went on to send. Its typed changes keep the ID that they
+   * would have had there, so that the cluster knows them. Later typing belongs to a new `writer`, whose IDs are surely free.
    */
-  static resume(draft: Draft, snapshot: Snapshot, hasSaved = false): Sync {
-    const sync = new Sync(draft.writer, snapshot);
+  static resume(draft: Draft, snapshot: Snapshot, hasSaved = false, writer = draft.writer): Sync {
+    const sync = new Sync(writer, snapshot);
     sync.count = draft.count;
     sync.setAside = draft.setAside ?? [];
+    sync.held = draft.held ?? [];
     if (snapshot.version === draft.exactlyAt) {
       sync.layer = restoreLayer(draft.excerpts, snapshot.text);
       sync.sent = draft.sent;
+      sync.reserved = draft.reserved ?? (sync.hasTyped ? `${draft.writer}:${++sync.count}` : undefined);
       sync.interrupted();
     } else {
       sync.setAside = [...sync.setAside, ...setAside(draft.excerpts, hasSaved && !!draft.sent?.saved)];
+      for (const held of sync.held) held.lost = true;
     }
     return sync;
   }
@@ -95,7 +112,11 @@ export class Sync {
 
   /** Whether anything typed is not yet known to be on two sites' disks. */
   get unsaved(): boolean {
-    return this.sent?.saved ? this.layer.pieces.some((p) => p.added === "typed" || p.removed === "typed") : !this.settled;
+    return this.sent?.saved ? this.hasTyped : !this.settled;
+  }
+
+  private get hasTyped(): boolean {
+    return this.layer.pieces.some(({ added, removed }) => added === "typed" || removed === "typed");
   }
 
   /** Whether everything typed is in the text at `version`. */
@@ -120,14 +141,16 @@ export class Sync {
   }
 
   draft(): Draft | undefined {
-    if (!this.unsaved && this.setAside.length === 0) return undefined;
-    const { writer, count, sent, setAside } = this;
-    return { writer, count, exactlyAt: this.lost ? undefined : this.version, sent, excerpts: takeExcerpts(this.layer), setAside };
+    if (!this.unsaved && this.setAside.length === 0 && this.held.length === 0) return undefined;
+    const { writer, count, reserved, sent, setAside, held } = this;
+    const exactlyAt = this.lost ? undefined : this.version;
+    return { writer, count, reserved, exactlyAt, sent, excerpts: takeExcerpts(this.layer), setAside, held };
   }
 
   /** Records sorted changes that the person made to the view. */
   type(changes: readonly Change[]): void {
     this.layer.type(changes);
+    for (const held of this.held) moveHeld(held, changes.toReversed());
   }
 
   /**
@@ -136,9 +159,11 @@ export class Sync {
    * set it adrift, and the next stream would open with another, for as long as the person typed.
    */
   outgoing(live: boolean, author?: string): Edit | undefined {
+    if (this.settled) this.reserved = undefined;
     if (live && !this.sent && !this.adrift && !this.layer.isEmpty) {
       this.layer.restage("typed", "sent");
-      this.sent = { copies: [this.word(`${this.writer}:${++this.count}`, author)] };
+      this.sent = { copies: [this.word(this.reserved ?? `${this.writer}:${++this.count}`, author)] };
+      this.reserved = undefined;
     }
     return this.sent?.saved || this.sent?.outdated ? undefined : this.sent?.copies[0];
   }
@@ -147,15 +172,32 @@ export class Sync {
     if (this.sent?.copies[0] === edit) this.sent.saved = version;
   }
 
+  /** Reports that the cluster has this edit's words under its ID, in `version`, from a request that we no longer have. */
+  savedEarlier(edit: Edit, version: string): void {
+    if (this.sent?.copies[0] !== edit) return;
+    this.sent.saved = version;
+    this.lost = this.adrift = true;
+  }
+
+  /** Whether none of the edit's wordings is left to try, if this one is refused as `id_reused`. */
+  get onLastWording(): boolean {
+    return !!this.sent && (this.sent.clashes ?? 0) + 1 >= this.sent.copies.length;
+  }
+
   /** Reports a 4xx answer. */
   refused(edit: Edit, code: string): void {
     const { sent } = this;
     if (sent?.copies[0] !== edit) return;
-    if (code === "id_reused" && sent.copies.length > 1) {
+    if (code === "id_reused" && !this.onLastWording) {
+      sent.clashes = (sent.clashes ?? 0) + 1;
       sent.copies.push(sent.copies.shift()!);
-    } else if (code === "id_reused" || code === "too_large") {
-      // No site will ever apply it. It joins what was typed since, and goes out under a new ID.
+    } else if (code === "id_reused") {
+      // Something of the person's is already there, and it may be these very words. Only they can tell.
+      sent.outdated = this.lost = this.adrift = true;
+    } else if (code === "too_large") {
+      // It joins what was typed since, which may have taken it back. Another site may yet apply an earlier attempt.
       this.layer.restage("sent", "typed");
+      this.reserved = edit.id;
       this.sent = undefined;
     } else if (code !== "unauthenticated" && code !== "forbidden") {
       sent.outdated = this.adrift = true;
@@ -171,7 +213,7 @@ export class Sync {
 
     for (const { id, patches } of event.edits) {
       if (this.sent && id === this.sent.copies[0].id) {
-        this.takeOwn(merge, patches ?? [], event.version);
+        this.takeOwn(merge, patches ?? []);
         if (this.lost) return merge;
       } else {
         // The person can watch someone type next to them, but was away for a catch-up.
@@ -208,9 +250,10 @@ export class Sync {
     // A copy of an edit that was refused here may have been applied elsewhere.
     const applied = !!this.sent?.saved || own.length > 0;
     const sent = applied ? this.layer.changes("sent") : [];
-    const isOwnDeletion = (change: Change) => change.insert === "" && sent.some(({ from, to }) => from <= change.from && change.to <= to);
+    const sentAt = (position: number): Change | undefined => sent[lastIndex(sent, ({ from }) => from <= position)];
+    const isOwnDeletion = ({ from, to, insert }: Change) => insert === "" && to <= (sentAt(from)?.to ?? -1);
     this.takeOthers(merge, others, intersectOrTouch, (change) => !isOwnDeletion(change));
-    if (applied) this.takeOwn(merge, own, version);
+    if (applied) this.takeOwn(merge, own);
     if (this.lost) return merge;
     this.takeOthers(merge, own_deleted, () => false);
 
@@ -229,8 +272,20 @@ export class Sync {
     this.version = snapshot.version;
     this.layer = new Layer(snapshot.text);
     this.trail = new Trail(snapshot.version);
-    this.sent = undefined;
+    this.sent = this.reserved = undefined;
     this.adrift = this.lost = false;
+    for (const held of this.held) held.lost = true;
+  }
+
+  /** Whether `toOffset` is exact for a range of the view: no unsaved change is in it or at its ends. */
+  hasOffsets({ from, to }: Range): boolean {
+    if (this.lost) return false;
+    let at = 0;
+    return this.layer.pieces.every((piece) => {
+      const start = at;
+      at += visible(piece);
+      return isPlain(piece) || at < from || to < start;
+    });
   }
 
   /** Converts a position in the view to the API's offset at `version`. */
@@ -248,24 +303,32 @@ export class Sync {
     const { layer } = this;
     const changes = patches.map((patch) => layer.text.toChange(patch));
     const overlaps = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
-    for (const change of changes.toReversed()) extend(merge, layer.receive(change));
+    for (const change of changes.toReversed()) this.extend(merge, layer.receive(change));
     for (const overlap of overlaps) {
       merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
     }
   }
 
-  /** Settles the edit on its way, which `version` includes, by the cluster's account of what it did. */
-  private takeOwn(merge: Merge, patches: Patch[], version: string): void {
+  /** Settles the edit on its way, by the cluster's account of what it did. */
+  private takeOwn(merge: Merge, patches: Patch[]): void {
     const { layer } = this;
     const changes = patches.map((patch) => layer.text.toChange(patch));
     if (!layer.explains(changes)) {
-      this.sent!.saved = version;
-      this.lost = this.adrift = true;
+      this.sent!.outdated = this.lost = this.adrift = true;
       return;
     }
-    extend(merge, layer.align(changes));
+    this.extend(merge, layer.align(changes));
     layer.commit();
     this.sent = undefined;
+  }
+
+  /** Adds changes to the view, which also move what is held and the overlaps found so far. */
+  private extend(merge: Merge, changes: readonly Change[]): void {
+    for (const held of this.held) moveHeld(held, changes);
+    for (const change of changes) {
+      merge.changes.push(change);
+      merge.overlaps = merge.overlaps.map((overlap) => ({ ...overlap, ...takingIn(overlap, change) }));
+    }
   }
 
   private reach(event: ChangeEvent): void {
@@ -283,13 +346,5 @@ export class Sync {
   private word(id: string, author?: string): Edit {
     const patches = this.layer.changes("sent").map((change) => this.layer.text.toPatch(change));
     return { id, base: this.version, patches, ...(author && { author }) };
-  }
-}
-
-/** Adds changes to the view, which also move the overlaps found so far. */
-function extend(merge: Merge, changes: readonly Change[]): void {
-  for (const change of changes) {
-    merge.changes.push(change);
-    merge.overlaps = merge.overlaps.map((overlap) => moveOverlap(overlap, change));
   }
 }

@@ -73,10 +73,12 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
 function copy(view: TextView, event: ClipboardEvent): void {
   view.readSelection();
   event.preventDefault();
-  const text = view.selectedRanges.map(({ from, to }) => view.text.slice(from, to)).join("\n");
+  // What a cut leaves in the text must not be pasted as well.
+  const ranges = event.type === "cut" ? view.chosenRanges() : view.selectedRanges.map((range) => [range]);
+  const text = ranges.map((parts) => parts.map(({ from, to }) => view.text.slice(from, to)).join("")).join("\n");
   if (text === "" || !event.clipboardData) return;
   event.clipboardData.setData("text/plain", text);
-  view.layout.copy?.(event.clipboardData);
+  view.layout.copy?.(event.clipboardData, ranges.flat());
   if (event.type === "cut") view.replaceSelection("");
 }
 
@@ -116,9 +118,5 @@ export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
     drop: instead((event, drawn) => drop(view, drawn, event)),
     // The browser would move only the part of a selection that is drawn.
     dragstart: (_, event) => event.preventDefault(),
-    compositionstart: () => {
-      view.readSelection();
-      if (view.selection.from < view.selection.to) view.replace(view.selectedRanges, "", "type");
-    },
   };
 }

@@ -41,6 +41,13 @@ export function moveRange({ from, to }: Range, changes: readonly Change[]): Rang
   return { from, to };
 }
 
+/** The range takes in what is inserted at its ends too, and all that replaces any of it. */
+export function takingIn({ from, to }: Range, change: Change): Range {
+  if (change.from > to) return { from, to };
+  if (change.to < from) return { from: from + growth(change), to: to + growth(change) };
+  return { from: Math.min(from, change.from), to: Math.max(to, change.to) + growth(change) };
+}
+
 /** Sorts ranges, and joins those that overlap or touch. */
 export function joinRanges(ranges: readonly Range[]): Range[] {
   const joined: Range[] = [];

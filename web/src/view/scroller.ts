@@ -50,9 +50,9 @@ export class Scroller {
   /** `preferred` if it is on the screen, or else the first text that is, or the text that belongs at the top. */
   anchor(preferred: number): Anchor | undefined {
     if (this.dom.scrollTop === 0) return undefined;
+    const top = this.topOnScreen(preferred);
+    if (top !== undefined) return { position: preferred, top };
     const screen = this.dom.getBoundingClientRect();
-    const top = this.coordsAt(preferred)?.top;
-    if (top !== undefined && screen.top <= top && top < screen.bottom) return { position: preferred, top };
     const first = this.positionAt(screen.top);
     const next = this.places.all[this.indexAt(screen.top) + 1];
     const position = !this.places.isDrawn(first) && next && this.box(next).top < screen.bottom ? next.from : first;
@@ -68,6 +68,13 @@ export class Scroller {
   /** Where a position is in the browser's window, if it is drawn. */
   coordsAt(position: number): { top: number; bottom: number; left: number } | undefined {
     return this.places.isDrawn(position) ? this.view.coordsAtPos(this.places.toDoc(position)) : undefined;
+  }
+
+  /** How high a position is in the browser's window, if it is on the screen. */
+  topOnScreen(position: number): number | undefined {
+    const screen = this.dom.getBoundingClientRect();
+    const top = this.coordsAt(position)?.top;
+    return top !== undefined && screen.top <= top && top < screen.bottom ? top : undefined;
   }
 
   /** Brings a drawn position into sight. */

@@ -2,7 +2,9 @@ import type { Node } from "prosemirror-model";
 import type { EditorState, Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
 import { type Change, growth, snap } from "../sync/change";
+import { Arrivals } from "./arrivals";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { Drag } from "./drag";
@@ -10,9 +12,9 @@ import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Restorer, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Places } from "./places";
-import { joinRanges, movePosition, moveRange, type Range } from "./positions";
+import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
 import { type Alignment, Scroller } from "./scroller";
-import { wholePoints } from "./typing";
+import { changeAt, wholePoints } from "./typing";
 import { aroundCursor, TextWindow, toLines } from "./window";
 
 /** How the flat text looks, and what its structure allows. */
@@ -25,8 +27,8 @@ export interface Layout {
   restrict?(changes: Change[]): Change[];
   /** Notes how a range that is about to be deleted looks, for undo. */
   remember?(range: Range): Restorer | undefined;
-  /** Adds to the plain text that is being copied. */
-  copy?(data: DataTransfer): void;
+  /** Adds to the plain text of the ranges that are being copied. */
+  copy?(data: DataTransfer, ranges: Range[]): void;
   /** Reports whether it has dealt with what is pasted. */
   paste?(data: DataTransfer): boolean;
 }
@@ -65,9 +67,12 @@ export class TextView {
   private window = new TextWindow();
   private drawTimer?: ReturnType<typeof setTimeout>;
   private drag = new Drag();
+  private arrivals = new Arrivals();
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
   private expected?: Change;
+  /** What an input method has written so far. */
+  private composed?: Range;
   /** The state before an input method began, while what it composes is held back for `intercept`. */
   private beforeComposition?: EditorState;
 
@@ -90,6 +95,7 @@ export class TextView {
         ...inputHandlers(this),
         keydown: (view, event) => this.keyDown(view, event),
         mousedown: (_, event) => this.drag.press(event.shiftKey ? this.selected.anchor : undefined),
+        compositionstart: () => this.startComposition(),
         compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
       },
     });
@@ -155,6 +161,8 @@ export class TextView {
 
   select(anchor: number, head = anchor, scroll?: Alignment): void {
     this.selected = { anchor, head };
+    if (anchor === head) this.arrivals.reselect();
+    else this.arrivals.clear();
     if (scroll) this.scrollTo(this.selected.head, scroll);
     else this.keepingPlace(() => this.draw());
     this.announceSelection();
@@ -182,10 +190,20 @@ export class TextView {
     return true;
   }
 
-  /** Deletes sorted ranges, and puts `insert` in the place of the first. */
+  /** Deletes what the person chose of sorted ranges, and puts `insert` in the place of the first. */
   replace(ranges: Range[], insert: string, kind?: Kind): boolean {
-    const changes = ranges.map(({ from, to }, i) => ({ from, to, insert: i === 0 ? insert : "" }));
+    const chosen = ranges.flatMap(this.chooser(ranges));
+    const changes = chosen.map(({ from, to }, i) => ({ from, to, insert: i === 0 ? insert : "" }));
+    if (lengthOf(chosen) < lengthOf(ranges)) {
+      tell("Someone else has just changed the text there. Their words were kept.");
+      this.scrollTo(this.selected.head, "nearest");
+    }
     return this.type(changes, kind);
+  }
+
+  /** What deleting the selection would take: for each of `selectedRanges`, the parts that the person chose. */
+  chosenRanges(): Range[][] {
+    return this.selectedRanges.map(this.chooser(this.selectedRanges));
   }
 
   replaceSelection(insert: string): void {
@@ -211,6 +229,8 @@ export class TextView {
     this.readSelection();
     this.keepingPlace(() => {
       this.history.follow(changes);
+      const counted = this.arrivals.hear(changes, this.selectedSpan(), this.window);
+      if (!counted) this.selected = { anchor: this.selected.head, head: this.selected.head };
       this.apply(changes, false);
       this.draw();
     }, changes);
@@ -224,6 +244,7 @@ export class TextView {
     this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
     this.history = this.newHistory();
+    this.arrivals.clear();
     this.select(cursor, cursor, "center");
   }
 
@@ -246,6 +267,23 @@ export class TextView {
     return !!this.expected;
   }
 
+  /** Notes that some ranges are about to be deleted, and gives the way to cut each down to what the person chose. */
+  private chooser(ranges: Range[]): (range: Range) => Range[] {
+    const { arrivals } = this;
+    const { from, to, head, cells } = this.selection;
+    if (lengthOf(ranges) === 0) return (range) => [range];
+    arrivals.noteDeleting(this.scroller.topOnScreen(head) !== undefined);
+    if (from < to || cells) return (range) => arrivals.chosen(range);
+    return (range) => (arrivals.allows(range, head) ? [range] : []);
+  }
+
+  /** All that the selection could take in. Selected cells also take what is put at their ends. */
+  private selectedSpan(): Range {
+    const ranges = this.selectedRanges;
+    const margin = this.selected.cells ? 1 : 0;
+    return { from: ranges[0].from - margin, to: ranges.at(-1)!.to + margin };
+  }
+
   private keyDown(view: EditorView, event: KeyboardEvent): void {
     this.readSelection();
     // ProseMirror passes no keys on in a text that cannot be edited.
@@ -261,7 +299,7 @@ export class TextView {
     const { view } = this.canvas;
     const state = view.state.apply(tr);
     if (!tr.docChanged) return this.takeSelection(state, tr);
-    const change = this.expected ?? changeInParagraph(tr);
+    const change = this.expected ?? changeInParagraph(tr, this.composed ?? this.selection);
     this.expected = undefined;
     if (!change) return;
     if (this.intercept) {
@@ -273,6 +311,7 @@ export class TextView {
     const changes = [wholePoints(this.text, change)];
     this.record(changes, "type");
     this.applyOwn(changes);
+    this.composed &&= takingIn(this.composed, changes[0]);
     if (tr.getMeta("composition")) this.selected = toFlatSelection(state);
     if (view.composing) view.updateState(state);
     else this.draw(state);
@@ -282,13 +321,24 @@ export class TextView {
   private takeSelection(state: EditorState, tr: Transaction): void {
     this.canvas.view.updateState(state);
     if (this.beforeComposition) return;
-    const reported = toFlatSelection(state);
+    const [was, reported] = [this.selected, toFlatSelection(state)];
     this.selected = tr.getMeta("pointer") && !reported.cells ? this.drag.select(reported) : reported;
-    const corrected = this.selected.anchor !== reported.anchor || this.selected.head !== reported.head;
+    const { anchor, head } = this.selected;
+    if (was.anchor !== anchor || was.head !== head) this.arrivals.reselect(anchor === head ? undefined : this.selectedSpan());
+    const corrected = anchor !== reported.anchor || head !== reported.head;
     const isDrawn = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
     if (corrected || !this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
     if (tr.scrolledIntoView && !this.composing) this.scroller.reveal(this.selected.head, "nearest");
     this.announceSelection();
+  }
+
+  /** The browser would itself delete whatever is still selected, so nothing may be. */
+  private startComposition(): void {
+    this.readSelection();
+    const isCursor = () => this.selection.from === this.selection.to && !this.selected.cells;
+    if (!isCursor()) this.replace(this.selectedRanges, "", "type");
+    if (!isCursor()) this.select(this.selection.from);
+    this.composed = this.selection;
   }
 
   /** Hands what was held back to `intercept`, as an insertion at the cursor, and draws what had to wait. */
@@ -296,7 +346,7 @@ export class TextView {
     const { view } = this.canvas;
     if (view.composing) return;
     const before = this.beforeComposition;
-    this.beforeComposition = undefined;
+    this.beforeComposition = this.composed = undefined;
     const grown = before ? view.state.doc.content.size - before.doc.content.size : 0;
     const composed = grown > 0 ? view.state.doc.textBetween(before!.selection.head, before!.selection.head + grown) : "";
     this.draw();
@@ -324,6 +374,7 @@ export class TextView {
   }
 
   private applyOwn(changes: Change[]): void {
+    this.arrivals.follow(changes.toReversed());
     this.apply(changes.toReversed(), true);
     const cursor = changes[0].to + growth(changes[0]);
     this.selected = { anchor: cursor, head: cursor };
@@ -390,7 +441,9 @@ export class TextView {
   }
 }
 
-/** A selection never grows to take in what replaces its words: the next key would delete that unseen. */
+const lengthOf = (ranges: Range[]) => ranges.reduce((length, { from, to }) => length + to - from, 0);
+
+/** A selection never grows to take in what replaces its words. */
 function moveSelection(selection: Selection, changes: readonly Change[]): Selection {
   const { anchor, head, cells } = selection;
   if (anchor === head || cells) return { anchor: movePosition(anchor, changes, -1), head: movePosition(head, changes, -1), cells };
@@ -398,15 +451,18 @@ function moveSelection(selection: Selection, changes: readonly Change[]): Select
   return anchor < head ? { anchor: from, head: to } : { anchor: to, head: from };
 }
 
-/** What a transaction did to the flat text, if it only replaced some text within one paragraph. */
-function changeInParagraph(tr: Transaction): Change | undefined {
-  const ranges: number[][] = [];
-  for (const map of tr.mapping.maps) map.forEach((...range) => ranges.push(range));
-  if (ranges.length !== 1) return undefined;
-  const [from, to, newFrom, newTo] = ranges[0];
-  const within = (doc: Node, start: number, end: number) =>
-    doc.resolve(start).parent.isTextblock && doc.resolve(start).sameParent(doc.resolve(end));
-  if (!within(tr.before, from, to) || !within(tr.doc, newFrom, newTo)) return undefined;
-  const places = Places.of(tr.before);
-  return { from: places.toFlat(from), to: places.toFlat(to), insert: tr.doc.textBetween(newFrom, newTo) };
+/**
+ * What a transaction did to the flat text, if it only changed one paragraph. Its steps do not say: when ProseMirror
+ * reads formatted text back from the page, it may replace a whole run for one letter.
+ */
+function changeInParagraph({ before, doc }: Transaction, written: Range): Change | undefined {
+  const start = before.content.findDiffStart(doc.content);
+  if (start === null) return undefined;
+  const [$was, $now] = [before.resolve(start), doc.resolve(start)];
+  const grown = doc.content.size - before.content.size;
+  if (!$was.parent.isTextblock || $now.parent.content.size - $was.parent.content.size !== grown) return undefined;
+  const offset = Places.of(before).toFlat($was.start());
+  const [was, now] = [$was, $now].map(({ parent }) => parent.textBetween(0, parent.content.size, "", "\v"));
+  const { from, to, insert } = changeAt(was, now, { from: written.from - offset, to: written.to - offset });
+  return was === now ? undefined : { from: offset + from, to: offset + to, insert };
 }

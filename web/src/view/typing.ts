@@ -7,13 +7,29 @@ import type { Range, Side } from "./positions";
 const graphemes = new Intl.Segmenter();
 const words = new Intl.Segmenter(undefined, { granularity: "word" });
 /** No character or word that a key deletes is longer. */
-const reach = 200;
+export const reach = 200;
 
 /** Some input methods replace only the half of an emoji that differs. The API knows no halves. */
 export function wholePoints(text: FlatText, change: Change): Change {
   const inside = (position: number) => splitsPair(text.slice(position, position + 1), 0);
   const [from, to] = [change.from - Number(inside(change.from)), change.to + Number(inside(change.to))];
   return { from, to, insert: (text.slice(from, change.from) + change.insert + text.slice(change.to, to)).toWellFormed() };
+}
+
+/**
+ * The least change that turns a paragraph's text into another, where the browser has written at `written`. Equal letters
+ * could put it in several places, so it is kept off the text on either side, which may be someone else's.
+ */
+export function changeAt(was: string, now: string, written: Range): Change {
+  let [head, tail] = [0, 0];
+  const hasRoom = () => head + tail < Math.min(was.length, now.length);
+  const trim = (mostHead: number, mostTail: number) => {
+    while (head < mostHead && hasRoom() && was[head] === now[head]) head++;
+    while (tail < mostTail && hasRoom() && was.at(-1 - tail) === now.at(-1 - tail)) tail++;
+  };
+  trim(written.from, was.length - written.to);
+  trim(Infinity, Infinity);
+  return { from: head, to: was.length - tail, insert: now.slice(head, now.length - tail) };
 }
 
 /** The kind of line end that the line at a position has or, on the last line, that the one before has. */

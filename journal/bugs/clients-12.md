@@ -1,0 +1,21 @@
+# clients-12: the TypeScript client reported a refusal for an edit that was then applied
+
+## How it showed
+
+The first attempt went unanswered and the second got 429. The first then arrived, and the caller's redo was applied and charged again.
+
+## Cause
+
+The client forgot the unanswered attempt, and gave the caller no ID to send again.
+
+## Fix
+
+Such a refusal of any write is an `Uncertain`, with the `id`. `edit` and `replace` take an `id`.
+
+## Tests
+
+The second test of `web/browser/library.test.ts`, which failed before the fix, and now demands the `Uncertain` and sends the edit again under its ID. "only a refusal that follows…" in `web/test/client.test.ts`.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# clients-15: formatting was refused after a reload with unsaved typing
+
+## How it showed
+
+Formatting vanished with "this ID was used for a different edit".
+
+## Cause
+
+Its IDs were made from the draft's writer and a count that began again at 0.
+
+## Fix
+
+They come from the client, whose writer is new in each page.
+
+## Tests
+
+The third test of `web/browser/drafts.test.ts`, which failed before the fix.
+
+## Cost
+
+None.
