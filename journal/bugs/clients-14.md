@@ -10,11 +10,11 @@ Only plain reads and the review lists waited for the client's own writes.
 
 ## Fix
 
-In the TypeScript client, `exportWord`, `describe` and the start of both watches wait for them too. Creating, importing and setting a title count as writes.
+A Word file is now [always fresh](promises-2.md). In the TypeScript client, `describe` and the start of both watches wait for the client's writes, and the list of documents is read afresh after any. Creating, importing and setting a title count as writes.
 
 ## Tests
 
-The first test of `web/browser/library.test.ts`, which failed before the fix, and "a watch does not start…" in `web/test/client.test.ts`.
+The first test of `web/browser/library.test.ts`, which failed before the fix. It now heals the cut after 5 s, since no site can be sure of a file until two can hear each other. Also "a watch does not start…" in `web/test/client.test.ts`.
 
 ## Cost
 

@@ -102,17 +102,20 @@ export class Client {
   }
 
   /** Erases a document for good, with its history. It is for an administrator. */
-  erase(doc: string): Promise<void> {
-    return this.call(`/v1/docs/${doc}`, { method: "DELETE" });
+  async erase(doc: string): Promise<void> {
+    await this.call(`/v1/docs/${doc}`, { method: "DELETE" });
+    this.written.set(doc, []);
   }
 
   /** The documents, by name: all, or those whose name or title has all the words of `search`. */
   documents(search?: string): AsyncGenerator<Listed> {
-    return this.items("/v1/docs", "docs", { q: search });
+    return this.items("/v1/docs", "docs", { q: search, fresh: this.written.size > 0 || undefined });
   }
 
   describe(doc: string, after?: string): Promise<Listed> {
-    return this.including(doc, after ? [after] : this.ownAnd(doc), (link, query) => link.json(`/v1/docs/${doc}/title`, { query }));
+    return this.including(doc, after ? [after] : (this.written.get(doc) ?? []), (link, query) =>
+      link.json(`/v1/docs/${doc}/title`, { query }),
+    );
   }
 
   setTitle(doc: string, title: string, author?: string): Promise<{ version: string }> {
@@ -160,10 +163,9 @@ export class Client {
     return this.write(doc, "docx", { method: "PUT", body: file });
   }
 
-  /** Gives a document as a .docx that includes this client's writes, and the version `after`. A clean one has no tracked changes and no comments. */
-  exportWord(doc: string, { after, clean }: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
-    const ask = (link: Link, query: Query) => link.file(`/v1/docs/${doc}/docx`, { query: { ...query, clean } });
-    return this.including(doc, this.ownAnd(doc, after), ask, signal);
+  /** Gives a document as a .docx, with every edit that has been acknowledged anywhere. A clean one has no tracked changes and no comments. */
+  exportWord(doc: string, query: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
+    return this.persist((link) => link.file(`/v1/docs/${doc}/docx`, { query }), signal);
   }
 
   /** Begins later IDs with another name, as after signing in. */
@@ -219,10 +221,6 @@ export class Client {
     const reading = await this.including(doc, query.fresh ? [] : (after ?? written ?? []), ask, signal);
     if (!after && this.written.get(doc) === written) this.written.set(doc, [reading.version]);
     return reading;
-  }
-
-  private ownAnd(doc: string, version?: string): string[] {
-    return [...(this.written.get(doc) ?? []), ...(version ? [version] : [])];
   }
 
   /** Asks for something that must include some versions. `ask` gets what to add to its query. */

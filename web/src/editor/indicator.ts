@@ -15,10 +15,9 @@ export class Indicator {
   /** Whether the browser had room for the unsaved text. */
   stored = true;
 
-  /** `formatting` says whether there is formatting on its way, which is kept only in this page. */
   constructor(
     private session: Session,
-    private formatting: () => boolean,
+    private formatting: { unsaved: boolean; unstored: boolean },
     private outbox: Outbox,
     private otherTabs: OtherTabs,
   ) {}
@@ -32,15 +31,15 @@ export class Indicator {
 
   private describe(): [State, string, string] {
     const { client, sync, refusal, stalenessMs, silentMs } = this.session;
-    const unsavedHere = sync.unsaved || this.formatting() || this.outbox.waiting;
+    const unsavedHere = sync.unsaved || this.formatting.unsaved || this.outbox.waiting;
     const unsaved = unsavedHere || this.otherTabs.unsaved;
     const stored = this.stored && this.outbox.stored;
-    const danger = this.formatting() ? "your formatting is not stored" : !stored && "your changes are too large to store";
+    const danger = this.formatting.unstored ? "your formatting is not stored" : !stored && "your changes are too large to store";
     const kept = danger ? `Keep this page open: ${danger}` : "Your changes are kept on this computer";
     const site = siteName(client.link.node.site);
     if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];
     if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
-    if (this.outbox.refused > 0) return ["refused", "Not saved", "Some of your suggestions or comments were refused"];
+    if (this.outbox.refused > 0) return ["refused", "Not saved", "Some of your suggestions, comments or formatting were refused"];
     if (this.otherTabs.refusal) return ["refused", "Not saved", `What you typed in another tab: ${this.otherTabs.refusal.message}`];
     if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];

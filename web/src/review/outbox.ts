@@ -1,6 +1,7 @@
 import { type Held, isRefusal, type Me, type Session } from "../client";
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
+import { hasEffect, type Operation } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import { isEmpty } from "./proposal";
 
@@ -9,12 +10,14 @@ const afterSignOutMs = 2000;
 const keepaliveUnits = 16_000;
 const placeLost = "The document has changed too much since, so its place is lost.";
 
-/** A suggestion or a comment of the person's that the cluster has yet to confirm. */
+/** A suggestion, a comment or an earlier page's formatting that the cluster has yet to confirm. */
 export interface Outgoing {
-  route: "edits" | "comments";
+  route: "edits" | "comments" | "structure";
   id: string;
   /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
+  /** The formatting, one operation for each range of its place. */
+  operations?: Operation[];
   /** The person's earlier suggestion, which this one takes the place of. */
   withdraws?: string;
   /** For showing to the person: the words that it is about, and those that they typed. */
@@ -186,9 +189,13 @@ function complete({ what: item, changes, disturbed, lost }: Held<Outgoing>, sess
   return item;
 }
 
-function bodyOf({ route, typed }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+function bodyOf({ route, typed, operations }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
   if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, author };
+  if (operations) {
+    const placed = operations.map((operation, i) => ({ ...operation, from: inOffsets[i].from, to: inOffsets[i].to })).filter(hasEffect);
+    return placed.length > 0 ? { base: sync.version, author, operations: placed } : undefined;
+  }
   const patches = inOffsets.filter((change) => !isEmpty(change)).map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }

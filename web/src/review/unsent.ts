@@ -6,6 +6,8 @@ import { sentence } from "./parts";
 /** Longer than it takes to send a suggestion after the last key. */
 const overdueMs = 6000;
 
+const labels = { edits: ["Instead of", "You suggest"], comments: ["On", "You wrote"], structure: ["At", "You changed"] };
+
 const wordsOf = ({ about, typed }: Outgoing) => about + typed;
 
 /** Lists the suggestions and comments that the cluster has refused, or that have waited long. */
@@ -34,7 +36,7 @@ export class UnsentPanel {
 
   private card(item: Outgoing): HTMLElement {
     const { route, about, typed, refusal } = item;
-    const words = route === "edits" ? ["Instead of", "You suggest"] : ["On", "You wrote"];
+    const words = labels[route];
     return h(
       "div",
       { class: "card" },

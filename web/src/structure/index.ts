@@ -51,6 +51,11 @@ export class StructureTools {
     return this.structured.pending.unsaved;
   }
 
+  /** Whether some of that is kept only in this page. */
+  get unstored(): boolean {
+    return this.structured.pending.unstored;
+  }
+
   start(styles: Promise<Styles>): Promise<void> {
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();

@@ -1,8 +1,9 @@
-import { isRefusal, type Session } from "../client";
+import { type Held, isRefusal, type Session } from "../client";
 import { pause } from "../client/client";
+import type { Outgoing } from "../review/outbox";
 import type { Change } from "../sync/change";
-import { movePosition } from "../view/positions";
-import type { Command, Operation } from "./protocol";
+import { movePosition, type Range } from "../view/positions";
+import { type Command, hasEffect, type Operation } from "./protocol";
 
 /** Operations that are on their way, under one edit ID. */
 interface Batch {
@@ -28,20 +29,29 @@ export function moveOperations(operations: readonly Operation[], changes: readon
 
 /**
  * The person's formatting, from when it is shown until the cluster's answers have it. It is sent in order, and only
- * while all typing is saved, because unsaved text has no offsets.
+ * while all typing is saved, because unsaved text has no offsets. Meanwhile it is held in the draft, for a later page's outbox.
  */
 export class PendingOperations {
   private waiting: Operation[] = [];
+  /** The ID that the waiting ones will have. The draft needs it now, so that no later page applies them again. */
+  private waitingID?: string;
   private sent: Batch[] = [];
+  private held?: Held<Outgoing>;
   private sending = false;
 
   constructor(
     private session: Session,
+    private wordsAt: (range: Range) => string,
     private refused: (error: Error) => void,
   ) {}
 
   get unsaved(): boolean {
     return this.sending || this.sent.some((batch) => !batch.saved && !batch.arrived);
+  }
+
+  /** Whether some are unsaved and only in this page: a command, or more than fit in one request. */
+  get unstored(): boolean {
+    return this.unsaved && !this.held;
   }
 
   /** Whether the session's version has them all. */
@@ -56,17 +66,20 @@ export class PendingOperations {
 
   add(operations: readonly Operation[]): void {
     for (const operation of operations) this.waiting.push({ ...operation });
+    this.holdSoon();
     if (!this.sending) void this.sendAll();
   }
 
   follow(changes: readonly Change[]): void {
     moveOperations(this.operations, changes);
+    if (this.held) this.holdSoon();
   }
 
   /** Forgets those that have not been sent, whose positions mean nothing in a new text. */
   clear(): void {
     this.waiting = [];
     this.sent = [];
+    this.holdSoon();
   }
 
   heard(id: string | undefined): void {
@@ -81,7 +94,27 @@ export class PendingOperations {
 
   /** Sends a command whose offset is at the session's version. */
   command(command: Command & { at?: number }): Promise<void> {
-    return this.post([], [command]);
+    return this.post({ id: this.session.client.nextID(), operations: [] }, [command]);
+  }
+
+  /** The session has a keystroke only after the view has, and their positions must agree. */
+  private holdSoon(): void {
+    queueMicrotask(() => this.hold());
+  }
+
+  /** Puts all the unsaved ones in the draft as one request, so that they keep their order. */
+  private hold(): void {
+    const { session } = this;
+    const batches = this.sent.filter((batch) => !batch.saved && batch.operations.length > 0);
+    const operations = [...batches.flatMap((batch) => batch.operations), ...this.waiting];
+    if (this.held) session.release(this.held);
+    this.held = undefined;
+    if (operations.length === 0 || operations.length > mostOperations) return;
+    const id = this.waiting.length > 0 ? (this.waitingID ??= session.client.nextID()) : batches.at(-1)!.id;
+    const about = this.wordsAt(operations[0]);
+    const changes = operations.map(({ from, to }) => ({ from, to, insert: "" }));
+    this.held = { what: { route: "structure", id, operations, about, typed: "its formatting" }, changes };
+    session.hold(this.held);
   }
 
   private async sendAll(): Promise<void> {
@@ -97,20 +130,22 @@ export class PendingOperations {
   }
 
   private async send(operations: Operation[]): Promise<void> {
-    const { sync } = this.session;
-    const effective = operations.filter(({ op, from, to }) => op === "paragraph" || from < to);
+    const { client, sync } = this.session;
+    const id = this.waitingID ?? client.nextID();
+    this.waitingID = undefined;
+    const effective = operations.filter(hasEffect);
     const inOffsets = effective.map((operation) => ({
       ...operation,
       from: sync.toOffset(operation.from),
       to: sync.toOffset(operation.to),
     }));
-    if (effective.length > 0) await this.post(effective, inOffsets);
+    if (effective.length > 0) await this.post({ id, operations: effective }, inOffsets);
+    this.hold();
   }
 
-  /** Repeats the request until it is answered. `shown` is what the view shows for it meanwhile. */
-  private async post(shown: Operation[], operations: object[]): Promise<void> {
+  /** Repeats the request until it is answered. The view shows the batch's own operations meanwhile. */
+  private async post(batch: Batch, operations: object[]): Promise<void> {
     const { client, doc, sync, author } = this.session;
-    const batch: Batch = { id: client.nextID(), operations: shown };
     this.sent.push(batch);
     try {
       await client.call(`/v1/docs/${doc}/structure`, { body: { id: batch.id, base: sync.version, author, operations } });

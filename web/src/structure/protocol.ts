@@ -111,6 +111,9 @@ export type Operation = Range &
     | { op: "make_table"; columns: number }
   );
 
+/** An empty range has no characters to format, but is in a paragraph. */
+export const hasEffect = ({ op, from, to }: Operation) => op === "paragraph" || from < to;
+
 /** An operation for which the cluster works out the patches. */
 export interface Command {
   op:

@@ -32,7 +32,8 @@ export class Structured implements Layout {
 
   constructor(private editor: EditorContext) {
     const { view, session } = editor;
-    this.pending = new PendingOperations(session, (error) => {
+    const wordsAt = ({ from, to }: Range) => view.text.slice(from, Math.min(to, from + 400));
+    this.pending = new PendingOperations(session, wordsAt, (error) => {
       tell(`That change was not saved: ${error.message}`);
       this.feed.askWithin(0);
     });
