@@ -240,18 +240,18 @@ func (p *process) Commit(batch kv.Batch, done func(error)) {
 }
 
 // Background takes a moment for a quick job, and up to 200 ms for any other, unless the run has slow texts.
-func (p *process) Background(class job.Class, work, done func()) {
+func (p *process) Background(t loop.Task) {
 	before, after := 100*time.Millisecond+p.site.syncTime, 100*time.Millisecond
-	if class == job.Quick {
+	if t.Class == job.Quick {
 		before, after = p.w.setup.QuickJobs, p.w.setup.QuickJobs
 	}
-	if class == job.Compute && p.w.setup.SlowTexts && p.w.now < p.w.chaosEnds {
+	if t.Class == job.Compute && p.w.setup.SlowTexts && p.w.now < p.w.chaosEnds {
 		before += p.w.upTo(3 * time.Second)
 	}
 	p.after(p.w.spread(before), func() {
-		work()
+		t.Work()
 		p.after(p.w.spread(after), func() {
-			done()
+			t.Done()
 			p.turn()
 		})
 	})

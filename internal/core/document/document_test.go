@@ -63,7 +63,7 @@ func (r *rig) open(disk kv.Disk, memory int) {
 	}
 	set, err := Open(Config{
 		Tables: Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")}, Tuning: testTuning,
-		Node: NewResources(memory, stopwatch), Start: r.jobs.Start, Fail: func(err error) { r.t.Fatal(err) }, Listener: r,
+		Node: NewResources(memory, stopwatch), Start: r.jobs.Add, Fail: func(err error) { r.t.Fatal(err) }, Listener: r,
 	})
 	if err != nil {
 		r.t.Fatal(err)

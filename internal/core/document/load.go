@@ -1,6 +1,7 @@
 package document
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,7 +68,7 @@ func (s *Set) startLoad(d *Document) {
 	if len(d.queue) > 0 && !d.merged.Includes(d.manifest.ImageVersion) {
 		s.skipQueue(d) // Another site's image has some of them already.
 	}
-	l := load{chunks: s.tables.Chunks(), name: d.name, manifest: d.manifest, unsaved: slices.Clone(d.unsaved), target: d.version}
+	l := load{chunks: s.tables.Chunks(), name: d.name, manifest: d.manifest, unsaved: slices.Clone(d.unsaved), target: d.version, stopped: s.stopped}
 	if len(d.queue) > 0 {
 		l.target = d.merged
 	}
@@ -78,13 +79,15 @@ func (s *Set) startLoad(d *Document) {
 		class = job.Heavy
 	}
 	d.inJob = true
+	var rank uint64
 	if d.wanted || len(d.queue) > 0 {
+		rank = d.version.Sum() // When all are wanted at once, the most edited has the most clients waiting.
 		d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 4)
 		d.oldImages = true // A crash may have left an image that no checkpoint came to name.
 	}
 	bytes := s.loadBytes(d)
 	s.countJob(bytes)
-	s.startJob(class, func() job.Result {
+	s.startRanked(class, rank, func() job.Result {
 		t, err := l.run()
 		return job.Result{Err: diskError(err), Then: func() {
 			if s.loadingFor == d {
@@ -139,7 +142,7 @@ func (l *load) run() (t *text.Doc, err error) {
 }
 
 func (l *load) build() (*text.Doc, error) {
-	t, err := decodeImage(l.chunks, l.name, l.manifest.Image)
+	t, err := decodeImage(l.chunks, l.name, l.manifest.Image, l.stopped)
 	for i := 0; i < len(l.manifest.Tail) && err == nil; i++ {
 		var raw []byte
 		raw, err = l.chunks.GetRaw(chunk.ID{Doc: l.name, Ref: l.manifest.Tail[i].Chunk})
@@ -157,14 +160,14 @@ func (l *load) build() (*text.Doc, error) {
 }
 
 // decodeImage gives an empty text for an image of no chunks.
-func decodeImage(chunks chunk.Store, doc string, refs []chunk.Ref) (*text.Doc, error) {
+func decodeImage(chunks chunk.Store, doc string, refs []chunk.Ref, stopped func() error) (*text.Doc, error) {
 	if len(refs) == 0 {
 		return text.New(), nil
 	}
 	image := chunks.NewReader(doc, refs)
-	t, err := text.DecodeFrom(image)
-	if image.Err() != nil {
-		return nil, image.Err()
+	t, err := text.DecodeFrom(stoppableReader{image, stopped})
+	if why := cmp.Or(image.Err(), errorOf(stopped)); why != nil {
+		return nil, why
 	} else if err != nil {
 		return nil, panicError{fmt.Errorf("its image cannot be decoded: %w", err)}
 	}
@@ -176,9 +179,10 @@ func (l *load) replay(t *text.Doc, from mesh.Vector, raw []byte) error {
 	const together = 128
 	var group []*text.Edit
 	var changes []text.Change
-	flush := func() {
-		changes = t.ApplyAll(group, changes[:0])
+	flush := func() error {
+		err := t.Unless(l.stopped, func() { changes = t.ApplyAll(group, changes[:0]) })
 		group = group[:0]
+		return err
 	}
 	version, r := t.Version(), wire.NewReader(raw)
 	for number, e := range editsOf(r, from) {
@@ -191,17 +195,13 @@ func (l *load) replay(t *text.Doc, from mesh.Vector, raw []byte) error {
 		}
 		version[e.Site], group = number, append(group, whole)
 		if len(group) == together || e.Payload != nil {
-			flush()
-		}
-		if len(group) == 0 && l.stopped != nil {
-			err = l.stopped()
+			err = flush()
 		}
 		if err != nil {
 			return err
 		}
 	}
-	flush()
-	return nil // If the segment is malformed, the text falls short of its target.
+	return flush() // If the segment is malformed, the text falls short of its target.
 }
 
 // imageIfDue starts to write a new image. The text is not held up meanwhile.
@@ -219,7 +219,7 @@ func (s *Set) imageIfDue(d *Document) {
 	s.node.Disk.Spend(d.weight)
 	s.startJob(class, func() job.Result {
 		version := frozen.Version()
-		_, err := frozen.WriteTo(w)
+		_, err := frozen.WriteTo(stoppableWriter{w, s.stopped})
 		frozen.Release()
 		refs, lastErr := w.Finish()
 		return job.Result{Err: errors.Join(err, lastErr), Then: func() {

@@ -91,7 +91,7 @@ func (s *Set) startDecoding(d *Document) {
 	t, base := d.text, *d.oldBase
 	d.text, d.inJob, d.oldBase = nil, true, nil
 	s.startJob(job.Compute, func() job.Result {
-		err := safely(func() { t.Len(base.Join(t.Watermark())) })
+		err := Contain(func() error { return t.Unless(s.stopped, func() { t.Len(base.Join(t.Watermark())) }) })
 		return job.Result{Then: func() {
 			d.inJob = false
 			if err != nil {
@@ -277,7 +277,7 @@ func (s *Set) startMerge(d *Document) {
 		return
 	}
 	s.countJob(bytes)
-	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128}, job.Quick
+	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128, stopped: s.stopped}, job.Quick
 	s.takeUnpacked(d, b.queued)
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones
@@ -306,8 +306,9 @@ func (s *Set) startMerge(d *Document) {
 
 // batch is some of a document's queued edits, and what became of them.
 type batch struct {
-	queued []Queued
-	group  int // how many to merge together, which is quicker, between looks at the stopwatch
+	queued  []Queued
+	group   int          // how many to merge together, which is quicker, between looks at the stopwatch
+	stopped func() error // nil unless it is for a job
 
 	edits   []*text.Edit
 	changes []text.Change   // of the first few, if time ran out
@@ -338,9 +339,9 @@ func (b *batch) merge(t *text.Doc, chunks chunk.Store, name string, stopwatch fu
 			}
 			b.edits = append(b.edits, whole)
 		}
-		b.err = safely(func() {
+		b.err = Contain(func() error {
 			t.Settle(group[0].watermark)
-			b.changes = t.ApplyAll(b.edits, b.changes)
+			return t.Unless(b.stopped, func() { b.changes = t.ApplyAll(b.edits, b.changes) })
 		})
 		before := now
 		now = stopwatch()

@@ -18,7 +18,7 @@ type Past struct {
 	Name    string
 	Version mesh.Vector
 	Weight  int // of the text as it is now
-	// Stopped, if it is set, is asked now and then during a replay, which ends with the error that it gives.
+	// Stopped, if it is set, ends a replay with the error that it gives. See text.Doc.Unless.
 	Stopped func() error
 
 	forks    forks
@@ -113,7 +113,7 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 
 func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
 	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version, stopped: p.Stopped}
-	t, err = decodeImage(image.Store, p.Name, image.Chunks)
+	t, err = decodeImage(image.Store, p.Name, image.Chunks, p.Stopped)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,9 @@ func (p *Past) Replay(t *text.Doc, apply func(*Edit) (more bool, err error)) err
 				return false, err
 			}
 			e.Edit = *whole
-			more, err = apply(e)
+			if why := t.Unless(p.Stopped, func() { more, err = apply(e) }); why != nil {
+				return false, why
+			}
 			if !more || err != nil {
 				return false, err
 			}
@@ -171,8 +173,8 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 	for more := true; more && t.Version() != target; {
 		before := t.Version()
 		s, err := p.nextSegment(before, target)
-		if err == nil && p.Stopped != nil {
-			err = p.Stopped()
+		if err == nil {
+			err = errorOf(p.Stopped)
 		}
 		if err == nil && s.edits == nil {
 			s.edits, err = p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})

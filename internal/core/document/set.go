@@ -10,8 +10,10 @@
 package document
 
 import (
+	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -43,7 +45,7 @@ type Config struct {
 	Tables Tables
 	Tuning Tuning
 	Node   *Resources
-	Start  job.Starter
+	Start  func(job.Job)
 	Fail   func(error) // is told of a disk that cannot be read
 	Listener
 }
@@ -84,12 +86,12 @@ type Set struct {
 	tables   Tables
 	tuning   Tuning
 	node     *Resources
-	start    job.Starter
+	start    func(job.Job)
 	fail     func(error)
 	listener Listener
 	now      Time
 	session  session
-	closed   bool
+	closed   atomic.Bool // which its jobs read too
 
 	byName map[string]*Document
 	open   []*Document // those whose records are in memory, in the order in which they came
@@ -142,12 +144,11 @@ func Open(config Config) (*Set, error) {
 	return s, s.loadErasures()
 }
 
-// Close gives back the Set's memory. The results of its jobs are ignored from now on.
+// Close gives back the Set's memory. Its long jobs give up, and all their results are ignored from now on.
 func (s *Set) Close() {
-	if s.closed {
+	if s.closed.Swap(true) {
 		return
 	}
-	s.closed = true
 	s.node.records.Add(-len(s.open) * recordBytes)
 	s.node.jobs.Add(-s.jobBytes)
 	for _, d := range s.open {
@@ -155,15 +156,30 @@ func (s *Set) Close() {
 	}
 }
 
-func (s *Set) startJob(class job.Class, run func() job.Result) {
-	s.start(class, func() job.Result {
+var errClosed = errors.New("the documents have been closed")
+
+// stopped is asked by every job that can take long, since a shard cannot start again at a node until its jobs there have ended.
+func (s *Set) stopped() error {
+	if s.closed.Load() {
+		return errClosed
+	}
+	return nil
+}
+
+func (s *Set) startJob(class job.Class, run func() job.Result) { s.startRanked(class, 0, run) }
+
+func (s *Set) startRanked(class job.Class, rank uint64, run func() job.Result) {
+	s.start(job.Job{Class: class, Rank: rank, Run: func() job.Result {
 		result := run()
+		if errors.Is(result.Err, errClosed) {
+			return job.Result{}
+		}
 		return job.Result{Err: result.Err, Then: func() {
-			if !s.closed {
+			if !s.closed.Load() {
 				result.Then()
 			}
 		}}
-	})
+	}})
 }
 
 // countJob changes what the Set's jobs have of the node's share.

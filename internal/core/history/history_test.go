@@ -60,7 +60,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 	r.clock = Clock{Now: 1, Wall: time.Unix(1e9, 0), WallConfirmed: true}
 	var err error
 	r.docs, err = document.Open(document.Config{
-		Tables: r.tables, Node: r.node, Start: r.start, Fail: r.must, Listener: r,
+		Tables: r.tables, Node: r.node, Start: func(j job.Job) { r.start(j.Class, j.Run) }, Fail: r.must, Listener: r,
 		Tuning: document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxBacklog: 1000, IdleAfter: time.Hour},
 	})
 	r.must(err)

@@ -19,7 +19,9 @@ const (
 // Jobs run in any order.
 type Job struct {
 	Class Class
-	Run   func() Result
+	// Rank says which jobs of a class should run first, when they have to wait for cores. Most have none.
+	Rank uint64
+	Run  func() Result
 }
 
 // Result is the end of a Job.

@@ -202,7 +202,12 @@ func (r *Replica) Finish(result job.Result) {
 }
 
 func (r *Replica) startJob(class job.Class, run func() job.Result) {
-	r.out.Jobs = append(r.out.Jobs, job.Job{Class: class, Run: r.cleaner.Track(run)})
+	r.addJob(job.Job{Class: class, Run: run})
+}
+
+func (r *Replica) addJob(j job.Job) {
+	j.Run = r.cleaner.Track(j.Run)
+	r.out.Jobs = append(r.out.Jobs, j)
 }
 
 // MayFound says whether the node is sure that this shard has never existed (rule 10).

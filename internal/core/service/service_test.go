@@ -60,7 +60,7 @@ func newRig(t *testing.T, memory int) *rig {
 		Docs: document.Config{
 			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
 			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
-			Node:   resources, Start: r.jobs.Start, Listener: r.Listener(),
+			Node:   resources, Start: r.jobs.Add, Listener: r.Listener(),
 		},
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
 	})

@@ -28,6 +28,7 @@ type overfull struct {
 // Apply merges an edit, which takes the next dot of its site.
 // An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches or pins.
 func (d *Doc) Apply(e *Edit) Change {
+	d.abandonIfStopped()
 	defer d.weighIfGrown()
 	d.generations.reclaim()
 	fits := d.Fits(e)

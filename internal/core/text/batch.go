@@ -68,15 +68,15 @@ func (d *Doc) applyPlain(edits []*Edit, changes []Change) []Change {
 	for i, s := range lookups {
 		s.edit, s.base = edits[i], versionSetOf(edits[i].Base)
 	}
+	defer func() { // The batch is used again, also after a merge was abandoned.
+		for _, s := range lookups {
+			s.clear()
+		}
+	}()
 	if len(edits) >= d.limits.parallelEdits {
-		changes = b.mergeInParallel(d, lookups, changes)
-	} else {
-		changes = d.mergeSequentially(lookups, changes)
+		return b.mergeInParallel(d, lookups, changes)
 	}
-	for _, s := range lookups {
-		s.clear()
-	}
-	return changes
+	return d.mergeSequentially(lookups, changes)
 }
 
 func (d *Doc) mergeSequentially(lookups []*lookup, changes []Change) []Change {

@@ -104,18 +104,19 @@ func (d *Doc) restoreVersions() {
 	if d.watermark == a.watermark {
 		return
 	}
-	*d = *a.restore(d.version, d.limits)
+	*d = *a.restore(d.version, d.limits, d.stopped)
 	d.whole, d.part, d.sweep.purge = layout{}, layout{}, nil
 	d.coldHistory = a
 }
 
 // restore returns the document, at the given newest version, with every usable version in memory.
-func (a *coldHistory) restore(version mesh.Vector, limits *limits) *Doc {
+func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func() error) *Doc {
 	d, err := decode(bytes.NewReader(a.snapshot.image), limits)
 	if err == nil && limits.ignoresConflicts {
 		d.IgnoreConflicts()
 	}
 	if err == nil {
+		d.stopped = stopped
 		err = a.log.replay(d)
 	}
 	if err != nil || d.version != version {
@@ -219,7 +220,7 @@ func (f *Frozen) holding(v mesh.Vector) *Frozen {
 func (f *Frozen) restore() *Frozen {
 	codecSlots <- struct{}{}
 	defer func() { <-codecSlots }()
-	d := f.coldHistory.restore(f.version, f.limits)
+	d := f.coldHistory.restore(f.version, f.limits, nil)
 	for d.sweepStep() {
 	}
 	return d.Freeze()

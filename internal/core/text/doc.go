@@ -55,6 +55,8 @@ type Doc struct {
 	weight        weight
 	limits        *limits
 	lengths       *lengths // nil unless the window is very long
+
+	stopped func() error // see Unless
 }
 
 // New returns an empty document.

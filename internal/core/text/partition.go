@@ -60,6 +60,7 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 		l.doc = Doc{whole: layout{replayed: l.doc.whole.replayed}, part: layout{replayed: l.doc.part.replayed}}
 	}
 	for _, s := range lookups {
+		d.abandonIfStopped()
 		changes = append(changes, d.complete(s))
 	}
 	d.inParallel = false
@@ -131,6 +132,9 @@ func (l *partition) run(d *Doc) {
 	for group := range slices.Chunk(l.lookups, lookupGroup) {
 		d.findLeaves(group)
 		for _, s := range group {
+			if d.isStopped() {
+				return
+			}
 			l.doc.blocks = d.blocks[:s.last+1] // so that nothing asks for the document's last leaf
 			if l.mergePartly(s); !s.partial.done {
 				return

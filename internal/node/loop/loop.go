@@ -45,7 +45,16 @@ type Environment interface {
 	// Commit starts to write a batch. Several commits may be under way, but never two for one replica.
 	Commit(batch kv.Batch, done func(error))
 	// Background starts slow work, away from the loop.
-	Background(class job.Class, work, done func())
+	Background(Task)
+}
+
+// Task is one of a replica's jobs, as an Environment sees it.
+type Task struct {
+	Class job.Class
+	Rank  uint64
+	// Abandoned is closed once the replica has stopped. Work that has not begun by then does nothing, and may be left out.
+	Abandoned  <-chan struct{}
+	Work, Done func()
 }
 
 // Replica is what the loop needs of a *replica.Replica.
@@ -95,6 +104,7 @@ type Slot struct {
 	timerAt mesh.Instant   // the earliest step that it has asked for, and not yet had
 	ready   *replica.Ready // of this turn
 	stopped atomic.Bool    // which its jobs read too
+	left    chan struct{}  // closed at that moment
 
 	unwritten      kv.Batch // waits for a commit
 	unwrittenBytes int
@@ -108,7 +118,7 @@ func New(env Environment) *Loop { return &Loop{env: env} }
 
 // Add gives a replica its first step in the next turn.
 func (l *Loop) Add(r Replica, owner Owner) *Slot {
-	s := &Slot{replica: r, owner: owner}
+	s := &Slot{replica: r, owner: owner, left: make(chan struct{})}
 	l.slots = append(l.slots, s)
 	return s
 }
@@ -141,6 +151,7 @@ func (s *Slot) dueAt() mesh.Instant {
 func (s *Slot) Stop(why error) {
 	if !s.stopped.Load() {
 		s.stopped.Store(true)
+		close(s.left)
 		s.owner.Stopped(why)
 	}
 }
@@ -294,14 +305,15 @@ func (l *Loop) start(s *Slot, j job.Job) {
 			err = catch(func() { result = j.Run() })
 		}
 	}
-	l.env.Background(j.Class, work, func() {
+	done := func() {
 		s.jobs--
 		if err != nil {
 			s.Stop(err)
 		}
 		s.protect(func() { s.replica.Finish(result) })
 		s.Wake()
-	})
+	}
+	l.env.Background(Task{j.Class, j.Rank, s.left, work, done})
 }
 
 // release removes the stopped replicas that no longer use the disk.

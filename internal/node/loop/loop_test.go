@@ -42,8 +42,8 @@ func (b *bench) Commit(batch kv.Batch, done func(error)) {
 	b.commits = append(b.commits, done)
 }
 
-func (b *bench) Background(_ job.Class, work, done func()) {
-	b.jobs = append(b.jobs, func() { work(); done() })
+func (b *bench) Background(t Task) {
+	b.jobs = append(b.jobs, func() { t.Work(); t.Done() })
 }
 
 func (b *bench) note(format string, args ...any) {

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -119,7 +118,7 @@ type environment struct {
 	runner  *Runner
 	disk    kv.Disk
 	commits chan func() // to a goroutine that has made one commit, and waits for the next
-	cores   map[job.Class]chan struct{}
+	cores   map[job.Class]*cores
 }
 
 func (e *environment) Now() mesh.Instant    { return e.clock.Now() }
@@ -151,21 +150,16 @@ func (e *environment) keepCommitting(commit func()) {
 	}
 }
 
-func (e *environment) Background(class job.Class, work, done func()) {
+func (e *environment) Background(t Task) {
 	go func() {
-		if cores := e.cores[class]; cores != nil {
-			cores <- struct{}{}
-			defer func() { <-cores }()
+		if cores := e.cores[t.Class]; cores == nil {
+			t.Work()
+		} else if cores.take(t.Rank, t.Abandoned) {
+			t.Work()
+			cores.giveBack()
 		}
-		work()
-		e.runner.post(done)
+		e.runner.post(t.Done)
 	}()
-}
-
-// coresForJobs bounds how many jobs of each class run at once, so that the loop itself always finds a core soon.
-func coresForJobs() map[job.Class]chan struct{} {
-	cores := runtime.GOMAXPROCS(0)
-	return map[job.Class]chan struct{}{job.Compute: make(chan struct{}, max(2, cores*3/4)), job.Heavy: make(chan struct{}, max(1, cores/4))}
 }
 
 // signal wakes whoever waits on a channel of capacity one.

@@ -12,8 +12,11 @@ type Queue struct{ Jobs []job.Job }
 
 // Start is a job.Starter.
 func (q *Queue) Start(class job.Class, run func() job.Result) {
-	q.Jobs = append(q.Jobs, job.Job{Class: class, Run: run})
+	q.Add(job.Job{Class: class, Run: run})
 }
+
+// Add starts a job.
+func (q *Queue) Add(j job.Job) { q.Jobs = append(q.Jobs, j) }
 
 // Run runs the jobs that are waiting now, and reports whether there were any.
 func (q *Queue) Run(t testing.TB) bool {
