@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -17,6 +19,8 @@ type clock struct {
 	started time.Time
 	offset  time.Duration // of the wall clock, for tests of skew
 	gate    *pool.Gate
+
+	replacedAt, arrivingAt [mesh.Sites]atomic.Int64 // as in a health.Link
 }
 
 func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.started)) }
@@ -25,9 +29,15 @@ func (c *clock) Today() pool.Day   { return c.Clock().Today }
 
 // Clock is all that a replica needs to know of the time.
 func (c *clock) Clock() replica.Clock {
+	var links [mesh.Sites]health.Link // These are read first, so that none is later than now.
+	for site := range links {
+		links[site] = health.Link{ReplacedAt: mesh.Instant(c.replacedAt[site].Load()), ArrivingAt: mesh.Instant(c.arrivingAt[site].Load())}
+	}
 	t := time.Now()
 	now, wall := instantsStart.Add(t.Sub(c.started)), t.Add(c.offset)
-	return replica.ReadClock(c.gate, now, wall)
+	reading := replica.ReadClock(c.gate, now, wall)
+	reading.Links = links
+	return reading
 }
 
 // HeardClock takes another node's wall clock, as it was at some time between asked and now.

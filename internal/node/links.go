@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -44,9 +45,11 @@ func (n *Node) connect(listener net.Listener) (err error) {
 	settings["format"] = wire.Format
 	n.links, err = peer.New(peer.Config{
 		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
-		Admit:   func(id string) bool { return n.directory.Admit(id) != nil },
-		Receive: n.receive,
-		Changed: n.linkChanged,
+		Admit:    func(id string) bool { return n.directory.Admit(id) != nil },
+		Receive:  n.receive,
+		Changed:  n.linkChanged,
+		Rerouted: func(name string) { n.stamp(&n.clock.replacedAt, name) },
+		Arriving: func(name string) { n.stamp(&n.clock.arrivingAt, name) },
 		// This bounds what a slow link pins. A site that keeps up never has so much on its way.
 		MaxWaiting: 2 * n.budget.replicas.Pushes.Limit(),
 	})
@@ -66,6 +69,13 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		return err
 	}
 	return nil
+}
+
+// stamp notes the time against a node's site.
+func (n *Node) stamp(times *[mesh.Sites]atomic.Int64, name string) {
+	if c := n.directory.Find(name); c != nil {
+		times[c.Site].Store(int64(n.clock.Now()))
+	}
 }
 
 // isWired waits out the moment between the links' start and the node's.

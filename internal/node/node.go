@@ -99,7 +99,7 @@ func Start(config Config) (*Node, error) {
 	site := mesh.Site(slices.Index(sites, config.Self.Site))
 	n := &Node{
 		config: config, sites: sites, site: site, wired: make(chan struct{}),
-		clock: &clock{time.Now(), config.ClockOffset, pool.NewGate(site, config.Cluster.PoolPeriod)},
+		clock: &clock{started: time.Now(), offset: config.ClockOffset, gate: pool.NewGate(site, config.Cluster.PoolPeriod)},
 		board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
 	n.heavyWork = newHeavyWork()

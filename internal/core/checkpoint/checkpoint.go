@@ -52,7 +52,8 @@ type Config struct {
 	LogBytes    int           // after which a shard takes a checkpoint. A node's shards together may have twice as many.
 	PayloadLife time.Duration // after which a large edit that was never logged is deleted
 	Retry       time.Duration // of a small message that has had no answer
-	BulkRetry   time.Duration // of a large one
+	BulkRetry   time.Duration // of a large one, while others are arriving
+	BulkBytes   int           // from which a snapshot outlasts a broken connection
 }
 
 // ReplayBudget counts the bytes of log that a start of the node would replay, so that a start takes
@@ -79,7 +80,7 @@ type Writer struct {
 	loaded       mesh.Vector // what was committed in the log that this replica started from
 
 	orders  []order
-	ordered [mesh.Sites]uint64 // the nonce of each site's last order
+	ordered [mesh.Sites]uint64 // the nonce of each site's last order, while that is sure to be answered
 	Counters
 }
 
@@ -87,6 +88,7 @@ type Writer struct {
 type order struct {
 	site  mesh.Site
 	node  string
+	nonce uint64
 	since mesh.Vector
 	reply transfer.Reply
 }
@@ -118,7 +120,7 @@ func (w *Writer) Order(site mesh.Site, node string, m *pb.SnapshotRequest, reply
 	}
 	w.ordered[site] = m.Nonce
 	w.orders = slices.DeleteFunc(w.orders, func(o order) bool { return o.site == site && o.node == node })
-	w.orders = append(w.orders, order{site, node, pb.Vector(m.Since), reply})
+	w.orders = append(w.orders, order{site, node, m.Nonce, pb.Vector(m.Since), reply})
 	return true
 }
 
@@ -249,7 +251,11 @@ func (s *snapshots) fill(docs document.Tables, encodedState []byte) (err error) 
 
 func (w *Writer) send(s *snapshots) {
 	for i, m := range s.messages {
-		s.orders[i].reply(m)
+		o := s.orders[i]
+		o.reply(m)
 		w.SnapshotsSent, w.LastSnapshotBytes = w.SnapshotsSent+1, proto.Size(m)
+		if w.LastSnapshotBytes < w.config.BulkBytes && w.ordered[o.site] == o.nonce {
+			w.ordered[o.site] = 0 // It is lost if its connection breaks, so a reminder gets another.
+		}
 	}
 }

@@ -1,8 +1,8 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,11 +24,9 @@ type Receiver struct {
 	config *Config
 	writer *Writer
 
-	donor      mesh.SiteSet // that has been asked, and has not answered
-	nonce      uint64
-	askedAt    mesh.Moment
-	remindedAt mesh.Moment
-	attempts   int
+	donor mesh.SiteSet // that has been asked, and has not answered
+	nonce uint64
+	wait  transfer.Wait
 
 	incoming *Incoming
 }
@@ -90,19 +88,29 @@ func (r *Receiver) Ask(donors mesh.SiteSet) {
 	if donors == 0 || r.incoming != nil {
 		return
 	}
-	if r.donor&donors&c.Health.Heard() == 0 || c.Now().Since(r.askedAt) >= r.patience() {
-		r.donor, r.nonce = mesh.SiteSetOf(c.Health.Nearest(donors, r.donor)), c.Random()
-		r.askedAt, r.remindedAt = mesh.At(c.Now()), mesh.Moment{}
-		r.attempts++
+	if r.donor&donors&c.Health.Heard() == 0 {
+		r.chooseDonor(donors)
+		r.wait = transfer.NewWait(c.Now())
+	} else if !r.repeatIsDue(donors) {
+		return
 	}
-	if c.Now().Since(r.remindedAt) >= c.Retry {
-		r.remindedAt = mesh.At(c.Now())
-		c.Send(r.donor.First(), &pb.SnapshotRequest{Nonce: r.nonce, Since: pb.Numbers(r.writer.saved), Applied: pb.Numbers(r.writer.state.Applied())})
-	}
+	c.Send(r.donor.First(), &pb.SnapshotRequest{Nonce: r.nonce, Since: pb.Numbers(r.writer.saved), Applied: pb.Numbers(r.writer.state.Applied())})
 }
 
-// patience grows, so that even a long tail on a slow link gets through.
-func (r *Receiver) patience() time.Duration { return r.config.BulkRetry << min(r.attempts/2, 5) }
+// chooseDonor begins a new attempt. It avoids the site that did not answer the last, or else one that has sent no chunks.
+func (r *Receiver) chooseDonor(donors mesh.SiteSet) {
+	c := r.config
+	r.donor, r.nonce = mesh.SiteSetOf(c.Health.Nearest(donors, cmp.Or(r.donor, c.Transfer.Puller.Silent()))), c.Random()
+}
+
+func (r *Receiver) repeatIsDue(donors mesh.SiteSet) bool {
+	c := r.config
+	verdict := r.wait.Judge(c.Health.Link(r.donor.First()), c.Now(), c.Retry, c.BulkRetry, true)
+	if verdict == transfer.Silent || verdict == transfer.Late {
+		r.chooseDonor(donors)
+	}
+	return verdict != transfer.Patience
+}
 
 // Receive takes in a donor's reply.
 func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
@@ -134,7 +142,7 @@ func (r *Receiver) Advance(s Situation) *Incoming {
 	case in.adoption == nil:
 		r.adoptDocuments(in)
 	case in.installing || r.hasChunksFor(in):
-		in.installing, r.attempts = true, 0
+		in.installing = true
 		in.endHistory() // The install's job reads what has arrived.
 		if s.Quiet && !r.writer.busy && !r.writer.state.Archive.Busy() {
 			in.writing = true

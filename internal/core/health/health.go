@@ -44,6 +44,7 @@ type Detector struct {
 	silence time.Duration
 	now     mesh.Instant
 	sites   [mesh.Sites]site
+	links   [mesh.Sites]Link
 	ignored mesh.SiteSet
 	ended   mesh.SiteSet
 

@@ -703,7 +703,7 @@ func (x *NamedDocument) GetTombstone() *Tombstone {
 
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same in each repeat of one request, so that a donor answers only once.
+	// The same in each repeat of one request, so that a donor sends a large snapshot only once.
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The asker has every document that has not changed since these entries.
 	Since         []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
@@ -928,9 +928,11 @@ func (x *Chunk) GetErased() bool {
 }
 
 type ChunkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Chunks []*Chunk               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// The same in a reminder, so that a donor sends a large reply only once.
+	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +979,13 @@ func (x *ChunkRequest) GetChunks() []*Chunk {
 		return x.Chunks
 	}
 	return nil
+}
+
+func (x *ChunkRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type ChunkReply struct {
@@ -2130,10 +2139,11 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06erased\x18\x04 \x01(\bR\x06erased\"P\n" +
+	"\x06erased\x18\x04 \x01(\bR\x06erased\"j\n" +
 	"\fChunkRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x10.quillmesh.ChunkR\x06chunks\"N\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x10.quillmesh.ChunkR\x06chunks\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"N\n" +
 	"\n" +
 	"ChunkReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -164,6 +165,7 @@ func (o otherSites) Reachable() mesh.SiteSet { return o.r.health.Heard() }
 func (o otherSites) Nearest(sites, failed mesh.SiteSet) mesh.Site {
 	return o.r.health.Nearest(sites, failed)
 }
+func (o otherSites) Link(site mesh.Site) health.Link     { return o.r.health.Link(site) }
 func (o otherSites) Archived(site mesh.Site) mesh.Vector { return o.r.peers.Of(site).Archived }
 func (o otherSites) Send(to mesh.Site, m proto.Message)  { o.r.sendControl(m, Address{Site: to}) }
 

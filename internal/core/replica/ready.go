@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -19,6 +20,8 @@ type Clock struct {
 
 	WallUnconfirmed bool      // no other site's clock has been heard lately
 	LatestWall      time.Time // by the fastest site's clock, so that one slow clock cannot make history look old
+
+	Links [mesh.Sites]health.Link // zero if the caller cannot tell. A lost request is then noticed a little later.
 }
 
 // ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.

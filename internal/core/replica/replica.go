@@ -116,7 +116,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) Close() {
 	r.state.Docs.Close()
 	r.service.Close()
-	r.transfer.Puller.Close()
+	r.transfer.Close()
 	r.checkpoints.Close()
 	r.usage.set(r.config.Shared, 0, 0)
 }
@@ -127,13 +127,14 @@ func (r *Replica) assembleState() (err error) {
 	r.cleaner = erasure.NewCleaner(erasure.Config{Logs: r.logs, Disk: config.Disk, Log: r.tables.Log, Shard: Prefix(config.Shard)})
 	r.transfer, err = transfer.Open(transfer.Config{
 		Tables: r.tables.Docs, Peers: otherSites{r}, Erasures: erasures{r}, Start: r.startJob, Now: r.instant, Window: &config.Shared.transfers,
-		Pulls: config.Shared.Pulls, Pushes: config.Shared.Pushes, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size,
+		Pulls: config.Shared.Pulls, Pushes: config.Shared.Pushes, Disk: config.Shared.Disk, Retry: tuning.Retry, RequestBytes: chunk.Size, BulkBytes: bulkReplyBytes,
 		Active: func() bool { return r.view.Active() }, Expect: func(id chunk.ID) { r.state.Docs.Expect(id) },
 	}, r.tables.payloads, r.random())
 	shared := &checkpoint.Config{
 		Site: config.Site, Tables: r.tables.Tables, Logs: r.logs, Health: r.health, Peers: &r.peers, Transfer: r.transfer,
 		Budget: &config.Shared.replay, Start: r.startJob, Now: r.instant, Random: r.random, Send: otherSites{r}.Send,
 		LogBytes: tuning.CheckpointBytes, PayloadLife: max(tuning.IdleAfter, 2*tuning.Patience), Retry: tuning.Retry, BulkRetry: tuning.BulkRetry,
+		BulkBytes: bulkReplyBytes,
 	}
 	r.checkpoints = checkpoint.NewWriter(shared)
 	r.snapshots = checkpoint.NewReceiver(shared, r.checkpoints)
@@ -247,6 +248,7 @@ func (r *Replica) begin(clock Clock) {
 	r.clock = clock
 	r.out = Ready{Err: r.out.Err, Wake: r.config.Tuning.IdleTick, Messages: r.out.Messages[:0], Lagging: r.out.Lagging[:0]}
 	r.health.SetTime(clock.Now)
+	r.health.SetLinks(clock.Links)
 	r.state.Docs.SetTime(r.documentTime())
 	r.service.BeginTurn(pool.Inputs{
 		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning,

@@ -16,7 +16,7 @@ type Fetcher struct {
 	lacked  target // the oldest entries that a peer offers and that have not come
 
 	donor      mesh.SiteSet // of the fetch that is waited for; empty if there is none
-	askedAt    mesh.Moment
+	askedAt    mesh.Instant
 	donorWasUp bool
 	fetches    uint64 // so far
 	answered   uint64 // One answer ends all fetches sent before it, or each repeat would start a chain of its own.
@@ -100,7 +100,7 @@ func (f *Fetcher) Plan(s *Situation) Plan {
 
 	health := f.config.Health
 	donor := health.Nearest(health.Best(supply.withTail), f.donor)
-	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), mesh.At(now), health.Up().Has(donor)
+	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), now, health.Up().Has(donor)
 	f.fetches++
 	plan := Plan{Fetch: Fetch{f.fetches, supply.view, supply.have, f.config.Logs.Committed()}, FetchFrom: f.donor}
 	if f.caughtUp && s.Serving && !inNewestView {
@@ -172,11 +172,11 @@ func (f *Fetcher) judgeLag(s *Situation, committed mesh.Vector, withinReach bool
 // worthWaiting reports whether the last fetch may still be answered sooner than a new one.
 func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 	health := f.config.Health
-	if f.donor&health.Heard() == 0 || f.config.Now().Since(f.askedAt) >= f.patience(s) {
+	if f.donor&health.Heard() == 0 || f.config.Now().Sub(f.askedAt) >= f.patience(s) {
 		return false
 	}
 	betterDonor := f.donor&health.Best(donors|f.donor) == 0
-	linkMended := !f.donorWasUp && f.donor&health.Up() != 0
+	linkMended := health.Link(f.donor.First()).ReplacedSince(f.askedAt) || !f.donorWasUp && f.donor&health.Up() != 0
 	return !betterDonor && !linkMended
 }
 

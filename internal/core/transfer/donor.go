@@ -1,8 +1,11 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -11,13 +14,24 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Donor answers other sites' requests from what is on this disk. It remembers nothing of who asked for what.
+// Donor answers other sites' requests from what is on this disk.
 type Donor struct {
 	config     Config
 	id         uint64
 	lentUntil  mesh.Instant
 	saveWanted bool
+	// The requests whose replies are being read, or are large and so are still on their way, by number.
+	// They are kept in two generations, so that old ones are forgotten.
+	young, old map[uint64]*serving
 }
+
+type serving struct {
+	attempt uint32
+	reading bool
+}
+
+// maxServing is the size of a generation: more than one replica asks for at once.
+const maxServing = 256
 
 // lendFor is how long old images stay after a sign that some site may be copying one.
 const lendFor = 30 * time.Second
@@ -40,9 +54,34 @@ func (d *Donor) WantsSave() bool { return d.saveWanted }
 // Saving says that a checkpoint has begun.
 func (d *Donor) Saving() { d.saveWanted = false }
 
+// begin returns nil if a request only repeats one whose reply is sure to come.
+func (d *Donor) begin(m *pb.ChunkRequest) *serving {
+	if last := cmp.Or(d.young[m.Number], d.old[m.Number]); last != nil && (last.reading || last.attempt >= m.Attempt) {
+		return nil
+	}
+	if d.young == nil || len(d.young) >= maxServing {
+		d.young, d.old = map[uint64]*serving{}, d.young
+	}
+	d.young[m.Number] = &serving{attempt: m.Attempt, reading: true}
+	return d.young[m.Number]
+}
+
+// end forgets a request whose reply is small, since that is lost if its connection breaks.
+func (d *Donor) end(s *serving, answer *pb.ChunkReply) {
+	s.reading = false
+	if proto.Size(answer) < d.config.BulkBytes {
+		delete(d.young, answer.Number)
+		delete(d.old, answer.Number)
+	}
+}
+
 // ServeChunks replies with the chunks that this disk has, and with no data for the others.
 func (d *Donor) ServeChunks(m *pb.ChunkRequest, reply Reply) {
 	d.Lend()
+	s := d.begin(m)
+	if s == nil {
+		return
+	}
 	chunks := d.config.Tables.Chunks()
 	d.config.Start(job.Quick, func() job.Result {
 		answer := &pb.ChunkReply{Number: m.Number}
@@ -58,7 +97,10 @@ func (d *Donor) ServeChunks(m *pb.ChunkRequest, reply Reply) {
 			}
 			answer.Chunks = append(answer.Chunks, served)
 		}
-		return job.Result{Then: func() { reply(answer) }}
+		return job.Result{Then: func() {
+			d.end(s, answer)
+			reply(answer)
+		}}
 	})
 }
 

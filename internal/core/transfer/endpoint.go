@@ -25,6 +25,12 @@ func Open(config Config, provisional kv.Table, random uint64) (*Endpoint, error)
 	return e, err
 }
 
+// Close gives back what the Endpoint has of the node's window and memory.
+func (e *Endpoint) Close() {
+	e.Puller.Close()
+	e.Payloads.Close()
+}
+
 // Refill starts on the gaps of documents that have just been opened, and gives up any earlier ones. See NewRefiller.
 func (e *Endpoint) Refill(docs Documents, donor mesh.SiteSet, inUse []string) {
 	if e.refiller != nil {

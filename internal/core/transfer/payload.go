@@ -27,6 +27,7 @@ type Payloads struct {
 	puller      *Puller
 	provisional kv.Table
 	known       []*payload
+	unwritten   int // bytes, of the node's share for pushes
 }
 
 type payload struct {
@@ -98,22 +99,33 @@ func (ps *Payloads) save(p *payload, data []byte, then func()) {
 	p.fetch.Cancel()
 	p.busy, p.fetch = true, nil
 	ps.config.Disk.Spend(len(data))
-	ps.config.Pushes.Add(len(data))
+	ps.count(len(data))
 	ps.config.Start(job.Disk, func() job.Result {
-		defer ps.config.Pushes.Add(-len(data))
 		if !id.Names(data) {
-			return job.Result{Then: func() { p.busy = false }} // It is as good as lost.
+			return job.Result{Then: func() { // It is as good as lost.
+				ps.count(-len(data))
+				p.busy = false
+			}}
 		}
 		var batch kv.Batch
 		chunks.Put(&batch, id, data)
 		batch.Set(key, pb.Encode(id.Proto(nil)))
 		return job.Result{Err: chunks.Disk.Commit(batch), Then: func() {
+			ps.count(-len(data))
 			p.saved, p.provisional, p.busy = true, true, false
 			ps.config.Expect(id)
 			then()
 		}}
 	})
 }
+
+func (ps *Payloads) count(bytes int) {
+	ps.unwritten += bytes
+	ps.config.Pushes.Add(bytes)
+}
+
+// Close gives back the memory of the payloads that are being written, whose jobs may now never run.
+func (ps *Payloads) Close() { ps.count(-ps.unwritten) }
 
 // NoteSaved takes in another site's word that it has a pushed payload.
 func (ps *Payloads) NoteSaved(from mesh.Site, m *pb.PayloadSaved) {

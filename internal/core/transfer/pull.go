@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type Puller struct {
 	fetches   []*Fetch
 	requests  []*request
 	numbered  uint64
+	givenUp   [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
 	// Pulled counts the bytes that have been written.
 	Pulled int
 }
@@ -27,10 +29,12 @@ type Fetch struct {
 	// Urgent means that a client is waiting. It may be set at any time.
 	Urgent bool
 
-	holdsUpLog bool // it is for the payload of an entry
+	holdsUpLog bool   // it is for the payload of an entry
+	rank       uint64 // the highest goes first, among those that are as urgent
 	from       mesh.SiteSet
 	todo       []chunk.ID // not yet asked for
 	inFlight   int        // bytes
+	left       int        // bytes, whether they have been asked for or not
 	done       func(ok bool)
 }
 
@@ -42,8 +46,9 @@ type request struct {
 	fetches    []*Fetch // of each chunk
 	bytes      int
 	urgent     bool
-	tries      int
-	sentAt     mesh.Instant
+	wait       Wait
+	attempt    uint32
+	strikes    int // against its site
 	travelTime time.Duration
 	writing    bool
 }
@@ -51,15 +56,26 @@ type request struct {
 // maxRequestChunks bounds a request for many small chunks.
 const maxRequestChunks = 256
 
+// A site is given up for a request after so many strikes: two for a silence, and one for an attempt that was late.
+// The number doubles each time, so that a site which is only slow is waited for in the end. A log cannot wait as long as a text.
+const maxStrikes, maxStrikesForLog = 4, 2
+
+// firstRank is that of a fetch which holds up a whole shard.
+const firstRank = math.MaxUint64
+
 // NewPuller takes a random number from which to count its requests, so that a reply to an earlier process matches none.
 func NewPuller(config Config, firstNumber uint64) *Puller {
 	return &Puller{config: config, numbered: firstNumber}
 }
 
 // Fetch has the chunks copied from the site in from, which holds one site at most. Then it calls done, unless the fetch was cancelled.
-// That is told false if some chunk is needed, and the site lacks it or has stopped answering. What has been written stays.
+// That is told false if some chunk is needed, and the site lacks it, has stopped answering or sends nothing. What has been written stays.
+// One that is urgent from the start goes before all documents' texts.
 func (p *Puller) Fetch(ids []chunk.ID, from mesh.SiteSet, urgent bool, done func(ok bool)) *Fetch {
 	f := &Fetch{Urgent: urgent, from: from, todo: ids, done: done}
+	if urgent {
+		f.rank = firstRank
+	}
 	p.unchecked = append(p.unchecked, f)
 	return f
 }
@@ -73,6 +89,13 @@ func (f *Fetch) Cancel() {
 
 func (f *Fetch) ended() bool { return f.done == nil }
 
+func (f *Fetch) outranks(other *Fetch) bool {
+	if f.Urgent != other.Urgent {
+		return f.Urgent
+	}
+	return f.rank > other.rank
+}
+
 func (f *Fetch) end(ok bool) {
 	if done := f.done; done != nil {
 		f.Cancel()
@@ -83,12 +106,26 @@ func (f *Fetch) end(ok bool) {
 // Busy reports whether Advance has timers to check.
 func (p *Puller) Busy() bool { return len(p.unchecked)+len(p.fetches)+len(p.requests) > 0 }
 
+// Silent is the sites that are heard, but have lately been given up because they sent nothing.
+func (p *Puller) Silent() (sites mesh.SiteSet) {
+	for site := range mesh.Everyone.All() {
+		if p.givenUp[site] > 0 {
+			sites = sites.With(site)
+		}
+	}
+	return sites
+}
+
 // Close gives back the Puller's share of the window.
 func (p *Puller) Close() {
 	for _, r := range p.requests {
 		p.count(r.urgent, -r.bytes)
 	}
+	for _, f := range p.fetches {
+		f.Cancel()
+	}
 	p.requests = nil
+	p.config.Window.chooseLeader(nil)
 }
 
 // Advance sends whatever requests are due. Call it in every turn.
@@ -103,16 +140,17 @@ func (p *Puller) Advance() {
 			f.end(false)
 		}
 	}
-	p.fetches = slices.DeleteFunc(p.fetches, (*Fetch).ended)
 	for _, r := range slices.Clone(p.requests) {
 		switch {
 		case r.writing:
 		case !slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return !f.ended() }):
 			p.forget(r)
-		case p.overdue(r):
-			p.send(r)
+		default:
+			p.repeatIfDue(r)
 		}
 	}
+	p.fetches = slices.DeleteFunc(p.fetches, (*Fetch).ended)
+	p.config.Window.chooseLeader(p.fetches)
 	for _, urgent := range []bool{true, false} {
 		for site := range reachable.All() {
 			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {
@@ -161,16 +199,23 @@ func (p *Puller) checkDisk() {
 				if len(missing[i]) == 0 {
 					f.end(true)
 				} else if !f.ended() {
-					f.todo, p.fetches = missing[i], append(p.fetches, f)
+					f.todo, f.left, p.fetches = missing[i], sizeOf(missing[i]), append(p.fetches, f)
 				}
 			}
 		}}
 	})
 }
 
+func sizeOf(ids []chunk.ID) (bytes int) {
+	for _, id := range ids {
+		bytes += id.Size
+	}
+	return bytes
+}
+
 // ask sends one new request, and reports whether there was anything to ask for.
 func (p *Puller) ask(site mesh.Site, urgent bool) bool {
-	r := &request{site: site, urgent: urgent}
+	r := &request{site: site, urgent: urgent, wait: NewWait(p.config.Now())}
 	for _, f := range p.fetches {
 		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
@@ -194,8 +239,9 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 // hasRoomFor lets a small request pass the large ones that have filled the memory, so that a small document never waits for those.
 // Nor does a log: only the window bounds the requests that one waits for.
 func (p *Puller) hasRoomFor(f *Fetch, bytes int) bool {
-	small := bytes <= p.config.RequestBytes/16
-	return (small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
+	small := p.config.RequestBytes / 16
+	inTurn := f.Urgent && f.left <= small || p.config.Window.letsPass(f, p.windowBytes())
+	return inTurn && (bytes <= small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
 }
 
 func (r *request) hasRoom(id chunk.ID, limit int) bool {
@@ -203,20 +249,46 @@ func (r *request) hasRoom(id chunk.ID, limit int) bool {
 }
 
 func (p *Puller) send(r *request) {
-	m := &pb.ChunkRequest{Number: r.number}
+	m := &pb.ChunkRequest{Number: r.number, Attempt: r.attempt}
 	for _, id := range r.chunks {
 		m.Chunks = append(m.Chunks, id.Proto(nil))
 	}
 	p.config.Peers.Send(r.site, m)
-	r.sentAt = p.config.Now()
-	r.tries++
 }
 
-// overdue allows for all that shares the link with a request. That allowance doubles with each try,
-// because much data that is late is more likely to be on a slow link than lost.
-func (p *Puller) overdue(r *request) bool {
-	r.travelTime = max(r.travelTime, p.config.Window.travelTime())
-	return p.config.Now().Sub(r.sentAt) >= p.config.Retry+r.travelTime<<min(r.tries-1, 4)
+// repeatIfDue allows for all that shares the link with a request.
+func (p *Puller) repeatIfDue(r *request) {
+	c := &p.config
+	r.travelTime = max(r.travelTime, c.Window.travelTime())
+	awaited := slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return f.Urgent })
+	switch r.wait.Judge(c.Peers.Link(r.site), c.Now(), c.Retry, r.travelTime, awaited) {
+	case Patience:
+	case Remind:
+		p.send(r)
+	case Silent:
+		p.tryAgain(r, 2)
+	case Late:
+		p.tryAgain(r, 1)
+	}
+}
+
+// tryAgain makes a new attempt, or else fails the request's fetches, so that they go to the other site.
+// A site whose disk is full or hung answers probes, and nothing else.
+func (p *Puller) tryAgain(r *request, strikes int) {
+	r.attempt, r.strikes = r.attempt+1, r.strikes+strikes
+	most := maxStrikes
+	if slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return f.holdsUpLog }) {
+		most = maxStrikesForLog
+	}
+	if r.strikes < most<<min(p.givenUp[r.site], 8) {
+		p.send(r)
+		return
+	}
+	p.givenUp[r.site]++
+	p.forget(r)
+	for _, f := range r.fetches {
+		f.end(false)
+	}
 }
 
 func (p *Puller) forget(r *request) {
@@ -234,6 +306,9 @@ func (p *Puller) Receive(m *pb.ChunkReply) {
 	}
 	r, chunks := p.requests[i], p.config.Tables.Chunks()
 	r.writing = true
+	if r.strikes == 0 {
+		p.givenUp[r.site] = 0
+	}
 	p.dropErased(m)
 	p.config.Start(job.Disk, func() job.Result {
 		var batch kv.Batch
@@ -269,6 +344,7 @@ func (p *Puller) written(r *request, good []bool) {
 			continue
 		}
 		p.Pulled += r.chunks[i].Size
+		f.left -= r.chunks[i].Size
 		f.inFlight -= max(1, r.chunks[i].Size)
 		if f.inFlight == 0 && len(f.todo) == 0 {
 			f.end(true)

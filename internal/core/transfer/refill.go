@@ -59,12 +59,7 @@ const maxEndedInTurn = 512
 // NewRefiller starts on the gaps of documents that have just been opened. If that was after a snapshot,
 // donor is the site that sent it, and inUse the documents to copy first, the most likely to be wanted at their head.
 func NewRefiller(config Config, puller *Puller, docs Documents, donor mesh.SiteSet, inUse []string) *Refiller {
-	r := &Refiller{config: config, puller: puller, docs: docs, donor: donor}
-	if len(inUse) > 0 {
-		r.hurry(inUse[0])
-		r.texts = inUse[1:]
-	}
-	return r
+	return &Refiller{config: config, puller: puller, docs: docs, donor: donor, texts: inUse}
 }
 
 // Close cancels all that is under way.
@@ -159,7 +154,8 @@ func (r *Refiller) step(f *refill) {
 }
 
 func (r *Refiller) awaitsAnswer(f *refill) bool {
-	return f.asked&r.config.Peers.Reachable() != 0 && r.config.Now().Sub(f.askedAt) < r.config.Retry
+	c := &r.config
+	return f.asked&c.Peers.Reachable() != 0 && c.Now().Sub(f.askedAt) < c.Retry && !c.Peers.Link(f.asked.First()).ReplacedSince(f.askedAt)
 }
 
 // copyText first looks for the chunks that the snapshot named. If its donor is lost,
@@ -191,6 +187,7 @@ func (r *Refiller) fetchText(f *refill, manifest document.Manifest, from mesh.Si
 			f.tried &^= from // It may well have them when it is back.
 		}
 	})
+	f.fetch.rank = manifest.Version().Sum() // The most edited is the most likely to be wanted.
 }
 
 func idsOf(doc string, refs []chunk.Ref) (ids []chunk.ID) {
@@ -205,8 +202,12 @@ func (r *Refiller) ask(f *refill, gap *document.Gap, sites mesh.SiteSet) {
 	if sites == 0 {
 		return
 	}
-	if unanswered := f.number != 0; unanswered || f.asked&sites == 0 {
-		site := mesh.SiteSetOf(r.config.Peers.Nearest(sites, f.asked))
+	failed := r.puller.Silent()
+	if unanswered := f.number != 0; unanswered {
+		failed = f.asked
+	}
+	if f.asked&sites&^failed == 0 {
+		site := mesh.SiteSetOf(r.config.Peers.Nearest(sites, failed))
 		if site != f.asked {
 			f.asked, f.cursor = site, nil
 		}

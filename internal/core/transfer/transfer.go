@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -23,6 +24,8 @@ type Peers interface {
 	Reachable() mesh.SiteSet
 	// Nearest picks one of the sites. It avoids those in failed, if it can.
 	Nearest(sites, failed mesh.SiteSet) mesh.Site
+	// Link describes the way to a site.
+	Link(mesh.Site) health.Link
 	// Send may lose the message.
 	Send(to mesh.Site, m proto.Message)
 	// Broadcast is Send to every site within reach.
@@ -58,40 +61,6 @@ type Config struct {
 	Retry time.Duration
 	// RequestBytes is about how much one request asks for.
 	RequestBytes int
-}
-
-// Window counts the bytes that all of one node's replicas have asked for and not yet written. It bounds the memory
-// that transfers take at both ends, and how much can be in front of a document that a client is waiting for.
-// It belongs to the goroutine that runs the node's replicas.
-type Window struct{ urgent, background int }
-
-const (
-	// windowRequests fill a link of 100 MB/s with a round trip of 160 ms.
-	windowRequests = 16
-	// Each urgent fetch has a window of its own, so that a huge document does not hold up the others. This many may be open at once.
-	urgentWindows = 4
-)
-
-func (w *Window) add(urgent bool, bytes int) {
-	if urgent {
-		w.urgent += bytes
-	} else {
-		w.background += bytes
-	}
-}
-
-func (w *Window) hasRoom(urgent bool, size int) bool {
-	if urgent {
-		return w.urgent < urgentWindows*size
-	}
-	return w.urgent == 0 && w.background < size
-}
-
-// Urgent reports whether any of the node's replicas is copying something that is waited for.
-func (w *Window) Urgent() bool { return w.urgent > 0 }
-
-// travelTime is a pessimistic guess at how long everything in the window takes to arrive.
-func (w *Window) travelTime() time.Duration {
-	const bytesPerSecond = 4 << 20
-	return time.Duration(w.urgent+w.background) * time.Second / bytesPerSecond
+	// BulkBytes is the size from which a reply outlasts a broken connection.
+	BulkBytes int
 }

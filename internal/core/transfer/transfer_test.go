@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -31,6 +32,8 @@ type rig struct {
 	reachable mesh.SiteSet
 	network   []func()
 	lose      func(proto.Message) bool
+	mute      mesh.SiteSet // answer probes, and nothing else
+	links     [mesh.Sites]health.Link
 	learner   bool
 	asked     []string // the document of each chunk that site 0 has asked for
 
@@ -42,6 +45,8 @@ type rig struct {
 }
 
 func (r *rig) Reachable() mesh.SiteSet { return r.reachable }
+
+func (r *rig) Link(site mesh.Site) health.Link { return r.links[site] }
 
 func (r *rig) Nearest(sites, failed mesh.SiteSet) mesh.Site {
 	if sites&^failed != 0 {
@@ -66,7 +71,7 @@ func (r *rig) Send(to mesh.Site, m proto.Message) {
 }
 
 func (r *rig) post(to mesh.Site, m proto.Message, reply Reply) {
-	if r.lose == nil || !r.lose(m) {
+	if !r.mute.Has(to) && (r.lose == nil || !r.lose(m)) {
 		r.network = append(r.network, func() { r.sites[to].Receive(m, reply) })
 	}
 }
@@ -109,7 +114,7 @@ func (r *rig) start(site mesh.Site) {
 		Expect:   func(chunk.ID) {},
 		Erasures: nothingErased{},
 		Tables:   r.tables[site], Peers: r, Start: r.jobs.Start, Now: func() mesh.Instant { return r.now }, Window: &r.window,
-		Retry: time.Second, RequestBytes: chunkBytes, Active: func() bool { return !r.learner },
+		Retry: time.Second, RequestBytes: chunkBytes, BulkBytes: chunkBytes, Active: func() bool { return !r.learner },
 	}
 	r.sites[site], _ = Open(config, kv.Table("p"), uint64(r.now)<<20|uint64(site)<<1)
 	r.sites[site].Refill(r, mesh.SiteSetOf(1), nil)

@@ -108,6 +108,7 @@ func (c *conn) handleChunk(r *wire.Reader) {
 	if k.to != m.config.Self {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {
+		m.config.Arriving(k.from)
 		if payload := m.assembly.add(k, m.now()); payload != nil {
 			m.config.Receive(k.from, k.topic, payload)
 		}

@@ -152,6 +152,9 @@ func (l *link) forward(from string, topic Topic, payload []byte) {
 func (l *link) setRoute(route *conn, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if route != nil && route != l.route {
+		l.mesh.config.Rerouted(l.name)
+	}
 	l.route, l.ownControlConn = route, l.controlConn()
 	for len(l.waiting) > 0 && (route != nil || now-l.waiting[0].since > maxWait) {
 		first := l.waiting[0]

@@ -49,6 +49,9 @@ type Config struct {
 	Receive func(from string, topic Topic, payload []byte)
 	// Changed, if set, hears of every change to a peer's Reachable, Via or Err, from one goroutine.
 	Changed func(Status)
+	// Rerouted, if set, hears that small messages to a node now take another connection, so that those on their way may be lost.
+	// Arriving, if set, hears of each piece of a large message from a node. Both must be quick, and must not call the Mesh.
+	Rerouted, Arriving func(name string)
 	// MaxWaiting bounds the bytes of large messages that wait for one link, unless there is only one. Zero means MaxBulk.
 	MaxWaiting int
 	// Log defaults to slog's.
@@ -95,6 +98,12 @@ func New(config Config) (*Mesh, error) {
 	}
 	if config.Log == nil {
 		config.Log = slog.Default()
+	}
+	if config.Rerouted == nil {
+		config.Rerouted = func(string) {}
+	}
+	if config.Arriving == nil {
+		config.Arriving = func(string) {}
 	}
 	if config.countPackets == nil {
 		config.countPackets = countPackets

@@ -1,0 +1,19 @@
+package health
+
+import "quillmesh.dev/quillmesh/internal/mesh"
+
+// Link is what a node's connections to one site have lately done. It tells a request that was lost from one whose answer is slow.
+// A reset is over too soon to change a grade, but loses the small messages that were on their way. Large ones outlast it.
+type Link struct {
+	ReplacedAt mesh.Instant // when small messages last began to take another connection
+	ArrivingAt mesh.Instant // when a piece of a large message last came
+}
+
+// ReplacedSince reports whether a small message that was sent at some moment, or its answer, may have been lost with its connection.
+func (l Link) ReplacedSince(sentAt mesh.Instant) bool { return l.ReplacedAt > sentAt }
+
+// SetLinks is called with SetTime.
+func (d *Detector) SetLinks(links [mesh.Sites]Link) { d.links = links }
+
+// Link describes the way to one of the other sites.
+func (d *Detector) Link(s mesh.Site) Link { return d.links[s] }
