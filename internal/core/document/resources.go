@@ -1,8 +1,6 @@
 package document
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,18 +23,14 @@ type Resources struct {
 
 	limit                int
 	texts, records, jobs *capacity.Share
-	replays              int // the part of texts that is replaying history
+	replays              int  // the part of texts that is replaying history
+	large                int  // and the part that large texts take
+	loads, largeLoads    line // A large one is first of the large before it joins the others.
 	residents            map[*Document]resident
 	serial               uint64
 
 	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
 	prunedAt  mesh.Instant
-}
-
-// resident is a document whose text takes memory.
-type resident struct {
-	weight int
-	serial uint64 // breaks ties, so that the order of a map decides nothing
 }
 
 // NewResources allows the texts in memory to weigh limit bytes together.
@@ -88,83 +82,6 @@ func (r *Resources) MaxWeightBesideTyping() int { return min(r.limit/2*3/4, maxP
 
 // MaxDocuments bounds one shard's documents. A snapshot lists them all, and each takes about 1,400 bytes while it is installed.
 func (r *Resources) MaxDocuments() int { return min(r.limit/2048, 250_000) }
-
-// hold notes what a document's text weighs now, and makes room if it has outgrown the limit.
-func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
-	held, known := r.residents[d]
-	if !known {
-		r.serial++
-		held = resident{serial: r.serial}
-	}
-	r.texts.Add(weight - held.weight)
-	held.weight = weight
-	r.residents[d] = held
-	r.makeRoom(0, d, min(weight, r.limit/16), now)
-}
-
-// reserve sets aside the memory for a load, and reports whether there is enough.
-// A load that nobody waits for pushes out only idle texts.
-func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
-	larger := r.limit
-	if wanted {
-		larger = d.weight
-	}
-	// The texts that fill the memory may all be in jobs. A small one need not wait for those.
-	squeezesIn := wanted && d.weight <= r.limit/64 && r.Used()+d.weight <= r.limit+r.limit/16
-	if !r.makeRoom(d.weight, d, larger, now) && len(r.residents) > 0 && !squeezesIn {
-		return false
-	}
-	r.hold(d, d.weight, now)
-	return true
-}
-
-// grow sets aside the memory for a large merge, and reports whether there is enough.
-func (r *Resources) grow(d *Document, bytes int, now mesh.Instant) bool {
-	weight := d.text.Weight() + bytes
-	more := weight - r.residents[d].weight
-	if !r.makeRoom(more, d, min(weight, r.limit/16), now) && weight > r.limit/64 {
-		return false
-	}
-	r.hold(d, weight, now)
-	return true
-}
-
-// inUseFor is how long after its last use a text gives way only to a smaller one.
-const inUseFor = time.Second
-
-// makeRoom unloads texts until there is room for so many more bytes, and reports whether there is.
-// The longest idle go first. Then go those that are in use and weigh more than larger, so that
-// a few huge documents cannot keep out everybody else's.
-func (r *Resources) makeRoom(bytes int, keep *Document, larger int, now mesh.Instant) bool {
-	if r.Used()+bytes <= r.limit {
-		return true
-	}
-	var victims []*Document
-	for d, held := range r.residents {
-		unloadable := d != keep && d.text != nil && !d.imaging && len(d.queue) == 0
-		if unloadable && (now.Sub(d.usedAt) >= inUseFor || held.weight > larger) {
-			victims = append(victims, d)
-		}
-	}
-	slices.SortFunc(victims, func(a, b *Document) int {
-		return cmp.Or(cmp.Compare(a.usedAt, b.usedAt), cmp.Compare(r.residents[a].serial, r.residents[b].serial))
-	})
-	for _, d := range victims {
-		// Idle texts make a little more room than is needed, so that the next edit does not sort them all again.
-		if r.Used()+bytes <= r.limit-r.limit/16 || r.Used()+bytes <= r.limit && now.Sub(d.usedAt) < inUseFor {
-			break
-		}
-		r.release(d)
-	}
-	return r.Used()+bytes <= r.limit
-}
-
-// release drops a document's text, if it has one.
-func (r *Resources) release(d *Document) {
-	r.texts.Add(-r.residents[d].weight)
-	delete(r.residents, d)
-	d.text, d.untidy = nil, false
-}
 
 const (
 	// An edit's first freeTime is not charged. Ordinary edits take a tenth of it, and their number is limited elsewhere.
@@ -234,6 +151,6 @@ func (r *Resources) CountReplay(weight int, now mesh.Instant) {
 	r.replays += weight
 	r.texts.Add(weight)
 	if weight > 0 {
-		r.makeRoom(0, nil, r.limit, now)
+		r.unloadIdle(0, nil, now)
 	}
 }

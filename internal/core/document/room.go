@@ -1,0 +1,242 @@
+package document
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// When the texts that are in use weigh more than their share, they take turns in it, and none stays out.
+//
+// Idle texts leave first. Then the lightest leave, since they are the quickest to bring back. But large texts leave before those
+// while together they have more than their part, so that a few huge documents cannot keep out everybody else's.
+// A text that was just loaded stays a moment, or its load would be for nothing. Loads get their room in the order in which they asked.
+
+// resident is a document whose text takes memory.
+type resident struct {
+	weight int
+	serial uint64       // breaks ties, so that the order of a map decides nothing
+	since  mesh.Instant // when it was first usable; zero while it is loading
+}
+
+// line is the loads that wait for room, the oldest first.
+type line struct {
+	waiting  []*Document
+	askedAt  map[*Document]mesh.Instant
+	squeezed int // the weight of the small texts that have gone past its head
+}
+
+// lineFront is how many loads at the head of a line may look for room. That bounds the work of a turn.
+const lineFront = 64
+
+// join adds a load to the line, or keeps its place. It returns those ahead of it, and whether it is at the front.
+// One that has stopped asking loses its place.
+func (l *line) join(d *Document, now mesh.Instant) (ahead []*Document, atFront bool) {
+	if l.askedAt == nil {
+		l.askedAt = map[*Document]mesh.Instant{}
+	}
+	if _, known := l.askedAt[d]; !known {
+		l.waiting = append(l.waiting, d)
+	}
+	l.askedAt[d] = now
+	l.dropStale(now)
+	i := slices.Index(l.waiting[:min(len(l.waiting), lineFront)], d)
+	return l.waiting[:max(i, 0)], i >= 0
+}
+
+func (l *line) dropStale(now mesh.Instant) {
+	for len(l.waiting) > 0 && now.Sub(l.askedAt[l.waiting[0]]) >= inUseFor {
+		l.leave(l.waiting[0])
+	}
+}
+
+func (l *line) leave(d *Document) {
+	if _, known := l.askedAt[d]; !known {
+		return
+	}
+	i := slices.Index(l.waiting, d)
+	if i == 0 {
+		l.squeezed = 0
+	}
+	l.waiting = slices.Delete(l.waiting, i, i+1)
+	delete(l.askedAt, d)
+}
+
+// inUseFor is how long a text counts as in use after its last use, and how long it stays after its load.
+const inUseFor = time.Second
+
+func (r *Resources) isLarge(weight int) bool { return weight > r.limit/16 }
+
+// largePart leaves room for one text of the greatest weight, and a little more.
+func (r *Resources) largePart() int { return r.limit / 8 * 5 }
+
+// counted is the weight that leaves no room for loads. A text that is replaying history cannot be made to leave,
+// so those count for a quarter of the share at most. Otherwise one reader of a history could keep its document out.
+func (r *Resources) counted() int { return r.Used() - max(0, r.replays-r.limit/4) }
+
+func (r *Resources) fits(bytes int) bool { return r.counted()+bytes <= r.limit }
+
+// hold notes what a document's text weighs now, and makes room if it has outgrown the limit.
+func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
+	held, known := r.residents[d]
+	if !known {
+		r.serial++
+		held = resident{serial: r.serial}
+	}
+	if held.since == 0 && d.text != nil {
+		held.since = now
+	}
+	r.weigh(d, held, weight)
+	if !r.unloadIdle(0, d, now) {
+		r.unloadInUse(0, d, now)
+	}
+}
+
+func (r *Resources) weigh(d *Document, held resident, weight int) {
+	r.texts.Add(weight - held.weight)
+	r.large += r.ifLarge(weight) - r.ifLarge(held.weight)
+	held.weight = weight
+	r.residents[d] = held
+}
+
+func (r *Resources) ifLarge(weight int) int {
+	if r.isLarge(weight) {
+		return weight
+	}
+	return 0
+}
+
+// reserve sets aside the memory for a load, and reports whether there is enough. If not, a load that is wanted should ask again in each turn.
+// One that nobody waits for pushes out only idle texts.
+func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
+	var fits bool
+	if wanted {
+		fits = r.takeTurn(d, now)
+	} else {
+		r.loads.dropStale(now)
+		fits = len(r.loads.waiting) == 0 && (r.unloadIdle(d.weight, d, now) || len(r.residents) == 0)
+	}
+	if fits {
+		r.stopWaiting(d)
+		r.hold(d, d.weight, now)
+	}
+	return fits
+}
+
+// takeTurn reports whether a wanted text may be loaded now.
+func (r *Resources) takeTurn(d *Document, now mesh.Instant) bool {
+	if r.isLarge(d.weight) {
+		if ahead, atFront := r.largeLoads.join(d, now); !atFront || len(ahead) > 0 || !r.makeRoomAmongLarge(d, now) {
+			r.loads.leave(d)
+			return false
+		}
+	}
+	ahead, atFront := r.loads.join(d, now)
+	bytes := d.weight
+	for _, other := range ahead {
+		bytes += other.weight
+	}
+	if atFront && (r.unloadIdle(bytes, d, now) || r.unloadInUse(bytes, d, now) || len(ahead)+len(r.residents) == 0) {
+		return true
+	}
+	// The texts that fill the memory may all be in jobs. A small one need not wait for those.
+	spare := r.limit / 16
+	if d.weight > r.limit/64 || r.counted()+d.weight > r.limit+spare || r.loads.squeezed+d.weight > spare {
+		return false
+	}
+	r.loads.squeezed += d.weight
+	return true
+}
+
+func (r *Resources) stopWaiting(d *Document) {
+	r.loads.leave(d)
+	r.largeLoads.leave(d)
+}
+
+// makeRoomAmongLarge reports whether a large text needs no more room, or may take it from the small ones.
+// It may if the large ones would still be within their part, or if it would be the only one. Until then it takes turns with them.
+func (r *Resources) makeRoomAmongLarge(d *Document, now mesh.Instant) bool {
+	enough := func() bool { return r.fits(d.weight) || r.large == 0 || r.large+d.weight <= r.largePart() }
+	if !r.unloadIdle(d.weight, d, now) {
+		r.unloadLarge(d, now, enough)
+	}
+	return enough()
+}
+
+// grow sets aside the memory for a large merge, and reports whether there is enough.
+func (r *Resources) grow(d *Document, bytes int, now mesh.Instant) bool {
+	weight := d.text.Weight() + bytes
+	more := weight - r.residents[d].weight
+	if !r.unloadIdle(more, d, now) && !r.unloadInUse(more, d, now) && weight > r.limit/64 {
+		return false
+	}
+	r.hold(d, weight, now)
+	return true
+}
+
+// unloadIdle unloads texts, the longest idle first, until there is room for so many more bytes. It reports whether there is.
+func (r *Resources) unloadIdle(bytes int, keep *Document, now mesh.Instant) bool {
+	if !r.fits(bytes) {
+		idle := r.unloadable(keep, func(d *Document) bool { return now.Sub(d.usedAt) >= inUseFor })
+		slices.SortStableFunc(idle, func(a, b *Document) int { return cmp.Compare(a.usedAt, b.usedAt) })
+		// They make a little more room than is needed, so that the next edit does not sort them all again.
+		r.unloadUntil(idle, func() bool { return r.fits(bytes + r.limit/16) })
+	}
+	return r.fits(bytes)
+}
+
+// unloadInUse does the same with the texts that are in use.
+func (r *Resources) unloadInUse(bytes int, keep *Document, now mesh.Instant) bool {
+	fits := func() bool { return r.fits(bytes) }
+	r.unloadLarge(keep, now, func() bool { return fits() || r.large <= r.largePart() })
+	small := r.unloadable(keep, func(d *Document) bool { return !r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
+	slices.SortStableFunc(small, r.byWeight)
+	r.unloadUntil(small, fits)
+	return fits()
+}
+
+// unloadLarge unloads the heaviest texts that are in use, until it has done enough.
+func (r *Resources) unloadLarge(keep *Document, now mesh.Instant, enough func() bool) {
+	if enough() {
+		return
+	}
+	large := r.unloadable(keep, func(d *Document) bool { return r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
+	slices.SortStableFunc(large, func(a, b *Document) int { return r.byWeight(b, a) })
+	r.unloadUntil(large, enough)
+}
+
+// hadItsTurn is true of every text once the memory is far over its limit, as it is if they weigh more than their records said.
+func (r *Resources) hadItsTurn(d *Document, now mesh.Instant) bool {
+	return now.Sub(r.residents[d].since) >= inUseFor || r.counted() > r.limit+r.limit/8
+}
+
+func (r *Resources) byWeight(a, b *Document) int {
+	return cmp.Compare(r.residents[a].weight, r.residents[b].weight)
+}
+
+// unloadable lists the texts that pass a filter and have no work under way, in the order in which they came.
+func (r *Resources) unloadable(keep *Document, filter func(*Document) bool) (docs []*Document) {
+	for d := range r.residents {
+		if d != keep && d.text != nil && !d.imaging && len(d.queue) == 0 && filter(d) {
+			docs = append(docs, d)
+		}
+	}
+	slices.SortFunc(docs, func(a, b *Document) int { return cmp.Compare(r.residents[a].serial, r.residents[b].serial) })
+	return docs
+}
+
+func (r *Resources) unloadUntil(docs []*Document, enough func() bool) {
+	for i := 0; i < len(docs) && !enough(); i++ {
+		r.release(docs[i])
+	}
+}
+
+// release drops a document's text, if it has one.
+func (r *Resources) release(d *Document) {
+	r.weigh(d, r.residents[d], 0)
+	delete(r.residents, d)
+	r.stopWaiting(d)
+	d.text, d.untidy = nil, false
+}

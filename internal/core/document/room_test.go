@@ -1,0 +1,94 @@
+package document
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// crowd is documents that are all in steady use, on a node that cannot hold them all.
+type crowd struct {
+	*rig
+	names []string
+}
+
+const crowdBudget = 4 << 20
+
+func (c *crowd) add(prefix string, count, size int) {
+	for i := range count {
+		name := fmt.Sprint(prefix, i)
+		c.apply(name, "w:1", text.Patch{Insert: strings.Repeat("x", size)})
+		c.read(name)
+		c.pass(2 * time.Minute) // Its record has what it weighs, and its text is on the disk.
+		c.names = append(c.names, name)
+	}
+}
+
+// longestWaits asks for every text in every turn, for a minute. It gives the longest that each was not to be had.
+func (c *crowd) longestWaits() map[string]time.Duration {
+	const turn = 50 * time.Millisecond
+	waiting, longest := map[string]time.Duration{}, map[string]time.Duration{}
+	for range time.Minute / turn {
+		c.clock.Instant = c.clock.Instant.Add(turn)
+		c.SetTime(c.clock)
+		for _, name := range c.names {
+			d := c.Get(name)
+			waiting[name] += turn
+			if t, _ := c.Text(d, d.version); t != nil {
+				waiting[name] = 0
+			}
+			longest[name] = max(longest[name], waiting[name])
+		}
+		c.StartJobs()
+		c.jobs.Run(c.t)
+		if used := c.node.counted(); used > crowdBudget+crowdBudget/8 {
+			c.t.Fatalf("%d bytes are used", used)
+		}
+	}
+	return longest
+}
+
+func TestNoTextInUseStaysOutOfMemory(t *testing.T) {
+	type docs struct{ count, size int }
+	for name, c := range map[string]struct{ small, large docs }{
+		"a contract among small ones":   {docs{40, crowdBudget / 40}, docs{1, crowdBudget / 3}},
+		"a contract among tiny ones":    {docs{200, crowdBudget / 400}, docs{1, crowdBudget / 3}},
+		"huge ones among small ones":    {docs{10, crowdBudget / 40}, docs{3, crowdBudget * 9 / 20}},
+		"large ones, and no small ones": {docs{}, docs{12, crowdBudget / 10}},
+	} {
+		r := crowd{rig: newRig(t, crowdBudget)}
+		r.add("small", c.small.count, c.small.size)
+		r.add("large", c.large.count, c.large.size)
+		for doc, wait := range r.longestWaits() {
+			if wait > 3*time.Second {
+				t.Errorf("%s: %s was out for %v", name, doc, wait)
+			}
+		}
+	}
+}
+
+func TestHugeTextsTakeTurnsOnlyWithEachOther(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("small", 10, crowdBudget/40)
+	r.add("huge", 3, crowdBudget*9/20)
+	for doc, wait := range r.longestWaits() {
+		if strings.HasPrefix(doc, "small") && wait > 100*time.Millisecond {
+			t.Errorf("%s was out for %v", doc, wait)
+		}
+	}
+}
+
+func TestAReplayOfHistoryKeepsNoTextOut(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("small", 5, crowdBudget/80)
+	r.add("contract", 1, crowdBudget/5)
+	r.node.CountReplay(crowdBudget*3/4, r.clock.Instant)
+	for doc, wait := range r.longestWaits() {
+		if wait > 3*time.Second {
+			t.Errorf("%s was out for %v", doc, wait)
+		}
+	}
+}
