@@ -78,14 +78,16 @@ type replayKey struct {
 }
 
 type replay struct {
-	done chan struct{}
-	text Text
-	err  error
+	done  chan struct{}
+	lapse *time.Timer // ends it if its caller stops asking
+	text  Text
+	err   error
 }
 
 const (
-	replayWithin = time.Minute
-	replayKept   = 15 * time.Second
+	// replayUnasked is how long a replay goes on after the last request for it.
+	replayUnasked = time.Minute
+	replayKept    = 15 * time.Second
 	// So many may be under way, for one caller and in all.
 	maxOwnReplays, maxReplays = 2, 4
 )
@@ -98,17 +100,22 @@ func (rs *replays) of(n *Node, read PastRead, past *service.Past, index *history
 	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if r := rs.byRead[key]; r != nil || !rs.haveRoom(read.Caller) {
+	if r := rs.byRead[key]; r != nil {
+		r.lapse.Reset(replayUnasked)
 		return r
+	} else if !rs.haveRoom(read.Caller) {
+		return nil
 	}
 	if rs.byRead == nil {
 		rs.byRead = map[replayKey]*replay{}
 	}
-	r := &replay{done: make(chan struct{})}
+	ctx, cancel := context.WithCancel(memory.WithOwner(n.life, key.caller))
+	r := &replay{done: make(chan struct{}), lapse: time.AfterFunc(replayUnasked, cancel)}
 	rs.byRead[key] = r
 	n.workers.Go(func() {
+		defer cancel()
 		began := time.Now()
-		r.text, r.err = n.replayText(key, past, index)
+		r.text, r.err = n.replayText(ctx, key, past, index)
 		close(r.done)
 		if r.err == nil && time.Since(began) > readWithin/4 { // A quicker one is not worth the memory.
 			time.AfterFunc(replayKept, func() { rs.forget(key) })
@@ -140,12 +147,10 @@ func (rs *replays) forget(key replayKey) {
 	delete(rs.byRead, key)
 }
 
-func (n *Node) replayText(key replayKey, past *service.Past, index *history.Reader) (t Text, failure error) {
-	ctx, cancel := context.WithTimeout(memory.WithOwner(n.life, key.caller), replayWithin)
-	defer cancel()
+func (n *Node) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (t Text, failure error) {
 	past.Stopped = ctx.Err
 	weight := index.Weight(past.After)
-	err := n.rendering(ctx, min(weight, n.budget.answers.Largest()), 2*weight, func() []memory.Piece {
+	err := n.renderingOn(ctx, replayers, min(weight, n.budget.answers.Largest()), 2*weight, func() []memory.Piece {
 		replayed, err := index.TextAt(past.After)
 		if err != nil {
 			failure = err
@@ -154,5 +159,8 @@ func (n *Node) replayText(key replayKey, past *service.Past, index *history.Read
 		t = Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, asOf: time.Now()}
 		return t.pieces()
 	})
+	if ctx.Err() != nil {
+		return Text{}, errReplaying
+	}
 	return t, historyError(cmp.Or(err, failure))
 }

@@ -23,17 +23,22 @@ const (
 	readWithin = 3400 * time.Millisecond
 )
 
-// renderers keeps large reads to a quarter of the cores, and leaves the rest to edits.
-var renderers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// cores is the turns at some kind of long work.
+type cores chan struct{}
+
+// Large reads keep to a quarter of the cores, and leave the rest to edits. An old version can take minutes, so those have a quarter of their own.
+var renderers, replayers = quarterOfCores(), quarterOfCores()
+
+func quarterOfCores() cores { return make(cores, max(1, runtime.GOMAXPROCS(0)/4)) }
 
 var errReadsQueued = problem.New(problem.Overloaded, "too many large reads are queued here: read a range, or try again shortly")
 
 // inTurn does work that goes through so many code points of a text.
-func inTurn(ctx context.Context, length int, work func()) error {
+func (c cores) inTurn(ctx context.Context, length int, work func()) error {
 	if length > smallText {
 		select {
-		case renderers <- struct{}{}:
-			defer func() { <-renderers }()
+		case c <- struct{}{}:
+			defer func() { <-c }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -47,6 +52,10 @@ var errNoRoomToRead = problem.New(problem.Overloaded, "this node's memory for la
 // rendering makes a large answer in its turn, and counts it against the request's owner for as long as anything holds it.
 // The length is in code points, and mostBytes is about the most that the answer can take.
 func (n *Node) rendering(ctx context.Context, length, mostBytes int, render func() []memory.Piece) error {
+	return n.renderingOn(ctx, renderers, length, mostBytes, render)
+}
+
+func (n *Node) renderingOn(ctx context.Context, c cores, length, mostBytes int, render func() []memory.Piece) error {
 	answers, owner := n.budget.answers, memory.Owner(ctx)
 	renderAndTrack := func() {
 		for _, piece := range render() {
@@ -71,7 +80,7 @@ func (n *Node) rendering(ctx context.Context, length, mostBytes int, render func
 	}
 	// Answers that have been sent still count until they are collected. A collection that is under way may miss some.
 	for range 3 {
-		err := inTurn(ctx, length, renderIfRoom)
+		err := c.inTurn(ctx, length, renderIfRoom)
 		if err != nil || rendered {
 			return err
 		}
@@ -157,6 +166,7 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 		return Text{}, err
 	}
 	if !r.includes(a.Reading.At) {
+		r.text = Text{} // There may be no room for both.
 		if t, err = n.render(ctx, a, 0, a.Reading.Text.Len(a.Reading.At), false); err != nil {
 			return Text{}, err
 		}

@@ -199,7 +199,7 @@ func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, er
 	if view.Since != view.At {
 		walked = view.Text.Len(view.At)
 	}
-	err = inTurn(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
+	err = renderers.inTurn(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
 	if err == nil {
 		err = n.rendering(ctx, e.To-e.From, textBytes(view.Text, e.To-e.From), func() []memory.Piece {
 			e.Text = view.Text.Text(view.At, e.From, e.To)

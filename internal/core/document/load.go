@@ -113,13 +113,13 @@ func diskError(err error) error {
 }
 
 // giveUp deals with a text that could not be loaded or merged. Missing chunks are fetched again from another site.
-// Anything else would happen again, so the document's requests get an error until its record next leaves memory.
+// Anything else would probably happen again, so the document's requests get an error for a while.
 func (s *Set) giveUp(d *Document, err error) {
 	s.unload(d)
 	if errors.Is(err, chunk.ErrMissing) && !d.erased {
 		s.reopenGap(d)
 	} else {
-		d.failure = err
+		d.failure, d.failedAt = err, s.now.Instant
 	}
 	s.wake(d)
 }

@@ -22,6 +22,7 @@ type residence struct {
 	oldBase *mesh.Vector // one does, for a version that the text keeps encoded
 	failure error        // why it cannot be loaded or merged
 
+	failedAt  mesh.Instant
 	settlesAt mesh.Instant // until when it counts as just loaded for a client, or as just imaged
 
 	queue  []Queued
@@ -64,6 +65,9 @@ func (d *Document) isResident() bool { return d.text != nil || d.inJob }
 // Text returns a document's text, if it can be used now and includes the given version, which must have been applied.
 // Otherwise it returns nil, and the Listener will hear when to ask again. The text may lack later edits, and must not be changed.
 func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
+	if d.failure != nil && s.now.Instant.Sub(d.failedAt) >= s.tuning.IdleAfter {
+		d.failure = nil
+	}
 	if !d.isResident() && d.version == (mesh.Vector{}) {
 		s.settleIn(d, text.New())
 	}

@@ -3,6 +3,7 @@ package document
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -38,5 +39,26 @@ func TestALoadGivesUpWhenItsSetIsClosed(t *testing.T) {
 	r.jobs.Run(t) // An error would stop a replica that has only installed a snapshot.
 	if segments != 1 {
 		t.Errorf("the load went on to read %d segments", segments)
+	}
+}
+
+func TestALoadThatFailedIsTriedAgainThoughItsDocumentIsNeverIdle(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	r.save()
+	disk := &watchedDisk{r.tables.Disk, func() {}}
+	r.open(disk, 1<<30)
+	r.Get("lease")
+	disk.onGet = func() { panic("once") }
+	if got := r.read("lease"); got == "30 days" {
+		t.Fatal("the load did not fail")
+	}
+	disk.onGet = func() {}
+	for range 60 {
+		r.read("lease")
+		r.pass(time.Second)
+	}
+	if got := r.read("lease"); got != "30 days" {
+		t.Errorf("a minute later it reads %.60q", got)
 	}
 }

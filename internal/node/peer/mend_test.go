@@ -3,6 +3,7 @@ package peer
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/node/routes"
@@ -58,4 +59,23 @@ func TestAnyNumberOfSuspectBulkConnectionsMakeWay(t *testing.T) {
 	if !l.makeRoom() || len(l.bulkConns) != maxBulkWithSuspects-1 {
 		t.Errorf("%d bulk connections are left", len(l.bulkConns))
 	}
+}
+
+func TestANodeHearsOfANewConnectionAndOfALargeMessageOnItsWay(t *testing.T) {
+	t.Parallel()
+	var reroutes, pieces atomic.Int64
+	a := startNode(t, Config{Self: "a/1", Rerouted: func(string) { reroutes.Add(1) }, Arriving: func(string) { pieces.Add(1) }})
+	b := startNode(t, Config{Self: "b/1"})
+	w := &network{nodes: []*node{a, b}, proxies: map[[2]*node]*proxy{}}
+	w.join(t, 0)
+	w.settle(t)
+	payload := noise(4 * chunkSize)
+	b.SendBulk(a.name, 1, payload)
+	a.expect(t, b, 1, payload)
+	if pieces.Load() < 4 {
+		t.Errorf("it heard of %d pieces of 4", pieces.Load())
+	}
+	before := reroutes.Load()
+	w.between(a, b, (*proxy).dropAll)
+	eventually(t, "it hears of the new connection", func() bool { return reroutes.Load() > before })
 }
