@@ -31,7 +31,8 @@ type Imported struct {
 }
 
 // ImportWord creates a document from a Word file, whole or not at all. The file is read here, in the memory for large answers.
-func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file []byte) (Imported, error) {
+// MarkNames is as for docx.Import.
+func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file []byte, markNames bool) (Imported, error) {
 	answers, owner := n.budget.answers, memory.Owner(ctx)
 	borrowed := loan{pool: answers, owner: owner}
 	defer borrowed.repay()
@@ -45,7 +46,7 @@ func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file [
 	endTurn, err := n.takeTurn(ctx, owner)
 	var content *docx.Imported
 	if err == nil {
-		content, err = docx.Import(file, reserve)
+		content, err = docx.Import(file, markNames, reserve)
 	}
 	endTurn()
 	if err != nil {

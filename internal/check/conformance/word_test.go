@@ -1,10 +1,15 @@
 package conformance
 
 import (
+	"encoding/json"
+	"os"
 	"strings"
 	"sync"
 	"testing"
+	"unicode/utf8"
 )
+
+const documentsMain = "word/document.xml"
 
 // Word starts a new tracked change whenever the minute changes, so changes that touch are common.
 func TestImportedChangesThatTouchKeepTheirOrder(t *testing.T) {
@@ -58,5 +63,188 @@ func TestAnImportedInsertionIsOutdatedWithItsSentence(t *testing.T) {
 	d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 5, "insert": "The Seller shall deliver.\n"}}}, "200")
 	if a := d.decide("word-change:1", "accept"); a.status == 200 && !strings.Contains(d.text(), "Subject to clause 5: The Buyer") {
 		t.Errorf("after a new clause was put before its own, accepting it gives %q", d.text())
+	}
+}
+
+// Word and LibreOffice show a bound content control's value from the custom XML, and not the text that the control holds.
+func TestAnEditOfABoundContentControlSurvivesTheExport(t *testing.T) {
+	const store = "{11111111-2222-3333-4444-555555555555}"
+	body := documentsP(documentsR("The price is "),
+		`<w:sdt><w:sdtPr><w:id w:val="5"/><w:dataBinding w:xpath="/deal[1]/price[1]" w:storeItemID="`+store+`"/><w:text/></w:sdtPr><w:sdtContent>`,
+		documentsR("USD 1,000,000"), "</w:sdtContent></w:sdt>", documentsR("."))
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, documentsRelation("rC", "customXml", "../customXml/item1.xml"),
+		"customXml/item1.xml", "<deal><price>USD 1,000,000</price></deal>",
+		"customXml/itemProps1.xml", `<ds:datastoreItem ds:itemID="`+store+`" xmlns:ds="http://schemas.openxmlformats.org/officeDocument/2006/customXml"/>`,
+		"customXml/_rels/item1.xml.rels", documentsRelationsTag+documentsRelation("rId1", "customXmlProps", "itemProps1.xml")+"</Relationships>"))
+	d.replace("ann", "1,000,000", "2,500,000")
+	for _, clean := range []bool{false, true} {
+		parts := d.export(clean)
+		if strings.Contains(parts[documentsMain], "dataBinding") && !strings.Contains(parts["customXml/item1.xml"], "2,500,000") {
+			t.Errorf("clean=%v: the text is %q, but the control is still bound to %s", clean, d.text(), parts["customXml/item1.xml"])
+		}
+	}
+}
+
+func TestAnExportKeepsACrossReferenceThatSomeoneCorrected(t *testing.T) {
+	file, err := os.ReadFile("../../front/docx/testdata/docxodus-contract-xrefs.docx")
+	if err != nil {
+		t.Skip(err)
+	}
+	n := documentsCluster(t).Nodes[0]
+	offsetAfter := func(d *documentsDoc, words string) int {
+		before, _, _ := strings.Cut(d.text(), words)
+		return utf8.RuneCountInString(before + words)
+	}
+	for name, earlier := range map[string]func(d *documentsDoc){
+		"references were once updated, and nothing has been renumbered": func(d *documentsDoc) {
+			d.post("bob", "/structure", documentsObject{"operations": []documentsObject{{"op": "update_references"}}}, "200")
+		},
+		"a clause was added before the old target": func(d *documentsDoc) {
+			d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 2389, "insert": "Expenses\n"}}}, "200")
+		},
+	} {
+		d := documentsImport(t, n, string(file))
+		earlier(d)
+		d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": offsetAfter(d, "provided in Section "), "delete": 3, "insert": "6.1"}}}, "200")
+		_, agreed, _ := strings.Cut(d.text(), "provided in Section ")
+		_, exported, _ := strings.Cut(documentsWordsOf(d.export(true)[documentsMain]), "provided in Section ")
+		if agreed[:3] != exported[:3] {
+			t.Errorf("%s: the agreed text says Section %s, and the clean export Section %s", name, agreed[:3], exported[:3])
+		}
+	}
+}
+
+func TestACleanExportDropsTheAddressesOfLinksThatAreGone(t *testing.T) {
+	const address = "https://intranet.example/we-would-settle-at-7"
+	n, link := documentsCluster(t).Nodes[0], documentsRelation("rL", "hyperlink", address)
+	check := func(what string, d *documentsDoc) {
+		if parts := documentsPartsWith(d.export(true), address); len(parts) > 0 {
+			t.Errorf("%s: the text is %q, and the address is still in %v", what, d.text(), parts)
+		}
+	}
+	d := documentsImport(t, n, documentsWordFile(documentsP(documentsR("See "), `<w:hyperlink r:id="rL">`, documentsR("our memo"), "</w:hyperlink>", documentsR(". The price is 10.")), link))
+	d.replace("ann", "See our memo. ", "")
+	check("deleted", d)
+
+	d = documentsImport(t, n, documentsWordFile(documentsP(documentsR("The price is 10. "), `<w:hyperlink r:id="rL">`, documentsIns(1, "our memo"), "</w:hyperlink>"), link))
+	check("only suggested", d)
+	d.decide("word-change:1", "reject")
+	check("rejected", d)
+}
+
+func TestAFootnoteGoesWithItsDeletedClause(t *testing.T) {
+	const note = "Note to draft: we would settle at 7"
+	body := documentsP(documentsR("One.")) + documentsP(documentsR("Old clause."), `<w:r><w:footnoteReference w:id="2"/></w:r>`) + documentsP(documentsR("Three."))
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, documentsRelation("rF", "footnotes", "footnotes.xml"),
+		"word/footnotes.xml", "<w:footnotes"+documentsNamespaces+`><w:footnote w:id="2">`+documentsP(documentsR(note))+"</w:footnote></w:footnotes>"))
+	d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 5, "insert": "An unrelated clause.\n"}}}, "200")
+	d.replace("ann", "Old clause.\n", "")
+	if parts := d.export(true); len(documentsPartsWith(parts, note)) > 0 {
+		_, body, _ := strings.Cut(parts[documentsMain], "<w:body>")
+		t.Errorf("the whole paragraph was deleted, and the clean export still has its note: %s", body)
+	}
+}
+
+func TestRewritingAParagraphKeepsWhatLayBesideIt(t *testing.T) {
+	n := documentsCluster(t).Nodes[0]
+
+	d := documentsImport(t, n, documentsWordFile(documentsP(documentsR("One."))+`<w:altChunk r:id="rA"/>`+documentsP(documentsR("Two."))+documentsP(documentsR("Three.")),
+		documentsRelation("rA", "aFChunk", "schedule.txt"), "word/schedule.txt", "Schedule 1: prices"))
+	d.replace("ann", "Two.\n", "Second.\n")
+	if !strings.Contains(d.export(false)[documentsMain], "altChunk") {
+		t.Error("the embedded document before a paragraph is gone from the export, after that paragraph was rewritten")
+	}
+
+	section := `<w:pPr><w:sectPr><w:headerReference w:type="default" r:id="rH"/><w:pgSz w:w="15840" w:h="12240" w:orient="landscape"/></w:sectPr></w:pPr>`
+	d = documentsImport(t, n, documentsWordFile(documentsP(section, documentsR("One."))+documentsP(documentsR("Two.")),
+		documentsRelation("rH", "header", "header1.xml"), "word/header1.xml", "<w:hdr"+documentsNamespaces+">"+documentsP(documentsR("SUBJECT TO CONTRACT"))+"</w:hdr>"))
+	d.replace("ann", "One.\n", "First.\n")
+	if !strings.Contains(d.export(false)[documentsMain], "headerReference") {
+		t.Error("a section, with its header and page layout, is gone from the export, after its last paragraph was rewritten")
+	}
+}
+
+// The tracked change only joins two paragraphs. Word keeps the text box.
+func TestAcceptingATrackedJoinKeepsATextBox(t *testing.T) {
+	const words = "Signed for the Seller"
+	box := "<w:r><w:pict><v:shape><v:textbox><w:txbxContent>" + documentsP(documentsR(words)) + "</w:txbxContent></v:textbox></v:shape></w:pict></w:r>"
+	body := documentsP(documentsR("One.")) + documentsP("<w:pPr><w:rPr><w:del"+documentsTracked(1)+"/></w:rPr></w:pPr>", box) + documentsP(documentsR("Two."))
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, ""))
+	if a := d.decide("word-change:1", "accept"); a.status != 200 {
+		t.Fatal(a.body)
+	}
+	if !strings.Contains(d.export(false)[documentsMain], words) {
+		t.Error("the text box, which nobody proposed to delete, is gone from the export")
+	}
+}
+
+func TestAnImportReportsParagraphsInAlternateContent(t *testing.T) {
+	clause := documentsP(documentsR("The Buyer waives all claims."))
+	body := documentsP(documentsR("One.")) + `<mc:AlternateContent><mc:Choice Requires="w14">` + clause + "</mc:Choice><mc:Fallback>" + clause + "</mc:Fallback></mc:AlternateContent>" + documentsP(documentsR("Two."))
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, ""))
+	var styles struct{ Kept []any }
+	must(t, json.Unmarshal([]byte(d.get("/styles").body), &styles))
+	if text := d.text(); !strings.Contains(text, "waives") && len(styles.Kept) == 0 {
+		t.Errorf("the text is %q and nothing is reported as kept, but the clean export reads %q", text, documentsWordsOf(d.export(true)[documentsMain]))
+	}
+}
+
+func TestSuggestionsAreListedDespiteAnOddDate(t *testing.T) {
+	odd := `<w:ins w:id="1" w:author="Ann" w:date="9999-12-31T23:59:59-01:00">` + documentsR("x") + "</w:ins>"
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(documentsP(documentsR("One "), odd, documentsR(" two"), documentsIns(1, "y")), ""))
+	if a := d.get("/suggestions"); !json.Valid([]byte(a.body)) {
+		t.Errorf("the list of suggestions is %d %q", a.status, a.body)
+	}
+}
+
+func TestACleanExportHasAVeryLongParagraph(t *testing.T) {
+	d := documentsPlain(t, documentsCluster(t).Nodes[0], "Head\n"+strings.Repeat("author\tfee\v", 45_000)+"\nTail\n")
+	if words := documentsWordsOf(d.export(true)[documentsMain]); !strings.Contains(words, "fee") {
+		t.Errorf("the clean export is a 200, and reads %q; the other export has %d characters", words, len(documentsWordsOf(d.export(false)[documentsMain])))
+	}
+}
+
+// When a comment is assigned to someone, Word also keeps it as a task, in a part of its own.
+func TestACleanExportDropsCommentsThatAreTasks(t *testing.T) {
+	const remark = "can we go down to 7?"
+	body := documentsP(`<w:commentRangeStart w:id="1"/>`, documentsR("The price is 10."), `<w:commentRangeEnd w:id="1"/><w:r><w:commentReference w:id="1"/></w:r>`)
+	relations := documentsRelation("rC", "comments", "comments.xml") +
+		`<Relationship Id="rT" Type="http://schemas.microsoft.com/office/2019/05/relationships/documenttasks" Target="documenttasks/documenttasks1.xml"/>`
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, relations,
+		"word/comments.xml", "<w:comments"+documentsNamespaces+`><w:comment w:id="1" w:author="Ann">`+documentsP(documentsR("@Bob "+remark))+"</w:comment></w:comments>",
+		"word/documenttasks/documenttasks1.xml", `<t:Tasks xmlns:t="http://schemas.microsoft.com/office/tasks/2019/documenttasks"><t:Task><t:Anchor><t:Comment id="1"/></t:Anchor>`+
+			`<t:History><t:Event><t:Attribution userName="Ann"/><t:SetTitle title="@Bob `+remark+`"/></t:Event></t:History></t:Task></t:Tasks>`))
+	if parts := documentsPartsWith(d.export(true), remark); len(parts) > 0 {
+		t.Errorf("the comment is still in %v", parts)
+	}
+}
+
+// A footnote that is added with changes tracked has its reference in a w:ins, and also its words.
+func TestAnAcceptedFootnoteHasItsWords(t *testing.T) {
+	const note = "Net of tax."
+	body := documentsP(documentsR("The price is 10."), "<w:ins"+documentsTracked(1)+`><w:r><w:footnoteReference w:id="2"/></w:r></w:ins>`)
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, documentsRelation("rF", "footnotes", "footnotes.xml"),
+		"word/footnotes.xml", "<w:footnotes"+documentsNamespaces+`><w:footnote w:id="2">`+documentsP(documentsIns(1, note))+"</w:footnote></w:footnotes>"))
+	if a := d.decide("word-change:1", "accept"); a.status != 200 {
+		t.Fatal(a.body)
+	}
+	if notes := d.export(true)["word/footnotes.xml"]; !strings.Contains(notes, note) {
+		t.Errorf("the footnote was accepted, and the clean export has %s", notes[strings.Index(notes, "<w:footnote "):])
+	}
+	if !strings.Contains(d.get("/structure").body, note) {
+		t.Error("the structure does not show its words either")
+	}
+}
+
+// A DATE field shows today's date whenever the file is opened.
+func TestWordsWrittenOverADateFieldLeaveIt(t *testing.T) {
+	part := func(kind string) string { return `<w:r><w:fldChar w:fldCharType="` + kind + `"/></w:r>` }
+	body := documentsP(documentsR("Dated "), part("begin"), `<w:r><w:instrText xml:space="preserve"> DATE \@ "d MMMM yyyy" </w:instrText></w:r>`,
+		part("separate"), documentsR("2 January 2026"), part("end"), documentsR("."))
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(body, ""))
+	d.replace("ann", "2 January 2026", "the Closing Date")
+	_, result, _ := strings.Cut(d.export(true)[documentsMain], `"separate"`)
+	if result, _, _ = strings.Cut(result, `"end"`); strings.Contains(result, "the Closing Date") {
+		t.Error("the agreed words are exported as the cached result of the DATE field")
 	}
 }

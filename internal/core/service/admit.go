@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -257,10 +258,24 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 	}}
 	if c.large != nil {
 		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload
+	} else if struck := s.strike(d, base, edit.Patches); len(struck) > 0 {
+		e.Edit.Pins = slices.Concat(e.Edit.Pins, struck)
 	}
 	e.Edit.ID = edit.ID
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
 	return e
+}
+
+// strike returns the pins by which an edit takes the footnotes and objects of a Word file's paragraphs away with them.
+func (s *Service) strike(d *document.Document, base mesh.Vector, patches []text.Patch) []text.Pin {
+	if !slices.ContainsFunc(patches, func(p text.Patch) bool { return p.Delete > 0 }) {
+		return nil
+	}
+	t, _ := s.state.Docs.TextForBase(d, base) // The patches have just been held against it.
+	if t == nil {
+		return nil
+	}
+	return structure.Strike(t, base, patches)
 }
 
 func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {

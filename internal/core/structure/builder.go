@@ -112,6 +112,13 @@ func (w *Writer) Remove(order int) {
 	w.pins = append(w.pins, text.Pin{At: w.length, Kind: kindRemoval, Data: string(data)})
 }
 
+// Join makes a fragment hand the items of a paragraph, whose end it deletes, to the next.
+func (w *Writer) Join(source int) {
+	var data wire.Writer
+	data.Count(source)
+	w.pins = append(w.pins, text.Pin{At: w.length, Kind: kindJoined, Data: string(data)})
+}
+
 // EndParagraph adds a \n. If the paragraph is empty, words typed into it will have the format given.
 func (w *Writer) EndParagraph(def Def, source int, path []Container, format Def) {
 	m := mark{def: def, source: source}

@@ -3,7 +3,10 @@ package structure
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -17,6 +20,11 @@ type Field struct {
 	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the bookmark that it names is"`
 	Value    string `json:"value,omitzero" jsonschema:"what a reference should read, if its text is out of date"`
 
+	// Edited means that someone has changed its words, which nothing may then overwrite. End is the Order of its last item.
+	Edited bool `json:"-"`
+	End    int  `json:"-"`
+
+	imported               string // its ItemWords
 	code                   string // of a field proper
 	targetKey, targetLabel string // of a reference to a number
 }
@@ -34,7 +42,7 @@ func fieldsOf(items []Item) (found []Field) {
 		case kind == WrapperEnd && len(wrappers) > 0:
 			f := wrappers[len(wrappers)-1]
 			wrappers = wrappers[:len(wrappers)-1]
-			f.To = it.At
+			f.To, f.End, f.imported = it.At, it.Order, it.Props[ItemWords]
 			if f.Kind != Wrapper {
 				found = append(found, f)
 			}
@@ -46,7 +54,7 @@ func fieldsOf(items []Item) (found []Field) {
 		case kind == FieldEnd:
 			f := open[top]
 			open = open[:top]
-			f.To = it.At
+			f.To, f.End, f.imported = it.At, it.Order, it.Props[ItemWords]
 			if f.From >= 0 {
 				found = append(found, f)
 			}
@@ -62,6 +70,21 @@ const longestCode = 4 << 10
 // JoinCode adds a piece to a field's code, as far as there is room.
 func JoinCode(code, piece string) string {
 	return code + strings.ToValidUTF8(piece[:min(len(piece), longestCode-len(code))], "")
+}
+
+// VerbOf is the first word of a field's code, in upper case.
+func VerbOf(code string) string {
+	code = strings.TrimSpace(code)
+	if end := strings.IndexAny(code, " \t\\\""); end >= 0 {
+		code = code[:end]
+	}
+	return strings.ToUpper(code)
+}
+
+// RefersToNumber reports whether a field's code asks for the number of a clause.
+func RefersToNumber(code string) bool {
+	isNumbered := func(word string) bool { return slices.Contains([]string{`\r`, `\n`, `\w`}, strings.ToLower(word)) }
+	return VerbOf(code) == "REF" && slices.ContainsFunc(strings.Fields(code), isNumbered)
 }
 
 func wrapperField(it Item) Field {
@@ -83,9 +106,34 @@ func (d *Document) Fields(items []Item) []Field {
 
 func (r resolver) resolveAll(found []Field) []Field {
 	for i := range found {
+		found[i].Edited = r.isEdited(&found[i])
 		r.resolve(&found[i])
 	}
 	return found
+}
+
+// LongestFingerprinted is the most characters that a field with a Fingerprint has.
+const LongestFingerprinted = 1000
+
+// Fingerprint stands for a field's words.
+func Fingerprint(words string) string { return strconv.FormatUint(xxhash.Sum64String(words), 36) }
+
+// isEdited is false of a field with no fingerprint, and of words that update_references wrote.
+func (r resolver) isEdited(f *Field) bool {
+	if f.imported == "" {
+		return false
+	}
+	if f.To-f.From > LongestFingerprinted {
+		return true
+	}
+	now, key, wasUpdated := Fingerprint(r.text.Text(f.From, f.To)), strconv.Itoa(f.End), false
+	for _, written := range r.written {
+		if written[key] == now {
+			return false
+		}
+		wasUpdated = wasUpdated || written[key] != ""
+	}
+	return wasUpdated || now != f.imported
 }
 
 // importedLabels is the key, in the contents, of the resolver's imported.
@@ -97,12 +145,17 @@ type resolver struct {
 	// imported has the label that each bookmark had at the import. While it has that label, the references to it
 	// are left as they read, right or wrong, unless somebody has asked for them all to be updated.
 	imported Props
+	written  []Props // fingerprints by a field's End. Only concurrent updates leave several sets.
 }
 
 func (d *Document) newResolver() resolver {
 	r := resolver{Document: d, bookmarks: make(map[string]int, len(d.allLandmarks()))}
 	if !d.referencesUpdated() {
 		r.imported = d.defs.get(Def(d.defs.get(contents).Number(importedLabels)))
+	}
+	for pin := range d.text.Pins(0, 0, text.KindsOf(kindWritten)) {
+		data := fields(pin.Data)
+		r.written = append(r.written, data.props())
 	}
 	for i, it := range d.allLandmarks() {
 		if name := d.defs.value(it.def, ItemTarget); name != "" {
@@ -168,8 +221,7 @@ func (r resolver) resolve(f *Field) {
 		return
 	}
 	var forms []string
-	isNumbered := func(word string) bool { return slices.Contains([]string{`\r`, `\n`, `\w`}, strings.ToLower(word)) }
-	if l := r.allLabels()[r.IndexAt(at)]; verb == "REF" && slices.ContainsFunc(words, isNumbered) && l.isNumber() {
+	if l := r.allLabels()[r.IndexAt(at)]; RefersToNumber(f.code) && l.isNumber() {
 		forms = l.context()
 	} else if verb == "NOTEREF" {
 		forms = r.noteAfter(i)
@@ -178,7 +230,7 @@ func (r resolver) resolve(f *Field) {
 		return
 	}
 	f.targetKey, f.targetLabel = verb+" "+bookmark, forms[len(forms)-1]
-	if f.targetLabel != r.imported[f.targetKey] {
+	if f.targetLabel != r.imported[f.targetKey] && !f.Edited {
 		f.Value = rewritten(r.text.Text(f.From, f.To), forms)
 	}
 }

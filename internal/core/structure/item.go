@@ -13,6 +13,7 @@ const (
 	ItemTarget = "target" // a bookmark's name, a link's address, or a simple field's code
 	ItemLabel  = "label"  // a note's own mark, if it is not numbered
 	ItemFormat = "format" // of a note's number, as in Level
+	ItemWords  = "words"  // at the end of a field or a control: the Fingerprint of what it held at the import
 )
 
 // The types of item that this package reads. Those in objectTypes are shown as objects, and any other is passed over.
@@ -32,6 +33,9 @@ const (
 )
 
 var objectTypes = []string{Footnote, Endnote, "page_break", "picture", "text_box", "equation", "symbol", "object"}
+
+// IsObject reports whether an item of this type is shown as an object.
+func IsObject(itemType string) bool { return slices.Contains(objectTypes, itemType) }
 
 // OpensWrapper reports whether an item of this type is ended by a WrapperEnd.
 func OpensWrapper(itemType string) bool {
@@ -74,16 +78,16 @@ func (d *Document) Items(from, to int) []Item {
 func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	all := d.Paragraphs()
 	first, last := indexAt(all, from), indexAt(all, to)
-	removed := d.Removed()
+	removed, fates := d.Removed(), d.readFates()
 	// The items of a deleted paragraph lie at the start of the next.
 	anchors := d.anchors(all[first].From, min(all[last].To+1, d.text.Len()), kinds)
 	items = make([]Item, 0, len(anchors))
 	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()
 		i := indexAt(all, a.at)
-		if a.at == all[i].From && slices.Contains(all[i].deleted, source) {
+		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {
 			// A paragraph without a mark was written in the deleted one's place, or split from it.
-			if i == 0 || all[i-1].marked {
+			if struck || i == 0 || all[i-1].marked {
 				continue
 			}
 			i--

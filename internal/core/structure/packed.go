@@ -55,28 +55,32 @@ func (s pinPack) number(i int) int {
 // unpacked is a text whose pins have their data back.
 type unpacked struct {
 	source
-	packs []pinPack
+	packs pinPacks
 }
+
+// pinPacks are in the order of their IDs.
+type pinPacks []pinPack
 
 // source lets a Text be embedded, though it has a method of that name.
 type source = Text
 
-func unpack(t Text) Text {
-	u := unpacked{source: t}
-	for pin := range t.Pins(0, 0, text.KindsOf(kindPack)) {
+func unpack(t Text) Text { return unpacked{t, packsOf(t.Pins(0, 0, text.KindsOf(kindPack)))} }
+
+func packsOf(pins iter.Seq[text.PlacedPin]) (packs pinPacks) {
+	for pin := range pins {
 		s := pinPack{data: pin.Data}
 		s.first = pin.ID + text.PinID(s.number(0))
-		u.packs = append(u.packs, s)
+		packs = append(packs, s)
 	}
-	slices.SortFunc(u.packs, func(a, b pinPack) int { return cmp.Compare(a.first, b.first) })
-	return u
+	slices.SortFunc(packs, func(a, b pinPack) int { return cmp.Compare(a.first, b.first) })
+	return packs
 }
 
 func (u unpacked) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
 		for pin := range u.source.Pins(from, to, kinds) {
 			if pin.Data == packed {
-				pin.Data = u.dataOf(pin.ID)
+				pin.Data = u.packs.dataOf(pin.ID)
 			}
 			if !yield(pin) {
 				return
@@ -85,12 +89,12 @@ func (u unpacked) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPi
 	}
 }
 
-func (u unpacked) dataOf(id text.PinID) string {
-	i := sort.Search(len(u.packs), func(i int) bool { return u.packs[i].first > id }) - 1
-	if i < 0 || id-u.packs[i].first >= text.PinID(u.packs[i].number(1)) {
+func (packs pinPacks) dataOf(id text.PinID) string {
+	i := sort.Search(len(packs), func(i int) bool { return packs[i].first > id }) - 1
+	if i < 0 || id-packs[i].first >= text.PinID(packs[i].number(1)) {
 		return ""
 	}
-	s := u.packs[i]
+	s := packs[i]
 	k, data := int(id-s.first), s.data[4*(3+s.number(1)):]
 	return data[s.number(2+k):s.number(3+k)]
 }

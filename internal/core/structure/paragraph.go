@@ -89,7 +89,7 @@ type Paragraph struct {
 	// first is the first mark that lies in the paragraph, which is dead unless it is the paragraph's own.
 	first  mark
 	hasAny bool
-	// deleted are the sources of the dead marks at its very start: paragraphs that were deleted there.
+	// deleted are the sources of the dead marks at its very start: paragraphs that were deleted there. They are sorted.
 	deleted []int
 }
 
@@ -120,6 +120,7 @@ func (d *Document) Paragraphs() []Paragraph {
 	var next mark
 	for i := len(all) - 1; i >= 0; i-- {
 		p := &all[i]
+		slices.Sort(p.deleted)
 		if !p.marked {
 			p.mark = next.inherited()
 		}

@@ -309,7 +309,7 @@ func (p *plan) removeObject(id string) error {
 	if p.objects == nil {
 		p.objects = map[string]anchorPins{}
 		for _, it := range p.items(0, p.text.Len(), itemKinds) {
-			if slices.Contains(objectTypes, p.defs.value(it.def, ItemType)) {
+			if IsObject(p.defs.value(it.def, ItemType)) {
 				p.objects[strconv.Itoa(it.Order)] = it.pins
 			}
 		}

@@ -2,10 +2,12 @@ package structure
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -243,10 +245,29 @@ func (p *plan) updateReferences() error {
 	if r.imported != nil {
 		r.imported, p.edit.Pins = nil, append(p.edit.Pins, text.Pin{Kind: kindUpdated})
 	}
+	written := Props{}
 	for _, f := range r.resolveAll(fieldsOf(p.Items(0, p.text.Len()))) {
 		if f.Value != "" && f.From >= end && !strings.Contains(f.Value, "\n") {
 			patches, end = append(patches, text.Patch{At: f.From, Delete: f.To - f.From, Insert: f.Value}), f.To
+			written[strconv.Itoa(f.End)] = Fingerprint(f.Value)
+		} else if f.targetKey != "" && !f.Edited {
+			written[strconv.Itoa(f.End)] = Fingerprint(p.text.Text(f.From, f.To))
 		}
 	}
+	if len(patches) > 0 {
+		p.recordWritten(written)
+	}
 	return p.patch(patches)
+}
+
+// recordWritten says which words are not a person's. It takes the place of the earlier records.
+func (p *plan) recordWritten(written Props) {
+	for pin := range p.text.Pins(0, 0, text.KindsOf(kindWritten)) {
+		data := fields(pin.Data)
+		written = data.props().With(written)
+		p.edit.Unpins = append(p.edit.Unpins, text.Unpin{ID: pin.ID})
+	}
+	var data wire.Writer
+	written.write(&data)
+	p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindWritten, Data: string(data)})
 }

@@ -2,7 +2,6 @@ package structure
 
 import (
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -152,7 +151,7 @@ func (p *ParagraphView) addRun(run RunView) {
 
 func (d *Document) objects(items []Item) (objects []Object) {
 	for _, it := range items {
-		if slices.Contains(objectTypes, it.Type()) {
+		if IsObject(it.Type()) {
 			objects = append(objects, Object{strconv.Itoa(it.Order), it.At, it.Type(), d.noteLabels()[it.Order], it.Props[ItemText]})
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // These only let the table of rights reach their routes. word_test.go tries them on real sites.
 
-func (*fakeNode) ImportWord(context.Context, string, node.Author, []byte) (node.Imported, error) {
+func (*fakeNode) ImportWord(context.Context, string, node.Author, []byte, bool) (node.Imported, error) {
 	return node.Imported{Version: "v1"}, nil
 }
 

@@ -73,7 +73,7 @@ type historyNode interface {
 
 // wordNode converts Word files, and keeps their formatting.
 type wordNode interface {
-	ImportWord(ctx context.Context, doc string, author node.Author, file []byte) (node.Imported, error)
+	ImportWord(ctx context.Context, doc string, author node.Author, file []byte, markNames bool) (node.Imported, error)
 	ExportWord(ctx context.Context, q node.WordExport) (node.WordFile, error)
 	Structure(ctx context.Context, q node.StructureQuery) (node.Structure, error)
 	EditStructure(ctx context.Context, edit node.StructureEdit) (node.Ack, error)

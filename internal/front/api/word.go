@@ -42,7 +42,7 @@ func (s *server) importWord(c *call) error {
 	if err := s.readBody(c, &b, maxWordFile); err != nil {
 		return err
 	}
-	imported, err := s.node.ImportWord(c.r.Context(), c.doc, author, b.bytes)
+	imported, err := s.node.ImportWord(c.r.Context(), c.doc, author, b.bytes, c.who.credential != nil)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ type bodyReader struct {
 	strays     []stray  // since the last paragraph
 	bookmarks  []string // that begin in those
 	tracked    tracking // of the row or cell
+	results    []int    // for each open field, the token at which its words begin
 	words      strings.Builder
 	wordsToken token
 
@@ -82,10 +83,22 @@ func (b *bodyReader) until(stop func(name string) bool) string {
 			b.bookmarks = append(b.bookmarks, strings.Clone(n.Attr("name")))
 		case "altChunk":
 			b.kept["embedded document"]++
+		default:
+			if hasWords(n) {
+				b.kept["text that cannot be shown"]++
+			}
 		}
 		b.countFormatChanges(n.Raw)
 	}
 	return passed.String()
+}
+
+func hasWords(holder *ooxml.Node) (found bool) {
+	holder.Walk(func(n *ooxml.Node) bool {
+		found = found || (n.Local() == "t" || n.Name == "delText") && n.Text() != ""
+		return !found
+	})
+	return found
 }
 
 func (b *bodyReader) countFormatChanges(xml string) {
@@ -201,6 +214,8 @@ func (b *bodyReader) container(kind structure.ContainerKind) {
 		last.after = append(last.after, stray{len(b.path) + 1, tail})
 	}
 	switch kind {
+	case structure.BlockWrapper:
+		c.props[keyParagraphs] = strconv.Itoa(len(b.origin.sources) - before)
 	case structure.Table:
 		b.endTable(c)
 	case structure.Row:

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,7 @@ type changes struct {
 	*importer
 	comments    *importedComments
 	suggestions []*review.Suggestion
+	withObject  int // the source of the last paragraph that has an object which no change deletes
 }
 
 func (im *importer) build(tokens []token, comments *importedComments) *changes {
@@ -58,6 +60,9 @@ func (c *changes) write(w *structure.Writer, t token) (order int) {
 		w.Text(t.text, t.format)
 	case itemToken:
 		c.comments.anchor(t, c.builder.Len())
+		if t.deleted == nil && structure.IsObject(t.itemType) {
+			c.withObject = t.source
+		}
 		return w.Item(t.def, t.itemType, t.opens, t.source)
 	case endToken:
 		path := make([]structure.Container, len(t.path))
@@ -80,11 +85,13 @@ func (t token) characters() string {
 func (c *changes) suggest(who revision, deleted, inserted []token) {
 	from, atStart := c.builder.Len(), c.builder.AtStart()
 	var old strings.Builder
-	var removed []int
+	var removed, joined []int
 	for _, t := range deleted {
 		old.WriteString(t.characters())
 		if order := c.write(c.builder.Writer, t); t.kind == itemToken && t.deleted != nil {
 			removed = append(removed, order)
+		} else if t.kind == endToken && t.source == c.withObject {
+			joined = append(joined, t.source)
 		}
 	}
 	var detail changeDetail
@@ -92,6 +99,9 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 	detail.order = order
 	for _, order := range removed {
 		accepted.Remove(order)
+	}
+	for _, source := range joined {
+		accepted.Join(source)
 	}
 	for _, t := range inserted {
 		if t.deleted == nil {
@@ -106,12 +116,26 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 		guard.Patches = []text.Patch{{Delete: to - from, Insert: fragment.Text}}
 	}
 	s := &review.Suggestion{
-		ID: "word-change:" + strconv.Itoa(len(c.suggestions)+1), Author: text.Author{Name: who.author}, UnixMS: who.unixMS,
+		ID: "word-change:" + strconv.Itoa(len(c.suggestions)+1), Author: c.author(who), UnixMS: who.unixMS, Reason: objectsIn(inserted),
 		Mode: review.Suggest, Guards: []review.Guard{guard}, Extra: detail.encode(),
 	}
 	c.afford(2 * tokenBytes)
 	c.suggestions = append(c.suggestions, s)
 }
+
+// objectsIn tells a reviewer of the words that an insertion would bring besides its own.
+func objectsIn(inserted []token) string {
+	var lines strings.Builder
+	for _, t := range inserted {
+		if t.kind == itemToken && t.deleted == nil && t.words != "" && lines.Len() < longestReason {
+			fmt.Fprintf(&lines, "Adds this %s: %s\n", strings.ReplaceAll(t.itemType, "_", " "), t.words)
+		}
+	}
+	return strings.TrimSpace(lines.String())
+}
+
+// longestReason is about the most bytes that objectsIn gives.
+const longestReason = 1000
 
 // rank orders each group of changes that touch, if there is an insertion among them, and has its insertions guard the group.
 // Other changes have words of their own, which keep them in order.

@@ -1,145 +1,183 @@
 package docx
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
 )
 
-// A clean export goes to the other side. So it also leaves out what Word would not show them, but they could unpack:
-// the notes, pictures and addresses of text that has been deleted or is only suggested, and who wrote the file.
+// A clean export goes to the other side, who can unpack it. So it is made from lists of what may go out: here of the
+// parts and the settings, and in sieve.go of the elements. Any other part goes out only if something that goes out names it.
+var (
+	// rewrittenParts are the kinds, besides the main one, that go through a sieve.
+	rewrittenParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
+	// unnamedParts are the kinds that the main part uses without naming them.
+	unnamedParts = setOf("footnotes endnotes settings styles numbering fontTable theme webSettings")
+	settings     = setOf(`zoom compat defaultTabStop defaultTableStyle evenAndOddHeaders mirrorMargins gutterAtTop footnotePr endnotePr mathPr
+		characterSpacingControl noPunctuationKerning strictFirstAndLastChars autoHyphenation consecutiveHyphenLimit hyphenationZone doNotHyphenateCaps
+		themeFontLang clrSchemeMapping decimalSymbol listSeparator embedTrueTypeFonts embedSystemFonts saveSubsetFonts displayBackgroundShape
+		alignBordersAndEdges bordersDoNotSurroundHeader bordersDoNotSurroundFooter printTwoOnOne bookFoldPrinting bookFoldRevPrinting bookFoldPrintingSheets`)
+)
 
-// revisedParts are the kinds of part, besides the main one, in which a clean export looks for tracked changes.
-var revisedParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
-
-// namedParts are the kinds that belong to a file only while some element gives the ID of their relationship.
-var namedParts = strings.Fields("hyperlink image hdphoto oleObject package chart chartEx diagramData diagramLayout diagramQuickStyle diagramColors aFChunk control header footer")
-
-func isAboutComments(kind string) bool {
-	return strings.HasPrefix(kind, "comments") || kind == "people"
-}
-
-// scrubber finds out what the parts that have been written no longer mention.
+// scrubber has a sieve for each part that is rewritten, and then finds out which other parts those name.
 type scrubber struct {
 	file
-	notes map[[2]string]bool // those with a reference, by kind and ID
-	// unnamed has the IDs of relationships that have not been seen yet, for each part that is rewritten. Its keys are in lower case.
-	unnamed map[string]map[string]bool
+	sieves       map[string]*sieve // by the part's name, in lower case
+	hiddenStyles map[string]bool
+	notes        map[[2]string]bool
+	noteAuthors  map[[2]string]string // whose tracked changes in a note were accepted with its reference
+	err          error
 }
 
-func newScrubber(f file) *scrubber {
-	return &scrubber{file: f, notes: map[[2]string]bool{}, unnamed: map[string]map[string]bool{}}
-}
-
-// saw takes some whole elements that have been written to a part.
-func (s *scrubber) saw(part, xml string) {
-	if strings.Contains(xml, "noteReference") {
-		ooxml.Parse(xml).Walk(func(n *ooxml.Node) bool {
-			if kind, isReference := strings.CutSuffix(n.Name, "Reference"); isReference {
-				s.notes[[2]string{strings.Clone(kind), strings.Clone(n.Attr("id"))}] = true
-			}
-			return true
-		})
+func newScrubber(f file, doc *structure.Document) *scrubber {
+	s := &scrubber{file: f, sieves: map[string]*sieve{}, hiddenStyles: map[string]bool{}, notes: map[[2]string]bool{}, noteAuthors: map[[2]string]string{}}
+	for _, style := range doc.Styles().Styles {
+		if style.Text["hidden"] == true {
+			s.hiddenStyles[style.ID] = true
+		}
 	}
-	// Any value in quotes will do: a picture that is kept by mistake does less harm than a file that Word refuses.
-	if unnamed := s.unnamedIn(part); len(unnamed) > 0 {
-		for value := range strings.FieldsFuncSeq(xml, func(r rune) bool { return r == '"' || r == '\'' }) {
-			delete(unnamed, value)
+	return s
+}
+
+// acceptNotes finds the notes that came with a tracked change which has been accepted.
+func (s *scrubber) acceptNotes(lines []line) {
+	for _, l := range lines {
+		for _, p := range l.pieces {
+			if author := p.item[keyAuthor]; author != "" {
+				s.noteAuthors[[2]string{p.item[structure.ItemType], p.item[keyNote]}] = author
+			}
 		}
 	}
 }
 
-func (s *scrubber) unnamedIn(part string) map[string]bool {
+func (s *scrubber) sieveOf(part string) *sieve {
 	key := strings.ToLower(part)
-	if s.unnamed[key] == nil {
-		s.unnamed[key] = map[string]bool{}
-		related, _ := s.Relationships(part) // Those that cannot be read are left as they are.
+	if s.sieves[key] == nil {
+		related, err := s.Relationships(part)
+		s.err = cmp.Or(s.err, err)
+		s.sieves[key] = &sieve{hiddenStyles: s.hiddenStyles, notes: s.notes, named: map[string]bool{}}
 		for _, r := range related {
-			if slices.Contains(namedParts, r.Type) {
-				s.unnamed[key][r.ID] = true
-			}
+			s.sieves[key].named[r.ID] = false
 		}
 	}
-	return s.unnamed[key]
+	return s.sieves[key]
 }
 
-// isOrphan is true of a note whose reference is gone. The separators have a type of their own, and no reference.
-func (s *scrubber) isOrphan(n *ooxml.Node) bool {
-	isNote := n.Name == "footnote" || n.Name == "endnote"
-	isOrdinary := n.Attr("type") == "" || n.Attr("type") == "normal"
-	return isNote && isOrdinary && !s.notes[[2]string{n.Name, n.Attr("id")}]
+// sift returns what may go out of some whole elements of a part, in which Word's own have some prefix.
+func (s *scrubber) sift(part, xml, prefix string, visit func(*sieve)) string {
+	kept, err := s.sieveOf(part).sift(xml, prefix, visit)
+	s.err = cmp.Or(s.err, err)
+	return kept
 }
 
-// cuts reports whether a part does without one of its relationships.
-func (s *scrubber) cuts(part string, r ooxml.Relationship) bool {
-	return s.unnamed[strings.ToLower(part)][r.ID] || part == s.main && isAboutComments(r.Type) || part == "" && r.Type == "thumbnail"
+// siftChild is for an element directly within the root of a part that is not the main one.
+func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
+	visit, prefix := (*sieve).blocks, n.Prefix()
+	if strings.Contains(n.Name, ":") {
+		prefix = "w:"
+	}
+	switch r.Type {
+	case "settings":
+		visit = func(s *sieve) { s.only(settings) }
+	case "styles", "numbering":
+		visit = (*sieve).copyRest
+	case "footnotes", "endnotes":
+		note := [2]string{n.Name, n.Attr("id")}
+		if isSeparator := n.Attr("type") != "" && n.Attr("type") != "normal"; !isSeparator && !s.notes[note] {
+			return ""
+		}
+		s.sieveOf(r.Target).accepted = s.noteAuthors[note]
+	}
+	return s.sift(r.Target, n.Raw, prefix, visit)
 }
 
-// reachable returns the parts, in lower case, to which some chain of relationships that are not cut leads.
-func (f file) reachable(cuts func(part string, r ooxml.Relationship) bool) map[string]bool {
-	reached := map[string]bool{}
+// keeps reports whether one of a part's relationships goes out. An object goes out whole, with all that it is related to.
+func (s *scrubber) keeps(part string, r ooxml.Relationship) bool {
+	sieve := s.sieves[strings.ToLower(part)]
+	switch {
+	case part == "":
+		return r.Type == "officeDocument" && r.Target == s.main
+	case sieve == nil:
+		return true
+	}
+	return sieve.named[r.ID] || part == s.main && unnamedParts[r.Type]
+}
+
+// reachable returns the parts, in lower case, to which some chain of relationships that are kept leads.
+func (f file) reachable(keeps func(part string, r ooxml.Relationship) bool) (reached map[string]bool, err error) {
+	reached = map[string]bool{}
 	for queue := []string{""}; len(queue) > 0; queue = queue[1:] {
-		related, _ := f.Relationships(queue[0]) // Those that cannot be read lead nowhere.
+		related, failure := f.Relationships(queue[0])
+		err = cmp.Or(err, failure)
 		for _, r := range related {
-			if name := strings.ToLower(r.Target); f.Has(name) && !reached[name] && !cuts(queue[0], r) {
+			if name := strings.ToLower(r.Target); f.Has(name) && !reached[name] && keeps(queue[0], r) {
 				reached[name], queue = true, append(queue, r.Target)
 			}
 		}
 	}
-	return reached
+	return reached, err
 }
 
-func cutsNothing(string, ooxml.Relationship) bool { return false }
+// drawingID is how a diagram's data names its drawing, by a relationship of the part that shows the diagram.
+var drawingID = regexp.MustCompile(`relId="([^"]*)"`)
+
+func (s *scrubber) nameDrawings(part string) {
+	related, _ := s.Relationships(part) // Its sieve has reported any error.
+	named := s.sieveOf(part).named
+	for _, r := range related {
+		if r.Type != "diagramData" || !named[r.ID] {
+			continue
+		}
+		s.err = cmp.Or(s.err, s.Each(r.Target, func(n *ooxml.Node) {
+			if id := drawingID.FindStringSubmatch(n.Raw); id != nil {
+				named[strings.Clone(id[1])] = true
+			}
+		}))
+	}
+}
 
 // finish is for after the main part. It rewrites and drops the others, and returns the names of those dropped, as the content types give them.
 func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
+	s.nameDrawings(s.main)
 	for _, r := range s.related {
-		if slices.Contains(revisedParts, r.Type) && s.Has(r.Target) && !s.cuts(s.main, r) {
-			out.Change(r.Target, "", ooxml.Change{Child: func(n *ooxml.Node) string { return s.untrack(r.Target, n) }})
+		if !slices.Contains(rewrittenParts, r.Type) || !s.Has(r.Target) || !s.keeps(s.main, r) {
+			continue
 		}
-	}
-	dropped, kept := map[string]bool{}, s.reachable(s.cuts)
-	for name := range s.reachable(cutsNothing) {
-		if !kept[name] {
-			out.Drop(name)
-			out.Drop(ooxml.RelationshipsOf(name))
-			dropped["/"+name] = true
-		}
-	}
-	for _, r := range s.related {
-		if len(s.unnamed[strings.ToLower(r.Target)]) > 0 {
-			s.writeRelationships(out, r.Target)
-		}
+		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: func(n *ooxml.Node) string { return s.siftChild(r, n) }})
+		s.nameDrawings(r.Target)
+		s.writeRelationships(out, r.Target)
 	}
 	s.writeRelationships(out, "")
-	top, _ := s.Relationships("") // The file was opened by them.
-	for _, r := range top {
-		if r.Type == "core-properties" && s.Has(r.Target) {
-			out.Change(r.Target, "", without(func(n *ooxml.Node) bool { return n.Local() == "creator" || n.Local() == "lastModifiedBy" }, ""))
+	parts, err := s.reachable(s.keeps)
+	s.err = cmp.Or(s.err, err)
+	kept := map[string]bool{strings.ToLower(contentTypes): true}
+	for name := range parts {
+		kept[name], kept[ooxml.RelationshipsOf(name)] = true, true
+	}
+	dropped = map[string]bool{}
+	for name := range s.Names() {
+		if !kept[name] && name != ooxml.RelationshipsOf("") {
+			out.Drop(name)
+			dropped["/"+name] = true
 		}
 	}
 	return dropped
 }
 
-func (s *scrubber) untrack(part string, n *ooxml.Node) string {
-	if s.isOrphan(n) {
-		return ""
-	}
-	var xml strings.Builder
-	writeUntracked(&xml, n)
-	s.saw(part, xml.String())
-	return xml.String()
-}
-
 func (s *scrubber) writeRelationships(out *ooxml.Copy, part string) {
-	out.Change(ooxml.RelationshipsOf(part), "", without(func(n *ooxml.Node) bool { return s.cuts(part, ooxml.RelationshipOf(part, n)) }, ""))
+	if name := ooxml.RelationshipsOf(part); s.Has(name) {
+		out.Change(name, "", without(func(n *ooxml.Node) bool { return !s.keeps(part, ooxml.RelationshipOf(part, n)) }, ""))
+	}
 }
 
-// without drops some of a part's elements, and adds more.
+// without drops some of the elements of a list of parts, and adds more.
 func without(drop func(*ooxml.Node) bool, more string) ooxml.Change {
-	return ooxml.Change{End: func() string { return more }, Child: func(n *ooxml.Node) string {
-		if drop(n) {
+	return ooxml.Change{Bare: true, End: func() string { return more }, Child: func(n *ooxml.Node) string {
+		if n.Name == "" || drop(n) {
 			return ""
 		}
 		return n.Raw

@@ -9,7 +9,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
 )
 
@@ -43,12 +42,12 @@ func paragraphID(comment *ooxml.Node) (id string) {
 func (im *importer) readComments() (*importedComments, error) {
 	comments, byParagraph := &importedComments{byID: map[string]*importedComment{}}, map[string]*importedComment{}
 	err := im.Each(im.part("comments"), func(n *ooxml.Node) {
-		id, words := strings.Clone(n.Attr("id")), strings.Clone(wordsOf(n))
+		id, words := strings.Clone(n.Attr("id")), strings.Clone(wordsOf(n, everybody))
 		if n.Name != "comment" || comments.byID[id] != nil || !im.afford(2*tokenBytes+3*len(words)) {
 			return
 		}
 		c, who := &importedComment{}, readRevision(n)
-		c.Remark = review.Remark{ID: "word-comment:" + strconv.Itoa(len(comments.all)+1), Author: text.Author{Name: who.author}, UnixMS: who.unixMS, Text: words, Extra: elsewhere + id}
+		c.Remark = review.Remark{ID: "word-comment:" + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Text: words, Extra: elsewhere + id}
 		comments.all, comments.byID[id], byParagraph[paragraphID(n)] = append(comments.all, c), c, c
 	})
 	delete(byParagraph, "")

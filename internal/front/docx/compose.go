@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
 )
 
 // A line is a paragraph as Word shows it, with the tracked changes in it.
@@ -16,6 +17,7 @@ type line struct {
 	paragraph structure.Paragraph
 	pieces    []piece
 	mark      tracking // of its end
+	section   string   // the properties of the section that it ends, if any
 }
 
 // A piece is some characters of one format, or an item.
@@ -24,6 +26,7 @@ type piece struct {
 	text   string
 	format *structure.Format
 	item   structure.Props
+	edited bool // the item ends a field or a control whose words someone has changed
 }
 
 // An alteration is one patch of a suggestion, or the new text of a reference.
@@ -53,6 +56,7 @@ type composer struct {
 	doc         *structure.Document
 	alterations []*alteration // in order, and none overlaps another
 	removed     map[int]*revision
+	edited      map[int]bool // by the Order of a field's last item
 	lines       []line
 	current     line
 }
@@ -78,6 +82,9 @@ func alterationsOf(suggestions []*review.Suggestion) (shown []*alteration, comme
 
 func ownAlterations(s *review.Suggestion) (own []*alteration) {
 	by := &revision{s.Author.Name, s.UnixMS}
+	if s.Extra != "" {
+		by.author = strings.TrimSuffix(by.author, fromFile)
+	}
 	for _, g := range s.Guards {
 		if s.Extra != "" {
 			detail := decodeDetail(s.Extra)
@@ -123,10 +130,11 @@ func asComment(s *review.Suggestion) *review.Comment {
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.
 func compose(doc *structure.Document, alterations []*alteration, remarks []*remark) []line {
-	c := &composer{doc: doc, alterations: alterations, removed: map[int]*revision{}}
+	c := &composer{doc: doc, alterations: alterations, removed: map[int]*revision{}, edited: map[int]bool{}}
 	length := doc.Text().Len()
 	items := doc.Items(0, length)
 	for _, f := range doc.Fields(items) {
+		c.edited[f.End] = f.Edited
 		reference := &alteration{from: f.From, to: f.To, inserted: structure.Fragment{Text: f.Value}}
 		if f.Value != "" && !overlaps(c.alterations, reference) {
 			c.alterations = insertAlteration(c.alterations, reference)
@@ -264,7 +272,7 @@ func (c *composer) walk(doc *structure.Document, events []event, track trackingA
 			e := events[0]
 			switch a := e.insertion; {
 			case a == nil:
-				c.current.pieces = append(c.current.pieces, piece{tracking: trackItem(e.order), item: e.item})
+				c.current.pieces = append(c.current.pieces, piece{tracking: trackItem(e.order), item: e.item, edited: c.edited[e.order]})
 			case a.detail != nil:
 				c.insertImported(a)
 			case a.from == a.to && at > paragraphs[0].From:
@@ -345,7 +353,7 @@ func (c *composer) insertImported(a *alteration) {
 }
 
 // balance drops the parts of fields and wrappers whose other parts are gone, since Word refuses a file that has them.
-// It also drops a reference whose text has been deleted, which Word would bring back.
+// It also frees the words that someone has changed, or deleted, from whatever would bring the old ones back.
 func balance(lines []line) {
 	type field struct {
 		parts    []*piece
@@ -366,13 +374,14 @@ func balance(lines []line) {
 			case structure.OpensWrapper(kind):
 				wrappers = append(wrappers, p)
 			case kind == structure.WrapperEnd && len(wrappers) > 0:
+				release(wrappers[len(wrappers)-1], p)
 				wrappers = wrappers[:len(wrappers)-1]
 			case kind == structure.FieldStart:
 				fields = append(fields, field{parts: []*piece{p}})
 			case top >= 0 && (kind == structure.FieldCode || kind == structure.FieldResult):
 				fields[top].parts, fields[top].code = append(fields[top].parts, p), structure.JoinCode(fields[top].code, p.item[structure.ItemText])
 			case top >= 0 && kind == structure.FieldEnd:
-				if f := fields[top]; !f.hasWords && strings.HasPrefix(strings.TrimSpace(f.code), "REF ") {
+				if f := fields[top]; !f.hasWords && structure.VerbOf(f.code) == "REF" || p.edited && isComputed(f.code) {
 					drop(append(f.parts, p)...)
 				} else if top > 0 {
 					fields[top-1].hasWords = true
@@ -389,4 +398,36 @@ func balance(lines []line) {
 	for _, f := range fields {
 		drop(f.parts...)
 	}
+}
+
+// isComputed is false of the fields whose words are their own.
+func isComputed(code string) bool {
+	verb := structure.VerbOf(code)
+	return verb != "HYPERLINK" && verb != "FORMTEXT" && verb != "TOC"
+}
+
+// release is for the two ends of a wrapper. A control with no fingerprint may have been changed.
+func release(start, end *piece) {
+	switch kind := start.item[structure.ItemType]; {
+	case kind == structure.SimpleField && end.edited && isComputed(start.item[structure.ItemTarget]):
+		*start, *end = piece{}, piece{}
+	case kind == structure.Control && (end.edited || end.item[structure.ItemWords] == ""):
+		start.item = start.item.With(structure.Props{keyXML: unbound(start.item[keyXML])})
+	}
+}
+
+// bindings are the properties by which a control shows other words than those that it holds.
+var bindings = setOf("dataBinding showingPlcHdr date dropDownList comboBox checkbox")
+
+// unbound takes those out of the XML that begins a control.
+func unbound(xml string) string {
+	at := max(0, strings.LastIndexByte(xml[:max(0, strings.Index(xml, "sdtPr"))], '<'))
+	if properties := ooxml.Scan(xml[at:], "w:").Next(); properties.Local() == "sdtPr" {
+		kept := elementsOf(properties, nil)
+		kept.nodes = slices.DeleteFunc(kept.nodes, func(n *ooxml.Node) bool { return bindings[n.Local()] })
+		if len(kept.nodes) < len(elementsOf(properties, nil).nodes) {
+			return xml[:at] + properties.Open() + kept.String() + properties.Close() + xml[at+len(properties.Raw):]
+		}
+	}
+	return xml
 }

@@ -71,9 +71,11 @@ type exporter struct {
 	origin   *origin
 	clean    bool
 	scrubber *scrubber // only if it is clean
+	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
 	lines    []line
 	remarks  []*remark
+	orphans  []orphan // that have yet to be written
 
 	runXML     map[structure.Def]string
 	written    map[uint64]bool // containers, by ID
@@ -100,12 +102,16 @@ func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{},
 	}
 	if clean {
-		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f)
+		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f, doc.Structure)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
 	alterations, rivals := alterationsOf(doc.Suggestions)
 	e.remarks = listRemarks(slices.Concat(doc.Comments, rivals))
 	e.lines = compose(e.doc, alterations, e.remarks)
+	for i := range e.lines {
+		e.lines[i].section = e.sourceOf(&e.lines[i]).section
+	}
+	e.adopt()
 	return e
 }
 
@@ -142,6 +148,9 @@ func (e *exporter) write(w io.Writer) error {
 	if !e.doc.IsImported() {
 		e.usedStyles["Normal"] = true
 	}
+	if e.clean {
+		e.scrubber.acceptNotes(e.lines)
+	}
 	out := e.file.CopyTo(w)
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
@@ -150,6 +159,7 @@ func (e *exporter) write(w io.Writer) error {
 	dropped := map[string]bool{}
 	if e.clean {
 		dropped = e.scrubber.finish(out)
+		err = cmp.Or(err, e.scrubber.err)
 	}
 	if len(e.added) > 0 || e.clean {
 		e.writeIndexes(out, dropped)
@@ -157,13 +167,12 @@ func (e *exporter) write(w io.Writer) error {
 	return cmp.Or(err, out.Close())
 }
 
-func (e *exporter) copyNode(n *ooxml.Node) string {
+// copyNode is for the styles or the numbering.
+func (e *exporter) copyNode(kind string, n *ooxml.Node) string {
 	if !e.clean {
 		return n.Raw
 	}
-	var b strings.Builder
-	writeUntracked(&b, n)
-	return b.String()
+	return e.scrubber.siftChild(ooxml.Relationship{Type: kind, Target: cmp.Or(e.file.part(kind), e.newPart(kind))}, n)
 }
 
 func (e *exporter) writeBody(w *bufio.Writer) error {
@@ -173,35 +182,46 @@ func (e *exporter) writeBody(w *bufio.Writer) error {
 	for i, l := range e.lines {
 		paragraphs[i] = l.paragraph
 	}
-	w.WriteString(e.origin.prologue)
-	if e.clean {
-		e.scrubber.saw(e.file.main, e.origin.prologue+e.origin.epilogue)
-	}
+	end := e.writePrologue()
 	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1), nil, 0)
-	end := strings.LastIndex(e.origin.epilogue, "body>")
-	end = strings.LastIndexByte(e.origin.epilogue[:max(0, end)], '<')
-	e.writeKept(e.origin.epilogue[:max(0, end)])
-	w.WriteString(e.origin.epilogue[max(0, end):])
+	e.writeOrphans(len(e.lines))
+	e.writeKept(e.origin.epilogue) // A sieve stops at the body's end tag.
+	w.WriteString(end)
 	return e.err
+}
+
+// writePrologue returns the end tags that a clean export owes.
+func (e *exporter) writePrologue() (end string) {
+	if !e.clean {
+		e.out.WriteString(e.origin.prologue)
+		return ""
+	}
+	s := ooxml.NewStream(strings.NewReader(e.origin.prologue))
+	_, root := s.Root()
+	e.prefix = s.Prefix()
+	e.out.WriteString(xmlHeader + root.Open())
+	for n := s.Peek(); n != nil && n.Name != "body"; n = s.Peek() {
+		e.writeKept(s.Next().Raw)
+	}
+	if s.Err() != nil {
+		e.err = s.Err()
+		return ""
+	}
+	body := s.Enter()
+	e.out.WriteString(body.Open())
+	return body.Close() + root.Close()
 }
 
 // writeKept writes whole elements.
 func (e *exporter) writeKept(xml string) {
-	if e.clean && mayHaveReview(xml) {
-		xml = untracked(ooxml.Parse(xml))
-	}
 	if e.clean {
-		e.scrubber.saw(e.file.main, xml)
+		xml = e.scrubber.sift(e.file.main, xml, e.prefix, (*sieve).blocks)
 	}
 	e.bodyBytes += len(xml)
 	if e.bodyBytes > longestBody {
 		e.err = errTooLong
 	}
 	e.out.WriteString(xml)
-}
-
-func mayHaveReview(xml string) bool {
-	return strings.Contains(xml, "author") || strings.Contains(xml, "Range") || strings.Contains(xml, "Change") || strings.Contains(xml, "comment")
 }
 
 func (e *exporter) writeStrays(strays []stray, depth int) {
@@ -216,6 +236,9 @@ func (e *exporter) writeStrays(strays []stray, depth int) {
 func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 	children := b.Children
 	for i := b.First; i <= b.Last && e.err == nil; i++ {
+		if depth == 0 {
+			e.writeOrphans(i)
+		}
 		e.writeStrays(e.sourceOf(&e.lines[i]).before, depth)
 		if len(children) > 0 && children[0].First == i {
 			child, within := children[0], table
@@ -223,6 +246,9 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 				within = child
 			}
 			tag, head, end := e.tagsOf(child, within)
+			if e.clean && unwrapped[ooxml.Scan(tag, e.prefix).Enter().Name] {
+				tag, end = "", ""
+			}
 			e.out.WriteString(tag)
 			e.writeKept(head)
 			e.writeBlock(child, within, depth+1)
@@ -238,11 +264,16 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 	}
 }
 
+// render writes a paragraph into the buffer, and reports whether it is as it was at the import.
+func (e *exporter) render(l *line) (isSame bool) {
+	e.buffer = e.appendLine(e.buffer[:0], l)
+	return e.sourceOf(l).length > 0 && e.sourceOf(l).hash == xxhash.Sum64(e.buffer)
+}
+
 // writeLine copies a paragraph from the file if nothing about it has changed.
 func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
-	e.buffer = e.appendLine(e.buffer[:0], l)
-	isSame := source.length > 0 && source.hash == xxhash.Sum64(e.buffer) && !(source.stillTracked && e.decided)
+	isSame := e.render(l) && !(source.stillTracked && e.decided)
 	if e.err != nil || !isSame || source.offset < e.passed {
 		e.writeKept(e.withFreshIDs(string(e.buffer)))
 		return
@@ -309,9 +340,10 @@ func (e *exporter) writeStyles(out *ooxml.Copy) {
 		return
 	}
 	out.Change(e.partFor("styles"), xmlHeader+"<w:styles"+declareW+"/>", ooxml.Change{
+		Bare: e.clean,
 		Child: func(n *ooxml.Node) string {
 			delete(e.usedStyles, n.Attr("styleId"))
-			return e.copyNode(n)
+			return e.copyNode("styles", n)
 		},
 		End: func() (xml string) {
 			for _, id := range slices.Sorted(maps.Keys(e.usedStyles)) {
@@ -338,17 +370,17 @@ func (e *exporter) writeLists(out *ooxml.Copy) {
 		xml, pending = pending, ""
 		return xml
 	}
-	out.Change(e.partFor("numbering"), xmlHeader+"<w:numbering"+declareW+"/>", ooxml.Change{End: take, Child: func(n *ooxml.Node) string {
+	out.Change(e.partFor("numbering"), xmlHeader+"<w:numbering"+declareW+"/>", ooxml.Change{Bare: e.clean, End: take, Child: func(n *ooxml.Node) string {
 		if n.Name == "num" || n.Name == "numIdMacAtCleanup" {
-			return take() + e.copyNode(n)
+			return take() + e.copyNode("numbering", n)
 		}
-		return e.copyNode(n)
+		return e.copyNode("numbering", n)
 	}})
 }
 
 const (
 	contentTypes       = "[Content_Types].xml"
-	xmlHeader          = `<?xml version="1.0" encoding="UTF-8" standalone="yes"?>` + "\n"
+	xmlHeader          = ooxml.Header
 	declareTypes       = ` xmlns="http://schemas.openxmlformats.org/package/2006/content-types"`
 	declareRelations   = ` xmlns="http://schemas.openxmlformats.org/package/2006/relationships"`
 	officeRelationship = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
@@ -374,7 +406,7 @@ func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
 	out.Change(contentTypes, "", without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types))
 	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>",
 		without(func(n *ooxml.Node) bool {
-			return e.clean && e.scrubber.cuts(e.file.main, ooxml.RelationshipOf(e.file.main, n))
+			return e.clean && !e.scrubber.keeps(e.file.main, ooxml.RelationshipOf(e.file.main, n))
 		}, relationships))
 }
 

@@ -75,7 +75,7 @@ func unlimited(int) error { return nil }
 
 func open(t testing.TB, file []byte) opened {
 	t.Helper()
-	imported, err := Import(file, unlimited)
+	imported, err := Import(file, false, unlimited)
 	if err != nil {
 		t.Fatal(err)
 	}

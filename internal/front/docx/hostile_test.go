@@ -76,7 +76,7 @@ func TestBrokenAndHostileFilesAreRefused(t *testing.T) {
 		},
 	} {
 		for name, file := range files {
-			if _, err := Import(file, unlimited); !problem.Has(err, code) {
+			if _, err := Import(file, false, unlimited); !problem.Has(err, code) {
 				t.Errorf("%s: %v, want %s", name, err, code)
 			}
 		}
@@ -92,7 +92,7 @@ func TestAnImportStopsWhenItsMemoryIsRefused(t *testing.T) {
 		"cells":      "<w:tbl><w:tr>" + strings.Repeat(`<w:tc><w:tcPr><w:gridSpan w:val="999999"/></w:tcPr><w:p/></w:tc>`, 20_000) + "</w:tr></w:tbl>",
 	} {
 		left := 10 << 20
-		_, err := Import(bodyFile(body), func(bytes int) error {
+		_, err := Import(bodyFile(body), false, func(bytes int) error {
 			if left -= bytes; left < 0 {
 				return refused
 			}
@@ -122,7 +122,7 @@ func TestAnImportBuildsNothingOnceItsMemoryIsRefused(t *testing.T) {
 		var before, after runtime.MemStats
 		left := budget
 		runtime.ReadMemStats(&before)
-		_, err := Import(file, func(bytes int) error {
+		_, err := Import(file, false, func(bytes int) error {
 			if left -= bytes; left < 0 {
 				return problem.New(problem.TooLarge, "no more")
 			}
@@ -145,7 +145,7 @@ func FuzzImport(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		file := bodyFile(body)
-		if _, err := Import(file, unlimited); err != nil {
+		if _, err := Import(file, false, unlimited); err != nil {
 			return
 		}
 		o := open(t, file)
@@ -169,7 +169,7 @@ func FuzzImport(f *testing.F) {
 func FuzzArchive(f *testing.F) {
 	f.Add([]byte(readFile(f, "testdata/docxodus-xref-footnotes.docx")))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if imported, err := Import(file, unlimited); err == nil {
+		if imported, err := Import(file, false, unlimited); err == nil {
 			opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}.exportAt(0, true)
 		}
 	})
@@ -189,7 +189,7 @@ func TestMemoryForReadingPartsIsCounted(t *testing.T) {
 		"elements":      bodyFile("<w:p>" + strings.Repeat("<w:r/>", 240_000) + "</w:p>"),
 	} {
 		reserved := 0
-		imported, err := Import(file, func(bytes int) error {
+		imported, err := Import(file, false, func(bytes int) error {
 			reserved += bytes
 			return nil
 		})
@@ -236,14 +236,14 @@ func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
 		}
 	}
 	parts["word/1.png"], parts["word/2.png"], parts["first-page.png"] = "agreed picture", "hidden picture", "hidden page"
-	parts["core.xml"] = `<properties><title>agreed title</title><dc:creator xmlns:dc="dc">hidden author</dc:creator></properties>`
+	parts["core.xml"] = `<properties><title>hidden title</title><dc:creator xmlns:dc="dc">hidden author</dc:creator></properties>`
 	o := open(t, zipOf(parts))
 	o.replace("Fallback.\n", "")
 	all := fmt.Sprint(partsOf(t, o.export(true)))
 	if left := regexp.MustCompile(`hidden[ .]\w+|In euros|2\.png|first-page`).FindAllString(all, -1); left != nil {
 		t.Errorf("it still has %q", left)
 	}
-	for _, kept := range []string{"Net of tax", "agreed picture", "agreed.example", "agreed title"} {
+	for _, kept := range []string{"Net of tax", "agreed picture", "agreed.example"} {
 		if !strings.Contains(all, kept) {
 			t.Errorf("it has lost %q", kept)
 		}
@@ -259,7 +259,7 @@ func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
 func checkRacedImports(t *testing.T, files ...[]byte) {
 	sites := structuretest.Start("", nil)
 	for site, file := range files {
-		imported, err := Import(file, unlimited)
+		imported, err := Import(file, false, unlimited)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -81,9 +81,11 @@ type importer struct {
 	builder *structure.Builder
 	catalog *catalogReader
 	links   map[string]string // addresses, by the ID of their relationship
-	notes   map[[2]string]string
+	notes   map[[2]string]note
 	formats map[string]string // of the notes' numbers, by their type
 	kept    map[string]int
+
+	markNames bool
 
 	reserve Reserve
 	spare   int // bytes reserved, and not yet used
@@ -92,10 +94,11 @@ type importer struct {
 }
 
 // Import reads a Word file. Its errors are problems that a client may be told.
-func Import(bytes []byte, reserve Reserve) (*Imported, error) {
+// Where authors are known by their credentials, markNames keeps the names in the file from passing for theirs.
+func Import(bytes []byte, markNames bool, reserve Reserve) (*Imported, error) {
 	im := &importer{
-		builder: structure.NewBuilder(), reserve: reserve,
-		links: map[string]string{}, notes: map[[2]string]string{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
+		builder: structure.NewBuilder(), markNames: markNames, reserve: reserve,
+		links: map[string]string{}, notes: map[[2]string]note{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
 	}
 	imported, err := im.run(bytes)
 	switch {
@@ -107,6 +110,16 @@ func Import(bytes []byte, reserve Reserve) (*Imported, error) {
 		return nil, problem.New(problem.BadRequest, "this is not a Word file that can be read: %v. Open it in Word, and save it as .docx", err)
 	}
 	return imported, nil
+}
+
+// fromFile ends a marked name. A credential's has no space, or else ends with a parenthesis.
+const fromFile = " [Word]"
+
+func (im *importer) author(who revision) text.Author {
+	if im.markNames {
+		return text.Author{Name: who.author + fromFile}
+	}
+	return text.Author{Name: who.author}
 }
 
 // afford reports whether there is the memory for something, and so whether to go on.
@@ -191,7 +204,7 @@ func (im *importer) readOtherParts() error {
 		if r.Type == "hyperlink" {
 			im.links[r.ID] = r.Target
 		}
-		if !slices.Contains(revisedParts, r.Type) || seen[strings.ToLower(r.Target)] {
+		if !slices.Contains(rewrittenParts, r.Type) || seen[strings.ToLower(r.Target)] {
 			continue
 		}
 		seen[strings.ToLower(r.Target)] = true
@@ -201,10 +214,7 @@ func (im *importer) readOtherParts() error {
 		err := im.Each(r.Target, func(n *ooxml.Node) {
 			im.countRevisions(n, "tracked change in a header, footer or note")
 			if n.Name == "footnote" || n.Name == "endnote" {
-				words := strings.TrimSpace(wordsOf(n))
-				if im.afford(tokenBytes + 2*len(words)) {
-					im.notes[[2]string{strings.Clone(n.Name), strings.Clone(n.Attr("id"))}] = strings.Clone(words)
-				}
+				im.readNote(n)
 			}
 			if kind, ok := strings.CutSuffix(n.Name, "Pr"); ok && strings.HasSuffix(kind, "note") && n.Val("numFmt") != "" {
 				im.formats[strings.Clone(kind)] = strings.Clone(shorten(n.Val("numFmt")))
@@ -214,8 +224,30 @@ func (im *importer) readOtherParts() error {
 			return err
 		}
 	}
-	im.reachable(cutsNothing) // A clean export reads every part's relationships, so their memory must be counted.
-	return im.Each(contentTypes, func(*ooxml.Node) {})
+	// A clean export may read every part's relationships, so their memory must be counted.
+	_, err := im.reachable(func(string, ooxml.Relationship) bool { return true })
+	return cmp.Or(err, im.Each(contentTypes, func(*ooxml.Node) {}))
+}
+
+// A note that was added with changes tracked has its words in insertions of their own.
+type note struct {
+	words    string
+	author   string // of its first insertion, if it has one
+	accepted string // its words with that author's changes
+}
+
+func (im *importer) readNote(holder *ooxml.Node) {
+	read := note{words: strings.Clone(strings.TrimSpace(wordsOf(holder, nobody)))}
+	holder.Walk(func(n *ooxml.Node) bool {
+		if read.author == "" && isInsertion(n.Name) {
+			read.author = authorOf(n)
+			read.accepted = strings.Clone(strings.TrimSpace(wordsOf(holder, func(author string) bool { return author == read.author })))
+		}
+		return read.author == ""
+	})
+	if im.afford(tokenBytes + 2*len(read.words) + 2*len(read.accepted)) {
+		im.notes[[2]string{strings.Clone(holder.Name), strings.Clone(holder.Attr("id"))}] = read
+	}
 }
 
 func (im *importer) countRevisions(n *ooxml.Node, what string) {
@@ -230,8 +262,11 @@ func (im *importer) countRevisions(n *ooxml.Node, what string) {
 func isInsertion(name string) bool { return name == "ins" || name == "moveTo" || name == "cellIns" }
 func isDeletion(name string) bool  { return name == "del" || name == "moveFrom" || name == "cellDel" }
 
-// wordsOf is the text of a note, a comment or an object, without its pending insertions.
-func wordsOf(holder *ooxml.Node) string {
+func nobody(string) bool    { return false }
+func everybody(string) bool { return true }
+
+// wordsOf is the text of a note, a comment or an object, with the tracked changes of some authors accepted, and the others' rejected.
+func wordsOf(holder *ooxml.Node, accepts func(author string) bool) string {
 	var b strings.Builder
 	holder.Walk(func(n *ooxml.Node) bool {
 		if n.Name == "p" && b.Len() > 0 {
@@ -244,7 +279,10 @@ func wordsOf(holder *ooxml.Node) string {
 		} else {
 			b.WriteString(charactersOf(n))
 		}
-		return charactersOf(n) == "" && n.Name != "pPr" && n.Name != "rPr" && !isInsertion(n.Name) && !strings.HasSuffix(n.Name, ":Fallback")
+		if isInsertion(n.Name) || isDeletion(n.Name) {
+			return isInsertion(n.Name) == accepts(authorOf(n))
+		}
+		return charactersOf(n) == "" && n.Name != "pPr" && n.Name != "rPr" && !strings.HasSuffix(n.Name, ":Fallback")
 	})
 	return b.String()
 }
@@ -273,7 +311,9 @@ func charactersOf(n *ooxml.Node) string {
 	case "softHyphen":
 		return "\u00ad"
 	case "mc:AlternateContent": // Word writes an emoji as a symbol, with its text to fall back on.
-		return charactersOf(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
+		if n.Child("mc:Choice").Child("t") == nil {
+			return charactersOf(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
+		}
 	}
 	return ""
 }

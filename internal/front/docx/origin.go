@@ -27,6 +27,8 @@ type source struct {
 	section        string // the properties of the section that it ends
 	stillTracked   bool   // its end is a tracked change in the file, but not a suggestion
 	before, after  []stray
+
+	endsAgreedSection bool // it has a section, whose end is no tracked change
 }
 
 // A stray is whatever lay between blocks, within some number of containers.
@@ -61,6 +63,11 @@ func (o *origin) pack(file []byte) []byte {
 		}
 		end = s.offset + s.length
 	}
+	for i, s := range o.sources {
+		if s.endsAgreedSection {
+			w.Count(i)
+		}
+	}
 	var packed bytes.Buffer
 	deflate, _ := flate.NewWriter(&packed, flate.DefaultCompression) // Neither the level nor a Buffer can fail.
 	deflate.Write(w)
@@ -85,6 +92,9 @@ func unpack(kept []byte) (o *origin, file []byte, err error) {
 			}
 		}
 		o.sources[i], end = s, s.offset+s.length
+	}
+	for len(r.Rest()) > 0 && len(o.sources) > 0 {
+		o.sources[r.Below(uint64(len(o.sources)))].endsAgreedSection = true
 	}
 	return o, all.Rest(), errors.Join(err, r.End())
 }

@@ -31,10 +31,15 @@ func (t tracking) same(u tracking) bool {
 	return sameRevision(t.inserted, u.inserted) && sameRevision(t.deleted, u.deleted)
 }
 
+func authorOf(n *ooxml.Node) string {
+	return strings.Clone(cmp.Or(shorten(n.Attr("author")), "Unknown"))
+}
+
+// readRevision leaves out a date whose year, in UTC, is one that RFC 3339 cannot write.
 func readRevision(n *ooxml.Node) *revision {
-	r := &revision{author: strings.Clone(cmp.Or(shorten(n.Attr("author")), "Unknown"))}
+	r := &revision{author: authorOf(n)}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05"} {
-		if date, err := time.Parse(layout, n.Attr("date")); err == nil {
+		if date, err := time.Parse(layout, n.Attr("date")); err == nil && date.UTC().Year() >= 0 && date.UTC().Year() <= 9999 {
 			r.unixMS = date.UnixMilli()
 		}
 	}
@@ -77,6 +82,7 @@ type token struct {
 	source int           // the paragraph that it lies in
 
 	itemType, comment string
+	words             string // the start of those of a note or an object that is inserted
 	opens, inRun      bool
 	path              []*container
 }
@@ -124,6 +130,7 @@ func (b *bodyReader) paragraph() {
 	s := source{offset: offset, length: len(p.Raw), tag: strings.Clone(p.Open()), before: b.strays}
 	if section := pPr.Child("sectPr"); section != nil {
 		s.section = strings.Clone(section.Raw)
+		s.endsAgreedSection = b.trackingOf(pPr.Child("rPr")) == tracking{}
 	}
 	b.affordAgain(2*len(s.tag) + 2*len(s.section))
 	b.afford(tokenBytes + 40*len(b.path))
@@ -190,10 +197,22 @@ func (b *bodyReader) paragraphDef(pPr *ooxml.Node) structure.Def {
 }
 
 func (b *bodyReader) addItem(props structure.Props, t tracking) {
+	words := ""
+	if t.inserted != nil && structure.IsObject(props[structure.ItemType]) {
+		words = excerpt(props[structure.ItemText])
+		b.afford(characterBytes * len(words))
+	}
 	b.add(token{
-		kind: itemToken, tracking: t, def: b.keep(props), itemType: props[structure.ItemType],
+		kind: itemToken, tracking: t, words: words, def: b.keep(props), itemType: props[structure.ItemType],
 		comment: strings.Clone(props[keyComment]), opens: props[keyOpens] != "", inRun: props[keyRun] != "",
 	})
+}
+
+func excerpt(words string) string {
+	if short := head(words, longestReason/4); short != words {
+		return short + "…"
+	}
+	return words
 }
 
 // The types of item that only this package reads.
@@ -262,8 +281,60 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 		}
 	}
 	b.addItem(structure.Props{structure.ItemType: wrapperTypes[n.Name], structure.ItemTarget: target, keyXML: open, keyClose: end, keyOpens: "true"}, t)
+	first, closing := len(b.tokens), structure.Props{structure.ItemType: structure.WrapperEnd}
 	b.inline(content, t)
-	b.addItem(structure.Props{structure.ItemType: structure.WrapperEnd}, t)
+	if n.Name == "sdt" || n.Name == "fldSimple" {
+		closing[structure.ItemWords] = b.fingerprint(first, t)
+	}
+	b.addItem(closing, t)
+	if n.Name == "hyperlink" && b.refusal == nil {
+		trackWithContent(b.tokens[first-1:])
+	}
+}
+
+// trackWithContent makes a link part of the change that inserts or deletes all of it, since Word cannot track the link itself.
+func trackWithContent(link []token) {
+	content := link[1 : len(link)-1]
+	if len(content) > 0 && !slices.ContainsFunc(content, func(t token) bool { return !t.same(content[0].tracking) }) {
+		link[0].tracking, link[len(link)-1].tracking = content[0].tracking, content[0].tracking
+	}
+}
+
+// fingerprint is that of the words from a token on, as the text will have them while it has the item that follows. Long ones have none.
+func (b *bodyReader) fingerprint(first int, item tracking) string {
+	b.flushWords()
+	if len(b.tokens)-first > mostFingerprinted {
+		return ""
+	}
+	var words strings.Builder
+	for _, t := range b.tokens[first:] {
+		if t.kind == endToken || words.Len()+len(t.text) > structure.LongestFingerprinted {
+			return ""
+		}
+		if t.inserted == nil || t.deleted == nil && sameRevision(t.inserted, item.inserted) {
+			words.WriteString(t.text)
+		}
+	}
+	return structure.Fingerprint(words.String())
+}
+
+// mostFingerprinted is in tokens. It keeps fields within fields from taking quadratic time.
+const mostFingerprinted = 100
+
+// fieldPart describes a fldChar. It keeps track of where the words of each open field begin.
+func (b *bodyReader) fieldPart(n *ooxml.Node, t tracking) structure.Props {
+	kind, top := cmp.Or(fieldParts[n.Attr("fldCharType")], markup), len(b.results)-1
+	item := structure.Props{structure.ItemType: kind, keyOpens: trueIf(kind != structure.FieldEnd)}
+	b.flushWords()
+	switch {
+	case kind == structure.FieldStart:
+		b.results = append(b.results, len(b.tokens))
+	case kind == structure.FieldResult && top >= 0:
+		b.results[top] = len(b.tokens)
+	case kind == structure.FieldEnd && top >= 0:
+		item[structure.ItemWords], b.results = b.fingerprint(b.results[top], t), b.results[:top]
+	}
+	return item
 }
 
 var fieldParts = map[string]string{"begin": structure.FieldStart, "separate": structure.FieldResult, "end": structure.FieldEnd}
@@ -283,12 +354,11 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 		case "", "rPr", "t", "delText", "lastRenderedPageBreak":
 			continue
 		case "fldChar":
-			kind := cmp.Or(fieldParts[n.Attr("fldCharType")], markup)
-			item[structure.ItemType], item[keyOpens] = kind, trueIf(kind != structure.FieldEnd)
+			item = b.fieldPart(n, t)
 		case "instrText", "delInstrText":
 			item[structure.ItemType], item[structure.ItemText], item[keyOpens] = structure.FieldCode, n.Text(), "true"
 		case "footnoteReference", "endnoteReference":
-			item = b.note(n)
+			item = b.note(n, t)
 		case "commentReference":
 			item[structure.ItemType], item[keyComment] = commentReference, n.Attr("id")
 		case "br":
@@ -304,12 +374,17 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 	}
 }
 
-func (b *bodyReader) note(reference *ooxml.Node) structure.Props {
+func (b *bodyReader) note(reference *ooxml.Node, t tracking) structure.Props {
 	kind := structure.Footnote
 	if reference.Name == "endnoteReference" {
 		kind = structure.Endnote
 	}
-	item := structure.Props{structure.ItemType: kind, structure.ItemText: b.notes[[2]string{kind, reference.Attr("id")}], structure.ItemFormat: b.formats[kind]}
+	id := reference.Attr("id")
+	note := b.notes[[2]string{kind, id}]
+	item := structure.Props{structure.ItemType: kind, structure.ItemText: note.words, structure.ItemFormat: b.formats[kind]}
+	if t.inserted != nil && t.inserted.author == note.author {
+		item[structure.ItemText], item[keyNote], item[keyAuthor] = note.accepted, id, note.author
+	}
 	if own := reference.Attr("customMarkFollows"); own == "1" || own == "true" {
 		item[structure.ItemLabel] = "*"
 	}
@@ -331,5 +406,5 @@ func (b *bodyReader) object(n *ooxml.Node) structure.Props {
 	}
 	b.kept[strings.ReplaceAll(kind, "_", " ")]++
 	b.countRevisions(n, "tracked change in an object")
-	return structure.Props{structure.ItemType: kind, structure.ItemText: wordsOf(n)}
+	return structure.Props{structure.ItemType: kind, structure.ItemText: wordsOf(n, nobody)}
 }

@@ -22,8 +22,12 @@ const (
 	keyRunXML  = "run_xml" // that run's properties
 	keyOpens   = "opens"   // "true" for an item that belongs with the words after it
 	keyComment = "comment" // the ID of the comment that an item anchors
+	keyNote    = "note"    // a note's ID, if it has a keyAuthor
+	keyAuthor  = "author"  // who inserted a note, whose tracked changes within it are decided with its reference
 	keySpan    = "span"
 	keyTracked = "tracked" // "true" for a row or a cell whose insertion or deletion is tracked
+
+	keyParagraphs = "paragraphs" // how many a wrapper of blocks held
 )
 
 // The schema fixes the order of properties, and Word refuses a file that has another.

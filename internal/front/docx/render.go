@@ -18,7 +18,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 	if e.origin.declare == "" && source.tag != "" {
 		tag = source.tag
 	}
-	b = append(append(b, tag...), e.lineProperties(l, source.section)...)
+	b = append(append(b, tag...), e.lineProperties(l)...)
 
 	var open tracking
 	var wrappers []string
@@ -128,19 +128,19 @@ func (e *exporter) runProperties(f *structure.Format) string {
 	return xml
 }
 
-func (e *exporter) lineProperties(l *line, section string) string {
+func (e *exporter) lineProperties(l *line) string {
 	was, now := e.doc.Definition(l.paragraph.Def()), e.doc.Props(&l.paragraph)
 	if structure.BuiltInStyles[now["style"]] != nil && now["style"] != was["style"] {
 		e.usedStyles[now["style"]] = true
 	}
-	if maps.Equal(was, now) && l.mark == (tracking{}) && section == "" {
+	if maps.Equal(was, now) && l.mark == (tracking{}) && l.section == "" {
 		return wrapped("pPr", was[keyXML])
 	}
 	pPr := paragraphProperties(was, now, e.numberOf)
 	if l.mark != (tracking{}) {
 		pPr.set("rPr", wrapped("rPr", revisionTags(l.mark, "/>")+elementsOf(pPr.get("rPr"), nil).String()))
 	}
-	pPr.set("sectPr", section)
+	pPr.set("sectPr", l.section)
 	return wrapped("pPr", pPr.String())
 }
 
@@ -153,6 +153,9 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.isPending(b) {
 			head = untracked(ooxml.Parse(head))
+		}
+		if free := unbound(head); free != head && !e.isUntouched(b, props.Number(keyParagraphs)) {
+			head = free
 		}
 		return props[keyOpen], head, props[keyClose]
 	}
@@ -178,6 +181,12 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 		all.set("tcPr", cellProperties(all.get("tcPr"), b, table))
 	}
 	return "<w:" + name + e.origin.declare + ">", all.String(), "</w:" + name + ">"
+}
+
+// isUntouched reports whether a wrapper holds just what it did. If the count of its paragraphs is 0, that is not known.
+func (e *exporter) isUntouched(b *structure.Block, paragraphs int) bool {
+	isChanged := func(l line) bool { return !e.render(&l) }
+	return (paragraphs == 0 || paragraphs == b.Last+1-b.First) && !slices.ContainsFunc(e.lines[b.First:b.Last+1], isChanged)
 }
 
 // isPending reports whether all that a container holds is a tracked change. Only then may Word take it away with one.
@@ -247,7 +256,7 @@ func writeUntracked(b *strings.Builder, n *ooxml.Node) {
 		open = n.Raw
 	case strings.Contains(n.Name, ":"):
 		end = n.Raw[strings.LastIndexByte(n.Raw, '<'):]
-	case isInsertion(n.Name) || mayBeReview(n.Name) && reviewMarkup.MatchString(n.Name):
+	case isInsertion(n.Name) || isReviewMarkup(n.Name):
 		return
 	case isDeletion(n.Name):
 		open = ""
@@ -269,5 +278,7 @@ func writeUntracked(b *strings.Builder, n *ooxml.Node) {
 
 var keptNames = map[string]string{"delText": "t", "delInstrText": "instrText"}
 
-// mayBeReview spares the common short names the pattern.
-func mayBeReview(name string) bool { return len(name) >= len("cellMerge") }
+// isReviewMarkup spares the common short names the pattern.
+func isReviewMarkup(name string) bool {
+	return len(name) >= len("cellMerge") && !strings.Contains(name, ":") && reviewMarkup.MatchString(name)
+}

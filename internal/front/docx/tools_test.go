@@ -135,6 +135,15 @@ func (j judge) wantAnyOrder(path string) {
 	}
 }
 
+// wantReading holds LibreOffice's lines against the agreed text of a marked file. It writes a note's number into them.
+func (j judge) wantReading(o opened, lines []string, isHidden func(word string) bool) {
+	words := regexp.MustCompile(markedWord.String() + `|[A-Za-z.]+?`)
+	ours := strings.Join(slices.DeleteFunc(words.FindAllString(o.Text(0), -1), isHidden), "")
+	if theirs := strings.Join(words.FindAllString(strings.Join(lines, "\n"), -1), ""); ours != theirs {
+		j.Errorf("LibreOffice's reading of the clean export: %s", difference(ours, theirs))
+	}
+}
+
 // numberedLine is how LibreOffice writes a paragraph of a list. It does not indent a numbered heading.
 var numberedLine = regexp.MustCompile(`^    +\S*[\d.)] `)
 
@@ -183,6 +192,15 @@ func TestByOutsideTools(t *testing.T) {
 			body, _ := negotiated(rand.New(rand.NewPCG(seed, 0)))
 			j := judge{t, t.TempDir()}
 			j.wantAnyOrder(j.save("original", bodyFile(body)))
+		}
+	})
+	t.Run("marked", func(t *testing.T) {
+		t.Parallel()
+		f, file := newMarkedFile(t, 8)
+		for seed := range uint64(5) {
+			j, o := judge{t, t.TempDir()}, open(t, file)
+			f.negotiate(o, rand.New(rand.NewPCG(seed, 0)))
+			j.wantReading(o, j.libreOffice(j.save("clean", o.export(true))), f.isHidden)
 		}
 	})
 	t.Run("plain", func(t *testing.T) {

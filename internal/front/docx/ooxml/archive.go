@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"path"
 	"strings"
 
@@ -86,6 +88,9 @@ func (a *Archive) checkBounds(size int) error {
 // Has reports whether there is a part of some name.
 func (a *Archive) Has(name string) bool { return a.byName[strings.ToLower(name)] != nil }
 
+// Names yields those of all the parts, in lower case.
+func (a *Archive) Names() iter.Seq[string] { return maps.Keys(a.byName) }
+
 // Open returns a part's bytes. They need no closing.
 func (a *Archive) Open(name string) (io.Reader, error) {
 	f := a.byName[strings.ToLower(name)]
@@ -124,7 +129,11 @@ func (a *Archive) Each(name string, visit func(*Node)) error {
 type Change struct {
 	Child func(*Node) string // returns what to write in a child's place; nil keeps each
 	End   func() string      // returns what to add after them; may be nil
+	Bare  bool               // leaves out the comments and instructions around the root
 }
+
+// Header begins a part.
+const Header = `<?xml version="1.0" encoding="UTF-8" standalone="yes"?>` + "\n"
 
 func (a *Archive) rewrite(name string, w io.Writer, c Change) error {
 	s, err := a.Stream(name)
@@ -140,6 +149,9 @@ func (a *Archive) rewrite(name string, w io.Writer, c Change) error {
 // rewrite copies a part with a change. Errors in writing are left to w.
 func (s *Stream) rewrite(w io.Writer, c Change) error {
 	prologue, root := s.Root()
+	if c.Bare {
+		prologue = Header
+	}
 	io.WriteString(w, prologue+root.Open())
 	for s.Peek() != nil {
 		n := s.Next()
@@ -153,7 +165,10 @@ func (s *Stream) rewrite(w io.Writer, c Change) error {
 		io.WriteString(w, c.End())
 	}
 	s.Leave()
-	io.WriteString(w, root.Close()+s.End())
+	io.WriteString(w, root.Close())
+	if epilogue := s.End(); !c.Bare {
+		io.WriteString(w, epilogue)
+	}
 	return s.Err()
 }
 

@@ -55,6 +55,14 @@ func (n *Node) Walk(visit func(*Node) bool) {
 // Local is the name without any prefix.
 func (n *Node) Local() string { return localOf(n.Name) }
 
+// Prefix is the one with which the element was written, with its colon.
+func (n *Node) Prefix() string {
+	if n.Name == "" {
+		return ""
+	}
+	return prefixOf(n.Tag[1 : 1+nameLength(n.Tag[1:])])
+}
+
 func localOf(name string) string { return name[strings.IndexByte(name, ':')+1:] }
 
 // Attrs yields each attribute's name and its value, still escaped.
@@ -82,6 +90,32 @@ func (n *Node) Attr(local string) string {
 		}
 	}
 	return ""
+}
+
+// TagWith is the start tag with only some attributes, whose escaped values may be changed. It keeps the declarations of namespaces.
+func (n *Node) TagWith(keep func(local, value string) (string, bool)) string {
+	if !strings.Contains(n.Tag, "=") {
+		return n.Tag
+	}
+	var tag strings.Builder
+	tag.Grow(len(n.Tag))
+	tag.WriteString(n.Tag[:1+nameLength(n.Tag[1:])])
+	for name, value := range n.Attrs() {
+		isKept := strings.HasPrefix(name, "xmlns")
+		if !isKept {
+			value, isKept = keep(localOf(name), value)
+		}
+		if isKept {
+			for _, s := range []string{" ", name, `="`, strings.ReplaceAll(value, `"`, "&quot;"), `"`} {
+				tag.WriteString(s)
+			}
+		}
+	}
+	if n.IsEmpty() {
+		tag.WriteByte('/')
+	}
+	tag.WriteByte('>')
+	return tag.String()
 }
 
 // Val is the val attribute of a child, which is how most properties are written.

@@ -46,7 +46,11 @@ type Stream struct {
 // NewStream reads a part, which must be in UTF-8.
 func NewStream(r io.Reader) *Stream { return &Stream{source: r} }
 
+// Scan goes through some elements that were cut from a part, whose root had some prefix.
+func Scan(elements, prefix string) *Stream { return &Stream{window: elements, prefix: prefix} }
+
 // Parse returns a node that holds some elements which were cut from a part. Whatever the first one's prefix is, it counts as the root's.
+// It is only for what has been read whole before, and so cannot fail.
 func Parse(elements string) *Node {
 	s := &Stream{window: elements}
 	if i := strings.IndexByte(elements, '<'); i >= 0 {
@@ -75,15 +79,13 @@ func (s *Stream) Prefix() string { return s.prefix }
 
 // Root enters the root element, and returns it without its children. The prologue is what came before it.
 func (s *Stream) Root() (prologue string, root *Node) {
-	for n := s.Peek(); n != nil; n = s.Peek() {
+	var passed strings.Builder
+	for n := s.Peek(); n != nil && passed.Len() <= readSize; n = s.Peek() {
 		if n.Name != "" {
-			s.prefix = prefixOf(n.Tag[1 : 1+nameLength(n.Tag[1:])])
-			return prologue, s.Enter()
+			s.prefix = n.Prefix()
+			return passed.String(), s.Enter()
 		}
-		if len(prologue) > readSize {
-			break
-		}
-		prologue += s.Next().Raw
+		passed.WriteString(s.Next().Raw)
 	}
 	s.fail(errSyntax)
 	return "", &Node{Tag: "<none/>"}
@@ -137,16 +139,17 @@ func (s *Stream) Leave() string {
 }
 
 // End passes what follows the root element, and returns it.
-func (s *Stream) End() (rest string) {
+func (s *Stream) End() string {
+	var rest strings.Builder
 	for t := s.token(); t.raw != ""; t = s.token() {
-		if t.kind != other || len(rest) > readSize || t.raw[0] != '<' && strings.TrimSpace(t.raw) != "" {
+		if t.kind != other || rest.Len() > readSize || t.raw[0] != '<' && strings.TrimSpace(t.raw) != "" {
 			s.fail(errSyntax)
 			break
 		}
-		rest += t.raw
+		rest.WriteString(t.raw)
 		s.pass(len(t.raw))
 	}
-	return rest
+	return rest.String()
 }
 
 // Next passes the node that Peek has shown, and returns it with all that it holds. It keeps a large window of the part alive: copy what is to last.

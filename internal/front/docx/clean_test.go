@@ -1,0 +1,271 @@
+package docx
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A markedFile has a word of its own in every place that can hold one.
+type markedFile struct {
+	parts   map[string]string
+	related string
+	count   int
+	clauses []markedClause
+	// Of the words outside the clauses, some go to the other side and some never do.
+	public, private []string
+}
+
+// A markedClause is a paragraph that begins with its name.
+type markedClause struct {
+	name            string
+	public, private []string // its words, in the text or not
+	link            string   // the words of its link
+	linked          []string // what goes with those
+	inserted        string   // the words of its tracked insertion
+	brought         []string // what comes with those
+}
+
+const markedNamespaces = declareW + ` xmlns:r="http://schemas.openxmlformats.org/officeDocument/2006/relationships" xmlns:v="urn:schemas-microsoft-com:vml" xmlns:x="x:"`
+
+var markedWord = regexp.MustCompile(`zq\d+qz`)
+
+func (f *markedFile) word(lists ...*[]string) string {
+	f.count++
+	word := fmt.Sprintf("zq%dqz", f.count)
+	for _, list := range lists {
+		*list = append(*list, word)
+	}
+	return word
+}
+
+func relationship(id, kind, target string) string {
+	mode := ""
+	if strings.Contains(target, ":") {
+		mode = ` TargetMode="External"`
+	}
+	return `<Relationship Id="` + id + `" Type="` + officeRelationship + kind + `" Target="` + target + `"` + mode + "/>"
+}
+
+// relate adds a part, unless the target is an address.
+func (f *markedFile) relate(kind, target, content string) (id string) {
+	id = fmt.Sprint("rel", len(f.related))
+	if f.related += relationship(id, kind, target); content != "" {
+		f.parts["word/"+target] = content
+	}
+	return id
+}
+
+func field(code, result string) string {
+	part := func(kind string) string { return `<w:r><w:fldChar w:fldCharType="` + kind + `"/></w:r>` }
+	return part("begin") + "<w:r><w:instrText>" + code + "</w:instrText></w:r>" + part("separate") + result + part("end")
+}
+
+// unseen makes runs in which Word shows one word, and keeps others out of sight.
+func (f *markedFile) unseen(public, private *[]string) string {
+	return field(" DOCPROPERTY "+f.word(private), plain(f.word(public))) +
+		`<w:r><w:rPr><w:vanish/></w:rPr><w:t>` + f.word(private) + `</w:t></w:r><w:r><w:rPr><w:rStyle w:val="Aside"/></w:rPr><w:t>` + f.word(private) + "</w:t></w:r>" +
+		`<w:sdt><w:sdtPr><w:tag w:val="` + f.word(private) + `"/><w:dropDownList><w:listItem w:value="` + f.word(private) + `"/></w:dropDownList></w:sdtPr>` +
+		"<w:sdtContent>" + plain(f.word(public)) + "</w:sdtContent></w:sdt>" +
+		`<w:smartTag w:element="` + f.word(private) + `">` + plain(f.word(public)) + "</w:smartTag><x:note>" + f.word(private) + "</x:note>"
+}
+
+func (f *markedFile) note(content string) (reference string) {
+	f.count++
+	f.parts["notes"] += fmt.Sprintf(`<w:footnote w:id="%d">%s</w:footnote>`, f.count, para(content))
+	return fmt.Sprintf(`<w:r><w:footnoteReference w:id="%d"/></w:r>`, f.count)
+}
+
+func (f *markedFile) clause() string {
+	var c markedClause
+	public, private, id := &c.public, &c.private, fmt.Sprint(len(f.clauses))
+	c.name, c.link, c.inserted = f.word(public), f.word(&c.linked), f.word(&c.brought)
+	address := "https://" + f.word(&c.linked)
+	link := field(" HYPERLINK "+address, plain(c.link))
+	if len(f.clauses)%2 == 0 {
+		link = `<w:hyperlink r:id="` + f.relate("hyperlink", address, "") + `" w:tooltip="` + f.word(private) + `">` + plain(c.link) + "</w:hyperlink>"
+	}
+	change := f.count
+	brought := plain(c.inserted) + f.note(ins(change+1000, plain(f.word(&c.brought))))
+	xml := para(plain(c.name+" "), link, plain(" and "), ins(change, brought), plain(" or "), f.unseen(public, private),
+		f.note(plain(f.word(public))+f.unseen(public, private)+strings.Replace(ins(change+2000, plain(f.word(private))), "Ann", f.word(private), 1)),
+		`<w:r><w:pict><v:shape alt="`+f.word(private)+`"><v:imagedata r:id="`+f.relate("image", id+".bin", f.word(public))+`"/>`+
+			"<v:textbox><w:txbxContent>"+para(f.unseen(public, private))+"</w:txbxContent></v:textbox></v:shape></w:pict></w:r>",
+		`<w:r><w:commentReference w:id="`+id+`"/></w:r>`, plain("."))
+	f.parts["comments"] += `<w:comment w:id="` + id + `" w:author="` + f.word(&f.private) + `">` + para(plain(f.word(&f.private))) + "</w:comment>"
+	f.clauses = append(f.clauses, c)
+	return xml
+}
+
+func newMarkedFile(t testing.TB, clauses int) (*markedFile, []byte) {
+	f := &markedFile{parts: map[string]string{}}
+	public, private := &f.public, &f.private
+	root := func(name, content string) string {
+		return "<!--" + f.word(private) + "--><w:" + name + markedNamespaces + ">" + content + "</w:" + name + ">"
+	}
+	body := ""
+	for range clauses {
+		body += f.clause()
+	}
+	header := f.relate("header", "header1.xml", root("hdr", para(f.unseen(public, private))))
+	body += "<?aside " + f.word(private) + "?>" + para(plain("End.")) + `<w:sectPr><w:headerReference w:type="default" r:id="` + header + `"/></w:sectPr>`
+	f.relate("header", "header2.xml", root("hdr", para(plain(f.word(private)))))
+	f.relate("footnotes", "footnotes.xml", root("footnotes", f.parts["notes"]))
+	f.relate("comments", "comments.xml", root("comments", f.parts["comments"]))
+	f.relate("styles", "styles.xml", root("styles", `<w:style w:type="character" w:styleId="Aside"><w:name w:val="Aside"/><w:rPr><w:vanish/></w:rPr></w:style>`))
+	f.relate("settings", "settings.xml", root("settings", `<w:attachedTemplate r:id="t"/><w:docVars><w:docVar w:name="a" w:val="`+f.word(private)+`"/></w:docVars>`))
+	for _, kind := range []string{"customXml", "glossaryDocument", "documenttasks", "people", "notYetInvented"} {
+		f.relate(kind, kind+".xml", "<a>"+f.word(private)+"</a>")
+	}
+	delete(f.parts, "notes")
+	delete(f.parts, "comments")
+	related := func(xml string) string { return "<Relationships" + declareRelations + ">" + xml + "</Relationships>" }
+	maps.Copy(f.parts, map[string]string{
+		contentTypes:                   partsOf(t, blankFile())[contentTypes],
+		mainPart:                       root("document", "<w:body>"+body+"</w:body>"),
+		"word/_rels/document.xml.rels": related(f.related),
+		"word/_rels/settings.xml.rels": related(relationship("t", "attachedTemplate", "file:///"+f.word(private))),
+		"_rels/.rels":                  related(relationship("a", "officeDocument", mainPart) + relationship("b", "custom-properties", "docProps/custom.xml")),
+		"docProps/custom.xml":          "<a>" + f.word(private) + "</a>",
+		"unrelated.bin":                f.word(private),
+	})
+	return f, zipOf(f.parts)
+}
+
+func (f *markedFile) isHidden(word string) bool {
+	return slices.ContainsFunc(f.clauses, func(c markedClause) bool { return slices.Contains(c.private, word) })
+}
+
+// negotiate deletes, rewrites and decides at random. It returns the words that must go to the other side, and those that nobody has deleted.
+func (f *markedFile) negotiate(o opened, r *rand.Rand) (agreed, kept []string) {
+	agreed, kept = slices.Clone(f.public), slices.Concat(f.public, f.private)
+	for _, i := range r.Perm(len(f.clauses)) {
+		c, id := f.clauses[i], fmt.Sprint("word-change:", i+1)
+		stays, pending := slices.Concat(c.public, c.linked), c.brought
+		switch r.IntN(3) {
+		case 0:
+			o.decide(id, review.Accepted)
+			stays, pending = append(stays, c.brought...), nil
+		case 1:
+			o.decide(id, review.Rejected)
+			pending = nil
+		}
+		if r.IntN(2) == 0 {
+			o.Patch(0, o.paragraph(c.name).From, 0, "Unrelated.\n")
+		}
+		switch p := o.paragraph(c.name); r.IntN(3) {
+		case 0:
+			o.Patch(0, p.From, p.To+1-p.From, "")
+			continue
+		case 1:
+			o.replace(c.link, "")
+			stays = slices.DeleteFunc(stays, func(word string) bool { return slices.Contains(c.linked, word) })
+		}
+		agreed, kept = append(agreed, stays...), slices.Concat(kept, stays, pending, c.private)
+	}
+	return agreed, kept
+}
+
+func TestACleanExportHasTheAgreedWordsAndNoOthers(t *testing.T) {
+	f, file := newMarkedFile(t, 8)
+	wordsIn := func(file []byte) []string { return markedWord.FindAllString(fmt.Sprint(partsOf(t, file)), -1) }
+	lacking := func(all, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(all), func(word string) bool { return slices.Contains(others, word) })
+	}
+	for seed := range uint64(40) {
+		o := open(t, file)
+		agreed, kept := f.negotiate(o, rand.New(rand.NewPCG(seed, 0)))
+		o.Age(0, 0)
+		clean := wordsIn(o.export(true))
+		if leaked, lost := lacking(clean, agreed), lacking(agreed, clean); len(leaked)+len(lost) > 0 {
+			t.Fatalf("seed %d: the clean export has %q, and lacks %q", seed, leaked, lost)
+		}
+		if lost := lacking(kept, wordsIn(o.export(false))); len(lost) > 0 {
+			t.Fatalf("seed %d: the full export lacks %q", seed, lost)
+		}
+	}
+}
+
+func (o opened) wantInExport(clean bool, wanted map[string]bool) {
+	o.Helper()
+	all := fmt.Sprint(partsOf(o, o.export(clean)))
+	for xml, isWanted := range wanted {
+		o.want(fmt.Sprintf("whether the export of %q has %s", o.Text(0), xml), strings.Contains(all, xml), isWanted)
+	}
+}
+
+func TestANoteGoesWithADeletedClauseAndStaysWithARewrittenOne(t *testing.T) {
+	note := `<w:r><w:footnoteReference w:id="1"/></w:r>`
+	suggestedEnd := "<w:pPr><w:rPr><w:ins" + by(1) + "/></w:rPr></w:pPr>"
+	for _, clause := range []string{para(plain("Old clause."), note), para(suggestedEnd, plain("Old"), note) + para(plain(" clause."))} {
+		o := open(t, bodyFile(para(plain("One."))+clause+para(plain("Three."))))
+		o.Patch(0, len("One.\n"), 0, "Unrelated.\n")
+		o.replace("Old clause.\n", "New clause.\n")
+		o.wantInExport(true, map[string]bool{"Net of tax": true})
+		o.replace("New clause.\n", "")
+		o.wantInExport(true, map[string]bool{"Net of tax": false})
+	}
+}
+
+func TestWhatLayBesideAParagraphOutlivesIt(t *testing.T) {
+	section := `<w:pPr><w:sectPr><w:pgSz w:orient="landscape"/></w:sectPr></w:pPr>`
+	file := bodyFile(para(plain("One.")) + "<w:altChunk/>" + para(section, plain("Two.")) + para(plain("Three.")))
+	for _, replacement := range []string{"", "Second.\n"} {
+		o := open(t, file)
+		o.replace("Two.\n", replacement)
+		o.wantInExport(false, map[string]bool{"altChunk": true, "landscape": true})
+	}
+	for verdict, mark := range map[review.Act]string{review.Accepted: "del", review.Rejected: "ins"} {
+		tracked := strings.Replace(section, "<w:sectPr>", "<w:rPr><w:"+mark+by(1)+"/></w:rPr><w:sectPr>", 1)
+		o := open(t, bodyFile(para(plain("One."))+para(tracked, plain("Two."))+para(plain("Three."))))
+		o.decideAll(verdict)
+		o.wantInExport(false, map[string]bool{"landscape": false})
+	}
+}
+
+func TestNothingInAnExportBringsBackWordsThatWereChanged(t *testing.T) {
+	bound := func(content string) string {
+		return `<w:sdt><w:sdtPr><w:dataBinding w:xpath="/price"/></w:sdtPr><w:sdtContent>` + content + "</w:sdtContent></w:sdt>"
+	}
+	for binding, body := range map[string]string{
+		"dataBinding": para(plain("Pay "), bound(plain("100")), plain(" now.")),
+		"xpath":       para(plain("Pay now.")) + bound(para(plain("100"))),
+		"DOCPROPERTY": para(plain("Pay "), field(" DOCPROPERTY price", plain("100")), plain(" now.")),
+		"MERGEFIELD":  para(plain("Pay "), `<w:fldSimple w:instr="MERGEFIELD price">`, plain("100"), "</w:fldSimple>", plain(" now.")),
+	} {
+		o := open(t, bodyFile(body))
+		o.replace("now", "later")
+		o.wantInExport(false, map[string]bool{binding: true})
+		o.wantInExport(true, map[string]bool{binding: false, "100": true})
+		o.replace("100", "250")
+		o.wantInExport(false, map[string]bool{binding: false, "250": true})
+	}
+}
+
+func TestALinkThatWasInsertedComesWithItsWords(t *testing.T) {
+	o := open(t, bodyFile(para(plain("See "), `<w:hyperlink w:anchor="memo">`, ins(1, plain("this")), "</w:hyperlink>", plain("."))))
+	o.decideAll(review.Accepted)
+	link := open(t, o.export(true)).paragraph("See").Fields
+	if len(link) != 1 || link[0].From != 4 || link[0].To != 8 {
+		t.Errorf("its links are %+v", link)
+	}
+}
+
+func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
+	imported, err := Import(bodyFile(para(plain("It is "), ins(1, plain("not ")), plain("due."))), true, unlimited)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}
+	o.want("author", o.at(0).Suggestions[0].Author, text.Author{Name: "Ann [Word]"})
+	o.replace("It", "Rent")
+	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true})
+}

@@ -1,0 +1,323 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+)
+
+// These lists say what a clean export lets out of the body, a header, a footer or a note. Whatever is on none of them stays behind.
+var (
+	// holders go out with whatever of their content is on the lists.
+	holders = setOf("p r tbl tr tc sdt sdtContent dir bdo ruby rt rubyBase footnote endnote txbxContent AlternateContent Choice Fallback")
+	// Of these only the content goes out.
+	unwrapped = setOf("smartTag customXml")
+	marks     = setOf(`bookmarkStart bookmarkEnd tab ptab br cr noBreakHyphen softHyphen sym symEx pgNum
+		footnoteReference endnoteReference footnoteRef endnoteRef separator continuationSeparator`)
+	// Layout and objects go out as they came, but for what reviewing left in them, and their descriptions.
+	layout  = setOf("pPr rPr sectPr tblPr tblPrEx tblGrid trPr tcPr rubyPr altChunkPr background")
+	objects = setOf("drawing pict object contentPart oMath oMathPara altChunk")
+	// A control keeps nothing that could take the place of its words, such as a binding, a date or a list to choose from.
+	controlProperties = setOf("rPr alias id docPartObj")
+	attributes        = setOf(`id type name anchor instr fldCharType space val font char clear alignment relativeTo leader
+		customMarkFollows colFirst colLast Requires Ignorable`)
+	// liveFields number things, or link. Any other could bring in words when the file is opened, so only its present words go out.
+	liveFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES PAGEREF NOTEREF STYLEREF TOC LISTNUM AUTONUM AUTONUMLGL AUTONUMOUT
+		HYPERLINK SYMBOL EQ ADVANCE FORMCHECKBOX FORMDROPDOWN`)
+
+	descriptions = setOf("descr title alt tooltip tblCaption tblDescription helpText statusText gfxdata printerSettings")
+)
+
+func setOf(names string) map[string]bool {
+	set := map[string]bool{}
+	for name := range strings.FieldsSeq(names) {
+		set[name] = true
+	}
+	return set
+}
+
+// A sieve rewrites one part for a clean export, some whole elements at a time. It holds no tree, so a paragraph may be of any length.
+type sieve struct {
+	hiddenStyles map[string]bool
+	notes        map[[2]string]bool // those whose references have gone out, by kind and ID
+	named        map[string]bool    // the IDs of the relationships that have gone out
+	accepted     string             // the author whose tracked changes count as accepted, if any
+
+	in     *ooxml.Stream
+	out    []byte
+	cuts   []span // of out, which turned out not to be wanted
+	fields []*openField
+	shown  int // counts the words and objects that have gone out
+}
+
+type span struct{ from, to int }
+
+// hiding says whether the text at some place is hidden, and whether that of its paragraph's style is.
+type hiding struct{ run, paragraph bool }
+
+// sift returns what may go out of some elements, which visit goes through.
+func (s *sieve) sift(xml, prefix string, visit func(*sieve)) (string, error) {
+	s.in, s.out, s.cuts = ooxml.Scan(xml, prefix), s.out[:0], s.cuts[:0]
+	visit(s)
+	for i := len(s.fields) - 1; i >= 0 && !s.fields[i].isSettled; i-- {
+		s.settle(s.fields[i])
+	}
+	slices.SortFunc(s.cuts, func(a, b span) int { return cmp.Or(a.from-b.from, a.to-b.to) })
+	var kept strings.Builder
+	kept.Grow(len(s.out))
+	at := 0
+	for _, cut := range s.cuts {
+		kept.Write(s.out[at:cut.from])
+		at = cut.to
+	}
+	kept.Write(s.out[at:])
+	return kept.String(), s.in.Err()
+}
+
+func (s *sieve) write(xml string) { s.out = append(s.out, xml...) }
+
+func (s *sieve) blocks() { s.content(hiding{}) }
+
+// content goes through the rest of an element that holds text.
+func (s *sieve) content(hidden hiding) {
+	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
+		start := len(s.out)
+		switch name := n.Local(); {
+		case name == "fldChar" || name == "instrText" || name == "delInstrText":
+			s.fieldPart(n)
+		case hidden.run && name != "rPr":
+			s.in.Next()
+		case name == "t" || name == "delText":
+			s.words()
+		case name == "hyperlink" || name == "fldSimple":
+			s.wrapper(hidden)
+		case holders[name]:
+			s.write(listedTag(s.in.Enter()))
+			s.content(hiding{run: name == "r" && hidden.paragraph, paragraph: hidden.paragraph && name != "p"})
+			s.write(s.in.Leave())
+		case unwrapped[name] || s.keepsContent(n):
+			s.in.Enter()
+			s.content(hidden)
+			s.in.Leave()
+		case marks[name]:
+			s.mark()
+		case name == "sdtPr":
+			s.write(s.in.Enter().Tag)
+			s.only(controlProperties)
+			s.write(s.in.Leave())
+		case objects[name]:
+			s.shown++
+			s.copy()
+		case layout[name]:
+			s.copy()
+			hidden = s.hidingAfter(name, s.out[start:], hidden)
+		default:
+			s.in.Next()
+		}
+	}
+}
+
+// keepsContent is true of a tracked deletion, which counts as rejected, unless its author's changes are accepted. Then it is true of an insertion.
+func (s *sieve) keepsContent(n *ooxml.Node) bool {
+	if !isInsertion(n.Name) && !isDeletion(n.Name) {
+		return false
+	}
+	return isInsertion(n.Name) == (authorOf(n) == s.accepted)
+}
+
+// hidingAfter reads the properties of a run or a paragraph.
+func (s *sieve) hidingAfter(name string, xml []byte, hidden hiding) hiding {
+	if name != "pPr" && name != "rPr" || len(s.hiddenStyles) == 0 && !strings.Contains(string(xml), "vanish") {
+		return hidden
+	}
+	properties := ooxml.Parse(string(xml)).Child(name)
+	if name == "pPr" {
+		return hiding{paragraph: s.hiddenStyles[properties.Val("pStyle")]}
+	}
+	hidden.run = hidden.run || s.hiddenStyles[properties.Val("rStyle")]
+	if own := readMappings(properties, runMappings)["hidden"]; own != "" {
+		hidden.run = own == "true"
+	}
+	return hidden
+}
+
+func (s *sieve) words() {
+	n := s.in.Next()
+	if words := n.Text(); words != "" {
+		s.element(n, "t", words)
+		if strings.TrimSpace(words) != "" {
+			s.shown++
+		}
+	}
+}
+
+// element writes some text in n's namespace.
+func (s *sieve) element(n *ooxml.Node, name, text string) {
+	s.out = appendElement(s.out, n.Prefix()+name, text)
+}
+
+func (s *sieve) mark() {
+	n := s.in.Next()
+	if kind, isReference := strings.CutSuffix(n.Local(), "Reference"); isReference {
+		s.notes[[2]string{strings.Clone(kind), strings.Clone(n.Attr("id"))}] = true
+	}
+	s.write(listedTag(n))
+	if !n.IsEmpty() {
+		s.write(n.Close())
+	}
+}
+
+// wrapper keeps only the content of a link that has no words, or of a field that is not live.
+func (s *sieve) wrapper(hidden hiding) {
+	n, from, shown := s.in.Enter(), len(s.out), s.shown
+	s.write(listedTag(n))
+	tag := span{from, len(s.out)}
+	s.content(hidden)
+	end, code := s.in.Leave(), n.Attr("instr")
+	if n.Local() == "hyperlink" {
+		code = "HYPERLINK"
+	}
+	if !staysLive(code, s.shown > shown) {
+		s.cuts = append(s.cuts, tag)
+		return
+	}
+	s.write(end)
+	s.name(n)
+}
+
+func staysLive(code string, hasWords bool) bool {
+	verb := structure.VerbOf(code)
+	return structure.RefersToNumber(code) || liveFields[verb] && (hasWords || verb != "HYPERLINK")
+}
+
+// An openField has begun and not yet ended. It is written, and cut out again if its code or its words turn out to call for that.
+type openField struct {
+	code      string
+	parts     []span
+	shown     int // when it began
+	inner     int // the fields that are open within its code
+	hasResult bool
+	isSettled bool // it reaches over several paragraphs, so what it has written so far is final
+	isCut     bool
+}
+
+func (s *sieve) fieldPart(n *ooxml.Node) {
+	var f *openField
+	if len(s.fields) > 0 {
+		f = s.fields[len(s.fields)-1]
+	}
+	kind, from := n.Attr("fldCharType"), len(s.out)
+	switch {
+	case kind == "begin" && (f == nil || f.hasResult):
+		f = &openField{shown: s.shown}
+		s.fields = append(s.fields, f)
+	case f == nil || f.hasResult && kind != "end":
+		s.in.Next()
+		return
+	case kind == "begin":
+		f.inner, f.code = f.inner+1, "? " // Its code is not known until it is opened.
+	}
+	switch {
+	case f.isCut || f.inner > 0:
+		s.in.Next()
+	case n.Local() == "fldChar":
+		s.write(listedTag(s.in.Enter()))
+		s.only(map[string]bool{"ffData": true})
+		s.write(s.in.Leave())
+	default:
+		code := s.in.Next().Text()
+		f.code = structure.JoinCode(f.code, code)
+		s.element(n, "instrText", code)
+	}
+	f.parts = append(f.parts, span{from, len(s.out)})
+	switch {
+	case kind == "end" && f.inner > 0:
+		f.inner--
+	case kind == "end":
+		s.settle(f)
+		s.fields = s.fields[:len(s.fields)-1]
+	case kind == "separate" && f.inner == 0:
+		f.hasResult = true
+	}
+}
+
+// settle is for when a field ends, or its first paragraph does.
+func (s *sieve) settle(f *openField) {
+	if !f.isSettled && !staysLive(f.code, s.shown > f.shown) {
+		f.isCut, s.cuts = true, append(s.cuts, f.parts...)
+	}
+	f.isSettled, f.parts = true, nil
+}
+
+// only copies some of the rest of an element.
+func (s *sieve) only(names map[string]bool) {
+	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
+		if names[n.Local()] {
+			s.copy()
+		} else {
+			s.in.Next()
+		}
+	}
+}
+
+// copy writes the next node of some layout or of an object.
+func (s *sieve) copy() {
+	switch n := s.in.Peek(); {
+	case n.Name == "":
+		if text := s.in.Next().Raw; text[0] != '<' || strings.HasPrefix(text, "<![CDATA[") {
+			s.write(text)
+		}
+	case n.Local() == "txbxContent":
+		s.write(listedTag(s.in.Enter()))
+		s.blocks()
+		s.write(s.in.Leave())
+	case n.Name == "delText":
+		s.words()
+	case s.keepsContent(n):
+		s.in.Enter()
+		s.copyRest()
+		s.in.Leave()
+	case isInsertion(n.Name) || isDeletion(n.Name) || isReviewMarkup(n.Name) || descriptions[n.Name]:
+		s.in.Next()
+	default:
+		s.name(n)
+		s.write(undescribedTag(s.in.Enter()))
+		s.copyRest()
+		s.write(s.in.Leave())
+	}
+}
+
+func (s *sieve) copyRest() {
+	for s.in.Peek() != nil {
+		s.copy()
+	}
+}
+
+// name notes the relationships that an element may name. Word's own attributes name none.
+func (s *sieve) name(n *ooxml.Node) {
+	for attr, value := range n.Attrs() {
+		if strings.Contains(attr, ":") && !strings.HasPrefix(attr, "w:") {
+			if _, isRelationship := s.named[value]; isRelationship {
+				s.named[value] = true
+			}
+		}
+	}
+}
+
+func listedTag(n *ooxml.Node) string {
+	return n.TagWith(func(local, value string) (string, bool) { return value, attributes[local] })
+}
+
+// undescribedTag also empties a picture's name, which is often that of its file.
+func undescribedTag(n *ooxml.Node) string {
+	isPicture := n.Local() == "docPr" || n.Local() == "cNvPr"
+	return n.TagWith(func(local, value string) (string, bool) {
+		if isPicture && local == "name" {
+			return "", true
+		}
+		return value, !descriptions[local]
+	})
+}

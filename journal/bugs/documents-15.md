@@ -1,0 +1,21 @@
+# documents-15: an import hid a clause, one date emptied the list of suggestions, and a long paragraph was dropped
+
+## How it showed
+
+Paragraphs in `mc:AlternateContent` were exported but neither shown nor reported. A change dated in the year 10000 made the list an empty 200. A paragraph of 90,000 tabs became a space in the clean export.
+
+## Cause
+
+Only embedded documents were reported among what lies between paragraphs. The date could not be written. The parser that the clean export used hid its error at 250,000 nodes.
+
+## Fix
+
+Any words between paragraphs are reported in `kept`. Such a date is left out, at the import and in lists. The clean export streams each paragraph, and fails if it cannot read one.
+
+## Tests
+
+`TestAnImportReportsParagraphsInAlternateContent`, `TestSuggestionsAreListedDespiteAnOddDate`, `TestACleanExportHasAVeryLongParagraph` (conformance).
+
+## Cost
+
+None. The last part of documents-15, names that share a checksum, is not about Word files and is not mended here.

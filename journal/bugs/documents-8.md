@@ -1,0 +1,23 @@
+# documents-8: the clean export gave the other side a deleted clause's footnote, links, tasks and hidden text
+
+## How it showed
+
+A deleted clause's footnote moved to a new paragraph before it. A link with no words kept its address. An assigned comment stayed in a part of its own. Hidden text, custom XML and properties were kept by design (known-39).
+
+## Cause
+
+The clean export took out what was on a list, and kept all else. And the text after a paragraph's deletion looks just like that after its rewriting, so any new paragraph before it was taken for its replacement.
+
+## Fix
+
+It is now made from lists of what may go out: parts and settings (`clean.go`), and elements, attributes and fields (`sieve.go`). Any other part goes out only if something that goes out names it.
+An edit that deletes imported paragraphs, and writes no `\n` in their place, is logged with a pin that says so (`structure.Strike`).
+
+## Tests
+
+`TestAFootnoteGoesWithItsDeletedClause`, `TestACleanExportDropsTheAddressesOfLinksThatAreGone`, `TestACleanExportDropsCommentsThatAreTasks` (conformance). `TestACleanExportHasTheAgreedWordsAndNoOthers`, `TestANoteGoesWithADeletedClauseAndStaysWithARewrittenOne` (docx). `make word` holds LibreOffice's reading against the agreed text.
+
+## Cost
+
+A clean export loses the file's title, protection and pictures' descriptions, and most fields become plain text. Every paragraph of it is parsed. A file with relationships that cannot be read is refused. Typing a deleted paragraph again does not bring its note back.
+Deletions that version 0.2 logged, and those in an edit that is large enough to need a payload, have no such pin.

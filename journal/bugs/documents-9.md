@@ -1,0 +1,21 @@
+# documents-9: text boxes, embedded documents and sections vanished though nobody deleted them
+
+## How it showed
+
+Accepting the deletion of only a paragraph's end removed its text box. Rewriting a paragraph dropped the embedded document before it, or the section that it ended.
+
+## Cause
+
+All three hung on the paragraph's `\n`, and went with it.
+
+## Fix
+
+Such an acceptance hands the paragraph's objects to the next. An export gives the section of a paragraph that is gone to the one in its place, or else the one before, and keeps what could not be shown before it (`orphans.go`).
+
+## Tests
+
+`TestAcceptingATrackedJoinKeepsATextBox`, `TestRewritingAParagraphKeepsWhatLayBesideIt` (conformance), `TestWhatLayBesideAParagraphOutlivesIt` (docx).
+
+## Cost
+
+An embedded document within a table or a content control still goes with the paragraph after it. So do the sections of files that version 0.2 imported.
