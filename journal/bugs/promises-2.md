@@ -15,6 +15,7 @@ A replica answers a new request, `Staleness`, and `Node.Staleness` gives the wor
 A text can lag behind its replica while it is merged, so `readPart` also counts each text's own age, and reads again where the answer must be fresh.
 
 - Marked: the list, titles, named versions, redlines, earlier texts, styles, catch-ups, ledgers, spend, and creating a document that exists.
+- Shares, walls and revocations are marked by the age of their own list, and ending one gets 404 only after a new comparison with another site. The audit log has no bound, and says only whether the node is alone.
 - Always fresh: the zip, a Word file (unless `at` names its version), the text at a time, and the read that a new title replaces.
 - The Go client asks for `fresh` wherever its result has no field for `stale`. `Find`, and so `quillmesh list` and MCP's `list_documents`, give `stale`.
 

@@ -47,8 +47,7 @@ func (s *server) copyDisk(c *call) error {
 	if err := s.node.CheckFullCopy(); err != nil {
 		return err
 	}
-	c.w.Header().Set("Content-Type", "application/zstd")
-	c.w.Header().Set("Cache-Control", "no-store")
+	c.beginFile("application/zstd")
 	if http.NewResponseController(c.w).Flush() != nil {
 		return nil
 	}

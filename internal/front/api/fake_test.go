@@ -354,6 +354,7 @@ func (l fakePolicy) Complete() (complete bool) {
 
 func (l fakePolicy) Current() bool                      { return l.Complete() }
 func (l fakePolicy) AwaitCurrent(context.Context) error { return nil }
+func (l fakePolicy) AwaitFresh(context.Context) error   { return nil }
 func (l fakePolicy) AsOf() time.Time                    { return time.Time{} }
 
 func (l fakePolicy) Enforce(e policy.Enforcer) {

@@ -19,6 +19,7 @@ type Policy interface {
 	Complete() bool
 	Current() bool
 	AwaitCurrent(context.Context) error
+	AwaitFresh(context.Context) error
 	AsOf() time.Time
 	Enforce(policy.Enforcer)
 }
@@ -59,11 +60,12 @@ func (s *server) revoke(c *call) error {
 
 type revocationsAnswer struct {
 	Revocations []auth.Revocation `json:"revocations"`
+	Stale       bool              `json:"stale"`
 }
 
 func (s *server) listRevocations(c *call) error {
 	if !s.policy.Complete() {
 		return errPolicyUnknown
 	}
-	return c.reply(revocationsAnswer{s.policy.Revocations()})
+	return c.reply(revocationsAnswer{s.policy.Revocations(), c.stale()})
 }

@@ -72,7 +72,7 @@ func (s *server) routes() []route {
 		{"POST /v1/docs/{doc}/revert", toCreate, "revert", s.revert, "revert", "Suggest undoing what an author has done since a time, exactly once", nil, revertRequest{}, revertAnswer{}},
 
 		{"GET /v1/docs/{doc}/versions", toRead, unaudited, s.marked(s.versions), "listVersions", "List named versions", []parameter{freshParameter}, nil, versionsAnswer{}},
-		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.nameVersion, "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
+		{"PUT /v1/docs/{doc}/versions/{name}", toCreate, "name_version", s.marked(s.nameVersion), "nameVersion", "Keep a version for ever, under a name", nil, nameRequest{}, label{}},
 		{"GET /v1/docs/{doc}/versions/{name}", toRead, opens, s.marked(s.version), "readVersion", "Read a named version", []parameter{freshParameter}, nil, namedVersionAnswer{}},
 		{"GET /v1/docs/{doc}/redline", toRead, opens, s.marked(s.redline), "redline", "Compare two versions", redlineParameters, nil, redlineAnswer{}},
 
@@ -95,10 +95,10 @@ func (s *server) routes() []route {
 		{"GET /v1/pool/usage", toReadAll, unaudited, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
 		{"PUT /v1/pool/limit", toAdminister, "set_limit", s.setLimit, "setLimit", "Change the pool's limit", nil, limitRequest{}, limitRequest{}},
 
-		{"GET /v1/docs/{doc}/shares", toRead, unaudited, s.shares, "listShares", "List a document's shares, in pages", listParameters, nil, sharesAnswer{}},
+		{"GET /v1/docs/{doc}/shares", toRead, unaudited, s.markedByPolicy(s.shares), "listShares", "List a document's shares, in pages", listParameters, nil, sharesAnswer{}},
 		{"PUT /v1/docs/{doc}/shares/{id}", toShare, "share", s.share, "share", "Share a document with a name or a group", nil, shareRequest{}, nil},
 		{"DELETE /v1/docs/{doc}/shares/{id}", toUnshare, "unshare", s.liftRule, "unshare", "End a share, for good", nil, nil, nil},
-		{"GET /v1/admin/walls", toAdminister, unaudited, s.walls, "listWalls", "List the ethical walls, in pages", listParameters, nil, wallsAnswer{}},
+		{"GET /v1/admin/walls", toAdminister, unaudited, s.markedByPolicy(s.walls), "listWalls", "List the ethical walls, in pages", listParameters, nil, wallsAnswer{}},
 		{"PUT /v1/admin/walls/{id}", toShutOut, "raise_wall", s.raiseWall, "raiseWall", "Keep names and groups out of a matter", nil, wallRequest{}, nil},
 		{"DELETE /v1/admin/walls/{id}", toAdminister, "lift_wall", s.liftRule, "liftWall", "Lift a wall, for good", nil, nil, nil},
 
@@ -116,12 +116,12 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/drain", toAdminister, "drain", s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
 		{"GET /v1/admin/backup", toAdminister, "backup", s.onlyFresh(s.backup), "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
 		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
-		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.restoreVersion, "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
-		{"GET /v1/admin/disk", toAdminister, "full_backup", s.copyDisk, "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
+		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.marked(s.restoreVersion), "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
+		{"GET /v1/admin/disk", toAdminister, "full_backup", s.marked(s.copyDisk), "copyDisk", "Stream this node's disk, as of one instant: its part of a full backup", nil, nil, media("application/zstd")},
 		{"POST /v1/admin/revocations", toShutOut, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
-		{"GET /v1/admin/revocations", toAdminister, unaudited, s.listRevocations, "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
-		{"GET /v1/admin/credentials", toAdminister, unaudited, s.listCredentials, "listCredentials", "List the credentials that nodes have issued or been shown, in pages", listParameters, nil, credentialsAnswer{}},
-		{"GET /v1/admin/audit", toAdminister, "read_audit", s.readAudit, "audit", "Stream the audit log of every site, oldest first", auditParameters, nil, auditMedia},
+		{"GET /v1/admin/revocations", toAdminister, unaudited, s.markedByPolicy(s.listRevocations), "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
+		{"GET /v1/admin/credentials", toAdminister, unaudited, s.markedIfAlone(s.listCredentials), "listCredentials", "List the credentials that nodes have issued or been shown, in pages", listParameters, nil, credentialsAnswer{}},
+		{"GET /v1/admin/audit", toAdminister, "read_audit", s.markedIfAlone(s.readAudit), "audit", "Stream the audit log of every site, oldest first", auditParameters, nil, auditMedia},
 
 		{"GET /healthz", toNothing, unaudited, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
 		{"GET /readyz", toNothing, unaudited, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},

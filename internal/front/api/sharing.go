@@ -51,11 +51,13 @@ type listedWall struct {
 type sharesAnswer struct {
 	Shares []listedShare `json:"shares"`
 	Next   string        `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Stale  bool          `json:"stale"`
 }
 
 type wallsAnswer struct {
 	Walls []listedWall `json:"walls"`
 	Next  string       `json:"next,omitzero" jsonschema:"the after of the next page; absent on the last"`
+	Stale bool         `json:"stale"`
 }
 
 func (s *server) share(c *call) error {
@@ -112,9 +114,9 @@ func (s *server) makeRule(c *call, rule access.Rule) error {
 
 // liftRule ends a document's share, or a wall if the route has no document.
 func (s *server) liftRule(c *call) error {
-	changes := s.policy.Access().Find(c.doc, c.r.PathValue("id"))
-	if len(changes) == 0 {
-		return problem.New(problem.NotFound, "this site knows of no share or wall with that ID: see the list")
+	changes, err := s.findRule(c)
+	if err != nil {
+		return err
 	}
 	for i, known := range changes {
 		if !known.Lifts {
@@ -122,6 +124,23 @@ func (s *server) liftRule(c *call) error {
 		}
 	}
 	return s.changeRules(c, changes...)
+}
+
+// findRule says that there is no such rule only if the node can be sure.
+func (s *server) findRule(c *call) ([]access.Change, error) {
+	id := c.r.PathValue("id")
+	if known := s.policy.Access().Find(c.doc, id); len(known) > 0 {
+		return known, nil
+	}
+	ctx, cancel := c.deadline()
+	defer cancel()
+	if err := s.policy.AwaitFresh(ctx); err != nil {
+		return nil, err
+	}
+	if known := s.policy.Access().Find(c.doc, id); len(known) > 0 {
+		return known, nil
+	}
+	return nil, problem.New(problem.NotFound, "there is no share or wall with that ID: see the list")
 }
 
 func (s *server) changeRules(c *call, changes ...access.Change) error {
@@ -147,7 +166,7 @@ func (s *server) shares(c *call) error {
 	if err != nil {
 		return err
 	}
-	answer := sharesAnswer{Next: next}
+	answer := sharesAnswer{Next: next, Stale: c.stale()}
 	for _, r := range page {
 		answer.Shares = append(answer.Shares, listedShare{madeRule{r.ID, r.By, r.At}, shareRequest{first(r.Names), first(r.Groups), r.Role}})
 	}
@@ -159,7 +178,7 @@ func (s *server) walls(c *call) error {
 	if err != nil {
 		return err
 	}
-	answer := wallsAnswer{Next: next}
+	answer := wallsAnswer{Next: next, Stale: c.stale()}
 	for _, r := range page {
 		answer.Walls = append(answer.Walls, listedWall{madeRule{r.ID, r.By, r.At}, wallRequest{r.Docs, r.Names, r.Groups, r.Reason}})
 	}

@@ -10,13 +10,15 @@ import (
 )
 
 // Every route that reads what the sites share either says how stale its answer is, or refuses unless it is fresh.
-// A handler that reads one text has that from the text. Any other is wrapped in marked or onlyFresh.
+// A handler that reads one text has that from the text. Any other is wrapped by a function of this file.
 
 // staleness says how much an answer may lack.
 type staleness struct {
 	Stale       bool  `json:"stale"`
 	StalenessMS int64 `json:"staleness_ms"`
 }
+
+const staleHeader = "Quillmesh-Stale"
 
 // longestAge can be added to, and taken from a time.
 const longestAge = math.MaxInt64 / 4
@@ -46,6 +48,22 @@ func (s *server) marked(serve func(*call) error) func(*call) error {
 // onlyFresh is for an answer that outlives any mark, such as a file, or that the next write builds on.
 func (s *server) onlyFresh(serve func(*call) error) func(*call) error {
 	return func(c *call) error { return s.serveAsOfNow(c, true, serve) }
+}
+
+// markedByPolicy is marked for the revocations, walls and shares, which are kept apart from the shards.
+func (s *server) markedByPolicy(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		c.restsOn(time.Since(s.policy.AsOf()))
+		return serve(c)
+	}
+}
+
+// markedIfAlone is for the audit log. Nobody acknowledges its records, so there is no bound, but a node that hears no other site gets none.
+func (s *server) markedIfAlone(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		c.w.Header().Set(staleHeader, strconv.FormatBool(!s.policy.Current()))
+		return serve(c)
+	}
 }
 
 func (s *server) serveAsOfNow(c *call, fresh bool, serve func(*call) error) error {
@@ -89,7 +107,7 @@ func (c *call) stale() bool { return stalenessOf(time.Since(c.asOf)).Stale }
 func (c *call) markHeaders() {
 	if !c.asOf.IsZero() {
 		h, s := c.w.Header(), stalenessOf(time.Since(c.asOf))
-		h.Set("Quillmesh-Stale", strconv.FormatBool(s.Stale))
+		h.Set(staleHeader, strconv.FormatBool(s.Stale))
 		h.Set("Quillmesh-Staleness-Ms", strconv.FormatInt(s.StalenessMS, 10))
 	}
 }

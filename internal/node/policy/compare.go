@@ -41,18 +41,22 @@ func (l *List) currentAt(t time.Time) bool { return l.Complete() && t.Sub(l.AsOf
 
 // AwaitCurrent waits briefly, for a list that would have been current when it was called.
 func (l *List) AwaitCurrent(ctx context.Context) error {
-	began := time.Now()
-	if l.currentAt(began) {
-		return nil
-	}
+	return l.awaitAsOf(ctx, time.Now().Add(-currentFor))
+}
+
+// AwaitFresh waits briefly, for a list with every record that was confirmed before it was called.
+func (l *List) AwaitFresh(ctx context.Context) error { return l.awaitAsOf(ctx, time.Now()) }
+
+func (l *List) awaitAsOf(ctx context.Context, t time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, awaitCurrentFor)
 	defer cancel()
+	signal(l.toCompare)
 	for {
 		l.mu.Lock()
 		advanced := l.advanced
 		l.mu.Unlock()
 		switch {
-		case l.currentAt(began):
+		case l.Complete() && l.AsOf().After(t):
 			return nil
 		case !l.hearsAnotherSite():
 			return errAlone
