@@ -34,13 +34,15 @@ type Config struct {
 	Credential string
 	// CA is the PEM certificate that signed the nodes' own. The system's roots are used without it.
 	CA []byte
+	// VerifyNode, if it is set, may refuse a node whose certificate is valid, before anything is sent to it.
+	VerifyNode func(tls.ConnectionState) error
 	// Writer starts the IDs of this client's edits: "<Writer>:1", "<Writer>:2" and so on. No other client,
 	// and no earlier run of this one, may have used it. If empty, a random one is made.
 	Writer string
 	// Patience is how long to wait for one node's answer before trying the next.
 	// The default is just over the 5 seconds within which a node answers everything. A large request also gets the time to send it.
 	Patience time.Duration
-	// HTTP replaces the default HTTP client, and then CA is not used.
+	// HTTP replaces the default HTTP client, and then CA and VerifyNode are not used.
 	HTTP *http.Client
 }
 
@@ -78,7 +80,7 @@ func New(config Config) (*Client, error) {
 		c.batchers[address] = &batcher{client: c, node: address}
 	}
 	if c.http == nil {
-		transport, err := newTransport(config.CA)
+		transport, err := newTransport(config.CA, config.VerifyNode)
 		if err != nil {
 			return nil, err
 		}
@@ -87,15 +89,15 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-func newTransport(ca []byte) (*http.Transport, error) {
+func newTransport(ca []byte, verify func(tls.ConnectionState) error) (*http.Transport, error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second, TLSClientConfig: &tls.Config{VerifyConnection: verify}}
 	if len(ca) > 0 {
 		roots := x509.NewCertPool()
 		if !roots.AppendCertsFromPEM(ca) {
 			return nil, errors.New("the CA holds no PEM certificate")
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+		transport.TLSClientConfig.RootCAs = roots
 	}
 	return transport, nil
 }

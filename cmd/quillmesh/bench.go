@@ -124,7 +124,7 @@ func (o *benchOptions) complete() (err error) {
 	}
 	if len(o.Sites) > 0 {
 		config, err := o.access.config()
-		o.Credential, o.CA = config.Credential, config.CA
+		o.Credential, o.CA, o.VerifyNode = config.Credential, config.CA, config.VerifyNode
 		return err
 	}
 	if o.Lab.Binary == "" {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 // devURLs are those of "quillmesh dev".
@@ -29,7 +31,7 @@ func (c *connection) addFlags(command *cobra.Command) {
 		"a node's URL, nearest first; repeat it to fail over ($QUILLMESH_URL)")
 	// The credential itself is never a flag, because other users can see a command line.
 	flags.StringVar(&c.credentialFile, "credential-file", "", "a file that holds your credential (or put it in $QUILLMESH_CREDENTIAL)")
-	flags.StringVar(&c.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate ($QUILLMESH_CA)")
+	flags.StringVar(&c.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate; a revoked.pem beside it is read too ($QUILLMESH_CA)")
 }
 
 func (c *connection) config() (config client.Config, err error) {
@@ -41,9 +43,13 @@ func (c *connection) config() (config client.Config, err error) {
 		}
 		config.Credential = strings.TrimSpace(string(credential))
 	}
-	if c.caFile != "" {
-		config.CA, err = os.ReadFile(c.caFile)
+	if c.caFile == "" {
+		return config, nil
 	}
+	if config.CA, err = os.ReadFile(c.caFile); err != nil {
+		return config, err
+	}
+	config.VerifyNode, err = auth.RefuseRevoked(filepath.Dir(c.caFile))
 	return config, err
 }
 

@@ -142,7 +142,8 @@ func (n *Node) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
 	return id, nil
 }
 
-func (l *ledger) read(ctx context.Context, shards []shardLedger) error {
+func (l *ledger) read(ctx context.Context, shards []shardLedger) (err error) {
+	defer problem.Survive(&err)
 	var rows page
 	for _, shard := range shards {
 		err := shard.Each(func(row replica.Charge) (err error) {

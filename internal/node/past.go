@@ -148,6 +148,7 @@ func (rs *replays) forget(key replayKey) {
 }
 
 func (n *Node) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (t Text, failure error) {
+	defer problem.Survive(&failure)
 	past.Stopped = ctx.Err
 	weight := index.Weight(past.After)
 	err := n.renderingOn(ctx, replayers, min(weight, n.budget.answers.Largest()), 2*weight, func() []memory.Piece {

@@ -106,7 +106,8 @@ func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, questio
 }
 
 // at runs the method at another node, or here if that is nil.
-func (m method[Q, A]) at(ctx context.Context, n *Node, c *directory.Peer, question Q) (A, error) {
+func (m method[Q, A]) at(ctx context.Context, n *Node, c *directory.Peer, question Q) (_ A, err error) {
+	defer problem.Survive(&err) // Many callers ask several nodes or shards at once.
 	if c == nil {
 		return m.run(n, ctx, question)
 	}
@@ -248,7 +249,10 @@ func eachHere[A any](n *Node, shards placement.Set, f func(*loop.Host) (A, error
 			var answer A
 			h, failure := n.host(shard)
 			if failure == nil {
-				answer, failure = f(h)
+				failure = problem.Surviving(func() (err error) {
+					answer, err = f(h)
+					return err
+				})
 			}
 			mu.Lock()
 			defer mu.Unlock()

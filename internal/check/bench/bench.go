@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +43,7 @@ type Options struct {
 	Meet        string     // or to begin once all that were given this name are ready
 	Credential  string
 	CA          []byte
+	VerifyNode  func(tls.ConnectionState) error
 	OwnLedger   bool // with From: leave the other sites' ledgers to the machines there, and compare only their sums
 	AnyNode     bool // do not send edits straight to the node that hosts their document
 

@@ -38,7 +38,7 @@ func (r *run) connect(targets []Site) error {
 	if len(targets) != 3 {
 		return fmt.Errorf("a cluster has three sites, not %d", len(targets))
 	}
-	config := &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(256)}
+	config := &tls.Config{ClientSessionCache: tls.NewLRUClientSessionCache(256), VerifyConnection: r.VerifyNode}
 	if len(r.CA) > 0 {
 		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(r.CA) {
 			return errors.New("the CA holds no PEM certificate")

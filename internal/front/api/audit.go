@@ -42,38 +42,60 @@ const anonymous = "(anonymous)"
 // flushWithin is how long an administrator's act waits for its record to reach the disk.
 const flushWithin = 500 * time.Millisecond
 
-// serveAudited records a read before its first byte, since a reader may keep what it got of one that was broken off.
-// It records a change once it has succeeded, or if its outcome is unknown.
+// outcomeAction is the action of a record that follows an act's own, if that act was refused or may not have been done.
+const outcomeAction action = "outcome"
+
+// serveAudited records a call before the first byte of its answer, or earlier if its handler calls beginAct.
+// A reader may keep what it got of an answer that was broken off, and a change whose outcome is unknown may have been made.
 func (s *server) serveAudited(route route, c *call) error {
 	if route.audit == unaudited {
 		return route.serve(c)
 	}
-	record := func() {
-		s.audit.Add(c.record(route.audit))
-		if slices.Equal(route.needs.roles, administrators) {
-			ctx, cancel := context.WithTimeout(s.life, flushWithin)
-			defer cancel()
-			s.audit.Flush(ctx)
-		}
-	}
-	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
-	if reads {
-		c.out.announce = record
-		err := route.serve(c)
-		if err == nil && !c.out.begun && c.out.lapse == nil { // The answer is empty.
-			record()
-		}
-		return err
-	}
+	c.announce = func() { s.record(c, route.audit) }
 	err := route.serve(c)
-	switch {
-	case err == nil:
-		record()
-	case !route.needs.open() && answerFor(err).Status >= 500:
+	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
+	switch recorded := c.announce == nil; {
+	case err == nil && !(reads && c.out.lapse != nil):
+		c.announceOnce()
+	case reads || route.needs.open():
+	case recorded:
+		c.detail = strings.TrimSpace(string(route.audit)+" "+c.detail) + ": " + outcomeOf(err)
+		s.record(c, outcomeAction)
+	case answerFor(err).Status >= 500:
 		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
-		record()
+		c.announceOnce()
 	}
 	return err
+}
+
+func outcomeOf(err error) string {
+	if answer := answerFor(err); answer.Status < 500 {
+		return "refused with " + string(answer.Code)
+	}
+	return "unknown"
+}
+
+// record waits for the disk if the call is an administrator's act, or changes who may do what.
+func (s *server) record(c *call, what action) {
+	s.audit.Add(c.record(what))
+	if slices.Equal(c.needs.roles, administrators) || c.needs.ownScope {
+		ctx, cancel := context.WithTimeout(s.life, flushWithin)
+		defer cancel()
+		s.audit.Flush(ctx)
+	}
+}
+
+// beginAct puts a call in the audit log before it takes effect. It is for an act that leaves no trace in a document's history.
+func (c *call) beginAct(detail string) {
+	c.detail = detail
+	c.announceOnce()
+}
+
+func (c *call) announceOnce() {
+	if announce := c.announce; announce != nil {
+		c.announce = nil
+		announce()
+	}
 }
 
 // recordQuoting is for an answer to an edit that shows some of a document's words.

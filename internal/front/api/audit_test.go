@@ -2,14 +2,19 @@ package api
 
 import (
 	"context"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node/audit"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // fakeAudit keeps every record, with no bounds.
@@ -88,4 +93,68 @@ func TestEveryActOfAnAdministratorIsAudited(t *testing.T) {
 			t.Errorf("%s is not audited", route.pattern)
 		}
 	}
+}
+
+// erasingNode lets a test look at the moment at which an erasure begins.
+type erasingNode struct {
+	*fakeNode
+	erase func() error
+}
+
+func (n erasingNode) Erase(context.Context, string) error { return n.erase() }
+
+func TestActIsRecordedBeforeItIsDoneAndItsRefusalAfter(t *testing.T) {
+	fake := newFakeNode()
+	want := func(when string, want ...string) {
+		var got []string
+		lines, _ := fake.audit.Lines("", 0)
+		for _, l := range lines {
+			got = append(got, strings.Join(strings.Fields(l.Action+" "+l.Doc+" "+l.Detail), " "))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s, the log has %q", when, got)
+		}
+	}
+	n := erasingNode{fake, func() error {
+		want("before", "erase evidence")
+		return problem.New(problem.LegalHold, "lift it")
+	}}
+	serveDirectly(newServer(t.Context(), n, Options{}), "", "DELETE /v1/docs/evidence", nil)
+	want("after", "erase evidence", "outcome evidence erase: refused with legal_hold")
+}
+
+func TestActsOutliveAKillInTheAuditLog(t *testing.T) {
+	t.Parallel()
+	killAndAsk := func(f *firm, query string) (log string) {
+		f.must(f.Nodes[0].Restart())
+		labtest.WaitReady(f.T, f.Nodes)
+		time.Sleep(2 * time.Second)
+		for _, n := range f.Nodes[:2] {
+			log += f.definitely(n, f.admin, "GET /v1/admin/audit?"+query, "", 200).body
+		}
+		return log
+	}
+	t.Run("erase", func(t *testing.T) {
+		f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+		f.definitely(f.Nodes[1], f.admin, "GET /v1/docs/evidence?after="+f.write(f.Nodes[0], "evidence", "The parties agree."), "", 200)
+		go f.once(f.Nodes[0], f.admin, "DELETE /v1/docs/evidence", "")
+		f.eventually("erased", func() bool { return f.once(f.Nodes[1], f.admin, "GET /v1/docs/evidence", "").StatusCode == 404 })
+		time.Sleep(600 * time.Millisecond)
+		if log := killAndAsk(f, "doc=evidence"); !strings.Contains(log, `"erase"`) {
+			t.Errorf("the document was erased 600 ms before the kill, but the audit log has only:\n%s", log)
+		}
+	})
+	t.Run("open", func(t *testing.T) {
+		f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+		f.write(f.Nodes[0], "contract", strings.Repeat("The seller shall not be liable.\n", 100_000))
+		transport := f.stingyTransport()
+		transport.HTTP2.MaxReceiveBufferPerStream = 64 << 10
+		response, err := transport.RoundTrip(f.get(f.Nodes[0], f.as("mallory", auth.Reader, "*"), "/v1/docs/contract"))
+		f.must(err)
+		read, _ := io.CopyN(io.Discard, response.Body, 3_000_000)
+		time.Sleep(10 * time.Second)
+		if killAndAsk(f, "who=mallory&action=open") == "" {
+			t.Errorf("mallory read %d bytes of the contract 10 s before the kill, and the audit log has no opening", read)
+		}
+	})
 }

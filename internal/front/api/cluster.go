@@ -163,7 +163,7 @@ func (s *server) aboutSite(command func(ctx context.Context, site string) error)
 		if request.Site == "" {
 			return problem.New(problem.BadRequest, "site is required: name the one that is away")
 		}
-		c.detail = fmt.Sprintf("%.100q", request.Site)
+		c.beginAct(fmt.Sprintf("%.100q", request.Site))
 		if err := command(c.r.Context(), request.Site); err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ func (s *server) drainNode(c *call) error {
 			return err
 		}
 	}
-	c.detail = fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain)
+	c.beginAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain))
 	if err := s.node.Drain(c.r.Context(), request.Drain); err != nil {
 		return err
 	}

@@ -78,9 +78,10 @@ func (s *server) editInTime(ctx context.Context, edit node.Edit) (node.Ack, erro
 		done = make(chan error, 1)
 	)
 	go func() {
-		var err error
-		ack, err = s.node.Edit(ctx, edit)
-		done <- err
+		done <- problem.Surviving(func() (err error) {
+			ack, err = s.node.Edit(ctx, edit)
+			return err
+		})
 	}()
 	select {
 	case err := <-done:

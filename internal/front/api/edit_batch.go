@@ -127,6 +127,7 @@ func (b *batch) add(ctx context.Context, n reviewNode, place int, edit node.Edit
 	}
 	o, proposal := &b.outcomes[place], proposalOf(edit, mode)
 	b.proposing.Go(func() {
+		defer problem.Survive(&o.err)
 		o.Proposed, o.err = n.Propose(ctx, proposal)
 		if o.Current != nil && b.quoted.Add(int64(len(o.Current.Text))) > maxQuotedInBatch {
 			o.Current = nil

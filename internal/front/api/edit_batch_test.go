@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
 )
 
 // batch returns each result as an object.
@@ -108,5 +110,19 @@ func TestEachEditOfABatchCountsAgainstTheRate(t *testing.T) {
 	taken := slices.IndexFunc(results, func(result map[string]any) bool { return result["code"] == "overloaded" })
 	if taken < rate || taken > most || len(r.node.edits)-1 != taken {
 		t.Errorf("%d were acknowledged and %d made, at a rate of %d", taken, len(r.node.edits)-1, rate)
+	}
+}
+
+type panickingNode struct{ *fakeNode }
+
+func (panickingNode) Propose(context.Context, node.Proposal) (node.Proposed, error) { panic("a bug") }
+
+func TestPanicFailsOnlyItsEditOfABatch(t *testing.T) {
+	r := newRig(t, Options{})
+	const edit = `{"doc":"contract","id":"a:%d","base":"v1","mode":%q,"patches":[{"at":0,"insert":"x"}]}`
+	body := fmt.Sprintf(`{"edits":[`+edit+","+edit+"]}", 1, "suggest", 2, "merge")
+	got := serveDirectly(newServer(t.Context(), panickingNode{r.node}, Options{}), "", "POST /v1/edits", strings.NewReader(body)).Body.String()
+	if !strings.Contains(got, `"status":500`) || !strings.Contains(got, `"status":200,"id":"a:2"`) {
+		t.Error(got)
 	}
 }

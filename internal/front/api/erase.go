@@ -10,6 +10,7 @@ import (
 func (s *server) erase(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
+	c.beginAct("")
 	if err := s.node.Erase(ctx, c.doc); err != nil {
 		return err
 	}
@@ -23,12 +24,12 @@ func (s *server) deleteVersion(c *call) error {
 	if err := checkName("version", name); err != nil {
 		return err
 	}
-	c.detail = name
 	ctx, cancel := c.deadline()
 	defer cancel()
 	if _, err := s.node.LegalHold(ctx, c.doc, node.KeepLegalHold); err != nil { // only to find the document, without loading its text
 		return err
 	}
+	c.beginAct(name)
 	err := s.node.Erase(ctx, c.doc+versionMark+name)
 	if problem.Has(err, problem.NoSuchDocument) {
 		return noSuchVersion(c.doc, name)
@@ -47,6 +48,7 @@ func (s *server) legalHold(change node.LegalHoldChange) func(*call) error {
 	return func(c *call) error {
 		ctx, cancel := c.deadline()
 		defer cancel()
+		c.beginAct("")
 		held, err := s.node.LegalHold(ctx, c.doc, change)
 		if err != nil {
 			return err

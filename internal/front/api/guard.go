@@ -111,8 +111,6 @@ func (s *server) validCredential(r *http.Request) *auth.Credential {
 	return credential
 }
 
-func (s *server) isGenuine(r *http.Request) bool { return s.validCredential(r) != nil }
-
 func (who caller) permit(needs right, doc string) error {
 	switch c := who.credential; {
 	case c == nil:

@@ -60,8 +60,6 @@ func (c *call) endAtRevocation() (stop func()) {
 type guardedWriter struct {
 	http.ResponseWriter
 	call *call
-	// announce, if it is set, is called before the first byte.
-	announce func()
 	// harmless says that what is written shows nothing, so that it needs no right.
 	harmless bool
 	begun    bool
@@ -74,9 +72,7 @@ func (w *guardedWriter) admit() error {
 	}
 	if w.lapse == nil && !w.begun {
 		w.begun = true
-		if w.announce != nil {
-			w.announce()
-		}
+		w.call.announceOnce()
 	}
 	return w.lapse
 }
@@ -107,7 +103,11 @@ func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // finish takes what the handler returned, and gives the error with which the call must be refused, if any.
 func (w *guardedWriter) finish(err error) error {
-	switch c := w.call; {
+	c := w.call
+	if err == nil && c.r.Context().Err() != nil {
+		_ = w.admit() // A handler may have stopped at a revocation without a word.
+	}
+	switch {
 	case w.lapse != nil && w.begun:
 		panic(http.ErrAbortHandler) // No client must take it for a whole answer.
 	case w.lapse != nil:

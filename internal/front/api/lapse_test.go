@@ -103,6 +103,23 @@ func TestWallThatComesWhileARequestWaitsKeepsItsAnswerBack(t *testing.T) {
 	}
 }
 
+func TestRevocationDuringAToolCallIsRefusedAsSuch(t *testing.T) {
+	r := newSecureRig(t)
+	answered := make(chan struct{})
+	defer close(answered)
+	s := newServer(t.Context(), waitingNode{r.node, func() {
+		r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
+		select {
+		case <-answered:
+		case <-time.After(time.Second):
+		}
+	}}, r.server.Options)
+	call := toolCall("read", `{"doc":"contract","from":0,"to":99}`)
+	if w := serveDirectly(s, r.as("ann", auth.Editor, "*"), "POST /mcp", strings.NewReader(call)); w.Code != 401 {
+		t.Errorf("%d %s", w.Code, w.Body)
+	}
+}
+
 func TestRevocationEndsAnAnswerThatGoesUnread(t *testing.T) {
 	r := newSecureRig(t)
 	r.put("large", strings.Repeat("x", 32<<20)) // more than sockets hold

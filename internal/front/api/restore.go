@@ -33,6 +33,7 @@ func (s *server) restoreEdit(c *call) error {
 		return err
 	}
 	edit.Author, edit.Patches = node.Author{Name: request.Author, Agent: request.Agent}, request.Patches
+	c.beginAct("")
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {
 		return err
@@ -45,4 +46,7 @@ type restoreVersionRequest struct {
 	Author  string `json:"author" jsonschema:"who first gave it this name"`
 }
 
-func (s *server) restoreVersion(c *call) error { return s.nameVersionAs(c, "") }
+func (s *server) restoreVersion(c *call) error {
+	c.beginAct("")
+	return s.nameVersionAs(c, "")
+}

@@ -1,11 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -48,14 +53,41 @@ func (s *server) revoke(c *call) error {
 	if err := revoked.Check(); err != nil {
 		return problem.New(problem.BadRequest, "%v", err)
 	}
-	c.detail = revoked.ID + revoked.Name
 	ctx, cancel := c.deadline()
 	defer cancel()
-	seen, err := s.policy.Revoke(ctx, revoked)
-	if err != nil {
+	c.beginAct(revoked.ID + revoked.Name)
+	var offers errgroup.Group
+	var seen bool
+	offers.Go(func() (err error) {
+		seen, err = s.policy.Revoke(ctx, revoked)
+		return err
+	})
+	ahead, err := s.issuedAhead(revoked)
+	for _, id := range ahead {
+		offers.Go(func() error {
+			_, err := s.policy.Revoke(ctx, auth.Revocation{ID: id, At: revoked.At})
+			return err
+		})
+	}
+	if err := cmp.Or(offers.Wait(), err); err != nil {
 		return err
 	}
-	return c.reply(revokeAnswer{revoked, seen})
+	return c.reply(revokeAnswer{revoked, seen || len(ahead) > 0})
+}
+
+// issuedAhead returns the IDs of a name's credentials that some node has been shown already, and that say they
+// were issued after the revocation. Their issuer's clock is ahead of this node's, so only their IDs can revoke them.
+func (s *server) issuedAhead(r auth.Revocation) (ids []string, err error) {
+	for after, more := "", r.Name != ""; more && err == nil; more = after != "" {
+		var page []audit.Credential
+		page, after, err = s.audit.Credentials(after, usualPage)
+		for _, c := range page {
+			if strings.EqualFold(c.Name, r.Name) && c.Issued.After(r.At) {
+				ids = append(ids, c.ID)
+			}
+		}
+	}
+	return ids, err
 }
 
 type revocationsAnswer struct {

@@ -147,7 +147,7 @@ func (s *server) changeRules(c *call, changes ...access.Change) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	for _, change := range changes {
-		c.detail = describeRule(change.Rule)
+		c.beginAct(describeRule(change.Rule))
 		if err := s.policy.Change(ctx, change); err != nil {
 			return err
 		}

@@ -3,15 +3,21 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
@@ -344,4 +350,35 @@ func TestRevokedAdministratorCannotOverride(t *testing.T) {
 			f.definitely(n, f.as("root", auth.Administrator, "*"), "POST /v1/admin/override", `{"site":"varnholm"}`, 204)
 		})
 	}
+}
+
+// fromFastClock signs a credential again, as "quillmesh credential" would on a machine whose clock is an hour fast.
+func (f *firm) fromFastClock(who string) string {
+	claims := jwt.MapClaims{}
+	_, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(strings.TrimPrefix(who, bearer), claims)
+	f.must(err)
+	claims["issued_ms"] = time.Now().Add(time.Hour).UnixMilli()
+	file, err := os.ReadFile(filepath.Join(filepath.Dir(f.Nodes[0].Data), "keys", "signing.key"))
+	f.must(err)
+	block, _ := pem.Decode(file)
+	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	f.must(err)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(key)
+	f.must(err)
+	return bearer + token
+}
+
+func TestRevocationByNameEndsACredentialFromAFastClock(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	leaver := f.fromFastClock(f.as("leaver", auth.Editor, "*"))
+	f.write(f.Nodes[0], "lease", secret)
+	f.definitely(f.Nodes[0], leaver, "GET /v1/docs/lease", "", 200)
+	f.revoke(f.Nodes[0], "leaver")
+	for _, n := range f.Nodes {
+		f.eventually("refused at "+n.String(), func() bool { return f.once(n, leaver, "GET /v1/me", "").StatusCode == 401 })
+	}
+	f.definitely(f.Nodes[0], leaver, "GET /v1/docs/lease", "", 401)
+	time.Sleep(2 * time.Millisecond) // A credential's time is in milliseconds.
+	f.definitely(f.Nodes[0], f.as("leaver", auth.Editor, "*"), "GET /v1/docs/lease", "", 200)
 }

@@ -165,6 +165,7 @@ func (s *server) setBudget(c *call) (err error) {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
+	c.beginAct("")
 	if err := s.node.SetBudget(ctx, c.doc, limits); err != nil {
 		return err
 	}

@@ -64,6 +64,11 @@ func (s *server) watch(c *call) error {
 		return nil
 	}
 	var relay sync.WaitGroup
+	endRelay := func() {
+		cancel()
+		relay.Wait()
+	}
+	defer endRelay() // Even after a panic, nothing may write once the handler has returned.
 	if withCursors {
 		relay.Go(func() { s.cursors.relay(ctx, c.doc, out) })
 	}
@@ -73,8 +78,7 @@ func (s *server) watch(c *call) error {
 			break
 		}
 	}
-	cancel()
-	relay.Wait()
+	endRelay()
 	c.out.harmless = true
 	out.encoder.Close() // It fails only if the client has gone.
 	return nil

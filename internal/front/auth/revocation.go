@@ -57,7 +57,7 @@ func newRevoked(all ...Revocation) *revoked {
 
 func (set *revoked) has(c *Credential) bool {
 	until, named := set.names[c.lowerName]
-	return set.ids[c.lowerID] || named && !c.Issued.After(until)
+	return set.ids[c.lowerID] || named && !c.existedBy.After(until)
 }
 
 // SetRevocations replaces the whole list.

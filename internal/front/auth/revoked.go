@@ -50,6 +50,12 @@ func readRevokedNodes(dir string) (list revokedNodes, err error) {
 	return list, err
 }
 
+// RefuseRevoked returns a client's tls.Config.VerifyConnection, which refuses the nodes that are revoked in dir.
+func RefuseRevoked(dir string) (func(tls.ConnectionState) error, error) {
+	list, err := readRevokedNodes(dir)
+	return list.checkPeer, err
+}
+
 // check also refuses the node's earlier certificates, which a renewal leaves valid.
 func (list revokedNodes) check(c *x509.Certificate) error {
 	if slices.ContainsFunc(list, func(revoked *x509.Certificate) bool {

@@ -64,3 +64,27 @@ func TestAuthorityRegistersWhatItIssues(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationByNameEndsALoginStampedAhead(t *testing.T) {
+	authority, _ := NewAuthority()
+	dir := t.TempDir()
+	MakeSignOnKey(dir)
+	key, err := LoadSignOnKey(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifier := authority.Verifier()
+	verifier.TrustSignOn(key)
+	// The provider's clock is 90 s ahead of the node's.
+	token, err := key.Issue(Grant{Name: "leaver", Role: Editor, Docs: []string{"*"}}, time.Now().Add(90*time.Second), 12*time.Hour)
+	if err == nil {
+		_, err = verifier.Verify(token)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifier.SetRevocations([]Revocation{{Name: "leaver", At: time.Now().UTC()}})
+	if _, err := verifier.Verify(token); err == nil {
+		t.Error("a credential that was in use before its name was revoked still works")
+	}
+}

@@ -73,7 +73,7 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	life, end := context.WithCancel(context.Background())
 	return &Credential{
 		Grant: c.Grant, ID: c.ID, SignOn: c.SignOn, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
-		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
+		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name), existedBy: time.UnixMilli(min(c.IssuedMS, time.Now().UnixMilli())),
 		verifier: v, life: life, end: end, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
 	}, nil
 }
@@ -101,7 +101,7 @@ func (v *Verifier) NameOf(token string) string {
 
 // Revoked reports whether the credential with an ID, which was issued to a name at some time, has been revoked.
 func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
-	return v.revoked.Load().has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), Issued: issued})
+	return v.revoked.Load().has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued})
 }
 
 // Credential is a verified token. All requests with that token share it, and must not change it.
@@ -112,6 +112,8 @@ type Credential struct {
 	SignOn          bool // issued by a node
 
 	lowerID, lowerName string // as revocations are keyed
+	// existedBy is Issued, or when this node was first shown it, if its issuer's clock is that far ahead.
+	existedBy time.Time
 
 	verifier    *Verifier
 	life        context.Context

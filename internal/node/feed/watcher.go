@@ -195,11 +195,13 @@ func (w *Watcher) await(catchUp func() bridge) {
 		patience = longestFirstQueue
 	}
 	go func() {
-		b := catchUp()
+		var b bridge
+		defer func() { done <- b }()
+		defer problem.Survive(&b.err)
+		b = catchUp()
 		if len(b.event.Bytes) >= largeCatchUp {
 			b.freeSlot = w.slots.take(patience, w.life.Done())
 		}
-		done <- b
 	}()
 }
 

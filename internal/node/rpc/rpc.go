@@ -120,7 +120,7 @@ func (x *Exchange) Receive(from string, message []byte) {
 func (x *Exchange) serve(from string, id uint64, request *wire.Reader) {
 	defer func() { <-x.serving }()
 	answer := begin(kindAnswer, id)
-	if err := x.handle(x.ctx, request, &answer); err != nil {
+	if err := problem.Surviving(func() error { return x.handle(x.ctx, request, &answer) }); err != nil {
 		x.refuse(from, id, err)
 		return
 	}

@@ -63,3 +63,12 @@ func FuzzReceive(f *testing.F) {
 		New(t.Context(), func(string, []byte) {}, double).Receive("b", message)
 	})
 }
+
+func TestPanicFailsOnlyItsCall(t *testing.T) {
+	var a, b *Exchange
+	a = New(t.Context(), func(_ string, m []byte) { b.Receive("a", m) }, double)
+	b = New(t.Context(), func(_ string, m []byte) { a.Receive("b", m) }, func(context.Context, *wire.Reader, *wire.Writer) error { panic("a bug") })
+	if _, err := a.Call(t.Context(), "b", func(*wire.Writer) {}); !problem.Has(err, problem.Internal) {
+		t.Errorf("got %v", err)
+	}
+}

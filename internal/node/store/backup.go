@@ -15,6 +15,7 @@ import (
 
 // Backup writes the store as of one instant to w, as a .tar.zst, while commits go on.
 func (s *Store) Backup(w io.Writer) error {
+	w = s.yieldingToScrubs(w)
 	era, err := s.users.enter() // no file that the checkpoint needs is removed meanwhile
 	if err != nil {
 		return err

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -195,4 +197,35 @@ func (fs *logFS) Remove(path string) error {
 	delete(fs.old, path)
 	fs.mu.Unlock()
 	return fs.FS.Remove(path)
+}
+
+const (
+	scrubWithin = 5 * time.Minute // by the contract
+	// backupGrace is how long a backup may go on once a scrub has begun.
+	backupGrace = scrubWithin - 90*time.Second
+)
+
+var errHoldsUpScrub = errors.New("the copy has kept erased text on this node's disk for as long as it may: take it again")
+
+// yieldingWriter ends a backup that keeps erased text for too long: a scrub waits for a backup
+// that began before it, and one that begins during a scrub has links to the old files.
+type yieldingWriter struct {
+	io.Writer
+	store *Store
+	since *time.Time // the start of the first scrub that the backup has met
+}
+
+func (s *Store) yieldingToScrubs(w io.Writer) io.Writer {
+	if s.Scrubbing() > scrubWithin {
+		return w // The scrub is failing by itself, and such a disk wants a backup most of all.
+	}
+	return &yieldingWriter{w, s, s.scrubbingSince.Load()}
+}
+
+func (w *yieldingWriter) Write(b []byte) (int, error) {
+	w.since = cmp.Or(w.since, w.store.scrubbingSince.Load())
+	if w.since != nil && time.Since(*w.since) > backupGrace {
+		return 0, errHoldsUpScrub
+	}
+	return w.Writer.Write(b)
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -84,4 +86,35 @@ func TestScrubReachesTablesLogsAndLargeValues(t *testing.T) {
 			}
 		})
 	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
+
+func TestSlowBackupGivesWayToAScrub(t *testing.T) {
+	t.Parallel()
+	s := must(Open(t.TempDir()))
+	defer s.Close()
+	var batch, erasure kv.Batch
+	batch.Set([]byte("a"), noise(1, 1<<20))
+	must(0, s.Commit(batch))
+	erasure.Delete([]byte("a"))
+	erasure.Scrub([]byte("a"), []byte("b"))
+
+	erased := false
+	err := s.Backup(writerFunc(func(b []byte) (int, error) {
+		if !erased {
+			erased = true
+			must(0, s.Commit(erasure))
+			eventually(t, "the scrub waits", func() bool { return s.Scrubbing() > 0 })
+			s.scrubbingSince.Store(new(time.Now().Add(-backupGrace)))
+		}
+		return len(b), nil
+	}))
+	if !errors.Is(err, errHoldsUpScrub) {
+		t.Fatalf("the backup ended with %v", err)
+	}
+	eventually(t, "the scrub ends", func() bool { return s.Scrubbing() == 0 })
+	must(0, s.Backup(io.Discard))
 }

@@ -1,0 +1,20 @@
+# security-15: acts that were done had no audit record
+
+Also part of known-38.
+
+## How it showed
+A node was killed 600 ms after an erasure, or 10 s into a read. Neither was in the log.
+
+## Cause
+A record was made when its handler returned.
+
+## Fix
+Every audited call is recorded before the first byte of its answer. An administrator's act, and a share, are recorded, and written to disk, before they are done.
+If such an act is then refused, or its outcome is unknown, a record with the action `outcome` follows.
+
+## Tests
+`TestActsOutliveAKillInTheAuditLog`, `TestActIsRecordedBeforeItIsDoneAndItsRefusalAfter`.
+
+## Cost
+Those acts wait for the disk before, and not after; a share now waits too. They go ahead if the disk takes over half a second, so that nothing keeps a revocation back.
+Still open from known-38: reads and editors' acts in a node's last 100 ms, what a cut-off site had not sent if its disk is lost, model calls, and refusals that quote text.
