@@ -34,7 +34,7 @@ export class Margin {
 
   /** `notes` are in the order of the text. */
   show(notes: Note[], active?: string): void {
-    if (this.dom.hidden || (notes.length === 0 && this.cards.size === 0)) return;
+    if (this.dom.hidden || !this.dom.isConnected || (notes.length === 0 && this.cards.size === 0)) return;
     const shown = this.onScreen(notes, active);
     const cards = this.replaceCards(
       shown.map(({ note }) => note),

@@ -1,4 +1,4 @@
-import { type Held, isRefusal, type Session } from "../client";
+import { type Client, type Held, isRefusal, type Session } from "../client";
 import { pause } from "../client/client";
 import type { Outgoing } from "../review/outbox";
 import type { Change } from "../sync/change";
@@ -17,6 +17,7 @@ interface Batch {
 const mostOperations = 1000;
 /** An edit that is inside a catch-up never comes back by its ID. */
 const echoMs = 3000;
+const afterSignOutMs = 2000;
 
 /** Text that is typed at the end of a range looks like the character before it, so the range takes it in. */
 export function moveOperations(operations: readonly Operation[], changes: readonly Change[]): void {
@@ -148,13 +149,25 @@ export class PendingOperations {
     const { client, doc, sync, author } = this.session;
     this.sent.push(batch);
     try {
-      await client.call(`/v1/docs/${doc}/structure`, { body: { id: batch.id, base: sync.version, author, operations } });
+      await postSignedIn(client, `/v1/docs/${doc}/structure`, { id: batch.id, base: sync.version, author, operations });
       batch.saved = true;
       setTimeout(() => (batch.arrived = true), echoMs);
     } catch (error) {
       if (!isRefusal(error)) throw error;
       this.sent = this.sent.filter((other) => other !== batch);
       this.refused(error);
+    }
+  }
+}
+
+/** Waits out a credential that has lapsed. The next may spell the author's name otherwise, so an earlier attempt that got through gives a 409. */
+async function postSignedIn(client: Client, path: string, body: object): Promise<void> {
+  for (; ; await pause(afterSignOutMs)) {
+    try {
+      return await client.call(path, { body });
+    } catch (error) {
+      if (isRefusal(error) && error.code === "id_reused") return;
+      if (!isRefusal(error) || error.status !== 401) throw error;
     }
   }
 }
