@@ -135,10 +135,12 @@ func (w *Writer) EndParagraph(def Def, source int, path []Container, format Def)
 
 // Fragment ends an insertion.
 func (w *Writer) Fragment() Fragment {
-	if w.length > 0 {
-		w.boundary(paint{})
+	if w.length == 0 {
+		return Fragment{Pins: w.pins}
 	}
-	return Fragment{w.text.String(), w.pins}
+	w.boundary(paint{})
+	start, end := insertionPins(w.length, int(w.layer), w.builder.order)
+	return Fragment{w.text.String(), slices.Concat([]text.Pin{start}, w.pins, []text.Pin{end})}
 }
 
 // pieceSize is about the most that a pin holds of the definitions or the package.

@@ -31,9 +31,10 @@ const (
 	kindPackage
 	kindUpdated // says that the references have been updated since the import
 	kindPack
-	kindStruck  // names imported paragraphs that were deleted, and not rewritten
-	kindJoined  // names one whose items belong to the next, since an accepted suggestion deleted only its end
-	kindWritten // has the fingerprints of the references that have been updated
+	kindStruck   // names imported paragraphs that were deleted, and not rewritten
+	kindJoined   // names one whose items belong to the next, since an accepted suggestion deleted only its end
+	kindWritten  // has the fingerprints of the references that have been updated
+	kindInserted // is at either end of the words of an accepted insertion
 )
 
 // Kinds are the kinds of pin that belong to this package.

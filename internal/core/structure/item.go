@@ -80,10 +80,13 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	first, last := indexAt(all, from), indexAt(all, to)
 	removed, fates := d.Removed(), d.readFates()
 	// The items of a deleted paragraph lie at the start of the next.
-	anchors := d.anchors(all[first].From, min(all[last].To+1, d.text.Len()), kinds)
+	inserted := d.readInsertions()
+	from, to = inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
+	anchors := d.anchors(from, to, kinds)
 	items = make([]Item, 0, len(anchors))
 	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()
+		a.at = inserted.place(a.index, a.at)
 		i := indexAt(all, a.at)
 		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {
 			// A paragraph without a mark was written in the deleted one's place, or split from it.

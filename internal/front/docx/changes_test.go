@@ -168,3 +168,43 @@ func TestAnImportedInsertionGuardsItsNeighbours(t *testing.T) {
 	o.Patch(0, at, 0, "always ")
 	o.want("words came between", o.suggestion("word-change:2").Outdated, true)
 }
+
+// Each note and field lies between changes, or is cut up by them. The file is also written as it reads once they are accepted.
+func TestNotesAndFieldsKeepTheirPlacesAmongAcceptedChanges(t *testing.T) {
+	for seed := range uint64(300) {
+		r, change := rand.New(rand.NewPCG(seed, 2)), 0
+		var tracked, accepted string
+		add := func(runs string, mayTrack bool) {
+			accepted += runs
+			if change++; mayTrack && r.IntN(3) > 0 {
+				runs = ins(change, runs)
+			}
+			tracked += runs
+		}
+		for i := range 10 {
+			words := plain(fmt.Sprint("w", i, " "))
+			switch r.IntN(6) {
+			case 0:
+				add(`<w:r><w:footnoteReference w:id="1"/></w:r>`, true)
+			case 1:
+				for run := range strings.SplitAfterSeq(strings.TrimSuffix(field("HYPERLINK a", words), "</w:r>"), "</w:r>") {
+					add(strings.TrimSuffix(run, "</w:r>")+"</w:r>", true)
+				}
+			case 2:
+				add("<w:sdt><w:sdtContent>", false)
+				add(words, true)
+				add("</w:sdtContent></w:sdt>", false)
+			case 3:
+				change++
+				tracked += del(change, words)
+			default:
+				add(words, true)
+			}
+		}
+		o := open(t, bodyFile(para(tracked)))
+		o.decideAtRandom(r, acceptEach)
+		if got, wanted := o.summary(), open(t, bodyFile(para(accepted))).summary(); !slices.Equal(got, wanted) {
+			t.Fatalf("seed %d: %s\n%s", seed, difference(wanted[0], got[0]), tracked)
+		}
+	}
+}
