@@ -11,11 +11,12 @@ Every insertion after another change stayed with the same next character, so whi
 ## Fix
 
 Changes that touch have ranks, and their words have edges: the old words from the import on, and the new ones once accepted. An insertion's place is worked out from the nearest edges whenever it is read (`internal/core/review/rank.go`). A request for one spans its whole group, so the decider takes them one at a time.
+Notes, fields and controls at the same offset had the same fault. They now keep their sides of an accepted insertion (`internal/core/structure/insertion.go`).
 
 ## Tests
 
-`TestImportedChangesThatTouchKeepTheirOrder` (conformance). `TestAnyOrderOfAcceptanceGivesTheFilesOwnText` and `TestChangesKeepTheirOrderWhateverIsDecidedOfTheOthers` (docx) use the decider's pipeline on generated and real files. `make word` holds random orders against pandoc.
+`TestImportedChangesThatTouchKeepTheirOrder` (conformance). `TestAnyOrderOfAcceptanceGivesTheFilesOwnText` and `TestChangesKeepTheirOrderWhateverIsDecidedOfTheOthers` (docx) use the decider's pipeline on generated and real files. `TestNotesAndFieldsKeepTheirPlacesAmongAcceptedChanges`. `make word` holds random orders against pandoc.
 
 ## Cost
 
-A new kind of pin, of which up to four stay in the text for each such change. Suggestions that version 0.2 imported have no ranks, and behave as they did.
+Two new kinds of pin, of which up to six stay in the text for each such change. Suggestions that version 0.2 imported have no ranks, and behave as they did.

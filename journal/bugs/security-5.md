@@ -18,4 +18,4 @@ Every definition is made by `importer.keep`, which counts all its bytes first an
 
 ## Cost
 
-Tables' properties are now counted, so a file that is mostly tables reaches the budget a little sooner.
+Tables' properties are now counted, as are the other fixes' additions: a dense contract of 3 million characters reserves 119 MB, and not 115 MB.

@@ -1,6 +1,7 @@
 package structure
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,23 +20,35 @@ func Strike(d *text.Doc, base mesh.Vector, patches []text.Patch) (pins []text.Pi
 	if !d.MayHavePins(text.KindsOf(kindPack)) {
 		return nil
 	}
-	growth := 0
-	for _, p := range patches {
-		if p.Delete > 0 && !strings.Contains(p.Insert, "\n") {
-			if first, last := sourcesEndedIn(d, base, p.At, p.At+p.Delete); last > 0 {
-				var data wire.Writer
-				data.Count(first)
-				data.Count(last)
-				pins = append(pins, text.Pin{At: p.At + growth, Kind: kindStruck, Data: string(data)})
-			}
+	for growth := 0; len(patches) > 0; {
+		from, to, inserted, rewrites := patches[0].At, patches[0].At, 0, false
+		for ; len(patches) > 0 && patches[0].At == to; patches = patches[1:] { // Patches that touch are one change.
+			p := patches[0]
+			to, inserted, rewrites = to+p.Delete, inserted+utf8.RuneCountInString(p.Insert), rewrites || strings.Contains(p.Insert, "\n")
 		}
-		growth += utf8.RuneCountInString(p.Insert) - p.Delete
+		if to > from && !rewrites {
+			pins = appendStruck(pins, from+growth, sourcesEndedIn(d, base, from, to))
+		}
+		growth += inserted - (to - from)
 	}
 	return pins
 }
 
+// sources are the numbers of some imported paragraphs, with both ends included. The zero value has none.
+type sources struct{ first, last int }
+
+func appendStruck(pins []text.Pin, at int, struck sources) []text.Pin {
+	if struck.last == 0 {
+		return pins
+	}
+	var data wire.Writer
+	data.Count(struck.first)
+	data.Count(struck.last)
+	return append(pins, text.Pin{At: at, Kind: kindStruck, Data: string(data)})
+}
+
 // sourcesEndedIn looks at the marks of the \n in a range. That of a paragraph which has been rewritten lies just after the new one's.
-func sourcesEndedIn(d *text.Doc, base mesh.Vector, from, to int) (first, last int) {
+func sourcesEndedIn(d *text.Doc, base mesh.Vector, from, to int) (ended sources) {
 	var packs pinPacks
 	for pin := range d.Pins(base, from, to, text.KindsOf(kindMark)) {
 		if pin.Dead && pin.At == from || !pin.Dead && pin.At == to {
@@ -48,34 +61,31 @@ func sourcesEndedIn(d *text.Doc, base mesh.Vector, from, to int) (first, last in
 			pin.Data = packs.dataOf(pin.ID)
 		}
 		if source := decodeMark(fields(pin.Data)).source; source > 0 {
-			if first == 0 {
-				first = source
-			}
-			last = source
+			ended = sources{cmp.Or(ended.first, source), source}
 		}
 	}
-	return first, last
+	return ended
 }
 
 // fates is what has become of the import's paragraphs, where their marks do not tell.
 type fates struct {
-	struck [][2]int     // ranges of sources, in order, that do not overlap
+	struck []sources    // in order, and none overlaps another
 	joined map[int]bool // those whose \n alone was deleted, by a tracked change
 }
 
 func (d *Document) readFates() fates {
-	f, ranges := fates{joined: map[int]bool{}}, [][2]int(nil)
+	f, ranges := fates{joined: map[int]bool{}}, []sources(nil)
 	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStruck, kindJoined)) {
 		if data := fields(pin.Data); pin.Kind == kindJoined {
 			f.joined[data.int()] = true
 		} else {
-			ranges = append(ranges, [2]int{data.int(), data.int()})
+			ranges = append(ranges, sources{data.int(), data.int()})
 		}
 	}
-	slices.SortFunc(ranges, func(a, b [2]int) int { return a[0] - b[0] })
+	slices.SortFunc(ranges, func(a, b sources) int { return a.first - b.first })
 	for _, r := range ranges {
-		if last := len(f.struck) - 1; last >= 0 && r[0] <= f.struck[last][1] {
-			f.struck[last][1] = max(f.struck[last][1], r[1])
+		if last := len(f.struck) - 1; last >= 0 && r.first <= f.struck[last].last {
+			f.struck[last].last = max(f.struck[last].last, r.last)
 		} else {
 			f.struck = append(f.struck, r)
 		}
@@ -96,6 +106,6 @@ func (f fates) of(source int, p *Paragraph) (deleted, struck bool) {
 	if i == len(p.deleted) {
 		return false, false
 	}
-	k, _ := slices.BinarySearchFunc(f.struck, p.deleted[i], func(r [2]int, source int) int { return r[1] - source })
-	return true, k < len(f.struck) && f.struck[k][0] <= p.deleted[i]
+	k, _ := slices.BinarySearchFunc(f.struck, p.deleted[i], func(r sources, source int) int { return r.last - source })
+	return true, k < len(f.struck) && f.struck[k].first <= p.deleted[i]
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -210,7 +211,10 @@ func TestANoteGoesWithADeletedClauseAndStaysWithARewrittenOne(t *testing.T) {
 		o.Patch(0, len("One.\n"), 0, "Unrelated.\n")
 		o.replace("Old clause.\n", "New clause.\n")
 		o.wantInExport(true, map[string]bool{"Net of tax": true})
-		o.replace("New clause.\n", "")
+		from, to := o.find("New clause.\n")
+		o.Apply(0, structure.Edit{Patches: []text.Patch{{At: from, Insert: "Newer clause.\n"}, {At: from, Delete: to - from}}})
+		o.wantInExport(true, map[string]bool{"Net of tax": true})
+		o.replace("Newer clause.\n", "")
 		o.wantInExport(true, map[string]bool{"Net of tax": false})
 	}
 }

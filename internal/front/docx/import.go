@@ -145,8 +145,8 @@ const definitionCopies = 4
 // keep makes a definition, unless its memory is refused. All go through here, since a few bytes of a file can repeat a long one.
 func (im *importer) keep(props structure.Props) structure.Def {
 	bytes := 0
-	for key, value := range props {
-		bytes += len(key) + len(value)
+	for _, value := range props {
+		bytes += len(value)
 	}
 	if !im.afford(definitionCopies * bytes) {
 		return 0

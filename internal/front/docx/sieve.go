@@ -110,9 +110,9 @@ func (s *sieve) content(hidden hiding) {
 			s.write(s.in.Leave())
 		case objects[name]:
 			s.shown++
-			s.copy()
+			s.copy(n)
 		case layout[name]:
-			s.copy()
+			s.copy(n)
 			hidden = s.hidingAfter(name, s.out[start:], hidden)
 		default:
 			s.in.Next()
@@ -256,7 +256,7 @@ func (s *sieve) settle(f *openField) {
 func (s *sieve) only(names map[string]bool) {
 	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
 		if names[n.Local()] {
-			s.copy()
+			s.copy(n)
 		} else {
 			s.in.Next()
 		}
@@ -264,8 +264,8 @@ func (s *sieve) only(names map[string]bool) {
 }
 
 // copy writes the next node of some layout or of an object.
-func (s *sieve) copy() {
-	switch n := s.in.Peek(); {
+func (s *sieve) copy(n *ooxml.Node) {
+	switch {
 	case n.Name == "":
 		if text := s.in.Next().Raw; text[0] != '<' || strings.HasPrefix(text, "<![CDATA[") {
 			s.write(text)
@@ -291,8 +291,8 @@ func (s *sieve) copy() {
 }
 
 func (s *sieve) copyRest() {
-	for s.in.Peek() != nil {
-		s.copy()
+	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
+		s.copy(n)
 	}
 }
 
@@ -313,6 +313,9 @@ func listedTag(n *ooxml.Node) string {
 
 // undescribedTag also empties a picture's name, which is often that of its file.
 func undescribedTag(n *ooxml.Node) string {
+	if !strings.Contains(n.Name, ":") {
+		return n.Tag // Word's own descriptions are elements.
+	}
 	isPicture := n.Local() == "docPr" || n.Local() == "cNvPr"
 	return n.TagWith(func(local, value string) (string, bool) {
 		if isPicture && local == "name" {

@@ -39,6 +39,8 @@ type Stream struct {
 	// mayGrow, if set, is asked for all the memory that a large element may take, before the window grows to hold it.
 	mayGrow Afford
 
+	peeked token // the next one, if it has been cut
+
 	slab  []Node
 	nodes int
 }
@@ -166,7 +168,9 @@ func (s *Stream) Next() *Node {
 	return &Node{Raw: " "}
 }
 
-func (s *Stream) pass(bytes int) { s.window, s.offset = s.window[bytes:], s.offset+bytes }
+func (s *Stream) pass(bytes int) {
+	s.window, s.offset, s.peeked = s.window[bytes:], s.offset+bytes, token{}
+}
 
 func (s *Stream) fail(err error) {
 	if s.err == nil {
@@ -204,9 +208,13 @@ func (s *Stream) retry(err error) {
 
 // token returns the next one, which is empty at the end of the part.
 func (s *Stream) token() token {
+	if s.err == nil && s.peeked.raw != "" {
+		return s.peeked
+	}
 	for s.err == nil && (s.window != "" || s.source != nil) {
 		t, err := cutToken(s.window, s.source == nil)
 		if err == nil {
+			s.peeked = t
 			return t
 		}
 		s.retry(err)
