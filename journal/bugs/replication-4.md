@@ -22,3 +22,4 @@ The scenarios `timeline-missed` and `history-from-a-new-timeline` began a timeli
 ## Tried and failed
 Two bad disks still lose, with no override, an edit that the third site never heard of. If it has restarted too, that is just what a restore looks like.
 If it was only cut off, it could often tell that both disks had gone back. But it cannot tell whether they took an edit meanwhile, and the reproduction, in which they did not, requires the three to carry on by themselves.
+Its node now logs a warning. `TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf` shows the loss, and is expected to fail.

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +34,44 @@ func TestAnImportThatIsAcknowledgedIsTheWholeDocument(t *testing.T) {
 		if x.ok() && (text != files[i].str("text") || export.str("blob") != files[i].str("blob")) {
 			t.Errorf("import %d got %d, but the document has %d characters where the file has %d, and the file's other parts are kept: %v",
 				i, x.Status, length(text), length(files[i].str("text")), export.str("blob") == files[i].str("blob"))
+		}
+	}
+}
+
+// Imports race for names while the last copy of a full backup is taken. No site fails, and each loser is told 409.
+// CONTRACT.md, Errors: "After a 4xx, this request was neither applied nor charged".
+func TestARestoredBackupHasNoImportThatWasRefused(t *testing.T) {
+	t.Parallel()
+	r := stage(t, 1)
+	save := func(n *node) {
+		check(os.WriteFile(r.path(n.name+".tar.zst"), r.need(t, admin("disk", "GET", "/v1/admin/disk", nil), n).got, 0o600))
+	}
+	save(r.nodes[0])
+	save(r.nodes[1])
+	var races [30][2]*rec
+	var wg sync.WaitGroup
+	for i := range races {
+		for side := range 2 {
+			c := r.send("import", editors[side], "PUT", fmt.Sprint("deal-", i), "/docx", nil, nil)
+			c.raw, c.Meta = r.makeWord(3, 0)
+			wg.Go(func() { races[i][side] = r.at(c, r.nodes[1+side]) })
+		}
+		if time.Sleep(30 * time.Millisecond); i == 20 {
+			wg.Go(func() { save(r.nodes[2]) })
+		}
+	}
+	wg.Wait()
+	r.endAll()
+	for _, n := range r.nodes {
+		must(r.command("disk", "restore", r.path(n.name+".tar.zst"), r.data(n)))
+	}
+	if !r.startAll("restored") {
+		t.Fatal("the restored cluster did not open")
+	}
+	for i, race := range races {
+		text := r.at(get("read", "ann", fmt.Sprint("deal-", i), "?fresh=true"), r.nodes[0]).Body.str("text")
+		if strings.Contains(text, race[0].Meta.str("text")) && strings.Contains(text, race[1].Meta.str("text")) && race[0].Status != race[1].Status {
+			t.Errorf("deal-%d: the imports got %d and %d, and the restored document has both files", i, race[0].Status, race[1].Status)
 		}
 	}
 }

@@ -71,7 +71,7 @@ type supply struct {
 	offered   mesh.Vector
 	committed mesh.Vector
 	donors    mesh.SiteSet // have something that this replica lacks
-	withTail  mesh.SiteSet // and have not trimmed any of it
+	withTail  mesh.SiteSet // and have not trimmed any of it, nor is it too much to take in
 }
 
 // Plan compares this replica with its peers. Call it in every turn.
@@ -120,6 +120,7 @@ func (f *Fetcher) survey(s *Situation) supply {
 		have = s.KeptInLater
 	}
 	found := supply{view: view, have: logs.Received(view, have)}
+	tooMuch := view != s.View && logs.LaterViewOverflowed()
 	for site := range sites.All() {
 		peer := f.config.Peers.Of(site)
 		offered := s.Offered[site]
@@ -129,7 +130,7 @@ func (f *Fetcher) survey(s *Situation) supply {
 			continue
 		}
 		found.donors = found.donors.With(site)
-		if found.have.Includes(peer.Trimmed) {
+		if found.have.Includes(peer.Trimmed) && !tooMuch {
 			found.withTail = found.withTail.With(site)
 		}
 	}

@@ -32,6 +32,7 @@ type Logs interface {
 	Voted() mesh.Vector
 	VoteOf(mesh.Site) mesh.Vector
 	Received(ballot shardlog.Ballot, from mesh.Vector) mesh.Vector
+	LaterViewOverflowed() bool
 	Bytes(mesh.Site) int
 	Run(site mesh.Site, after, through uint64, limit int) shardlog.Run
 	Runs(after, through mesh.Vector, limit int) []shardlog.Run

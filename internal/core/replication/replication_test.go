@@ -184,3 +184,18 @@ func TestAFetchAfterAViewChangeNeedClaimOnlyWhatWasCommitted(t *testing.T) {
 		t.Error("the next fetch is ignored")
 	}
 }
+
+func TestALaterViewThatOverflowsTheInboxCallsForASnapshot(t *testing.T) {
+	r, later := newRig(), shardlog.Ballot{Round: 1}
+	r.peers.Record(1, &peers.Progress{Serial: 1, View: later, Held: mesh.Vector{0, 200}})
+	if plan := r.plan(); plan.FetchFrom == 0 {
+		t.Errorf("its entries are not fetched first: %+v", plan)
+	}
+	megabyte := make([]byte, 1<<20)
+	for seq := range uint64(100) {
+		r.logs.Receive(later, shardlog.Run{Site: 1, After: seq, Entries: [][]byte{megabyte}})
+	}
+	if plan := r.plan(); plan.SnapshotFrom != mesh.SiteSetOf(1) {
+		t.Errorf("they are fetched again: %+v", plan)
+	}
+}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -91,6 +92,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	}
 	if c.large != nil && !c.large.pushed() {
 		return s.push(c, edit)
+	}
+	if strings.Contains(edit.Doc, mesh.VersionMark) && !s.mayDecide() {
+		return s.awaitTerm(c) // A version's name is given once, as a document is imported once: see Import.
 	}
 	return s.logEdit(c, d, edit, base.Vector)
 }

@@ -86,11 +86,11 @@ func (s *Service) awaitTerm(c *call) *problem.Error {
 	return s.awaitNews(c, errNotAppointed)
 }
 
-// needsDecider reports whether a request about a suggestion, or an import, waits for the decider.
+// needsDecider reports whether a request about a suggestion, an import or a version's name waits for the decider.
 func (s *Service) needsDecider() bool {
 	return s.state.Decider.Waiting() || slices.ContainsFunc(s.waiting, func(c *call) bool { return c.awaitsTerm })
 }
 
-var errNotAppointed = problem.New(problem.Behind, "this site cannot yet be sure that no other is importing a file of this name: try again, or at another site")
+var errNotAppointed = problem.New(problem.Behind, "this site cannot yet be sure that no other is taking this name: try again, or at another site")
 
 var errImportTooHeavy = problem.New(problem.TooLarge, "this document would take too much of a node's memory: split it, or have the operator raise --memory")

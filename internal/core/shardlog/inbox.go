@@ -16,6 +16,8 @@ const inboxBytes = 96 << 20
 type inbox struct {
 	runs  []bufferedRun
 	bytes int
+	// dropped says that entries of a later view were forgotten, since this replica entered its own.
+	dropped bool
 }
 
 // bufferedRun is a run as it is in the logs of one view.
@@ -29,7 +31,7 @@ type bufferedRun struct {
 func (l *Logs[E]) Receive(view Ballot, run Run) {
 	in, size := &l.inbox, Size([]Run{run})
 	if in.bytes+size > inboxBytes {
-		*in = inbox{}
+		l.DropInbox()
 	}
 	in.bytes += size
 	for i := range in.runs {
@@ -47,7 +49,14 @@ func (l *Logs[E]) Receive(view Ballot, run Run) {
 func (l *Logs[E]) InboxMemory() int { return l.inbox.bytes }
 
 // DropInbox does what an overflow does.
-func (l *Logs[E]) DropInbox() { l.inbox = inbox{} }
+func (l *Logs[E]) DropInbox() {
+	ofLaterView := func(b bufferedRun) bool { return l.votes.view.Less(b.view) }
+	l.inbox = inbox{dropped: l.inbox.dropped || slices.ContainsFunc(l.inbox.runs, ofLaterView)}
+}
+
+// LaterViewOverflowed reports whether the inbox had no room for the entries of a later view.
+// That view can be entered only with all of them at hand, so fetching them again might never end.
+func (l *Logs[E]) LaterViewOverflowed() bool { return l.inbox.dropped }
 
 // Offer is Receive for one entry that the caller made itself, and so could not fetch again.
 // It never makes the inbox overflow, which would lose the entries that this one follows.

@@ -47,6 +47,7 @@ func (l *Logs[E]) Open() bool { return l.votes.open }
 // WasInstalled says whether this incarnation had durably installed the view that it leaves.
 func (l *Logs[E]) Enter(view, base Ballot, wasInstalled bool) {
 	old := l.votes
+	l.inbox.dropped = false
 	l.votes = votes{view: view, base: base, own: old.own, committed: old.committed}
 	if wasInstalled && base == old.view {
 		l.votes.ownInBase = old.own

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -17,7 +18,7 @@ import (
 // A named version is a hidden document beside its original: a line of JSON, its label, and then
 // a copy of the text. One edit with a fixed ID writes both, so only one attempt can take a name.
 const (
-	versionMark = "~v~"
+	versionMark = mesh.VersionMark
 	versionEdit = "version:1"
 	maxLabel    = 2048 // code points
 )
@@ -30,13 +31,13 @@ type label struct {
 
 type storedLabel struct {
 	label
-	// Bytes ends the text, in case a site was lost in a race for the name and two copies were kept.
+	// Bytes ends the text, since an earlier build could keep two copies under one name.
 	Bytes int `json:"bytes"`
 }
 
 type versionAnswer struct {
 	versionCopy
-	Rivals []versionCopy `json:"rivals,omitzero" jsonschema:"others that were kept under this name, because a site was lost while they raced for it"`
+	Rivals []versionCopy `json:"rivals,omitzero" jsonschema:"others that were kept under this name, by an earlier build"`
 
 	length int // of all that is stored under the name, in code points
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -44,6 +45,7 @@ type remembered struct {
 	hosted, backfilling bool
 	members             mesh.SiteSet
 	retired             bool
+	timeline            view.Timeline // of the last view that it installed
 	snapshots           uint64
 	waitingSince        mesh.Instant
 	toldWait            string
@@ -97,6 +99,12 @@ func (e *eventLog) observe(shard mesh.Shard, condition *replica.Condition, now m
 	if status.Open && status.Members != was.members {
 		was.members = status.Members
 		tell("in a view of %s", strings.Join(e.directory.SiteNames(status.Members), ", "))
+	}
+	if status.Installed {
+		if was.timeline != 0 && was.timeline != status.State.Timeline {
+			e.note(slog.LevelWarn, "two sites restarted together, or there was an override: if both were on old or empty disks, edits that only they held are lost", shard, nil)
+		}
+		was.timeline = status.State.Timeline
 	}
 	if status.Retired && !was.retired {
 		tell("retired %s", e.directory.SiteNames(mesh.Everyone &^ status.Members)[0])
