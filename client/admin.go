@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -77,8 +79,8 @@ func (c *Client) RestoreVersion(ctx context.Context, doc, name, version, author 
 
 func restorePath(doc string) string { return "/v1/admin/restore/" + url.PathEscape(doc) }
 
-// CopyDisk writes a copy of one node's disk: give the client only that node's URL.
-// It waits until the node has a full copy of its shards. After an error, discard what was written.
+// CopyDisk writes a copy of all that one site's disks hold: give the client only URLs of that site.
+// It waits until the site has a full copy. After an error, discard what was written.
 func (c *Client) CopyDisk(ctx context.Context, to io.Writer) error {
 	return c.download(ctx, "/v1/admin/disk", to)
 }
@@ -97,8 +99,22 @@ func (c *Client) downloadWith(ctx context.Context, r request, to io.Writer) erro
 		return err
 	}
 	defer archive.Close()
-	_, err = io.Copy(to, archive)
+	_, err = io.Copy(to, downloading{archive})
 	return err
+}
+
+// ErrBrokenOff means that a download began and did not end. Discard what was written, and ask again.
+var ErrBrokenOff = errors.New("the download broke off")
+
+// downloading tells the node's failures from those of whatever it is copied to.
+type downloading struct{ from io.Reader }
+
+func (d downloading) Read(p []byte) (int, error) {
+	n, err := d.from.Read(p)
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: %w", ErrBrokenOff, err)
+	}
+	return n, err
 }
 
 // Audit writes the audit log of every site, one JSON record a line. The filter may have who, doc, action and since.

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,21 +17,21 @@ import (
 func init() {
 	disk := &cobra.Command{
 		Use: "disk", Short: "Take a full backup, or restore one",
-		Long: `A full backup is a copy of every node's disk. It keeps everything: documents with their formatting, reviews
+		Long: `A full backup is a copy of what each site's disks hold. It keeps everything: documents with their formatting, reviews
 and history, the ledger, the pool, budgets, walls and revocations. It is for the loss of all three sites: a node that loses its
 disk needs no copy, and refills from the others.
 
-To take one, run "disk save" for every node of every site. To restore one, stop all the nodes, run
-"disk restore" on each with its own copy, and start them all with the same command lines as before.
+To take one, run "disk save" for one node of each site. To restore one, stop all the nodes, run
+"disk restore" on each with its site's copy, and start them all with the same command lines as before.
 
 The edits since the backup are then gone, and so are their charges. A version from that lost
 time gets 410, and credentials revoked in it work until revoked again.`,
 	}
 	var file backupFile
 	save := addClientCommand(&cobra.Command{
-		Use: "save FILE.tar.zst", Short: "Copy the disk of the node at --url, as of one instant", Args: cobra.ExactArgs(1),
-		Long: `Copy the disk of the node at --url, as of one instant, while it runs. A full backup needs this for every node.
-If the node is still catching up with the others, the command waits for it, until --timeout.`,
+		Use: "save FILE.tar.zst", Short: "Copy all that the disks hold at the site of --url", Args: cobra.ExactArgs(1),
+		Long: `Copy all that the disks hold at the site of --url, from all its nodes, while they run. A full backup needs this for each site.
+If a node there is down, catching up or mending damage, the command waits for it, until --timeout.`,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if urls, _ := command.Flags().GetStringSlice("url"); len(urls) != 1 {
 				return errors.New("name exactly one node with --url")
@@ -37,14 +39,14 @@ If the node is still catching up with the others, the command waits for it, unti
 			return nil
 		},
 	}, 0, func(ctx context.Context, c *client.Client, args []string) error {
-		return file.save(ctx, args[0], c.CopyDisk)
+		return saveDisk(ctx, c, &file, args[0])
 	})
 	root.RemoveCommand(save)
 	file.addFlag(save)
 	var key backupKey
 	restore := &cobra.Command{
-		Use: "restore FILE.tar.zst DATA_DIR", Short: "Check a copy, and unpack it for the same node to start on", Args: cobra.ExactArgs(2),
-		Long: `Check a copy, and unpack it into DATA_DIR for the same node to start on. DATA_DIR must not hold a store.
+		Use: "restore FILE.tar.zst DATA_DIR", Short: "Check a copy, and unpack it for a node of the same site to start on", Args: cobra.ExactArgs(2),
+		Long: `Check a copy, and unpack it into DATA_DIR for a node of the same site to start on. DATA_DIR must not hold a store.
 
 A copy made by version 0.1 is converted to this build's format. In place of the file you may give the data
 directory of a node that is stopped, or the store from it. That is only read, so it is the way to upgrade from 0.1.`,
@@ -55,6 +57,23 @@ directory of a node that is stopped, or the store from it. That is only read, so
 	key.addFlag(restore)
 	disk.AddCommand(save, restore)
 	root.AddCommand(disk)
+}
+
+// saveDisk starts again if the copy breaks off, as it does at damage, which the site then mends.
+func saveDisk(ctx context.Context, c *client.Client, file *backupFile, name string) error {
+	const longestPause = time.Minute
+	for pause := time.Second; ; pause *= 2 {
+		err := file.save(ctx, name, c.CopyDisk)
+		if !errors.Is(err, client.ErrBrokenOff) || pause > longestPause {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "%v. The node's log says why. Starting again in %v.\n", err, pause)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 func restoreDisk(source, dir string, key *backupKey) error {

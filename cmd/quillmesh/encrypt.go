@@ -79,7 +79,14 @@ func saveWhole(ctx context.Context, file string, fetch download) error {
 	if err := errors.Join(fetch(ctx, partial), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
-	return os.Rename(partial.Name(), file)
+	if err := os.Rename(partial.Name(), file); err != nil {
+		return err
+	}
+	if folder, err := os.Open(filepath.Dir(file)); err == nil {
+		folder.Sync() // Not every file system can.
+		folder.Close()
+	}
+	return nil
 }
 
 // backupKey reads a backup that may be encrypted.

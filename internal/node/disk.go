@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -18,7 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/store"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // The node's own records. The replicas' keys begin with 's'.
@@ -36,6 +33,15 @@ func (c Config) settings() map[string]string {
 	}
 }
 
+const nodeFlag = "--node"
+
+// identity is what a disk records of the node that made it.
+func (c Config) identity() map[string]string {
+	identity := c.settings()
+	identity["--site"], identity[nodeFlag] = c.Self.Site, c.Self.Name
+	return identity
+}
+
 // disk is a node's store, with the node's own records in it.
 type disk struct {
 	*store.Store
@@ -47,21 +53,6 @@ type contents struct {
 	table   *placement.Table
 	copies  placement.Set // the shards that have data
 	hadDisk bool          // one that was set aside as damaged, so this is no founding
-}
-
-// openDisk starts on an empty store if the one it finds is damaged: the other sites have the data.
-// Damage that readMore finds counts too.
-func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
-	d, found, err := loadDisk(config, readMore)
-	if !errors.Is(err, store.ErrDamaged) {
-		return d, found, err
-	}
-	aside, moveErr := store.SetAside(config.Dir)
-	if moveErr != nil {
-		return nil, contents{}, errors.Join(err, moveErr)
-	}
-	slog.Error("the data on disk is damaged: starting empty, and fetching it again from the other sites", "error", err, "kept_in", aside)
-	return loadDisk(config, readMore)
 }
 
 func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
@@ -99,43 +90,6 @@ func (d *disk) read(config Config) (found contents, err error) {
 	return found, d.checkIdentity(config, found.table.Founded|found.copies != 0)
 }
 
-// CheckFullCopy fails unless this node has all of each shard that it hosts: every text, all history and the whole ledger.
-func (n *Node) CheckFullCopy() error {
-	incomplete := 0
-	for shard := range n.directory.Layout().Mine.Each() {
-		if h := n.replicas.Current(shard); h == nil || !h.Condition().Serving || !h.Condition().Backfilled {
-			incomplete++
-		}
-	}
-	switch {
-	case incomplete > 0:
-		return problem.New(problem.Recovering, "this node is still copying %d of its shards from the other sites, "+
-			"so a copy of its disk would not be a full one: ask again when it has caught up", incomplete)
-	case !n.Ready() || !n.policy.Complete():
-		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
-	}
-	return nil
-}
-
-// CopyDisk writes the store as of one instant, for store.Restore. It writes nothing unless that is a full copy.
-func (n *Node) CopyDisk(w io.Writer) error { return n.disk.Backup(&checkedWriter{w, n.CheckFullCopy}) }
-
-// checkedWriter makes a check before its first write, which comes after the instant that is copied.
-type checkedWriter struct {
-	io.Writer
-	check func() error
-}
-
-func (w *checkedWriter) Write(data []byte) (int, error) {
-	if w.check != nil {
-		if err := w.check(); err != nil {
-			return 0, err
-		}
-		w.check = nil
-	}
-	return w.Writer.Write(data)
-}
-
 func (d *disk) loadTable() (*placement.Table, error) {
 	record, err := d.Get(keyTable)
 	if record == nil {
@@ -151,27 +105,34 @@ func (d *disk) loadTable() (*placement.Table, error) {
 // checkIdentity refuses a disk that belongs to another node, or to a cluster founded otherwise.
 // Until the node has been part of a cluster, a mistaken command line can simply be corrected.
 func (d *disk) checkIdentity(config Config, joined bool) error {
-	identity := config.settings()
-	identity["--site"], identity["--node"] = config.Self.Site, config.Self.Name
+	identity := config.identity()
 	record, err := d.Get(keyIdentity)
 	if err != nil {
 		return err
 	}
 	if record == nil || !joined {
-		record, _ = json.Marshal(identity)
-		return d.save(keyIdentity, record)
+		return d.saveIdentity(identity)
 	}
 	var recorded map[string]string
 	if err := json.Unmarshal(record, &recorded); err != nil {
 		return fmt.Errorf("%w: the node's identity: %v", store.ErrDamaged, err)
 	}
+	unclaimed := recorded[nodeFlag] == "" // A backup holds all of a site's shards, so any node there may start on it.
 	for _, flag := range slices.Sorted(maps.Keys(identity)) {
-		if recorded[flag] != identity[flag] {
+		if recorded[flag] != identity[flag] && !(unclaimed && flag == nodeFlag) {
 			return fmt.Errorf("the disk in %s was made with %s %s, not %s: restore the command line, or give this node its own disk and keep this one (the pool's limit is changed with PUT /v1/pool/limit)",
 				config.Dir, flag, recorded[flag], identity[flag])
 		}
 	}
+	if unclaimed {
+		return d.saveIdentity(identity)
+	}
 	return nil
+}
+
+func (d *disk) saveIdentity(identity map[string]string) error {
+	record, _ := json.Marshal(identity)
+	return d.save(keyIdentity, record)
 }
 
 // keepSaving writes the table whenever it changes, and ends the node if its disk turns out to be damaged.

@@ -62,6 +62,7 @@ type Node struct {
 	stopping atomic.Bool
 
 	diskPulse, loopPulse pulse
+	patrolNow            chan struct{}
 
 	// Its I/O.
 	clock    *clock
@@ -88,6 +89,7 @@ type Node struct {
 	texts           texts
 	heavyWork       *turns.PerCaller
 	ledgers         ledgers
+	copies          copies
 	listeners       listeners
 	openSuggestions openSuggestions
 	replays         replays
@@ -98,12 +100,13 @@ func Start(config Config) (*Node, error) {
 	sites := config.Cluster.Sites()
 	site := mesh.Site(slices.Index(sites, config.Self.Site))
 	n := &Node{
-		config: config, sites: sites, site: site, wired: make(chan struct{}),
+		config: config, sites: sites, site: site, wired: make(chan struct{}), patrolNow: make(chan struct{}, 1),
 		clock: &clock{started: time.Now(), offset: config.ClockOffset, gate: pool.NewGate(site, config.Cluster.PoolPeriod)},
 		board: pool.NewBoard(site, config.Cluster.PoolLimit),
 	}
 	n.heavyWork = newHeavyWork()
 	n.ledgers.open = map[uint64]*ledger{}
+	n.copies.open = map[uint64]*openCopy{}
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
@@ -124,6 +127,7 @@ func Start(config Config) (*Node, error) {
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 	}, directoryIO{n.clock, n})
 	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, Log: slog.Default()}, reconcilerIO{n.clock, n})
+	n.disk.OnDamagedValue(n.noteDamagedValue)
 	n.prober = newProber(n.directory)
 	if err := n.connect(listener); err != nil {
 		n.disk.Close()
@@ -136,7 +140,7 @@ func Start(config Config) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress,
+		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}
@@ -158,7 +162,7 @@ func (n *Node) Ready() bool {
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }
 
-// Close stops the node. After store.ErrDamaged, starting it again sets the damaged data aside.
+// Close stops the node. After store.ErrDamaged, starting it again salvages what can be read.
 func (n *Node) Close() error {
 	n.stopping.Store(true)
 	n.retireAbsent()

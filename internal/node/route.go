@@ -76,6 +76,10 @@ var (
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
 	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
+
+	methodOpenCopy  = method[copyOf, uint64]{140, (*Node).openCopyHere}
+	methodCopyPage  = method[uint64, copiedPage]{141, (*Node).copyPageHere}
+	methodCloseCopy = method[uint64, struct{}]{142, (*Node).closeCopyHere}
 )
 
 type servable interface {
@@ -93,6 +97,7 @@ var methods = []servable{
 	methodImport, methodExport, methodStructure, methodEditStructure,
 	methodHistory, methodReadPast, methodRestore, methodRevert,
 	methodErase, methodLegalHold, methodReleaseAll,
+	methodOpenCopy, methodCopyPage, methodCloseCopy,
 }
 
 var (

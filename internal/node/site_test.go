@@ -199,8 +199,8 @@ func TestBadRecordIsErasedOnlyIfOthersHoldTheShard(t *testing.T) {
 	}
 }
 
-// A large value's file is read only once the node runs, which must then start afresh by itself.
-func TestDamageFoundWhileRunningIsSetAside(t *testing.T) {
+// A large value's file is read only once the node runs, which must then mend it by itself.
+func TestDamageFoundWhileRunningIsMended(t *testing.T) {
 	t.Parallel()
 	v, ctx := start(t, 1, 1, 1).Nodes[0], within(t, patience)
 	c := connect(t, v)
@@ -217,7 +217,7 @@ func TestDamageFoundWhileRunningIsSetAside(t *testing.T) {
 	must(t, v.Start())
 	read, err := c.Read(ctx, "deed", client.ReadOptions{})
 	aside, _ := filepath.Glob(filepath.Join(v.Data, "damaged-*"))
-	if read.Text != text || len(aside) != 1 || !strings.Contains(v.LogTail(100), "msg=stopped") {
+	if read.Text != text || len(aside) != 0 || strings.Contains(v.LogTail(100), "msg=stopped") {
 		t.Errorf("after %d files rotted, %d bytes were read (%v), and %v set aside", len(files), len(read.Text), err, aside)
 	}
 }

@@ -14,6 +14,7 @@ A request for chunks also goes to the other site when its donor is heard and sen
 ## Tests
 `TestASiteWithAFullDiskIsRetired` and `TestASiteWithAHungDiskIsRetired` (the reproductions; tag `long`). The reproduction with the payload passed with either fix alone, and is now `TestAPayloadOfASiteWithAFullDiskComesFromTheOther`.
 `TestAPayloadIsAskedOfTheOtherSiteWhenItsOwnSendsNothing`, `TestATextIsAskedOfTheOtherSiteWhenItsDonorSendsNoChunks` and `TestTheOnlyDonorIsWaitedForHoweverSlowItIs`.
+`verify --faults hung-disk,short-disk` draws both, with a crash at another site. One run of 200 s at 500 edits a second had five such storms, and every promise held.
 
 ## Cost
 Such a site is now retired after 15 s, so if a second site is then lost, writes wait for that one, as after any retirement. Its answers no longer help another site to prove that a read is fresh.

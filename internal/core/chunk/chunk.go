@@ -71,10 +71,11 @@ func IDFrom(m *pb.Chunk) ID { return ID{m.GetDocument(), RefFrom(m.GetRef())} }
 // ErrMissing means that the disk does not have a chunk, or has other bytes under its name.
 var ErrMissing = errors.New("a chunk is missing")
 
-// Store is one shard's chunks. It has no state but the disk's, so jobs may use it.
+// Store is one shard's chunks. It is safe for concurrent use, so jobs may use it.
 type Store struct {
-	Disk  kv.Disk
-	Table kv.Table
+	Disk   kv.Disk
+	Table  kv.Table
+	Damage *Damage
 }
 
 func (s Store) ofKind(doc string, kind Kind) kv.Table { return append(s.Table.Within(doc), byte(kind)) }
@@ -82,22 +83,35 @@ func (s Store) ofKind(doc string, kind Kind) kv.Table { return append(s.Table.Wi
 func (s Store) key(id ID) []byte { return append(s.ofKind(id.Doc, id.Kind), id.Hash[:]...) }
 
 // Put adds a chunk to a batch. The caller has checked that id names data.
-func (s Store) Put(batch *kv.Batch, id ID, data []byte) { batch.Set(s.key(id), data) }
+func (s Store) Put(batch *kv.Batch, id ID, data []byte) {
+	batch.Set(s.key(id), data)
+	s.Damage.forget(id)
+}
 
 // Delete adds the removal of a chunk to a batch.
-func (s Store) Delete(batch *kv.Batch, id ID) { batch.Delete(s.key(id)) }
+func (s Store) Delete(batch *kv.Batch, id ID) {
+	batch.Delete(s.key(id))
+	s.Damage.forget(id)
+}
 
 // Get reads a chunk, and checks it against its hash.
 func (s Store) Get(id ID) ([]byte, error) {
 	data, err := s.Disk.Get(s.key(id))
-	if err == nil && !id.Names(data) {
+	switch {
+	case errors.Is(err, kv.ErrDamaged), data != nil && sha256.Sum256(data) != id.Hash:
+		s.Damage.Note(id)
+		return nil, ErrDamaged
+	case err == nil && (data == nil || len(data) != id.Size):
 		return nil, ErrMissing
 	}
 	return data, err
 }
 
-// Has reports whether the disk has a chunk, without reading it.
+// Has reports whether the disk has a chunk, without reading it. One that is known to be damaged does not count.
 func (s Store) Has(id ID) (has bool, err error) {
+	if s.Damage.Has(id) {
+		return false, nil
+	}
 	key := s.key(id)
 	err = s.Disk.Keys(key, append(slices.Clip(key), 0), func([]byte) bool {
 		has = true

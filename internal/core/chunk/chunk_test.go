@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 )
 
-func newStore() Store { return Store{kvtest.NewDisk(), kv.Table("c")} }
+func newStore() Store { return Store{Disk: kvtest.NewDisk(), Table: kv.Table("c")} }
 
 func writeImage(t *testing.T, s Store, doc, content string) []Ref {
 	t.Helper()

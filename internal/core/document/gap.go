@@ -121,7 +121,7 @@ func (s *Set) reopenGap(d *Document) {
 	if d.gap != nil {
 		gap.After = d.gap.After
 	}
-	d.gap = &gap
+	d.gap, d.needsImage = &gap, false
 	s.gaps.noteSaved(d.name, &pb.Document_Gap{Text: true})
 	s.gaps.found = append(s.gaps.found, d.name)
 	s.markDirty(d)

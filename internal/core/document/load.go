@@ -34,7 +34,7 @@ func (s *Set) imageIsDue(d *Document) bool {
 		// And a hot document would get a new image every second or two.
 		worthwhile *= 4
 	}
-	due := d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
+	due := d.needsImage || d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
 	return due && !d.imaging && s.node.Disk.HasRoom(d.weight)
 }
 
@@ -215,7 +215,7 @@ func (s *Set) imageIfDue(d *Document) {
 	if d.imageTime() > jobTime {
 		class = job.Heavy // Few run at once, which bounds their memory too.
 	}
-	d.imaging = true
+	d.imaging, d.needsImage = true, false
 	s.node.Disk.Spend(d.weight)
 	s.startJob(class, func() job.Result {
 		version := frozen.Version()

@@ -199,6 +199,7 @@ func (d *Document) needsDecoding(n int) bool {
 // StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,
 // once the requests have had the texts. It reports whether it would like another turn soon.
 func (s *Set) StartJobs() (more bool) {
+	s.mend()
 	tidied := false
 	s.newWork = false
 	s.active = slices.DeleteFunc(s.active, func(d *Document) bool {

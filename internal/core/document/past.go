@@ -102,13 +102,16 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 	}
 	images := slices.DeleteFunc(append(p.images(), others...), func(i Image) bool { return !version.Includes(i.Version) })
 	slices.SortStableFunc(images, func(a, b Image) int { return cmp.Compare(b.Version.Sum(), a.Version.Sum()) })
+	failure := ErrNotHeld
 	for _, image := range images {
 		t, err := p.replayFrom(image, version)
 		if !errors.Is(err, chunk.ErrMissing) { // A newer image may just have taken this one's place.
 			return t, err
+		} else if errors.Is(err, chunk.ErrDamaged) {
+			failure = err
 		}
 	}
-	return nil, ErrNotHeld
+	return nil, failure
 }
 
 func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
@@ -160,7 +163,7 @@ func (p *Past) Replay(t *text.Doc, apply func(*Edit) (more bool, err error)) err
 		}
 		return true, nil
 	})
-	if errors.Is(err, chunk.ErrMissing) {
+	if errors.Is(err, chunk.ErrMissing) && !errors.Is(err, chunk.ErrDamaged) { // Damage is mended, so it leaves no hole.
 		return ErrNotHeld
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Tables is where one shard's documents are on a disk. It has no state of its own, so jobs may use it.
+// Tables is where one shard's documents are on a disk. It is safe for concurrent use, so jobs may use it.
 type Tables struct {
 	Disk     kv.Disk
 	Records  kv.Table // by name: a pb.Document
@@ -23,6 +23,8 @@ type Tables struct {
 
 	Tombstones kv.Table // by name: a pb.Tombstone
 	Erasing    kv.Table // the same, for as long as the disk may hold anything else of that name
+
+	Damage *chunk.Damage // of the chunks
 }
 
 // byDocument lists the tables whose keys begin with a document's name. Erasing removes that name from each.
@@ -30,7 +32,9 @@ func (t Tables) byDocument() []kv.Table {
 	return []kv.Table{t.Records, t.Gaps, t.Segments, t.Data, t.Index}
 }
 
-func (t Tables) Chunks() chunk.Store { return chunk.Store{Disk: t.Disk, Table: t.Data} }
+func (t Tables) Chunks() chunk.Store {
+	return chunk.Store{Disk: t.Disk, Table: t.Data, Damage: t.Damage}
+}
 
 // Record reads a document's saved record, or returns nil if there is none.
 func (t Tables) Record(name string) (*pb.Document, error) {

@@ -25,6 +25,7 @@ type saving struct {
 	manifest    Manifest
 	segments    []openSegment
 	unindexed   []Segment
+	replaced    []Segment
 	closesGap   bool
 	dropsImages bool
 }
@@ -41,7 +42,7 @@ func (s *Set) BeginSave(dropImages bool) *Saving {
 	for i, d := range dirty {
 		sv.docs[i] = saving{
 			doc: d, name: d.name, record: d.proto(s.session, s.now.Instant), manifest: d.manifest,
-			segments: slices.Clone(d.unsaved), unindexed: d.unindexed,
+			segments: slices.Clone(d.unsaved), unindexed: d.unindexed, replaced: d.takeReplaced(),
 			closesGap: d.gap == nil && s.gaps.has(d.name), dropsImages: dropImages && d.oldImages && !d.imaging,
 		}
 		d.isDirty, d.busy, d.beingSaved, d.unindexed = false, true, len(d.unsaved), nil
@@ -59,6 +60,9 @@ func (sv *Saving) AddTo(batch *kv.Batch) error {
 	tables := sv.set.tables
 	for i := range sv.docs {
 		d := &sv.docs[i]
+		for _, s := range d.replaced {
+			tables.dropIfDamaged(batch, d.name, s)
+		}
 		for k := range d.segments {
 			ref, data := chunk.Compress(d.segments[k].edits)
 			d.segments[k].Chunk, sv.Bytes = ref, sv.Bytes+len(data)

@@ -99,6 +99,8 @@ type Set struct {
 	dirty  []*Document // those whose records have changed since the last checkpoint began
 	gaps   gaps
 
+	mending mending
+
 	erasures erasures
 	grown    []string // see TakeGrown
 
@@ -124,6 +126,9 @@ type Document struct {
 	beingSaved int       // how many of those a checkpoint is writing
 	unindexed  []Segment // copied from another site, and not yet listed in the history
 	oldImages  bool      // the disk may hold chunks of images that the manifest no longer names
+
+	needsImage bool      // a chunk of its manifest is damaged
+	suspect    []Segment // need a damaged chunk, and are why it has a gap
 
 	inflow *inflow // nil unless it has more usable versions than it keeps in any case
 

@@ -30,6 +30,8 @@ type indexer struct {
 	unloading bool
 	// Without mayCatchUp, the job does nothing for an index that it finds to be far behind.
 	mayCatchUp bool
+	// afresh deletes the index that there is.
+	afresh bool
 
 	rows    rows
 	batch   kv.Batch
@@ -86,7 +88,9 @@ func (x *indexer) isFarBehind() bool {
 // One that is merely ahead, as after a restart, is kept: the log will bring the same edits again.
 func (x *indexer) readHead() (err error) {
 	var sound bool
-	x.head, sound, err = x.rows.head()
+	if !x.afresh {
+		x.head, sound, err = x.rows.head()
+	}
 	if err != nil || sound && x.head.version == x.past.VersionAt(x.head.version.Vector) {
 		return err
 	}

@@ -74,6 +74,7 @@ type kept struct {
 
 	wanted, behind bool // a query waits for it; it is to be indexed though none does
 	farBehind      bool // as its last job found
+	damaged        bool // its index is to be made afresh
 	busy           bool
 	usedAt         mesh.Instant // by a query or a job
 	askedAt        mesh.Instant // by a query that had to wait
@@ -119,6 +120,12 @@ func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) 
 	d.askedAt = k.clock.Now
 	d.wanted, d.failure, k.ready = err == nil, nil, true
 	return false, err
+}
+
+// Remake has a document's index made afresh, because one of its rows is damaged.
+func (k *Keeper) Remake(name string) {
+	d := k.get(name)
+	d.damaged, d.wanted, d.usedAt, k.ready = true, true, k.clock.Now, true
 }
 
 // Advance starts the jobs that are due. Call it after the turn's requests.
@@ -227,6 +234,9 @@ func (k *Keeper) index(docs *document.Set, d *kept, unloading bool) {
 	stopwatch := k.config.Node.Stopwatch
 	x := &indexer{past: past, tuning: k.config.Tuning, stopwatch: stopwatch, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
 	x.mayCatchUp = d.wanted || d.farBehind
+	if d.damaged {
+		x.afresh, d.damaged, d.indexed = true, false, nil
+	}
 	d.text = nil
 	inSpareTime := !d.wanted
 	if inSpareTime {
@@ -268,5 +278,5 @@ func (k *Keeper) finish(d *kept, x *indexer, err error) {
 		d.failure = err
 		k.config.Indexed()
 	}
-	d.wanted = false
+	d.wanted = d.damaged
 }

@@ -106,6 +106,9 @@ func (r *Replica) startJobs() {
 	if r.state.Docs.StartJobs() {
 		r.out.Wake = min(r.out.Wake, r.config.Tuning.Tick/10)
 	}
+	for _, id := range r.state.Docs.TakeUnused() {
+		r.transfer.Payloads.Doubt(id)
+	}
 	r.state.Archive.StartLookups()
 	r.transfer.Advance()
 	if r.service.Woken() || r.state.Docs.HasNewWork() {

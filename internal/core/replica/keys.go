@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -24,7 +25,10 @@ func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 	return tables{
 		Tables: checkpoint.Tables{
 			View: of('e'), Log: of('l'), State: of('s'),
-			Docs: document.Tables{Disk: disk, Records: of('d'), Gaps: of('m'), Segments: of('h'), Data: of('k'), Index: of('I'), Tombstones: of('x'), Erasing: of('y')},
+			Docs: document.Tables{
+				Disk: disk, Records: of('d'), Gaps: of('m'), Segments: of('h'), Data: of('k'), Index: of('I'), Tombstones: of('x'), Erasing: of('y'),
+				Damage: new(chunk.Damage),
+			},
 		},
 		hardState: of('c'), payloads: of('p'),
 		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i')},

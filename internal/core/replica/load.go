@@ -110,7 +110,7 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 	if id, isLarge := e.Payload(); isLarge {
 		lacks, err := r.tables.Docs.Lacks(id)
 		r.fail(err)
-		if lacks && err == nil {
+		if lacks && err == nil && !r.tables.Docs.Damage.Has(id) { // Damage is mended once the edit has been applied.
 			return nil, errors.New("a large edit's patches are missing")
 		}
 	}

@@ -66,3 +66,6 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 	}
 	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, secret: s.signer.secret}})
 }
+
+// RemakeIndex has the index of a document's history made afresh.
+func (s *Service) RemakeIndex(doc string) { s.history.Remake(doc) }

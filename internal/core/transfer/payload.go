@@ -127,6 +127,13 @@ func (ps *Payloads) count(bytes int) {
 // Close gives back the memory of the payloads that are being written, whose jobs may now never run.
 func (ps *Payloads) Close() { ps.count(-ps.unwritten) }
 
+// Doubt treats a chunk as a provisional payload, so that a checkpoint deletes it unless something refers to it.
+func (ps *Payloads) Doubt(id chunk.ID) {
+	if ps.find(id) == nil {
+		ps.findOrAdd(id).provisional = true
+	}
+}
+
 // NoteSaved takes in another site's word that it has a pushed payload.
 func (ps *Payloads) NoteSaved(from mesh.Site, m *pb.PayloadSaved) {
 	if p := ps.find(chunk.ID{Doc: m.Document, Ref: chunk.RefFrom(m.Ref)}); p != nil {

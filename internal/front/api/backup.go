@@ -42,19 +42,15 @@ func (s *server) backup(c *call) error {
 	return nil
 }
 
-// copyDisk gives this node's part of a full backup.
+// copyDisk gives this site's part of a full backup.
 func (s *server) copyDisk(c *call) error {
-	if err := s.node.CheckFullCopy(); err != nil {
-		return err
-	}
 	c.beginFile("application/zstd")
-	if http.NewResponseController(c.w).Flush() != nil {
-		return nil
-	}
-	if err := s.node.CopyDisk(&patientWriter{w: c.w}); err != nil {
+	w := &patientWriter{w: c.w}
+	err := s.node.CopyDisk(c.r.Context(), w)
+	if err != nil && !w.extended.IsZero() {
 		breakOff("a copy of the disk", err)
 	}
-	return nil
+	return err
 }
 
 type backupWriter struct {

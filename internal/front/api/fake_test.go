@@ -378,16 +378,15 @@ func (n *fakeNode) Status(context.Context) node.Status {
 	}
 }
 
-func (n *fakeNode) Site() string                           { return "east" }
-func (n *fakeNode) Name() string                           { return "e1" }
-func (n *fakeNode) Ready() bool                            { return true }
-func (n *fakeNode) Period() time.Duration                  { return 24 * time.Hour }
-func (n *fakeNode) Owner(string) node.Owner                { return node.Owner{Node: "e1"} }
-func (n *fakeNode) Retire(context.Context, string) error   { return nil }
-func (n *fakeNode) Override(context.Context, string) error { return nil }
-func (n *fakeNode) CheckFullCopy() error                   { return nil }
-func (n *fakeNode) CopyDisk(io.Writer) error               { return nil }
-func (n *fakeNode) Drain(context.Context, bool) error      { return nil }
+func (n *fakeNode) Site() string                              { return "east" }
+func (n *fakeNode) Name() string                              { return "e1" }
+func (n *fakeNode) Ready() bool                               { return true }
+func (n *fakeNode) Period() time.Duration                     { return 24 * time.Hour }
+func (n *fakeNode) Owner(string) node.Owner                   { return node.Owner{Node: "e1"} }
+func (n *fakeNode) Retire(context.Context, string) error      { return nil }
+func (n *fakeNode) Override(context.Context, string) error    { return nil }
+func (n *fakeNode) CopyDisk(context.Context, io.Writer) error { return nil }
+func (n *fakeNode) Drain(context.Context, bool) error         { return nil }
 
 func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }
 

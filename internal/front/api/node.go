@@ -103,8 +103,7 @@ type operatedNode interface {
 	Retire(ctx context.Context, site string) error
 	Override(ctx context.Context, site string) error
 	Drain(ctx context.Context, drain bool) error
-	CheckFullCopy() error
-	CopyDisk(w io.Writer) error
+	CopyDisk(ctx context.Context, w io.Writer) error
 }
 
 // Watcher is what the API needs of a *node.Watcher.

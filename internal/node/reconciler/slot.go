@@ -118,16 +118,16 @@ func (r *Reconciler[R]) mayOpen(shard mesh.Shard, now mesh.Instant) bool {
 	return !slot.fenced || !r.planner.heardElsewhere(shard)
 }
 
-// othersHoldIt reports whether every other member of a shard runs on a disk that has it.
+// othersHoldIt reports whether every other member of a shard runs on a disk that has it, and one of them lacks no text or history.
 // Without that, one bad record at all three sites would have each erase its copy.
 func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
-	holders, members := mesh.SiteSetOf(r.site), mesh.SiteSet(0)
+	holders, members, full := mesh.SiteSetOf(r.site), mesh.SiteSet(0), false
 	for site := range mesh.Everyone.Without(r.site).All() {
 		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok && report.State.Whole {
-			holders, members = holders.With(site), members|report.Members
+			holders, members, full = holders.With(site), members|report.Members, full || !report.HasGaps
 		}
 	}
-	return members != 0 && members&^holders == 0
+	return full && members != 0 && members&^holders == 0
 }
 
 // replaced reports whether another node of this site holds a full copy of the shard, and is registered for it.

@@ -60,9 +60,6 @@ func TestDamageIsReportedAndCanBeSetAside(t *testing.T) {
 		{"no marker of the manifest", "db/marker.manifest.*", os.Remove},
 		{"nothing but large values", "db", func(path string) error { return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)) }},
 		{"garbage options", "db/OPTIONS-*", func(path string) error { return os.WriteFile(path, []byte("garbage\n"), 0o600) }},
-		{"a bit of a large value", "files/*", flipMiddle},
-		{"half a large value", "files/*", halve},
-		{"no large value", "files/*", os.Remove},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -90,11 +87,108 @@ func TestDamageIsReportedAndCanBeSetAside(t *testing.T) {
 	}
 }
 
+func TestADamagedLargeValueCostsOnlyItself(t *testing.T) {
+	for name, harm := range map[string]func(path string) error{"a bit": flipMiddle, "half": halve, "all": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, want := fill(t)
+			must(0, harm(must(filepath.Glob(rootIn(dir) + "/files/*"))[0]))
+			restored := t.TempDir()
+			must(0, RestoreFrom(restored, dir))
+			for _, dir := range []string{dir, restored} {
+				s, reported := must(Open(dir)), ""
+				s.OnDamagedValue(func(key []byte, size int) { reported += fmt.Sprint(string(key), " ", size) })
+				if err := s.check(); err != nil || reported != "large 1048576" {
+					t.Errorf("a patrol gives %v, and reports %q", err, reported)
+				}
+				if _, err := s.Get([]byte("large")); !errors.Is(err, kv.ErrDamaged) || errors.Is(err, ErrDamaged) {
+					t.Errorf("reading it gives: %v", err)
+				}
+				if err := s.Backup(io.Discard); err == nil {
+					t.Error("a backup succeeded")
+				}
+				must(0, errors.Join(s.Commit(set("large", noise(0, 1<<20))), s.Close()))
+				s = must(Open(dir))
+				if !maps.Equal(must(contents(s, "", "z")), want) {
+					t.Error("once it has been written again, the store is not as it was")
+				}
+				s.Close()
+			}
+		})
+	}
+}
+
+func TestSalvageKeepsEachPartThatCanBeReadWhole(t *testing.T) {
+	t.Parallel()
+	var parts []Span
+	for _, prefix := range []string{"key0", "key1", "key2", "key3", "key4", "key5", "key6", "key7", "key8", "key9", "large"} {
+		parts = append(parts, Span{[]byte(prefix), kv.After([]byte(prefix))})
+	}
+	for files, mostLost := range map[string]int{"db/*.sst": 2, "db/*.log": len(parts)} {
+		dir, want := fill(t)
+		must(0, flipMiddle(slices.Max(must(filepath.Glob(filepath.Join(rootIn(dir), files))))))
+		aside, lost, err := Salvage(dir, parts)
+		if err != nil || len(lost) == 0 || len(lost) > mostLost {
+			t.Fatalf("with damage in %s, parts %v are lost: %v", files, lost, err)
+		}
+		must(os.Stat(filepath.Join(aside, "db")))
+		must(0, RemoveLeftovers(dir))
+		for _, i := range lost {
+			maps.DeleteFunc(want, func(key, _ string) bool { return strings.HasPrefix(key, string(parts[i].From)) })
+		}
+		s := must(Open(dir))
+		if got := must(contents(s, "", "z")); !maps.Equal(got, want) {
+			t.Errorf("with damage in %s, %d rows are left of the %d in the other parts", files, len(got), len(want))
+		}
+		s.Close()
+	}
+}
+
 func TestStoreInUseIsNotCalledDamaged(t *testing.T) {
 	dir := t.TempDir()
 	defer must(Open(dir)).Close()
 	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Backup is what a node does with the stores of its site.
+func (s *Store) Backup(w io.Writer) error {
+	view, archive := s.BackupView(), must(NewArchive(w))
+	defer view.Close()
+	for left := []Span{Everything}; left != nil; {
+		page, rest, err := ReadPage(view, left)
+		if err = errors.Join(err, archive.Add(page)); err != nil {
+			return err
+		}
+		left = rest
+	}
+	return archive.Close()
+}
+
+// filesOf is a backup as earlier builds made it, of a closed store.
+func filesOf(dir string) *bytes.Buffer {
+	var backup bytes.Buffer
+	packed := must(zstd.NewWriter(&backup))
+	archive := tar.NewWriter(packed)
+	for _, path := range slices.Concat(must(filepath.Glob(rootIn(dir)+"/format-*")), must(filepath.Glob(rootIn(dir)+"/*/*"))) {
+		content := must(os.ReadFile(path))
+		must(0, archive.WriteHeader(&tar.Header{Name: must(filepath.Rel(rootIn(dir), path)), Size: int64(len(content))}))
+		must(archive.Write(content))
+	}
+	must(0, errors.Join(archive.Close(), packed.Close()))
+	return &backup
+}
+
+func TestABackupOfFilesIsStillRestored(t *testing.T) {
+	t.Parallel()
+	dir, want := fill(t)
+	restored := t.TempDir()
+	must(0, Restore(restored, filesOf(dir)))
+	s := must(Open(restored))
+	defer s.Close()
+	if !maps.Equal(must(contents(s, "", "z")), want) {
+		t.Error("the store has changed")
 	}
 }
 
@@ -145,15 +239,15 @@ func TestRestoreLeavesAllOrNothing(t *testing.T) {
 func TestRestoreRefusesWhatNoNodeWrote(t *testing.T) {
 	t.Parallel()
 	archives := map[string]*bytes.Buffer{}
-	for _, name := range []string{"db/readme", "files/x", "../x", "/x", "db/../DAMAGED"} {
+	for _, name := range []string{"db/readme", "files/x", "../x", "/x", "db/../DAMAGED", "rows/1"} {
 		archives[name] = new(bytes.Buffer)
 		packed := must(zstd.NewWriter(archives[name]))
 		archive := tar.NewWriter(packed)
 		must(0, errors.Join(archive.WriteHeader(&tar.Header{Name: name}), archive.Close(), packed.Close()))
 	}
 	s := must(Open(t.TempDir()))
-	archives["a short owner record"] = new(bytes.Buffer)
-	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Backup(archives["a short owner record"]), s.Close()))
+	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Close()))
+	archives["a short owner record"] = filesOf(filepath.Dir(s.root))
 	for name, archive := range archives {
 		if dir := t.TempDir(); Restore(dir, archive) == nil || len(must(os.ReadDir(dir))) > 0 {
 			t.Errorf("an archive with %s was restored, or left files", name)

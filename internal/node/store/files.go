@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,10 +89,6 @@ func (f *files) load(db *pebble.DB) error {
 		if !owned[name] {
 			err = errors.Join(err, f.fs.Remove(filepath.Join(f.dir, name)))
 		}
-		delete(owned, name)
-	}
-	if err == nil && len(owned) > 0 {
-		return fmt.Errorf("%w: %d files are missing from %s", ErrDamaged, len(owned), f.dir)
 	}
 	return err
 }
@@ -126,12 +123,20 @@ func (f *files) write(op kv.Op) (fileRef, error) {
 	return ref, err
 }
 
-// read appends a file's content to dst.
+var errAltered = errors.New("it is not as it was written")
+
+// read appends a file's content to dst. A file that is gone, altered or unreadable gives kv.ErrDamaged.
 func (f *files) read(dst []byte, ref fileRef) ([]byte, error) {
+	dst, err := f.readChecked(dst, ref)
+	if errors.Is(err, errAltered) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = kv.Damaged(f.path(ref.id), err)
+	}
+	return dst, err
+}
+
+func (f *files) readChecked(dst []byte, ref fileRef) ([]byte, error) {
 	file, err := f.fs.Open(f.path(ref.id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
@@ -140,7 +145,7 @@ func (f *files) read(dst []byte, ref fileRef) ([]byte, error) {
 		return nil, err
 	}
 	if uint64(info.Size()) != ref.size {
-		return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, f.path(ref.id), info.Size(), ref.size)
+		return nil, fmt.Errorf("%w: it has %d bytes, not %d", errAltered, info.Size(), ref.size)
 	}
 	start := len(dst)
 	dst = slices.Grow(dst, int(ref.size))[:start+int(ref.size)]
@@ -148,7 +153,7 @@ func (f *files) read(dst []byte, ref fileRef) ([]byte, error) {
 		return nil, err
 	}
 	if crc32.Checksum(dst[start:], castagnoli) != ref.sum {
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, f.path(ref.id))
+		return nil, fmt.Errorf("%w: it fails its checksum", errAltered)
 	}
 	return dst, nil
 }

@@ -19,8 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrDamaged means that the disk does not hold what was written to it.
-// The other sites do: call [SetAside], and start empty.
+// ErrDamaged means that Pebble's files do not hold what was written to them. Call [Salvage].
 var ErrDamaged = errors.New("the data on disk is damaged")
 
 // SetAside renames the closed store in dir, so that the next Open starts empty,

@@ -52,7 +52,7 @@ func (s *Store) get(r pebble.Reader, key []byte) ([]byte, error) {
 		return nil, s.health.judge(err)
 	}
 	defer closer.Close()
-	value, err := s.expand(make([]byte, 0, len(stored)), stored)
+	value, err := s.expand(make([]byte, 0, len(stored)), key, stored)
 	if err != nil {
 		return nil, s.health.judge(err)
 	}
@@ -64,7 +64,7 @@ func (s *Store) scan(r pebble.Reader, from, to []byte, visit func(key, value []b
 	return s.iterate(r, from, to, func(it *pebble.Iterator) (bool, error) {
 		stored, err := it.ValueAndErr()
 		if err == nil {
-			value, err = s.expand(value[:0], stored)
+			value, err = s.expand(value[:0], it.Key()[1:], stored)
 		}
 		return err == nil && visit(it.Key()[1:], value), err
 	})

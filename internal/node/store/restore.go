@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -161,27 +163,72 @@ func unpack(root string, backup io.Reader) error {
 	if err := errors.Join(makeDir(vfs.Default, db), makeDir(vfs.Default, files)); err != nil {
 		return err
 	}
-	archive := tar.NewReader(packed)
-	for count := 0; ; count++ {
-		header, err := archive.Next()
-		if err == io.EOF && count > 0 {
-			break
-		} else if err != nil {
-			return err
-		}
-		name := filepath.Join(root, header.Name)
-		if parent := filepath.Dir(name); parent != db && parent != files && (parent != root || !isStamp(filepath.Base(name))) {
-			return fmt.Errorf("%q does not belong in a backup", header.Name)
-		}
-		if err := checkRoom(root, count, header.Size); err != nil {
-			return err
-		}
-		if err := writeFile(vfs.Default, name, archive); err != nil {
-			return err
-		}
+	u := &unpacker{root: root}
+	if err := errors.Join(u.takeAll(tar.NewReader(packed)), u.close()); err != nil {
+		return err
 	}
 	_, err = io.Copy(io.Discard, packed) // the checksum comes last
 	return errors.Join(err, syncDir(vfs.Default, db), syncDir(vfs.Default, files), syncDir(vfs.Default, root))
+}
+
+// unpacker makes a store of a backup's entries: pages of rows, or from an earlier build the store's own files.
+type unpacker struct {
+	root   string
+	format string
+	store  *Store // open from the first page on
+}
+
+func (u *unpacker) takeAll(archive *tar.Reader) error {
+	for count := 0; ; count++ {
+		header, err := archive.Next()
+		if err == io.EOF && count > 0 {
+			return nil
+		}
+		if err == nil {
+			err = checkRoom(u.root, count, header.Size)
+		}
+		if err == nil {
+			err = u.take(header, archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (u *unpacker) take(header *tar.Header, content io.Reader) error {
+	folder, name := path.Split(header.Name)
+	switch {
+	case folder == pagePrefix && u.format != "" && header.Size <= largestPage:
+		return u.takePage(content)
+	case folder == "" && isStamp(name):
+		u.format = strings.TrimPrefix(name, stampPrefix)
+	case folder != "db/" && folder != "files/", u.store != nil:
+		return fmt.Errorf("%q does not belong in a backup", header.Name)
+	}
+	return writeFile(vfs.Default, filepath.Join(u.root, header.Name), content)
+}
+
+func (u *unpacker) takePage(content io.Reader) error {
+	page, err := io.ReadAll(content)
+	if err != nil {
+		return err
+	}
+	batch, err := Page(page).batch()
+	if err == nil && u.store == nil {
+		u.store, err = openFormat(vfs.Default, filepath.Dir(u.root), u.format, exit)
+	}
+	if err != nil {
+		return err
+	}
+	return u.store.Commit(batch)
+}
+
+func (u *unpacker) close() error {
+	if u.store == nil {
+		return nil
+	}
+	return u.store.Close()
 }
 
 const (
@@ -201,15 +248,11 @@ func checkRoom(root string, files int, next int64) error {
 	return err
 }
 
-// check reads every value.
+// check reads every value. A damaged large value is no reason to refuse the rest: the node fetches it from another site.
 func (s *Store) check() error {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{dataSpace}})
-	if err != nil {
-		return err
+	next, err := s.Patrol(nil)
+	for next != nil && err == nil {
+		next, err = s.Patrol(next)
 	}
-	var value []byte
-	for it.First(); it.Valid() && err == nil; it.Next() {
-		value, err = s.expand(value[:0], it.Value())
-	}
-	return s.health.judge(errors.Join(err, it.Close()))
+	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -133,8 +132,6 @@ func (s *Store) emptyOldLogs(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	s.copyingLogs.Lock()
-	defer s.copyingLogs.Unlock()
 	return errors.Join(s.logs.emptyOld(), syncDir(s.fs, dir))
 }
 
@@ -207,25 +204,24 @@ const (
 
 var errHoldsUpScrub = errors.New("the copy has kept erased text on this node's disk for as long as it may: take it again")
 
-// yieldingWriter ends a backup that keeps erased text for too long: a scrub waits for a backup
-// that began before it, and one that begins during a scrub has links to the old files.
-type yieldingWriter struct {
-	io.Writer
-	store *Store
-	since *time.Time // the start of the first scrub that the backup has met
-}
-
-func (s *Store) yieldingToScrubs(w io.Writer) io.Writer {
+// BackupView is a View that may be read for a long time. A scrub waits for it, so its scans fail once it has kept erased text for too long.
+func (s *Store) BackupView() kv.View {
 	if s.Scrubbing() > scrubWithin {
-		return w // The scrub is failing by itself, and such a disk wants a backup most of all.
+		return s.View() // The scrub is failing by itself, and such a disk wants a backup most of all.
 	}
-	return &yieldingWriter{w, s, s.scrubbingSince.Load()}
+	return &yieldingView{s.View(), s, s.scrubbingSince.Load()}
 }
 
-func (w *yieldingWriter) Write(b []byte) (int, error) {
-	w.since = cmp.Or(w.since, w.store.scrubbingSince.Load())
-	if w.since != nil && time.Since(*w.since) > backupGrace {
-		return 0, errHoldsUpScrub
+type yieldingView struct {
+	kv.View
+	store *Store
+	since *time.Time // the start of the first scrub that it has met
+}
+
+func (v *yieldingView) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	v.since = cmp.Or(v.since, v.store.scrubbingSince.Load())
+	if v.since != nil && time.Since(*v.since) > backupGrace {
+		return errHoldsUpScrub
 	}
-	return w.Writer.Write(b)
+	return v.View.Scan(from, to, visit)
 }

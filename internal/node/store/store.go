@@ -40,13 +40,13 @@ type Store struct {
 	users  users
 	gather atomic.Int64
 
-	milestones milestones
+	milestones   milestones
+	foundDamaged atomic.Pointer[func(key []byte, size int)]
 
 	sweeping sync.Mutex // guards unused
 	unused   []unusedFile
 
 	logs           *logFS
-	copyingLogs    sync.RWMutex // a backup holds it for reading
 	scrubWanted    atomic.Bool
 	scrubbingSince atomic.Pointer[time.Time]
 
@@ -58,7 +58,7 @@ type Store struct {
 var _ kv.Disk = (*Store)(nil)
 
 // Open opens the store in dir, or makes an empty one. If the error is
-// [ErrDamaged], call [SetAside] and open again.
+// [ErrDamaged], call [Salvage] and open again.
 func Open(dir string) (*Store, error) { return open(withFaults(withSyncs(vfs.Default)), dir, exit) }
 
 func rootIn(dir string) string { return filepath.Join(dir, "store") }
@@ -70,9 +70,7 @@ func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
 
 // openFormat can open the stores of earlier formats too, since only their rows differ.
 func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) {
-	s := &Store{fs: fs, format: format, root: rootIn(dir), logs: &logFS{FS: fs}}
-	s.health = newHealth(fs, s.root, die)
-	s.files = newFiles(fs, filepath.Join(s.root, "files"))
+	s := newStore(fs, dir, format, die)
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.root, err)
 	}
@@ -82,6 +80,11 @@ func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) 
 	s.workers.Go(func() { s.sweepUntilClosed(ctx) })
 	s.workers.Go(func() { s.scrubUntilClosed(ctx) })
 	return s, nil
+}
+
+func newStore(fs vfs.FS, dir, format string, die func(error)) *Store {
+	root := rootIn(dir)
+	return &Store{fs: fs, format: format, root: root, logs: &logFS{FS: fs}, health: newHealth(fs, root, die), files: newFiles(fs, filepath.Join(root, "files"))}
 }
 
 func (s *Store) load() (err error) {
@@ -103,7 +106,7 @@ func (s *Store) load() (err error) {
 		return s.health.judgeOpen(err)
 	}
 	if err = s.milestones.load(s.db); err == nil { // first, because the files of lost commits would be removed
-		err = errors.Join(s.files.load(s.db), s.fs.RemoveAll(s.scratch()))
+		err = errors.Join(s.files.load(s.db), s.fs.RemoveAll(filepath.Join(s.root, "scratch"))) // where earlier builds prepared backups
 	}
 	if err != nil {
 		s.db.Close()
@@ -162,7 +165,7 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// Damaged is closed once a read or a compaction has found damage. From then on
+// Damaged is closed once a read or a compaction has found damage to Pebble's files. From then on
 // commits fail, and so does the next Open, with [ErrDamaged].
 func (s *Store) Damaged() <-chan struct{} { return s.health.damaged }
 

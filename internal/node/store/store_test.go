@@ -168,9 +168,9 @@ func TestClosedStoreAnswersWithAnError(t *testing.T) {
 
 func FuzzValue(f *testing.F) {
 	f.Add([]byte("\x02hi\x00abcdefgh\x05sum!"))
-	s := &Store{files: newFiles(vfs.NewMem(), "/")}
+	s := newStore(vfs.NewMem(), "/", "", nil)
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		if value, err := s.expand(nil, stored); err != nil && !errors.Is(err, ErrDamaged) || len(value) > len(stored) {
+		if value, err := s.expand(nil, nil, stored); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, kv.ErrDamaged) || len(value) > len(stored) {
 			t.Fatalf("%d bytes, %v", len(value), err)
 		}
 	})

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -54,13 +56,16 @@ func eachPart(stored []byte, visit func(part) error) error {
 	return nil
 }
 
-// expand appends to dst the value that was stored.
-func (s *Store) expand(dst, stored []byte) ([]byte, error) {
+// expand appends to dst the value that was stored under a key.
+func (s *Store) expand(dst, key, stored []byte) ([]byte, error) {
 	err := eachPart(stored, func(p part) (err error) {
 		if p.file.id == 0 {
 			dst = append(dst, p.inline...)
 		} else {
 			dst, err = s.files.read(dst, p.file)
+		}
+		if errors.Is(err, kv.ErrDamaged) {
+			s.reportDamaged(key, p.file, err)
 		}
 		return err
 	})

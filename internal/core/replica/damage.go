@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// ShardOfKey undoes Prefix.
+func ShardOfKey(key []byte) (shard mesh.Shard, ok bool) {
+	if len(key) < len(Prefix(0)) || key[0] != Prefix(0)[0] {
+		return 0, false
+	}
+	number := binary.BigEndian.Uint16(key[1:])
+	return mesh.Shard(number), number < mesh.Shards
+}
+
+// FoundDamaged reports that one of the shard's rows, of the given size, cannot be read. Whoever read it may report it again.
+//
+// A chunk is fetched again, and an index is made again. For any other row the whole shard must be copied afresh.
+// That waits until both other sites hold it: until then, what this replica has in memory may be the last copy.
+func (r *Replica) FoundDamaged(key []byte, size int) {
+	r.inputs = append(r.inputs, func() {
+		docs := r.tables.Docs
+		if id, isChunk := docs.Chunks().IDAt(key, size); isChunk {
+			docs.Damage.Note(id)
+		} else if rest, isIndex := bytes.CutPrefix(key, docs.Index); isIndex {
+			doc, _, _ := bytes.Cut(rest, []byte{0})
+			r.service.RemakeIndex(string(doc))
+		} else if r.othersAreSound() {
+			r.fail(kv.Damaged("a large row", errors.New("it cannot be read")))
+		}
+	})
+}
+
+func (r *Replica) othersAreSound() bool {
+	for s := range r.others().All() {
+		if !r.health.Heard().Has(s) || !r.peers.Of(s).Sound {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,16 @@
+# replication-11: `disk save` under load could tear the log
+
+## How it showed
+A save succeeded, and the restore refused it with "error when replaying WAL".
+
+## Cause
+The backup copied Pebble's live write-ahead log, an old file that is being written over. Commits could overtake the copy.
+
+## Fix
+A backup no longer copies any of Pebble's files. It holds rows, read from a view ([replication-3](replication-3.md)).
+
+## Tests
+`TestABackupIsNotTornByCommitsThatOvertakeIt` (the reproduction), and `TestBackupUnderLoadIsOneInstant`.
+
+## Cost
+A restore writes each row again, where it used to unpack files.

@@ -1,0 +1,27 @@
+# replication-2: one flipped byte threw away a whole store
+
+Also promises-8, and the part of known-45 about cold data.
+
+## How it showed
+A read that met one bad byte emptied the node, which lost an acknowledged edit in another shard while a second site was lost. The refill then met the next site's bad byte. `disk save` succeeded with copies that `disk restore` refused.
+
+## Cause
+A checksum error in one value counted as damage to the whole store. Nothing read old data, and a backup copied files unchecked.
+
+## Fix
+- A damaged large value is an error for its reader alone, and is reported to its replica (`core/replica/damage.go`).
+- A damaged chunk counts as absent (`core/chunk/damage.go`), so it is fetched again. `core/document/mend.go` gives the document a new image or copies its text, opens a gap over just the history that needs the chunk, and drops an unreadable segment only once that gap is filled. A damaged index is made afresh. The history answers 503 meanwhile, where it would have taken the damage for a hole.
+- For any other large row the shard is copied afresh. A running replica does that only while both other sites are sound, and a shard is erased only if some other site lacks no text or history.
+- After damage to one of Pebble's tables, `store.Salvage` carries every shard that can be read whole over to a new store.
+- Each node patrols its disk. A backup reads every row through its checksum, and starts again once the damage is mended; meanwhile the node reads the rest of its disk at once, to find any more. A restore goes on past a damaged large value.
+
+## Tests
+The reproductions: `TestAFlippedByteSparesTheOtherShardsOfTheLastGoodCopy`, `TestFlippedBytesAtTwoSitesStopNoOtherDocument`, `TestFlippedBytesAtAllSitesAreMendedAndBackedUp`, `TestDiskSaveSucceedsOnlyWithACopyThatCanBeRestored`.
+New: `TestADamagedTableSparesTheOtherShardsOfTheLastGoodCopy`, `TestARottedHistoryIsMendedFromAnotherSite`, `TestADamagedLargeValueCostsOnlyItself`, `TestSalvageKeepsEachPartThatCanBeReadWhole`, and `document/mend_test.go`.
+Two tests asserted that a damaged large value sets the store aside. They now assert that it does not, and that the value is mended.
+`verify` also ran for 150 s at 1,500 edits a second while a byte was flipped in one node's large values 54 times. Every promise held, and that node's backup then succeeded and was restored.
+
+## Cost
+The patrol reads 4 MB a second. A start after damage to a table first copies Pebble's rows, and needs room for them.
+Damage among the small values still costs the whole of its shard at that site, without asking the others first, though the old store is kept. Damage to the write-ahead log or the manifest still costs the store.
+A document whose image is damaged at all three sites waits, though its history could make the text again.

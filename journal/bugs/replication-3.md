@@ -1,0 +1,23 @@
+# replication-3: a full backup of node groups lacked the shards that moved
+
+Also operator-1.
+
+## How it showed
+Every save and restore succeeded, and whole shards were in none of the copies.
+
+## Cause
+Each copy held what one node hosted at one instant. A shard that moved from a node still to be saved to one already saved was in neither, and load moves shards alike at all three sites.
+
+## Fix
+A copy is now of a site. The node that is asked opens a view at each host, which vouches for its shards before and after that instant, and streams the rows of all 64 shards (`node/backup.go`). If any part fails, so does the copy, and the earlier file stays.
+Any node of the site may start on the copy. The table says which shards it hosts, and it erases the others once their hosts are sound, as after a move. Copies taken at different nodes of one site may be mixed.
+
+## Tests
+The reproductions: `TestAFullBackupHasTheShardsThatADrainMoves`, `TestAFullBackupAroundADrainRestoresOnEmptyDisks`, and with the tag `long`, `TestAFullBackupHasTheShardsThatLoadMoves` and `TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks`.
+New: `TestOneCopyOfEachSiteRestoresAllItsNodes`, `TestABackupOfFilesIsStillRestored`.
+
+## Cost
+A new form of archive, and three new calls between neighbours. Earlier archives are still restored. A save needs every host of its site to be up, and goes through one node. Each restored node needs room for the whole site's data until the others are ready.
+
+## Tried and failed
+Nothing else was built. Checking a set of single nodes' copies was rejected: the check could only fail after the first new copy had replaced a good old one.
