@@ -18,6 +18,8 @@ import (
 //	slow 200ms   every sync takes that much longer
 //	full         creating or writing a file fails with ENOSPC
 //	failing      so does every sync, and all with EIO
+//	hung         no read, write or sync returns
+//	short        the file system says that it has next to no room, though writes still succeed
 //
 // An empty or missing file means a sound disk.
 func withFaults(fs vfs.FS) vfs.FS {
@@ -25,14 +27,22 @@ func withFaults(fs vfs.FS) vfs.FS {
 	if control == "" {
 		return fs
 	}
-	injector := errorfs.InjectorFunc((&faultyDisk{control: control}).inject)
-	return faultyFS{errorfs.Wrap(fs, injector), injector}
+	disk := &faultyDisk{control: control}
+	return faultyFS{errorfs.Wrap(fs, errorfs.InjectorFunc(disk.inject)), disk}
 }
 
 // faultyFS covers the files that errorfs leaves sound: reused ones, which soon are all of the WAL's.
 type faultyFS struct {
 	vfs.FS
-	injector errorfs.Injector
+	disk *faultyDisk
+}
+
+func (fs faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if fs.disk.currentOrders() == "short" {
+		usage.AvailBytes = 1 << 20
+	}
+	return usage, err
 }
 
 func (fs faultyFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,7 +50,7 @@ func (fs faultyFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategor
 	if err != nil {
 		return nil, err
 	}
-	return errorfs.WrapFile(f, fs.injector), nil
+	return errorfs.WrapFile(f, errorfs.InjectorFunc(fs.disk.inject)), nil
 }
 
 type faultyDisk struct {
@@ -62,6 +72,9 @@ func (d *faultyDisk) currentOrders() string {
 }
 
 func (d *faultyDisk) inject(op errorfs.Op) error {
+	for d.currentOrders() == "hung" {
+		time.Sleep(20 * time.Millisecond)
+	}
 	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 	grows := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 	switch fault, argument, _ := strings.Cut(d.currentOrders(), " "); {

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// These times add what it takes to notice the loss, and to agree.
 	nodeRetired = time.Second
 	siteRetired = 18 * time.Second
+	// A disk counts as hung after 5 s, and is tried once a second.
+	stallNoticed = 6 * time.Second
 
 	// A restarted node has the contract's 3 s. Beside a dead node it may first wait 3 s for that node's shards to move,
 	// and 3 s more for their new replicas to start.
@@ -37,6 +40,23 @@ func (m *Maker) outageAndCrash() []*fault {
 	site := m.Cluster.Site(sites[0])
 	outage := []*fault{m.kill(site), m.pause(site), m.isolate(sites[0])}[m.random.IntN(3)]
 	return m.crashDuring(outage, m.kill(m.nodeOf(sites[1])), siteRetired, readyBesideRetiredSite)
+}
+
+// stallAndCrash has one site's disks hang or stay all but full, and then crashes a node at one of the other two.
+// The site goes on answering probes, and must be retired all the same. It must come back without a restart.
+func (m *Maker) stallAndCrash(how string) []*fault {
+	sites := m.sites()
+	nodes := m.Cluster.Site(sites[0])
+	setDisks := func(how string) (err error) {
+		for _, n := range nodes {
+			err = errors.Join(err, n.SetDisk(how))
+		}
+		return err
+	}
+	stall := m.onNodes("make "+how+" the disk of", nodes)
+	stall.do = func(ctx context.Context, f *fault) error { return errors.Join(setDisks(how), f.wait(ctx)) }
+	stall.undo, stall.restarts = func() error { return setDisks("") }, nil
+	return m.crashDuring(stall, m.kill(m.nodeOf(sites[1])), stallNoticed+siteRetired, readyBesideRetiredSite)
 }
 
 // crashDuring times a crash within a loss. One crash in four comes before what was lost must have been retired:

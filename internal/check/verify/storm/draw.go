@@ -46,6 +46,8 @@ var kinds = map[string]kind{
 	"failing-disk": {weight: 1, disks: true, plan: one(func(m *Maker) *fault { return m.brokenDisk("failing") })},
 	"drain":        {weight: 12, groups: true, named: true, plan: one(func(m *Maker) *fault { return m.drain(m.node()) })},
 	"handover":     {weight: 12, groups: true, named: true, plan: (*Maker).handover},
+	"hung-disk":    {weight: 3, disks: true, named: true, alone: true, plan: func(m *Maker) []*fault { return m.stallAndCrash("hung") }},
+	"short-disk":   {weight: 3, disks: true, named: true, alone: true, plan: func(m *Maker) []*fault { return m.stallAndCrash("short") }},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
 	"usual":        {}, // Stands for all that are drawn when none is named.
 	"absence":      {}, // Never drawn: see opensWithAbsence.
