@@ -71,10 +71,10 @@ func (c *Client) RestoreEdit(ctx context.Context, doc string, edit Edit, by Auth
 	})
 }
 
-// RestoreVersion is NameVersion for a name from a backup, which the given author chose.
-func (c *Client) RestoreVersion(ctx context.Context, doc, name, version, author string) error {
-	body := map[string]string{"version": version, "author": author}
-	return c.call(ctx, request{method: http.MethodPut, path: restorePath(doc) + "/versions/" + url.PathEscape(name), body: body}, nil)
+// RestoreVersion puts back a named version from a backup, which the given author named. The document's own text is not touched.
+func (c *Client) RestoreVersion(ctx context.Context, doc, name, author string, text []byte) error {
+	path := restorePath(doc) + "/versions/" + url.PathEscape(name) + "/text"
+	return c.call(ctx, request{method: http.MethodPut, path: path, query: url.Values{"author": {author}}, body: rawBody{"text/plain; charset=utf-8", text}}, nil)
 }
 
 func restorePath(doc string) string { return "/v1/admin/restore/" + url.PathEscape(doc) }

@@ -100,6 +100,12 @@ type request struct {
 	body         any // sent as JSON unless nil
 }
 
+// rawBody is a request's body that is sent as it is.
+type rawBody struct {
+	contentType string
+	content     []byte
+}
+
 // call gets a request answered by some node, and decodes the answer unless that is nil.
 func (c *Client) call(ctx context.Context, r request, answer any) error {
 	return c.retry(ctx, func(node string) error { return c.callAt(ctx, node, r, answer) })
@@ -146,8 +152,8 @@ func timeToSend(bytes int64) time.Duration {
 func (c *Client) build(node string, r request) (*http.Request, error) {
 	var content bytes.Buffer
 	contentType := "application/json"
-	if file, isFile := r.body.(wordFile); isFile {
-		content, contentType = *bytes.NewBuffer(file), wordType
+	if raw, isRaw := r.body.(rawBody); isRaw {
+		content, contentType = *bytes.NewBuffer(raw.content), raw.contentType
 	} else if r.body != nil {
 		if err := encode(&content, r.body); err != nil {
 			return nil, err

@@ -20,15 +20,12 @@ type WordReport struct {
 	} `json:"kept"`
 }
 
-// wordFile is a request's body that is sent as it is.
-type wordFile []byte
-
 const wordType = "application/vnd.openxmlformats-officedocument.wordprocessingml.document"
 
 // ImportWord creates a document from a .docx, whole or not at all. The error has the code "exists" if the name is taken.
 // If that error is also Uncertain, an earlier attempt of this call may have made the document.
 func (c *Client) ImportWord(ctx context.Context, doc string, file []byte) (report WordReport, err error) {
-	err = c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/docx", body: wordFile(file)}, &report)
+	err = c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/docx", body: rawBody{wordType, file}}, &report)
 	return report, err
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +24,10 @@ func init() {
 	key.addFlag(addClientCommand(&cobra.Command{
 		Use: "restore FILE.zip", Short: "Load a zip's texts and named versions into a new cluster", Args: cobra.ExactArgs(1),
 		Long: `Load a zip's texts and named versions into a new cluster. If it is interrupted, run it again.
+It deletes nothing, leaves alone a document that has other text, and goes on past one that fails.
 
-An administrator's restore keeps who wrote each passage and who named each version. With another
-credential, or from a zip made by version 0.1, they all become the work of whoever restores them.
+An administrator's restore keeps who wrote each passage and who named each version, unless the zip was made
+by version 0.1. With another credential the words become that person's work, and named versions are refused.
 
 ` + zipLacks + `
 So first raise the walls, revoke again what was revoked, and lower the pool's limit for the day by what was already spent.`,
@@ -59,39 +62,73 @@ func restoreBackup(ctx context.Context, c *client.Client, name string, key *back
 			return fmt.Errorf("%s is not a Quillmesh backup: %q is larger than any document", name, file.Name)
 		}
 	}
+	return restoreDocuments(ctx, c, archive)
+}
+
+func restoreDocuments(ctx context.Context, c *client.Client, archive fs.FS) error {
+	administrator, err := c.IsAdministrator(ctx)
+	if err != nil {
+		return err
+	}
 	docs, _ := fs.Glob(archive, "docs/*") // fails only for a bad pattern
+	var failures []error
 	for _, file := range docs {
-		if err := (&restorer{c, archive, path.Base(file)}).restore(ctx); err != nil {
-			return fmt.Errorf("%s: %w", file, err)
+		err := (&restorer{c, archive, path.Base(file), administrator}).restore(ctx)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", file, err))
 		}
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(failures...)
+		}
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("%d of %d documents are not restored whole, and the others are:\n%w", len(failures), len(docs), errors.Join(failures...))
 	}
 	fmt.Printf("Restored %d documents, as plain text.\n", len(docs))
 	return nil
 }
 
-// restorer restores one document.
+// restorer restores one document. It only ever inserts, so whatever it leaves is on the way to the zip's text.
 type restorer struct {
 	client  *client.Client
 	archive fs.FS
 	doc     string
+	// administrator may write in others' names.
+	administrator bool
 }
 
 var (
-	errOtherText = errors.New("the cluster has other text under this name, which restoring would overwrite: restore into a new cluster")
-	errEdited    = errors.New("someone edited the document while it was being restored, and going on would delete their words")
+	errOtherText        = errors.New("the cluster has other text under this name, which restoring would overwrite: restore into a new cluster")
+	errNotAdministrator = errors.New("only an administrator can put back a named version: run this again as one")
+	errEdited           = errors.New("someone edited the document while it was being restored, so it was left as it is")
 )
 
-// restore takes the document through each of its named versions, and then to its last text.
 func (r *restorer) restore(ctx context.Context) error {
-	text, err := fs.ReadFile(r.archive, "docs/"+r.doc)
+	authors, err := r.readAuthors()
 	if err != nil {
 		return err
 	}
-	authors, err := r.readAuthors(ctx)
+	if err := r.restoreText(ctx, authors.Passages); err != nil {
+		return err
+	}
+	versions, _ := fs.Glob(r.archive, "versions/"+r.doc+"/*")
+	var failures []error
+	for _, file := range versions {
+		if err := r.restoreVersion(ctx, file, authors.Versions[path.Base(file)]); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", file, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// restoreText goes on from wherever an earlier run stopped.
+func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) error {
+	content, err := fs.ReadFile(r.archive, "docs/"+r.doc)
 	if err != nil {
 		return err
 	}
-	steps, err := stepsByAuthor(string(text), authors.Passages)
+	text := string(content)
+	steps, err := stepsByAuthor(text, passages)
 	if err != nil {
 		return err
 	}
@@ -99,24 +136,27 @@ func (r *restorer) restore(ctx context.Context) error {
 		return err
 	}
 	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})
-	if err != nil {
+	if err != nil || now.Text == text {
 		return err
 	}
-	versions, _ := fs.Glob(r.archive, "versions/"+r.doc+"/*")
-	if stepsDone(steps, now.Text) == 0 {
-		if err := checkRestorable(r.archive, now.Text, append(versions, "docs/"+r.doc)); err != nil {
-			return err
-		}
+	switch done := stepsDone(steps, now.Text); {
+	case done > 0 || len(steps) > 0 && now.Text == "":
+		return r.restoreByAuthor(ctx, now, steps[done:])
+	case len(steps) == 0 && strings.HasPrefix(text, now.Text):
+		return r.restoreRest(ctx, now, text)
 	}
-	for _, file := range versions {
-		if now, err = r.restoreVersion(ctx, now, file, authors.Versions[path.Base(file)]); err != nil {
-			return err
-		}
+	return errOtherText
+}
+
+// restoreRest adds what the text lacks at its end, in the caller's own name.
+func (r *restorer) restoreRest(ctx context.Context, now client.Document, text string) error {
+	if _, err := rewrite(ctx, r.client, r.doc, now, text); err != nil {
+		return err
 	}
-	if len(steps) > 0 {
-		return r.restoreByAuthor(ctx, now, steps)
+	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})
+	if err == nil && now.Text != text {
+		return errEdited
 	}
-	_, err = r.rewrite(ctx, now, string(text))
 	return err
 }
 
@@ -127,61 +167,55 @@ type docAuthors struct {
 }
 
 // readAuthors gives none if the zip has none, or the caller may not write in others' names.
-func (r *restorer) readAuthors(ctx context.Context) (authors docAuthors, err error) {
+func (r *restorer) readAuthors() (authors docAuthors, err error) {
 	file, err := fs.ReadFile(r.archive, "authors/"+r.doc)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || !r.administrator {
 		return authors, nil
 	} else if err != nil {
 		return authors, err
 	}
-	if may, err := r.client.IsAdministrator(ctx); !may {
-		return authors, err
-	}
 	err = json.Unmarshal(file, &authors)
+	for i := range authors.Passages {
+		authors.Passages[i].Author.Name = acceptableName(authors.Passages[i].Author.Name)
+	}
 	return authors, err
 }
 
-// restoreVersion returns the text that it leaves.
-func (r *restorer) restoreVersion(ctx context.Context, now client.Document, file, author string) (client.Document, error) {
+// longestName is in bytes.
+const longestName = 128
+
+// acceptableName mends a name that the API would refuse. Authors in Word files may have any.
+func acceptableName(name string) string {
+	name = strings.Map(func(c rune) rune {
+		if unicode.IsControl(c) {
+			return ' '
+		}
+		return c
+	}, name)
+	return strings.ToValidUTF8(name[:min(len(name), longestName)], "")
+}
+
+func (r *restorer) restoreVersion(ctx context.Context, file, author string) error {
 	text, err := fs.ReadFile(r.archive, file)
-	if err != nil {
-		return now, err
-	}
-	name := path.Base(file)
-	if kept, err := r.client.ReadNamed(ctx, r.doc, name); err == nil && kept == string(text) {
-		return now, nil
-	}
-	now, err = r.rewrite(ctx, now, string(text))
-	switch {
-	case err != nil:
-		return now, err
-	case author == "":
-		return now, r.client.NameVersion(ctx, r.doc, name, now.Version)
-	}
-	return now, r.client.RestoreVersion(ctx, r.doc, name, now.Version, author)
-}
-
-func (r *restorer) rewrite(ctx context.Context, now client.Document, text string) (client.Document, error) {
-	if _, err := rewrite(ctx, r.client, r.doc, now, text); err != nil {
-		return now, err
-	}
-	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})
-	if err == nil && now.Text != text {
-		err = errEdited
-	}
-	return now, err
-}
-
-// restoreByAuthor goes on from the steps that an earlier run made. Otherwise it first deletes the last named version's words.
-func (r *restorer) restoreByAuthor(ctx context.Context, now client.Document, steps []step) error {
-	done, err := r.stepsRestored(ctx, now, steps)
-	if err == nil && done == 0 {
-		now, err = r.rewrite(ctx, now, "")
-	}
 	if err != nil {
 		return err
 	}
-	for _, s := range steps[done:] {
+	name := path.Base(file)
+	if kept, err := r.client.ReadNamed(ctx, r.doc, name); err == nil && kept == string(text) {
+		return nil
+	}
+	if !r.administrator {
+		return errNotAdministrator
+	}
+	own, err := r.client.Name(ctx)
+	if err != nil {
+		return err
+	}
+	return r.client.RestoreVersion(ctx, r.doc, name, acceptableName(cmp.Or(author, own)), text)
+}
+
+func (r *restorer) restoreByAuthor(ctx context.Context, now client.Document, steps []step) (err error) {
+	for _, s := range steps {
 		edit := client.Edit{Base: now.Version, Patches: s.patches}
 		if edit.ID, err = r.stepID(ctx, now.Version); err != nil {
 			return err
@@ -200,32 +234,9 @@ func (r *restorer) restoreByAuthor(ctx context.Context, now client.Document, ste
 	return nil
 }
 
-// stepsRestored tells a text that the steps made from the same text under the wrong names, such as a named version's.
-func (r *restorer) stepsRestored(ctx context.Context, now client.Document, steps []step) (int, error) {
-	done := stepsDone(steps, now.Text)
-	if done == 0 {
-		return 0, nil
-	}
-	passages, err := r.client.Passages(ctx, r.doc, client.ReadOptions{At: now.Version})
-	if err != nil || !writtenBy(steps[:done], passages) {
-		return 0, err
-	}
-	return done, nil
-}
-
 // stepID is the same in a second run, so an edit whose answer was lost is not made twice.
 func (r *restorer) stepID(ctx context.Context, base string) (string, error) {
 	name, err := r.client.Name(ctx)
 	sum := sha256.Sum256([]byte(base))
 	return strings.TrimPrefix(fmt.Sprintf("%s/restore-%x", name, sum[:12]), "/"), err
-}
-
-// checkRestorable refuses to overwrite a text that the backup does not hold.
-func checkRestorable(archive fs.FS, present string, files []string) error {
-	for _, file := range files {
-		if text, err := fs.ReadFile(archive, file); err != nil || strings.HasPrefix(string(text), present) {
-			return err
-		}
-	}
-	return errOtherText
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -87,17 +86,4 @@ func stepsDone(steps []step, present string) int {
 		return 0
 	}
 	return done
-}
-
-// writtenBy reports whether each author has as many characters in the passages as in the steps.
-func writtenBy(steps []step, passages []client.Passage) bool {
-	planned, found, before := map[client.Author]int{}, map[client.Author]int{}, 0
-	for _, s := range steps {
-		planned[s.author] += s.lengthAfter - before
-		before = s.lengthAfter
-	}
-	for _, p := range passages {
-		found[p.Author] += p.To - p.From
-	}
-	return maps.Equal(planned, found)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -31,6 +32,27 @@ func TestStepsBuildTheTextAndCanBeResumed(t *testing.T) {
 	for _, wrong := range []string{text + "more", "short"} {
 		if _, err := stepsByAuthor(wrong, passages); err == nil {
 			t.Errorf("the passages pass for those of a text of %d bytes", len(wrong))
+		}
+	}
+}
+
+// writtenBy reports whether each author has as many characters in the passages as in the steps.
+func writtenBy(steps []step, passages []client.Passage) bool {
+	planned, found, before := map[client.Author]int{}, map[client.Author]int{}, 0
+	for _, s := range steps {
+		planned[s.author] += s.lengthAfter - before
+		before = s.lengthAfter
+	}
+	for _, p := range passages {
+		found[p.Author] += p.To - p.From
+	}
+	return maps.Equal(planned, found)
+}
+
+func TestAnyAuthorsNameIsMadeAcceptable(t *testing.T) {
+	for name, want := range map[string]string{"Smith\tLLP": "Smith LLP", "a" + strings.Repeat("é", 100): "a" + strings.Repeat("é", 63)} {
+		if got := acceptableName(name); got != want {
+			t.Errorf("%q becomes %q", name, got)
 		}
 	}
 }

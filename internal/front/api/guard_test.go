@@ -136,7 +136,7 @@ var endpoints = []endpoint{
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},
 	{"POST /v1/admin/restore/{doc}/edits", "", `{"id":"$ID:40","base":"v1","author":"alice","patches":[{"at":0}]}`, "m"},
-	{"PUT /v1/admin/restore/{doc}/versions/{name}", "", `{"version":"v1","author":"alice"}`, "m"},
+	{"PUT /v1/admin/restore/{doc}/versions/{name}/text", "?author=alice", "", "m"},
 	{"GET /v1/admin/disk", "", "", "m"},
 	{"POST /v1/admin/revocations", "", `{"name":"nobody"}`, "m"},
 	{"GET /v1/admin/revocations", "", "", "m"},
@@ -156,6 +156,7 @@ var mcpHeaders = []string{"Content-Type: application/json", "Accept: application
 
 func fill(pattern, body, name, cost string) (request, filled string) {
 	pattern = strings.Replace(pattern, "/conflicts/{id}", "/conflicts/0123456789abcdef", 1)
+	pattern = strings.Replace(pattern, "/{name}/text", "/restored/text", 1) // The other name is taken.
 	return pathParameter.ReplaceAllString(pattern, "contract"), strings.NewReplacer("$ID", name, "$COST", cost).Replace(body)
 }
 

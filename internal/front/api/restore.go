@@ -1,7 +1,17 @@
 package api
 
 import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // These two routes are the only ones on which a credential may write in another's name. They let an
@@ -41,12 +51,54 @@ func (s *server) restoreEdit(c *call) error {
 	return c.acknowledge(edit.ID, ack)
 }
 
-type restoreVersionRequest struct {
-	Version string `json:"version"`
-	Author  string `json:"author" jsonschema:"who first gave it this name"`
+const textMedia media = "text/plain"
+
+var restoreVersionParameters = []parameter{{"author", "string", "who first gave it this name"}}
+
+// restoreVersion takes the text itself. Naming a version of the document would mean writing that text there first,
+// which adds to its weight, and leaves it at an old draft if the restore then fails.
+func (s *server) restoreVersion(c *call) error {
+	author, size := c.query().Get("author"), c.r.ContentLength
+	if err := checkPerson("author", author); err != nil {
+		return err
+	}
+	if size < 0 {
+		return problem.New(problem.BadRequest, "give the text's Content-Length")
+	} else if size > min(int64(utf8.UTFMax*s.bodies.Largest()), chunk.MaxSize) {
+		return s.versionTooLarge()
+	}
+	counted := min(int(size), s.bodies.Largest()) // Naming it counted characters, and whatever was named must fit.
+	if !s.bodies.Take(c.who.name(), counted) {
+		drain(c)
+		return errNoRoom
+	}
+	defer s.bodies.Give(c.who.name(), counted)
+	text, err := readText(c)
+	if err != nil {
+		return err
+	}
+	sum := sha256.Sum256(text)
+	wanted := label{c.r.PathValue("name"), fmt.Sprintf("restored-%x", sum[:12]), author}
+	c.beginAct("")
+	return s.takeName(c, wanted, func(ctx context.Context) error {
+		if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Fresh: true, Range: &node.Range{}}); err != nil {
+			return err
+		}
+		return s.writeVersion(ctx, c.doc, wanted, wire.String(text))
+	})
 }
 
-func (s *server) restoreVersion(c *call) error {
-	c.beginAct("")
-	return s.nameVersionAs(c, "")
+// readText reads a body of UTF-8, for whose declared length the caller has made room.
+func readText(c *call) ([]byte, error) {
+	text := make([]byte, c.r.ContentLength)
+	for piece := range slices.Chunk(text, bodyProgress) {
+		setReadDeadline(c.w, bodyWithin)
+		if _, err := io.ReadFull(c.r.Body, piece); err != nil {
+			return nil, errSlowBody
+		}
+	}
+	if !utf8.Valid(text) {
+		return nil, problem.New(problem.BadRequest, "the text is not UTF-8")
+	}
+	return text, nil
 }

@@ -116,7 +116,7 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/drain", toAdminister, "drain", s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
 		{"GET /v1/admin/backup", toAdminister, "backup", s.onlyFresh(s.backup), "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
 		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
-		{"PUT /v1/admin/restore/{doc}/versions/{name}", toRestore, "restore", s.marked(s.restoreVersion), "restoreVersion", "Name a version from a backup, under its author's name", nil, restoreVersionRequest{}, label{}},
+		{"PUT /v1/admin/restore/{doc}/versions/{name}/text", toRestore, "restore", s.marked(s.restoreVersion), "restoreVersion", "Put back a named version from a backup, under its author's name", restoreVersionParameters, textMedia, label{}},
 		{"GET /v1/admin/disk", toAdminister, "full_backup", s.marked(s.copyDisk), "copyDisk", "Stream all that this site's disks hold: its part of a full backup", nil, nil, media("application/zstd")},
 		{"POST /v1/admin/revocations", toShutOut, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, unaudited, s.markedByPolicy(s.listRevocations), "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},

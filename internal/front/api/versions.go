@@ -111,10 +111,7 @@ type nameRequest struct {
 	Author  string `json:"author,omitzero" jsonschema:"with security on, the credential's name is used instead"`
 }
 
-func (s *server) nameVersion(c *call) error { return s.nameVersionAs(c, c.who.signature()) }
-
-// nameVersionAs takes the request's word for the author, unless it is given one.
-func (s *server) nameVersionAs(c *call, author string) error {
+func (s *server) nameVersion(c *call) error {
 	var request nameRequest
 	if err := s.decode(c, &request); err != nil {
 		return err
@@ -125,14 +122,18 @@ func (s *server) nameVersionAs(c *call, author string) error {
 	if err := checkPerson("author", request.Author); err != nil {
 		return err
 	}
+	wanted := label{c.r.PathValue("name"), request.Version, cmp.Or(c.who.signature(), request.Author)}
+	return s.takeName(c, wanted, func(ctx context.Context) error { return s.copyVersion(ctx, c.who, c.doc, wanted) })
+}
+
+// takeName calls write unless the name is taken, and answers whether it now names the wanted version.
+func (s *server) takeName(c *call, wanted label, write func(context.Context) error) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
-	wanted := label{c.r.PathValue("name"), request.Version, cmp.Or(author, request.Author)}
-
 	// Look first, so that a retry succeeds even when its version has grown too old to read.
 	named, err := s.readVersion(ctx, c.doc, wanted.Name, false)
 	if problem.Has(err, problem.NoSuchVersion) {
-		if err = s.writeVersion(ctx, c.who, c.doc, wanted); err == nil {
+		if err = write(ctx); err == nil {
 			named, err = s.readVersion(ctx, c.doc, wanted.Name, false)
 		}
 		if problem.Has(err, problem.NoSuchVersion) {
@@ -155,8 +156,8 @@ func (s *server) nameVersionAs(c *call, author string) error {
 	return problem.New(problem.NameTaken, "%s already names another version: choose a new name", wanted.Name)
 }
 
-// writeVersion does not say whether a rival for the name won. The copy costs its author what a paste of the same text would.
-func (s *server) writeVersion(ctx context.Context, who caller, doc string, l label) error {
+// copyVersion costs its author what a paste of the same text would.
+func (s *server) copyVersion(ctx context.Context, who caller, doc string, l label) error {
 	// The empty read gives the length, so that a request for which there is no room copies nothing.
 	original, err := s.node.Read(ctx, node.Read{Doc: doc, At: l.Version, Range: &node.Range{}})
 	if err != nil {
@@ -164,7 +165,7 @@ func (s *server) writeVersion(ctx context.Context, who caller, doc string, l lab
 	}
 	length := original.Length
 	if length > s.bodies.Largest() {
-		return problem.New(problem.TooLarge, "this node has the memory to name a version of up to %d characters: have the operator raise --memory", s.bodies.Largest())
+		return s.versionTooLarge()
 	}
 	if !s.bodies.Take(who.name(), length) {
 		return errNoRoom
@@ -174,7 +175,16 @@ func (s *server) writeVersion(ctx context.Context, who caller, doc string, l lab
 	if err != nil {
 		return err
 	}
-	line, err := json.Marshal(storedLabel{l, len(original.Text)})
+	return s.writeVersion(ctx, doc, l, original.Text)
+}
+
+func (s *server) versionTooLarge() error {
+	return problem.New(problem.TooLarge, "this node has the memory to name a version of up to %d characters: have the operator raise --memory", s.bodies.Largest())
+}
+
+// writeVersion does not say whether a rival for the name won.
+func (s *server) writeVersion(ctx context.Context, doc string, l label, text string) error {
+	line, err := json.Marshal(storedLabel{l, len(text)})
 	if err != nil {
 		return err
 	}
@@ -182,7 +192,7 @@ func (s *server) writeVersion(ctx context.Context, who caller, doc string, l lab
 	if err := s.addToIndex(ctx, doc, indexLine{label: l}); err != nil {
 		return err
 	}
-	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+original.Text)
+	err = s.prepend(ctx, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+text)
 	if problem.Has(err, problem.IDReused) {
 		return nil
 	}
