@@ -11,7 +11,7 @@ import (
 
 // A and B acknowledge x while C is cut off, and then both go back to old disks. C never heard of x, so nobody waits for an override.
 func TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf(t *testing.T) {
-	known.Bug(t, "known-22", "lost: . starts a view from")
+	known.Bug(t, "known-22", "stale: . reads")
 	s := &scenario{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}, waits: map[string]time.Duration{}}
 	s.play(t, &datadriven.TestData{Input: `begin
 		wait 1s
@@ -23,5 +23,6 @@ func TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf(t *testing.T) {
 		heal
 		start A disk=a
 		start B disk=b
-		wait 10s`})
+		wait 10s
+		read A fresh`})
 }
