@@ -72,7 +72,6 @@ With the program of 0.1 at hand, this also runs node groups, and copies taken un
 
 ## What remains
 
-- In node groups the extra tokens exist until two replicas of their giver have reported and the taker has gathered them. A pool that is spent to its end in that time is overspent.
-- If the limit is changed between two nodes' copies, the tokens of later days are put back only for days that have not been opened yet.
+- In node groups the extra tokens could be spent before they were put back. [That is mended](bugs/spend-2.md).
 - By reading only: if two copies from 0.1 each have an applied take that the other lacks, neither site can send the other a snapshot. Both must have been saved within a round trip of each other, just after a checkpoint, or while the two were apart.
 - By reading only: sites may disagree on the quota of a day before the conversion, which matters only if two clocks later go back to it.

@@ -77,5 +77,5 @@ That costs a true rewind at most one more probe. Two clocks that take turns to b
 
 ## What is left
 
-- Holds that are open when the clocks jump lapse, and their tokens stay held on that date.
+- Holds, budgets and changes of the limit did not outlast a jump. [That is mended](bugs/spend-8.md).
 - With two clocks wrong alike, `status` names the right one as the odd one out. Nothing inside the cluster can know better, so the warning says to check every site.

@@ -218,6 +218,8 @@ var mutants = []mutant{
 	one("bug-reregistered-voter", "core/view/promises.go", "Installed.Less(p.Proposal.Registrations[site].Since)", "Installed.IsZero()"),
 	one("bug-one-archive", "core/dedup/archive.go", "mirrored.Meet(a.archived)", "a.archived"),
 	one("bug-write-after-install", "core/replica/checkpoint.go", " && r.logs.Written() == r.logs.Held()", ""),
+	one("bug-pass-of-a-hold-moves-a-debt", "core/pool/book.go", "op.kind == opPass && b.debts", "b.debts"),
+	one("bug-lapsed-hold-is-forgotten", "core/pool/book.go", "b.lapsed.addAll(b.day, &b.holds)", ""),
 	one("bug-unclaimed-advance", "core/pool/steer.go", "\ta.claimAdvance(t)\n", ""),
 	one("bug-committed-without-causes", "core/shardlog/votes.go", "committed.Meet(l.advanceClosed())", "committed.Meet(l.Held())"),
 	one("bug-start-without-causes", "core/view/change.go", "start = m.config.Logs.CausallyClosed(start)", ""),

@@ -68,8 +68,21 @@ func (g *groups) start(m *machine) {
 	round := 0
 	n.every(directory.ProbeEvery, func() {
 		n.directory.ProbeRound(round)
+		n.tellBoards()
 		round++
 	})
+}
+
+// tellBoards stands in for the pool's reports, which reach every running node at once.
+func (n *node) tellBoards() {
+	for shard := range n.directory.Layout().Mine.Each() {
+		report, ok := n.board.Report(pool.Address{Shard: shard, Site: n.machine.site})
+		for _, m := range n.groups.machines {
+			if ok && m.node != nil {
+				m.node.board.Merge(report)
+			}
+		}
+	}
 }
 
 // every calls do at intervals, from a random moment in the first.
@@ -292,6 +305,7 @@ func (m *member) Send(e replica.Envelope) {
 func (m *member) Publish(ready *replica.Ready) {
 	n := m.node
 	if slices.Contains(n.w.shards, m.shard) { // Clients use no other.
+		m.auditPool()
 		m.show(ready)
 	}
 	if !ready.Probe {

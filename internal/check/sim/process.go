@@ -71,6 +71,7 @@ type hosted struct {
 	shown     map[string]mesh.Vector // the newest version of each document that it has shown
 	unchecked int                    // steps taken while a write was under way
 	watchers  map[string]*watcher
+	audited   mesh.Vector // the entries that it had applied at the last audit of its tokens
 }
 
 const probeEvery = 100 * time.Millisecond
@@ -88,6 +89,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		w: w, site: s, disk: disk, started: w.now,
 		board: pool.NewBoard(s.id, w.setup.Limit), gate: pool.NewGate(s.id, w.setup.Period),
 	}
+	p.board.ExpectOnly(w.shards)
 	p.loop, p.shared = loop.New(p), w.newShared()
 	*role, w.processes = p, append(w.processes, p)
 	for _, shard := range w.shards {
@@ -284,12 +286,23 @@ func (h *hosted) Publish(ready *replica.Ready) {
 		return
 	}
 	h.asleep = ready.Asleep
+	h.auditPool()
 	h.show(ready)
 	for _, ask := range ready.Asks {
 		p.ask(ask)
 	}
 	if ready.Probe {
 		p.probe()
+	}
+}
+
+// auditPool checks the replica's tokens after each step in which it has applied an entry.
+func (h *hosted) auditPool() {
+	if applied := h.Condition().Applied; applied != h.audited {
+		h.audited = applied
+		if err := h.AuditPool(); err != nil {
+			h.process.w.failf("tokens: %v", err)
+		}
 	}
 }
 

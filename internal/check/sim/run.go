@@ -126,6 +126,7 @@ func drawSetup(seed uint64) Setup {
 		Exits:  exitSeeds <= seed && seed < drySeeds,
 
 		Calls:     callSeeds <= seed && seed < callSeeds+1e9,
+		Hostile:   hostileSeeds <= seed && seed < callSeeds+1e9,
 		SlowTexts: slowTextSeeds <= seed && seed < exitSeeds,
 	}
 	if drySeeds <= seed && seed < payloadSeeds {

@@ -157,6 +157,11 @@ func expectAllReached(t *testing.T, sums reflect.Value) {
 	}
 }
 
+func TestHoldsUnderTheIDsOfCalls(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, hostileSeeds)
+}
+
 func TestTwoWrongClocks(t *testing.T) {
 	t.Parallel()
 	someSeeds(t, clockSeeds)

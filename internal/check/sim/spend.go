@@ -14,6 +14,9 @@ import (
 // callSeeds is the first of a thousand million seeds in which agents call models, and documents have budgets.
 const callSeeds = 30_000_000_000
 
+// hostileSeeds is the first of the later half of those, in which agents also reserve and release under their calls' IDs.
+const hostileSeeds = callSeeds + 500_000_000
+
 // spending is what the oracle knows of model calls and budgets.
 type spending struct {
 	calls   map[string]*modelCall
@@ -81,6 +84,9 @@ func (w *World) callModel(doc string) {
 		Kind: pool.Owe, Hold: id, Tokens: 1 + w.rand.Int64N(3*w.dearest), TTL: time.Second + w.upTo(3*time.Second),
 		Spender: pool.SpenderOf(doc, call.agent), Model: "m",
 	}
+	if w.setup.Hostile {
+		w.misuseID(id, call)
+	}
 	w.ifGranted(p, doc, owe, func(a replica.Answer) {
 		call.debt = a.Hold
 		call.bill = pick(w, 0, owe.Tokens, owe.Tokens+1+w.rand.Int64N(w.dearest), w.rand.Int64N(owe.Tokens), owe.Tokens)
@@ -94,6 +100,24 @@ func (w *World) callModel(doc string) {
 			w.afterInChaos(w.upTo(2*time.Second), func() { w.useCall(id, call, a.Receipt) })
 		}
 	})
+}
+
+// misuseID reserves under a call's ID, and names that ID in releases and edits, at any sites and while the call's own entries are on their way.
+func (w *World) misuseID(id string, call *modelCall) {
+	call.disturbed = true
+	reserve := pool.Request{Kind: pool.Reserve, Hold: id, Tokens: w.dearest, TTL: 4 * time.Second, Spender: pool.SpenderOf(call.doc, "w")}
+	w.askPool(call.doc, reserve, new(int))
+	for range w.rand.IntN(5) {
+		w.afterInChaos(w.upTo(400*time.Millisecond), func() {
+			if w.chance(0.5) {
+				w.askPool(call.doc, pool.Request{Kind: pool.Release, Hold: id}, new(int))
+				return
+			}
+			e := w.compose(call.doc, w.newID(), w.rand.Int64N(2*w.dearest))
+			e.request.Hold = id
+			w.sendEdit(e)
+		})
+	}
 }
 
 func (w *World) reportUsage(p *process, id string, call *modelCall) {
@@ -186,9 +210,6 @@ func (w *World) auditBill(day pool.Day, charged map[string]int64, overrun int64)
 // auditBudgets holds one day's rows against the budgets. Whatever was admitted last kept the total within
 // the limit of its time, so the total is within the highest limit that can have been in force since any row was asked for.
 func (w *World) auditBudgets(rows []replica.Charge) {
-	if w.rewinds > 0 {
-		return // A date that is opened again has its budgets afresh.
-	}
 	type budgetCap struct{ doc, agent string }
 	spent, bounds := map[budgetCap]int64{}, map[budgetCap][]int64{}
 	for _, row := range rows {

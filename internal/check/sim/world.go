@@ -49,6 +49,7 @@ type Setup struct {
 	Erases    bool     // clients also make, hold and erase documents of their own
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
+	Hostile   bool     // agents misuse the IDs of their calls
 	Authors   bool     // edits have several authors, and every reading's conflicts are checked
 	Reviews   bool     // clients also propose, decide and comment
 	History   bool     // clients also read the history

@@ -602,6 +602,7 @@ type PoolAsk struct {
 	BudgetAgent    uint64                 `protobuf:"fixed64,9,opt,name=budget_agent,json=budgetAgent,proto3" json:"budget_agent,omitempty"`
 	// hold names a debt.
 	Debt          bool `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	InDoubt       bool `protobuf:"varint,11,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +707,13 @@ func (x *PoolAsk) GetDebt() bool {
 	return false
 }
 
+func (x *PoolAsk) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
 // PoolReport is pool.Report.
 type PoolReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -734,6 +742,10 @@ type PoolReport struct {
 	GivenBeforeDays []uint64 `protobuf:"varint,21,rep,packed,name=given_before_days,json=givenBeforeDays,proto3" json:"given_before_days,omitempty"`
 	// The part of given_later that is good for the date of this report's day.
 	GivenInAdvance *PoolReport_Counters `protobuf:"bytes,22,opt,name=given_in_advance,json=givenInAdvance,proto3" json:"given_in_advance,omitempty"`
+	Members        uint32               `protobuf:"varint,23,opt,name=members,proto3" json:"members,omitempty"`
+	Timeline       uint32               `protobuf:"varint,24,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Doubted        bool                 `protobuf:"varint,25,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Checked        uint64               `protobuf:"fixed64,26,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -920,6 +932,34 @@ func (x *PoolReport) GetGivenInAdvance() *PoolReport_Counters {
 		return x.GivenInAdvance
 	}
 	return nil
+}
+
+func (x *PoolReport) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *PoolReport) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *PoolReport) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *PoolReport) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
 }
 
 // PolicyMessage has one of its fields, or none that an earlier build knows.
@@ -1601,7 +1641,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\n" +
 	"ExitReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\fR\x04node\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"\xf7\x01\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\x92\x02\n" +
 	"\aPoolAsk\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x10\n" +
@@ -1613,7 +1653,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x0fbudget_document\x18\b \x01(\x06R\x0ebudgetDocument\x12!\n" +
 	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\x12\x12\n" +
 	"\x04debt\x18\n" +
-	" \x01(\bR\x04debt\"\x90\x06\n" +
+	" \x01(\bR\x04debt\x12\x19\n" +
+	"\bin_doubt\x18\v \x01(\bR\ainDoubt\"\xfa\x06\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +
@@ -1640,7 +1681,11 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"givenLater\x12A\n" +
 	"\fgiven_before\x18\x14 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\vgivenBefore\x12*\n" +
 	"\x11given_before_days\x18\x15 \x03(\x04R\x0fgivenBeforeDays\x12H\n" +
-	"\x10given_in_advance\x18\x16 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\x0egivenInAdvance\x1a>\n" +
+	"\x10given_in_advance\x18\x16 \x01(\v2\x1e.quillmesh.PoolReport.CountersR\x0egivenInAdvance\x12\x18\n" +
+	"\amembers\x18\x17 \x01(\rR\amembers\x12\x1a\n" +
+	"\btimeline\x18\x18 \x01(\rR\btimeline\x12\x18\n" +
+	"\adoubted\x18\x19 \x01(\bR\adoubted\x12\x18\n" +
+	"\achecked\x18\x1a \x01(\x06R\achecked\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
 	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xdf\x05\n" +

@@ -28,6 +28,8 @@ type Account struct {
 	inbox        inboxMark
 	takesChecked bool   // The board has shown a give for every token that this log's counters have taken.
 	lossesSeen   uint64 // The board's count of losses at that time.
+	checked      uint64 // The board's digest of timelines at that time, or 0 if that was in an earlier view.
+	timeline     uint32
 
 	active    bool   // Steer has run in this view, so this is the process that writes.
 	steeredAt uint64 // In microseconds.
@@ -49,6 +51,7 @@ func NewAccount(shard mesh.Shard, site mesh.Site, limit int64) *Account {
 func (a *Account) Begin(view uint64, members mesh.SiteSet) {
 	a.active = a.active && view == a.applied.view
 	a.applied.begin(view, members)
+	a.checked = 0
 	a.rebuild()
 }
 

@@ -30,7 +30,7 @@ const (
 	Reserve
 	// Release closes a hold unspent. It succeeds even if there is none.
 	Release
-	// SetLimit sets the limit for today and every date that is not yet opened. Only LimitShard's accounts take it.
+	// SetLimit sets the limit for today and every later day. Only LimitShard's accounts take it.
 	SetLimit
 
 	// Owe makes a debt for a model call, as Reserve makes a hold. Its ID must be new, and be sent to one site only.
@@ -63,6 +63,8 @@ const (
 	// site must pass a hold or the right to change the limit, hear that it is to be raised, or adopt a budget;
 	// or an expired hold must be discarded before its ID can hold anew.
 	Pending
+	// Frozen: as Pending, while the shards make sure that no token exists twice, or give today the limit that was last set.
+	Frozen
 	// Empty: the charges and holds applied at this site prove that the pool cannot
 	// cover the request. For SetLimit, that they come to more than the new limit.
 	Empty
@@ -85,7 +87,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 	}
 	day := a.day(v)
 	p, dawning := a.price(v, day, req), v.Dawning && day == v.Today
-	budget := a.budgetVerdict(day, req, p)
+	budget, frozen := a.budgetVerdict(day, req, p), a.frozen(v, day, p)
 	switch {
 	case p.running:
 		return Op{}, Running
@@ -97,7 +99,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, OverBound
 	case !dawning && budget == OverBudget:
 		return Op{}, OverBudget
-	case !p.elsewhere && budget == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
+	case !frozen && !p.elsewhere && budget == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
 			a.demand.count(p.needs[today])
@@ -105,6 +107,8 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return p.op, Paid
 	case !dawning && a.hopeless(v, day, req, p):
 		return Op{}, Empty
+	case frozen:
+		return Op{}, Frozen
 	case p.elsewhere:
 		return Op{}, Pending
 	case budget == Pending:
@@ -113,6 +117,15 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, Outranked
 	}
 	return Op{}, Wait
+}
+
+// frozen reports whether a request must wait for the whole pool. If tokens may exist twice, then so may those of a hold.
+func (a *Account) frozen(v Inputs, day Day, p price) bool {
+	if _, awaited := v.Board.awaitedLimit(day); awaited && p.needs[today] > 0 && p.op.kind != opAdjust {
+		return true
+	}
+	usesTokens := p.needs != [spans]int64{} || p.op.IsCharge() && p.op.Tokens > 0
+	return usesTokens && a.inDoubt(v.Board)
 }
 
 func (a *Account) valid(req Request) bool {
@@ -142,7 +155,7 @@ type price struct {
 
 func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	b := a.ahead
-	req.Spender = b.budgets.counted(req.Spender)
+	req.Spender = b.counted(req.Spender, day)
 	switch req.Kind {
 	case Charge:
 		p.op = Op{kind: opCharge, Day: day, Tokens: req.Tokens, spender: req.Spender}
@@ -200,6 +213,9 @@ func (a *Account) hopeless(v Inputs, day Day, req Request, p price) bool {
 	t := a.known(v, day)
 	if req.Kind == SetLimit {
 		return p.needs[today] > 0 && req.Tokens < t.Spent+t.Held
+	}
+	if limit, awaited := v.Board.awaitedLimit(day); awaited {
+		t.Limit = min(t.Limit, limit)
 	}
 	return p.needs[today] > max(t.Limit-t.Spent-t.Held, 0)
 }

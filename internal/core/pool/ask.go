@@ -16,20 +16,21 @@ import (
 type Ask struct {
 	From, To Address
 
-	day    Day
-	span   span
-	tokens int64 // 0 asks for the hold to be passed, or without one, the right to change the limit.
-	ticket int64 // If requests wait for these tokens: since when, in Unix ms.
-	hold   string
-	debt   bool    // hold names a debt.
-	budget Spender // If set, the tokens are room under this cap, and not quota.
+	day     Day
+	span    span
+	tokens  int64 // 0 asks for the hold to be passed, or without one, the right to change the limit.
+	ticket  int64 // If requests wait for these tokens: since when, in Unix ms.
+	hold    string
+	debt    bool    // hold names a debt.
+	inDoubt bool    // The asker knows that the pool is in doubt, so it will not spend these tokens.
+	budget  Spender // If set, the tokens are room under this cap, and not quota.
 }
 
 // Encode appends the ask.
 func (k Ask) Encode(w *wire.Writer) {
 	pb.Write(w, &pb.PoolAsk{
 		From: uint32(k.From.index()), To: uint32(k.To.index()), Day: uint64(k.day), Span: uint32(k.span),
-		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), Debt: k.debt,
+		Tokens: uint64(k.tokens), Ticket: k.ticket, Hold: []byte(k.hold), Debt: k.debt, InDoubt: k.inDoubt,
 		BudgetDocument: k.budget.doc, BudgetAgent: k.budget.agent,
 	})
 }
@@ -41,7 +42,8 @@ func DecodeAsk(r *wire.Reader) Ask {
 	var check checker
 	ask := Ask{
 		From: check.address(m.From), To: check.address(m.To), day: Day(check.amount(m.Day)), span: span(check.Below(uint64(m.Span), uint64(spans))),
-		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), debt: m.Debt, budget: Spender{m.BudgetDocument, m.BudgetAgent},
+		tokens: check.amount(m.Tokens), ticket: m.Ticket, hold: string(m.Hold), debt: m.Debt, inDoubt: m.InDoubt,
+		budget: Spender{m.BudgetDocument, m.BudgetAgent},
 	}
 	if check.Err() != nil {
 		r.Fail()
@@ -83,6 +85,8 @@ func (a *Account) answer(t *turn) {
 			a.shiftRoom(t, p.Ask)
 		case p.tokens == 0:
 			a.pass(t, p.Ask)
+		case t.inDoubt && !p.inDoubt:
+			kept = append(kept, p)
 		default:
 			p.tokens -= a.give(t, p.Ask)
 			if p.tokens > 0 && p.ticket != 0 {

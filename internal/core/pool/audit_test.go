@@ -85,7 +85,10 @@ func (a *audit) count(e entry) {
 		a.holds[auditedHold{op.Day, holdKey{op.hold, e.site}}] = e.call.Tokens
 		a.held[op.Day.Date()] += e.call.Tokens
 	case opAdjust:
-		change := dayLimit{day: op.Day, limit: e.call.Tokens}
+		change := dayLimit{day: op.Day, limit: a.limits[len(a.limits)-1].limit} // Without a request, the last change is made again.
+		if e.call != nil {
+			change.limit = e.call.Tokens
+		}
 		if a.w.twoClocksErr {
 			change.except = op.except
 		}

@@ -18,16 +18,19 @@ type Board struct {
 	founding int64
 	day      atomic.Int64
 	arrivals [mesh.Shards]atomic.Uint64 // Counts the changes to each shard's part of inbox.
-	losses   atomic.Uint64              // Counts the times that a counter in inbox has gone down.
+	losses   atomic.Uint64              // Counts the times that a counter in inbox has gone down, or a timeline has begun.
+	doubted  atomic.Uint64              // A bit for each shard whose timeline is not known to be confirmed.
+	absent   [mesh.Shards]bool
 
-	mu      sync.Mutex
-	reports [accounts]Report
-	inbox   [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
-	views   [mesh.Shards]uint64                 // The newest view that each shard's reports have named.
-	opened  dateSet                             // Has every date that any report has named as opened.
-	ended   [mesh.Shards]endedInbox             // The same, for earlier days that had the board's date.
-	outlook outlook
-	fresh   bool // outlook is of these reports.
+	mu        sync.Mutex
+	reports   [accounts]Report
+	inbox     [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
+	views     [mesh.Shards]uint64                 // The newest view that each shard's reports have named.
+	timelines [mesh.Shards]uint32                 // Of those views.
+	opened    dateSet                             // Has every date that any report has named as opened.
+	ended     [mesh.Shards]endedInbox             // The same, for earlier days that had the board's date.
+	outlook   outlook
+	fresh     bool // outlook is of these reports.
 }
 
 // NewBoard returns an empty board for a node at the given site. limit is the founding limit.
@@ -43,11 +46,8 @@ func (b *Board) Merge(r Report) bool {
 		b.inbox[today] = [mesh.Shards][accounts]int64{}
 		clear(b.ended[:])
 	}
-	if r.view > b.views[r.From.Shard] {
-		b.views[r.From.Shard] = r.view
-		b.forgetLostGives(r)
-	}
-	if r.view == b.views[r.From.Shard] {
+	newest := b.followView(r)
+	if newest {
 		b.count(later, r)
 		if r.Day == b.Day() {
 			b.count(today, r)
@@ -58,7 +58,7 @@ func (b *Board) Merge(r Report) bool {
 	if r.opened != old.opened {
 		b.opened = cover(append(b.opened.ranges(), r.opened.ranges()...), b.Day().Date())
 	}
-	if !r.newer(old) {
+	if givenUp := newest && old.timeline != r.timeline; !givenUp && !r.newer(old) {
 		return false
 	}
 	b.announceAdvance(old, &r)
@@ -146,15 +146,23 @@ func (b *Board) Limit() int64 {
 	return b.limit(b.Day())
 }
 
-// limit is the latest that any site has reported.
-func (b *Board) limit(day Day) int64 {
-	var latest *Report
+// limitReport is the report that has the latest change of the limit, of those that no override has given up. It needs the lock.
+func (b *Board) limitReport() *Report {
+	latest := &noReport
 	for site := range mesh.Everyone.All() {
 		r := &b.reports[Address{LimitShard, site}.index()]
-		if latest == nil || cmp.Or(cmp.Compare(r.changes, latest.changes), cmp.Compare(r.Day, latest.Day)) > 0 {
+		if r.timeline == b.timelines[LimitShard] && (latest.seq == 0 || cmp.Or(cmp.Compare(r.changes, latest.changes), cmp.Compare(r.Day, latest.Day)) > 0) {
 			latest = r
 		}
 	}
+	return latest
+}
+
+var noReport Report
+
+// limit is the latest that any site has reported.
+func (b *Board) limit(day Day) int64 {
+	latest := b.limitReport()
 	switch {
 	case latest.changes == 0:
 		return b.founding

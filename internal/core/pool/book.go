@@ -12,7 +12,7 @@ import (
 //
 // Only the newest day that an op has named is open, and nobody who has seen that op spends or gives
 // on an earlier day again. Quota belongs to a date, which a later day may open again.
-// Holds end with their day, and their tokens do not come back to its date. Debts stay until they are paid.
+// Holds lapse with their day, and are then discarded. Debts stay until they are paid.
 type book struct {
 	view       uint64
 	members    mesh.SiteSet
@@ -21,11 +21,14 @@ type book struct {
 	moved      [spans]moved
 	ended      endedDays
 	holds      holds
+	lapsed     lapsedHolds
 	debts      debts
 	overrun    [mesh.Sites]int64 // What each site has recorded, and is not yet withheld.
 	budgets    budgets
+	draws      draws
 	limitOwner mesh.Site // Whose log may change the limit.
 	history    history
+	doubted    bool // Its timeline has begun, and is not yet confirmed.
 }
 
 // moved counts the tokens of one span that have left or entered the shard's quota.
@@ -39,6 +42,7 @@ func newBook(shard mesh.Shard, limit int64) *book {
 	b := &book{
 		calendar: newCalendar([mesh.Sites]int64{share(limit, int(shard), mesh.Shards)}),
 		holds:    newHolds(),
+		lapsed:   newLapsedHolds(),
 		debts:    newDebts(),
 		budgets:  newBudgets(),
 		history:  history{founding: limit},
@@ -52,6 +56,7 @@ func (b *book) clone() *book {
 	c.calendar = b.calendar.clone()
 	c.ended = slices.Clone(b.ended)
 	c.holds, c.debts, c.budgets = b.holds.clone(), b.debts.clone(), b.budgets.clone()
+	c.lapsed, c.draws = b.lapsed.clone(), b.draws.clone()
 	c.history.days = slices.Clone(b.history.days)
 	c.history.limits = slices.Clone(b.history.limits)
 	return &c
@@ -102,9 +107,7 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.closeHold(op)
 		b.debit(site, op, 0, -op.frees)
 	case opHold:
-		if op.Day == b.day {
-			b.holds.add(site, op)
-		}
+		b.addHold(site, op)
 		b.debit(site, op, 0, op.Tokens)
 	case opOwe, opRenew, opReport, opPay:
 		b.applyToDebt(site, op)
@@ -117,6 +120,8 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.shift(site, op)
 	case opPass, opPassHold, opPassDebt:
 		b.pass(op)
+	case opConfirm:
+		b.doubted = false
 	case opGive:
 		b.counters(op).given[op.peer.index()] += op.Tokens
 		b.move(site, op, -op.Tokens)
@@ -141,26 +146,39 @@ func (b *book) pass(op Op) {
 		b.passDebt(op)
 	case op.Day == b.day:
 		b.holds.pass(op)
+	default:
+		b.lapsed.pass(op)
 	}
 }
 
 func (b *book) open(day Day) {
 	b.calendar.open(only(day.Date()))
-	if day.Rewinds() > b.day.Rewinds() {
-		b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
-	}
 	if day > b.day {
+		b.lapsed.addAll(b.day, &b.holds)
+		if day.Rewinds() > b.day.Rewinds() {
+			b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
+		}
 		if b.moved[today].used {
 			*b.ended.counters(b.day) = b.moved[today]
 		}
 		b.day = day
 		b.moved[today] = moved{}
 		b.holds.lapse()
-		b.budgets.drawn = map[Spender][mesh.Sites]int64{}
+	}
+}
+
+func (b *book) addHold(site mesh.Site, op Op) {
+	if op.Day == b.day {
+		b.holds.add(site, op)
+	} else {
+		b.lapsed.add(lapsedHold{site, op.Day, holdKey{op.hold, site}, op.Tokens, op.spender})
 	}
 }
 
 func (b *book) closeHold(op Op) {
+	if op.Day < b.day && op.frees > 0 {
+		b.lapsed.remove(op)
+	}
 	if op.Day.Rewinds() == b.day.Rewinds() {
 		b.holds.close(op, op.Day == b.day)
 	}

@@ -64,23 +64,25 @@ type budget struct {
 	adopted [mesh.Sites]int64 // The highest version that each site's log has adopted.
 }
 
-// budgets are a book's budgets, and what has been drawn on its open day.
+// budgets are a book's budgets.
 type budgets struct {
 	of        map[uint64]budget
 	unadopted map[uint64]bool // The documents whose budget some site has yet to adopt.
-	// drawn is kept for every document, so that a budget that is set at noon counts the morning too.
-	drawn map[Spender][mesh.Sites]int64
 }
 
-// maxCounted bounds drawn. Beyond it, a shard counts further agents only in documents that have a budget.
-const maxCounted = 4096
+const (
+	// maxCounted bounds a day's draws. Beyond it, a shard tells further agents apart only in documents that have a budget.
+	maxCounted = 4096
+	// anyAgent stands for those that it does not. What they drew counts against every agent's cap. No name has an even hash.
+	anyAgent = 2
+)
 
 func newBudgets() budgets {
-	return budgets{map[uint64]budget{}, map[uint64]bool{}, map[Spender][mesh.Sites]int64{}}
+	return budgets{map[uint64]budget{}, map[uint64]bool{}}
 }
 
 func (bs budgets) clone() budgets {
-	return budgets{maps.Clone(bs.of), maps.Clone(bs.unadopted), maps.Clone(bs.drawn)}
+	return budgets{maps.Clone(bs.of), maps.Clone(bs.unadopted)}
 }
 
 // adopt applies an op that sets a budget or adopts it. Both carry all of it.
@@ -114,40 +116,35 @@ func (b budget) op(doc uint64, day Day) Op {
 	return Op{kind: opBudget, Day: day, Tokens: b.Doc, standing: b.Agent, at: b.version, spender: Spender{doc: doc}}
 }
 
-func (bs budgets) add(s Spender, site mesh.Site, tokens int64) {
-	drawn := bs.drawn[s]
-	drawn[site] += tokens
-	bs.drawn[s] = drawn
-}
-
 // draw counts an op's tokens against its document and its agent.
 func (b *book) draw(site mesh.Site, op Op, tokens int64) {
-	if op.Day != b.day || op.spender.doc == 0 || tokens == 0 {
+	if op.spender.doc == 0 || tokens == 0 {
 		return
 	}
-	b.budgets.add(op.spender.whole(), site, tokens)
+	drawn := b.drawnOn(op.Day)
+	drawn.add(op.spender.whole(), site, tokens)
 	if op.spender.agent != 0 {
-		b.budgets.add(op.spender, site, tokens)
+		drawn.add(op.spender, site, tokens)
 	}
 }
 
 func (b *book) shift(site mesh.Site, op Op) {
-	if op.Day == b.day {
-		b.budgets.add(op.spender, site, op.Tokens)
-		b.budgets.add(op.spender, op.peer.Site, -op.Tokens)
-	}
+	drawn := b.drawnOn(op.Day)
+	drawn.add(op.spender, site, op.Tokens)
+	drawn.add(op.spender, op.peer.Site, -op.Tokens)
 }
 
-// counted leaves out the agent if there is no need and no room to count it.
-func (bs budgets) counted(s Spender) Spender {
-	if len(bs.drawn) < maxCounted {
+// counted puts anyAgent for the agent if there is no need and no room to count it apart.
+func (b *book) counted(s Spender, day Day) Spender {
+	drawn := b.draws.of(day)
+	if len(drawn) < maxCounted {
 		return s
 	}
-	_, known := bs.drawn[s]
-	if _, budgeted := bs.of[s.doc]; known || budgeted {
+	_, known := drawn[s]
+	if _, budgeted := b.budgets.of[s.doc]; known || budgeted {
 		return s
 	}
-	return s.whole()
+	return Spender{s.doc, anyAgent}
 }
 
 // A capRoom is the room that each member has under one cap. A member also has the room of the sites that it acts for.
@@ -183,19 +180,20 @@ func (b *book) capsOn(s Spender, day Day) iter.Seq[capRoom] {
 	}
 }
 
+// roomUnder finds no room if it is not known what was drawn, or by whom more would be.
 func (b *book) roomUnder(on Spender, limit int64, day Day) capRoom {
-	c, drawn := capRoom{on: on}, b.drawnOn(on, day)
+	c := capRoom{on: on}
+	if b.history.drawsLost(day.Date()) || on.agent == anyAgent {
+		return c
+	}
+	own, others := b.draws.onDate(day.Date(), on), [mesh.Sites]int64{}
+	if on.agent != 0 {
+		others = b.draws.onDate(day.Date(), Spender{on.doc, anyAgent})
+	}
 	for site := range mesh.Everyone.All() {
-		c.room[b.agent(site)] += share(limit, int(site), mesh.Sites) - drawn[site]
+		c.room[b.agent(site)] += share(limit, int(site), mesh.Sites) - own[site] - others[site]
 	}
 	return c
-}
-
-func (b *book) drawnOn(s Spender, day Day) [mesh.Sites]int64 {
-	if day > b.day {
-		return [mesh.Sites]int64{}
-	}
-	return b.budgets.drawn[s]
 }
 
 // BudgetUse is a document's budget, and how much of it is spent or held today.
@@ -211,7 +209,7 @@ func (a *Account) Budget(v Inputs, of Spender) BudgetUse {
 	if b, budgeted := a.applied.budgets.of[of.doc]; budgeted {
 		use.Limits = b.Limits
 	}
-	use.Used = sum(a.applied.drawnOn(of.whole(), use.Day))
+	use.Used = sum(a.applied.draws.onDate(use.Day.Date(), of.whole()))
 	return use
 }
 
@@ -231,21 +229,12 @@ func (bs budgets) encode(w *wire.Writer) {
 		w.Int(b.version)
 		encodeBySite(w, b.adopted)
 	}
-	w.Count(len(bs.drawn))
-	for _, s := range slices.SortedFunc(maps.Keys(bs.drawn), Spender.compare) {
-		s.encode(w)
-		encodeBySite(w, bs.drawn[s])
-	}
 }
 
 func decodeBudgets(r *wire.Reader) budgets {
 	bs := newBudgets()
 	for range r.Count() {
 		bs.put(r.Fixed64(), budget{Limits{r.Int(), r.Int()}, r.Int(), decodeBySite(r)})
-	}
-	for range r.Count() {
-		s := decodeSpender(r)
-		bs.drawn[s] = decodeBySite(r)
 	}
 	return bs
 }

@@ -137,3 +137,48 @@ func TestADebtIsPaidOnItsOwnDayAndOnlyOnce(t *testing.T) {
 		t.Errorf("its day has %+v, and the next %+v", then, now)
 	}
 }
+
+func (t *trio) budgetLeaves(test *testing.T, spender Spender, tokens int64) {
+	test.Helper()
+	if t.insist(1, Request{Tokens: tokens + 1, Spender: spender}) != OverBudget || t.insist(1, Request{Tokens: tokens, Spender: spender}) != Paid {
+		test.Errorf("on day %d, the budget does not leave just %d tokens", t.inputs.Today, tokens)
+	}
+}
+
+// moveTo opens a day in shard 1, and has shard 0 say so.
+func (t *trio) moveTo(day Day) {
+	t.inputs.Today = day
+	limits := NewAccount(LimitShard, 0, 1)
+	limits.Steer(t.inputs, nil)
+	report, _ := limits.Report()
+	t.inputs.Board.Merge(report)
+}
+
+func TestADateThatIsOpenedAgainHasWhatWasLeftOfABudget(t *testing.T) {
+	w, spender := newTrio(), SpenderOf("doc", "agent")
+	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{1000, 900}})
+	w.insist(0, Request{Tokens: 600, Spender: spender})
+	w.insist(2, Request{Kind: Reserve, Hold: "h", Tokens: 200, TTL: time.Hour, Spender: spender})
+	w.moveTo(370)
+	w.insist(2, Request{Tokens: 850, Spender: spender})
+	w.moveTo(dayOf(1, 5))
+	w.budgetLeaves(t, spender, 300)
+	for date := Date(6); date < 6+3*keptDraws; date++ {
+		w.moveTo(dayOf(1, date))
+		w.budgetLeaves(t, spender, 900)
+	}
+	w.moveTo(dayOf(1, 370))
+	w.budgetLeaves(t, spender, 50)
+	w.moveTo(dayOf(2, 6)) // This one is forgotten.
+	w.budgetLeaves(t, spender, 0)
+}
+
+func TestAnAgentsCapCountsWhatItSpentInAFullShard(t *testing.T) {
+	w, spender := newTrio(), SpenderOf("doc", "agent")
+	for i := range maxCounted {
+		w.log(0, Op{kind: opCharge, Day: 5, Tokens: 1, spender: Spender{1, uint64(2*i + 1)}})
+	}
+	w.insist(0, Request{Tokens: 600, Spender: spender})
+	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
+	w.budgetLeaves(t, spender, 300)
+}

@@ -41,8 +41,8 @@ func TestADayOpenedAgainHasWhatWasLeft(t *testing.T) {
 	w.run(time.Second)
 
 	w.setClocks(0)
-	w.shows(mesh.Everyone, 10_000, 3000, 500)
-	w.hasExactly(6500)
+	w.shows(mesh.Everyone, 10_000, 3000, 0)
+	w.hasExactly(7000)
 
 	w.setClocks(year)
 	w.shows(mesh.Everyone, 10_000, 9000, 0)
@@ -104,7 +104,7 @@ func TestTokensForLaterDatesInTransitWhenADateOpensAreNotLost(t *testing.T) {
 	}
 }
 
-func TestALimitChangeSkipsADayThatWasOpenedEarly(t *testing.T) {
+func TestNoMoreIsSpentOnADayThatWasOpenedEarlyAndIsPastTheNewLimit(t *testing.T) {
 	w := newWorld(t, 1, 10_000, longDay)
 	w.setClocks(year)
 	w.must(acknowledged, 1, charge(9000))
@@ -118,9 +118,36 @@ func TestALimitChangeSkipsADayThatWasOpenedEarly(t *testing.T) {
 	w.hasExactly(4000)
 	w.setClocks(year)
 	w.shows(mesh.Everyone, 10_000, 9000, 0)
-	w.hasExactly(1000)
+	w.must(refused, 2, charge(1))
 	w.setClocks(year + longDay)
 	w.hasExactly(4000)
+}
+
+func TestANewLimitReachesADayThatWasOpenedEarly(t *testing.T) {
+	for _, limit := range []int64{4000, 30_000} {
+		w := newWorld(t, 1, 10_000, longDay)
+		w.setClocks(year)
+		w.must(acknowledged, 1, charge(1000))
+		w.run(time.Second)
+		w.setClocks(0)
+		w.must(acknowledged, 0, setLimit(limit))
+		w.run(time.Second)
+
+		// Every site spends from the moment at which the day opens.
+		opened, early := w.today(), []*call{}
+		w.sites[0].skew, w.sites[1].skew = year, year
+		w.drive(3*time.Second, func() {
+			for site, s := range w.sites {
+				if s.today != opened && len(early) < 50 {
+					early = append(early, w.submit(mesh.Shard(len(early)), mesh.Site(site), &call{Request: charge(40)}))
+				}
+			}
+		})
+		w.await(early...)
+		w.run(time.Second)
+		w.shows(mesh.Everyone, limit, 3000, 0)
+		w.hasExactly(limit - 3000)
+	}
 }
 
 func TestALimitSetOnAWrongDayOutlastsIt(t *testing.T) {

@@ -23,6 +23,10 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.debts.encode(w)
 	encodeBySite(w, b.overrun)
 	b.budgets.encode(w)
+	b.draws.of(b.day).encode(w)
+	w.Bool(b.doubted)
+	b.lapsed.encode(w)
+	b.encodeEarlierDraws(w)
 }
 
 // Freeze returns a function that writes what Encode would write now. It may run on any
@@ -44,6 +48,11 @@ func (a *Account) Decode(r *wire.Reader) error {
 	b.holds, b.history = decodeHolds(r), decodeHistory(r)
 	b.decodeDebts(r)
 	b.overrun, b.budgets = decodeBySite(r), decodeBudgets(r)
+	openDay := decodeDrawn(r)
+	b.decodeFormat9(r)
+	if len(openDay) > 0 {
+		b.draws = append(b.draws, dayDraws{b.day, openDay})
+	}
 	if b.members == 0 {
 		r.Fail()
 	}
@@ -54,6 +63,20 @@ func (a *Account) Decode(r *wire.Reader) error {
 	a.applied = b
 	a.ForgetLogged()
 	return nil
+}
+
+// decodeFormat9 reads what an earlier book ends without. Such a book kept the draws of its open day alone.
+func (b *book) decodeFormat9(r *wire.Reader) {
+	b.lapsed = newLapsedHolds()
+	if len(r.Rest()) == 0 {
+		for i, d := range b.history.days {
+			b.history.days[i].drawsLost = d.date != b.day.Date()
+		}
+		return
+	}
+	b.doubted = r.Bool()
+	b.lapsed.decode(r)
+	b.decodeEarlierDraws(r)
 }
 
 func (m *moved) encode(w *wire.Writer) {

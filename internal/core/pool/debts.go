@@ -181,11 +181,27 @@ func (a *Account) payDueDebts(t *turn) {
 		if !a.keeps(d.keeper) || slices.Contains(t.closing, key) {
 			continue
 		}
+		if t.inDoubt {
+			a.shrinkToFit(t, d)
+			return
+		}
 		t.ops, t.closing = append(t.ops, d.about(opPay)), append(t.closing, key)
 		payments++
 		if payments == maxDiscards {
 			return
 		}
+	}
+}
+
+// shrinkToFit is for a debt that falls due while the pool is in doubt. If the pool cannot cover it,
+// its report was lost, and the tokens that this freed were spent in another shard. They become an overrun.
+func (a *Account) shrinkToFit(t *turn, d *debt) {
+	known := a.known(t.Inputs, t.day)
+	excess := min(known.Spent+known.Held-known.Limit, d.tokens)
+	if excess > 0 && d.day == t.day && len(a.tail) == 0 {
+		op := d.about(opReport)
+		op.Tokens, op.overrun, op.at = d.tokens-excess, excess, d.expires
+		t.ops, t.closing = append(t.ops, op), append(t.closing, holdKey{id: d.id})
 	}
 }
 
@@ -211,7 +227,7 @@ func (ds debts) due(isDue func(*debt) bool) iter.Seq[*debt] {
 func (a *Account) withhold(t *turn) {
 	for site := range mesh.Everyone.All() {
 		due := a.ahead.overrun[site]
-		if due == 0 || !a.keeps(site) {
+		if due == 0 || !a.keeps(site) || t.inDoubt {
 			continue
 		}
 		known := a.known(t.Inputs, t.day)

@@ -69,7 +69,7 @@ func (a *Account) gather(t *turn, s span) {
 	rate := a.demand.rate + float64(t.needs[today])/memory.Seconds()
 	coming := addCapped(t.quota[s], all)
 	floor := t.outlook.floor(s, rate)
-	if rate == 0 && t.Now < a.pressedUntil {
+	if t.inDoubt || rate == 0 && t.Now < a.pressedUntil {
 		floor = 0 // A refill now would take tokens that the waiting account is counting on.
 	}
 	if lack <= 0 && coming >= floor {
@@ -103,7 +103,7 @@ func (a *Account) askAround(t *turn, s span, givers *[accounts]giver, start int,
 		}
 		g.lose(tokens)
 		asked += tokens
-		t.asks = append(t.asks, Ask{From: a.self, To: addressAt(i), day: t.day, span: s, tokens: tokens, ticket: ticket})
+		t.asks = append(t.asks, Ask{From: a.self, To: addressAt(i), day: t.day, span: s, tokens: tokens, ticket: ticket, inDoubt: t.inDoubt})
 		a.requests[s].sent = append(a.requests[s].sent, sentAsk{addressAt(i), tokens, tokens, ticket != 0, t.Now.Add(askLife)})
 	}
 	return asked

@@ -26,6 +26,8 @@ type dayTotals struct {
 	held    int64
 	owed    int64 // The part of held that is debts.
 	overrun int64
+
+	drawsLost bool // What some day of this date drew on budgets is forgotten.
 }
 
 // A limitChange is what an adjust op did.
@@ -68,6 +70,11 @@ func (h *history) totals(date Date) Totals {
 	}
 	d := h.days[i]
 	return Totals{Spent: sum(d.bySite), Held: d.held, Owed: d.owed, Overrun: d.overrun, BySite: d.bySite}
+}
+
+func (h *history) drawsLost(date Date) bool {
+	i, found := h.find(date)
+	return found && h.days[i].drawsLost
 }
 
 // adjust relies on changes coming in one order, which the limit's owner sees to.

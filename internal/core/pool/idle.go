@@ -5,5 +5,6 @@ package pool
 func (a *Account) Idle(board *Board, today Day) bool {
 	mark := inboxMark{board.arrivals[a.self.Shard].Load(), max(today, board.Day(), a.steeredOn)}
 	noNews := mark == a.inbox && a.takesChecked && a.lossesSeen == board.losses.Load()
-	return noNews && !a.Busy() && a.ahead.holds.open.Len() == 0 && a.ahead.debts.byID.Len() == 0
+	nothingHeld := a.ahead.holds.open.Len()+a.ahead.lapsed.tree.Len()+a.ahead.debts.byID.Len() == 0
+	return noNews && !a.Busy() && !a.notice.given && nothingHeld
 }

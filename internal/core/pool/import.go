@@ -56,7 +56,7 @@ func (s *Statement) Account() *Account {
 	standing := s.Later.moved()
 	b := &book{
 		view: s.View, members: s.Members, limitOwner: s.LimitOwner, day: s.Day, holds: s.holds(), history: s.history(),
-		debts: newDebts(), budgets: newBudgets(),
+		lapsed: newLapsedHolds(), debts: newDebts(), budgets: newBudgets(),
 		moved: [spans]moved{today: s.Today.moved(), later: standing},
 		calendar: calendar{runs: []run{
 			{from: s.Day.Date(), opened: true, quota: s.Today.Quota, advance: &advance{taken: standing.taken}},

@@ -60,7 +60,7 @@ var weakenings = map[string]weakening{
 		return op
 	},
 	"a take is good for another day than its give": func(a *Account, op Op) Op {
-		if op.kind == opTake && op.span == today {
+		if op.kind == opTake && op.span == today && op.Tokens > 0 {
 			op.Day++
 		}
 		return op
@@ -119,8 +119,9 @@ type model struct {
 	shards  [modelShards]modelShard
 	reports []Report
 
-	used   map[Date]int64 // Charged or held, counted without the books.
-	limits [modelDates + 2]int64
+	used    map[Date]int64 // Charged or held, counted without the books.
+	limits  [modelDates + 2]int64
+	lastSet int64
 }
 
 type modelShard struct {
@@ -129,7 +130,7 @@ type modelShard struct {
 	logs     logs
 }
 
-func runModel(t *testing.T, seed uint64, weaken weakening) error {
+func newModel(t *testing.T, seed uint64, weaken weakening) *model {
 	m := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0)), weaken: weaken, used: map[Date]int64{}}
 	for date := range m.limits {
 		m.limits[date] = modelLimit
@@ -140,6 +141,11 @@ func runModel(t *testing.T, seed uint64, weaken weakening) error {
 			m.shards[shard].accounts[site] = NewAccount(mesh.Shard(shard), site, modelLimit)
 		}
 	}
+	return m
+}
+
+func runModel(t *testing.T, seed uint64, weaken weakening) error {
+	m := newModel(t, seed, weaken)
 	for range modelSteps {
 		m.step()
 		if err := m.checkLimits(); err != nil {
@@ -205,6 +211,7 @@ func (m *model) request(a *Account, req Request) {
 	if req.Kind != SetLimit {
 		return
 	}
+	m.lastSet = req.Tokens
 	for date := range m.limits {
 		if Date(date) == op.Day.Date() || !op.except.has(Date(date)) {
 			m.limits[date] = req.Tokens
@@ -215,7 +222,9 @@ func (m *model) request(a *Account, req Request) {
 func (m *model) steer(a *Account, waiting ...Request) {
 	ops, _ := a.Steer(m.inputs(a), waiting)
 	for _, op := range ops {
-		m.log(a, op)
+		if m.log(a, op).kind == opAdjust {
+			m.limits[op.Day.Date()] = m.lastSet
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ const (
 	opDiscard         // Undo an expired or second copy of a hold, leaving its ID open.
 	opPass            // Let another site's log change the limit. In logs up to format 8 it may name a hold or a debt instead.
 	opAdjust          // Add Tokens to the limit of Day's date, and standing to the others. Either may be negative.
-	opClaim           // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one.
+	opClaim           // Take, for Day's date alone, Tokens that were given for later dates and that no take brought to this one. Or put some back.
 	opOwe             // Set Tokens aside as a debt.
 	opRenew           // Put off the expiry of a debt whose call is still running.
 	opReport          // Replace a debt's tokens, which are frees, with the Tokens that its call cost. None ends it.
@@ -51,6 +51,7 @@ const (
 	opShift           // Give peer's site some of this site's room under one cap of a budget.
 	opPassHold        // Let another site's log close one copy of a hold.
 	opPassDebt        // Let another site's log change or pay a debt.
+	opConfirm         // End the doubt that began with the timeline.
 	opKinds
 )
 
@@ -190,7 +191,7 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.kind == opBudget {
 		op.standing, op.at = r.Int(), r.Int()
 	}
-	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake && op.kind != opBudget {
+	if op.Tokens < 0 && op.kind != opAdjust && op.kind != opTake && op.kind != opClaim && op.kind != opBudget {
 		r.Fail()
 	}
 	return op

@@ -11,8 +11,11 @@
 //
 // Tokens belong to a [Date], and each account keeps its quota for every date. So if the
 // clocks go back and a date is opened again, as a new [Day], it has only what was left.
-// Changes of the limit, and the moves that go with them, skip the dates that were already opened.
+// Changes of the limit, and the moves that go with them, skip the dates that were already opened,
+// and are made again if such a date comes back (standing.go).
 // If a date opens between such a give and its take, the taker claims that date's tokens apart (advance.go).
+//
+// If a shard may have lost entries, nothing is spent until all have checked their transfers (timeline.go).
 //
 // A model call's hold is a debt, which can only become a charge (debts.go). A document
 // may have a budget, which binds beside the pool (budgets.go).
@@ -68,7 +71,7 @@ type Inputs struct {
 type Totals struct {
 	Limit  int64             // Of the whole pool. Among accounts, only LimitShard's give it.
 	Spent  int64             // The sum of BySite.
-	Held   int64             // Includes what was still held when a day of this date ended.
+	Held   int64             // Includes holds that have lapsed, until they are discarded.
 	BySite [mesh.Sites]int64 // Spent, by the site that took the edit.
 
 	Owed        int64 // The part of Held that is debts, which will be charged to this day.

@@ -26,6 +26,10 @@ type figures struct {
 	Rate  int64 // The tokens a second that it has spent lately.
 
 	view          uint64
+	members       mesh.SiteSet
+	timeline      uint32
+	doubted       bool   // The shard has yet to confirm that timeline.
+	checked       uint64 // The digest of the timelines against which it last found a give for all that it has taken.
 	active        bool
 	present       mesh.SiteSet // The members that it hears.
 	later         int64        // Its quota for each date that is not yet opened.
@@ -50,6 +54,7 @@ func (a *Account) Report() (r Report, changed bool) {
 	f := figures{
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
 		view: b.view, active: a.active, present: a.present & b.members,
+		members: b.members, timeline: a.timeline, doubted: b.doubted, checked: a.checked,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
 		standingLimit: b.history.standingLimit(), opened: b.opened(),
@@ -109,7 +114,7 @@ func (r Report) Encode(w *wire.Writer) {
 		View: r.view, Active: r.active, Present: uint32(r.present), Later: r.later, Ticket: r.ticket, Spent: r.spent[:],
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
-		GivenInAdvance: countersProto(r.givenInAdvance),
+		GivenInAdvance: countersProto(r.givenInAdvance), Members: uint32(r.members), Timeline: r.timeline, Doubted: r.doubted, Checked: r.checked,
 	}
 	var before []counter
 	for _, c := range r.givenBefore {
@@ -139,6 +144,7 @@ func DecodeReport(r *wire.Reader) Report {
 	report := Report{seq: m.Seq, figures: figures{
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
 		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
+		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked,
 		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)

@@ -12,6 +12,7 @@ type turn struct {
 	Inputs
 	day     Day
 	outlook outlook
+	inDoubt bool
 	quota   [spans]int64
 	needs   [spans]int64 // Of the requests that must go on waiting.
 	closing []holdKey    // What this log is closing or passing. The zero key is the right to change the limit.
@@ -35,17 +36,20 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 		return nil, nil
 	}
 	a.steeredOn = t.day
-	t.outlook = v.Board.look(t.day)
+	t.outlook, t.inDoubt = v.Board.look(t.day), a.inDoubt(v.Board)
 	for s := range spans {
 		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
 	}
+	waiting = append(a.applyStandingLimit(&t), waiting...)
 	a.take(&t)
 	a.returnUngiven(&t)
+	a.confirmTimeline(&t)
 	a.withhold(&t)
 	a.adoptBudgets(&t)
 	a.weigh(&t, waiting)
 	a.askForRoom(&t)
 	a.discardHolds(&t)
+	a.discardLapsed(&t)
 	a.payDueDebts(&t)
 	a.answer(&t)
 	for s := range spans {
@@ -63,7 +67,7 @@ type inboxMark struct {
 // take takes what the counters in this site's charge have gained.
 func (a *Account) take(t *turn) {
 	mark := inboxMark{t.Board.arrivals[a.self.Shard].Load(), t.day}
-	if mark == a.inbox {
+	if mark == a.inbox || !t.Board.isOn(a.self.Shard, a.timeline) { // Until then it may show gives that this very shard has lost.
 		return
 	}
 	totals, ok := t.Board.counters(a.self.Shard, t.day)
@@ -96,6 +100,9 @@ func (a *Account) weigh(t *turn, waiting []Request) {
 	for _, req := range waiting {
 		p := a.price(t.Inputs, t.day, req)
 		raiseWaits = raiseWaits || p.op.raises()
+		if a.frozen(t.Inputs, t.day, p) {
+			continue
+		}
 		if p.elsewhere {
 			a.askToPass(t, p.op)
 			continue
@@ -136,11 +143,11 @@ func (a *Account) askToPass(t *turn, op Op) {
 // so, a replica should drop an absent site after a second rather than wait for it.
 func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
+	return a.ticket != 0 || len(a.passAt) > 0 || a.inDoubt(v.Board) || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.
 func (a *Account) Busy() bool {
-	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 ||
+	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 || a.ahead.doubted ||
 		len(a.requests[today].sent) > 0 || len(a.requests[later].sent) > 0
 }

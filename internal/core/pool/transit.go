@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -94,6 +95,13 @@ func (b *Board) countEnded(r Report) {
 		}
 		b.ended[shard][key] = c.total
 		b.arrivals[shard].Add(1)
+	}
+}
+
+// forgetEnded drops a shard's counters, until it reports them again. It needs the lock.
+func (b *Board) forgetEnded(giver mesh.Shard) {
+	for _, inbox := range &b.ended {
+		maps.DeleteFunc(inbox, func(key endedKey, _ int64) bool { return key.from.Shard == giver })
 	}
 }
 

@@ -12,42 +12,78 @@ func (a *Account) returnUngiven(t *turn) {
 	if a.takesChecked && a.lossesSeen == losses {
 		return
 	}
+	digest := t.Board.timelinesDigest() // The counters are then of these timelines, or of later ones.
 	given, ok := t.Board.counters(a.self.Shard, t.day)
 	if !ok {
 		return
 	}
-	a.takesChecked, a.lossesSeen = true, losses
+	ungiven := [spans][]counter{a.ungiven(t, today, &given[today]), a.ungiven(t, later, &given[later])}
+	a.takesChecked, a.lossesSeen = len(ungiven[today])+len(ungiven[later]) == 0, losses
+	if a.takesChecked {
+		a.checked = digest
+		return
+	}
+	if a.returnUngivenAdvance(t, ungiven[later]) {
+		ungiven[later] = nil
+	}
 	for s := range spans {
-		for i, total := range given[s] {
-			from := addressAt(i)
-			ungiven := a.ahead.taken(from, s, t.day) - total
-			if ungiven <= 0 || from.Shard == a.self.Shard || !a.keeps(from.Site) {
-				continue
-			}
-			a.takesChecked = false
-			if t.Board.hasHeard(from.Shard) {
-				a.putBack(t, s, from, ungiven)
-			}
+		for _, c := range ungiven[s] {
+			a.putBack(t, a.moveOp(t, opTake, s, c.peer, 0), c.total)
 		}
 	}
 }
 
-func (a *Account) putBack(t *turn, s span, from Address, tokens int64) {
-	now := min(tokens, max(t.quota[s], 0))
-	if now > 0 {
-		t.ops = append(t.ops, a.moveOp(t, opTake, s, from, -now))
-		t.quota[s] -= now
+// ungiven lists the counters in this site's charge of which more is taken than was given, and how much is still to be put back.
+// That is nothing while the last of it is logged and not yet applied.
+func (a *Account) ungiven(t *turn, s span, given *[accounts]int64) (list []counter) {
+	for i, total := range given {
+		from := addressAt(i)
+		taken := a.ahead.taken(from, s, t.day)
+		if max(taken, a.applied.taken(from, s, t.day)) > total && from.Shard != a.self.Shard && a.keeps(from.Site) {
+			list = append(list, counter{from, max(taken-total, 0)})
+		}
 	}
-	t.needs[s] = addCapped(t.needs[s], tokens-now)
+	return list
 }
 
-// hasHeard reports whether two of a shard's accounts have reported since they began to write, so that the board knows its gives.
+// returnUngivenAdvance puts back what some counters for later dates brought to today's, and reports whether there was any.
+// That must come first: what is put back for later dates leaves today's alone, and leaves no sign of the loss.
+func (a *Account) returnUngivenAdvance(t *turn, counters []counter) (found bool) {
+	if len(counters) == 0 {
+		return false
+	}
+	own, _ := a.ahead.calendar.advanceOn(t.day.Date())
+	given := t.Board.advanceTo(a.self, t.day.Date())
+	for _, c := range counters {
+		if tokens := own.taken[c.peer.index()] - given[c.peer.index()]; tokens > 0 {
+			a.putBack(t, Op{kind: opClaim, Day: t.day, peer: c.peer}, tokens)
+			found = true
+		}
+	}
+	return found
+}
+
+// putBack logs a take or a claim in reverse, for as many of the tokens as are at hand, and gathers the rest.
+func (a *Account) putBack(t *turn, op Op, tokens int64) {
+	if !t.Board.hasHeard(op.peer.Shard) {
+		return
+	}
+	now := min(tokens, max(t.quota[op.span], 0))
+	if now > 0 {
+		op.Tokens = -now
+		t.ops = append(t.ops, op)
+		t.quota[op.span] -= now
+	}
+	t.needs[op.span] = addCapped(t.needs[op.span], tokens-now)
+}
+
+// hasHeard reports whether two of a shard's accounts have reported since they began to write on its timeline, so that the board knows its gives.
 func (b *Board) hasHeard(shard mesh.Shard) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	writing := 0
 	for site := range mesh.Everyone.All() {
-		if b.reports[Address{shard, site}.index()].active {
+		if r := &b.reports[Address{shard, site}.index()]; r.active && r.timeline == b.timelines[shard] {
 			writing++
 		}
 	}

@@ -69,3 +69,40 @@ func loseAGive(t *testing.T, overridden bool) {
 		t.Errorf("the accounts may spend %d, and %d are left", spendable, limit-1800)
 	}
 }
+
+// The lost sites had reported view 9. The survivor's replica was in view 3, and carries on from there.
+func TestTheBoardFollowsAnOverrideToAnEarlierView(t *testing.T) {
+	b := NewBoard(0, 1)
+	b.ExpectOnly([]mesh.Shard{5})
+	post := func(site mesh.Site, f figures) {
+		f.From, f.members = Address{5, site}, mesh.SiteSetOf(0, 1)
+		b.Merge(Report{figures: f, seq: 1 + f.checked%2})
+	}
+	post(0, figures{view: 3, timeline: 1})
+	post(1, figures{view: 9, timeline: 1})
+	post(0, figures{view: 4, timeline: 2, doubted: true})
+	for site := range mesh.SiteSetOf(0, 1).All() {
+		if b.allChecked(5, 2) {
+			t.Errorf("the doubt is over before site %d has checked its takes", site)
+		}
+		post(site, figures{view: 4, timeline: 2, doubted: true, checked: b.timelinesDigest()})
+	}
+	if !b.allChecked(5, 2) {
+		t.Error("the doubt does not end")
+	}
+}
+
+// The board still has a give from one of a shard's accounts to another, which the shard has lost.
+func TestARestoredShardDoesNotTakeItsOwnLostGive(t *testing.T) {
+	v := Inputs{Today: 5, Board: NewBoard(0, roundLimit)}
+	lost, restored := NewAccount(1, 1, roundLimit), NewAccount(1, 0, roundLimit)
+	lost.Apply(1, Op{kind: opGive, Day: 5, Tokens: 900, peer: restored.self})
+	report, _ := lost.Report()
+	v.Board.Merge(report)
+	restored.Begin(1, mesh.Everyone)
+	restored.SetTimeline(7)
+	restored.Doubt()
+	if ops, _ := restored.Steer(v, nil); len(ops) != 0 {
+		t.Errorf("got %+v", ops)
+	}
+}

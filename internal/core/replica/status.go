@@ -67,6 +67,9 @@ type Condition struct {
 // AppliedTo counts the edits that have been applied to a document, merged or not. It is zero for one that has been idle for a while.
 func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(doc) }
 
+// AuditPool is for the simulator. It fails if the applied entries have made or destroyed a token.
+func (r *Replica) AuditPool() error { return r.state.Account.Audit() }
+
 // Counters count from the replica's opening.
 type Counters struct {
 	ViewChanges, SnapshotsInstalled uint64

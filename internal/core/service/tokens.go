@@ -14,6 +14,8 @@ var (
 	errNoHeadroom = problem.New(problem.NoHeadroom, "this site could not gather enough of today's pool: try again shortly, or spend fewer tokens")
 	errNotPassed  = problem.New(problem.Behind, "another site has yet to hand over this reservation, or to hear of a change of the limit or the budget: "+
 		"send the same request again, to any site")
+	errFrozen = problem.New(problem.Behind, "the shards are checking the pool after a restart, a restore or a jump of the clocks, which needs all of them: "+
+		"send the same request again shortly, to any site")
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
 	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
 	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
@@ -93,6 +95,8 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 		return errUnsure // another site may have applied this very edit, or granted its hold
 	case verdict == pool.Pending:
 		return errNotPassed
+	case verdict == pool.Frozen:
+		return errFrozen
 	}
 	return errNoHeadroom
 }

@@ -154,8 +154,12 @@ func (m *Machine) begin(e *entry.Entry) {
 	for site := range (e.Members &^ m.members).All() {
 		m.seen[site] = m.applied
 	}
-	m.view, m.members, m.timeline = e.View, e.Members, e.Timeline
 	m.Account.Begin(e.View, e.Members)
+	m.Account.SetTimeline(uint32(e.Timeline))
+	if m.view != 0 && e.Timeline != m.timeline {
+		m.Account.Doubt()
+	}
+	m.view, m.members, m.timeline = e.View, e.Members, e.Timeline
 	m.Decider.BeginView(e.Members)
 }
 
@@ -259,6 +263,7 @@ func (m *Machine) decode(data []byte) error {
 	}
 	m.applied, m.floor, m.documents = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor), checkpoint.Documents
 	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
+	m.Account.SetTimeline(checkpoint.Timeline)
 	m.Decider = decider.StateFrom(checkpoint.Decider)
 	for site, seen := range checkpoint.Seen {
 		m.seen[site] = pb.Vector(seen.GetEntries())

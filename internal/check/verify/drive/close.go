@@ -194,7 +194,6 @@ func (r *Round) daysToRead(ctx context.Context) ([]string, error) {
 func (r *Round) AlsoRead(f *record.Fault) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.clocksJumped = true
 	from, to := r.began.Add(f.From+f.Ahead).UnixNano(), r.began.Add(f.Over+f.Ahead).UnixNano()
 	for day := from - from%int64(r.Period); day <= to; day += int64(r.Period) {
 		r.days[time.Unix(0, day).UTC().Format(time.RFC3339Nano)] = true
@@ -222,9 +221,6 @@ func (r *Round) readLedgers(ctx context.Context, day string, settledBy record.Ti
 	for i, l := range ledgers {
 		if i == 0 {
 			r.ledgers[day] = l.All
-			if r.clocksJumped && l.Totals.Held > 0 {
-				r.heldEarly[day] = l.Totals.Held
-			}
 		} else {
 			l.Rows = nil
 		}

@@ -59,7 +59,6 @@ type Driver struct {
 	docs             []*document
 	slots            []slots // By node.
 	ledgers          map[string]record.Digest
-	heldEarly        map[string]int64
 	echoes           []*record.Edit
 	rounds           int
 }
@@ -95,7 +94,7 @@ func New(config Config) (*Driver, error) {
 	case config.Docs < 1 || config.Size < smallDoc*record.Width || config.Period < time.Second:
 		return nil, fmt.Errorf("a check needs a document of %d characters or more, and days of a second or more", smallDoc*record.Width)
 	}
-	d := &Driver{Config: config, ledgers: map[string]record.Digest{}, heldEarly: map[string]int64{}}
+	d := &Driver{Config: config, ledgers: map[string]record.Digest{}}
 	if config.Mixed {
 		d.editsOnly, d.http2 = another(config.HTTP, false), another(config.HTTP, true)
 	}
@@ -134,8 +133,6 @@ type Round struct {
 	sample   []*record.Edit  // Of the acknowledged edits.
 	acks     int
 	revoked  []revoked
-
-	clocksJumped bool // Two sites' clocks were ahead in this round.
 }
 
 // Begin starts the next round's record in dir, founding the documents if it is the first.
@@ -154,7 +151,7 @@ func (d *Driver) Begin(ctx context.Context, dir string) (*Round, error) {
 	r.began = time.Now()
 	r.Write(record.Event{Header: &record.Header{
 		Seed: d.Seed, Round: r.Number, Recorder: d.Recorder, Recorders: d.Recorders, Began: r.began, Duration: d.Duration,
-		Rate: d.Rate, Nodes: d.Nodes, Limit: d.Limit, Period: d.Period, Local: d.Local, Ledgers: d.ledgers, HeldEarly: d.heldEarly,
+		Rate: d.Rate, Nodes: d.Nodes, Limit: d.Limit, Period: d.Period, Local: d.Local, Ledgers: d.ledgers,
 	}})
 	for _, doc := range d.docs {
 		doc.acked.Store(&mark{version: doc.founded})

@@ -56,35 +56,3 @@ func (t *trial) mustBeListed(h *record.Hold, look record.Look) bool {
 	dayEnds := time.Unix(0, dayKey(h.Day)).Add(header.Period).Sub(header.Began)
 	return h.OK() && look.Sent >= h.Done+record.ListedWithin && look.Done < min(h.Sent+h.TTL, dayEnds) && t.clocksRight(h.Sent, look.Done)
 }
-
-// mayStayHeld returns how many tokens a day may show as held when the round is over. It is 0 but for one stated limit:
-// holds that are open when two clocks jump stay held on their date, until that date has truly passed.
-func (t *trial) mayStayHeld(day string) int64 {
-	header := t.headers[0]
-	start := time.Unix(0, dayKey(day)).Sub(header.Began)
-	end := start + header.Period
-	if end < t.closing.Agreed+record.Settling {
-		return 0
-	}
-	var jumps []*record.Fault
-	for _, f := range t.faults {
-		shownEarly := start <= f.Over+f.Ahead && f.From+f.Ahead < end
-		endedEarly := start <= f.Over && f.From < end
-		if f.Ahead > 0 && (shownEarly || endedEarly) {
-			jumps = append(jumps, f)
-		}
-	}
-	settled := map[string]bool{}
-	for _, e := range t.edits {
-		if len(jumps) > 0 && e.Reservation != "" && e.ack != nil && dayKey(e.ack.Day) == dayKey(day) {
-			settled[e.Reservation] = true
-		}
-	}
-	tokens := header.HeldEarly[day]
-	for _, h := range t.reservations {
-		if !h.Refused() && !settled[h.Reservation] && len(inEffect(jumps, h.Sent, h.Done+h.TTL+time.Second)) > 0 {
-			tokens += h.Tokens
-		}
-	}
-	return tokens
-}

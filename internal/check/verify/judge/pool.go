@@ -43,7 +43,7 @@ func (t *trial) checkLedgers() days {
 		if before, known := header.Ledgers[l.Day]; (known || header.Local) && l.Others != before {
 			t.report(ledgersAgree, at, "day %s at %s: the rows from before this round were %+v, and are now %+v", l.Day, node, before, l.Others)
 		}
-		if l.Totals.Held < 0 || l.Totals.Held > t.mayStayHeld(l.Day) {
+		if l.Totals.Held != 0 {
 			t.report(brokenHold, at, "day %s at %s: %d tokens are held long after every hold expired", l.Day, node, l.Totals.Held)
 		}
 		d := all[dayKey(l.Day)]

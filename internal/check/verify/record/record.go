@@ -60,8 +60,6 @@ type Header struct {
 	Local bool
 	// Ledgers are the days' ledgers as earlier rounds left them.
 	Ledgers map[string]Digest
-	// HeldEarly is what earlier rounds left held on days that two fast clocks had opened or ended early.
-	HeldEarly map[string]int64 `json:",omitempty"`
 }
 
 // Node is a place to send requests.

@@ -1,0 +1,69 @@
+package spending
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+)
+
+// skewing gives one node's clock an offset from its first start.
+func skewing(name string, offset time.Duration) func(*lab.Node) error {
+	return func(n *lab.Node) error {
+		if n.Name == name {
+			n.ClockOffset = offset
+		}
+		return nil
+	}
+}
+
+// setClocks restarts some nodes, one at a time, with another offset.
+func (f firm) setClocks(nodes lab.Group, offset time.Duration) {
+	for _, n := range nodes {
+		n.ClockOffset = offset
+		if err := n.Restart(); err != nil {
+			f.Fatal(err)
+		}
+		labtest.WaitReady(f, lab.Group{n})
+		time.Sleep(time.Second)
+	}
+}
+
+func (f firm) awaitDay(is func(time.Time) bool) {
+	for _, n := range f.Nodes {
+		f.eventually("the day to change", func() bool { return is(f.do(n, f.admin, "GET /v1/pool", "").Day) })
+	}
+}
+
+// Two clocks are three days fast for a few seconds, and are put right.
+func TestBudgetsAndHoldsOutlastTwoWrongClocks(t *testing.T) {
+	const period, budget, held = 24 * time.Hour, 1000, poolLimit / 2
+	if left := time.Until(time.Now().Truncate(period).Add(period)); left < 2*time.Minute {
+		time.Sleep(left + 5*time.Second)
+	}
+	f := startFirm(t, lab.Config{PoolPeriod: period})
+	v := f.Nodes[0]
+	base, other := f.create("d"), f.create("e")
+	f.want(200, f.do(v, "", "PUT /v1/docs/d/budget", fmt.Sprintf(`{"limit":%d,"agent_limit":%d}`, budget, budget)))
+	today := f.want(200, f.do(v, "", edits("d"), editing("a:1", base, budget, "", "x"))).Day
+	f.want(429, f.do(v, "", edits("d"), editing("a:2", base, 1, "", "x")))
+	hold := f.want(200, f.do(v, "", reservations("e"), reserving("b:1", held, 10*time.Minute)))
+
+	f.setClocks(f.Nodes[1:], 3*period)
+	f.awaitDay(today.Before)
+	f.setClocks(f.Nodes[1:], 0)
+	f.awaitDay(today.Equal)
+
+	ack := f.do(v, "", edits("d"), editing("a:3", base, budget, "", "x"))
+	if charged := f.ledger(v, today, "d"); charged > budget {
+		t.Errorf("the document's budget is %d, and today's ledger has %d for it. The second edit got %v, and the budget shows %v",
+			budget, charged, ack, f.do(v, "", "GET /v1/docs/d/budget", ""))
+	}
+	f.want(204, f.do(v, "", "DELETE /v1/docs/e/reservations/"+hold.Reservation, ""))
+	f.spendTheRest(v, "", "b", "e", other)
+	if pool := f.do(v, "", "GET /v1/pool", ""); pool.Spent < poolLimit*99/100 {
+		t.Errorf("with all links up, all clocks right and %d holds listed, no more can be spent: %v", len(f.do(v, "", "GET /v1/pool/holds", "").Holds), pool)
+	}
+}

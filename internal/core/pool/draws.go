@@ -1,0 +1,140 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// keptDraws is for how many of the newest days a book knows what was drawn, and for how many with the latest dates.
+// The first are those that the clocks may go back to, and the second those that they opened early.
+const keptDraws = 8
+
+// draws are what each site has drawn on some days, in order. They are kept for every document,
+// so that a budget that is set at noon counts the morning too, and a date that is opened again counts its earlier days.
+type draws []dayDraws
+
+type dayDraws struct {
+	day Day
+	by  drawn
+}
+
+type drawn map[Spender][mesh.Sites]int64
+
+func (d drawn) add(s Spender, site mesh.Site, tokens int64) {
+	bySite := d[s]
+	bySite[site] += tokens
+	d[s] = bySite
+}
+
+func (ds draws) clone() draws {
+	ds = slices.Clone(ds)
+	for i := range ds {
+		ds[i].by = maps.Clone(ds[i].by)
+	}
+	return ds
+}
+
+func (ds draws) find(day Day) (int, bool) {
+	return slices.BinarySearchFunc(ds, day, func(d dayDraws, day Day) int { return cmp.Compare(d.day, day) })
+}
+
+// of returns one day's draws, or nil.
+func (ds draws) of(day Day) drawn {
+	if i, found := ds.find(day); found {
+		return ds[i].by
+	}
+	return nil
+}
+
+// onDate adds up what a spender has drawn on the days that are kept of a date.
+func (ds draws) onDate(date Date, s Spender) (total [mesh.Sites]int64) {
+	for _, d := range ds {
+		if d.day.Date() == date {
+			for site, tokens := range d.by[s] {
+				total[site] += tokens
+			}
+		}
+	}
+	return total
+}
+
+// keeps depends only on which days there are, and no further day brings one back. So the order of ops does not matter.
+func (ds draws) keeps(i int) bool {
+	later := 0
+	for j, d := range ds {
+		if cmp.Or(cmp.Compare(d.day.Date(), ds[i].day.Date()), cmp.Compare(j, i)) > 0 {
+			later++
+		}
+	}
+	return later < keptDraws || i >= len(ds)-keptDraws
+}
+
+// drawnOn returns a day's draws, to be added to. The date of a day that is forgotten is marked in the history.
+func (b *book) drawnOn(day Day) drawn {
+	i, found := b.draws.find(day)
+	if found {
+		return b.draws[i].by
+	}
+	all := slices.Insert(b.draws, i, dayDraws{day, drawn{}})
+	b.draws = nil
+	for j, d := range all {
+		if all.keeps(j) {
+			b.draws = append(b.draws, d)
+		} else {
+			b.history.day(d.day.Date()).drawsLost = true
+		}
+	}
+	return all[i].by
+}
+
+func (d drawn) encode(w *wire.Writer) {
+	w.Count(len(d))
+	for _, s := range slices.SortedFunc(maps.Keys(d), Spender.compare) {
+		s.encode(w)
+		encodeBySite(w, d[s])
+	}
+}
+
+func decodeDrawn(r *wire.Reader) drawn {
+	d := drawn{}
+	for range r.Count() {
+		s := decodeSpender(r)
+		d[s] = decodeBySite(r)
+	}
+	return d
+}
+
+// encodeEarlierDraws writes the days before the open one, and which dates of the history are marked.
+func (b *book) encodeEarlierDraws(w *wire.Writer) {
+	earlier, _ := b.draws.find(b.day)
+	w.Count(earlier)
+	for _, d := range b.draws[:earlier] {
+		w.Uint(uint64(d.day))
+		d.by.encode(w)
+	}
+	for i, d := range b.history.days {
+		if d.drawsLost {
+			w.Count(i + 1)
+		}
+	}
+	w.Count(0)
+}
+
+func (b *book) decodeEarlierDraws(r *wire.Reader) {
+	previous := Day(-1)
+	for range r.Below(2*keptDraws + 1) {
+		d := dayDraws{Day(decodeAmount(r)), decodeDrawn(r)}
+		if d.day <= previous || d.day >= b.day {
+			r.Fail()
+		}
+		b.draws, previous = append(b.draws, d), d.day
+	}
+	days := b.history.days
+	for place := r.Below(uint64(len(days)) + 1); place > 0; place = r.Below(uint64(len(days)) + 1) {
+		days[place-1].drawsLost = true
+	}
+}
