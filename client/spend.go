@@ -28,6 +28,12 @@ func (c *Client) Budget(ctx context.Context, doc string) (b Budget, err error) {
 	return b, err
 }
 
+// FreshBudget is Budget with every change that was acknowledged anywhere before now. Use it to change one cap and keep the other.
+func (c *Client) FreshBudget(ctx context.Context, doc string) (b Budget, err error) {
+	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/budget", query: fresh()}, &b)
+	return b, err
+}
+
 // SetBudget replaces both of a document's caps. Once it returns, no site spends beyond them.
 func (c *Client) SetBudget(ctx context.Context, doc string, limits Limits) error {
 	return c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/budget", body: limits}, nil)

@@ -71,8 +71,12 @@ It counts what has been spent today already. A cap that is not given stays as it
   quillmesh budget merger --agent-limit none`,
 	}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
-		budget, err := c.Budget(ctx, args[0])
-		if err == nil && limit+agentLimit != "" {
+		read, changes := c.Budget, limit+agentLimit != ""
+		if changes {
+			read = c.FreshBudget // The cap that is not given is written back.
+		}
+		budget, err := read(ctx, args[0])
+		if err == nil && changes {
 			err = cmp.Or(changeCap(&budget.Limit, limit), changeCap(&budget.AgentLimit, agentLimit))
 			if err == nil {
 				err = c.SetBudget(ctx, args[0], budget.Limits)

@@ -15,9 +15,10 @@ import (
 // ModelCall names one call to a model, and so the hold that is owed for it.
 type ModelCall struct {
 	Doc    string
-	ID     string // never used before, at any site
-	Owner  string // unless empty, only this author may name it in an edit
-	Holder Holder // whose budget it counts against
+	ID     string     // never used before, at any site
+	Owner  string     // unless empty, only this author may name it in an edit
+	Holder Holder     // whose budget it counts against
+	Bound  *HoldBound // nil for none
 	Model  string
 }
 
@@ -48,15 +49,16 @@ func (n *Node) ReportCall(ctx context.Context, call ModelCall, tokens int64, las
 }
 
 func (n *Node) callStepHere(ctx context.Context, step callStep) (reservation string, err error) {
-	request := &replica.PoolRequest{Request: pool.Request{
+	request := pool.Request{
 		Kind: step.Kind, Tokens: step.Tokens, TTL: step.For, Hold: step.Doc + "\n" + step.Owner + "\n" + step.ID,
 		Holder: step.Holder, Spender: pool.SpenderOf(step.Doc, step.Holder.Name), Model: step.Model,
-	}}
-	if step.Kind == pool.Owe {
-		request.Doc = step.Doc
 	}
-	answer, err := n.ask(ctx, mesh.ShardOf(step.Doc), request)
-	if err != nil || answer.Receipt == "" {
+	if step.Kind != pool.Owe {
+		_, err := n.ask(ctx, mesh.ShardOf(step.Doc), &replica.PoolRequest{Request: request})
+		return "", err
+	}
+	answer, err := n.holdWithin(ctx, step.Bound, step.Doc, request)
+	if err != nil {
 		return "", err
 	}
 	_, owner, signedID := splitHoldKey(answer.Receipt)

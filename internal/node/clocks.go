@@ -33,7 +33,7 @@ func (n *Node) clockOffsets() map[string]time.Duration {
 	offsets := map[string]time.Duration{}
 	for id, r := range readings {
 		offset := r.Wall.Add(clock.Now.Sub(r.Heard)).Sub(clock.Wall)
-		if offset.Abs() > clockTolerance+r.Heard.Sub(r.Asked)+clock.WallLag {
+		if offset.Abs() > clockTolerance+r.Heard.Sub(r.Asked)+min(clock.WallLag, clockTolerance) {
 			offsets[id] = offset.Round(time.Second)
 		}
 	}

@@ -64,43 +64,49 @@ func (n *Node) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	if err != nil {
 		return Hold{}, err
 	}
-	// A client that hangs up must not end its claim while the hold is still on its way.
-	ctx = context.WithoutCancel(ctx)
 	request := pool.Request{Kind: pool.Reserve, Tokens: r.Tokens, Hold: key, TTL: r.For, Holder: r.Holder, Spender: pool.SpenderOf(r.Doc, r.Holder.Name)}
-	var refusal error
-	if r.Bound != nil {
-		refusal = n.claim(ctx, r)
-		if refusal == nil {
-			defer n.board.Tally.Unclaim(r.Holder, r.Tokens)
-		}
-		request.RepeatOnly = refusal != nil // Only the replica can tell a retry, which adds nothing, from a new hold.
-	}
-	answer, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.PoolRequest{Request: request, For: r.Doc})
-	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.HoldLimit {
-		return Hold{}, refusal
-	}
+	answer, err := n.holdWithin(ctx, r.Bound, r.Doc, request)
 	if err != nil {
 		return Hold{}, err
 	}
 	return n.holdOf(*answer.Hold), nil
 }
 
+// holdWithin makes a reservation or a debt for a document, if that keeps its holder within the bound, which may be nil.
+func (n *Node) holdWithin(ctx context.Context, bound *HoldBound, doc string, request pool.Request) (replica.Answer, error) {
+	// A client that hangs up must not end its claim while the hold is still on its way.
+	ctx = context.WithoutCancel(ctx)
+	var refusal error
+	if bound != nil {
+		refusal = n.claim(ctx, request.Holder, request.Tokens, *bound)
+		if refusal == nil {
+			defer n.board.Tally.Unclaim(request.Holder, request.Tokens)
+		}
+		request.RepeatOnly = refusal != nil // Only the replica can tell a retry, which adds nothing, from a new hold.
+	}
+	answer, err := n.ask(ctx, mesh.ShardOf(doc), &replica.PoolRequest{Request: request, Doc: doc})
+	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.HoldLimit {
+		return answer, refusal
+	}
+	return answer, err
+}
+
 // claim counts a coming hold against its holder's bound, or says why it does not fit.
 // It claims here before it asks the site's other nodes, so of two reservations that race at two nodes, at least one sees the other.
 // It waits for a node that is slow, but goes on without one that is down.
-func (n *Node) claim(ctx context.Context, r Reservation) error {
+func (n *Node) claim(ctx context.Context, holder Holder, tokens int64, allowed HoldBound) error {
 	day := n.clock.Today()
-	bound := pool.Usage{Holds: r.Bound.Holds, Tokens: math.MaxInt64}
-	if r.Bound.Percent < 100 { // Otherwise the pool is the only bound, and says 429.
-		bound.Tokens = int64(float64(n.board.Limit()) * r.Bound.Percent / 100)
+	bound := pool.Usage{Holds: allowed.Holds, Tokens: math.MaxInt64}
+	if allowed.Percent < 100 { // Otherwise the pool is the only bound, and says 429.
+		bound.Tokens = int64(float64(n.board.Limit()) * allowed.Percent / 100)
 	}
 	mine := n.directory.Layout().Mine
-	total, claimed := n.board.Tally.Claim(r.Holder, r.Tokens, bound, day, mine.Each())
+	total, claimed := n.board.Tally.Claim(holder, tokens, bound, day, mine.Each())
 	if claimed && mine != placement.All {
 		ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
 		defer cancel()
 		ask := func(c *directory.Peer, shards placement.Set) (pool.Usage, error) {
-			usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, r.Holder})
+			usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, holder})
 			return usage, err
 		}
 		for _, p := range atEachHost(n, ask) {
@@ -113,10 +119,10 @@ func (n *Node) claim(ctx context.Context, r Reservation) error {
 		return nil
 	}
 	if claimed {
-		n.board.Tally.Unclaim(r.Holder, r.Tokens)
+		n.board.Tally.Unclaim(holder, tokens)
 	}
 	return problem.New(problem.HoldLimit, "this credential may have %d holds open, of %g%% of the pool's limit in all, and this would make %d holds of %d tokens: "+
-		"reserve less, settle or release some, or ask an administrator for a credential with higher bounds", r.Bound.Holds, r.Bound.Percent, total.Holds, total.Tokens)
+		"reserve less or lower max_tokens, settle or release some, or ask an administrator for a credential with higher bounds", allowed.Holds, allowed.Percent, total.Holds, total.Tokens)
 }
 
 // usageOf asks what one holder has on hold in some shards.

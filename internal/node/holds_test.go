@@ -43,6 +43,27 @@ func startSecured(t testing.TB, config lab.Config) *secured {
 	return s
 }
 
+// create makes documents, since only those that exist can have holds.
+func (s *secured) create(docs ...string) {
+	var creating sync.WaitGroup
+	for _, doc := range docs {
+		creating.Go(func() {
+			if r := s.admin.call(s.Nodes[0], "PUT", "/v1/docs/"+doc, nil); r.Version == "" {
+				s.t.Errorf("creating %s: %d %s", doc, r.Status, r.Code)
+			}
+		})
+	}
+	creating.Wait()
+}
+
+// deeds names the documents with the numbers from one up to, and not including, another.
+func deeds(from, to int) (docs []string) {
+	for i := from; i < to; i++ {
+		docs = append(docs, fmt.Sprint("deed-", i))
+	}
+	return docs
+}
+
 // holder speaks plain HTTP with one credential.
 type holder struct {
 	*secured
@@ -141,6 +162,7 @@ func (s *secured) awaitHeld(t *testing.T, nodes lab.Group, tokens int64) {
 func TestHoldsAreListedAndAnAdministratorReleasesThem(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, sized(t, 2, 2, 1))
+	s.create(append(deeds(10, 40), "lease")...)
 	bot, other := s.agent("bot"), s.agent("other")
 	var bots []string
 	for i := 10; i < 40; i++ {
@@ -189,6 +211,7 @@ func TestHoldsAreListedAndAnAdministratorReleasesThem(t *testing.T) {
 func TestRevocationFreesHoldsWhereverTheyWereMade(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, sized(t, 2, 1, 1))
+	s.create(deeds(0, 30)...)
 	stolen, renewed, rogue, bystander := s.agent("bot"), s.agent("bot"), s.agent("rogue"), s.agent("bystander")
 	for i := range 30 {
 		n, doc := s.Nodes[i%len(s.Nodes)], fmt.Sprint("deed-", i)
@@ -217,6 +240,7 @@ func TestRevocationFreesHoldsWhereverTheyWereMade(t *testing.T) {
 func TestACredentialHoldsAQuarterOfThePoolUnlessToldOtherwise(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, sized(t, 1, 1, 1))
+	s.create("deed", "lease")
 	bot := s.agent("bot")
 	if r := expect(t, 403, bot.reserve(s.Nodes[0], "deed", 1, holdsLimit)); r.Code != "hold_limit" {
 		t.Errorf("the code is %q", r.Code)
@@ -244,6 +268,7 @@ func TestABurstDoesNotPassTheBoundOnHolds(t *testing.T) {
 	t.Parallel()
 	const bound = 20
 	s := startSecured(t, sized(t, 3, 1, 1))
+	s.create(append(deeds(0, 200), deeds(1000, 1002+bound)...)...)
 	burst := func(h holder, nodes lab.Group) int {
 		var granted atomic.Int64
 		var asking sync.WaitGroup
@@ -279,6 +304,7 @@ func TestAReservationNeverSucceedsWithNothingHeld(t *testing.T) {
 	t.Run("after a release", func(t *testing.T) {
 		t.Parallel()
 		s := startSecured(t, sized(t, 1, 1, 1))
+		s.create("deed")
 		bot := s.agent("bot")
 		hold := expect(t, 200, bot.reserve(s.Nodes[0], "deed", 1, 100))
 		expect(t, 204, bot.release(s.Nodes[0], "deed", hold.Reservation))
@@ -291,6 +317,7 @@ func TestAReservationNeverSucceedsWithNothingHeld(t *testing.T) {
 		config := sized(t, 1, 1, 1)
 		config.Delays, config.PoolPeriod = nil, time.Second
 		s := startSecured(t, config)
+		s.create("deed")
 		bot, until := s.agent("bot"), time.Now().Add(4*time.Second)
 		var asking sync.WaitGroup
 		var number atomic.Int64

@@ -36,6 +36,7 @@ func (q *quota) keepReporting(ctx context.Context) {
 	round, audience := 0, 0
 	every(ctx, reportEvery, func() {
 		q.clock.gate.Opened(q.board.Day())
+		q.board.HeardLimitHosts(q.limitHostsHeard())
 		listening := q.nodesUp()
 		repeat := round%repeatEvery == 0 || listening > audience
 		routineToo := round%(1+listening/routineAudience) == 0 || !q.board.Ample()
@@ -53,6 +54,17 @@ func (q *quota) keepReporting(ctx context.Context) {
 			tellAll(q.links, q.directory, q.clock.Now(), topicReports, w)
 		}
 	})
+}
+
+// limitHostsHeard is when the oldest was sent of the newest probes that the hosts of the limit's shard have answered.
+func (q *quota) limitHostsHeard() mesh.Instant {
+	since := q.clock.Now()
+	for site := range mesh.Everyone.All() {
+		if host := q.directory.Layout().Hosts[site][pool.LimitShard]; host != nil {
+			since = min(since, host.Clock().Asked)
+		}
+	}
+	return since
 }
 
 func (q *quota) nodesUp() (count int) {

@@ -85,3 +85,12 @@ func TestAnAgentsCapCountsTheMorningInABusyShard(t *testing.T) {
 	want(t, a, "PUT /v1/docs/d/budget", `{"agent_limit":900}`, "200")
 	want(t, a, edits, edit("late:2", base, 900, insertX), "429 no_headroom")
 }
+
+// A document that does not exist is 404 `no_such_document`, and after a 4xx nothing is held.
+func TestReservingOnAMissingDocumentHoldsNothing(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}, PoolLimit: 1000})
+	base := create(t, a, "d")
+	want(t, a, "GET /v1/docs/no-such-document", "", "404 no_such_document")
+	want(t, a, "POST /v1/docs/no-such-document/reservations", `{"id":"typo:1","tokens":1000,"ttl_ms":600000}`, "404 no_such_document")
+	want(t, b, edits, edit("bot:1", base, 1, insertX), "200")
+}

@@ -2,11 +2,13 @@ package spending
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 // skewing gives one node's clock an offset from its first start.
@@ -65,5 +67,37 @@ func TestBudgetsAndHoldsOutlastTwoWrongClocks(t *testing.T) {
 	f.spendTheRest(v, "", "b", "e", other)
 	if pool := f.do(v, "", "GET /v1/pool", ""); pool.Spent < poolLimit*99/100 {
 		t.Errorf("with all links up, all clocks right and %d holds listed, no more can be spent: %v", len(f.do(v, "", "GET /v1/pool/holds", "").Holds), pool)
+	}
+}
+
+// Kestrel Bay's clock is 90 s slow, and Northmoor is away for a moment. If what is held meanwhile expired by the slow clock,
+// it would end as soon as Northmoor is back.
+func TestOneSlowClockEndsNoHoldEarly(t *testing.T) {
+	config, provider := withStandIn(t, lab.Config{Prepare: skewing("k1", -90*time.Second)}, func(string) standin.Conduct {
+		return standin.Conduct{Delay: 6 * time.Second}
+	})
+	f := startFirm(t, config)
+	v, n := f.Nodes[0], f.Nodes[2]
+	base := f.create("d")
+	f.create("e")
+
+	n.Pause()
+	time.Sleep(3 * time.Second)
+	var calling sync.WaitGroup
+	var call reply
+	calling.Go(func() { call = f.do(v, "a", callTo("d"), asking("hello", 100_000)) })
+	reserved := time.Now()
+	f.want(200, f.do(v, "", reservations("e"), reserving("b:1", 1000, time.Minute)))
+	f.eventually("the provider to hear the call", func() bool { return len(provider.Bill()) > 0 })
+	n.Resume()
+	calling.Wait()
+	f.want(200, call)
+
+	ack := f.want(200, f.do(v, "", edits("d"), editing("a:1", base, 0, call.receipt, "x")))
+	if bill, charged := provider.Bill()[0].Tokens, f.ledger(v, time.Time{}, "d"); ack.Tokens != bill || charged != bill {
+		t.Errorf("the provider reported %d tokens. The edit was charged %d, and the ledger has %d", bill, ack.Tokens, charged)
+	}
+	if holds := f.do(v, "", "GET /v1/pool/holds?holder=b", "").Holds; len(holds) == 0 {
+		t.Errorf("a hold for a minute is gone after %v", time.Since(reserved).Round(time.Second))
 	}
 }

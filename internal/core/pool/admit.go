@@ -9,7 +9,7 @@ type Request struct {
 	Hold   string        // The hold's ID, unique in the shard: the caller puts the document and the client in it.
 	TTL    time.Duration // Reserve: how long until the hold expires.
 	Holder Holder        // Reserve: who asks.
-	// RepeatOnly marks a Reserve whose holder may have no more on hold. It succeeds only if its hold exists already.
+	// RepeatOnly marks a Reserve or an Owe whose holder may have no more on hold. It succeeds only if its hold exists already.
 	RepeatOnly bool
 
 	Spender Spender // Whose budgets it counts against. SetBudget, AwaitBudget: the document.
@@ -65,12 +65,14 @@ const (
 	Pending
 	// Frozen: as Pending, while the shards make sure that no token exists twice, or give today the limit that was last set.
 	Frozen
+	// Overdue: as Pending, until it is known which day it is.
+	Overdue
 	// Empty: the charges and holds applied at this site prove that the pool cannot
 	// cover the request. For SetLimit, that they come to more than the new limit.
 	Empty
 	// Closed: a Reserve names a hold that has been settled or released.
 	Closed
-	// OverBound: a Reserve that is RepeatOnly would make a new hold.
+	// OverBound: a request that is RepeatOnly would make a new hold.
 	OverBound
 	// OverBudget: what this site knows to be drawn leaves too little of the document's budget, or of the agent's.
 	OverBudget
@@ -93,12 +95,18 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, Running
 	case day == 0, p.op.raises() && !a.notice.served(v.Now), p.expired:
 		return Op{}, Pending
+	case v.Overdue && day == v.Today && p.usesTokens():
+		return Op{}, Overdue
 	case req.Kind == Reserve && a.ahead.holds.isClosed(req.Hold):
 		return Op{}, Closed
 	case req.RepeatOnly && p.op.kind == opHold:
 		return Op{}, OverBound
 	case !dawning && budget == OverBudget:
 		return Op{}, OverBudget
+	case req.RepeatOnly && p.op.kind == opOwe && a.hopeless(v, day, req, p):
+		return Op{}, Empty // A call that the pool cannot cover is told so, whatever its holder's bound.
+	case req.RepeatOnly && p.op.kind == opOwe:
+		return Op{}, OverBound
 	case !frozen && !p.elsewhere && budget == Paid && p.needs[today] <= a.ahead.quota(a.self.Site, today, day) &&
 		p.needs[later] <= a.ahead.quota(a.self.Site, later, day):
 		if req.Kind != SetLimit {
@@ -124,8 +132,7 @@ func (a *Account) frozen(v Inputs, day Day, p price) bool {
 	if _, awaited := v.Board.awaitedLimit(day); awaited && p.needs[today] > 0 && p.op.kind != opAdjust {
 		return true
 	}
-	usesTokens := p.needs != [spans]int64{} || p.op.IsCharge() && p.op.Tokens > 0
-	return usesTokens && a.inDoubt(v.Board)
+	return p.usesTokens() && a.inDoubt(v.Board)
 }
 
 func (a *Account) valid(req Request) bool {
@@ -151,6 +158,10 @@ type price struct {
 	elsewhere bool // Another site's log must first pass the hold, or the right to change the limit.
 	expired   bool // A reservation's ID is taken by a hold that has expired, and is not yet discarded.
 	running   bool // The debt that is to be settled awaits its report.
+}
+
+func (p *price) usesTokens() bool {
+	return p.needs != [spans]int64{} || p.op.IsCharge() && p.op.Tokens > 0
 }
 
 func (a *Account) price(v Inputs, day Day, req Request) (p price) {
@@ -185,12 +196,19 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	if req.Hold != "" {
 		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
 	}
-	if c := b.findHold(req.Hold, day); c != nil {
+	if c := b.findHold(req.Hold, day); c != nil && b.mayUse(c, req) {
 		p.op = p.op.ending(c)
 		p.needs[today] = max(p.needs[today]-c.tokens, 0)
 		p.elsewhere = !a.keeps(c.keeper)
 	}
 	return p
+}
+
+// mayUse is false for an edit that costs more than its hold, if the rest would count against another agent's cap than its own.
+// It then pays like any other, and the hold, whose ID it closes, is discarded.
+func (b *book) mayUse(c *holdCopy, req Request) bool {
+	budget, budgeted := b.budgets.of[req.Spender.doc]
+	return req.Tokens <= c.tokens || req.Spender == c.spender || !budgeted || budget.Agent == NoLimit
 }
 
 func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {

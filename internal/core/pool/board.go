@@ -22,6 +22,8 @@ type Board struct {
 	doubted  atomic.Uint64              // A bit for each shard whose timeline is not known to be confirmed.
 	absent   [mesh.Shards]bool
 
+	limitHostsHeard atomic.Pointer[mesh.Instant] // nil if the node does not say.
+
 	mu        sync.Mutex
 	reports   [accounts]Report
 	inbox     [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.

@@ -182,3 +182,13 @@ func TestAnAgentsCapCountsWhatItSpentInAFullShard(t *testing.T) {
 	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
 	w.budgetLeaves(t, spender, 300)
 }
+
+func TestWhatAnEditCostsBeyondAnothersHoldCountsAgainstItsOwnCap(t *testing.T) {
+	w, spender := newTrio(), SpenderOf("doc", "agent")
+	w.insist(0, Request{Kind: Reserve, Hold: "h", Tokens: 1, TTL: time.Hour, Spender: spender.whole()})
+	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
+	if w.insist(0, Request{Tokens: 902, Hold: "h", Spender: spender}) != OverBudget || w.insist(0, Request{Tokens: 600, Hold: "h", Spender: spender}) != Paid {
+		t.Fatal("the cap does not decide")
+	}
+	w.budgetLeaves(t, spender, 300)
+}

@@ -140,7 +140,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 		return p
 	case req.Kind == Renew:
 		p.op = d.about(opRenew)
-		p.op.at = expires
+		p.op.at = max(expires, d.expires)
 	default:
 		p.op = d.about(opReport)
 		p.needs[today] = a.coverable(v, day, d, req.Tokens-d.tokens)

@@ -139,23 +139,28 @@ func (g *Gate) readSince(site, other mesh.Site) bool {
 // Wall is the time by which holds expire: the middle one of the sites' clocks, or of two the earlier.
 // By its maker's clock alone, a hold made while that was days fast would strand its tokens.
 //
-// Readings are old when they come, so it is behind, by at most lag, which differs from site to site.
-// A hold is made by the later end of that span and expires by the earlier, and so is never cut short.
+// Readings are old when they come, and the wall jumps ahead if a third site returns beside a slow one. So it is behind,
+// by at most lag. A hold is made by the later end of that span and expires by the earlier, and so is never cut short.
 //
 // If no other site's clock has been heard lately, as just after a pause, it is this node's own, and unconfirmed.
 func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration, unconfirmed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	earliest, latest, n := [mesh.Sites]time.Time{own}, [mesh.Sites]time.Time{own}, 1
+	earliest, latest := append(make([]time.Time, 0, mesh.Sites), own), append(make([]time.Time, 0, mesh.Sites), own)
 	for site := range mesh.Everyone.Without(g.site).All() {
-		if r := g.readings[site]; r.recent(now) {
-			earliest[n] = r.wall.Add(now.Sub(r.at))
-			latest[n] = earliest[n].Add(r.trip)
-			n++
+		r := g.readings[site]
+		theirs := r.wall.Add(now.Sub(r.at))
+		if r.recent(now) {
+			earliest = append(earliest, theirs)
+		}
+		if !r.wall.IsZero() { // A site that is away has most likely kept its time.
+			latest = append(latest, theirs.Add(r.trip))
 		}
 	}
-	wall = middle(earliest[:n])
-	return wall, middle(latest[:n]).Sub(wall), n == 1
+	slices.SortFunc(earliest, time.Time.Compare)
+	slices.SortFunc(latest, time.Time.Compare)
+	wall = earliest[(len(earliest)-1)/2]
+	return wall, max(latest[len(latest)/2].Sub(wall), 0), len(earliest) == 1
 }
 
 // Latest is the time by the fastest of the sites' clocks, however long ago each was heard.
@@ -171,33 +176,49 @@ func (g *Gate) Latest(now mesh.Instant, own time.Time) time.Time {
 	return latest
 }
 
-func middle(times []time.Time) time.Time {
-	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
-}
+const (
+	// readingLag is the most by which a reading is late because of its journey, on sound links.
+	readingLag = 250 * time.Millisecond
+	// slowTrip is longer than any round trip on such links.
+	slowTrip = 2 * readingLag
+)
 
-// readingLag is the most by which a reading is late because of its journey.
-const readingLag = 250 * time.Millisecond
-
-// Dawning reports whether another day will open in a moment. Either today is over by this node's clock, and
-// word of another site's midnight is on its way, or two sites' clocks have just been set back to before today.
+// Dawning reports whether another day may open in a moment. Either two sites' clocks may be past midnight,
+// and word of that is on its way, or two have just been set back to before today.
 func (g *Gate) Dawning(now mesh.Instant, wall time.Time, today Day) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if DateAt(wall, g.period) > today.Date() {
-		for site := range mesh.Everyone.Without(g.site).All() {
-			if g.readings[site].date(now, readingLag, g.period) > today.Date() {
-				return true
-			}
-		}
-	}
 	setBack := 0
 	for _, r := range g.readings {
 		if r.recent(now) && r.date(now, r.trip+rewindMargin, g.period) < today.Date() {
 			setBack++
 		}
 	}
-	return setBack >= 2
+	past, _ := g.mayBePast(now, wall, today)
+	return past >= 2 || setBack >= 2
+}
+
+// Overdue reports whether today may have ended long ago. A reading that was slow to come, as through
+// a pause of this node, shows a time that is long past. Nothing should be spent until there is a better one.
+func (g *Gate) Overdue(now mesh.Instant, wall time.Time, today Day) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	past, slowly := g.mayBePast(now, wall, today)
+	return past >= 2 && slowly
+}
+
+// mayBePast counts the sites whose clocks may be past the end of today, and reports whether any of them was slow to be heard.
+func (g *Gate) mayBePast(now mesh.Instant, wall time.Time, today Day) (sites int, slowly bool) {
+	var leastLag time.Duration
+	if DateAt(wall, g.period) > today.Date() {
+		sites, leastLag = 1, readingLag // A clock that is nearly there will follow in a moment.
+	}
+	for site := range mesh.Everyone.Without(g.site).All() {
+		if r := g.readings[site]; r.date(now, max(leastLag, r.trip), g.period) > today.Date() {
+			sites, slowly = sites+1, slowly || r.trip > slowTrip
+		}
+	}
+	return sites, slowly
 }
 
 func (r reading) recent(now mesh.Instant) bool {

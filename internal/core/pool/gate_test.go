@@ -147,3 +147,45 @@ func TestAClockHeardForTheFirstTimeTeamsUpWithNoOlderReading(t *testing.T) {
 		t.Errorf("both are now known to be slow, and the day is %d", got)
 	}
 }
+
+func TestAHoldIsNotMadeByASlowClockWhileTheThirdSiteIsAway(t *testing.T) {
+	right, later := time.Unix(1000, 0), mesh.Instant(10*time.Second)
+	for name, c := range map[string]struct {
+		other      time.Duration
+		heardThird bool
+	}{"slow": {-90 * time.Second, true}, "fast": {90 * time.Second, true}, "slow, and the third never heard": {-90 * time.Second, false}} {
+		g := NewGate(0, longDay)
+		if c.heardThird {
+			g.Heard(0, 0, 2, right.Add(-later.Sub(0)))
+		}
+		g.Heard(later, later, 1, right.Add(c.other))
+		if wall, lag, _ := g.Wall(later, right); !wall.Add(lag).Equal(right) || wall.After(right) {
+			t.Errorf("%s: holds are made by %v, and end by %v", name, wall.Add(lag).Sub(right), wall.Sub(right))
+		}
+	}
+}
+
+func TestASlowSiteDoesNotRefuseWhileTheOthersMayBePastMidnight(t *testing.T) {
+	g, midnight := NewGate(0, longDay), Day(6).Start(longDay)
+	for site := range mesh.SiteSetOf(1, 2).All() {
+		g.Heard(0, mesh.Instant(240*ms), site, midnight.Add(-100*ms))
+	}
+	now, own := mesh.Instant(240*ms), midnight.Add(-2*time.Second)
+	if today := g.Today(now, own); today != 5 || !g.Dawning(now, own, today) || g.Overdue(now, own, today) {
+		t.Errorf("day %d: dawning %v, overdue %v", today, g.Dawning(now, own, today), g.Overdue(now, own, today))
+	}
+}
+
+func TestAReadingThatWaitedThroughMidnightPaysForNothing(t *testing.T) {
+	g, midnight, now := NewGate(0, longDay), Day(6).Start(longDay), mesh.Instant(6*time.Second)
+	own := midnight.Add(5 * time.Second)
+	g.Heard(0, now, 1, midnight.Add(-time.Second))
+	v := Inputs{Today: g.Today(now, own), Board: NewBoard(0, roundLimit)}
+	v.Overdue = g.Overdue(now, own, v.Today)
+	a := NewAccount(0, 0, roundLimit)
+	_, paid := a.Admit(v, charge(1))
+	_, free := a.Admit(v, charge(0))
+	if paid != Overdue || free != Paid {
+		t.Errorf("verdict %d for an edit that costs a token, and %d for one that costs none", paid, free)
+	}
+}

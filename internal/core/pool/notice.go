@@ -41,5 +41,14 @@ func (a *Account) raising(day Day) bool {
 func (a *Account) Exhausted(v Inputs, req Request) bool {
 	day := a.day(v)
 	t := a.known(v, day)
-	return req.Tokens > t.Limit-t.Spent && !v.Board.look(day).raising
+	return req.Tokens > t.Limit-t.Spent && !v.Board.look(day).raising && v.Board.hearsNotices(v.Now)
+}
+
+// HeardLimitHosts is for a node in a group, where a notice may come from other nodes than a replica's own news does.
+// It gives a time after which this node has heard from every node that hosts LimitShard.
+func (b *Board) HeardLimitHosts(since mesh.Instant) { b.limitHostsHeard.Store(&since) }
+
+func (b *Board) hearsNotices(now mesh.Instant) bool {
+	since := b.limitHostsHeard.Load()
+	return since == nil || now.Sub(*since) <= RecentNews
 }

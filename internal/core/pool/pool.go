@@ -58,9 +58,10 @@ func decodeAddress(r *wire.Reader) Address { return addressAt(int(r.Below(accoun
 type Inputs struct {
 	Now     mesh.Instant
 	Wall    time.Time     // Expires holds and orders rivals. Safety never rests on it.
-	WallLag time.Duration // The most by which Wall is behind, because other sites' clocks take time to be heard.
+	WallLag time.Duration // The most by which Wall is behind, because other sites' clocks take time to be heard, or one is away.
 	Today   Day           // From the node's Gate.
 	Dawning bool          // From the Gate too. Requests then wait for the new day rather than be refused.
+	Overdue bool          // Likewise. They then wait for it rather than be paid.
 	Present mesh.SiteSet  // This site, and those whose replicas it has heard from in the last second or so.
 	Board   *Board
 

@@ -17,6 +17,7 @@ type Clock struct {
 	WallLag time.Duration // the most by which it is behind
 	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
+	Overdue bool          // it may have opened long ago
 
 	WallUnconfirmed bool      // no other site's clock has been heard lately
 	LatestWall      time.Time // by the fastest site's clock, so that one slow clock cannot make history look old
@@ -30,6 +31,7 @@ func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
 	c.Wall, c.WallLag, c.WallUnconfirmed = gate.Wall(now, wall)
 	c.LatestWall = gate.Latest(now, wall)
 	c.Dawning = gate.Dawning(now, wall, c.Today)
+	c.Overdue = c.Dawning && gate.Overdue(now, wall, c.Today)
 	return c
 }
 

@@ -251,7 +251,7 @@ func (r *Replica) begin(clock Clock) {
 	r.health.SetLinks(clock.Links)
 	r.state.Docs.SetTime(r.documentTime())
 	r.service.BeginTurn(pool.Inputs{
-		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning,
+		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning, Overdue: clock.Overdue,
 		Wall: clock.Wall, WallLag: clock.WallLag, WallUnconfirmed: clock.WallUnconfirmed,
 	})
 }

@@ -88,7 +88,6 @@ type Budget struct{ Doc string }
 type PoolRequest struct {
 	pool.Request
 	Doc    string // if set, the request is refused unless this document exists
-	For    string // if set, it is refused if this document has been erased
 	OfCall bool   // a Release names a model call, so a site that knows of no such debt must make sure
 }
 

@@ -16,6 +16,8 @@ var (
 		"send the same request again, to any site")
 	errFrozen = problem.New(problem.Behind, "the shards are checking the pool after a restart, a restore or a jump of the clocks, which needs all of them: "+
 		"send the same request again shortly, to any site")
+	errOverdue = problem.New(problem.Behind, "this site has been slow to hear the other sites' clocks, and the pool's day may have ended: "+
+		"send the same request again, to any site")
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
 	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
 	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
@@ -97,6 +99,8 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 		return errNotPassed
 	case verdict == pool.Frozen:
 		return errFrozen
+	case verdict == pool.Overdue:
+		return errOverdue
 	}
 	return errNoHeadroom
 }
@@ -128,9 +132,6 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	}
 	if request.Doc != "" && s.state.Docs.Get(request.Doc) == nil {
 		return s.refuseMissing(c, request.Doc)
-	}
-	if request.For != "" && s.state.Docs.Erased(request.For) {
-		return s.refuse(c, errErased)
 	}
 	if request.Kind == pool.Owe && !s.config.Resources.Disk.HasRoom(0) {
 		return s.refuse(c, errDiskFull) // The edit that the call is for would be refused.

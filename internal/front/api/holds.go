@@ -48,20 +48,27 @@ func (s *server) reserve(c *call) error {
 	}
 	reservation := node.Reservation{
 		Doc: c.doc, ID: request.ID, Tokens: request.Tokens, For: time.Duration(request.TTLMS) * time.Millisecond,
-		Holder: node.Holder{Name: s.spenderOf(request.ID)},
+		Holder: node.Holder{Name: s.spenderOf(request.ID)}, Bound: c.who.holdBound(),
 	}
 	if credential := c.who.credential; credential != nil {
 		if credential.GatewayOnly {
 			return errGatewayOnly
 		}
 		reservation.Owner, reservation.Holder = credential.Name, holderOf(credential)
-		reservation.Bound = &node.HoldBound{Holds: credential.Holds, Percent: credential.HoldPercent}
 	}
 	hold, err := s.node.Reserve(c.r.Context(), reservation)
 	if err != nil {
 		return err
 	}
 	return c.reply(reserveAnswer{request.ID, hold.Handle, hold.Tokens, hold.Day.UTC(), hold.Expires.UTC(), s.node.Site()})
+}
+
+// holdBound is nil without security.
+func (who caller) holdBound() *node.HoldBound {
+	if who.credential == nil {
+		return nil
+	}
+	return &node.HoldBound{Holds: who.credential.Holds, Percent: who.credential.HoldPercent}
 }
 
 func holderOf(credential *auth.Credential) node.Holder {

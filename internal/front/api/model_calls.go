@@ -34,7 +34,8 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 			holder = holderOf(c.who.credential)
 		}
 		return s.gateway.Serve(c.w, gateway.Request{
-			Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
+			Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Bound: c.who.holdBound(),
+			Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
 		})
 	}
 }

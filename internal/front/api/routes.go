@@ -84,7 +84,7 @@ func (s *server) routes() []route {
 
 		{"POST /v1/docs/{doc}" + gateway.OpenAI.Route, toReserve, unaudited, s.callModel(gateway.OpenAI), "callOpenAI", "Call a model by OpenAI's chat completions, at the pool's cost", nil, providersOwn{}, providersOwn{}},
 		{"POST /v1/docs/{doc}" + gateway.Anthropic.Route, toReserve, unaudited, s.callModel(gateway.Anthropic), "callAnthropic", "Call a model by Anthropic's messages, at the pool's cost", nil, providersOwn{}, providersOwn{}},
-		{"GET /v1/docs/{doc}/budget", toRead, unaudited, s.budget, "budget", "Show a document's budget, and how much of it is used today", nil, nil, budgetAnswer{}},
+		{"GET /v1/docs/{doc}/budget", toRead, unaudited, s.marked(s.budget), "budget", "Show a document's budget, and how much of it is used today", []parameter{freshParameter}, nil, budgetAnswer{}},
 		{"PUT /v1/docs/{doc}/budget", toSetBudget, "set_budget", s.setBudget, "setBudget", "Cap a day's tokens for a document, and for each agent in it", nil, budgetLimits{}, budgetLimits{}},
 		{"GET /v1/docs/{doc}/spend", toRead, unaudited, s.marked(s.spend), "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},
 		{"GET /v1/pool/spend", toReadAll, unaudited, s.marked(s.spend), "spend", "Add up the charges by day, document, agent and model", spendParameters, nil, spendAnswer{}},

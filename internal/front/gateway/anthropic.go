@@ -16,8 +16,10 @@ var Anthropic = &Dialect{
 	Name: "anthropic", Route: "/anthropic/v1/messages", path: "/v1/messages", keyHeader: "X-Api-Key",
 	passedHeaders: []string{"Anthropic-Version", "Anthropic-Beta"},
 	fields: map[string]check{
-		"messages": checkAnthropicMessages, "system": func(system jsontext.Value, _ *bounded) error { return onlyTypes(system, "content", "text") },
-		"tools": onlyTools("", "custom"), "thinking": addsPreamble, "output_config": addsPreamble, "output_format": addsPreamble,
+		"messages": checkAnthropicMessages, "system": func(system jsontext.Value, _ *bounded) error { return onlyText(system, "content", "text") },
+		"tools": onlyTools([]string{"", "custom"},
+			"type", "name", "description", "input_schema", "input_examples", "strict", "cache_control", "defer_loading", "eager_input_streaming", "allowed_callers"),
+		"thinking": addsPreamble, "output_config": addsPreamble, "output_format": addsPreamble,
 
 		"model": nil, "stream": nil, "max_tokens": nil, "tool_choice": nil, "stop_sequences": nil, "temperature": nil, "top_k": nil, "top_p": nil,
 		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil,
@@ -34,17 +36,18 @@ type withContent struct {
 }
 
 func checkAnthropicMessages(messages jsontext.Value, _ *bounded) error {
-	return each(messages, func(message withContent) error {
-		return each(message.Content, func(block withContent) error {
-			switch block.Type {
-			case "text", "tool_use", "thinking", "redacted_thinking":
-				return nil
-			case "tool_result":
-				return onlyTypes(block.Content, "a tool's result", "text")
-			}
-			return cannotBound("content of the type %.40q", block.Type)
-		})
-	})
+	return cmp.Or(onlyNames(messages, "a message", "role", "content"), each(messages, func(message withContent) error {
+		return cmp.Or(each(message.Content, checkBlock), onlyNames(message.Content, "content",
+			"type", "text", "citations", "cache_control", "id", "name", "input", "caller", "thinking", "signature", "data", "tool_use_id", "content", "is_error"))
+	}))
+}
+
+func checkBlock(block withContent) error {
+	switch block.Type {
+	case "text", "tool_use", "thinking", "redacted_thinking", "tool_result":
+		return onlyText(block.Content, "a tool's result", "text")
+	}
+	return cannotBound("content of the type %.40q", block.Type)
 }
 
 // limitAnthropic needs only max_tokens, which includes the thinking.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -165,11 +166,40 @@ func onlyTypes(array jsontext.Value, what string, types ...string) error {
 	})
 }
 
+// onlyNames checks an array whose objects may have only some names. A provider might take any other for one that has a cost.
+func onlyNames(array jsontext.Value, what string, names ...string) error {
+	if array.Kind() != '[' {
+		return nil
+	}
+	const inElement = 2
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(array))
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil || decoder.StackDepth() == 0 {
+			return err
+		}
+		if decoder.StackDepth() != inElement || token.Kind() != '"' {
+			continue
+		}
+		if name := token.String(); !slices.Contains(names, name) && decoder.PeekKind() != 'n' {
+			return cannotBound("the field %.40q of %s", name, what)
+		}
+		if err := decoder.SkipValue(); err != nil {
+			return err
+		}
+	}
+}
+
+// onlyText is the check of a list of parts that must be text.
+func onlyText(parts jsontext.Value, what string, types ...string) error {
+	return cmp.Or(onlyTypes(parts, what, types...), onlyNames(parts, what, "type", "text", "refusal", "citations", "cache_control"))
+}
+
 // onlyTools is the check of a list of tools. A tool that the provider runs by itself adds input without bound.
-func onlyTools(types ...string) check {
+func onlyTools(types []string, names ...string) check {
 	return func(tools jsontext.Value, b *bounded) error {
 		b.input += preambleTokens
-		return onlyTypes(tools, "a tool", types...)
+		return cmp.Or(onlyTypes(tools, "a tool", types...), onlyNames(tools, "a tool", names...))
 	}
 }
 

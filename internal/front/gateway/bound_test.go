@@ -11,10 +11,13 @@ func TestWhatHasNoBoundIsRefused(t *testing.T) {
 			`"messages":[{"content":[{"type":"text"},{"type":"image_url"}]}]`, `"messages":[{"content":{"type":"file"}}]`, `"messages":[{"audio":{"id":"a"}}]`,
 			`"web_search_options":{}`, `"prediction":{}`, `"modalities":["text","audio"]`, `"tools":[{"type":"web_search"}]`, `"Max_Tokens":9`,
 			`"max_tokens":0`, `"max_tokens":-1`, `"max_tokens":1e30`, `"max_tokens":"9"`, `"max_tokens":1,"max_tokens":9000`, `"n":0`, `"n":999`, `"stream":"yes"`,
-			`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`,
+			`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`, `"messages":[{"role":"user"},{"content":[],"Content":[{"type":"image_url"}]}]`,
+			`"messages":[{"content":[{"type":"text","Type":"image_url"}]}]`, `"tools":[{"function":{"name":"f"},"type":"function","TYPE":"web_search"}]`,
 		},
 		Anthropic: {
 			`"messages":[{"content":[{"type":"document"}]}]`, `"messages":[{"content":[{"type":"tool_result","content":[{"type":"image"}]}]}]`,
+			`"messages":[{"Content":[{"type":"image"}]}]`, `"messages":[{"content":[{"type":"tool_result","Content":[{"type":"image"}]}]}]`,
+			`"system":[{"type":"text","Type":"image"}]`, `"tools":[{"Type":"code_execution_20250522"}]`,
 			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"max_tokens":0`,
 		},
 	} {

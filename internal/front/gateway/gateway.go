@@ -90,6 +90,7 @@ type Request struct {
 	Doc     string
 	Owner   string // the credential's name, or empty without security
 	Holder  node.Holder
+	Bound   *node.HoldBound // nil for none
 	Header  http.Header
 	Body    []byte
 	// BodyRead is called once Body is no longer needed.
@@ -137,7 +138,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	c.Body = nil
 	c.BodyRead()
 
-	c.debt = node.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Model: c.model}
+	c.debt = node.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
 	if err != nil {
 		c.withdraw(err)
@@ -159,7 +160,7 @@ func (b bounded) memoryBytes() int {
 // withdraw ends a call whose hold failed. Unless that was a refusal, the hold may yet be made, and must then cost nothing.
 func (c *call) withdraw(cause error) {
 	p, known := errors.AsType[*problem.Error](cause)
-	if known && (p.Code == problem.NoHeadroom || p.Code == problem.NoSuchDocument || p.Code == problem.BadRequest) {
+	if known && (p.Code == problem.NoHeadroom || p.Code == problem.HoldLimit || p.Code == problem.NoSuchDocument || p.Code == problem.BadRequest) {
 		c.done()
 		return
 	}

@@ -16,7 +16,8 @@ var OpenAI = &Dialect{
 	Name: "openai", Route: "/openai/v1/chat/completions", path: "/chat/completions", keyHeader: "Authorization", keyPrefix: "Bearer ",
 	fields: map[string]check{
 		"messages": checkOpenAIMessages, "modalities": checkModalities,
-		"tools": onlyTools("function", "custom"), "functions": addsPreamble, "response_format": addsPreamble,
+		"tools":     onlyTools([]string{"function", "custom"}, "type", "function", "custom", "cache_control"),
+		"functions": addsPreamble, "response_format": addsPreamble,
 
 		"model": nil, "stream": nil, "stream_options": nil, "max_tokens": nil, "max_completion_tokens": nil, "n": nil,
 		"tool_choice": nil, "function_call": nil, "parallel_tool_calls": nil, "reasoning_effort": nil, "verbosity": nil,
@@ -34,11 +35,16 @@ func checkOpenAIMessages(messages jsontext.Value, _ *bounded) error {
 		Content jsontext.Value `json:"content"`
 		Audio   *struct{}      `json:"audio"`
 	}
+	err := onlyNames(messages, "a message",
+		"role", "content", "name", "refusal", "audio", "annotations", "tool_calls", "tool_call_id", "function_call", "parsed", "reasoning", "reasoning_content")
+	if err != nil {
+		return err
+	}
 	return each(messages, func(m message) error {
 		if m.Audio != nil {
 			return cannotBound("audio")
 		}
-		return onlyTypes(m.Content, "content", "text", "refusal")
+		return onlyText(m.Content, "content", "text", "refusal")
 	})
 }
 

@@ -110,7 +110,8 @@ func outcomeOf(m meter) outcome {
 }
 
 func (c *call) relayError(a *agent, response *http.Response) error {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody)) // One that is cut short is not the provider's own.
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBody)) // One that is cut short is not the provider's own.
+	cut := err != nil || len(body) == maxErrorBody
 	status := response.StatusCode
 	if isRefusal(status, body) {
 		c.end(refused)
@@ -122,7 +123,11 @@ func (c *call) relayError(a *agent, response *http.Response) error {
 		return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
 	}
 	c.begin(a, response)
-	a.send(c.withoutKey(body))
+	body = c.withoutKey(body)
+	if cut { // It may end with a part of the key.
+		body = body[:max(len(body)-len(c.provider.key()), 0)]
+	}
+	a.send(body)
 	return a.finish()
 }
 

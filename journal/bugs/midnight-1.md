@@ -1,0 +1,16 @@
+# midnight-1: after a pause, a site spent yesterday's leftover
+
+## How it showed
+A site that was paused across midnight, or had slow links, charged new edits to a day that had ended up to 18 s before. It could so spend yesterday's leftover on top of today's pool.
+
+## Cause
+The gate took another site's clock to have been read when the answer arrived, however long that had been on its way.
+
+## Fix
+If two sites' clocks may be past midnight, and one of those readings took over half a second, the day is *overdue*. Requests that need tokens then wait for a better reading, or get 503. An ordinary midnight makes none wait.
+
+## Tests
+`TestNoEditIsChargedToADayThatEndedBeforeItWasSent` and `TestYesterdaysLeftoverIsNotSpentOnTopOfTodaysPool` (`internal/check/spending`, tag `long`), `TestAReadingThatWaitedThroughMidnightPaysForNothing` (`pool`).
+
+## Cost
+On links with a round trip of over half a second, paid requests wait for about that long at midnight. A charge can still be late by the age of a quicker reading.

@@ -1,0 +1,16 @@
+# midnight-2: a reservation that was sent after midnight held nothing
+
+## How it showed
+A site was paused and cut off across midnight. A reservation that was sent after it resumed got 200 for yesterday, and the edit that it covered got 429.
+
+## Cause
+As in [midnight-1](midnight-1.md).
+
+## Fix
+The same.
+
+## Tests
+`TestAReservationMadeAfterMidnightHoldsTodaysTokens` (`internal/check/spending`, tag `long`).
+
+## Cost
+The same.
