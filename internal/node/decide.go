@@ -25,7 +25,8 @@ type Decided struct{ Version string }
 
 var (
 	errNoSuggestion = problem.New(problem.NotFound, "this document has no such suggestion: list them again")
-	errWordsChanged = problem.New(problem.Outdated, "the words of this suggestion have changed since it was made: reject it, or ask its author for another")
+	errWordsChanged = problem.New(problem.Outdated, "the words of this suggestion, or those right beside them, have changed since it was made: reject it, or ask its author for another")
+	errSharedID     = problem.New(problem.Outdated, "another suggestion was kept under this one's ID, so nothing says which you have read: reject it, and ask its author to send it under a new ID")
 	errNotOwn       = problem.New(problem.Forbidden, "this credential may only suggest, so it may reject only its own suggestions")
 	errUndecided    = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
 )
@@ -44,20 +45,16 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 			decided, err = n.outcomeOf(ctx, d, 0)
 		}
 	}
+	if err == nil || problem.Has(err, problem.AlreadyDecided) {
+		return n.decideAgain(ctx, d, decided, err)
+	}
 	if err != errUndecided {
 		return decided, err
 	}
-	request := Edit{Doc: d.Doc, Author: d.Reviewer, ID: review.UniqueID(review.AskedToReject, d.Suggestion, rand.Uint64())}
-	if d.Verdict == review.Accepted {
-		request.ID = review.UniqueID(review.AskedToAccept, d.Suggestion, rand.Uint64())
-	}
-	var proposer Author
-	request.Base, err = n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
-		s := t.Find(d.Suggestion, review.Everywhere)
-		if s != nil {
-			request.Pins, proposer = s.RequestPins(d.Verdict, d.Reviewer), s.Author
-		}
-		return s != nil
+	var listed []*review.Suggestion
+	version, err := n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
+		listed = t.Named(d.Suggestion)
+		return len(listed) > 0
 	})
 	if err == errNoSuggestion { // It may have been decided just now.
 		decided, err = n.outcomeOf(ctx, d, 0)
@@ -66,16 +63,58 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 		}
 		return decided, err
 	}
-	if err == nil && d.OnlyOwn && proposer != d.Reviewer {
-		err = errNotOwn
-	}
 	if err == nil {
-		_, err = n.editHere(ctx, request)
+		err = n.request(ctx, d, listed, version)
 	}
 	if err != nil {
 		return Decided{}, err
 	}
 	return n.outcomeOf(ctx, d, verdictWithin-time.Since(began))
+}
+
+// request logs a person's wish about the suggestions that a version lists under its ID.
+func (n *Node) request(ctx context.Context, d Decision, listed []*review.Suggestion, version string) error {
+	act := review.AskedToReject
+	switch {
+	case d.OnlyOwn && slices.ContainsFunc(listed, func(s *review.Suggestion) bool { return s.Author != d.Reviewer }):
+		return errNotOwn
+	case d.Verdict == review.Accepted && len(listed) > 1:
+		return errSharedID
+	case d.Verdict == review.Accepted:
+		act = review.AskedToAccept
+	}
+	_, err := n.editHere(ctx, Edit{
+		Doc: d.Doc, ID: review.UniqueID(act, d.Suggestion, rand.Uint64()), Author: d.Reviewer, Base: version,
+		Pins: listed[0].RequestPins(d.Verdict, d.Reviewer),
+	})
+	return err
+}
+
+// decideAgain is for an ID that has had its final verdict, and is given the answer that follows from that.
+// A suggestion that is listed under it all the same is another, which can only be rejected.
+func (n *Node) decideAgain(ctx context.Context, d Decision, decided Decided, refusal error) (Decided, error) {
+	ctx, cancel := context.WithTimeout(ctx, verdictWithin)
+	defer cancel()
+	for asked := false; ; asked = true {
+		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Fresh: asked, Brief: true})
+		if err != nil {
+			return Decided{}, inTime(err)
+		}
+		listed := review.FrozenTextOf(a.Reading.Text, a.Reading.At).Named(d.Suggestion)
+		a.Reading.Text.Release()
+		switch {
+		case len(listed) == 0 && asked:
+			return Decided{a.Version}, nil
+		case len(listed) == 0:
+			return decided, refusal
+		case d.Verdict == review.Accepted:
+			return Decided{}, errSharedID
+		case !asked:
+			if err := n.request(ctx, d, listed, a.Version); err != nil {
+				return Decided{}, err
+			}
+		}
+	}
 }
 
 // outcomeOf gives errUndecided unless the suggestion has a verdict that answers the decision, or gets one within the wait.
@@ -84,7 +123,7 @@ func (n *Node) outcomeOf(ctx context.Context, d Decision, wait time.Duration) (D
 	if d.Verdict == review.Accepted {
 		awaited = append(awaited, review.Outdated)
 	}
-	verdicts, version, err := n.verdicts(ctx, d.Doc, d.Suggestion, wait, awaited...)
+	verdicts, version, err := n.verdicts(ctx, replica.Verdict{Doc: d.Doc, ID: d.Suggestion, Wait: wait, Awaited: awaited})
 	first := slices.IndexFunc(awaited, func(verdict review.Act) bool { return slices.Contains(verdicts, verdict) })
 	switch {
 	case err != nil:

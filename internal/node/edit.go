@@ -29,7 +29,8 @@ type Edit struct {
 	Pins    []text.Pin
 	Unpins  []text.Unpin
 	Settles *text.Settlement
-	Digest  string // of a suggestion or a comment: see service.Edit
+	Digest  string   // of a suggestion or a comment: see service.Edit
+	Names   []string // is not passed between nodes
 }
 
 // Ack says that an edit is charged and on two sites' disks.

@@ -175,7 +175,10 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 
 // awaitState leaves the suggestion pending if no verdict can be had in time.
 func (n *Node) awaitState(ctx context.Context, edit Edit, result *Proposed, wait time.Duration) {
-	verdicts, version, err := n.verdicts(ctx, edit.Doc, edit.ID, wait, review.Accepted, review.Outdated, review.Rejected)
+	verdicts, version, err := n.verdicts(ctx, replica.Verdict{
+		Doc: edit.Doc, ID: edit.ID, Author: edit.Author, Digest: edit.Digest,
+		Wait: wait, Awaited: []review.Act{review.Accepted, review.Outdated, review.Rejected},
+	})
 	switch {
 	case err != nil || len(verdicts) == 0:
 		return
@@ -190,8 +193,9 @@ func (n *Node) awaitState(ctx context.Context, edit Edit, result *Proposed, wait
 }
 
 // verdicts says how a suggestion has been decided, once it has one of the awaited verdicts or the wait is over.
-func (n *Node) verdicts(ctx context.Context, doc, id string, wait time.Duration, awaited ...review.Act) ([]review.Act, string, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Verdict{Doc: doc, ID: id, Awaited: awaited, Wait: max(wait, 0)})
+func (n *Node) verdicts(ctx context.Context, question replica.Verdict) ([]review.Act, string, error) {
+	question.Wait = max(question.Wait, 0)
+	a, err := n.ask(ctx, mesh.ShardOf(question.Doc), &question)
 	return a.Verdicts, a.Version, err
 }
 

@@ -127,24 +127,27 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	}
 	borrowed := loan{pool: n.budget.answers, owner: r.Caller}
 	defer borrowed.repay()
-	pins, err := n.revertPins(r, patches, a.Reading, &borrowed)
+	pins, names, err := n.revertPins(r, patches, a.Reading, &borrowed)
 	a.Reading.Text.Release()
 	if err != nil {
 		return Reverted{}, err
 	}
 
-	claim, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: r.ID, Author: r.By, Base: base, Digest: Digest(review.Reverted, r.Author, r.Since.UnixMilli())})
+	claim, err := n.editHere(ctx, Edit{
+		Doc: r.Doc, ID: r.ID, Author: r.By, Base: base, Names: names, Digest: Digest(review.Reverted, r.Author, r.Since.UnixMilli()),
+	})
 	if err != nil {
 		return Reverted{}, err
 	}
-	ack, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base)})
+	// Two sites can come to different patches on one base, since each goes by its own order of edits.
+	ack, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base, patches)})
 	if err != nil && !problem.Has(err, problem.IDReused) {
 		return Reverted{}, err
 	}
 	result := Reverted{Duplicate: claim.Duplicate, Suggestions: []string{}}
 	listed, err := n.readReview(ctx, ReviewListing{Doc: r.Doc, After: ack.Version, Fresh: err != nil, Caller: r.Caller}, func(t review.Text, _ *review.Page) {
 		for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
-			if strings.HasPrefix(s.ID, r.ID+revertSeparator) {
+			if strings.HasPrefix(s.ID, r.ID+review.RevertInfix) {
 				result.Suggestions = append(result.Suggestions, s.ID)
 			}
 		}
@@ -153,35 +156,31 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	return result, err
 }
 
-// revertSeparator comes between a request's ID and the number of one of its suggestions.
-const revertSeparator = "~"
-
-func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, borrowed *loan) (pins []text.Pin, err error) {
+// revertPins also gives the IDs of the suggestions.
+func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, borrowed *loan) (pins []text.Pin, names []string, err error) {
 	bytes := 0
 	for _, p := range patches {
 		bytes += p.Delete + len(p.Insert)
 	}
 	if bytes > maxGuardedBytes {
-		return nil, errHugeRevert
+		return nil, nil, errHugeRevert
 	}
 	if err := borrowed.coverWords(textBytes(view.Text, bytes)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := n.openSuggestions.admit(&Edit{Doc: r.Doc, Author: r.By}, review.Suggest, view.Text); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	guards := slices.DeleteFunc(review.FrozenTextOf(view.Text, view.At).Guards(patches), func(g review.Guard) bool {
 		return g.Patches[0].Delete > 0 && g.Patches[0].Insert == g.Words // The author has undone this one already.
 	})
 	reason := fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
-	number := 0
 	for group := range slices.Chunk(guards, len(guards)/maxReverts+1) {
-		number++
 		s := review.Suggestion{
-			ID: r.ID + revertSeparator + strconv.Itoa(number), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: reason,
+			ID: r.ID + review.RevertInfix + strconv.Itoa(len(names)+1), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: reason,
 			Mode: review.Suggest, Base: view.At, Guards: group,
 		}
-		pins = append(pins, s.Pins()...)
+		pins, names = append(pins, s.Pins()...), append(names, s.ID)
 	}
-	return pins, nil
+	return pins, names, nil
 }

@@ -15,6 +15,7 @@ type ConflictCoverage struct {
 	Pairs          int // of edits that had to be listed together
 	PairsPurged    int // of those, the ones that had left the window
 	ListsCompared  int // with another reading of the same version
+	AcrossDeletion int // of those, the ones that met only because one's neighbour had been deleted for the other
 	SameAuthorsMet int // pairs that would have been rivals, had their authors differed
 }
 
@@ -50,6 +51,11 @@ func (e *edit) meets(other *edit) bool {
 	return slices.ContainsFunc(e.sides(), func(side rune) bool { return slices.Contains(theirs, side) })
 }
 
+// mayCover reports whether one of another edit's neighbours is missing from an edit's base, as it is if that had deleted it.
+func (e *edit) mayCover(other *edit) bool {
+	return slices.ContainsFunc([]rune{other.left, other.right}, func(c rune) bool { return c != 0 && !slices.Contains(e.base.text, c) })
+}
+
 // checkConflicts holds a reading to promise 8. The first reading of a version is judged, and the rest must equal it.
 func (w *World) checkConflicts(doc string, r *reading, f *text.Frozen) {
 	r.conflicts = slices.Collect(f.Conflicts(r.at, 0))
@@ -74,7 +80,11 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 	for i, x := range r.text {
 		for k, y := range r.text[:i] {
 			a, b := w.byRune[x], w.byRune[y]
-			if a == b || slices.Contains(a.base.text, y) || slices.Contains(b.base.text, x) || !a.meets(b) {
+			if a == b || slices.Contains(a.base.text, y) || slices.Contains(b.base.text, x) {
+				continue
+			}
+			if !a.meets(b) {
+				w.checkSideBySide(r, k, i)
 				continue
 			}
 			if a.request.Author.Name == b.request.Author.Name {
@@ -92,6 +102,30 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 	}
 }
 
+// checkSideBySide is for two characters whose authors had not seen each other's, and had no neighbour in common.
+// They met all the same if they are side by side, and one lies in words that the other had seen deleted. That place must be in a conflict.
+func (w *World) checkSideBySide(r *reading, k, i int) {
+	a, b := w.byRune[r.text[k]], w.byRune[r.text[i]]
+	if i != k+1 || a.request.Author.Name == b.request.Author.Name || !a.liesWithin(b) && !b.liesWithin(a) {
+		return
+	}
+	w.conflictsSeen.AcrossDeletion++
+	if !slices.ContainsFunc(r.conflicts, func(c text.Conflict) bool { return c.From <= i && i <= c.To }) {
+		w.failf("garble: edits %s and %s met across a deletion at %d of %v, and the list is %+v", a.request.ID, b.request.ID, i, r.at, r.conflicts)
+	}
+}
+
+// liesWithin reports whether an edit's base has both of another's neighbours, with its own between them, which the other had seen deleted.
+func (e *edit) liesWithin(other *edit) bool {
+	padded := slices.Concat([]rune{0}, e.base.text)
+	from, to := slices.Index(padded, other.left), slices.Index(append(padded[1:], 0), other.right)+1
+	isDeleted := func(c rune) bool {
+		at := slices.Index(padded, c)
+		return c != 0 && from < at && at < to && !slices.Contains(other.base.text, c) && other.base.at.Includes(e.base.at)
+	}
+	return from >= 0 && to > 0 && (isDeleted(e.left) || isDeleted(e.right))
+}
+
 // checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
 func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
 	i := slices.IndexFunc(d.edits, func(e *edit) bool {
@@ -106,7 +140,8 @@ func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
 		w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
 	}
 	couldBeRival := func(other *edit) bool {
-		return other.request.Author.Name != rival.Author && e.meets(other) && !e.sawAnyOf(other) && !other.sawAnyOf(e)
+		meets := e.meets(other) || e.mayCover(other) || other.mayCover(e)
+		return other.request.Author.Name != rival.Author && meets && !e.sawAnyOf(other) && !other.sawAnyOf(e)
 	}
 	if !slices.ContainsFunc(d.edits, couldBeRival) {
 		w.failf("conflict: edit %s is listed, and has no rival", rival.ID)

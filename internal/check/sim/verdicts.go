@@ -157,6 +157,7 @@ func (w *World) checkLists(doc string, r *reading, f *text.Frozen, freshAt time.
 
 	first, seen := d.lists[r.version]
 	if !seen {
+		w.checkNoneMissing(r, f.Watermark())
 		d.lists[r.version] = list.String()
 		return
 	}
@@ -306,10 +307,15 @@ func (w *World) auditProposal(p *proposal, listed bool) {
 	}
 }
 
-// auditGuard checks that an applied suggestion's words had been changed neither at its own site, nor by an earlier decision.
+// auditGuard checks that an applied suggestion's words had been changed neither at its own site, nor by an acknowledged edit, nor by an earlier decision.
 func (w *World) auditGuard(d *history, p *proposal) {
 	if !slices.ContainsFunc(p.siteTexts, func(shown []rune) bool { return shown == nil || w.mayHaveStoodIn(p, shown) }) {
 		w.failf("applied to changed words: its own site had shown that those of %s had changed", p.request.ID)
+	}
+	for _, e := range d.edits {
+		if e.proposal == nil && e.shown && e.acked != 0 && e.acked < p.composed && w.changesWordsOf(e, p) {
+			w.failf("applied to changed words: edit %s had been acknowledged before %s was sent", e.request.ID, p.request.ID)
+		}
 	}
 	for _, other := range d.proposals {
 		if other == p || !w.changesWordsOf(other.edit, p) {

@@ -15,6 +15,7 @@ import (
 type Pipeline struct {
 	since    mesh.Vector
 	inFlight map[text.PinID]effect // by request
+	barred   map[text.PinID]bool   // requests whose suggestions must not be accepted
 	early    []earlyDecision
 	putOff   bool // a request waits for a decision in flight
 }
@@ -36,7 +37,7 @@ type earlyDecision struct {
 
 // NewPipeline is given the document's applied version, which has the decisions of all earlier terms.
 func NewPipeline(applied mesh.Vector) *Pipeline {
-	return &Pipeline{since: applied, inFlight: map[text.PinID]effect{}}
+	return &Pipeline{since: applied, inFlight: map[text.PinID]effect{}, barred: map[text.PinID]bool{}}
 }
 
 // Since is the least version of the text that Decide may be given.
@@ -60,6 +61,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 			p.putOff = true
 			continue
 		}
+		r.Barred = p.barred[r.ID]
 		decision := review.Decide(d, r, usable)
 		f := effect{decision.Subject, decision.Verdict == review.Accepted, decision.Settles != nil}
 		if busy.subjects[f.subject] || f.settles && busy.settling {
@@ -119,6 +121,12 @@ func (p *Pipeline) AwaitsRequests() bool { return len(p.early) > 0 }
 
 // Withdraw has a request decided again, because its decision was not logged.
 func (p *Pipeline) Withdraw(request text.PinID) { delete(p.inFlight, request) }
+
+// Bar is Withdraw for a request whose suggestion has turned out to share its ID with one that has been decided.
+func (p *Pipeline) Bar(request text.PinID) {
+	p.Withdraw(request)
+	p.barred[request] = true
+}
 
 // affected is what the decisions in flight may change.
 type affected struct {

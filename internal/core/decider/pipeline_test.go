@@ -175,3 +175,53 @@ func TestOnlyOneSettlementIsInFlightHoweverFarApartTheirWordsAre(t *testing.T) {
 		t.Errorf("the text is %q", words)
 	}
 }
+
+func TestAnAcceptedSuggestionNeverMeetsAnEditUnseen(t *testing.T) {
+	for _, c := range []struct {
+		typed   text.Patch
+		touches bool
+	}{
+		{text.Patch{At: 14, Insert: "0"}, true},
+		{text.Patch{At: 11, Insert: "1"}, true},
+		{text.Patch{At: 10, Delete: 1, Insert: "-"}, true},
+		{text.Patch{At: 14, Delete: 1}, true},
+		{text.Patch{At: 15, Insert: "new "}, false},
+		{text.Patch{At: 4, Delete: 3, Insert: "rent"}, false},
+	} {
+		for _, baseIsUsable := range []bool{true, false} {
+			h := newHarness(t, "The fee is 100 euros.")
+			base := h.doc.Version()
+			h.propose("s", review.Suggest, base, text.Patch{At: 11, Delete: 3, Insert: "250"})
+			h.apply(text.Edit{Base: base, Author: text.Author{Name: "bob"}, Patches: []text.Patch{c.typed}})
+			h.ask("s", review.Accepted)
+			h.decide(baseIsUsable)
+			h.commit(1)
+
+			outdated := h.verdicts["s"][0] == review.Outdated
+			listed := len(slices.Collect(h.doc.Freeze().Conflicts(h.doc.Version(), 0))) > 0
+			if outdated != (c.touches && !baseIsUsable) || listed != (c.touches && baseIsUsable) {
+				t.Errorf("beside %+v, with a usable base: %v, it is %v, and a conflict is listed: %v", c.typed, baseIsUsable, h.verdicts, listed)
+			}
+			h.ask("s", review.Rejected)
+			h.finish()
+			if left := slices.Collect(h.doc.Pins(h.doc.Version(), 0, 100, review.Kinds)); len(left) > 0 {
+				t.Errorf("beside %+v, %d pins are left", c.typed, len(left))
+			}
+		}
+	}
+}
+
+// The second arrives at the deciding site after the reviewer has asked for the first.
+func TestNeitherOfTwoSuggestionsUnderOneIDIsAccepted(t *testing.T) {
+	h := newHarness(t, "one two")
+	base := h.doc.Version()
+	h.propose("s", review.Suggest, base, text.Patch{At: 4, Delete: 3, Insert: "2"})
+	h.ask("s", review.Accepted)
+	h.propose("s", review.Suggest, base, text.Patch{Delete: 3})
+	h.finish()
+	h.ask("s", review.Rejected)
+	h.finish()
+	if words := h.words(h.doc.Version()); words != "one two" || len(h.newest().Named("s")) > 0 {
+		t.Errorf("the text is %q, and the verdicts are %v", words, h.verdicts)
+	}
+}

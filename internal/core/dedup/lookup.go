@@ -97,8 +97,14 @@ func (l *lookups) note(r *Record) {
 // Lookup reports whether an ID is among those that have left Recent, and whether with this content.
 // If it cannot tell yet, it starts to find out, and Changed will be called. It never reads the disk itself.
 func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, same, sure bool) {
+	contents, sure := a.Contents(key, applied)
+	return len(contents) > 0, slices.Contains(contents, content), sure
+}
+
+// Contents is like Lookup, and gives the content of each of the ID's records.
+func (a *Archive) Contents(key Key, applied mesh.Vector) (contents []uint32, sure bool) {
 	if a.recent.evicted == (mesh.Vector{}) {
-		return false, false, true
+		return nil, true
 	}
 	l := &a.lookups
 	rowKey, low := rowOf(key)
@@ -107,14 +113,14 @@ func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, s
 		r = a.remember(rowKey)
 	}
 	if !r.read || !applied.Includes(r.atMost) {
-		return false, false, false
+		return nil, false
 	}
 	for id := range slices.Chunk(r.contents, idBytes) {
 		if len(id) == idBytes && id[0] == low {
-			known, same = true, same || binary.BigEndian.Uint32(id[1:]) == content
+			contents = append(contents, binary.BigEndian.Uint32(id[1:]))
 		}
 	}
-	return known, same, true
+	return contents, true
 }
 
 func (a *Archive) remember(key rowKey) *row {

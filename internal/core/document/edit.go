@@ -38,6 +38,7 @@ const (
 	hasPins
 	asks
 	hasReason
+	covers   // see text.Edit.MeetsOnlyByClaims
 	allFlags = 1<<iota - 1
 )
 
@@ -64,6 +65,9 @@ func (e *Edit) Write(w *wire.Writer) {
 	}
 	if e.Payload != nil {
 		flags |= hasPayload
+	}
+	if !e.MeetsOnlyByClaims {
+		flags |= covers
 	}
 	w.Byte(flags)
 	if e.Reason != "" {
@@ -95,7 +99,7 @@ func (e *Edit) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	flags := r.Below(allFlags + 1)
-	e.Asks = flags&asks != 0
+	e.Asks, e.MeetsOnlyByClaims = flags&asks != 0, flags&covers == 0
 	if flags&hasReason != 0 {
 		e.Reason = r.Text()
 	}

@@ -176,9 +176,8 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason, Formatting: change.PinKinds&structure.Kinds != 0}
 	switch {
 	case act == review.Accepted:
-		entry.DecidedBy = review.TextOf(x.text, e.Base).ReviewerOf(&e.Edit)
-		if entry.DecidedBy != "" || x.waitedForAPerson(e, id) {
-			entry.State = Accepted
+		if reviewer, asked := review.TextOf(x.text, before).ReviewerOf(&e.Edit); asked {
+			entry.State, entry.DecidedBy = Accepted, reviewer
 		}
 		entry.Tokens, err = x.takeTokens(id)
 	case act == review.Rejected, act == review.Outdated:
@@ -195,12 +194,6 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 	}
 	x.addWords(entry, e, before)
 	return entry, err
-}
-
-// waitedForAPerson is for a suggestion that was accepted by somebody with no name, as it may be without security.
-func (x *indexer) waitedForAPerson(decision *document.Edit, id string) bool {
-	s := x.suggestionOf(decision, id)
-	return s != nil && s.Mode == review.Suggest
 }
 
 // suggestionOf finds the suggestion that a decision removes. Its head is the first pin to go.

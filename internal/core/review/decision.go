@@ -14,7 +14,9 @@ import (
 type Request struct {
 	ID   text.PinID
 	Span Range // of its suggestion
-	data string
+	// Barred is set by the deciding site if another suggestion has had a verdict under this one's ID. This one can then never be accepted.
+	Barred bool
+	data   string
 }
 
 // A suggestion's own request has no data, and the suggestion's pins follow its own. A person's names what they want.
@@ -41,7 +43,7 @@ func (t Text) Requests() []Request {
 	ends := map[text.PinID]int{}
 	for pin := range t.pinsFrom(0, requestStart, requestEnd) {
 		if pin.Kind == requestStart {
-			requests = append(requests, Request{pin.ID, Range{From: pin.At}, pin.Data})
+			requests = append(requests, Request{ID: pin.ID, Span: Range{From: pin.At}, data: pin.Data})
 		} else {
 			ends[pin.ID] = pin.At
 		}
@@ -58,6 +60,7 @@ type Decision struct {
 	Verdict Act        // Accepted, Rejected, Outdated or Cleared
 	Subject string     // the ID of the suggestion
 	Reason  string     // of one that is accepted
+	Applies text.PinID // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
 	Request text.PinID // that it answers; zero if it only expires suggestions
 }
 
@@ -70,20 +73,23 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 		return t.decideUnasked(d, r, usable)
 	}
 	wanted, id, reviewer := decodeRequest(r.data)
-	s := t.Find(id, Everywhere)
-	var decision Decision
-	switch {
-	case s == nil, wanted == Accepted && s.head.Kind == outdatedHead:
-		decision = Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}
-	case wanted == Rejected:
-		decision = s.decision(Rejected)
-		decision.Author = reviewer
-	case s.Outdated:
-		decision = s.outdate()
-	default:
-		decision = s.accept()
+	named := t.Named(id)
+	for _, s := range named {
+		t.placeMargins(s)
 	}
-	return decision.answering(r, t.at)
+	switch {
+	case len(named) == 0, wanted == Accepted && named[0].head.Kind == outdatedHead:
+		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
+	case wanted == Rejected:
+		decision := Decision{Verdict: Rejected, Subject: id, Edit: text.Edit{Author: reviewer}}
+		for _, s := range named {
+			decision.Unpins = append(decision.Unpins, s.unpins()...)
+		}
+		return decision.answering(r, t.at)
+	case len(named) > 1: // Nothing says which of them the reviewer has read.
+		return named[0].outdate().answering(r, t.at)
+	}
+	return t.acceptIfUnchanged(d, r, named[0], usable)
 }
 
 // decideUnasked answers the request that came with a suggestion.
@@ -92,21 +98,31 @@ func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector
 	if s == nil {
 		return Decision{Verdict: Cleared}.answering(r, t.at) // A person has decided it meanwhile.
 	}
-	hasBase := usable(s.Base)
+	if s.Mode != Settle {
+		return t.acceptIfUnchanged(d, r, s, usable)
+	}
 	old := s.atBase()
-	switch {
-	case s.Mode == Settle && (!hasBase || d.SettledSince(s.Base, old.Span().From, old.Span().To)):
+	if r.Barred || !usable(s.Base) || d.SettledSince(s.Base, old.Span().From, old.Span().To) {
 		return s.decision(Rejected).answering(r, t.at)
-	case s.Mode == Settle:
-		// On the settler's own base, so that a rival which they had not seen opens the conflict again.
-		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
-		decision.Settles = &text.Settlement{ID: s.Conflict, From: old.Span().From, To: old.Span().To}
-		return decision
-	case s.Outdated, hasBase && old.changedIn(d):
-		return s.outdate().answering(r, t.at) // Words that were changed and changed back count as changed.
-	case hasBase:
+	}
+	// On the settler's own base, so that a rival which they had not seen opens the conflict again.
+	decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+	decision.Settles = &text.Settlement{ID: s.Conflict, From: old.Span().From, To: old.Span().To}
+	return decision
+}
+
+// acceptIfUnchanged otherwise outdates the suggestion.
+func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable func(base mesh.Vector) bool) Decision {
+	if s.Outdated || r.Barred {
+		return s.outdate().answering(r, t.at)
+	}
+	hasBase, old := s.hasBase() && usable(s.Base), s.atBase()
+	switch {
+	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+	case hasBase, s.isTouched():
+		return s.outdate().answering(r, t.at)
 	}
 	return s.accept().answering(r, t.at)
 }
@@ -138,6 +154,7 @@ func (t Text) suggestionOf(r Request) *Suggestion {
 		if head.ID == r.ID+requestPins {
 			s := decodeSuggestion(head)
 			t.place(s)
+			t.placeMargins(s)
 			return s
 		}
 	}
@@ -152,7 +169,7 @@ func (s *Suggestion) atBase() *Suggestion {
 		g := &old.Guards[i]
 		g.Range = Range{g.atBase, g.atBase + utf8.RuneCountInString(g.Words)}
 	}
-	old.head.At = old.Span().From
+	old.head.At, old.margins = old.Span().From, old.marginsAtBase()
 	return &old
 }
 
@@ -166,13 +183,16 @@ func (s *Suggestion) unpins() []text.Unpin {
 	for i, g := range s.Guards {
 		unpins = append(unpins, text.Unpin{ID: s.boundID(i), At: g.From}, text.Unpin{ID: s.boundID(i) + 1, At: g.To})
 	}
+	for _, pin := range s.margins {
+		unpins = append(unpins, text.Unpin{ID: pin.ID, At: pin.At})
+	}
 	return unpins
 }
 
 // accept applies the patches in the name of their author.
 func (s *Suggestion) accept() Decision {
 	decision := s.decision(Accepted)
-	decision.Reason = s.Reason
+	decision.Reason, decision.Applies = s.Reason, s.firstPin()
 	growth, end := 0, 0
 	for _, g := range s.Guards {
 		for _, pin := range g.Pins {
@@ -195,7 +215,9 @@ func (s *Suggestion) accept() Decision {
 
 func (s *Suggestion) outdate() Decision {
 	decision := s.decision(Outdated)
-	decision.Pins = s.pinsAs(outdatedHead, outdatedBound)
+	outdated := *s
+	outdated.hasMargins = false
+	decision.Pins = outdated.pinsAs(outdatedHead, outdatedBound)
 	return decision
 }
 
@@ -236,19 +258,23 @@ func (t Text) Expire(keep int) (decision Decision, tooMany bool) {
 	return decision, true
 }
 
-// ReviewerOf names the person whose request a decision answers, or nobody. The text is that at the decision's base.
-func (t Text) ReviewerOf(decision *text.Edit) string {
-	if len(decision.Unpins) < requestPins {
-		return ""
+// ReviewerOf names the person whose request a decision answers, if it answers one. The text is that just before the decision.
+// A person has no name if there is no security.
+func (t Text) ReviewerOf(decision *text.Edit) (name string, asked bool) {
+	if len(decision.Unpins) <= requestPins {
+		return "", false
 	}
-	request := decision.Unpins[len(decision.Unpins)-requestPins]
-	for pin := range t.pins(t.at, request.At, request.At, text.KindsOf(requestStart)) {
+	head, request := decision.Unpins[0], decision.Unpins[len(decision.Unpins)-requestPins]
+	if request.ID+requestPins == head.ID {
+		return "", false // The request came with the suggestion.
+	}
+	for pin := range t.pinsFrom(0, requestStart) {
 		if pin.ID == request.ID && pin.Data != "" {
 			_, _, reviewer := decodeRequest(pin.Data)
-			return reviewer.Name
+			return reviewer.Name, true
 		}
 	}
-	return ""
+	return "", false
 }
 
 func decodeRequest(data string) (wanted Act, suggestion string, reviewer text.Author) {

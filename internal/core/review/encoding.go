@@ -61,9 +61,8 @@ func (s *Suggestion) encode() string {
 		document.WriteBody(&w, &text.Edit{Patches: g.Patches, Pins: g.Pins})
 	}
 	w.EmptyExtension()
-	if s.Rank > 0 {
-		w.Count(s.Rank)
-	}
+	w.Count(s.Rank)
+	w.Bool(s.hasMargins)
 	return string(w)
 }
 
@@ -91,8 +90,8 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 		s.Guards[i] = g
 	}
 	r.SkipExtension()
-	if len(r.Rest()) > 0 {
-		s.Rank = int(r.Uint())
+	if len(r.Rest()) > 0 { // Format 8 ends with the extension.
+		s.Rank, s.hasMargins = int(r.Uint()), r.Bool()
 	}
 	return s
 }

@@ -39,6 +39,29 @@ func UniqueID(act Act, subject string, nonce uint64) string {
 	return string(act) + separator + subject + separator + strconv.FormatUint(nonce, 36)
 }
 
+// ImportID is the ID of the edit that creates a document from a file.
+const ImportID = "import"
+
+// The suggestions and comments that a revert or an import makes have one of these and a number as their IDs, after the revert's own.
+const (
+	RevertInfix           = "~"
+	ImportedChangePrefix  = "word-change:"
+	ImportedCommentPrefix = "word-comment:"
+)
+
+// MakerOf gives the ID of the edit that would make a suggestion or a comment under some ID, if any would.
+// Once a document has that edit, no client may make another under it.
+func MakerOf(id string) (maker string, found bool) {
+	name := strings.TrimRight(id, "0123456789")
+	if len(name) == len(id) || strings.Contains(id, separator) {
+		return "", false
+	}
+	if revert, found := strings.CutSuffix(name, RevertInfix); found {
+		return VerdictID(Reverted, revert), true
+	}
+	return ImportID, name == ImportedChangePrefix || name == ImportedCommentPrefix
+}
+
 // ParseID gives the act of an edit, and the ID by which clients know its subject. A client's own edit has no act, and is its own subject.
 func ParseID(id string) (act Act, subject string) {
 	name, rest, found := strings.Cut(id, separator)

@@ -5,6 +5,7 @@
 //
 //	head     at the start of the first range, with all that the suggestion says
 //	bounds   a start and an end for each range, whose IDs follow the head's
+//	margins  the same again, but staying with the characters just outside the range (margin.go)
 //
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
@@ -32,6 +33,7 @@ const (
 	commentReply
 	commentResolved
 	rankEdge // see rank.go
+	margin
 )
 
 var (
@@ -39,7 +41,7 @@ var (
 	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
 	CommentKinds    = text.KindsOf(commentStart, commentReply, commentResolved)
 	// Kinds is all of this package's.
-	Kinds = text.KindsOf(rankEdge+1) - text.KindsOf(openHead)
+	Kinds = text.KindsOf(margin+1) - text.KindsOf(openHead)
 	// RequestKinds are the pins that the deciding site must act on.
 	RequestKinds = text.KindsOf(requestStart, requestEnd)
 )

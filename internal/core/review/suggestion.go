@@ -1,6 +1,7 @@
 package review
 
 import (
+	"iter"
 	"slices"
 	"unicode/utf8"
 
@@ -34,10 +35,13 @@ type Suggestion struct {
 	Outdated bool
 
 	// Base is the version that its author read, and Conflict is what it settles. They are for the deciding site.
+	// One that came in a Word file has no Base.
 	Base     mesh.Vector
 	Conflict text.ConflictID
 
-	head text.PlacedPin
+	head       text.PlacedPin
+	hasMargins bool
+	margins    []text.PlacedPin // once the deciding site has placed them
 }
 
 // Guard is some words that must not have changed if a suggestion is to be applied, and what it does to them.
@@ -81,6 +85,16 @@ func (t Text) Guards(patches []text.Patch) []Guard {
 // Pin names its first pin, once it has been read from a text.
 func (s *Suggestion) Pin() text.PinID { return s.head.ID }
 
+func (s *Suggestion) hasBase() bool { return s.Base != mesh.Vector{} }
+
+// firstPin names the first pin of the edit that recorded it, unless it is outdated.
+func (s *Suggestion) firstPin() text.PinID {
+	if s.Mode == Suggest {
+		return s.head.ID
+	}
+	return s.head.ID - requestPins
+}
+
 // Span reaches over all the guards.
 func (s *Suggestion) Span() Range {
 	span := s.Guards[0].Range
@@ -96,7 +110,11 @@ func (s *Suggestion) Pins() []text.Pin {
 	for i := range s.Guards {
 		s.Guards[i].atBase = s.Guards[i].From
 	}
+	s.hasMargins = s.hasBase() && s.Mode != Settle
 	pins := s.pinsAs(openHead, openBound)
+	if s.hasMargins {
+		pins = append(pins, s.marginPins()...)
+	}
 	if s.Mode == Suggest {
 		return append(pins, s.edgesAtImport()...)
 	}
@@ -176,14 +194,28 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 
 // Find returns the undecided suggestion that has an ID and begins within a range, or nil. It looks at every suggestion there.
 func (t Text) Find(id string, within Range) *Suggestion {
-	for head := range t.pins(t.at, within.From, within.To, SuggestionKinds) {
-		if h := headerOf(head.Data); h.id == id && h.mode != Settle {
-			s := decodeSuggestion(head)
-			t.place(s)
-			return s
-		}
+	for s := range t.named(id, within) {
+		return s
 	}
 	return nil
+}
+
+// Named lists the undecided suggestions that have an ID. There are several only if different contents have been kept under it.
+func (t Text) Named(id string) []*Suggestion { return slices.Collect(t.named(id, Everywhere)) }
+
+func (t Text) named(id string, within Range) iter.Seq[*Suggestion] {
+	return func(yield func(*Suggestion) bool) {
+		for head := range t.pins(t.at, within.From, within.To, SuggestionKinds) {
+			if h := headerOf(head.Data); h.id != id || h.mode == Settle {
+				continue
+			}
+			s := decodeSuggestion(head)
+			t.place(s)
+			if !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 // place finds the guards of some suggestions, which are in the order of the text, and compares their words.

@@ -35,9 +35,11 @@ var (
 	errTooOld     = problem.New(problem.VersionTooOld, "that version is too old: read again, and redo the edit on the newer text")
 	errGivenUp    = problem.New(problem.VersionTooOld, "that version holds edits that were given up, by an override or by restoring older disks: "+
 		"read again, and redo the edit on the text that is left")
-	errReused   = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
-	errTooLarge = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
-	errTooHeavy = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
+	errReused      = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
+	errNameTaken   = problem.New(problem.IDReused, "a revert or an import has made suggestions or comments under IDs like this one, or would: use a new ID")
+	errUnconfirmed = problem.New(problem.CutOff, "no second site has confirmed that this one is up to date, which a decision needs: send the same request again, to any site")
+	errTooLarge    = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
+	errTooHeavy    = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
 	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds as many documents as it can: choose another name")
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
@@ -83,9 +85,16 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if erased {
 		return s.refuseOnceFresh(c, errErased)
 	}
+	if free, why := s.checkNames(c, edit); !free {
+		return why
+	}
 	speculates := d.Admits(base.Vector) && log.MaySpeculate()
 	if why, wait := log.Unwritable(); why != nil && !speculates {
 		return s.awaitWritable(c, why, wait)
+	}
+	// A request follows all that was acknowledged before it, so the deciding site, which applies it, will compare its words with those too.
+	if edit.asks() && !s.sureFor(c) {
+		return s.awaitNews(c, errUnconfirmed)
 	}
 	if fits, why := s.checkFit(c, d, edit, base); !fits {
 		return why
@@ -177,6 +186,24 @@ func (s *Service) recognise(c *call, d *document.Document, edit *Edit, reused *p
 	return false, nil
 }
 
+// checkNames keeps the IDs of the suggestions and comments that we make apart from those that clients choose.
+// If an edit's are not free, the call has been refused or must wait.
+func (s *Service) checkNames(c *call, edit *Edit) (free bool, why *problem.Error) {
+	rivals := edit.Names
+	if maker, found := review.MakerOf(edit.ID); found && edit.Digest != "" {
+		rivals = append([]string{maker}, rivals...)
+	}
+	for _, id := range rivals { // It asks for all at once.
+		switch logged, applied, sure := s.lookUp(edit.Doc, id); {
+		case applied:
+			return false, s.refuseOnceFresh(c, errNameTaken)
+		case logged || !sure:
+			why = errLookingUp
+		}
+	}
+	return why == nil, why
+}
+
 // checkFit holds an edit against its document. If it does not fit, the call has been refused or must wait.
 func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base document.Version) (fits bool, why *problem.Error) {
 	switch {
@@ -257,8 +284,7 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 // entryOf makes an edit's entry, which is free until it is given an Op.
 func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(),
-		Asks: slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) }),
+		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(), Asks: edit.asks(),
 	}}
 	if c.large != nil {
 		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload

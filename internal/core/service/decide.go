@@ -120,8 +120,22 @@ func (s *Service) decideFor(doc string) {
 	}
 	p.Applied(s.state.Applied()[s.config.Site], d.Version())
 	p.lookedAt = mesh.At(s.now())
-	usable := func(base mesh.Vector) bool { return d.Admits(base) && !t.IsCold(base) }
+	var cold *mesh.Vector // a base that the text holds only in compact form
+	usable := func(base mesh.Vector) bool {
+		if d.Admits(base) && t.IsCold(base) {
+			cold = &base
+		}
+		return d.Admits(base) && !t.IsCold(base)
+	}
 	decisions, requests := p.Decide(t, usable, decisionsPerTurn)
+	if cold != nil { // They are decided again once it has been decoded.
+		for _, r := range decisions {
+			p.Withdraw(r.Request)
+		}
+		s.state.Docs.TextForBase(d, *cold)
+		s.noteRequests(doc)
+		return
+	}
 	if requests == 0 {
 		s.rest(doc, p, t.Version())
 		return
@@ -147,10 +161,8 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 	if t == nil {
 		return
 	}
-	for _, verdict := range verdicts {
-		if logged, _, sure := s.lookUp(d.Name(), review.VerdictID(verdict, request.Edit.ID)); logged || !sure {
-			return
-		}
+	if logged, sure := s.hasVerdict(d.Name(), request.Edit.ID); logged || !sure {
+		return
 	}
 	p := s.pipelineOf(d.Name(), d)
 	p.Applied(s.state.Applied()[s.config.Site], d.Version())
@@ -203,6 +215,9 @@ func (s *Service) addDecision(doc string, p *pipeline, r review.Decision) {
 func (s *Service) editOf(doc string, r review.Decision) Edit {
 	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Reason}
 	edit.setBody(&r.Edit)
+	if r.Verdict == review.Accepted {
+		edit.Digest = digestOfAcceptance(r.Applies)
+	}
 	if r.Verdict == review.Cleared {
 		edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
 	}
@@ -218,14 +233,15 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 		return true
 	}
 	if c.key == 0 && c.large == nil {
-		if r.Verdict != review.Cleared {
-			logged, _, sure := s.lookUp(edit.Doc, edit.ID)
-			if !sure {
-				return false
-			}
-			if logged { // Two suggestions have one ID, as when a site was lost while they raced. A second content would be an ID conflict.
-				edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
-			}
+		switch taken, sure := s.isTaken(r); {
+		case !sure:
+			return false
+		case taken && r.Verdict == review.Accepted:
+			r.pipeline.Bar(r.Request)
+			s.noteRequests(edit.Doc)
+			return true
+		case taken: // A second content under the verdict's ID would be an ID conflict.
+			edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
 		}
 		c.size = document.SizeOf(edit.body())
 		if c.size.Bytes() >= s.config.PayloadBytes {
@@ -243,6 +259,19 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 	}
 	s.config.Log.AppendDecision(s.entryOf(c, d, edit, r.Base))
 	return true
+}
+
+// isTaken reports whether a decision comes after one for another suggestion with its ID, as when a site was lost while the two raced.
+// A suggestion that is accepted has had no verdict of its own before.
+func (s *Service) isTaken(r *unloggedDecision) (taken, sure bool) {
+	switch r.Verdict {
+	case review.Cleared:
+		return false, true
+	case review.Accepted:
+		return s.hasVerdict(r.edit.Doc, r.Subject)
+	}
+	taken, _, sure = s.lookUp(r.edit.Doc, r.edit.ID)
+	return taken, sure
 }
 
 // nominate is called when this site has logged a request. If the third site is much nearer than the decider, it asks for that one.

@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -23,13 +24,11 @@ type Import struct {
 	Pins   []text.Pin
 }
 
-const importID = "import"
-
 var errExists = problem.New(problem.Exists, "a document of this name exists: choose another name. If an earlier attempt got no answer, that attempt may have made it")
 
 func (im *Import) try(s *Service, c *call) *problem.Error {
 	log, resources := s.config.Log, s.config.Resources
-	edit := &Edit{Doc: im.Doc, ID: importID, Author: im.Author, Pins: im.Pins}
+	edit := &Edit{Doc: im.Doc, ID: review.ImportID, Author: im.Author, Pins: im.Pins}
 	if im.Text != "" {
 		edit.Patches = []text.Patch{{Insert: im.Text}}
 	}

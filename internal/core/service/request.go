@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -33,6 +35,13 @@ type Edit struct {
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string
+	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
+	Names []string
+}
+
+// asks reports whether the edit adds a request for the deciding site.
+func (edit *Edit) asks() bool {
+	return slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) })
 }
 
 func (edit *Edit) setBody(body *text.Edit) {

@@ -2,11 +2,14 @@ package service
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -16,6 +19,10 @@ type Verdict struct {
 	Doc, ID string
 	Awaited []review.Act
 	Wait    time.Duration
+	// Author and Digest are those of the edit that recorded the suggestion, if its author asks.
+	// Should another have been accepted under its ID, this one never can be, and is said to be outdated.
+	Author text.Author
+	Digest string
 }
 
 var verdicts = [...]review.Act{review.Accepted, review.Rejected, review.Outdated}
@@ -51,6 +58,9 @@ func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *proble
 	var known []review.Act
 	for _, verdict := range verdicts {
 		_, applied, sure := s.lookUp(v.Doc, review.VerdictID(verdict, v.ID))
+		if applied && verdict == review.Accepted && v.Digest != "" {
+			verdict, sure = v.ownVerdict(s)
+		}
 		if !sure {
 			why = errLookingUp
 		}
@@ -68,6 +78,58 @@ func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *proble
 		return false, nil
 	}
 	return true, s.answer(c, Answer{Verdicts: known, Version: s.versionOf(d, d.Show())})
+}
+
+// ownVerdict is for a suggestion under whose ID one has been accepted.
+func (v *Verdict) ownVerdict(s *Service) (verdict review.Act, sure bool) {
+	recorded := s.signer.key(&Edit{ID: v.ID, Author: v.Author, Digest: v.Digest}, mesh.Vector{})
+	acceptance := Edit{ID: review.VerdictID(review.Accepted, v.ID), Author: v.Author, Digest: digestOfAcceptance(text.PinIDOf(recorded, 0))}
+	contents, sure := s.contentsOf(v.Doc, acceptance.ID)
+	if slices.Contains(contents, entry.Content(s.signer.key(&acceptance, mesh.Vector{}), 0)) {
+		return review.Accepted, true
+	}
+	// An acceptance of format 8 does not say what it applied. It is this suggestion's unless the ID was shared.
+	shared, sureOfThat := s.isShared(v.Doc, v.ID)
+	if shared {
+		return review.Outdated, sure
+	}
+	return review.Accepted, sure && sureOfThat
+}
+
+// digestOfAcceptance ties a decision's dedup record, which is kept for ever, to the very suggestion that it applies.
+func digestOfAcceptance(applies text.PinID) string { return strconv.FormatUint(uint64(applies), 16) }
+
+// isShared reports whether two suggestions may have one ID: they raced as a site was lost, or one raced with the revert that made the other.
+func (s *Service) isShared(doc, id string) (shared, sure bool) {
+	contents, sure := s.contentsOf(doc, id)
+	if maker, found := review.MakerOf(id); found && len(contents) == 1 {
+		_, shared, sureOfMaker := s.lookUp(doc, maker)
+		return shared, sure && sureOfMaker
+	}
+	return len(contents) > 1, sure
+}
+
+// contentsOf lists the different contents that have been applied under an ID.
+func (s *Service) contentsOf(doc, id string) (contents []uint32, sure bool) {
+	key := dedup.Key{Doc: doc, ID: id}
+	contents, sure = s.state.Archive.Contents(key, s.state.Applied())
+	for record := range s.state.Records.Copies(key) {
+		if record.Applied() {
+			contents = append(contents, record.Content)
+		}
+	}
+	slices.Sort(contents)
+	return slices.Compact(contents), sure
+}
+
+// hasVerdict reports whether any has been logged under a suggestion's ID.
+func (s *Service) hasVerdict(doc, id string) (logged, sure bool) {
+	sure = true
+	for _, verdict := range verdicts {
+		found, _, sureOfIt := s.lookUp(doc, review.VerdictID(verdict, id))
+		logged, sure = logged || found, sure && sureOfIt
+	}
+	return logged, sure
 }
 
 // lookUp says whether an edit with an ID has been logged, and whether applied. It may have to read the disk first.

@@ -215,8 +215,20 @@ func (p *purge) pack(m *members) (packed string, work int) {
 }
 
 // putDown leaves the rivals that are being carried in the next leaf, where readers, images and settlements will find them.
+// A large set stays as it is until its conflict ends, or each step through an edit of many patches would pack all the earlier ones again.
 func (p *purge) putDown() {
-	if rivals, _ := p.pack(&p.folder.carried); rivals != "" {
+	carried := &p.folder.carried
+	leave := func(rivals string) {
 		p.ownAnchors(p.sweep.next).addBracket(bracket{slot: slotOf(0, purgedBefore), rivals: rivals})
+	}
+	carried.packed = slices.DeleteFunc(carried.packed, func(rivals string) bool {
+		isLarge := len(rivals) > p.limits.patchPageBytes
+		if isLarge {
+			leave(rivals)
+		}
+		return isLarge
+	})
+	if rivals, _ := p.pack(carried); rivals != "" {
+		leave(rivals)
 	}
 }

@@ -1,13 +1,14 @@
 package text
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
 )
 
 // A patch claims the characters that it deletes, and the near sides of the two that it lies between in its base text.
-// Two patches meet if their claims have a slot in common. Claims are kept until their patch has settled.
+// Two patches meet if their claims have a slot in common, or one covers the other (claim_cover.go). Claims are kept until their patch has settled.
 
 // claim is the part of one patch's claim that lies in a run of one leaf's slots, both ends included.
 type claim struct {
@@ -116,6 +117,24 @@ func (l *claimList) all(yield func(claim) bool) {
 		for _, c := range p.claimants {
 			if !yield(claim{p.slot, p.slot, c}) {
 				return
+			}
+		}
+	}
+}
+
+// since yields the claims of the patches from oldest on, but for those in piles that are not strictly between two slots.
+func (l *claimList) since(oldest patchID, after, before slot) iter.Seq[claim] {
+	return func(yield func(claim) bool) {
+		for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(oldest); i-- {
+			if !yield(l.spread[i]) {
+				return
+			}
+		}
+		for _, p := range l.piles {
+			for i := len(p.claimants) - 1; after < p.slot && p.slot < before && i >= 0 && !p.claimants[i].patch().before(oldest); i-- {
+				if !yield(claim{p.slot, p.slot, p.claimants[i]}) {
+					return
+				}
 			}
 		}
 	}

@@ -13,6 +13,10 @@ type meeting struct {
 	copies  []patchID  // of the patch itself
 	isBorn  bool
 	isKnown bool // the patch's site had seen one of those copies
+
+	ends              []claim    // in one leaf, between the patch's own
+	covered           []claimant // of the patches that have a neighbour which this one covers
+	deletedNeighbours []int      // offsets in the base text of those that the newest text lacks
 }
 
 type metRival struct {
@@ -21,7 +25,10 @@ type metRival struct {
 }
 
 func (x *meeting) reset() meeting {
-	return meeting{runs: x.runs[:0], deleted: x.deleted[:0], rivals: x.rivals[:0], copies: x.copies[:0]}
+	return meeting{
+		runs: x.runs[:0], deleted: x.deleted[:0], rivals: x.rivals[:0], copies: x.copies[:0],
+		ends: x.ends[:0], covered: x.covered[:0], deletedNeighbours: x.deletedNeighbours[:0],
+	}
 }
 
 // claimPatches has each of an edit's patches, which have been merged, find its rivals and leave its claim.
@@ -38,7 +45,7 @@ func (m *merge) claimPatches() {
 		m.tellRivals(x, id, index, p)
 		index++
 	}
-	if cap(x.runs)+cap(x.rivals)+cap(x.deleted)/8 > 256 {
+	if cap(x.runs)+cap(x.rivals)+cap(x.ends)+cap(x.covered)+cap(x.deleted)/8 > 256 {
 		*x = meeting{}
 	}
 }
@@ -105,6 +112,7 @@ func (x *meeting) addRun(r run) {
 func (m *merge) findRuns(x *meeting, p Patch) {
 	w := m.newCharWalk()
 	a, char := w.findInBase(p.At - 1)
+	x.noteNeighbour(&w, p.At-1)
 	x.addRun(run{a, slotOf(char, rightSide), slotOf(char, rightSide)})
 	for k, end := p.At, p.At+p.Delete; k < end; {
 		a, char = w.findInBase(k)
@@ -116,6 +124,7 @@ func (m *merge) findRuns(x *meeting, p Patch) {
 		k += n
 	}
 	a, char = w.findInBase(p.At + p.Delete)
+	x.noteNeighbour(&w, p.At+p.Delete)
 	x.addRun(run{a, slotOf(char, leftSide), slotOf(char, leftSide)})
 }
 
@@ -123,7 +132,9 @@ func (m *merge) findRuns(x *meeting, p Patch) {
 func (m *merge) findSolidRun(x *meeting, p Patch) {
 	w := m.newCharWalk()
 	first, left := w.findInBase(p.At - 1)
+	x.noteNeighbour(&w, p.At-1)
 	last, right := w.findInBase(p.At + p.Delete)
+	x.noteNeighbour(&w, p.At+p.Delete)
 	for a := first; !last.before(a); a = m.following(a) {
 		x.runs = append(x.runs, run{a, startSlot, slotOf(m.leafAt(a).stored, purgedBefore)})
 	}
@@ -145,6 +156,9 @@ func (m *merge) meet(x *meeting, id patchID, p Patch) {
 		}
 		s.search(&m.leafAt(rest[0].leaf).claims, rest[:n])
 		rest = rest[n:]
+	}
+	if !s.isSolid {
+		m.findCovered(x, s.oldest)
 	}
 }
 
@@ -207,14 +221,15 @@ func (s *claimSearch) judge(c claimant) {
 
 // tellRivals records on both sides that the patch has rivals, so that the result does not depend on the order of arrival.
 func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
-	m.patches.log.append(m.edit, m.seen.vector, index, p, x.deleted)
+	m.patches.log.append(m.edit, m.patches.record(id).author, m.seen.vector, index, p, x.deleted)
 	m.patches.log.turnIfFull(m.limits.patchPageBytes)
 	if x.isKnown {
 		return
 	}
+	m.meetAcrossDeletions(x, id)
 	if len(x.copies) > 0 {
 		x.rivals = m.withoutSuccessors(x.rivals, x.copies)
-		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), &m.generations)
+		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), x.isBorn, &m.generations)
 	}
 	isBorn := x.isBorn && len(x.copies) == 0
 	if isBorn {

@@ -77,7 +77,7 @@ func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
 		for _, d := range notes.copies {
 			w.Uint(uint64(d))
 		}
-		w.Vector(notes.stamps)
+		w.Vector(mesh.Vector{uint64(notes.bornCopies), notes.stamps[1], notes.stamps[2]})
 		w.Vector(mesh.Vector(notes.settled))
 	}
 	return out.pack(0, 1)
@@ -314,6 +314,7 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 			notes.copies[i] = dot(r.Below(1 << 32))
 		}
 		notes.stamps, notes.settled = r.Vector(), firsts(r.Vector())
+		notes.bornCopies, notes.stamps[0] = uint8(notes.stamps[0]), 0
 		t.ownNotes(g)[id] = notes
 		if id.before(notes.first) || id.compare(t.first()) >= records {
 			r.Fail()
@@ -324,7 +325,7 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 // decodePages appends pages to the log. The last one that it is given is the one that is not compressed.
 func (l *patchLog) decodePages(r *wire.Reader, isFirst bool) error {
 	for ; len(r.Rest()) > 0; isFirst = false {
-		page := patchPage{patchID(r.Below(patchIDMask + 1)), int32(r.Below(maxPagePatches)), r.Vector(), bytes.Clone(r.Bytes()), nil}
+		page := patchPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
 		if !isFirst && page.first != l.end() {
 			r.Fail()
 		}

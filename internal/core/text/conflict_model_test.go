@@ -17,12 +17,14 @@ type modelPatch struct {
 	edit  *Edit
 	index int
 	Patch
-	left, right *item
-	deleted     []*item
-	copies      []stamp
-	stamps      []uint64 // of each of copies
-	rivals      []*modelPatch
-	settlers    []stamp
+	left, right       *item
+	deleted           []*item
+	copies            []stamp
+	stamps            []uint64 // of each of copies
+	isBorn            []bool   // likewise
+	rivals            []*modelPatch
+	covers, coveredBy []*modelPatch
+	settlers          []stamp
 }
 
 // sides lists, as ranks, the sides of characters that a patch claims.
@@ -40,13 +42,49 @@ func (m *model) ends(p *modelPatch) (from, to int) {
 	return 2*indexOr(p.left, -1) + 1, 2 * indexOr(p.right, len(m.items))
 }
 
-func (m *model) areRivals(p, q *modelPatch) bool {
+func (m *model) areStrangers(p, q *modelPatch) bool {
 	sameAuthor := p.edit.Author.Name == q.edit.Author.Name && p.edit.Settles == nil && q.edit.Settles == nil
-	if sameAuthor || p.edit.Key == q.edit.Key || anyIn(p.copies, q.edit.Base) || anyIn(q.copies, p.edit.Base) {
+	return !sameAuthor && p.edit.Key != q.edit.Key && !anyIn(p.copies, q.edit.Base) && !anyIn(q.copies, p.edit.Base)
+}
+
+func (m *model) areRivals(p, q *modelPatch) bool {
+	if !m.areStrangers(p, q) {
 		return false
 	}
 	theirs := m.sides(q)
 	return slices.ContainsFunc(m.sides(p), func(rank int) bool { return slices.Contains(theirs, rank) })
+}
+
+// noteBirth is for the newest copy of a patch, which has found its rivals.
+func (p *modelPatch) noteBirth(e *Edit) {
+	seen := e.Seen.Join(e.Base)
+	isKnown := anyIn(p.copies[:len(p.isBorn)], seen)
+	p.isBorn = append(p.isBorn, isKnown || slices.ContainsFunc(p.rivals, func(q *modelPatch) bool { return anyIn(q.copies, seen) }))
+}
+
+// mayBeCoveredIn reports whether a version has a copy of the patch that was not born in conflict.
+func (p *modelPatch) mayBeCoveredIn(v mesh.Vector) bool {
+	for i := range p.copies {
+		if !p.isBorn[i] && anyIn(p.copies[i:i+1], v) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRivalIn is for a version that has the patch.
+func (p *modelPatch) hasRivalIn(v mesh.Vector) bool {
+	isIn := func(q *modelPatch) bool { return anyIn(q.copies, v) }
+	return slices.ContainsFunc(p.rivals, isIn) || p.mayBeCoveredIn(v) && slices.ContainsFunc(p.coveredBy, isIn) ||
+		slices.ContainsFunc(p.covers, func(q *modelPatch) bool { return q.mayBeCoveredIn(v) })
+}
+
+// covers reports whether one of q's neighbours lies between p's, and was deleted already in p's base.
+func (m *model) covers(p, q *modelPatch) bool {
+	from, to := m.ends(p)
+	return slices.ContainsFunc([]*item{q.left, q.right}, func(x *item) bool {
+		return x != nil && from < 2*x.index && 2*x.index < to && anyIn(x.del, p.edit.Base)
+	})
 }
 
 // applyPatches reports whether a new edit has rivals.
@@ -64,6 +102,7 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 	for _, p := range m.applied {
 		if p.edit.Key == e.Key {
 			p.copies, p.stamps, isCopy = append(p.copies, me), append(p.stamps, e.Seen.Sum()), true
+			p.noteBirth(e)
 		}
 	}
 	for index, rest := 0, e.Patches; len(rest) > 0 && !isCopy; {
@@ -76,9 +115,16 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 		p.left, p.deleted, p.right = padded[0], padded[1:1+p.Delete], padded[1+p.Delete]
 		for _, q := range m.applied {
 			if m.areRivals(p, q) {
-				p.rivals, q.rivals, overlap = append(p.rivals, q), append(q.rivals, p), true
+				p.rivals, q.rivals = append(p.rivals, q), append(q.rivals, p)
+			}
+			for _, pair := range [][2]*modelPatch{{p, q}, {q, p}} {
+				if outer, inner := pair[0], pair[1]; m.areStrangers(p, q) && m.covers(outer, inner) {
+					outer.covers, inner.coveredBy = append(outer.covers, inner), append(inner.coveredBy, outer)
+				}
 			}
 		}
+		p.noteBirth(e)
+		overlap = overlap || p.hasRivalIn(m.version)
 		m.applied, index = append(m.applied, p), index+1
 	}
 	return overlap
@@ -93,8 +139,7 @@ func (m *model) conflictsAt(v mesh.Vector) (conflicts []modelConflict) {
 	visible := m.visible(v)
 	var each []modelConflict
 	for _, p := range m.applied {
-		hasRival := slices.ContainsFunc(p.rivals, func(q *modelPatch) bool { return anyIn(q.copies, v) })
-		if hasRival && anyIn(p.copies, v) && !anyIn(p.settlers, v) {
+		if p.hasRivalIn(v) && anyIn(p.copies, v) && !anyIn(p.settlers, v) {
 			from, to := m.ends(p)
 			each = append(each, modelConflict{offsetOfRank(visible, from), offsetOfRank(visible, to), []*modelPatch{p}})
 		}

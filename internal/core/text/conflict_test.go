@@ -3,6 +3,7 @@ package text
 import (
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -166,5 +167,107 @@ func TestACopyThatIgnoresConflictsHasTheSameText(t *testing.T) {
 	}
 	if light.Weight() > whole.Weight()*3/4 {
 		t.Errorf("it weighs %d, against %d", light.Weight(), whole.Weight())
+	}
+}
+
+// Ann has two edits in flight, and Bob has seen only the one that deletes the other's neighbours.
+func TestAnInsertBetweenDeletedNeighboursMeetsOneAtThatPlace(t *testing.T) {
+	cleared := mesh.Vector{2}
+	late := func(author string, site mesh.Site, base mesh.Vector, p Patch) *Edit {
+		return &Edit{Site: site, Base: base, Seen: base, Key: 10 + uint64(site), ID: author, Author: Author{Name: author}, Patches: []Patch{p}}
+	}
+	for _, annIsFirst := range []bool{true, false} {
+		r := newRivalry("Pay within [] days.")
+		r.edit("ann", firstVersion, Patch{At: 11, Delete: 2}, nil)
+		ann, bob := late("ann", 1, firstVersion, Patch{At: 12, Insert: "45"}), late("bob", 2, cleared, Patch{At: 11, Insert: "60"})
+		if annIsFirst {
+			r.Apply(ann)
+			r.Settle(cleared) // The brackets are gone before Bob's edit comes.
+			tidyAll(r.Doc)
+			r.Apply(bob)
+		} else {
+			r.Apply(bob)
+			r.Apply(ann)
+		}
+		r.purgeAndRestart()
+		r.want(t, `"6045" was "" [{ann ann 45 } {bob bob 60 }]`)
+	}
+}
+
+func TestEditsThatWereLoggedBeforeCoveringKeepTheirRivals(t *testing.T) {
+	var log editLog
+	edits := []Edit{
+		{Base: firstVersion, Author: Author{Name: "ann"}, Patches: []Patch{{At: 11, Delete: 2}}},
+		{Base: firstVersion, Author: Author{Name: "ann"}, Patches: []Patch{{At: 12, Insert: "45"}}},
+		{Base: mesh.Vector{2}, Author: Author{Name: "bob"}, Patches: []Patch{{At: 11, Insert: "60"}}},
+	}
+	for i, e := range edits {
+		e.Key, e.MeetsOnlyByClaims = uint64(i+10), true
+		log.append(&e, mesh.Vector{uint64(i + 1)})
+	}
+	r := newRivalry("Pay within [] days.")
+	if err := log.replay(r.Doc); err != nil {
+		t.Fatal(err)
+	}
+	r.want(t, "")
+}
+
+// allocatedBy measures work without a clock: each of the quadratic steps here also copied what it read.
+func allocatedBy(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestPurgingAConflictOfManyPatchesTakesLinearWork(t *testing.T) {
+	const patches, width = 20_000, 60
+	for _, laterRivals := range []int{0, maxRivals + 1} {
+		r := newRivalry(strings.Repeat("Buyer pays. ", patches*width/12))
+		many := make([]Patch, patches)
+		for i := range many {
+			many[i] = Patch{At: i * width, Delete: width}
+		}
+		r.Apply(&Edit{Base: firstVersion, Key: 1000, Author: Author{Name: "agent"}, Patches: many})
+		r.edit("ann", firstVersion, Patch{Delete: patches * width}, nil)
+		for i := range laterRivals {
+			r.edit("bob", firstVersion, Patch{At: patches*width - 5 - i, Insert: "x"}, nil)
+		}
+		want := r.conflicts()
+		r.Settle(r.Version())
+		allocated := allocatedBy(func() {
+			for r.Tidy() {
+				r.Freeze().Release()
+			}
+		})
+		if allocated > 100*patches*width || !reflect.DeepEqual(r.conflicts(), want) {
+			t.Errorf("with %d later rivals, purging allocated %d MB, or changed the conflict", laterRivals, allocated>>20)
+		}
+	}
+}
+
+func TestManyPatchesInDeletedWordsFindTheOneThatCoversThem(t *testing.T) {
+	const patches = 50_000 // If each searched all that lies before it, this would take minutes.
+	r := newRivalry(strings.Repeat("word ", patches))
+	r.edit("ann", firstVersion, Patch{Delete: 5 * patches}, nil)
+	r.edit("bob", r.Version(), Patch{Insert: "none"}, nil)
+	many := make([]Patch, patches-1)
+	for i := range many {
+		many[i] = Patch{At: 5*i + 2, Insert: "x"}
+	}
+	r.Apply(&Edit{Base: firstVersion, Key: 1000, Author: Author{Name: "ann"}, Patches: many})
+	if got := r.conflicts(); len(got) != 1 || got[0].To != len("none")+len(many) || len(got[0].Rivals[1].Text) < len(many) {
+		t.Errorf("there are %d conflicts, or the one lacks some patches", len(got))
+	}
+}
+
+func TestTheOriginalOfManyPiecesHasThemAll(t *testing.T) {
+	var set rivalSet
+	for i := range 200_000 { // Comparing each with every other would take minutes.
+		set.quotes = append(set.quotes, quote{firstVersion, 10 * i, fmt.Sprintf("w%06d", i/2)})
+	}
+	if pieces := strings.Count(set.original(), "w"); pieces != 100_000 {
+		t.Errorf("it has %d pieces", pieces)
 	}
 }

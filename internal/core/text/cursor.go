@@ -62,6 +62,14 @@ func (d *Doc) following(a address) address {
 	return address{a.block + 1, 0}
 }
 
+// preceding is not for the first leaf.
+func (d *Doc) preceding(a address) address {
+	if a.leaf > 0 {
+		return address{a.block, a.leaf - 1}
+	}
+	return address{a.block - 1, len(d.blocks[a.block-1].leaves) - 1}
+}
+
 // nextLeaf moves c from the end of its leaf to the start of the next, if there is one.
 func (d *Doc) nextLeaf(c *cursor) bool {
 	next := d.following(c.address)

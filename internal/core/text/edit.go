@@ -36,6 +36,9 @@ type Edit struct {
 	Unpins []Unpin
 	// Settles, if it is not nil, closes a conflict. A rival that Base lacks stays in conflict, with this edit too.
 	Settles *Settlement
+	// MeetsOnlyByClaims marks an edit that was logged before patches could cover each other (claim_cover.go).
+	// Some sites have it in an image already, so the others must find the same rivals for it as those did.
+	MeetsOnlyByClaims bool
 }
 
 // Change is what an edit did to the newest text.

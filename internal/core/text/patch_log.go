@@ -14,8 +14,16 @@ import (
 // patchLog holds what a conflict would show of each patch in the window, since any of them may yet get a rival.
 // Nearly all of it is read only once, when its patch settles. What it says never changes, so a copy of it stays valid.
 type patchLog struct {
-	full []patchPage
-	last patchPage
+	full   []patchPage
+	last   patchPage
+	streak streak
+}
+
+// streak is the last patches, which have one author. Images leave it out.
+type streak struct {
+	hasBegun bool
+	author   uint32
+	after    mesh.Vector // includes all the earlier patches
 }
 
 type patchPage struct {
@@ -23,6 +31,7 @@ type patchPage struct {
 	count int32
 	upTo  mesh.Vector               // includes the edits of this page and all earlier ones
 	rows  wire.Writer               // of the last page
+	base  mesh.Vector               // that the bases of its patches all include. Images leave it out, so it may be zero.
 	body  *atomic.Pointer[pageBody] // of a full one
 }
 
@@ -60,9 +69,16 @@ func (p *patchPage) compressed(out *columnWriter) []byte {
 func (l *patchLog) end() patchID { return l.last.first.plus(int(l.last.count)) }
 
 // append logs the next patch. Its edit has seen every earlier one of its site.
-func (l *patchLog) append(e *Edit, seen mesh.Vector, index int, p Patch, deleted []byte) {
+func (l *patchLog) append(e *Edit, author uint32, seen mesh.Vector, index int, p Patch, deleted []byte) {
 	page := &l.last
+	if !l.streak.hasBegun || l.streak.author != author {
+		l.streak = streak{true, author, page.upTo}
+	}
 	page.upTo[e.Site] = seen[e.Site] + 1
+	if page.count == 0 {
+		page.base = e.Base
+	}
+	page.base = page.base.Meet(e.Base)
 	page.count++
 	r := rival{stamp: seen.Sum(), index: index}
 	if e.Settles != nil && index == 0 {
@@ -91,6 +107,20 @@ func (l *patchLog) firstOutside(v mesh.Vector) patchID {
 		return l.end()
 	}
 	return l.page(sort.Search(len(l.full), func(i int) bool { return !v.Includes(l.full[i].upTo) })).first
+}
+
+// hasOnlyAuthorOutside reports whether all the patches that a version lacks are known to be by the last one's author.
+func (l *patchLog) hasOnlyAuthorOutside(v mesh.Vector) bool { return v.Includes(l.streak.after) }
+
+// commonBaseFrom returns a version that the bases of all patches from one on include.
+func (l *patchLog) commonBaseFrom(id patchID) mesh.Vector {
+	common := l.page(l.pageOf(id)).base
+	for i := l.pageOf(id) + 1; i <= len(l.full); i++ {
+		if page := l.page(i); page.count > 0 {
+			common = common.Meet(page.base)
+		}
+	}
+	return common
 }
 
 // endOf returns a patch such that a version includes none from it on.

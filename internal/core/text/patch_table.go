@@ -59,6 +59,8 @@ type patchNotes struct {
 	copies  dots
 	stamps  [mesh.Sites]uint64 // of each of copies but the first; see rival
 	settled firsts
+	// bornCopies has a bit for each of copies but the first that is born in conflict. The first says so in its claims.
+	bornCopies uint8
 }
 
 func (t *patchTable) first() patchID { return patchID(t.records.first) & patchIDMask }
@@ -91,10 +93,11 @@ func (t *patchTable) ownNotes(g *generations) map[patchID]patchNotes {
 }
 
 // addCopy links a patch to all its earlier copies.
-func (t *patchTable) addCopy(id patchID, earlier []patchID, stamp uint64, g *generations) {
+func (t *patchTable) addCopy(id patchID, earlier []patchID, stamp uint64, isBorn bool, g *generations) {
 	first := t.notesOf(earlier[0]).first
 	notes := t.notesOf(first)
 	notes.stamps[len(earlier)] = stamp
+	notes.bornCopies |= uint8(bit(isBorn)) << len(earlier)
 	notes.copies = notes.copies.with(t.record(id).dot)
 	own := t.ownNotes(g)
 	for _, other := range earlier {

@@ -219,20 +219,30 @@ func joinQuotes(quotes []quote, bases int) []quote {
 		return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), slices.Compare(a.base[:], b.base[:]))
 	})
 	joined := quotes[:0]
-	for _, q := range quotes {
-		k := len(joined) - 1
-		if k < 0 || joined[k].base != q.base {
+	for rest := quotes; len(rest) > 0; {
+		if len(joined) == 0 || joined[len(joined)-1].base != rest[0].base {
 			if bases == 0 {
 				break
 			}
 			bases--
-		} else if shared := joined[k].at + utf8.RuneCountInString(joined[k].text) - q.at; shared >= 0 {
-			joined[k].text += q.text[byteOffset(readOnly(q.text), -1, shared):]
-			continue
 		}
+		var q quote
+		q, rest = firstQuote(rest)
 		joined = append(joined, q)
 	}
 	return joined
+}
+
+// firstQuote joins the first of some sorted quotes with those that overlap or touch it.
+func firstQuote(quotes []quote) (first quote, rest []quote) {
+	first, rest = quotes[0], quotes[1:]
+	pieces, end := []string{first.text}, first.at+utf8.RuneCountInString(first.text)
+	for ; len(rest) > 0 && rest[0].base == first.base && rest[0].at <= end; rest = rest[1:] {
+		beyond := rest[0].text[byteOffset(readOnly(rest[0].text), -1, end-rest[0].at):]
+		pieces, end = append(pieces, beyond), end+utf8.RuneCountInString(beyond)
+	}
+	first.text = strings.Join(pieces, "")
+	return first, rest
 }
 
 // pack encodes a set that has been trimmed.
@@ -292,12 +302,34 @@ func (s *rivalSet) original() string {
 		quotes = s.latest[i].appendQuote(quotes)
 	}
 	var pieces []string
+	seen := map[string]bool{}
 	for _, q := range joinQuotes(quotes, len(quotes)) {
-		if !slices.ContainsFunc(pieces, func(piece string) bool { return strings.Contains(piece, q.text) }) {
-			pieces = append(slices.DeleteFunc(pieces, func(piece string) bool { return strings.Contains(q.text, piece) }), q.text)
+		if !seen[q.text] {
+			pieces, seen[q.text] = append(pieces, q.text), true
 		}
 	}
-	return strings.Clone(strings.Join(pieces, ellipsis))
+	return strings.Clone(strings.Join(withoutContained(pieces), ellipsis))
+}
+
+// maxCompared bounds the bytes that withoutContained reads.
+const maxCompared = 16 << 20
+
+// withoutContained drops each piece that is part of another. That takes a pass over them all for each,
+// so it keeps them all if there are too many: the words are then only repeated.
+func withoutContained(pieces []string) (kept []string) {
+	bytes := 0
+	for _, piece := range pieces {
+		bytes += len(piece)
+	}
+	if bytes*len(pieces) > maxCompared {
+		return pieces
+	}
+	for _, next := range pieces {
+		if !slices.ContainsFunc(kept, func(piece string) bool { return strings.Contains(piece, next) }) {
+			kept = append(slices.DeleteFunc(kept, func(piece string) bool { return strings.Contains(next, piece) }), next)
+		}
+	}
+	return kept
 }
 
 const ellipsis = " … "

@@ -12,8 +12,8 @@ const (
 	maxName = 128
 	// maxTokens is the largest number that every JSON reader holds exactly. Sums of many cannot overflow.
 	maxTokens = 1<<53 - 1
-	// maxOffset is beyond the end of any text, and small enough to add to itself.
-	maxOffset = 1 << 40
+	// maxOffset is beyond the end of any text. Added to itself, it is still an offset that one node can pass to another.
+	maxOffset = 1 << 38
 )
 
 func checkName(of, name string) error {

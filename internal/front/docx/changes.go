@@ -116,7 +116,7 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 		guard.Patches = []text.Patch{{Delete: to - from, Insert: fragment.Text}}
 	}
 	s := &review.Suggestion{
-		ID: "word-change:" + strconv.Itoa(len(c.suggestions)+1), Author: c.author(who), UnixMS: who.unixMS, Reason: objectsIn(inserted),
+		ID: review.ImportedChangePrefix + strconv.Itoa(len(c.suggestions)+1), Author: c.author(who), UnixMS: who.unixMS, Reason: objectsIn(inserted),
 		Mode: review.Suggest, Guards: []review.Guard{guard}, Extra: detail.encode(),
 	}
 	c.afford(2 * tokenBytes)

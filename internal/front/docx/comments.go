@@ -47,7 +47,7 @@ func (im *importer) readComments() (*importedComments, error) {
 			return
 		}
 		c, who := &importedComment{}, readRevision(n)
-		c.Remark = review.Remark{ID: "word-comment:" + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Text: words, Extra: elsewhere + id}
+		c.Remark = review.Remark{ID: review.ImportedCommentPrefix + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Text: words, Extra: elsewhere + id}
 		comments.all, comments.byID[id], byParagraph[paragraphID(n)] = append(comments.all, c), c, c
 	})
 	delete(byParagraph, "")

@@ -1,0 +1,150 @@
+package conformance
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+)
+
+// "Only `applied` is a 200, and an acknowledged edit in the sense of promise 1."
+func TestOfTwoRewritesUnderOneIDOnlyTheOneThatIsAppliedIsAcknowledged(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	base := knownWrite(t, a, "Pay within 30 days.")
+	words := []string{"45", "60"}
+	answers := knownRace(t, c,
+		knownProposal("bot:1", base, "if_unchanged", knownPatch(11, 2, words[0])),
+		knownProposal("bot:1", base, "if_unchanged", knownPatch(11, 2, words[1])))
+	text := knownText(t, c.Nodes[1])
+	for i, got := range answers {
+		t.Logf("%q: %d %s", words[i], got.status, got.body)
+		if got.status == 200 && !strings.Contains(text, words[i]) {
+			t.Errorf("the rewrite to %q got 200 %q, but the text is %q", words[i], knownState(got), text)
+		}
+	}
+}
+
+// An accept names only the ID, so it could apply the one that the reviewer has not read.
+func TestTwoSuggestionsUnderOneIDCanOnlyBeRejected(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	base := knownWrite(t, a, "Pay 100 within 30 days.")
+	answers := knownRace(t, c,
+		knownProposal("bot:1", base, "suggest", knownPatch(4, 3, "200")),
+		knownProposal("bot:1", base, "suggest", knownPatch(15, 2, "60")))
+	if answers[0].status != 202 || answers[1].status != 202 {
+		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
+		return
+	}
+	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
+	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
+	if text, left := knownText(t, a), knownList(t, a, "suggestions").Suggestions; text != "Pay 100 within 30 days." || len(left) > 0 {
+		t.Errorf("the text is %q, and %+v is still listed", text, left)
+	}
+}
+
+// A rewrite is decided by itself. The suggestion that was kept beside it must not take its verdict, nor stay listed for ever.
+func TestASuggestionWhoseIDHasBeenDecidedCanOnlyBeRejected(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	base := knownWrite(t, a, "Pay 100 within 30 days.")
+	suggestion := knownProposal("bot:1", base, "suggest", knownPatch(15, 2, "60"))
+	answers := knownRace(t, c, knownProposal("bot:1", base, "if_unchanged", knownPatch(4, 3, "200")), suggestion)
+	if answers[0].status != 200 || answers[1].status == 409 {
+		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
+		return
+	}
+	knownText(t, a)
+	want(t, a, edits, suggestion, "202")
+	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
+	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
+	if text, left := knownText(t, a), knownList(t, a, "suggestions").Suggestions; text != "Pay 200 within 30 days." || len(left) > 0 {
+		t.Errorf("the text is %q, and %+v is still listed", text, left)
+	}
+}
+
+// A revert names its suggestions ID~1, ID~2 and so on.
+func TestARewriteDoesNotTakeTheVerdictOfARevertsSuggestion(t *testing.T) {
+	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
+	base := knownWrite(t, a, "Pay 100 within 30 days.")
+	want(t, a, edits, edit("bot:1", base, 0, knownPatch(15, 2, "90")), "200")
+	want(t, a, "POST /v1/docs/d/revert", `{"id":"ann:1","author":"bot","since":"2001-01-01T00:00:00Z"}`, "200")
+	want(t, a, "POST /v1/docs/d/suggestions/ann:1~1/accept", "", "200")
+
+	base = want(t, a, "GET /v1/docs/d?fresh=true", "", "200").Version
+	base = want(t, a, edits, edit("cat:1", base, 0, knownPatch(4, 3, "150")), "200").Version
+	want(t, a, edits, edit("cat:2", base, 0, knownPatch(4, 3, "175")), "200")
+	got := ask(t, a, edits, knownProposal("ann:1~1", base, "if_unchanged", knownPatch(4, 3, "200")))
+	if text := knownText(t, a); got.status == 200 && !strings.Contains(text, "200") {
+		t.Errorf("the rewrite to 200 got %d %s, but the text is %q", got.status, got.body, text)
+	}
+}
+
+func TestTheIDsOfAnImportsSuggestionsAndCommentsAreTaken(t *testing.T) {
+	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "now")), ""))
+	want(t, d.node, "POST "+d.path+"/edits", knownProposal("word-change:1", d.version(), "suggest", knownPatch(0, 3, "Owe")), "409 id_reused")
+	want(t, d.node, "POST "+d.path+"/comments", documentsJSON(documentsObject{"id": "word-comment:1", "base": d.version(), "from": 0, "to": 3, "text": "Why?"}), "409 id_reused")
+}
+
+// A revert and its retry reach two sites at once. Those sites applied two rival deletions in different orders.
+func TestARevertSentToTwoSitesMakesOneSetOfSuggestions(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	b := c.Nodes[1]
+	for range 5 {
+		d := documentsPlain(t, a, "one two three four five six")
+		there := &documentsDoc{t, b, d.path}
+		base := there.version()
+		var both sync.WaitGroup
+		both.Go(func() {
+			d.post("rogue", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 4, "delete": 4}, {"at": 19, "delete": 4, "insert": "FIVE"}}}, "200")
+		})
+		both.Go(func() {
+			there.post("bob", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 4, "delete": 4}}}, "200")
+		})
+		both.Wait()
+		d.text()
+		there.text()
+		request := documentsJSON(documentsObject{"id": "ann:0", "author": "rogue", "since": "2020-01-01T00:00:00Z"})
+		for _, n := range []*lab.Node{a, b} {
+			both.Go(func() { want(t, n, "POST "+d.path+"/revert", request, "200") })
+		}
+		both.Wait()
+		listed := d.get("/suggestions").body
+		for _, s := range d.list("suggestions") {
+			if s.State == "pending" {
+				d.decide(s.ID, "accept")
+			}
+		}
+		for _, s := range d.list("suggestions") {
+			d.decide(s.ID, "reject")
+		}
+		if left := d.list("suggestions"); len(left) > 0 || strings.Count(listed, `"ann:0~1"`) > 1 {
+			t.Fatalf("the revert proposed %s\nEach was then accepted or rejected. The text is %q, and %+v are still listed: accepting gives %s, and rejecting %s",
+				listed, d.text(), left, d.decide("ann:0~1", "accept").outcome(), d.decide("ann:0~1", "reject").outcome())
+		}
+	}
+}
+
+// A person's edit has been acknowledged before the agent's request is even sent. The links are of 120, 120 and 40 ms.
+func TestIfUnchangedSeesEveryAcknowledgedChange(t *testing.T) {
+	delays := lab.Triangle(120*time.Millisecond, 120*time.Millisecond, 40*time.Millisecond)
+	c, _, _ := start(t, lab.Config{Delays: &delays})
+	wrong, tries, example := 0, 0, ""
+	for _, person := range c.Nodes {
+		for _, agent := range c.Except(lab.Group{person}) {
+			for range 3 {
+				d := documentsPlain(t, person, "within 30 days")
+				there := &documentsDoc{t, agent, d.path}
+				base := there.version()
+				d.post("ann", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
+				a := ask(t, agent, "POST "+d.path+"/replace", documentsJSON(documentsObject{"id": "agent:1", "base": base, "mode": "if_unchanged", "old": "30 days", "new": "60 days"}))
+				if tries++; a.status == 200 {
+					wrong, example = wrong+1, d.text()
+				}
+			}
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d of %d were applied although their words had changed, which gives %q", wrong, tries, example)
+	}
+}
