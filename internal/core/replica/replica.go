@@ -118,6 +118,7 @@ func (r *Replica) Close() {
 	r.service.Close()
 	r.transfer.Close()
 	r.checkpoints.Close()
+	r.sender.Close()
 	r.usage.set(r.config.Shared, 0, 0)
 }
 
@@ -163,7 +164,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	shared := &replication.Config{
 		Site: site, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant,
 		Beat: tuning.Beat, FetchAfter: tuning.FetchAfter, Retry: tuning.Retry, MaxLag: tuning.Silence,
-		FetchBytes: tuning.FetchBytes, TailBytes: tuning.TailBytes,
+		FetchBytes: tuning.FetchBytes, TailBytes: tuning.TailBytes, AbsentTails: r.config.Shared.absentTails,
 	}
 	r.sender, r.fetcher = replication.NewSender(shared), replication.NewFetcher(shared)
 }

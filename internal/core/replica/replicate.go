@@ -119,6 +119,7 @@ func (r *Replica) catchUp() {
 	if plan.SnapshotFrom != 0 {
 		r.snapshots.Ask(plan.SnapshotFrom)
 	}
+	r.transfer.Puller.AwaitSnapshot(plan.SnapshotFrom != 0 || r.snapshots.Receiving())
 	if plan.FetchFrom != 0 {
 		r.tell(plan.FetchFrom, &fetch{plan.Fetch})
 	}

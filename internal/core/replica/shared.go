@@ -16,14 +16,18 @@ type Capacity struct {
 // Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.
 type Shared struct {
 	Capacity
-	documents *document.Resources
-	transfers transfer.Window
-	replay    checkpoint.ReplayBudget
+	documents   *document.Resources
+	transfers   transfer.Window
+	replay      checkpoint.ReplayBudget
+	absentTails *capacity.Share
 }
+
+// maxAbsentTails is a quarter of a second on a link of 25 MB/s.
+const maxAbsentTails = 6 << 20
 
 func NewShared(documents *document.Resources, room Capacity) *Shared {
 	documents.Disk = room.Disk
-	return &Shared{Capacity: room, documents: documents}
+	return &Shared{Capacity: room, documents: documents, absentTails: capacity.NewShare(maxAbsentTails)}
 }
 
 // follows reports whether the replicas listen to the other sites. With a disk that is all but full they do not,

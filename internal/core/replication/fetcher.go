@@ -186,6 +186,10 @@ func (f *Fetcher) patience(s *Situation) time.Duration {
 	if f.caughtUp && s.Serving {
 		return min(f.config.Retry, f.config.Health.RoundTrip(f.donor.First())+f.config.FetchAfter/2)
 	}
+	// Its answer may be behind the other shards' on a full link, and to ask the other site would only fill that more.
+	if f.config.Health.Link(f.donor.First()).ArrivingAt > f.askedAt {
+		return 2 * f.config.Retry
+	}
 	return f.config.Retry
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
@@ -46,6 +47,9 @@ type Config struct {
 	Health *health.Detector
 	Peers  *peers.Table
 	Now    func() mesh.Instant
+	// AbsentTails bounds the entries that all the node's shards keep for a site that is away. It may be nil. On its return
+	// that site fetches them all at once, ahead of any text that is wanted, whereas the texts of a snapshot wait their turn.
+	AbsentTails *capacity.Share
 
 	Beat       time.Duration // for which syncs and messages gather, if no acknowledgement waits for them
 	FetchAfter time.Duration // that entries known to exist may take to arrive unasked

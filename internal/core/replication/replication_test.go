@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
@@ -197,5 +198,48 @@ func TestALaterViewThatOverflowsTheInboxCallsForASnapshot(t *testing.T) {
 	}
 	if plan := r.plan(); plan.SnapshotFrom != mesh.SiteSetOf(1) {
 		t.Errorf("they are fetched again: %+v", plan)
+	}
+}
+
+func TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne(t *testing.T) {
+	r := newRig()
+	for _, site := range []mesh.Site{1, 2} {
+		r.peers.Record(site, &peers.Progress{Serial: 1, Held: mesh.Vector{0, 5}})
+	}
+	r.plan()
+	r.now = r.now.Add(150 * time.Millisecond)
+	r.plan()
+	r.now = r.now.Add(time.Second)
+	r.fetcher.config.Health.SetLinks([mesh.Sites]health.Link{1: {ArrivingAt: r.now}})
+	if plan := r.plan(); plan != (Plan{}) {
+		t.Errorf("its answer may be on its way, and yet it plans %+v", plan)
+	}
+	r.fetcher.config.Health.SetLinks([mesh.Sites]health.Link{1: {ArrivingAt: r.now, ReplacedAt: r.now}})
+	if r.plan().FetchFrom == 0 {
+		t.Error("it still waits, though its link has been replaced")
+	}
+}
+
+func TestANodeKeepsOnlySoMuchLogForASiteThatIsAway(t *testing.T) {
+	const tail, entries = 160_000, 70
+	shared, kept := capacity.NewShare(2*tail), 0
+	for range mesh.Shards {
+		r := newRig()
+		config := r.sender.config
+		config.TailBytes, config.AbsentTails = tail, shared
+		config.Health.ReportEnded(2)
+		for range entries {
+			r.append(0, 1000)
+		}
+		r.logs.Write(1)
+		r.logs.Learn(r.logs.Held())
+		r.peers.Record(1, &peers.Progress{Serial: 1, Committed: mesh.Vector{2 * entries * 1000}})
+		r.sender.Trim(r.logs.Held(), false)
+		if r.logs.Trimmed() == (mesh.Vector{}) {
+			kept++
+		}
+	}
+	if kept == 0 || kept > 6 {
+		t.Errorf("%d shards keep all that it lacks", kept)
 	}
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -11,8 +12,9 @@ import (
 
 // Sender decides what goes to the other sites, and when.
 type Sender struct {
-	config *Config
-	links  [mesh.Sites]link
+	config     *Config
+	links      [mesh.Sites]link
+	absentTail capacity.Part
 	pacer
 }
 
@@ -198,7 +200,22 @@ func (s *Sender) Trim(stable mesh.Vector, memoryShort bool) {
 			logs.Trim(site, seq)
 		}
 	}
+	s.absentTail.Set(s.config.AbsentTails, s.keptForAbsent())
 }
+
+// keptForAbsent is about how many more bytes the logs hold because a site is away.
+func (s *Sender) keptForAbsent() (bytes int) {
+	if s.config.Health.Heard() == s.config.others() {
+		return 0
+	}
+	for site := range mesh.Everyone.All() {
+		bytes += min(max(0, s.config.Logs.Bytes(site)-s.config.TailBytes/16), s.config.TailBytes/2)
+	}
+	return bytes
+}
+
+// Close gives back the Sender's part of what all the node's replicas share.
+func (s *Sender) Close() { s.absentTail.Set(s.config.AbsentTails, 0) }
 
 // keepsOldest reports whether to keep seq, the oldest entry of a site's log.
 func (s *Sender) keepsOldest(site mesh.Site, seq uint64, memoryShort bool) bool {
@@ -224,7 +241,7 @@ func (s *Sender) keepsOldest(site mesh.Site, seq uint64, memoryShort bool) bool 
 				return true
 			}
 		case peer.Held[site]+unsynced >= seq-1: // It is away, but would not need a snapshot yet.
-			if bytes <= tail/2 {
+			if bytes <= tail/2 && !s.config.AbsentTails.Full() {
 				return true
 			}
 		}

@@ -14,12 +14,13 @@ import (
 
 // Puller fetches chunks from other sites, and writes them to this disk.
 type Puller struct {
-	config    Config
-	unchecked []*Fetch // it is not yet known which of their chunks are here already
-	fetches   []*Fetch
-	requests  []*request
-	numbered  uint64
-	givenUp   [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
+	config         Config
+	unchecked      []*Fetch // it is not yet known which of their chunks are here already
+	fetches        []*Fetch
+	requests       []*request
+	numbered       uint64
+	awaitsSnapshot bool
+	givenUp        [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
 	// Pulled counts the bytes that have been written.
 	Pulled int
 }
@@ -116,6 +117,16 @@ func (p *Puller) Silent() (sites mesh.SiteSet) {
 	return sites
 }
 
+// AwaitSnapshot says whether this replica has asked for a snapshot, and has yet to install it.
+func (p *Puller) AwaitSnapshot(awaits bool) {
+	if awaits && !p.awaitsSnapshot {
+		p.config.Window.awaited++
+	} else if !awaits && p.awaitsSnapshot {
+		p.config.Window.awaited--
+	}
+	p.awaitsSnapshot = awaits
+}
+
 // Close gives back the Puller's share of the window.
 func (p *Puller) Close() {
 	for _, r := range p.requests {
@@ -125,6 +136,7 @@ func (p *Puller) Close() {
 		f.Cancel()
 	}
 	p.requests = nil
+	p.AwaitSnapshot(false)
 	p.config.Window.chooseLeader(nil)
 }
 

@@ -164,6 +164,18 @@ func TestTheMostEditedDocumentGetsMostOfTheLink(t *testing.T) {
 	}
 }
 
+func TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot(t *testing.T) {
+	r := newRig(t)
+	r.sites[1].Puller.AwaitSnapshot(true) // All have one window here.
+	r.snapshot("archive", 100)
+	r.runUntil(func() bool { return len(r.asked) > 0 })
+	if len(r.asked) > windowRequests/4 {
+		t.Errorf("%d chunks would be in front of whatever that snapshot brings", len(r.asked))
+	}
+	r.sites[1].Close()
+	r.finish()
+}
+
 func TestAPayloadThatIsNeverWrittenGivesItsMemoryBack(t *testing.T) {
 	r := newRig(t)
 	pushes := capacity.NewShare(1 << 20)

@@ -8,6 +8,7 @@ import "time"
 type Window struct {
 	urgent, background int
 	leader             *Fetch // the one that should end first, of all the node's
+	awaited            int    // snapshots, any of which may bring a new leader
 }
 
 const (
@@ -15,8 +16,6 @@ const (
 	windowRequests = 16
 	// Each urgent fetch has a window of its own. This many may be open at once.
 	urgentWindows = 4
-	// The fetches behind the leader always have one in so many parts of a window, so that a huge document does not hold up the others.
-	followersShare = 4
 )
 
 func (w *Window) add(urgent bool, bytes int) {
@@ -46,16 +45,24 @@ func (w *Window) chooseLeader(fetches []*Fetch) {
 	}
 }
 
-// letsPass reports whether a fetch may ask for more. All that is asked for shares the link, so the others get only what the leader cannot use.
+// letsPass reports whether a fetch may ask for more. All that is asked for shares the link, and cannot be taken back.
+// So beside a leader that has far to go, the others have room for one request, which keeps a huge document from stopping them.
+// And little is asked for ahead of a snapshot, unless it leads and is urgent.
 func (w *Window) letsPass(f *Fetch, size int) bool {
-	if w.leader == nil || !w.leader.outranks(f) {
-		return true
-	}
-	followers := w.background
+	asked, room := w.background, size
 	if f.Urgent {
-		followers = w.urgent
+		asked = w.urgent
 	}
-	return followers-w.leader.inFlight < max(size-w.leader.left, size/followersShare)
+	if w.awaited > 0 {
+		room = size / 4
+	}
+	if w.leader == nil || !w.leader.outranks(f) {
+		return f.Urgent || asked < room
+	}
+	if w.leader.left > size/4 {
+		room = size / windowRequests
+	}
+	return asked-w.leader.inFlight < room
 }
 
 // Urgent reports whether any of the node's replicas is copying something that is waited for, or a text that soon may be.
