@@ -6,12 +6,15 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Promise 6: "Any two running sites that can reach each other keep acknowledging, and are not stale."
@@ -56,5 +59,32 @@ func TestTheContractIsNeverShutOutOfMemory(t *testing.T) {
 			read, edit := readText(n, "contract?to=10"), sendBatch(c, i, []*busyDoc{contract})[0]
 			t.Logf("%s: a read gets %d %s, and an edit %d %s (%s)", n.Site, read.status, read.Code, edit.Status, edit.Code, edit.Detail)
 		}
+	}
+}
+
+func TestPeakDoesNotFillTheContractAt400MB(t *testing.T) { keepsUpWithPeak(t, 400_000_000) }
+
+// keepsUpWithPeak checks promise 6 under the brief's own load, on nodes with a small budget.
+// A version expires only when it is 250,000 edits or 7 days behind. So once edits are refused, waiting frees no memory.
+func keepsUpWithPeak(t *testing.T, budget memory.Size) {
+	c := labtest.Start(t, lab.Config{Memory: budget, PoolLimit: 1e15})
+	peak := func(when, duration string) {
+		bench := exec.Command(labtest.Binary(t), "bench", "peak", "--doc", "contract", "--duration", duration, "--watchers", "3")
+		for _, n := range c.Nodes {
+			bench.Args = append(bench.Args, "--site", n.Site+"="+n.URL)
+		}
+		report, _ := bench.CombinedOutput()
+		for line := range strings.Lines(string(report)) {
+			if strings.HasPrefix(line, "FAILED") {
+				t.Errorf("%s: %.80s", when, line)
+			} else if strings.HasPrefix(line, "RESULT") {
+				t.Logf("%s: %.60s", when, line)
+			}
+		}
+	}
+	peak("in the first two minutes of Peak", "120s")
+	if t.Failed() {
+		time.Sleep(200 * time.Second) // The two minutes for which every version stays usable, and time to purge.
+		peak("after 200 s without any edit", "20s")
 	}
 }

@@ -137,13 +137,15 @@ func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
 	return r.paidUntil[payer].Sub(now) > timeShare*maxDebt
 }
 
-// RoomToReplay reports whether a second text of some weight may be made from a document's history.
+// RoomToReplay reports whether a second text, made from a document's history, may go from one weight to another.
 // Such texts count with the others. One that no client waits for takes only memory that is to spare.
-func (r *Resources) RoomToReplay(weight int, wanted bool) bool {
+func (r *Resources) RoomToReplay(from, to int, wanted bool) bool {
+	more := to - from
 	if wanted {
-		return r.replays+weight <= r.limit*3/4
+		alone := r.replays == from
+		return r.replays+more <= r.limit*3/4 || alone && to <= r.limit
 	}
-	return r.replays+weight <= r.limit/4 && r.Used()+weight <= r.limit*3/4
+	return r.replays+more <= r.limit/4 && r.Used()+more <= r.limit*3/4
 }
 
 // CountReplay adds to the weight of those texts, or takes from it.

@@ -46,6 +46,16 @@ func (s *Set) WindowWillShrink(d *Document) bool {
 	return usable > 2*s.tuning.WindowEdits
 }
 
+// versionBytes is a little more than one ordinary edit adds to a text, with its conflicts, for as long as the version before it is usable.
+const versionBytes = 320
+
+// WindowAllowance is what a document may weigh beyond the usual limits, for the versions that it must keep at any age.
+// Only further edits make those expire. So without it, a document that they had filled would stay full for the whole WindowLimit.
+func (s *Set) WindowAllowance(d *Document) int {
+	kept := min(d.version.Sum()-d.window.watermark.Sum(), s.tuning.WindowEdits)
+	return min(int(kept)*versionBytes, s.node.limit/8*3)
+}
+
 // PromiseLogged notes a promise of this site's that is in its log. It binds from that moment.
 func (d *Document) PromiseLogged(version mesh.Vector) {
 	d.window.logged = d.window.logged.Join(version)

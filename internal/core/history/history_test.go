@@ -229,7 +229,7 @@ func TestEachEditIsListedOnceWithTheWordsThatItsAuthorSaw(t *testing.T) {
 			r.wantEntries(r.list(reader, Query{Author: "author1"}), slices.DeleteFunc(slices.Clone(r.made), func(e *Entry) bool { return e.Author.Name != "author1" }))
 		}
 		r.pass(time.Hour)
-		if r.keeper.Close(); !r.node.RoomToReplay(1<<30/4, false) {
+		if r.keeper.Close(); !r.node.RoomToReplay(0, 1<<30/4, false) {
 			r.Error("some memory was not given back")
 		}
 	})

@@ -164,7 +164,7 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	}
 	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.
 	overdue := now.Sub(d.usedAt) >= 2*idleAfter // There has been no spare time to unload it.
-	if d.text != nil && (overdue || !awaited && !k.config.Node.RoomToReplay(0, false)) {
+	if d.text != nil && (overdue || !awaited && !k.config.Node.RoomToReplay(d.weight, d.weight, false)) {
 		d.text = nil
 		k.weigh(d, 0)
 	}
@@ -192,7 +192,7 @@ func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
 		return nil
 	}
 	weight := max(d.weighed, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
-	if !k.config.Node.RoomToReplay(weight-d.weight, d.wanted) || !k.config.Node.Disk.HasRoom(0) {
+	if !k.config.Node.RoomToReplay(d.weight, weight, d.wanted) || !k.config.Node.Disk.HasRoom(0) {
 		return nil
 	}
 	past := docs.Past(doc)

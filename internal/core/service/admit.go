@@ -234,7 +234,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	if edit.Digest != "" {
 		maxWeight = s.config.Resources.MaxWeightBesideTyping()
 	}
-	if d.Weight()+c.size.Weight() > maxWeight {
+	if d.Weight()+c.size.Weight() > maxWeight+s.state.Docs.WindowAllowance(d) {
 		if s.state.Docs.WindowWillShrink(d) {
 			return false, s.refuse(c, errFlooded)
 		}

@@ -186,6 +186,20 @@ func TestPastesStopShortOfTheWeightAtWhichTypingDoes(t *testing.T) {
 	}
 }
 
+// Only further edits make those versions expire, so a refusal would last for a week.
+func TestTheVersionsThatADocumentMustKeepDoNotFillIt(t *testing.T) {
+	r := newRig(t, 512<<10)
+	r.insert("first:1", "x")
+	for i := 0; i < 200 && r.state.Docs.Get("lease").Weight() < 250<<10; i++ {
+		r.insert(fmt.Sprint("draft:", i), strings.Repeat("x", 2000))
+	}
+	for i := range 350 {
+		if got := codeOf(r.insert(fmt.Sprint("typist:", i), "twenty more letters ")); got != "ok" {
+			t.Fatalf("edit %d got %s", i, got)
+		}
+	}
+}
+
 // The weight of a flood goes when its versions expire, so the client must be told to try again, and not to give up.
 func TestAFloodThatFillsADocumentIsShedAndNotRefusedForGood(t *testing.T) {
 	r := newRig(t, 1<<20)

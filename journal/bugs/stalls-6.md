@@ -1,0 +1,18 @@
+# stalls-6: on a small budget, Peak filled the contract, which then refused all edits
+
+## How it showed
+At 400 and 512 MB, `bench peak` got 413 after 89 and 127 s, and again after a pause. At 1 GB, Day got 413 for suggestions and comments.
+
+## Cause
+A document could weigh half of the share, or three eighths for suggestions. Its last 250,000 versions weigh more than that, and only further edits make them expire.
+
+## Fix
+Those versions have an allowance of their own, of 320 bytes each and at most three eighths of the share. A replay of such a document's history may have the whole share, if it is the only one.
+
+**It is still open below 400 MB, and for Day below 1 GB**, where the versions do not fit in the share at all. They would have to be kept on the disk.
+
+## Tests
+`TestPeakDoesNotFillTheContractAt400MB` (the reproduction; tag `long`) and `TestTheVersionsThatADocumentMustKeepDoNotFillIt`. `TestBugStallsContractStaysFullAtPeakOnTheLeastBudget` is for what is open.
+
+## Cost
+One document may take seven eighths of the share, and then takes turns with the others. With a replay of its history, texts can take one and three quarter times the share.
