@@ -9,7 +9,7 @@ Such a node does no work but answers probes. Retiring needs silence, and a fetch
 ## Fix
 A node whose disk is all but full, or has completed no write for 5 s, is out of service, as in [replication-6](replication-6.md). The others count that as silence. If shards wait, `status` names the node and its disk.
 
-A request for chunks also goes to the other site when its donor is heard and sends nothing: after 1.4 s for a payload, and at most 2.8 s for a text. Those times double until that site next answers promptly, so a donor that is only slow is waited for in the end.
+A request for chunks also goes to the other site when its donor is heard and sends nothing: after 1.4 s for a payload, and at most 2.8 s for a text. Those times double until that site next answers promptly or the other comes back, so a donor that is only slow is waited for in the end.
 
 ## Tests
 `TestASiteWithAFullDiskIsRetired` and `TestASiteWithAHungDiskIsRetired` (the reproductions; tag `long`). The reproduction with the payload passed with either fix alone, and is now `TestAPayloadOfASiteWithAFullDiskComesFromTheOther`.

@@ -14,7 +14,7 @@ Replays of history, which cannot be made to leave, count against loads for a qua
 A load or merge that failed was also never tried again while its document was in use. It now is, after a minute.
 
 ## Tests
-`TestTheContractIsNeverShutOutOfMemory` (the reproduction; tag `long`). `TestNoTextInUseStaysOutOfMemory`, `TestHugeTextsTakeTurnsOnlyWithEachOther`, `TestAReplayOfHistoryKeepsNoTextOut` and `TestALoadThatFailedIsTriedAgainThoughItsDocumentIsNeverIdle`.
+`TestTheContractIsNeverShutOutOfMemory` (the reproduction; tag `long`). `TestNoTextInUseStaysOutOfMemory`, `TestHugeTextsTakeTurnsOnlyWithEachOther`, `TestAHugeTextThatCannotGetInKeepsNoOtherOut`, `TestAReplayOfHistoryKeepsNoTextOut` and `TestALoadThatFailedIsTriedAgainThoughItsDocumentIsNeverIdle`.
 
 ## Cost
 Old versions are still kept decoded, so a node whose texts do not fit keeps loading the lightest. Their requests wait for that, and at several times the share some get 503. A small text can now wait a second for a heavier one that was just loaded.

@@ -25,7 +25,7 @@ type Resources struct {
 	texts, records, jobs *capacity.Share
 	replays              int  // the part of texts that is replaying history
 	large                int  // and the part that large texts take
-	loads, largeLoads    line // A large one is first of the large before it joins the others.
+	loads, largeLoads    line // A large one that needs other large texts to leave waits in the second, before it joins the first.
 	residents            map[*Document]resident
 	serial               uint64
 

@@ -127,11 +127,9 @@ func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 
 // takeTurn reports whether a wanted text may be loaded now.
 func (r *Resources) takeTurn(d *Document, now mesh.Instant) bool {
-	if r.isLarge(d.weight) {
-		if ahead, atFront := r.largeLoads.join(d, now); !atFront || len(ahead) > 0 || !r.makeRoomAmongLarge(d, now) {
-			r.loads.leave(d)
-			return false
-		}
+	if r.isLarge(d.weight) && !r.makeRoomAmongLarge(d, now) {
+		r.loads.leave(d)
+		return false
 	}
 	ahead, atFront := r.loads.join(d, now)
 	bytes := d.weight
@@ -158,11 +156,24 @@ func (r *Resources) stopWaiting(d *Document) {
 // makeRoomAmongLarge reports whether a large text needs no more room, or may take it from the small ones.
 // It may if the large ones would still be within their part, or if it would be the only one. Until then it takes turns with them.
 func (r *Resources) makeRoomAmongLarge(d *Document, now mesh.Instant) bool {
-	enough := func() bool { return r.fits(d.weight) || r.large == 0 || r.large+d.weight <= r.largePart() }
-	if !r.unloadIdle(d.weight, d, now) {
-		r.unloadLarge(d, now, enough)
+	enoughWithout := func(leaving int) bool {
+		return r.fits(d.weight-leaving) || r.large == leaving || r.large-leaving+d.weight <= r.largePart()
 	}
-	return enough()
+	if r.unloadIdle(d.weight, d, now) || enoughWithout(0) {
+		return true
+	}
+	if ahead, atFront := r.largeLoads.join(d, now); !atFront || len(ahead) > 0 {
+		return false
+	}
+	// Some may have work under way. The others must not leave in vain.
+	large, leaving := r.unloadableLarge(d, now), 0
+	for _, other := range large {
+		leaving += r.residents[other].weight
+	}
+	if enoughWithout(leaving) {
+		r.unloadUntil(large, func() bool { return enoughWithout(0) })
+	}
+	return enoughWithout(0)
 }
 
 // grow sets aside the memory for a large merge, and reports whether there is enough.
@@ -190,21 +201,20 @@ func (r *Resources) unloadIdle(bytes int, keep *Document, now mesh.Instant) bool
 // unloadInUse does the same with the texts that are in use.
 func (r *Resources) unloadInUse(bytes int, keep *Document, now mesh.Instant) bool {
 	fits := func() bool { return r.fits(bytes) }
-	r.unloadLarge(keep, now, func() bool { return fits() || r.large <= r.largePart() })
+	if r.large > r.largePart() {
+		r.unloadUntil(r.unloadableLarge(keep, now), func() bool { return fits() || r.large <= r.largePart() })
+	}
 	small := r.unloadable(keep, func(d *Document) bool { return !r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
 	slices.SortStableFunc(small, r.byWeight)
 	r.unloadUntil(small, fits)
 	return fits()
 }
 
-// unloadLarge unloads the heaviest texts that are in use, until it has done enough.
-func (r *Resources) unloadLarge(keep *Document, now mesh.Instant, enough func() bool) {
-	if enough() {
-		return
-	}
+// unloadableLarge lists the large texts that could leave now, the heaviest first.
+func (r *Resources) unloadableLarge(keep *Document, now mesh.Instant) []*Document {
 	large := r.unloadable(keep, func(d *Document) bool { return r.isLarge(r.residents[d].weight) && r.hadItsTurn(d, now) })
 	slices.SortStableFunc(large, func(a, b *Document) int { return r.byWeight(b, a) })
-	r.unloadUntil(large, enough)
+	return large
 }
 
 // hadItsTurn is true of every text once the memory is far over its limit, as it is if they weigh more than their records said.

@@ -92,3 +92,15 @@ func TestAReplayOfHistoryKeepsNoTextOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAHugeTextThatCannotGetInKeepsNoOtherOut(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("huge", 2, crowdBudget*9/20)
+	r.add("contract", 1, crowdBudget/10)
+	r.read("huge0")
+	r.Get("huge0").imaging = true // for as long as the test lasts
+	r.Get("huge1").weight = crowdBudget * 7 / 10
+	if wait := r.longestWaits()["contract0"]; wait > 100*time.Millisecond {
+		t.Errorf("the contract was out for %v", wait)
+	}
+}

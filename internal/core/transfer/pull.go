@@ -20,6 +20,7 @@ type Puller struct {
 	requests       []*request
 	numbered       uint64
 	awaitsSnapshot bool
+	reachable      mesh.SiteSet    // in the last turn that had work
 	givenUp        [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
 	// Pulled counts the bytes that have been written.
 	Pulled int
@@ -147,6 +148,10 @@ func (p *Puller) Advance() {
 	}
 	p.checkDisk()
 	reachable := p.config.Peers.Reachable()
+	if reachable&^p.reachable != 0 {
+		clear(p.givenUp[:]) // That patience grew while there was nobody else to ask.
+	}
+	p.reachable = reachable
 	for _, f := range p.fetches {
 		if f.from&reachable == 0 {
 			f.end(false)

@@ -187,3 +187,18 @@ func TestAPayloadThatIsNeverWrittenGivesItsMemoryBack(t *testing.T) {
 		t.Errorf("%d bytes are still counted", pushes.Used())
 	}
 }
+
+func TestALongWaitForASilentSiteEndsWhenTheOtherIsBack(t *testing.T) {
+	r := newRig(t)
+	ref, data := chunk.Compress([]byte("a long paste"))
+	id := chunk.ID{Doc: "contract", Ref: ref}
+	r.sites[2].Receive(&pb.PayloadPush{Chunk: id.Proto(data)}, func(proto.Message) {})
+	r.mute, r.reachable = mesh.SiteSetOf(1), mesh.SiteSetOf(1)
+	healed := mesh.Instant(2 * time.Minute)
+	r.runUntil(func() bool { return r.sites[0].Payloads.Require(id, 1) || r.now >= healed })
+	r.reachable = mesh.SiteSetOf(1, 2)
+	r.runUntil(func() bool { return r.sites[0].Payloads.Require(id, 1) })
+	if took := r.now.Sub(healed); took > 3*time.Second {
+		t.Errorf("the payload came %v after the heal", took)
+	}
+}
