@@ -8,7 +8,7 @@ On a link of 25 MB/s, which carries the contract in 0.7 s, it was identical afte
 - Each shard kept up to 1 MB of each log for the absent site. On its return it fetched 55 MB of those ahead of any text, some of it twice, since a fetch went to the other site after 0.7 s.
 
 ## Fix
-- Only what a request waits for is urgent. The most edited text of the whole node leads (`transfer.Window`), and while it has far to go the others have room for one request. Little is asked for while a snapshot is still awaited.
+- Only what a request waits for is urgent. The most edited text of the whole node leads (`transfer.Window`), and if it is large the others have room for one request. Little is asked for while a snapshot is still awaited.
 - Cores go in turn to the load of the most edited document, and to the oldest job.
 - A node keeps 6 MB of logs in all for an absent site, beyond the 128 KB that each log always keeps. A fetch waits twice as long while large messages are arriving from its donor.
 

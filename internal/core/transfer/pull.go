@@ -36,7 +36,7 @@ type Fetch struct {
 	from       mesh.SiteSet
 	todo       []chunk.ID // not yet asked for
 	inFlight   int        // bytes
-	left       int        // bytes, whether they have been asked for or not
+	size       int        // of all that this disk lacked
 	done       func(ok bool)
 }
 
@@ -216,7 +216,7 @@ func (p *Puller) checkDisk() {
 				if len(missing[i]) == 0 {
 					f.end(true)
 				} else if !f.ended() {
-					f.todo, f.left, p.fetches = missing[i], sizeOf(missing[i]), append(p.fetches, f)
+					f.todo, f.size, p.fetches = missing[i], sizeOf(missing[i]), append(p.fetches, f)
 				}
 			}
 		}}
@@ -257,7 +257,7 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 // Nor does a log: only the window bounds the requests that one waits for.
 func (p *Puller) hasRoomFor(f *Fetch, bytes int) bool {
 	small := p.config.RequestBytes / 16
-	inTurn := f.Urgent && f.left <= small || p.config.Window.letsPass(f, p.windowBytes())
+	inTurn := f.Urgent && f.size <= small || p.config.Window.letsPass(f, p.windowBytes())
 	return inTurn && (bytes <= small || f.holdsUpLog || !p.config.Pulls.Full()) && p.config.Disk.HasRoomToFollow(bytes)
 }
 
@@ -361,7 +361,6 @@ func (p *Puller) written(r *request, good []bool) {
 			continue
 		}
 		p.Pulled += r.chunks[i].Size
-		f.left -= r.chunks[i].Size
 		f.inFlight -= max(1, r.chunks[i].Size)
 		if f.inFlight == 0 && len(f.todo) == 0 {
 			f.end(true)

@@ -46,7 +46,7 @@ func (w *Window) chooseLeader(fetches []*Fetch) {
 }
 
 // letsPass reports whether a fetch may ask for more. All that is asked for shares the link, and cannot be taken back.
-// So beside a leader that has far to go, the others have room for one request, which keeps a huge document from stopping them.
+// So until a large leader has its last byte, the others have room for one request, which keeps a huge document from stopping them.
 // And little is asked for ahead of a snapshot, unless it leads and is urgent.
 func (w *Window) letsPass(f *Fetch, size int) bool {
 	asked, room := w.background, size
@@ -59,7 +59,7 @@ func (w *Window) letsPass(f *Fetch, size int) bool {
 	if w.leader == nil || !w.leader.outranks(f) {
 		return f.Urgent || asked < room
 	}
-	if w.leader.left > size/4 {
+	if w.leader.size > size/4 {
 		room = size / windowRequests
 	}
 	return asked-w.leader.inFlight < room
