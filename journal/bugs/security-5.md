@@ -11,10 +11,11 @@ Each child became a definition with a copy of the properties, even after its mem
 ## Fix
 
 Every definition is made by `importer.keep`, which counts all its bytes first and makes nothing after a refusal. The loops over runs, blocks and tokens stop at a refusal, and the bound on properties holds for every run.
+A search for more of the kind found two: styles and lists were counted at a fixed price whatever they inherited, and a label could be tens of kilobytes for each reference. The first are now counted as they are stored, and a label takes no more numbers after 100 bytes.
 
 ## Tests
 
-`TestAnImportBuildsNothingOnceItsMemoryIsRefused` (docx) measures what is allocated, also for repeated references to one long note. `TestASmallWordFileStaysWithinTheBudget` (attack) uses real nodes, and the file has joined `make attacks`.
+`TestAnImportBuildsNothingOnceItsMemoryIsRefused` (docx) measures what is allocated, also for repeated references to one long note. `TestWhatListsRepeatIsCounted`. `TestASmallWordFileStaysWithinTheBudget` (attack) uses real nodes, and the file has joined `make attacks`.
 
 ## Cost
 

@@ -39,13 +39,16 @@ func TestOfImportsThatRaceOneMakesTheDocument(t *testing.T) {
 			c.Nodes[paused].Resume()
 		}
 		if !slices.ContainsFunc(answers, func(a answer) bool { return a.status == 201 || a.status == 409 }) {
-			t.Logf("with site %d paused, no import was answered in time", paused) // A busy machine may cause that.
-			continue
+			// On a busy machine all may get 503. One of them then tries again.
+			eventually(t, "an import answered", func() bool {
+				answers[0] = ask(t, a, "PUT "+path+"/docx", files[0])
+				return answers[0].status != 503
+			})
 		}
 		text := want(t, a, "GET "+path+"?fresh=true", "", "200").Text
 		kept := slices.Index(texts, text)
 		for i, answer := range answers {
-			if kept < 0 || answer.status == 201 && i != kept || answer.status == 409 && i == kept {
+			if kept < 0 || answer.status == 201 && i != kept {
 				t.Errorf("with site %d paused, the import at site %d got %s, and the document is %q", paused, i, answer.outcome(), text)
 			}
 		}

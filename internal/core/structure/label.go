@@ -97,12 +97,15 @@ func (l label) String() string {
 		if own.AllArabic && format != "decimalZero" {
 			format = "decimal"
 		}
-		if level <= l.level {
+		if level <= l.level && b.Len() < longestLabel {
 			b.WriteString(numeral(int(l.numbers[level]), format))
 		}
 	}
 	return strings.TrimSpace(b.String())
 }
+
+// longestLabel is the bytes after which a label takes no more numbers. A few bytes of a list could ask for tens of thousands.
+const longestLabel = 100
 
 func (l label) isNumber() bool {
 	return l.list != nil && l.list.Levels[l.level].Format != "bullet" && l.String() != ""
@@ -111,7 +114,7 @@ func (l label) isNumber() bool {
 // context returns the label with more and more of those above it, as a reference writes them: "(i)", "(a)(i)", "1.1(a)(i)".
 func (l label) context() (forms []string) {
 	written := ""
-	for l.level >= 0 {
+	for l.level >= 0 && len(written) < longestLabel {
 		if l.isNumber() {
 			written = strings.TrimRight(l.String(), ".") + written
 			forms = append(forms, written)

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -59,16 +60,24 @@ func (im *importer) readCatalog() error {
 	err := cmp.Or(im.Each(im.part("styles"), read), im.Each(im.part("numbering"), read))
 	c.catalog.Styles, c.catalog.Lists = map[string]*structure.Style{}, map[string]*structure.List{}
 	for id, s := range c.styles {
-		if s.isShown && im.afford(catalogEntryBytes) {
+		if s.isShown && im.refusal == nil {
 			c.catalog.Styles[id] = c.resolveStyle(id)
+			im.affordEntry(c.catalog.Styles[id])
 		}
 	}
 	for id, list := range c.lists {
-		if im.afford(catalogEntryBytes) {
+		if im.refusal == nil {
 			c.catalog.Lists[id] = c.resolveList(list)
+			im.affordEntry(c.catalog.Lists[id])
 		}
 	}
 	return err
+}
+
+// affordEntry counts a style or a list as it will be stored, with all that it inherits.
+func (im *importer) affordEntry(entry any) {
+	stored, _ := json.Marshal(entry) // Our own plain types.
+	im.afford(max(catalogEntryBytes, definitionCopies*len(stored)))
 }
 
 func (c *catalogReader) read(n *ooxml.Node) {

@@ -292,3 +292,47 @@ func checkRacedImports(t *testing.T, files ...[]byte) {
 		}
 	}
 }
+
+func listFile(body, level string, lists int) []byte {
+	var numbering strings.Builder
+	numbering.WriteString(`<w:abstractNum w:abstractNumId="0">`)
+	for i := range 9 {
+		fmt.Fprintf(&numbering, `<w:lvl w:ilvl="%d">%s</w:lvl>`, i, level)
+	}
+	numbering.WriteString("</w:abstractNum>")
+	for i := range lists {
+		fmt.Fprintf(&numbering, `<w:num w:numId="%d"><w:abstractNumId w:val="0"/><w:lvlOverride w:ilvl="0"><w:startOverride w:val="%[1]d"/></w:lvlOverride></w:num>`, i+1)
+	}
+	return prose.Zip(map[string]string{
+		mainPart:             "<w:document" + declareW + "><w:body>" + body + "</w:body></w:document>",
+		"word/numbering.xml": "<w:numbering" + declareW + ">" + numbering.String() + "</w:numbering>",
+	})
+}
+
+// An import's pins are in memory several times over, so they must be well within what it has reserved.
+func TestWhatListsRepeatIsCounted(t *testing.T) {
+	var references strings.Builder
+	for i := range 1000 {
+		references.WriteString(para(`<w:pPr><w:numPr><w:ilvl w:val="8"/><w:numId w:val="1"/></w:numPr></w:pPr>`,
+			fmt.Sprintf(`<w:bookmarkStart w:name="b%d"/><w:fldSimple w:instr="REF b%[1]d \w">`, i), plain("1"), "</w:fldSimple>"))
+	}
+	for name, file := range map[string][]byte{
+		"levels": listFile("<w:p/>", valued("lvlText", strings.Repeat("<", 100)), 1000),
+		"labels": listFile(references.String(), valued("start", "3999")+valued("numFmt", "lowerLetter")+valued("lvlText", strings.Repeat("%2", 50)), 1),
+	} {
+		reserved, built := 0, 0
+		imported, err := Import(file, false, func(bytes int) error {
+			reserved += bytes
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, pin := range imported.Pins {
+			built += len(pin.Data)
+		}
+		if definitionCopies*built > reserved {
+			t.Errorf("%s: it built %d bytes of pins, and reserved %d", name, built, reserved)
+		}
+	}
+}
