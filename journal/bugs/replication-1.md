@@ -11,8 +11,11 @@ Rule 13. A view lists where its history left each earlier timeline, and a replic
 
 The same mistake was next door. If Tuesday had seen an override or a fast clock, its disk had the *higher* ballot, and fenced or stopped both good sites. They now ignore it, and no replica stops on one other site's word.
 
+In node groups, that disk also had Tuesday's table of shards, whose claims outbid Monday's. It moved shards at both good sites at once to nodes that did not have them, and they waited for an override.
+After the sites have restarted together, each host now raises its claims to the time of that restart. That rests on wall clocks, for progress only.
+
 ## Tests
-`TestADiskFromAGivenUpHistoryServesNoOtherText` and `TestADiskFromAGivenUpHistoryDoesNotHarmTheGoodSites` (the reproductions); the scenarios `timeline-given-up-*`; `TestOldDisksUnderFaults`, which draws such a disk in every seed;
+`TestADiskFromAGivenUpHistoryServesNoOtherText` and `TestADiskFromAGivenUpHistoryDoesNotHarmTheGoodSites` (the reproductions); `TestADiskFromAGivenUpHistoryMovesNoShard`; the scenarios `timeline-given-up-*`; `TestOldDisksUnderFaults`, which draws such a disk in every seed;
 and the model `internal/check/model/timelines`, with five weakenings. The model's check is of one log.
 
 ## Cost

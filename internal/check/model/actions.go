@@ -203,7 +203,7 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 		return m.write(s, p, a)
 	case vote:
 		p.log |= only(a.entry)
-		return m.commit(s, m.promisedToLast(only(a.entry), only(p.site)|only(s.entries[a.entry].site)), p.view)
+		return m.commit(s, m.promisedToLast(s, only(a.entry), only(p.site)|only(s.entries[a.entry].site)), p.view)
 	case coordinate:
 		m.coordinate(s, p, a.group)
 	case promise:

@@ -52,7 +52,7 @@ func (m *Model) catchUp(s *state, p, donor *incarnation) {
 	if m.Weakened != KeepTailInCatchUp {
 		p.log = 0
 	}
-	p.log |= donor.log & s.committed
+	p.log |= donor.log & (s.committed | s.mayBeLost)
 	p.view, p.viewSites, p.viewOpen = donor.view, donor.viewSites, true
 	s.used.CatchUps++
 }

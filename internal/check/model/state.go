@@ -148,6 +148,7 @@ type state struct {
 // history is known to no incarnation. It serves the checks, and keeps faults within the stated assumptions.
 type history struct {
 	committed   set    // the entries that any site may have shown or acknowledged
+	mayBeLost   set    // only under OneGoodDisk: those that were committed without its vote
 	highestOpen ballot // view
 	badDisks    set    // the sites whose disks are old or empty, until they install a view
 	badZombies  set    // the sites with a zombie that is pledged or was never a member: each counts as a bad disk for good

@@ -248,7 +248,7 @@ func (m *Model) open(s *state, c *viewChange) violation {
 			s.entries[i].cutBy = max(s.entries[i].cutBy, c.ballot)
 		}
 	}
-	return m.commit(s, m.promisedToLast(c.log, c.installed), c.ballot)
+	return m.commit(s, m.promisedToLast(s, c.log, c.installed), c.ballot)
 }
 
 func (s *state) viewChange(b ballot) *viewChange {

@@ -142,3 +142,13 @@ func (m *Machine) forgetDivergedView() {
 	}
 	m.later = nil
 }
+
+// RestartedTogetherMS is when two of the registered incarnations began a timeline, by their wall clocks, or zero if they did not.
+func (h *HardState) RestartedTogetherMS() uint64 {
+	for s, registration := range h.Registrations {
+		if registration.Since == h.Registrations[(s+1)%mesh.Sites].Since {
+			return registration.Since.Round % era
+		}
+	}
+	return 0
+}

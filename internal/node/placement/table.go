@@ -72,6 +72,11 @@ func (t *Table) Give(site mesh.Site, shard mesh.Shard, node string) {
 	t.Claims[site][shard] = Claim{t.Claims[site][shard].Turn + 1, node}
 }
 
+// Renew raises a claim to at least the given turn, and leaves it with its node.
+func (t *Table) Renew(site mesh.Site, shard mesh.Shard, turn uint64) {
+	t.Claims[site][shard].Turn = max(t.Claims[site][shard].Turn, turn)
+}
+
 // Foreign reports whether a cluster ID is another cluster's.
 func (t *Table) Foreign(clusterID uint64) bool {
 	return clusterID != 0 && t.ClusterID != 0 && clusterID != t.ClusterID

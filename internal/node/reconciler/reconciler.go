@@ -101,6 +101,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
 		r.recordFoundings(t)
+		r.renewClaims(t)
 		r.planner.claim(t)
 		load = r.measureLoads(t, now)
 	})
@@ -195,6 +196,19 @@ func (r *Reconciler[R]) recordFoundings(t *placement.Table) {
 		t.Founded = t.Founded.With(shard)
 		if shard == 0 && t.ClusterID == 0 {
 			t.ClusterID = status.ClusterID
+		}
+	}
+}
+
+// renewClaims raises this node's claims above all that were made before the sites last restarted together, which may have been a restore.
+// Otherwise one disk from the time that it gave up would hand shards, at every site at once, to nodes that do not have them.
+func (r *Reconciler[R]) renewClaims(t *placement.Table) {
+	if t.Founded != placement.All {
+		return // A founding waits for the claims to stand still.
+	}
+	for shard := range t.Hosted(r.site, r.directory.Name()).Each() {
+		if status, ok := r.slots[shard].status(); ok && status.Active {
+			t.Renew(r.site, shard, status.State.RestartedTogetherMS())
 		}
 	}
 }
