@@ -13,14 +13,15 @@ Nothing tied the list of walls to the shards. It was repaired every 500 ms, whil
   A confirmed record is at a node in every quorum ([security-3](security-3.md)), so it reaches each node before any later edit does. No clock is involved.
 - A node that learns of a record tells the others before its checksum changes, so nothing waits while links work.
 - A node knows up to when its list is whole. A change waits up to 0.7 s for a list that is under 1.5 s old, and otherwise gets 503. Reads never wait.
+  A confirmation waits until each node that lacks the record has no such list, which the nodes that have answered it can tell. So nothing that is sent after a confirmation is logged anywhere.
   That also stops a revoked administrator from lifting a wall or making a share at a site that is cut off, which would have spread at the heal. Such a site still takes revocations and walls.
 
 ## Tests
-`TestHealedSiteHasTheWallBeforeTheNewText`, `TestHealedSiteTakesNoEditOfARevokedCredential`, `TestCutOffSiteTakesRightsAwayAndGivesNone`, `TestShutOutUserStaysOutAtASiteThatHeals`;
-on virtual time, `policy/gate_test.go` and `TestListIsCurrentAgainOnlyWithWhatItMissed`.
+`TestHealedSiteHasTheWallBeforeTheNewText`, `TestHealedSiteTakesNoEditOfARevokedCredential`, `TestSiteThatWasJustCutOffLogsNoEditAfterARevocation`, `TestCutOffSiteTakesRightsAwayAndGivesNone`, `TestShutOutUserStaysOutAtASiteThatHeals`;
+on virtual time, `policy/gate_test.go`, `TestNoNodeAllowsChangesByAnOldListOnceARecordIsConfirmed` and `TestListIsCurrentAgainOnlyWithWhatItMissed`.
 
 ## Cost
 - A site that missed a record resumes one round trip later. Up to 16 MB of messages wait, outside the shares of the budget, and any more are lost.
 - Those messages are up to 9 bytes longer, unless the list is empty. Each node passes each record to every other, and answers every comparison.
 - A secure site that is cut off answers 503 to a change before it looks at it, even to a retry or a malformed one.
-- An edit that was allowed within 1.5 s of the confirmation may still be applied.
+- Just after a node falls silent, a confirmation takes up to 1.5 s more, where it took up to 1 s. That rests on the rates of the nodes' monotonic clocks.

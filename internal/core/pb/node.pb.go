@@ -1525,8 +1525,10 @@ type PolicyMessage_Saved struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// Its sender has seen a credential that the record revokes.
-	Seen          bool     `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
-	Standing      []uint64 `protobuf:"fixed64,3,rep,packed,name=standing,proto3" json:"standing,omitempty"`
+	Seen     bool     `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	Standing []uint64 `protobuf:"fixed64,3,rep,packed,name=standing,proto3" json:"standing,omitempty"`
+	// The nodes that may still take their lists for current, on the word of its sender.
+	VouchedFor    []string `protobuf:"bytes,4,rep,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,6 +1580,13 @@ func (x *PolicyMessage_Saved) GetSeen() bool {
 func (x *PolicyMessage_Saved) GetStanding() []uint64 {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Saved) GetVouchedFor() []string {
+	if x != nil {
+		return x.VouchedFor
 	}
 	return nil
 }
@@ -1688,7 +1697,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achecked\x18\x1a \x01(\x06R\achecked\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xdf\x05\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x80\x06\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1713,11 +1722,13 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x1a\x1f\n" +
 	"\x05Offer\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x1aO\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x1ap\n" +
 	"\x05Saved\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\bR\x04seen\x12\x1a\n" +
-	"\bstanding\x18\x03 \x03(\x06R\bstandingB\x06\n" +
+	"\bstanding\x18\x03 \x03(\x06R\bstanding\x12\x1f\n" +
+	"\vvouched_for\x18\x04 \x03(\tR\n" +
+	"vouchedForB\x06\n" +
 	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (

@@ -28,7 +28,10 @@ func (c *call) lapsed() bool { return c.lapse() != nil }
 
 // authorize checks the caller's right. For a change it wants a current list, since a change cannot be taken back.
 func (s *server) authorize(c *call) error {
-	if err := c.lapse(); err != nil || c.who.credential == nil || !c.changes || s.policy.Current() {
+	if c.who.credential == nil || !c.changes || s.policy.Current() { // Ask this first: the list may arrive between the two questions.
+		return c.lapse()
+	}
+	if err := c.lapse(); err != nil {
 		return err
 	}
 	err := s.policy.AwaitCurrent(c.r.Context())

@@ -179,6 +179,23 @@ func TestHealedSiteTakesNoEditOfARevokedCredential(t *testing.T) {
 	}
 }
 
+func TestSiteThatWasJustCutOffLogsNoEditAfterARevocation(t *testing.T) {
+	t.Parallel()
+	const text = "The parties agree."
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	mallory, version := f.as("mallory", auth.Editor, "*"), f.write(near, "acme", text)
+	f.definitely(far, mallory, "GET /v1/docs/acme?after="+version, "", 200)
+	f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+	f.revoke(near, "mallory")
+	time.AfterFunc(100*time.Millisecond, f.Heal)
+	f.once(far, mallory, "POST /v1/docs/acme/edits", editBy("mallory", version, 0, len(text), ""))
+	f.insert(far, "acme", version, 0, ".")
+	if got := f.freshText(near, "acme"); got != "."+text {
+		t.Errorf("the document reads %q", got)
+	}
+}
+
 func TestCutOffSiteTakesRightsAwayAndGivesNone(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})

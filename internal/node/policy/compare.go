@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// currentFor is how old a list may be, for a change to be allowed by it. It is within the 2 s in which a revocation must hold.
+	// currentFor is how old a list may be, for a change to be allowed by it. A confirmation may wait as long.
 	currentFor = 1500 * time.Millisecond
 	// awaitCurrentFor leaves the change itself time to be answered within the contract's five seconds.
 	awaitCurrentFor = 700 * time.Millisecond
@@ -100,7 +100,18 @@ type round struct {
 func (l *List) hearCompare(from string, asked round, theirs summary) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.answered[from] = time.Now()
 	l.config.Send(from, differenceMessage(asked, l.config.Cluster().Standing, l.Stamp(), l.records.differingFrom(theirs)))
+}
+
+// vouchedFor names the peers whose lists may be current because of an answer from this node. The caller holds the lock.
+func (l *List) vouchedFor() (peers []string) {
+	for peer, at := range l.answered {
+		if time.Since(at) < currentFor {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 func (l *List) hearDifference(from string, asked round, standing Standing, theirs Stamp, records []record) {

@@ -84,6 +84,7 @@ type List struct {
 	unsaved  map[digest]record
 	enforcer Enforcer
 	answers  map[string]answer
+	answered map[string]time.Time       // when this node last answered each peer's comparison
 	advanced chan struct{}              // closed when asOf moves
 	offers   map[*offer]digest          // a retry may offer a record while the first attempt still does
 	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
@@ -111,7 +112,8 @@ func Open(config Config) (*List, error) {
 	l := &List{
 		config: config, run: rand.Uint64(), opened: time.Now(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
-		unsaved: map[digest]record{}, answers: map[string]answer{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
+		unsaved: map[digest]record{}, answers: map[string]answer{}, answered: map[string]time.Time{},
+		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)

@@ -41,7 +41,7 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Saved_:
 		saved, err := decodeRecord(kind.Saved.Record)
 		if err == nil {
-			l.hearSaved(from, saved, kind.Saved.Seen, decodeStanding(kind.Saved.Standing))
+			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), kind.Saved.VouchedFor})
 		}
 	}
 }
@@ -68,8 +68,8 @@ func offerMessage(r record) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Offer_{Offer: offer}})
 }
 
-func savedMessage(r record, seen bool, standing Standing) []byte {
-	saved := &pb.PolicyMessage_Saved{Record: r.encoded, Seen: seen, Standing: standing.encode()}
+func savedMessage(r record, given receipt) []byte {
+	saved := &pb.PolicyMessage_Saved{Record: r.encoded, Seen: given.seen, Standing: given.standing.encode(), VouchedFor: given.vouchedFor}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Saved_{Saved: saved}})
 }
 

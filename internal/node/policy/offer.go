@@ -2,6 +2,7 @@ package policy
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/access"
@@ -9,25 +10,28 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-const (
-	// awaitAllFor is how long a durable record waits for the remaining nodes that answer.
-	awaitAllFor = time.Second
-	// awaitDurableFor leaves time to answer within the contract's five seconds.
-	awaitDurableFor = 3 * time.Second
-)
+// awaitDurableFor leaves time to answer within the contract's five seconds.
+const awaitDurableFor = 3 * time.Second
 
 var errNotDurable = problem.New(problem.CutOff, "this node enforces the change and will pass it on, "+
 	"but it is not yet on disk at two sites that can write every document: send it again, to another site")
 
 // offer is a record that this node took, and is waiting to acknowledge.
 type offer struct {
-	savedBy map[string]Standing // other nodes
+	savedBy map[string]receipt // other nodes
 	seen    bool
 	changed chan struct{}
 }
 
-// Revoke enforces a revocation here and offers it to every other node. It returns once that is confirmed,
-// and on disk at every node that answers promptly. Seen says whether any of those nodes has been
+// receipt is what a node says of itself once it has saved a record.
+type receipt struct {
+	seen       bool
+	standing   Standing
+	vouchedFor []string
+}
+
+// Revoke enforces a revocation here and offers it to every other node. It returns once that is confirmed, and every node
+// either has it or no longer takes its list for current. Seen says whether any node that has it has been
 // shown a credential that it revokes. After an error the revocation still stands, and still spreads.
 func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
 	return l.offer(ctx, content{Revocation: revocation})
@@ -44,7 +48,7 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	o := &offer{savedBy: map[string]Standing{}, changed: make(chan struct{}, 1)}
+	o := &offer{savedBy: map[string]receipt{}, changed: make(chan struct{}, 1)}
 	l.mu.Lock()
 	l.offers[o] = r.digest
 	o.seen = l.hasSeen(r)
@@ -58,14 +62,16 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 
 	retry := time.NewTicker(retryEvery)
 	defer retry.Stop()
-	start, send := time.Now(), true
-	for {
+	var durableSince time.Time
+	for start, send := time.Now(), true; ; {
 		p := l.progressOf(r, o)
-		waited := time.Since(start)
+		if p.durable && durableSince.IsZero() {
+			durableSince = time.Now()
+		}
 		switch {
-		case p.durable && (!p.awaiting || waited >= awaitAllFor):
+		case p.durable && (!p.awaiting || time.Since(durableSince) >= currentFor):
 			return p.seen, nil
-		case waited >= awaitDurableFor:
+		case !p.durable && time.Since(start) >= awaitDurableFor:
 			return p.seen, errNotDurable
 		case send:
 			l.sendOffer(r)
@@ -81,7 +87,7 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	}
 }
 
-// sendOffer also asks the nodes that have saved the record, since their standing may have changed.
+// sendOffer also asks the nodes that have saved the record, since their receipts may have changed.
 func (l *List) sendOffer(r record) {
 	message := offerMessage(r)
 	for _, peer := range l.config.Cluster().Peers {
@@ -93,7 +99,7 @@ func (l *List) sendOffer(r record) {
 
 type progress struct {
 	durable, seen bool
-	awaiting      bool // a node that answers has not saved it
+	awaiting      bool // a node has not saved it, and may still allow changes by its old list
 }
 
 func (l *List) progressOf(r record, o *offer) progress {
@@ -101,17 +107,21 @@ func (l *List) progressOf(r record, o *offer) progress {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p := progress{seen: o.seen}
+	vouchedFor := l.vouchedFor()
+	for _, receipt := range o.savedBy {
+		vouchedFor = append(vouchedFor, receipt.vouchedFor...)
+	}
 	for _, peer := range cluster.Peers {
-		if _, saved := o.savedBy[peer.Name]; !saved && peer.Answering {
+		if _, saved := o.savedBy[peer.Name]; !saved && (peer.Answering || slices.Contains(vouchedFor, peer.Name)) {
 			p.awaiting = true
 		}
 	}
 	if _, unsaved := l.unsaved[r.digest]; unsaved {
 		cluster.Standing, cluster.Placed = Standing{}, 0 // This node counts for nothing, and so not all do.
 	}
-	savers := newQuorum(l.config.Site, cluster, func(peer string) (standing Standing, saved bool) {
-		standing, saved = o.savedBy[peer]
-		return standing, saved
+	savers := newQuorum(l.config.Site, cluster, func(peer string) (Standing, bool) {
+		receipt, saved := o.savedBy[peer]
+		return receipt.standing, saved
 	})
 	p.durable = savers.confirms()
 	return p
@@ -133,7 +143,7 @@ func (l *List) hearOffer(from string, r record) {
 // confirmSaved tells whoever waits for a record that it is on this node's disk. The caller holds the lock.
 func (l *List) confirmSaved(r record) {
 	for name := range l.owed[r.digest] {
-		l.config.Send(name, savedMessage(r, l.hasSeen(r), l.config.Cluster().Standing))
+		l.config.Send(name, savedMessage(r, receipt{l.hasSeen(r), l.config.Cluster().Standing, l.vouchedFor()}))
 	}
 	delete(l.owed, r.digest)
 	for o, offered := range l.offers {
@@ -143,13 +153,13 @@ func (l *List) confirmSaved(r record) {
 	}
 }
 
-func (l *List) hearSaved(from string, r record, seen bool, standing Standing) {
+func (l *List) hearSaved(from string, r record, got receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for o, offered := range l.offers {
 		if offered == r.digest {
-			o.savedBy[from] = standing
-			o.seen = o.seen || seen
+			o.savedBy[from] = got
+			o.seen = o.seen || got.seen
 			signal(o.changed)
 		}
 	}

@@ -52,6 +52,22 @@ func TestListIsCurrentAgainOnlyWithWhatItMissed(t *testing.T) {
 	})
 }
 
+func TestNoNodeAllowsChangesByAnOldListOnceARecordIsConfirmed(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.with(func() { n.cut["c1"] = true })
+		began := time.Now()
+		n.mustRevoke("a1", "mallory")
+		if n.lists["c1"].Current() || time.Since(began) > 2*time.Second {
+			n.Fatalf("confirmed after %v, and c1 is current: %v", time.Since(began), n.lists["c1"].Current())
+		}
+		began = time.Now()
+		n.mustRevoke("a1", "eve")
+		if took := time.Since(began); took > 100*time.Millisecond {
+			n.Fatalf("with a site long away, a confirmation takes %v", took)
+		}
+	})
+}
+
 func TestEmptyDiskDoesNotMakeAnOldListCurrent(t *testing.T) {
 	run(t, three, func(n *network) {
 		n.with(func() { n.cut["c1"] = true })
