@@ -80,6 +80,8 @@ type Conflict struct {
 	To       int     `json:"to"`
 	Original string  `json:"original"`
 	Rivals   []Rival `json:"rivals"`
+	// Cut means that words may be missing from Original or from a rival's Text. Settling with those would delete them.
+	Cut bool `json:"cut,omitzero"`
 }
 
 // Rival is what one of those edits inserted.

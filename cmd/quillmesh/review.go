@@ -133,6 +133,9 @@ func init() {
 			for _, rival := range conflict.Rivals {
 				fmt.Printf("  %q wrote %q\n", rival.Author, rival.Text)
 			}
+			if conflict.Cut {
+				fmt.Println("  Some of these words are cut short: the history has them all.")
+			}
 		})
 	}).Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 

@@ -22,6 +22,7 @@ type Conflict struct {
 	To       int          `json:"to"`
 	Original string       `json:"original" jsonschema:"the words that the rivals deleted, with an ellipsis between pieces"`
 	Rivals   []text.Rival `json:"rivals" jsonschema:"the latest 20 edits, earliest first, with what each inserted"`
+	Cut      bool         `json:"cut,omitzero" jsonschema:"words may be missing from original or from a rival, so do not settle with those"`
 }
 
 // Conflicts lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
@@ -54,7 +55,7 @@ func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *Review
 		for i := range rivals {
 			_, rivals[i].ID = review.ParseID(rivals[i].ID)
 		}
-		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals})
+		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals, c.Cut})
 		page.Bytes += len(c.Original)
 		for _, r := range c.Rivals {
 			page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)

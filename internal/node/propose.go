@@ -65,7 +65,6 @@ const (
 
 var (
 	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, maxGuardedBytes)
-	errNotListed      = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
 )
 
 // Propose records a suggestion. Unless that is for a person, it also waits a while for the decision.
@@ -77,6 +76,9 @@ func (n *Node) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 }
 
 func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
+	if p.Mode == review.Settle {
+		return n.settleHere(ctx, p)
+	}
 	began, edit := time.Now(), p.Edit
 	var span *review.Range // at the base
 	borrowed := loan{pool: n.budget.answers, owner: history.LoginOf(edit.Author.Name)}
@@ -131,14 +133,6 @@ func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Readin
 }
 
 func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (*review.Suggestion, error) {
-	if p.Mode == review.Settle {
-		conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
-		if !listed {
-			return nil, errNotListed
-		}
-		p.Conflict = conflict.ID
-		p.Edit.Patches = []Patch{{At: conflict.From, Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}}
-	}
 	edit, deleted, inserted := &p.Edit, 0, 0
 	for _, patch := range edit.Patches {
 		deleted += min(patch.Delete, maxGuardedBytes+1)
@@ -160,12 +154,8 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 		return nil, err
 	}
 	s := &review.Suggestion{
-		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At, Conflict: p.Conflict,
+		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
 		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
-	}
-	if p.Mode == review.Settle && edit.Patches[0].Delete == 0 { // Its range must be the conflict's, without the neighbours.
-		at := edit.Patches[0].At
-		s.Guards[0] = review.Guard{Range: review.Range{From: at, To: at}, Patches: []Patch{{Insert: edit.Patches[0].Insert}}}
 	}
 	if p.Trimmed != nil {
 		s.Guards[0].Patches = p.Trimmed

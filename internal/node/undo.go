@@ -28,16 +28,15 @@ type Restoration struct {
 	Reason        string
 }
 
-const compareWithin = time.Second
-
-var errComparing = problem.New(problem.Overloaded, "this ID is in use, and this site could not compare the versions in time to tell whether by this request: try again, or at another site")
+// compareSteps takes about a second.
+const compareSteps = 200_000_000
 
 // Restore is like Edit.
 func (n *Node) Restore(ctx context.Context, r Restoration) (Ack, error) {
 	return methodRestore.on(ctx, n, mesh.ShardOf(r.Doc), r)
 }
 
-// restoreHere makes the same patches for every copy of a request, unless the time to compare runs out. Then it makes one large patch.
+// restoreHere makes the same patches for every copy of a request.
 func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
 	now, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: r.Base})
 	if err != nil {
@@ -51,29 +50,14 @@ func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
 	if err != nil {
 		return Ack{}, err
 	}
-	deadline := time.Now().Add(compareWithin)
-	fine := patchesBetween(now.Text, then.Text, deadline)
-	finished := time.Now().Before(deadline)
+	patches := patchesBetween(now.Text, then.Text)
 	endTurn()
-
-	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: fine}
-	if finished {
-		ack, err := n.editHere(ctx, edit)
-		if !problem.Has(err, problem.IDReused) {
-			return ack, err
-		}
-	}
-	edit.Patches = patchesBetween(now.Text, then.Text, time.Time{})
-	ack, err := n.editHere(ctx, edit)
-	if !finished && problem.Has(err, problem.IDReused) {
-		return Ack{}, errComparing
-	}
-	return ack, err
+	return n.editHere(ctx, Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: patches})
 }
 
 // patchesBetween gives one empty patch for equal texts.
-func patchesBetween(old, new string, deadline time.Time) []Patch {
-	changes := redline.Compare(old, new, 0, deadline)
+func patchesBetween(old, new string) []Patch {
+	changes := redline.CompareInSteps(old, new, compareSteps)
 	patches := make([]Patch, max(len(changes), 1))
 	for i, c := range changes {
 		patches[i] = Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}

@@ -59,3 +59,83 @@ func TestAConflictOfManyPatchesIsListedInTime(t *testing.T) {
 	}
 	c.Nodes.Kill()
 }
+
+// "After a 4xx, this request was neither applied nor charged, and its ID is still free."
+func TestASettlementThatLosesLeavesItsIDFree(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	base := knownWrite(t, a, "Pay within 30 days.")
+	want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
+	listed := knownList(t, a, "conflicts")
+	settle := "POST /v1/docs/d/conflicts/" + listed.Conflicts[0].ID + "/settle"
+	settled := want(t, a, settle, fmt.Sprintf(`{"id":"ann:2","base":%q,"text":"45"}`, listed.Version), "200")
+	want(t, b, settle, fmt.Sprintf(`{"id":"bob:2","base":%q,"text":"60"}`, listed.Version), "409 already_decided")
+	want(t, b, edits, edit("bob:2", settled.Version, 0, knownPatch(0, 0, "Note: ")), "200")
+}
+
+func TestASettlementThatWinsTakesItsID(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	base := knownWrite(t, a, "Pay within 30 days.")
+	want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
+	listed := knownList(t, a, "conflicts")
+	settle := func(n *lab.Node, id, text, outcome string) answer {
+		return want(t, n, "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":%q,"base":%q,"text":%q}`, id, listed.Version, text), outcome)
+	}
+	settle(a, "ann:1", "50", "409 id_reused")
+	first, again := settle(a, "ann:2", "50", "200"), settle(b, "ann:2", "50", "200")
+	settle(b, "ann:2", "55", "409 id_reused")
+	want(t, b, edits, edit("ann:2", again.Version, 0, insertX), "409 id_reused")
+	if text, last := knownText(t, b), knownList(t, b, "history").Entries[0]; first.Duplicate || !again.Duplicate || text != "Pay within 50 days." || last.ID != "ann:2" {
+		t.Errorf("the answers are %s and %s, the text is %q, and the last change %+v", first.body, again.body, text, last)
+	}
+}
+
+// "Conflicts that touch are one, which answers to the IDs of all."
+func TestAJoinedConflictAnswersToTheIDsOfItsParts(t *testing.T) {
+	const parts = 40
+	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
+	clause := knownWords(parts)
+	base := knownWrite(t, a, clause)
+	for i := range parts {
+		for _, author := range []string{"ann", "bob"} {
+			want(t, a, edits, edit(fmt.Sprintf("%s:%d", author, i+1), base, 0, knownPatch(8*i+2, 3, author)), "200")
+		}
+	}
+	apart := knownList(t, a, "conflicts").Conflicts
+	want(t, a, edits, edit("cat:1", base, 0, knownPatch(0, len(clause), "gone")), "200")
+	joined := knownList(t, a, "conflicts")
+	if len(apart) != parts || len(joined.Conflicts) != 1 {
+		t.Fatalf("there were %d conflicts, and then %d", len(apart), len(joined.Conflicts))
+	}
+	want(t, a, "POST /v1/docs/d/conflicts/"+apart[parts/2].ID+"/settle", fmt.Sprintf(`{"id":"p:1","base":%q,"text":"agreed"}`, joined.Version), "200")
+}
+
+// A settlement is an edit, and a conflict is listed "until a person settles it".
+func TestALargeConflictCanBeSettled(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	contract := knownWords(375_000) // 3 MB
+	base := create(t, a, "d")
+	want(t, a, edits, edit("ann:1", base, 0, knownPatch(0, 0, contract)), "200")
+	want(t, b, edits, edit("bob:1", base, 0, knownPatch(0, 0, contract)), "200")
+	listed := knownList(t, a, "conflicts")
+	for i, text := range []string{contract, ""} {
+		got := ask(t, a, "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":"p:%d","base":%q,"text":%q}`, i+1, listed.Version, text))
+		if got.status == 200 {
+			return
+		}
+		t.Errorf("two people pasted the contract at once. Settling that with %d characters gets %d %s", len(text), got.status, got.body)
+	}
+}
+
+// One agent sends the contract back whole, while one person types one letter.
+func TestAConflictOverTheWholeContractCanBeSettled(t *testing.T) {
+	old := strings.Repeat("The Buyer shall pay the price.", 100_000)
+	rewritten := strings.ReplaceAll(old, "Buyer", "Payer")
+	d := documentsPlain(t, documentsCluster(t).Nodes[0], old)
+	base := d.version()
+	d.post("agent", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 0, "delete": len(old), "insert": rewritten}}}, "200")
+	d.post("ann", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 100, "insert": "x"}}}, "200")
+	conflict := d.list("conflicts")[0]
+	d.post("ann", "/conflicts/"+conflict.ID+"/settle", documentsObject{"text": rewritten}, "200")
+}

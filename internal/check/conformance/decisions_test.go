@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -146,5 +147,27 @@ func TestIfUnchangedSeesEveryAcknowledgedChange(t *testing.T) {
 	}
 	if wrong > 0 {
 		t.Errorf("%d of %d were applied although their words had changed, which gives %q", wrong, tries, example)
+	}
+}
+
+// docs/review.md: a replace in the last two modes "changes only those [words] that differ".
+func TestALongReplaceChangesOnlyTheWordsThatDiffer(t *testing.T) {
+	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
+	words := strings.Repeat(knownWords(1000), 230)
+	old, middle := "First "+words+"last", len(words)/2+6
+	base := knownWrite(t, a, old)
+	base = want(t, a, "POST /v1/docs/d/comments", fmt.Sprintf(`{"id":"ann:1","base":%q,"from":%d,"to":%d,"text":"Why?"}`, base, middle, middle+7), "200").Version
+	want(t, a, "POST /v1/docs/d/replace", fmt.Sprintf(`{"id":"bot:1","base":%q,"mode":"if_unchanged","old":%q,"new":%q}`, base, old, "FIRST "+words+"LAST"), "200")
+	byAgent := 0
+	for _, p := range knownList(t, a, "passages").Passages {
+		if p.Author == "bot" {
+			byAgent += p.To - p.From
+		}
+	}
+	if byAgent > 100 {
+		t.Errorf("the agent changed two words, and is now the author of %d characters", byAgent)
+	}
+	if comment := knownList(t, a, "comments").Comments[0]; comment.From != middle || comment.To != middle+7 {
+		t.Errorf("a comment on a word that did not change was at %d-%d, and is now at %d-%d", middle, middle+7, comment.From, comment.To)
 	}
 }

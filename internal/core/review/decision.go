@@ -168,6 +168,9 @@ func (s *Suggestion) atBase() *Suggestion {
 	for i := range old.Guards {
 		g := &old.Guards[i]
 		g.Range = Range{g.atBase, g.atBase + utf8.RuneCountInString(g.Words)}
+		if s.Mode == Settle {
+			g.To = g.From + g.Patches[0].Delete // It need not keep the words, which are never compared.
+		}
 	}
 	old.head.At, old.margins = old.Span().From, old.marginsAtBase()
 	return &old

@@ -1,6 +1,7 @@
 package review
 
 import (
+	"encoding/hex"
 	"strconv"
 	"strings"
 )
@@ -17,6 +18,7 @@ const (
 
 	AskedToAccept Act = "accept"
 	AskedToReject Act = "reject"
+	AskedToSettle Act = "settle"
 	Resolved      Act = "resolved"
 	// Titled gives the document a title, and has no subject.
 	Titled Act = "titled"
@@ -37,6 +39,19 @@ func VerdictID(verdict Act, suggestion string) string {
 // UniqueID is for an act that several sites may log at once, each with its own content.
 func UniqueID(act Act, subject string, nonce uint64) string {
 	return string(act) + separator + subject + separator + strconv.FormatUint(nonce, 36)
+}
+
+// SettlementID is the ID of the suggestion that records a settlement, given the client's ID and a hash of its request.
+// The client's own goes only to the decision that applies it, so a settlement that loses leaves that free.
+func SettlementID(id, digest string) string {
+	return id + separator + hex.EncodeToString([]byte(digest))
+}
+
+// ParseSettlementID undoes SettlementID. It is false of any other ID, and so of a settlement of format 8, which has the client's.
+func ParseSettlementID(settlement string) (id, digest string, ok bool) {
+	id, spelt, ok := strings.Cut(settlement, separator)
+	bytes, _ := hex.DecodeString(spelt)
+	return id, string(bytes), ok
 }
 
 // ImportID is the ID of the edit that creates a document from a file.

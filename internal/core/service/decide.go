@@ -218,6 +218,9 @@ func (s *Service) editOf(doc string, r review.Decision) Edit {
 	if r.Verdict == review.Accepted {
 		edit.Digest = digestOfAcceptance(r.Applies)
 	}
+	if id, digest, settles := review.ParseSettlementID(r.Subject); settles && r.Verdict == review.Accepted {
+		edit.ID, edit.Digest = id, digest
+	}
 	if r.Verdict == review.Cleared {
 		edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
 	}
@@ -262,12 +265,13 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 }
 
 // isTaken reports whether a decision comes after one for another suggestion with its ID, as when a site was lost while the two raced.
-// A suggestion that is accepted has had no verdict of its own before.
+// A suggestion that is accepted has had no verdict of its own before. A settlement needs its client's ID to be free.
 func (s *Service) isTaken(r *unloggedDecision) (taken, sure bool) {
-	switch r.Verdict {
-	case review.Cleared:
+	_, _, settles := review.ParseSettlementID(r.Subject)
+	switch {
+	case r.Verdict == review.Cleared:
 		return false, true
-	case review.Accepted:
+	case r.Verdict == review.Accepted && !settles:
 		return s.hasVerdict(r.edit.Doc, r.Subject)
 	}
 	taken, _, sure = s.lookUp(r.edit.Doc, r.edit.ID)

@@ -19,7 +19,7 @@ type Verdict struct {
 	Doc, ID string
 	Awaited []review.Act
 	Wait    time.Duration
-	// Author and Digest are those of the edit that recorded the suggestion, if its author asks.
+	// Author and Digest are those of the edit that recorded the suggestion, if its author asks. A settlement needs no Digest.
 	// Should another have been accepted under its ID, this one never can be, and is said to be outdated.
 	Author text.Author
 	Digest string
@@ -38,12 +38,18 @@ func (v *Verdict) try(s *Service, c *call) *problem.Error {
 	if answered || why != nil {
 		return why
 	}
-	a, key := &s.awaited, dedup.Key{Doc: v.Doc, ID: v.ID}
+	a, key := &s.awaited, v.subject()
 	if a.bySuggestion == nil {
 		a.bySuggestion = map[dedup.Key][]*call{}
 	}
 	a.inOrder, a.bySuggestion[key] = append(a.inOrder, c), append(a.bySuggestion[key], c)
 	return nil
+}
+
+// subject is the ID by which its client knows the suggestion.
+func (v *Verdict) subject() dedup.Key {
+	id, _, _ := review.ParseSettlementID(v.ID)
+	return dedup.Key{Doc: v.Doc, ID: id}
 }
 
 // answerIfKnown gives an error if the call should be tried again after the next change.
@@ -57,7 +63,7 @@ func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *proble
 	}
 	var known []review.Act
 	for _, verdict := range verdicts {
-		_, applied, sure := s.lookUp(v.Doc, review.VerdictID(verdict, v.ID))
+		applied, sure := v.has(s, verdict)
 		if applied && verdict == review.Accepted && v.Digest != "" {
 			verdict, sure = v.ownVerdict(s)
 		}
@@ -80,12 +86,29 @@ func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *proble
 	return true, s.answer(c, Answer{Verdicts: known, Version: s.versionOf(d, d.Show())})
 }
 
+// has reports whether a verdict has been applied under the suggestion's ID.
+func (v *Verdict) has(s *Service, verdict review.Act) (applied, sure bool) {
+	if id, digest, settles := review.ParseSettlementID(v.ID); settles && verdict == review.Accepted {
+		return s.hasApplied(&Edit{Doc: v.Doc, ID: id, Author: v.Author, Digest: digest})
+	}
+	_, applied, sure = s.lookUp(v.Doc, review.VerdictID(verdict, v.ID))
+	return applied, sure
+}
+
+// hasApplied is for a free edit that has a Digest.
+func (s *Service) hasApplied(edit *Edit) (applied, sure bool) {
+	contents, sure := s.contentsOf(edit.Doc, edit.ID)
+	applied = slices.Contains(contents, entry.Content(s.signer.key(edit, mesh.Vector{}), 0))
+	return applied, sure || applied
+}
+
 // ownVerdict is for a suggestion under whose ID one has been accepted.
 func (v *Verdict) ownVerdict(s *Service) (verdict review.Act, sure bool) {
 	recorded := s.signer.key(&Edit{ID: v.ID, Author: v.Author, Digest: v.Digest}, mesh.Vector{})
-	acceptance := Edit{ID: review.VerdictID(review.Accepted, v.ID), Author: v.Author, Digest: digestOfAcceptance(text.PinIDOf(recorded, 0))}
-	contents, sure := s.contentsOf(v.Doc, acceptance.ID)
-	if slices.Contains(contents, entry.Content(s.signer.key(&acceptance, mesh.Vector{}), 0)) {
+	isOwn, sure := s.hasApplied(&Edit{
+		Doc: v.Doc, ID: review.VerdictID(review.Accepted, v.ID), Author: v.Author, Digest: digestOfAcceptance(text.PinIDOf(recorded, 0)),
+	})
+	if isOwn {
 		return review.Accepted, true
 	}
 	// An acceptance of format 8 does not say what it applied. It is this suggestion's unless the ID was shared.
@@ -151,7 +174,7 @@ func (s *Service) appliedEdit(e *entry.Entry) {
 		return
 	}
 	act, subject := review.ParseID(e.Edit.ID)
-	if slices.Contains(verdicts[:], act) {
+	if slices.Contains(verdicts[:], act) || act == "" && !e.Edit.Asks { // A settlement is accepted under its client's ID.
 		s.stopAwaiting(dedup.Key{Doc: e.Doc, ID: subject})
 	}
 }
@@ -170,7 +193,7 @@ func (s *Service) expireAwaited(all bool) {
 	for _, c := range slices.Clone(s.awaited.inOrder) {
 		v := c.request.(*Verdict)
 		if all || s.now().Sub(c.arrived) >= v.Wait {
-			s.stopAwaiting(dedup.Key{Doc: v.Doc, ID: v.ID})
+			s.stopAwaiting(v.subject())
 		}
 	}
 }

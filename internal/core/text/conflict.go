@@ -32,6 +32,7 @@ type Conflict struct {
 	From, To int
 	Original string  // what the rivals deleted
 	Rivals   []Rival // the latest 20, earliest first
+	Cut      bool    // some words may be missing from Original, or from what a rival inserted or deleted
 }
 
 // Rival is one of the edits in a conflict.
@@ -116,7 +117,7 @@ func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 			}
 			s := r.extentAt(offset)
 			set := r.gather(s)
-			if slices.Contains(set.ids(), id) {
+			if e.index < 0 || slices.Contains(set.ids(), id) { // A set forgets most IDs, and a patch that has claims still has its own.
 				return s.describe(set), true
 			}
 			seen = s.to
@@ -317,7 +318,7 @@ func (r *conflictReader) gather(s *extent) *rivalSet {
 }
 
 func (s *extent) describe(set *rivalSet) Conflict {
-	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals()}
+	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals(), Cut: set.mayBeCut()}
 	if ids := set.ids(); len(ids) > 0 {
 		c.ID = ids[0]
 	}

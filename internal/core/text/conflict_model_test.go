@@ -181,7 +181,7 @@ func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
 		set.latest = append(set.latest, r)
 	}
 	set.trim()
-	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals()}
+	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), set.mayBeCut()}
 	for _, r := range set.latest {
 		if !strings.Contains(described.Original, r.wording().deleted) {
 			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.wording().deleted))

@@ -271,3 +271,16 @@ func TestTheOriginalOfManyPiecesHasThemAll(t *testing.T) {
 		t.Errorf("it has %d pieces", pieces)
 	}
 }
+
+func TestAConflictSaysIfItsWordsAreCut(t *testing.T) {
+	long := strings.Repeat("é", maxQuoted)
+	for p, cut := range map[Patch]bool{{Delete: 100, Insert: "short"}: false, {Delete: maxQuoted}: true, {Insert: long}: true} {
+		r := newRivalry(long)
+		r.edit("ann", firstVersion, p, nil)
+		r.edit("bob", firstVersion, Patch{Insert: "x"}, nil)
+		r.purgeAndRestart()
+		if r.conflicts()[0].Cut != cut {
+			t.Errorf("with %d characters deleted and %d bytes inserted, cut is %v", p.Delete, len(p.Insert), !cut)
+		}
+	}
+}

@@ -332,6 +332,21 @@ func withoutContained(pieces []string) (kept []string) {
 	return kept
 }
 
+// mayBeCut reports whether a trimmed set has reached any bound on its words.
+func (s *rivalSet) mayBeCut() bool {
+	bases := 0
+	for i, q := range s.quotes {
+		bases += bit(i == 0 || q.base != s.quotes[i-1].base)
+		if bases == maxBases || len(q.text) >= maxQuoted {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.latest, func(r rival) bool {
+		words := r.wording()
+		return max(len(words.deleted), len(words.inserted)) >= maxQuoted
+	})
+}
+
 const ellipsis = " … "
 
 // rivals lists a trimmed set's edits, earliest first.

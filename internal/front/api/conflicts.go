@@ -45,7 +45,7 @@ type settleRequest struct {
 
 var (
 	errNoConflict = problem.New(problem.NotFound, "that is not the ID of a conflict: list them")
-	errSettled    = problem.New(problem.AlreadyDecided, "someone else has settled this conflict: list the conflicts again, and use a new ID for any that is left")
+	errSettled    = problem.New(problem.AlreadyDecided, "someone else has settled this conflict, or another edit has taken this ID: list the conflicts again")
 	errUnsettled  = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
 )
 

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -55,15 +54,15 @@ func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit
 	return s.propose(ctx, c, node.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(request.Old, *request.New)})
 }
 
-// trimWithin bounds the search for small differences. Larger ones are as exact.
-const trimWithin = 20 * time.Millisecond
+// trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.
+const trimSteps = 10_000_000
 
 // trimmed returns patches that turn old into new, in whole words. They always change something inside the old words,
 // so that a rival which quotes the same words is outdated, even if this one only adds to their end or leaves them as they are.
 func trimmed(old, new string) []node.Patch {
 	var patches []node.Patch
 	length := utf8.RuneCountInString(old)
-	for _, c := range redline.Compare(old, new, 0, time.Now().Add(trimWithin)) {
+	for _, c := range redline.CompareInSteps(old, new, trimSteps) {
 		p := node.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
 		patches = append(patches, p)
 	}

@@ -2,13 +2,27 @@ package redline
 
 import "time"
 
+// effort bounds a comparison, by the clock or by the steps that it takes.
+type effort struct {
+	deadline time.Time // if it is zero, steps are counted instead
+	steps    int       // that are left
+}
+
+// isSpent may read the clock, so it is not for every step.
+func (e *effort) isSpent() bool {
+	if e.deadline.IsZero() {
+		return e.steps <= 0
+	}
+	return time.Now().After(e.deadline)
+}
+
 // myers finds a shortest edit script between two lists of tokens, in linear space ("An O(ND)
 // Difference Algorithm", 1986). It is ours because it must stop on time whatever the text.
 type myers struct {
-	a, b     []int32
-	deadline time.Time
-	most     int    // spans, after which it splits no further; no bound if zero
-	spans    []span // in tokens
+	a, b   []int32
+	effort *effort
+	most   int    // spans, after which it splits no further; no bound if zero
+	spans  []span // in tokens
 }
 
 func (m *myers) compare(s span) {
@@ -42,14 +56,15 @@ func (m *myers) middle(a, b []int32) (x, y int, found bool) {
 	}
 	steps := min((len(a)+len(b)+1)/2, enough)
 	forward, backward := newFront(a, b, steps, false), newFront(a, b, steps, true)
+	m.effort.steps -= steps
 	for d := 0; d <= steps; d++ {
-		if time.Now().After(m.deadline) || !forward.advance(d, m.deadline) {
+		if m.effort.isSpent() || !forward.advance(d, m.effort) {
 			return 0, 0, false
 		}
 		if x, y, met := forward.meets(backward, d); met {
 			return x, y, true
 		}
-		if !backward.advance(d, m.deadline) {
+		if !backward.advance(d, m.effort) {
 			return 0, 0, false
 		}
 		if x, y, met := forward.meets(backward, d); met {
@@ -85,8 +100,8 @@ func (f *front) on(k int) int {
 // longRun is a run of equal tokens that is worth a look at the clock. In a repetitive text every diagonal has one.
 const longRun = 1024
 
-// advance finds how far d differences reach, unless the deadline passes.
-func (f *front) advance(d int, deadline time.Time) bool {
+// advance finds how far d differences reach, unless the effort is spent.
+func (f *front) advance(d int, e *effort) bool {
 	for k := -d; k <= d; k += 2 {
 		x := f.on(k)
 		if d == 0 {
@@ -105,7 +120,8 @@ func (f *front) advance(d int, deadline time.Time) bool {
 		for x < len(f.a) && x-k < len(f.b) && f.same(x, x-k) {
 			x++
 		}
-		if x-from > longRun && time.Now().After(deadline) {
+		e.steps -= 1 + x - from
+		if x-from > longRun && e.isSpent() {
 			return false
 		}
 		if f.reach[k+len(f.reach)/2] = x; 2*x-k > f.bestX+f.bestY {

@@ -37,12 +37,22 @@ type span struct{ oldStart, oldEnd, newStart, newEnd int }
 // Compare gives each change with context code points of the old text on either side.
 // What it cannot compare by the deadline, or within its bounds on memory, it reports in larger pieces, which are still exact.
 func Compare(old, new string, context int, deadline time.Time) []Change {
+	return compare(old, new, context, &effort{deadline: deadline})
+}
+
+// CompareInSteps is for changes that become an edit: they depend on the texts alone, and not on how busy the machine is.
+// A step takes a few nanoseconds. Reading the texts is not counted.
+func CompareInSteps(old, new string, steps int) []Change {
+	return compare(old, new, 0, &effort{steps: steps})
+}
+
+func compare(old, new string, context int, e *effort) []Change {
 	if old == new {
 		return nil
 	}
 	var spans []span
-	for _, lines := range differences(old, new, withoutCommonLines(old, new), strings.Lines, maxChanges, deadline) {
-		for _, s := range differences(old, new, lines, words, maxChanges-len(spans), deadline) {
+	for _, lines := range differences(old, new, withoutCommonLines(old, new), strings.Lines, maxChanges, e) {
+		for _, s := range differences(old, new, lines, words, maxChanges-len(spans), e) {
 			// One rewritten phrase reads better than its words one by one.
 			if n := len(spans) - 1; n >= 0 && old[spans[n].oldEnd:s.oldStart] == " " {
 				spans[n].oldEnd, spans[n].newEnd = s.oldEnd, s.newEnd
@@ -84,9 +94,9 @@ func withoutCommonLines(old, new string) span {
 }
 
 // differences narrows a span of bytes to the runs of tokens that differ within it, of which it looks for about most.
-func differences(old, new string, within span, split func(string) iter.Seq[string], most int, deadline time.Time) []span {
+func differences(old, new string, within span, split func(string) iter.Seq[string], most int, e *effort) []span {
 	oneSided := within.oldStart == within.oldEnd || within.newStart == within.newEnd
-	if oneSided || most <= 0 || time.Now().After(deadline) {
+	if oneSided || most <= 0 || e.isSpent() {
 		return []span{within}
 	}
 	numbers := map[string]int32{}
@@ -98,7 +108,7 @@ func differences(old, new string, within span, split func(string) iter.Seq[strin
 	if !fits {
 		return []span{within}
 	}
-	m := myers{a: a, b: b, deadline: deadline, most: most}
+	m := myers{a: a, b: b, effort: e, most: most}
 	m.compare(span{0, len(a), 0, len(b)})
 	for i, s := range m.spans {
 		m.spans[i] = span{

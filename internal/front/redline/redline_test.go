@@ -52,7 +52,7 @@ func FuzzScriptIsShortest(f *testing.F) {
 	f.Add([]byte("abcabba"), []byte("cbabac"))
 	f.Add([]byte("a"), []byte("bcbcb"))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		m := myers{deadline: time.Now().Add(time.Hour)}
+		m := myers{effort: &effort{deadline: time.Now().Add(time.Hour)}}
 		for _, c := range a[:min(len(a), 99)] {
 			m.a = append(m.a, int32(c%4))
 		}
@@ -153,7 +153,7 @@ func TestMemoryIsBoundedWhateverTheTexts(t *testing.T) {
 
 func TestChangesAreBoundedInNumber(t *testing.T) {
 	old, new := strings.Repeat("a,b\n\n", 120_000), strings.Repeat("c,d\n\n", 120_000)
-	if changes := differences(old, new, span{0, len(old), 0, len(new)}, words, 1000, time.Now().Add(time.Minute)); len(changes) > 1100 {
+	if changes := differences(old, new, span{0, len(old), 0, len(new)}, words, 1000, &effort{deadline: time.Now().Add(time.Minute)}); len(changes) > 1100 {
 		t.Errorf("%d changes", len(changes))
 	}
 }

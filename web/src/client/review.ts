@@ -45,6 +45,8 @@ export interface Conflict {
   to: number;
   original: string;
   rivals: { id: string; author: string; text: string; deleted?: string }[];
+  /** Words may be missing from `original` or from a rival. Settling with those would delete them. */
+  cut?: boolean;
 }
 
 export interface HistoryEntry extends Byline {

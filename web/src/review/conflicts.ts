@@ -50,7 +50,7 @@ export class ConflictDialog {
   /** Everything shown is from the version at which the conflict was listed, and settling replaces just that. */
   private async show(mark: ConflictMark): Promise<void> {
     const { client, doc } = this.editor.session;
-    const { from, to, version, original } = mark.item;
+    const { from, to, version, original, cut } = mark.item;
     const start = Math.max(0, from - contextPoints);
     const points = [...(await client.read(doc, { at: version, from: start, to: to + contextPoints })).text];
     const [before, now, after] = [points.slice(0, from - start), points.slice(from - start, to - start), points.slice(to - start)];
@@ -70,7 +70,7 @@ export class ConflictDialog {
         write(words);
         box.focus();
       };
-      const button = this.source.mayDecide && h("button", { onclick: choose }, "Use this");
+      const button = this.source.mayDecide && !cut && h("button", { onclick: choose }, "Use this");
       return h("section", { class: "card" }, heading, inContext(h("mark", { class: "words" }, ...shown)), button);
     };
     const rivals = wordings(mark.item);
@@ -82,6 +82,7 @@ export class ConflictDialog {
     ];
     const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
     this.status.textContent = `${plural(rivals.length, "change")} met in these words. All are in the text until someone chooses.`;
+    if (cut) this.status.textContent += " They are too long to show whole, so edit the words below. The history has them all.";
     this.body.replaceChildren(h("div", { class: "choices" }, ...choices), h("h3", {}, "The text will read"), inContext(result));
     if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
   }

@@ -1,0 +1,22 @@
+package text
+
+import (
+	"strings"
+	"testing"
+)
+
+// "Conflicts that touch are one, which answers to the IDs of all." Once its parts have left the window, it keeps only some.
+func TestBugAJoinedConflictForgetsTheIDsOfItsOldParts(t *testing.T) {
+	const parts = 40
+	r := newRivalry(strings.Repeat("a word, ", parts))
+	for i := range parts {
+		r.edit("ann", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "ann"}, nil)
+		r.edit("bob", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "bob"}, nil)
+	}
+	apart := r.conflicts()
+	r.edit("cat", firstVersion, Patch{Delete: 8 * parts}, nil)
+	r.purgeAndRestart()
+	if _, found := r.Freeze().FindConflict(r.Version(), apart[parts/2].ID); !found {
+		t.Error("the joined conflict does not answer to the ID of a part")
+	}
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+var (
+	errNotListed = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
+	// errNotApplied stays within this file.
+	errNotApplied = problem.New(problem.NotFound, "this settlement has not been applied")
+)
+
+// settleHere records a settlement under an ID of its own, and waits a while for the decision. That takes the client's ID only if it applies it.
+func (n *Node) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
+	began, edit := time.Now(), p.Edit
+	if result, known, err := n.recallSettlement(ctx, edit); known {
+		return result, err
+	}
+	id, request := review.SettlementID(edit.ID, edit.Digest), edit
+	request.ID = review.VerdictID(review.AskedToSettle, id)
+	ack, err := n.record(ctx, request, func(view *replica.Reading) ([]text.Pin, error) { return n.settlementPins(id, p, view) })
+	if err != nil {
+		return Proposed{}, err
+	}
+	result := Proposed{Ack: ack, State: Pending}
+	n.awaitState(ctx, Edit{Doc: edit.Doc, ID: id, Author: edit.Author}, &result, verdictWithin-time.Since(began))
+	if result.State == Rejected { // Another site may have given its ID to another edit meanwhile.
+		if _, _, err := n.recallSettlement(ctx, edit); problem.Has(err, problem.IDReused) {
+			return Proposed{}, err
+		}
+	}
+	return result, nil
+}
+
+// recallSettlement answers a settlement whose ID is in use, by itself or by another edit.
+func (n *Node) recallSettlement(ctx context.Context, edit Edit) (result Proposed, known bool, err error) {
+	ack, err := AckIfApplied(ctx, edit, errNotApplied, n.editHere)
+	if err != nil {
+		return Proposed{}, err != errNotApplied && !problem.Has(err, problem.VersionTooOld), err
+	}
+	// In format 8, one that lost took its ID too.
+	verdicts, _, err := n.verdicts(ctx, replica.Verdict{Doc: edit.Doc, ID: edit.ID})
+	if slices.Contains(verdicts, review.Rejected) {
+		return Proposed{Ack: ack, State: Rejected}, true, err
+	}
+	return Proposed{Ack: ack, State: Applied}, true, err
+}
+
+// settlementPins keep none of the conflict's words, so a conflict of any size can be settled.
+func (n *Node) settlementPins(id string, p Proposal, view *replica.Reading) ([]text.Pin, error) {
+	conflict, listed := view.Text.FindConflict(view.At, p.Conflict)
+	if !listed {
+		return nil, errNotListed
+	}
+	if err := n.openSuggestions.admit(&p.Edit, p.Mode, view.Text); err != nil {
+		return nil, err
+	}
+	patch := Patch{Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}
+	s := review.Suggestion{
+		ID: id, Author: p.Edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: p.Edit.Reason, Mode: review.Settle, Base: view.At, Conflict: conflict.ID,
+		Guards: []review.Guard{{Range: review.Range{From: conflict.From, To: conflict.To}, Patches: []Patch{patch}}},
+	}
+	return s.Pins(), nil
+}
