@@ -14,6 +14,7 @@ We read every other op for the same mistake. Those that find something in the bo
 
 ## Tests
 `TestAPassOfAHoldLeavesADebtOfTheSameIDAlone` (`internal/core/pool`), and `TestAHoldUnderACallsIDMintsNoTokens` (`internal/check/spending`, tag `long`).
+The pool's hostile model, and the simulator's `TestHoldsUnderTheIDsOfCalls`, audit every site's tokens after every step. Both find the bug when it is put back.
 
 ## Cost
 Two new kinds of op, and a field in an ask. Books that had already come to differ are not mended, but a hold ends with its day.

@@ -12,6 +12,7 @@ import (
 
 // Two clocks show a later date for a few seconds, and are put right. A limit that is set after that must bind when that date comes.
 func TestALoweredLimitBindsOnADateThatWasOpenedEarly(t *testing.T) {
+	t.Parallel()
 	const period, lowered = 30 * time.Second, 1000
 	f := startFirm(t, lab.Config{PoolPeriod: period, Delays: &lab.Delays{}})
 	v := f.Nodes[0]
