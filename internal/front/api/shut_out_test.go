@@ -59,7 +59,12 @@ func (f *firm) insert(n *lab.Node, doc, base string, at int, text string) string
 // write makes a document with a text, and returns its version.
 func (f *firm) write(n *lab.Node, doc, text string) string {
 	f.Helper()
-	return f.insert(n, doc, f.definitely(n, f.admin, "PUT /v1/docs/"+doc, "", 201).version(), 0, text)
+	var created answer
+	f.eventually("created", func() bool { // A retry gets 200, not 201.
+		created = f.once(n, f.admin, "PUT /v1/docs/"+doc, "")
+		return created.StatusCode/100 == 2
+	})
+	return f.insert(n, doc, created.version(), 0, text)
 }
 
 func (f *firm) freshText(n *lab.Node, doc string) string {
