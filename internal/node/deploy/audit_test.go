@@ -42,11 +42,11 @@ func TestAuditLogOutlastsACutAndALostDisk(t *testing.T) {
 
 	c.Isolate(c.Site(away.Site), lab.Blackhole)
 	must(0, at(other).SetLimit(ctx, 20_000_000))
-	must(0, at(away).Backup(ctx, io.Discard))
+	must(0, must(http.Get(away.URL+"/v1/pool/charges")).Body.Close())
 	c.Heal()
 	want := []string{
 		wiped.Site + " (anonymous) create lease", away.Site + " (anonymous) open lease",
-		other.Site + " (anonymous) set_limit ", away.Site + " (anonymous) backup ",
+		other.Site + " (anonymous) set_limit ", away.Site + " (anonymous) export_ledger ",
 	}
 	hasAll := func(n *lab.Node) bool {
 		acts := auditAt(n)
