@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/format2"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
@@ -91,11 +92,11 @@ func restoreDisk(source, dir string, key *backupKey) error {
 		return store.RestoreFrom(dir, source, converter)
 	}
 	if !info.Mode().IsRegular() && key.file == "" {
-		return store.Restore(dir, backup, converter) // A pipe, such as from a program that decrypts.
+		return node.RestoreDisk(dir, backup, converter) // A pipe, such as from a program that decrypts.
 	}
 	plain, err := key.open(backup)
 	if err != nil {
 		return err
 	}
-	return store.Restore(dir, plain, converter)
+	return node.RestoreDisk(dir, plain, converter)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -32,7 +33,7 @@ var (
 	errCopies   = problem.New(problem.Overloaded, "too many copies of this site are being taken: ask again shortly")
 )
 
-// CopyDisk writes this site's shards and this node's own records, for store.Restore at any node of the site. Each node's part is of one instant.
+// CopyDisk writes this site's shards and this node's own records, for RestoreDisk at any node of the site. Each node's part is of one instant.
 // It writes nothing unless the site has a full copy. It takes as long as that needs, and may fail part-way: the caller must then break off its response.
 func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 	if !n.Ready() || !n.policy.Complete() {
@@ -86,6 +87,22 @@ func (n *Node) archivePage(ctx context.Context, archive *store.Archive, from *di
 		return false, err
 	}
 	return page.last, archive.Add(page.rows)
+}
+
+// RestoreDisk unpacks a copy into a data directory that holds no store, for a node of its site to start on.
+func RestoreDisk(dir string, backup io.Reader, converters ...store.Converter) error {
+	if err := store.Restore(dir, backup, converters...); err != nil {
+		return err
+	}
+	restored, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	var batch kv.Batch
+	for shard := range placement.All.Each() {
+		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard))
+	}
+	return errors.Join(err, restored.Commit(batch), restored.Close())
 }
 
 // copyOf asks a node for some of its rows.

@@ -12,7 +12,7 @@ To the other sites its replicas are then silent, so the existing rules drop and 
 The 5 s are counted in checks, so a pause of the whole process is not taken for a stall.
 
 ## Tests
-`TestASiteWhoseLoopHangsOnItsDiskIsDropped` (the reproduction; tag `long`), and `TestANodeOutOfServiceSpeaksForNoReplica`.
+`TestASiteWhoseLoopHangsOnItsDiskIsDropped` (the reproduction) and `TestANeighbourTakesTheShardsOfANodeWithAHungDisk`, both with the tag `long`, and `TestANodeOutOfServiceSpeaksForNoReplica`.
 
 ## Cost
 An idle node syncs one small write a second. A hung site is noticed after about 6 s, where a dead one is after 1.2 s. A node whose loop is busy for 5 s on end is dropped until it turns again.

@@ -159,10 +159,31 @@ func TestOneCopyOfEachSiteRestoresAllItsNodes(t *testing.T) {
 	replAwaitWhole(t, c)
 	dir := t.TempDir()
 	for _, n := range c.Nodes[:3] {
-		file := replSave(t, n)
-		for _, other := range c.Site(n.Site) {
-			must(t, os.Link(file, filepath.Join(dir, other.Name+".tar.zst")))
-		}
+		saveSite(t, c, n, dir)
 	}
 	restoreAndLook(t, c, dir, docs)
+}
+
+// Shards move at every site after two sites' copies, and before the third's. That one then knows the others by disks that their copies do not have.
+func TestAFullBackupRestoresThoughShardsMovedBetweenTheSitesCopies(t *testing.T) {
+	c, v, k, n := replStart(t, lab.Config{Nodes: 2, DirectInSite: true})
+	docs := signedDocuments(t, v, 32)
+	replAwaitWhole(t, c)
+	dir := t.TempDir()
+	saveSite(t, c, v, dir)
+	saveSite(t, c, k, dir)
+	for _, second := range c.Nodes[3:] {
+		run(t, second, "drain", "--url", second.URL, "--timeout", "2m")
+	}
+	replAwaitWhole(t, c)
+	saveSite(t, c, n, dir)
+	restoreAndLook(t, c, dir, docs)
+}
+
+// saveSite takes one copy, and gives it the name of each node of the site.
+func saveSite(t *testing.T, c *lab.Cluster, n *lab.Node, dir string) {
+	file := replSave(t, n)
+	for _, other := range c.Site(n.Site) {
+		must(t, os.Link(file, filepath.Join(dir, other.Name+".tar.zst")))
+	}
 }

@@ -242,6 +242,7 @@ type HardState struct {
 	Pledge        uint32                 `protobuf:"varint,5,opt,name=pledge,proto3" json:"pledge,omitempty"`
 	Registrations []*Registration        `protobuf:"bytes,6,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Voters        *Voters                `protobuf:"bytes,7,opt,name=voters,proto3" json:"voters,omitempty"`
+	Restored      bool                   `protobuf:"varint,8,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +324,13 @@ func (x *HardState) GetVoters() *Voters {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *HardState) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // ViewState is view.State.
@@ -1457,7 +1465,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xa0\x02\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xbc\x02\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1465,7 +1473,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\bpromised\x18\x04 \x01(\v2\x11.quillmesh.BallotR\bpromised\x12\x16\n" +
 	"\x06pledge\x18\x05 \x01(\rR\x06pledge\x12=\n" +
 	"\rregistrations\x18\x06 \x03(\v2\x17.quillmesh.RegistrationR\rregistrations\x12)\n" +
-	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\"\xda\x02\n" +
+	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\x12\x1a\n" +
+	"\brestored\x18\b \x01(\bR\brestored\"\xda\x02\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +

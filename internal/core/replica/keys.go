@@ -8,6 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -48,3 +50,14 @@ func HoldsData(disk kv.Disk, shard mesh.Shard) (bool, error) {
 
 // Documents is where a shard's documents and their history are on a disk.
 func Documents(disk kv.Disk, shard mesh.Shard) document.Tables { return tablesOf(disk, shard).Docs }
+
+// MarkRestored adds to a batch the note that the disk's copy of a shard, if it has one, comes from a backup. No replica may be running on it.
+func MarkRestored(batch *kv.Batch, disk kv.Disk, shard mesh.Shard) error {
+	row := tablesOf(disk, shard).hardState
+	hard, err := loadRow(disk, row, "hard state", new(pb.HardState), view.HardStateFromProto)
+	if err == nil && hard.Whole {
+		hard.Restored = true
+		batch.Set(row, pb.Encode(hard.Proto()))
+	}
+	return err
+}

@@ -61,14 +61,14 @@ func (d *decoder) voters(m *pb.Voters) Voters {
 
 func (h *HardState) Proto() *pb.HardState {
 	return &pb.HardState{
-		Disk: h.Disk, Whole: h.Whole, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
+		Disk: h.Disk, Whole: h.Whole, Restored: h.Restored, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
 		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(),
 	}
 }
 
 func (d *decoder) hardState(m *pb.HardState) HardState {
 	return HardState{
-		Disk: m.GetDisk(), Whole: m.GetWhole(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
+		Disk: m.GetDisk(), Whole: m.GetWhole(), Restored: m.GetRestored(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
 		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
 	}
 }

@@ -220,6 +220,13 @@ func (p *Proposal) supplanted(site mesh.Site, state, newest *State) bool {
 	return state.Disk != registration.Disk && state.DiskInstalled != newest.View && !passedOver
 }
 
+// restoresEverySite reports whether each site is here on a backup or on nothing. The operator has then given up all that came later,
+// so it does not matter that the newest copy knows the other sites by disks to which their shards had moved since their own copies.
+func (r *request) restoresEverySite() bool {
+	inUse := func(s State) bool { return s.Whole && !s.Restored }
+	return r.members == mesh.Everyone && !slices.ContainsFunc(r.states[:], inUse)
+}
+
 // check applies the rules on quorums and on lost disks (rules 5 and 10).
 func (p *Proposal) check(r *request) error {
 	allCount, anyRecovered, mayFound, lost := true, false, true, 0
@@ -228,7 +235,7 @@ func (p *Proposal) check(r *request) error {
 		allCount = allCount && p.countsInPair(s, state)
 		anyRecovered = anyRecovered || p.recovered(s, state)
 		mayFound = mayFound && state.MayFound
-		if !state.Whole || p.supplanted(s, state, r.newest()) {
+		if !state.Whole || p.supplanted(s, state, r.newest()) && !r.restoresEverySite() {
 			lost++
 		}
 	}

@@ -37,6 +37,7 @@ type Voters struct {
 type HardState struct {
 	Disk          uint64 // random, to tell this copy of the shard from others at its site
 	Whole         bool   // this disk founded the shard or has installed a view
+	Restored      bool   // it was put back from a backup, and has installed no view since
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
 	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
@@ -139,7 +140,7 @@ func (s *State) promise(p *Proposal) {
 // install makes the incarnation active in the view of p, to which it is still promised (rules 8 and 9).
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
-	s.Whole, s.Successor = true, false
+	s.Whole, s.Restored, s.Successor = true, false, false
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {

@@ -1,0 +1,35 @@
+package view
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func TestSupplantedDisksGoOnOnlyIfEverySiteIsRestored(t *testing.T) {
+	early, late := Ballot{Round: 1}, Ballot{Round: 2}
+	// The newest copy knows the other two sites by disks 4 and 5, and their own copies are of disks 1 and 2.
+	copyOf := func(disk uint64, view Ballot, disks Disks) State {
+		s := State{HardState: HardState{Disk: disk, Whole: true, Restored: true, DiskInstalled: view, Promised: view}, Incarnation: 10 + disk, View: view, Disks: disks}
+		for site, disk := range disks {
+			s.Registrations[site] = Registration{Incarnation: disk, Disk: disk, Since: view}
+		}
+		return s
+	}
+	for name, c := range map[string]struct {
+		change func(states *[mesh.Sites]State)
+		want   error
+	}{
+		"all restored":         {func(*[mesh.Sites]State) {}, nil},
+		"one copy is lost":     {func(s *[mesh.Sites]State) { s[0] = State{Incarnation: 7} }, nil},
+		"two copies are lost":  {func(s *[mesh.Sites]State) { s[0], s[1] = State{Incarnation: 7}, State{Incarnation: 8} }, ErrLostDisks},
+		"the newest is in use": {func(s *[mesh.Sites]State) { s[2].Restored = false }, ErrLostDisks},
+		"one is an old disk":   {func(s *[mesh.Sites]State) { s[0].Restored = false }, ErrLostDisks},
+	} {
+		r := &request{members: mesh.Everyone, states: [mesh.Sites]State{copyOf(1, early, Disks{1, 2, 3}), copyOf(2, early, Disks{1, 2, 3}), copyOf(3, late, Disks{4, 5, 3})}}
+		c.change(&r.states)
+		if _, err := plan(r); err != c.want {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
