@@ -161,6 +161,8 @@ func (w *World) act() {
 			read.After = d.acks[len(d.acks)-1].version
 		}
 		w.submit(w.anyProcess(), doc, &pendingRequest{request: read})
+	case w.nearMisses && n < 60:
+		w.missNarrowly(doc)
 	case w.setup.Reviews && w.chance(w.reviewShare):
 		w.actOnReview(doc)
 	case w.setup.Calls && n >= 60 && n < 85:

@@ -30,7 +30,7 @@ func RunWithAuthors(seed uint64, trace io.Writer) (ConflictCoverage, error) {
 
 // authorOf goes by the ID, so that all the contents sent under one have the same author. Only w holds reservations.
 func (w *World) authorOf(id string, tokens int64) string {
-	if !w.setup.Authors && !w.setup.Reviews || tokens > 0 {
+	if !w.setup.Authors && !w.setup.Reviews || w.nearMisses || tokens > 0 {
 		return "w"
 	}
 	return [...]string{"u", "v", "w"}[id[len(id)-1]%3]
@@ -106,7 +106,7 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 // They met all the same if they are side by side, and one lies in words that the other had seen deleted. That place must be in a conflict.
 func (w *World) checkSideBySide(r *reading, k, i int) {
 	a, b := w.byRune[r.text[k]], w.byRune[r.text[i]]
-	if i != k+1 || a.request.Author.Name == b.request.Author.Name || !a.liesWithin(b) && !b.liesWithin(a) {
+	if i != k+1 || a.request.Author.Name == b.request.Author.Name || !r.isCovered(k, a, b) && !r.isCovered(i, b, a) {
 		return
 	}
 	w.conflictsSeen.AcrossDeletion++
@@ -115,15 +115,13 @@ func (w *World) checkSideBySide(r *reading, k, i int) {
 	}
 }
 
-// liesWithin reports whether an edit's base has both of another's neighbours, with its own between them, which the other had seen deleted.
-func (e *edit) liesWithin(other *edit) bool {
-	padded := slices.Concat([]rune{0}, e.base.text)
-	from, to := slices.Index(padded, other.left), slices.Index(append(padded[1:], 0), other.right)+1
-	isDeleted := func(c rune) bool {
-		at := slices.Index(padded, c)
-		return c != 0 && from < at && at < to && !slices.Contains(other.base.text, c) && other.base.at.Includes(e.base.at)
-	}
-	return from >= 0 && to > 0 && (isDeleted(e.left) || isDeleted(e.right))
+// isCovered reports whether a character of an edit lies between another's neighbours, which had seen both of that edit's deleted.
+// One of those neighbours must be older than both, or else all three could be one author's inserts at one place.
+func (r *reading) isCovered(at int, e, other *edit) bool {
+	isDeleted := func(c rune) bool { return c != 0 && !slices.Contains(other.base.text, c) }
+	isOld := func(c rune) bool { return c == 0 || slices.Contains(e.base.text, c) }
+	return other.base.at.Includes(e.base.at) && isDeleted(e.left) && isDeleted(e.right) && (isOld(other.left) || isOld(other.right)) &&
+		(other.left == 0 || slices.Contains(r.text[:at], other.left)) && (other.right == 0 || slices.Contains(r.text[at:], other.right))
 }
 
 // checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.

@@ -70,6 +70,11 @@ func TestReviewsUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithReviews)
 }
 
+func TestReviewsAndConflictsOfNearMisses(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/20, 20, RunWithNearMisses)
+}
+
 func TestReviewsUnderReusedIDs(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/50, RunWithReusedIDs)

@@ -18,6 +18,7 @@ type reviewing struct {
 	Reviewed      ReviewCoverage
 	lastDecisions map[uint64]uint64 // by incarnation
 	reusesIDs     bool
+	nearMisses    bool
 }
 
 // ReviewCoverage counts what a run with reviews reached.
