@@ -14,7 +14,7 @@ A site logs a request for a decision only once it is sure of every entry committ
 
 ## Tests
 
-`TestIfUnchangedSeesEveryAcknowledgedChange`. The simulator requires the same of every accepted suggestion, and the mutant `bug-request-before-acknowledged-edits` takes the wait out.
+`TestIfUnchangedSeesEveryAcknowledgedChange`. The simulator requires the same of every accepted suggestion, and the mutant `bug-request-before-acknowledged-edits` takes the wait out. Seed 4 of `TestReviewsAndConflictsOfNearMisses` catches it.
 
 ## Cost
 

@@ -139,3 +139,13 @@ func TestAConflictOverTheWholeContractCanBeSettled(t *testing.T) {
 	conflict := d.list("conflicts")[0]
 	d.post("ann", "/conflicts/"+conflict.ID+"/settle", documentsObject{"text": rewritten}, "200")
 }
+
+// A tracked change has no base on which it could conflict.
+func TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw(t *testing.T) {
+	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "100"), documentsIns(1, "250"), documentsR(" euros.")), "")
+	d := documentsImport(t, documentsCluster(t).Nodes[0], file)
+	d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 14, "insert": "0"}}}, "200")
+	if a := d.decide("word-change:1", "accept"); a.outcome() != "409 outdated" {
+		t.Errorf("accepting it gets %s, and the text is %q", a.outcome(), d.text())
+	}
+}

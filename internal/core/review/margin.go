@@ -8,7 +8,7 @@ import (
 )
 
 // A suggestion is accepted on its author's base, and so conflicts with whatever it touches that its author had not seen.
-// Once that base is too old, no such conflict can be listed, and the suggestion must not be accepted if there would be one.
+// Once that base is too old, or if it has none, no such conflict can be listed, and the suggestion must not be accepted if there would be one.
 // Its margins tell: they part from its bounds when something is inserted between them, and die with the characters that they stay with.
 
 // marginPins follow the bounds of a new suggestion.

@@ -30,6 +30,8 @@ type Suggestion struct {
 	Extra  string  // means nothing here. It keeps what a Word file said of a tracked change.
 	// Rank, if it is not 0, orders the tracked changes of a file that touch: see rank.go. The suggestion then has one guard.
 	Rank int
+	// StandsAlone is for recording a file's tracked change that touches no other. Whatever comes to touch it is then an edit that its author had not seen.
+	StandsAlone bool
 
 	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
 	Outdated bool
@@ -110,7 +112,7 @@ func (s *Suggestion) Pins() []text.Pin {
 	for i := range s.Guards {
 		s.Guards[i].atBase = s.Guards[i].From
 	}
-	s.hasMargins = s.hasBase() && s.Mode != Settle
+	s.hasMargins = s.hasBase() && s.Mode != Settle || s.StandsAlone
 	pins := s.pinsAs(openHead, openBound)
 	if s.hasMargins {
 		pins = append(pins, s.marginPins()...)

@@ -147,6 +147,7 @@ func (c *changes) rank() {
 		}
 		group := c.suggestions[first:end]
 		if !slices.ContainsFunc(group, onlyInserts) {
+			group[0].StandsAlone = len(group) == 1
 			continue
 		}
 		for i, s := range group {
