@@ -199,6 +199,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	if _, err := RunWithReviews(9202202, nil); err != nil { // bug-snapshot-of-a-past-timeline
 		t.Error(err)
 	}
+	if _, err := RunWithOldDisks(7002094, nil); err != nil { // The site with the good disk did not say that the other two were lost.
+		t.Error(err)
+	}
 }
 
 func TestReportedExitCostsNoAvailability(t *testing.T) {

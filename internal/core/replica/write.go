@@ -41,7 +41,7 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	case !r.writable():
 		return service.ErrRejoining, true
 	case r.since(r.partnered) > 2*r.config.Tuning.Silence:
-		if r.view.OthersAreBlank() {
+		if r.view.OthersLostTheirDisks() {
 			return problem.New(problem.CutOff, "%v", view.ErrLostDisks), false
 		}
 		return errCutOff, false

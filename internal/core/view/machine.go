@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -181,14 +182,13 @@ func (m *Machine) Observe() {
 // Absence is how long a site has not been doing its share as a member.
 func (m *Machine) Absence(site mesh.Site) time.Duration { return m.since(m.others[site].present) }
 
-// OthersAreBlank reports whether both other sites are here, with empty disks.
-func (m *Machine) OthersAreBlank() bool {
-	for s := range m.otherSites().All() {
-		if !m.config.Health.Heard().Has(s) || m.others[s].state.Whole {
-			return false
-		}
+// OthersLostTheirDisks reports whether both other sites are here, on disks that rule 10 counts as lost.
+func (m *Machine) OthersLostTheirDisks() bool {
+	if m.config.Health.Heard() != m.otherSites() {
+		return false
 	}
-	return true
+	_, err := m.plan(mesh.Everyone)
+	return errors.Is(err, ErrLostDisks)
 }
 
 // Shown is the State that probes are told: as it is on disk, with what never goes there and promises nothing.
