@@ -90,7 +90,13 @@ func (w *World) expectToSpendAll(p *process) {
 	if err != nil { // a day of three seconds may end while the tokens are being gathered
 		err = w.call(p, doc, e.pending()).Err
 	}
-	if w.Reclaimed++; err != nil {
+	if w.Reclaimed++; err != nil && !w.isPastTheNewLimit(p, t) {
 		w.failf("stranded: %s cannot spend the %d tokens that are left: %v%s", p.name(), e.request.Tokens, err, w.describe())
 	}
+}
+
+// isPastTheNewLimit reports whether today was opened again with more spent than a limit that has been set since. Nothing more may then be spent.
+func (w *World) isPastTheNewLimit(p *process, t pool.Totals) bool {
+	const neverOpened = 1 << 40
+	return w.rewinds > 0 && t.Spent+t.Held > w.totals(p, p.Clock().Today.On(neverOpened)).Limit
 }
