@@ -16,8 +16,9 @@ A person's accept was an edit on the deciding site's newest text, which had seen
 
 A Word file's tracked change has no base, so it has those two pins too, unless it touches another.
 
-Three cases are left, by reading. A tracked deletion or replacement that touches another is applied to the newest text unchecked, and so is a suggestion of format 8 whose base is too old.
-And if one author has three inserts in flight at one place, somebody who has seen only the outer two can write beside the middle one with no conflict.
+Three cases are left. A tracked deletion or replacement that touches another is applied to the newest text unchecked, and so is a suggestion of format 8 whose base is too old.
+And if one author has three inserts in flight at one place, somebody who has seen only the outer two can write beside the middle one with no conflict: `TestBugAnInsertBetweenTwoOfThreeInFlightMeetsTheThirdUnlisted`.
+To close that, a patch would have to cover the unseen inserts between its neighbours too, and every insert would have to look for those that cover it.
 
 ## Tests
 
