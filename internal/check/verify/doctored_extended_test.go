@@ -87,7 +87,8 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 		{"a revocation is forgotten", "unrevoked", true, events{cutOff, revoked(call(1, 1, 401), call(1, 3, 200))}},
 		{"a revocation never arrives", "unrevoked", true, events{cutOff, {Revocation: &record.Revocation{Attempts: []record.Call{call(0, 0, 200)}, Finally: []record.Call{call(1, 30, 200)}}}}},
 
-		{"a hold stays on a date that two fast clocks showed", "hold", false, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 5)}},
+		{"a hold stays on a date that two fast clocks showed", "hold", true, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 5)}},
+		{"a hold returns to that date", "hold", false, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 0)}},
 		{"more stays there than was reserved", "hold", true, events{fastClocks, {Hold: hold(5, 200)}, heldOn(2*day, 6)}},
 		{"a hold stays on another date", "hold", true, events{fastClocks, {Hold: hold(5, 200)}, heldOn(3*day, 5)}},
 		{"a hold stays after one fast clock", "hold", true, events{fault(record.Fault{Kind: "clock"}), {Hold: hold(5, 200)}, heldOn(0, 5)}},
