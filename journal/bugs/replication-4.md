@@ -19,6 +19,13 @@ The model has a mode with two bad disks beside a good one, and the weakening `Re
 If one site is retired and both others restart together, writes wait for any node at the third site, or for an override, which loses nothing if the two disks are good. Before, they went on.
 The scenarios `timeline-missed` and `history-from-a-new-timeline` began a timeline that way, and now give an override.
 
+In groups, a shard may fail over to a blank replica on the word of the one other voter. If that voter then restarts before their first view, the two now wait for the retired site; and if its disk is empty too, for an override.
+One of 150 new seeds of `TestNodeGroupsUnderFaults` (7000140) ended in that wait. The node that was replaced still had the shards, and does not take them back.
+
+## What was run
+On the way to the last commit: `make model`'s exhaustive searches, 2,000,000 walks and 500,000 beside one good disk; 17 mutants of these rules, all killed; 4,000 new seeds of `TestSeeds`, and 3,000 of `TestOldDisksUnderFaults`.
+One of those failed, because the site with the good disk did not say why it waited. That is fixed.
+
 ## Tried and failed
 Two bad disks still lose, with no override, an edit that the third site never heard of. If it has restarted too, that is just what a restore looks like.
 If it was only cut off, it could often tell that both disks had gone back. But it cannot tell whether they took an edit meanwhile, and the reproduction, in which they did not, requires the three to carry on by themselves.
