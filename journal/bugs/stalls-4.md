@@ -8,13 +8,16 @@ On a link of 25 MB/s, which carries the contract in 0.7 s, it was identical afte
 - Each shard kept up to 1 MB of each log for the absent site. On its return it fetched 55 MB of those ahead of any text, some of it twice, since a fetch went to the other site after 0.7 s.
 
 ## Fix
-- Only what a request waits for is urgent. The most edited text of the whole node leads (`transfer.Window`), and if it is large the others have room for one request. Little is asked for while a snapshot is still awaited.
+- Only what a request waits for is urgent. The most edited large text of the whole node leads (`transfer.Window`), and until it is here the others have room for one request. Little is asked for while a snapshot is still awaited.
 - Cores go in turn to the load of the most edited document, and to the oldest job.
 - A node keeps 6 MB of logs in all for an absent site, beyond the 128 KB that each log always keeps. A fetch waits twice as long while large messages are arriving from its donor.
 
+**It is still open when clients ask for all 201 documents at once.** On that link the contract then took 2.9 to 6.3 s, on a busy machine. The last change to the order was measured only on three crowded cores, where the contract's chunks were here after 2.4 to 2.6 s, and its load took seconds more.
+With only the contract wanted, six returns on eight cores took 2.3 to 3.7 s before that change, so the margin is thin there too.
+
 ## Tests
-`TestTheContractComesFirstAfterALongOutage` (the reproduction; tag `long`).
-`TestADocumentThatNobodyWaitsForIsNotUrgent`, `TestTheMostEditedDocumentGetsMostOfTheLink`, `TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot`, `TestCoresGoInTurnByRankAndByAge`, `TestANodeKeepsOnlySoMuchLogForASiteThatIsAway` and `TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne`.
+`TestTheContractComesFirstAfterALongOutage` (the reproduction; tag `long`). `TestBugStallsContractComesLateWhenAllDocumentsAreWanted` is for what is open.
+`TestADocumentThatNobodyWaitsForIsNotUrgent`, `TestTheMostEditedDocumentGetsMostOfTheLink`, `TestASmallWantedDocumentDoesNotOpenTheWindowToTheRest`, `TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot`, `TestCoresGoInTurnByRankAndByAge`, `TestANodeKeepsOnlySoMuchLogForASiteThatIsAway` and `TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne`.
 
 ## Cost
 After a long absence more shards need a snapshot, so their quiet documents and ledgers are whole later. A wanted text that is less edited than a large one which is being copied gets 1 MB for each round trip meanwhile.

@@ -138,7 +138,7 @@ func (p *Puller) Close() {
 	}
 	p.requests = nil
 	p.AwaitSnapshot(false)
-	p.config.Window.chooseLeader(nil)
+	p.config.Window.chooseLeader(nil, p.windowBytes())
 }
 
 // Advance sends whatever requests are due. Call it in every turn.
@@ -167,7 +167,7 @@ func (p *Puller) Advance() {
 		}
 	}
 	p.fetches = slices.DeleteFunc(p.fetches, (*Fetch).ended)
-	p.config.Window.chooseLeader(p.fetches)
+	p.config.Window.chooseLeader(p.fetches, p.windowBytes())
 	for _, urgent := range []bool{true, false} {
 		for site := range reachable.All() {
 			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {

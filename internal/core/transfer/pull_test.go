@@ -164,6 +164,18 @@ func TestTheMostEditedDocumentGetsMostOfTheLink(t *testing.T) {
 	}
 }
 
+func TestASmallWantedDocumentDoesNotOpenTheWindowToTheRest(t *testing.T) {
+	r := newRig(t)
+	r.edited("contract", 100, 1000)
+	r.edited("note", 1, 1)
+	r.wanted = []string{"note"}
+	r.runUntil(func() bool { return len(r.asked) > 0 })
+	if leader := r.window.leader; leader == nil || leader.rank != 1000 {
+		t.Errorf("the leader is %+v", leader)
+	}
+	r.finish()
+}
+
 func TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot(t *testing.T) {
 	r := newRig(t)
 	r.sites[1].Puller.AwaitSnapshot(true) // All have one window here.

@@ -7,8 +7,9 @@ import "time"
 // It belongs to the goroutine that runs the node's replicas.
 type Window struct {
 	urgent, background int
-	leader             *Fetch // the one that should end first, of all the node's
-	awaited            int    // snapshots, any of which may bring a new leader
+	// Of all the node's large fetches, the leader should end first, and the busiest is of the most edited document. They may be nil.
+	leader, busiest *Fetch
+	awaited         int // snapshots, any of which may bring a new leader
 }
 
 const (
@@ -33,36 +34,42 @@ func (w *Window) hasRoom(urgent bool, size int) bool {
 	return w.urgent == 0 && w.background < size
 }
 
-// chooseLeader is given each replica's fetches in turn.
-func (w *Window) chooseLeader(fetches []*Fetch) {
+// chooseLeader is given each replica's fetches in turn. A small one never leads: it would soon end, and leave no leader for a moment.
+func (w *Window) chooseLeader(fetches []*Fetch, size int) {
 	if w.leader != nil && w.leader.ended() {
 		w.leader = nil
 	}
+	if w.busiest != nil && w.busiest.ended() {
+		w.busiest = nil
+	}
 	for _, f := range fetches {
+		if f.size <= size/4 {
+			continue
+		}
 		if w.leader == nil || f.outranks(w.leader) {
 			w.leader = f
+		}
+		if w.busiest == nil || f.rank > w.busiest.rank {
+			w.busiest = f
 		}
 	}
 }
 
 // letsPass reports whether a fetch may ask for more. All that is asked for shares the link, and cannot be taken back.
-// So until a large leader has its last byte, the others have room for one request, which keeps a huge document from stopping them.
-// And little is asked for ahead of a snapshot, unless it leads and is urgent.
+// So until the leader has its last byte, the others have room for one request, which keeps a huge document from stopping them.
+// And while snapshots are awaited, little is asked for ahead of what they may bring, or of the busiest, which may be about to be wanted.
 func (w *Window) letsPass(f *Fetch, size int) bool {
-	asked, room := w.background, size
+	asked := w.background
 	if f.Urgent {
 		asked = w.urgent
 	}
-	if w.awaited > 0 {
-		room = size / 4
+	switch {
+	case w.leader != nil && w.leader.outranks(f):
+		return asked-w.leader.inFlight < size/windowRequests
+	case w.awaited > 0 && (!f.Urgent || w.busiest != nil && w.busiest.rank > f.rank):
+		return asked < size/4
 	}
-	if w.leader == nil || !w.leader.outranks(f) {
-		return f.Urgent || asked < room
-	}
-	if w.leader.size > size/4 {
-		room = size / windowRequests
-	}
-	return asked-w.leader.inFlight < room
+	return true
 }
 
 // Urgent reports whether any of the node's replicas is copying something that is waited for, or a text that soon may be.
