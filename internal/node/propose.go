@@ -96,10 +96,13 @@ func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 
 	result := Proposed{Ack: ack, State: Pending}
-	if p.Mode != review.Suggest {
+	if ack.Duplicate {
+		if err := n.recallState(ctx, edit, &result); err != nil {
+			return Proposed{}, err
+		}
+	}
+	if p.Mode != review.Suggest && result.State == Pending {
 		n.awaitState(ctx, edit, &result, verdictWithin-time.Since(began))
-	} else if ack.Duplicate {
-		n.awaitState(ctx, edit, &result, 0)
 	}
 	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
 		n.compareWords(ctx, edit, *span, &result)
@@ -161,6 +164,19 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 		s.Guards[0].Patches = p.Trimmed
 	}
 	return s, nil
+}
+
+// recallState is for a retry. Another site may have given the verdict already, so only a site that is sure to have all that was
+// acknowledged may say that there is none.
+func (n *Node) recallState(ctx context.Context, edit Edit, result *Proposed) error {
+	if n.awaitState(ctx, edit, result, 0); result.State != Pending {
+		return nil
+	}
+	if _, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true}); err != nil {
+		return err
+	}
+	n.awaitState(ctx, edit, result, 0)
+	return nil
 }
 
 // awaitState leaves the suggestion pending if no verdict can be had in time.

@@ -171,3 +171,20 @@ func TestALongReplaceChangesOnlyTheWordsThatDiffer(t *testing.T) {
 		t.Errorf("a comment on a word that did not change was at %d-%d, and is now at %d-%d", middle, middle+7, comment.From, comment.To)
 	}
 }
+
+// A site that has a suggestion, but not its acceptance, must not take back the 200 that a retry has had elsewhere.
+func TestRetryOfAnAcceptedSuggestionIsNeverPending(t *testing.T) {
+	t.Parallel()
+	c, v, _, n := replStart(t, lab.Config{})
+	suggestion := knownProposal("bot:1", knownWrite(t, v, "Pay within 30 days."), "suggest", knownPatch(11, 2, "60"))
+	want(t, n, edits, suggestion, "202")
+	want(t, n, edits, suggestion, "202")
+	c.Isolate(lab.Group{n}, lab.Reset)
+	want(t, v, "POST /v1/docs/d/suggestions/bot:1/accept", "", "200")
+	want(t, v, edits, suggestion, "200")
+	if got := ask(t, n, edits, suggestion); got.status != 503 {
+		t.Errorf("the site that missed the acceptance answers %d %s", got.status, got.body)
+	}
+	c.Heal()
+	want(t, n, edits, suggestion, "200")
+}
