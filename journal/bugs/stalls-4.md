@@ -12,11 +12,12 @@ On a link of 25 MB/s, which carries the contract in 0.7 s, it was identical afte
 - Cores go in turn to the load of the most edited document, and to the oldest job.
 - A node keeps 6 MB of logs in all for an absent site, beyond the 128 KB that each log always keeps. A fetch waits twice as long while large messages are arriving from its donor.
 
-**It is still open when clients ask for all 201 documents at once.** On that link the contract then took 2.9 to 6.3 s, on a busy machine. The last change to the order was measured only on three crowded cores, where the contract's chunks were here after 2.4 to 2.6 s, and its load took seconds more.
+**It is better, but still open.** The reproduction passed once on eight cores. After the last change it failed, at 3.4 s, on a machine so busy that its edits took over twice as long.
+When clients ask for all 201 documents at once, the contract took 2.9 to 6.3 s, on a busy machine. The last change to the order was measured only on three crowded cores, where the contract's chunks were here after 2.4 to 2.6 s, and its load took seconds more.
 With only the contract wanted, six returns on eight cores took 2.3 to 3.7 s before that change, so the margin is thin there too.
 
 ## Tests
-`TestTheContractComesFirstAfterALongOutage` (the reproduction; tag `long`). `TestBugStallsContractComesLateWhenAllDocumentsAreWanted` is for what is open.
+`TestBugStallsContractComesLateAmongOtherDocuments` (the reproduction) and `TestBugStallsContractComesLateWhenAllDocumentsAreWanted` are for what is open (tag `long`). Either may pass.
 `TestADocumentThatNobodyWaitsForIsNotUrgent`, `TestTheMostEditedDocumentGetsMostOfTheLink`, `TestASmallWantedDocumentDoesNotOpenTheWindowToTheRest`, `TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot`, `TestCoresGoInTurnByRankAndByAge`, `TestANodeKeepsOnlySoMuchLogForASiteThatIsAway` and `TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne`.
 
 ## Cost
