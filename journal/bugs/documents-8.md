@@ -20,4 +20,15 @@ An edit that deletes imported paragraphs, and writes no `\n` in their place, is 
 ## Cost
 
 A clean export loses the file's title, protection and pictures' descriptions, and most fields become plain text. Every paragraph of it is parsed, which takes 1.1 s and not 0.55 s for a dense contract of 3 million characters. A file with relationships that cannot be read is refused. Typing a deleted paragraph again does not bring its note back.
-Deletions that version 0.2 logged, and those in an edit that is large enough to need a payload, have no such pin.
+Deletions that version 0.2 logged have no such pin.
+
+## Found by an independent check
+
+The original reproductions pass. Four more ways out were found, each with a test that failed:
+
+- A deletion that was cut otherwise than from a paragraph's start to its `\n` (`"\nOld clause."`, or from the middle of one to the middle of another) handed its notes to a neighbour, and a later join brought a deleted clause's note back. A deletion with a `\n` now names the objects that go with it, unless it comes from a file or from someone who sees them. `TestANoteGoesWithItsClauseHoweverTheDeletionIsCut`, `TestLaterEditsNeitherBringBackNorTakeAwayANote`.
+- An edit or an acceptance that needed a payload had no such pins. It is now packed a second time, with them, under the same key. `TestAFootnoteGoesWithAClauseThatALargeEditDeletes`.
+- Embedded documents and alternatives between paragraphs went out, though no reviewer could read them.
+- So did a chart's workbook, and embedded files. `TestACleanExportHasNothingThatNoReviewerCouldRead` has both.
+
+The cost: a clean export lacks an annex that was only embedded, and its charts cannot be edited.

@@ -18,4 +18,8 @@ Such an acceptance hands the paragraph's objects to the next. An export gives th
 
 ## Cost
 
-An embedded document within a table or a content control still goes with the paragraph after it. So do the sections of files that version 0.2 imported.
+The sections of files that version 0.2 imported still go with their last paragraphs.
+
+## Found by an independent check
+
+An embedded document in a cell or a control still went with the paragraph beside it. It now stays before the paragraph that took that one's place, or else moves to the body. `TestAnEmbeddedDocumentInACellOrAControlOutlivesItsNeighbours`.

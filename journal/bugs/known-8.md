@@ -19,3 +19,7 @@ With security on, they end with ` [Word]`, which no credential's signature can. 
 ## Cost
 
 With security on, clients see the mark. Names that version 0.2 imported have none.
+
+## Found by an independent check
+
+The reproduction fails on the old code and passes on the new. But an imported suggestion that had become outdated went out as a comment with the mark, which a second import would double. It now has the file's name too (`TestMarkedNamesGoOutAsTheyCame`).

@@ -145,6 +145,27 @@ func TestAFootnoteGoesWithItsDeletedClause(t *testing.T) {
 	}
 }
 
+func TestAFootnoteGoesWithAClauseThatALargeEditDeletes(t *testing.T) {
+	const note = "Note to draft: we would settle at 7"
+	body := documentsP(documentsR("One.")) + documentsP(documentsR("Old clause."), `<w:r><w:footnoteReference w:id="2"/></w:r>`) + documentsP(documentsR("Three."))
+	file := documentsWordFile(body, documentsRelation("rF", "footnotes", "footnotes.xml"),
+		"word/footnotes.xml", "<w:footnotes"+documentsNamespaces+`><w:footnote w:id="2">`+documentsP(documentsR(note))+"</w:footnote></w:footnotes>")
+	c, annex := documentsCluster(t), strings.Repeat("A long annex. ", 30_000)
+	for mode, outcome := range map[string]string{"merge": "200", "suggest": "202"} {
+		d := documentsImport(t, c.Nodes[0], file)
+		d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 5, "insert": "An unrelated clause.\n"}}}, "200")
+		d.post("ann", "/edits", documentsObject{"mode": mode, "patches": []documentsObject{{"at": 0, "insert": annex}, {"at": 26, "delete": 12}}}, outcome)
+		for _, s := range d.list("suggestions") {
+			d.decide(s.ID, "accept")
+		}
+		for _, d.node = range c.Nodes {
+			if d.text() != annex+"One.\nAn unrelated clause.\nThree.\n" || len(documentsPartsWith(d.export(true), note)) > 0 {
+				t.Errorf("%s, at %s: the clean export has the note of a deleted clause, or the text is wrong", mode, d.node)
+			}
+		}
+	}
+}
+
 func TestRewritingAParagraphKeepsWhatLayBesideIt(t *testing.T) {
 	n := documentsCluster(t).Nodes[0]
 

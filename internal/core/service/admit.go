@@ -100,7 +100,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return why
 	}
 	if c.large != nil && !c.large.pushed() {
-		return s.push(c, edit)
+		return s.strikeAndPush(c, d, edit, base.Vector)
 	}
 	if strings.Contains(edit.Doc, mesh.VersionMark) && !s.mayDecide() {
 		return s.awaitTerm(c) // A version's name is given once, as a document is imported once: see Import.
@@ -288,7 +288,7 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 	}}
 	if c.large != nil {
 		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload
-	} else if struck := s.strike(d, base, edit.Patches); len(struck) > 0 {
+	} else if struck := s.strike(d, base, edit); len(struck) > 0 {
 		e.Edit.Pins = slices.Concat(e.Edit.Pins, struck)
 	}
 	e.Edit.ID = edit.ID
@@ -297,15 +297,15 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 }
 
 // strike returns the pins by which an edit takes the footnotes and objects of a Word file's paragraphs away with them.
-func (s *Service) strike(d *document.Document, base mesh.Vector, patches []text.Patch) []text.Pin {
-	if !slices.ContainsFunc(patches, func(p text.Patch) bool { return p.Delete > 0 }) {
+func (s *Service) strike(d *document.Document, base mesh.Vector, edit *Edit) []text.Pin {
+	if !slices.ContainsFunc(edit.Patches, func(p text.Patch) bool { return p.Delete > 0 }) {
 		return nil
 	}
 	t, _ := s.state.Docs.TextForBase(d, base) // The patches have just been held against it.
 	if t == nil {
 		return nil
 	}
-	return structure.Strike(t, base, patches)
+	return structure.Strike(t, base, edit.body())
 }
 
 func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"slices"
+
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -15,6 +17,7 @@ type large struct {
 	payload  *document.Payload // nil until it has been packed
 	id       chunk.ID
 	data     []byte // until it has been pushed
+	struck   bool   // it has the pins of Service.strike, if there are any
 	pushedAt mesh.Moment
 	pushedTo mesh.SiteSet
 }
@@ -23,21 +26,22 @@ var errTravelling = problem.New(problem.Overloaded, "this large edit took too lo
 
 func (l *large) pushed() bool { return l != nil && !l.pushedAt.IsZero() }
 
-// pack hashes and compresses a large edit. Its payer is charged for that, though the edit may yet be refused.
+// pack compresses a large edit, and hashes it unless the call has its key. Its payer is charged for that, though the edit may yet be refused.
 func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	resources := s.config.Resources
-	l, own, size, nonce := new(large), signer{secret: s.signer.secret}, c.size, s.config.Random()
+	l, own, key, size, nonce := new(large), signer{secret: s.signer.secret}, c.key, c.size, s.config.Random()
 	c.large = l
 	s.config.Start(job.Compute, func() job.Result {
 		var (
-			key     uint64
 			payload *document.Payload
 			data    []byte
 		)
 		_, cost := resources.Measure(func() {
 			encoded := make(wire.Writer, 0, size.Bytes()+32)
 			document.WriteBody(&encoded, edit.body())
-			key = own.keyOfEncoded(edit, base, encoded)
+			if key == 0 {
+				key = own.keyOfEncoded(edit, base, encoded)
+			}
 			payload, data = document.PackPayload(encoded, size, nonce)
 		})
 		return job.Result{Then: func() {
@@ -47,6 +51,23 @@ func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 		}}
 	})
 	return errTravelling
+}
+
+// strikeAndPush first packs an edit again, if it needs pins that only its base can tell. Its key stays that of what the client sent.
+func (s *Service) strikeAndPush(c *call, d *document.Document, edit *Edit, base mesh.Vector) *problem.Error {
+	if c.large.struck {
+		return s.push(c, edit)
+	}
+	pins := s.strike(d, base, edit)
+	if len(pins) == 0 {
+		return s.push(c, edit)
+	}
+	whole := *edit
+	whole.Pins = slices.Concat(edit.Pins, pins)
+	c.size = document.SizeOf(whole.body())
+	why := s.pack(c, &whole, base)
+	c.large.struck = true
+	return why
 }
 
 func (s *Service) push(c *call, edit *Edit) *problem.Error {

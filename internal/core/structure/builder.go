@@ -112,6 +112,9 @@ func (w *Writer) Remove(order int) {
 	w.pins = append(w.pins, text.Pin{At: w.length, Kind: kindRemoval, Data: string(data)})
 }
 
+// RemoveNoOthers keeps the items that Remove has not named, whatever words a fragment replaces.
+func (w *Writer) RemoveNoOthers() { w.pins = append(w.pins, text.Pin{At: w.length, Kind: kindCut}) }
+
 // Join makes a fragment hand the items of a paragraph, whose end it deletes, to the next.
 func (w *Writer) Join(source int) {
 	var data wire.Writer

@@ -35,6 +35,7 @@ const (
 	kindJoined   // names one whose items belong to the next, since an accepted suggestion deleted only its end
 	kindWritten  // has the fingerprints of the references that have been updated
 	kindInserted // is at either end of the words of an accepted insertion
+	kindCut      // names items that went with the words around them. With no data, it says that its edit takes none so
 )
 
 // Kinds are the kinds of pin that belong to this package.

@@ -86,6 +86,9 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	items = make([]Item, 0, len(anchors))
 	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()
+		if fates.cut.has(a.index) && IsObject(d.defs.value(def, ItemType)) {
+			continue
+		}
 		a.at = inserted.place(a.index, a.at)
 		i := indexAt(all, a.at)
 		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {

@@ -204,7 +204,7 @@ func (p *plan) deleteItems(deletions []text.Patch) {
 		return
 	}
 	end := func(i int) int { return deletions[i].At + deletions[i].Delete }
-	i := 0
+	i, spares := 0, false
 	for _, it := range p.items(deletions[0].At, end(len(deletions)-1), itemKinds) {
 		for i < len(deletions)-1 && end(i) <= it.At {
 			i++
@@ -212,7 +212,12 @@ func (p *plan) deleteItems(deletions []text.Patch) {
 		from, to, holder := deletions[i].At, end(i), p.paragraphAt(it.At)
 		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
 			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
+		} else if it.At == holder.To && slices.ContainsFunc(deletions[max(0, i-1):i+1], func(d text.Patch) bool { return d.At+d.Delete == it.At && d.At < holder.From }) {
+			spares = true // Its author can see it, and Strike would take it.
 		}
+	}
+	if spares {
+		p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindCut})
 	}
 }
 

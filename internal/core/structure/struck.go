@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -13,31 +14,55 @@ import (
 
 // A paragraph that is rewritten, \n and all, hands its items to the one that takes its place. One that is deleted must not,
 // even if someone has put a new paragraph before it. The text looks the same after both, so a deletion leaves a pin that says so.
+// Nor must a deletion that begins or ends in the middle of a paragraph hand the objects within it to the words that are left.
 
 // Strike returns the pins to add to an edit that deletes imported paragraphs and writes none in their place.
 // They depend only on the text at base, so every copy of the edit gets the same.
-func Strike(d *text.Doc, base mesh.Vector, patches []text.Patch) (pins []text.Pin) {
+func Strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
 	if !d.MayHavePins(text.KindsOf(kindPack)) {
 		return nil
 	}
-	for growth := 0; len(patches) > 0; {
+	s := striker{Doc: d, base: base}
+	namesItsOwn := slices.ContainsFunc(e.Pins, func(pin text.Pin) bool { return pin.Kind == kindCut })
+	for growth, patches := 0, e.Patches; len(patches) > 0; {
 		from, to, inserted, rewrites := patches[0].At, patches[0].At, 0, false
 		for ; len(patches) > 0 && patches[0].At == to; patches = patches[1:] { // Patches that touch are one change.
 			p := patches[0]
 			to, inserted, rewrites = to+p.Delete, inserted+utf8.RuneCountInString(p.Insert), rewrites || strings.Contains(p.Insert, "\n")
 		}
 		if to > from && !rewrites {
-			pins = appendStruck(pins, from+growth, sourcesEndedIn(d, base, from, to))
+			ended := s.sourcesEndedIn(from, to)
+			pins = appendStruck(pins, from+growth, ended)
+			if !namesItsOwn {
+				pins = appendCut(pins, from+growth, s.itemsCutWith(from, to, ended))
+			}
 		}
 		growth += inserted - (to - from)
 	}
 	return pins
 }
 
-// sources are the numbers of some imported paragraphs, with both ends included. The zero value has none.
-type sources struct{ first, last int }
+// A striker reads the pins of an edit's base.
+type striker struct {
+	*text.Doc
+	base  mesh.Vector
+	packs pinPacks // nil until they are needed
+}
 
-func appendStruck(pins []text.Pin, at int, struck sources) []text.Pin {
+func (s *striker) dataOf(pin text.PlacedPin) fields {
+	if pin.Data != packed {
+		return fields(pin.Data)
+	}
+	if s.packs == nil {
+		s.packs = packsOf(s.Pins(s.base, 0, 0, text.KindsOf(kindPack)))
+	}
+	return fields(s.packs.dataOf(pin.ID))
+}
+
+// A span is the numbers of some imported paragraphs or items, with both ends included. The zero value has none.
+type span struct{ first, last int }
+
+func appendStruck(pins []text.Pin, at int, struck span) []text.Pin {
 	if struck.last == 0 {
 		return pins
 	}
@@ -48,49 +73,110 @@ func appendStruck(pins []text.Pin, at int, struck sources) []text.Pin {
 }
 
 // sourcesEndedIn looks at the marks of the \n in a range. That of a paragraph which has been rewritten lies just after the new one's.
-func sourcesEndedIn(d *text.Doc, base mesh.Vector, from, to int) (ended sources) {
-	var packs pinPacks
-	for pin := range d.Pins(base, from, to, text.KindsOf(kindMark)) {
+func (s *striker) sourcesEndedIn(from, to int) (ended span) {
+	for pin := range s.Pins(s.base, from, to, text.KindsOf(kindMark)) {
 		if pin.Dead && pin.At == from || !pin.Dead && pin.At == to {
 			continue
 		}
-		if pin.Data == packed {
-			if packs == nil {
-				packs = packsOf(d.Pins(base, 0, 0, text.KindsOf(kindPack)))
-			}
-			pin.Data = packs.dataOf(pin.ID)
-		}
-		if source := decodeMark(fields(pin.Data)).source; source > 0 {
-			ended = sources{cmp.Or(ended.first, source), source}
+		if source := decodeMark(s.dataOf(pin)).source; source > 0 {
+			ended = span{cmp.Or(ended.first, source), source}
 		}
 	}
 	return ended
 }
 
-// fates is what has become of the import's paragraphs, where their marks do not tell.
+// itemsCutWith gives the Orders of those that go with a range, if it has a \n: those within it, and those at
+// either end if it has all their paragraph's words. The items of a rewritten paragraph lie just after its \n, with dead pins.
+func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
+	isEnd := func(at int) bool { return at < 0 || s.Slice(s.base, at, at+1) == "\n" }
+	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Slice(s.base, from, to), "\n") })
+	for pin := range s.Pins(s.base, from, to, itemKinds) {
+		if !hasEnd() {
+			return nil
+		}
+		data, goes := s.dataOf(pin), true
+		_, order, _, source := data.uint(), data.int(), data.int(), data.int()
+		switch {
+		case pin.Data == "": // An anchor's fallback.
+			goes = false
+		case pin.At == from:
+			goes = !pin.Dead && isEnd(from-1)
+		case pin.At == from+1 && pin.Dead && isEnd(from):
+			goes = false
+		case pin.At == to && isEnd(to-1):
+			goes = pin.Dead && source <= ended.last && to-from > 1
+		case pin.At == to:
+			goes = isEnd(to)
+		}
+		if goes {
+			orders = append(orders, order)
+		}
+	}
+	slices.Sort(orders)
+	return orders
+}
+
+// appendCut writes the first and the last of each stretch of consecutive Orders.
+func appendCut(pins []text.Pin, at int, orders []int) []text.Pin {
+	if len(orders) == 0 {
+		return pins
+	}
+	var data wire.Writer
+	for i, order := range orders {
+		if i == 0 || orders[i-1] != order-1 {
+			data.Count(order)
+		}
+		if i == len(orders)-1 || orders[i+1] != order+1 {
+			data.Count(order)
+		}
+	}
+	return append(pins, text.Pin{At: at, Kind: kindCut, Data: string(data)})
+}
+
+// fates is what has become of the import's paragraphs and items, where their own pins do not tell.
 type fates struct {
-	struck []sources    // in order, and none overlaps another
-	joined map[int]bool // those whose \n alone was deleted, by a tracked change
+	struck spans        // of sources
+	cut    spans        // of items' Orders
+	joined map[int]bool // the paragraphs whose \n alone was deleted, by a tracked change
 }
 
 func (d *Document) readFates() fates {
-	f, ranges := fates{joined: map[int]bool{}}, []sources(nil)
-	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStruck, kindJoined)) {
-		if data := fields(pin.Data); pin.Kind == kindJoined {
-			f.joined[data.int()] = true
-		} else {
-			ranges = append(ranges, sources{data.int(), data.int()})
+	f := fates{joined: map[int]bool{}}
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStruck, kindJoined, kindCut)) {
+		for data := fields(pin.Data); data != ""; {
+			switch pin.Kind {
+			case kindJoined:
+				f.joined[data.int()] = true
+			case kindStruck:
+				f.struck = append(f.struck, span{data.int(), data.int()})
+			case kindCut:
+				f.cut = append(f.cut, span{data.int(), data.int()})
+			}
 		}
 	}
-	slices.SortFunc(ranges, func(a, b sources) int { return a.first - b.first })
-	for _, r := range ranges {
-		if last := len(f.struck) - 1; last >= 0 && r.first <= f.struck[last].last {
-			f.struck[last].last = max(f.struck[last].last, r.last)
-		} else {
-			f.struck = append(f.struck, r)
-		}
-	}
+	f.struck, f.cut = f.struck.merged(), f.cut.merged()
 	return f
+}
+
+type spans []span
+
+// merged puts them in order, so that none overlaps another.
+func (all spans) merged() (merged spans) {
+	slices.SortFunc(all, func(a, b span) int { return a.first - b.first })
+	for _, s := range all {
+		if last := len(merged) - 1; last >= 0 && s.first <= merged[last].last {
+			merged[last].last = max(merged[last].last, s.last)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
+}
+
+// has is for merged spans.
+func (all spans) has(n int) bool {
+	i, _ := slices.BinarySearchFunc(all, n, func(s span, n int) int { return s.last - n })
+	return i < len(all) && all[i].first <= n
 }
 
 // of says whether an item at a paragraph's start lay in one that has been deleted there, and if so whether nothing took its place.
@@ -106,6 +192,5 @@ func (f fates) of(source int, p *Paragraph) (deleted, struck bool) {
 	if i == len(p.deleted) {
 		return false, false
 	}
-	k, _ := slices.BinarySearchFunc(f.struck, p.deleted[i], func(r sources, source int) int { return r.last - source })
-	return true, k < len(f.struck) && f.struck[k].first <= p.deleted[i]
+	return true, f.struck.has(p.deleted[i])
 }

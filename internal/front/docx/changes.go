@@ -100,6 +100,9 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 	for _, order := range removed {
 		accepted.Remove(order)
 	}
+	if strings.Contains(old.String(), "\n") {
+		accepted.RemoveNoOthers()
+	}
 	for _, source := range joined {
 		accepted.Join(source)
 	}

@@ -17,7 +17,9 @@ var (
 	rewrittenParts = []string{"header", "footer", "footnotes", "endnotes", "settings", "styles", "numbering"}
 	// unnamedParts are the kinds that the main part uses without naming them.
 	unnamedParts = setOf("footnotes endnotes settings styles numbering fontTable theme webSettings")
-	settings     = setOf(`zoom compat defaultTabStop defaultTableStyle evenAndOddHeaders mirrorMargins gutterAtTop footnotePr endnotePr mathPr
+	// embeddedFiles are the kinds that hold more than they show, such as the workbook behind a chart.
+	embeddedFiles = setOf("package oleObject")
+	settings      = setOf(`zoom compat defaultTabStop defaultTableStyle evenAndOddHeaders mirrorMargins gutterAtTop footnotePr endnotePr mathPr
 		characterSpacingControl noPunctuationKerning strictFirstAndLastChars autoHyphenation consecutiveHyphenLimit hyphenationZone doNotHyphenateCaps
 		themeFontLang clrSchemeMapping decimalSymbol listSeparator embedTrueTypeFonts embedSystemFonts saveSubsetFonts displayBackgroundShape
 		alignBordersAndEdges bordersDoNotSurroundHeader bordersDoNotSurroundFooter printTwoOnOne bookFoldPrinting bookFoldRevPrinting bookFoldPrintingSheets`)
@@ -95,12 +97,14 @@ func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
 	return s.sift(r.Target, n.Raw, prefix, visit)
 }
 
-// keeps reports whether one of a part's relationships goes out. An object goes out whole, with all that it is related to.
+// keeps reports whether one of a part's relationships goes out. An object goes out with all that it is related to, but for embedded files.
 func (s *scrubber) keeps(part string, r ooxml.Relationship) bool {
 	sieve := s.sieves[strings.ToLower(part)]
 	switch {
 	case part == "":
 		return r.Type == "officeDocument" && r.Target == s.main
+	case embeddedFiles[r.Type]:
+		return false
 	case sieve == nil:
 		return true
 	}
@@ -108,18 +112,35 @@ func (s *scrubber) keeps(part string, r ooxml.Relationship) bool {
 }
 
 // reachable returns the parts, in lower case, to which some chain of relationships that are kept leads.
-func (f file) reachable(keeps func(part string, r ooxml.Relationship) bool) (reached map[string]bool, err error) {
+// It also lists the charts among them that have a file of data.
+func (f file) reachable(keeps func(part string, r ooxml.Relationship) bool) (reached map[string]bool, charts []string, err error) {
 	reached = map[string]bool{}
-	for queue := []string{""}; len(queue) > 0; queue = queue[1:] {
-		related, failure := f.Relationships(queue[0])
+	for queue := []ooxml.Relationship{{}}; len(queue) > 0; queue = queue[1:] {
+		part := queue[0].Target
+		related, failure := f.Relationships(part)
 		err = cmp.Or(err, failure)
+		if strings.HasPrefix(queue[0].Type, "chart") && slices.ContainsFunc(related, func(r ooxml.Relationship) bool { return embeddedFiles[r.Type] }) {
+			charts = append(charts, part)
+		}
 		for _, r := range related {
-			if name := strings.ToLower(r.Target); f.Has(name) && !reached[name] && keeps(queue[0], r) {
-				reached[name], queue = true, append(queue, r.Target)
+			if name := strings.ToLower(r.Target); f.Has(name) && !reached[name] && keeps(part, r) {
+				reached[name], queue = true, append(queue, r)
 			}
 		}
 	}
-	return reached, err
+	return reached, charts, err
+}
+
+// withoutData is for a child of a chart's root. The chart has its own copy of the figures that it shows.
+func withoutData(child *ooxml.Node) string {
+	xml := child.Raw
+	child.Walk(func(n *ooxml.Node) bool {
+		if n.Local() == "externalData" {
+			xml = strings.Replace(xml, n.Raw, "", 1)
+		}
+		return len(xml) == len(child.Raw)
+	})
+	return xml
 }
 
 // drawingID is how a diagram's data names its drawing, by a relationship of the part that shows the diagram.
@@ -152,8 +173,12 @@ func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 		s.writeRelationships(out, r.Target)
 	}
 	s.writeRelationships(out, "")
-	parts, err := s.reachable(s.keeps)
+	parts, charts, err := s.reachable(s.keeps)
 	s.err = cmp.Or(s.err, err)
+	for _, chart := range charts {
+		out.Change(chart, "", ooxml.Change{Bare: true, Child: withoutData})
+		s.writeRelationships(out, chart)
+	}
 	kept := map[string]bool{strings.ToLower(contentTypes): true}
 	for name := range parts {
 		kept[name], kept[ooxml.RelationshipsOf(name)] = true, true

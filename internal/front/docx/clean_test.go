@@ -272,4 +272,104 @@ func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
 	o.want("author", o.at(0).Suggestions[0].Author, text.Author{Name: "Ann [Word]"})
 	o.replace("It", "Rent")
 	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true})
+	o.replace("is due", "was paid") // The suggestion is outdated, and goes out as a comment.
+	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true, fromFile: false})
+}
+
+// A program that compares two texts may cut the same deletion in any of these ways.
+func TestANoteGoesWithItsClauseHoweverTheDeletionIsCut(t *testing.T) {
+	body := para(plain("The first.")) + para(plain("The old one."), `<w:r><w:footnoteReference w:id="1"/></w:r>`) + para(plain("The last."))
+	for deleted, isKept := range map[string]bool{
+		"The old one.\n": false, "\nThe old one.": false, ".\nThe old one.\nThe last": false, "old one.\nThe ": false,
+		"old one.": true, "\nThe old": true,
+	} {
+		o := open(t, bodyFile(body))
+		o.replace(deleted, "")
+		o.wantInExport(true, map[string]bool{"Net of tax": isKept})
+	}
+	o := open(t, bodyFile(body))
+	o.Patch(0, len("The first.\nThe old one."), 1, " ")
+	o.wantInExport(true, map[string]bool{"Net of tax": true})
+}
+
+func TestWhoeverCanSeeANoteMayDeleteTheWordsBeforeItAlone(t *testing.T) {
+	note := `<w:r><w:footnoteReference w:id="1"/></w:r>`
+	o := open(t, bodyFile(para(plain("One."))+para(plain("Two."), note)))
+	if err := o.Request(0, []text.Patch{{At: len("One."), Delete: len("\nTwo.")}}); err != nil {
+		t.Fatal(err)
+	}
+	o.wantInExport(true, map[string]bool{"Net of tax": true, "Two": false})
+
+	deleted := "<w:del" + by(1) + "><w:r><w:delText>Two.</w:delText></w:r></w:del>"
+	o = open(t, bodyFile(para("<w:pPr><w:rPr><w:del"+by(1)+"/></w:rPr></w:pPr>", plain("One."))+para(deleted, note)))
+	o.decideAll(review.Accepted)
+	o.wantInExport(true, map[string]bool{"Net of tax": true, "Two": false})
+}
+
+func TestAnEmbeddedDocumentInACellOrAControlOutlivesItsNeighbours(t *testing.T) {
+	content := para(plain("One.")) + "<w:altChunk/>" + para(plain("Two.")) + para(plain("Three."))
+	for _, body := range []string{
+		"<w:tbl><w:tr><w:tc>" + content + "</w:tc></w:tr></w:tbl>",
+		"<w:sdt><w:sdtContent>" + content + "</w:sdtContent></w:sdt>",
+		"<w:sdt><w:sdtContent>" + para(plain("One.")) + para(plain("Two.")) + "<w:altChunk/></w:sdtContent></w:sdt>",
+	} {
+		for _, replacement := range []string{"", "Second.\n"} {
+			o := open(t, bodyFile(body+para(plain("End."))))
+			o.replace("Two.\n", replacement)
+			o.wantInExport(false, map[string]bool{"altChunk": true})
+		}
+	}
+}
+
+func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
+	f := &markedFile{parts: map[string]string{}}
+	public, private := &f.public, &f.private
+	related := func(xml string) string { return "<Relationships" + declareRelations + ">" + xml + "</Relationships>" }
+	alternatives := func(words *[]string) string {
+		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(words))) + "</x:Choice><x:Fallback>" + para(plain(f.word(words))) + "</x:Fallback></x:AlternateContent>"
+	}
+	unseen := func() string {
+		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives(private)
+	}
+	chart := f.relate("chart", "chart.xml", "<x:chartSpace"+markedNamespaces+"><x:v>"+f.word(public)+`</x:v><x:externalData r:id="data"/></x:chartSpace>`)
+	f.parts["word/_rels/chart.xml.rels"] = related(relationship("data", "package", "costs.xlsx") + relationship("look", "chartStyle", "look.xml"))
+	f.parts["word/costs.xlsx"], f.parts["word/look.xml"] = f.word(private), "<a>"+f.word(public)+"</a>"
+	objects := `<w:r><w:drawing><x:chart r:id="` + chart + `"/></w:drawing></w:r>` +
+		`<w:r><w:object><v:imagedata r:id="` + f.relate("image", "view.emf", f.word(public)) + `"/>` +
+		`<x:OLEObject r:id="` + f.relate("oleObject", "sheet.bin", f.word(private)) + `"/></w:object></w:r>`
+	body := unseen() + para(plain(f.word(public)), objects) +
+		"<w:tbl><w:tr><w:tc>" + unseen() + para(plain(f.word(public))) + "</w:tc></w:tr></w:tbl>" +
+		"<w:sdt><w:sdtContent>" + unseen() + "</w:sdtContent></w:sdt>" + para(plain("End.")) + unseen()
+	parts := partsOf(t, blankFile())
+	maps.Copy(parts, f.parts)
+	parts[mainPart], parts["word/_rels/document.xml.rels"] = "<w:document"+markedNamespaces+"><w:body>"+body+"</w:body></w:document>", related(f.related)
+	o := open(t, zipOf(parts))
+	for _, word := range slices.Concat(f.public, f.private) {
+		o.wantInExport(false, map[string]bool{word: true})
+		o.wantInExport(true, map[string]bool{word: slices.Contains(f.public, word)})
+	}
+	o.wantInExport(true, map[string]bool{"externalData": false, "costs.xlsx": false, "OLEObject": false})
+}
+
+func TestLaterEditsNeitherBringBackNorTakeAwayANote(t *testing.T) {
+	note := `<w:r><w:footnoteReference w:id="1"/></w:r>`
+	for _, clause := range []string{para(plain("Two."), note), para(note, plain("Two."))} {
+		for _, story := range []struct {
+			edits  [][2]string
+			isKept bool
+		}{
+			{[][2]string{{"Two.\n", ""}, {"\n", " "}}, false},
+			{[][2]string{{"Two.\n", "Second.\n"}, {"Second.\n", ""}, {"\n", " "}}, false},
+			{[][2]string{{"Two.\n", "Second.\n"}, {"\nThree.", ""}}, true},
+			{[][2]string{{"Two.\n", "Second.\n"}, {"Three.\n", ""}}, true},
+			{[][2]string{{"Two.\n", "Second.\n"}, {"One.\n", ""}, {"\n", " "}}, true},
+			{[][2]string{{"Two", "Second"}, {"One.\n", ""}}, true},
+		} {
+			o := open(t, bodyFile(para(plain("One."))+clause+para(plain("Three."))+para(plain("Four."))))
+			for _, edit := range story.edits {
+				o.replace(edit[0], edit[1])
+			}
+			o.wantInExport(true, map[string]bool{"Net of tax": story.isKept})
+		}
+	}
 }

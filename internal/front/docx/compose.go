@@ -18,6 +18,7 @@ type line struct {
 	pieces    []piece
 	mark      tracking // of its end
 	section   string   // the properties of the section that it ends, if any
+	adopted   []string // what lay beside the paragraphs whose place it took, within a table or a control
 }
 
 // A piece is some characters of one format, or an item.
@@ -80,11 +81,16 @@ func alterationsOf(suggestions []*review.Suggestion) (shown []*alteration, comme
 	return shown, comments
 }
 
-func ownAlterations(s *review.Suggestion) (own []*alteration) {
-	by := &revision{s.Author.Name, s.UnixMS}
-	if s.Extra != "" {
-		by.author = strings.TrimSuffix(by.author, fromFile)
+// nameOf is that of a suggestion's author, as the file had it if it came from one.
+func nameOf(s *review.Suggestion) string {
+	if s.Extra == "" {
+		return s.Author.Name
 	}
+	return strings.TrimSuffix(s.Author.Name, fromFile)
+}
+
+func ownAlterations(s *review.Suggestion) (own []*alteration) {
+	by := &revision{nameOf(s), s.UnixMS}
 	for _, g := range s.Guards {
 		if s.Extra != "" {
 			detail := decodeDetail(s.Extra)
@@ -125,7 +131,9 @@ func asComment(s *review.Suggestion) *review.Comment {
 	if s.Reason != "" {
 		lines = append(lines, s.Reason)
 	}
-	return &review.Comment{Remark: review.Remark{ID: s.ID, Author: s.Author, UnixMS: s.UnixMS, Text: strings.Join(lines, "\n")}, Range: s.Span()}
+	author := s.Author
+	author.Name = nameOf(s)
+	return &review.Comment{Remark: review.Remark{ID: s.ID, Author: author, UnixMS: s.UnixMS, Text: strings.Join(lines, "\n")}, Range: s.Span()}
 }
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.

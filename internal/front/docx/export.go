@@ -212,10 +212,12 @@ func (e *exporter) writePrologue() (end string) {
 	return body.Close() + root.Close()
 }
 
-// writeKept writes whole elements.
-func (e *exporter) writeKept(xml string) {
+// writeKept writes whole elements that lie outside the paragraphs.
+func (e *exporter) writeKept(xml string) { e.writeSifted(xml, (*sieve).between) }
+
+func (e *exporter) writeSifted(xml string, visit func(*sieve)) {
 	if e.clean {
-		xml = e.scrubber.sift(e.file.main, xml, e.prefix, (*sieve).blocks)
+		xml = e.scrubber.sift(e.file.main, xml, e.prefix, visit)
 	}
 	e.bodyBytes += len(xml)
 	if e.bodyBytes > longestBody {
@@ -258,6 +260,9 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 				e.out.WriteString("<w:p" + e.origin.declare + "/>") // A cell must end with a paragraph.
 			}
 		} else {
+			for _, xml := range e.lines[i].adopted {
+				e.writeKept(xml)
+			}
 			e.writeLine(&e.lines[i])
 		}
 		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
@@ -275,7 +280,7 @@ func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
 	isSame := e.render(l) && !(source.stillTracked && e.decided)
 	if e.err != nil || !isSame || source.offset < e.passed {
-		e.writeKept(e.withFreshIDs(string(e.buffer)))
+		e.writeSifted(e.withFreshIDs(string(e.buffer)), (*sieve).blocks)
 		return
 	}
 	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]
@@ -285,7 +290,7 @@ func (e *exporter) writeLine(l *line) {
 	}
 	e.passed = source.offset + source.length
 	if e.clean {
-		e.writeKept(string(e.buffer))
+		e.writeSifted(string(e.buffer), (*sieve).blocks)
 	} else {
 		e.out.Write(e.buffer)
 	}

@@ -225,8 +225,11 @@ func (im *importer) readOtherParts() error {
 		}
 	}
 	// A clean export may read every part's relationships, so their memory must be counted.
-	_, err := im.reachable(func(string, ooxml.Relationship) bool { return true })
-	return cmp.Or(err, im.Each(contentTypes, func(*ooxml.Node) {}))
+	_, charts, err := im.reachable(func(string, ooxml.Relationship) bool { return true })
+	for _, part := range append(charts, contentTypes) {
+		err = cmp.Or(err, im.Each(part, func(*ooxml.Node) {}))
+	}
+	return err
 }
 
 // A note that was added with changes tracked has its words in insertions of their own.

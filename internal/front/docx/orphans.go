@@ -7,7 +7,7 @@ import (
 )
 
 // adopt keeps what hung on the paragraphs that are gone, and that nobody who edits the text can see: the end of a section,
-// and what could not be shown between two paragraphs of the body.
+// and what could not be shown between two paragraphs.
 func (e *exporter) adopt() {
 	previous, from := 0, 0 // the last source that is still there, and the line after it
 	for to := 0; to <= len(e.lines); to++ {
@@ -42,19 +42,43 @@ func (e *exporter) adoptSections(gone []source, from, to int) {
 
 // adoptStrays leaves out those that lay in the midst of a deletion, with nothing written in its place.
 func (e *exporter) adoptStrays(gone []source, from, to int) {
-	if from == to {
-		gone = gone[:min(1, len(gone))]
-	}
-	for _, s := range gone {
+	for i, s := range gone {
 		for _, stray := range s.before {
-			if stray.depth == 0 && (strings.Contains(stray.xml, "altChunk") || hasWords(ooxml.Parse(stray.xml))) {
-				e.orphans = append(e.orphans, orphan{from, stray.xml})
+			if from < to || i == 0 {
+				e.adoptStray(stray, from, to)
+			}
+		}
+		for _, stray := range s.after {
+			if from < to || i == len(gone)-1 {
+				e.adoptStray(stray, from, to)
 			}
 		}
 	}
 }
 
-// An orphan is a stray of the body whose paragraph is gone. It goes before some line, or after the table that holds that.
+// adoptStray keeps one that lay in a table or a control there, if a new line has taken its paragraph's place.
+func (e *exporter) adoptStray(s stray, from, to int) {
+	for n := range ooxml.Parse(s.xml).Children() {
+		switch {
+		case !strings.Contains(n.Raw, "altChunk") && !hasWords(n) || s.depth > 0 && holdsCells(n):
+		case s.depth > 0 && from < to:
+			e.lines[from].adopted = append(e.lines[from].adopted, n.Raw)
+		default:
+			e.orphans = append(e.orphans, orphan{from, n.Raw})
+		}
+	}
+}
+
+// holdsCells is true of what may stand only in a table or a row.
+func holdsCells(holder *ooxml.Node) (found bool) {
+	holder.Walk(func(n *ooxml.Node) bool {
+		found = found || n.Name == "tc"
+		return !found && n.Name != "tbl"
+	})
+	return found
+}
+
+// An orphan is a stray whose paragraph is gone. It goes into the body, before some line, or after the table that holds that.
 type orphan struct {
 	line int
 	xml  string

@@ -18,8 +18,12 @@ var (
 	marks     = setOf(`bookmarkStart bookmarkEnd tab ptab br cr noBreakHyphen softHyphen sym symEx pgNum
 		footnoteReference endnoteReference footnoteRef endnoteRef separator continuationSeparator`)
 	// Layout and objects go out as they came, but for what reviewing left in them, and their descriptions.
-	layout  = setOf("pPr rPr sectPr tblPr tblPrEx tblGrid trPr tcPr rubyPr altChunkPr background")
-	objects = setOf("drawing pict object contentPart oMath oMathPara altChunk")
+	layout  = setOf("pPr rPr sectPr tblPr tblPrEx tblGrid trPr tcPr rubyPr background")
+	objects = setOf("drawing pict object contentPart oMath oMathPara")
+	// An embedded file leaves only its picture, since no reviewer could look into it.
+	embeddings = setOf("OLEObject objectEmbed objectLink control altChunk")
+	// Between the body's paragraphs nothing goes out that could hold words, since those are not in the agreed text.
+	wordless = setOf("bookmarkStart bookmarkEnd sectPr tblPr tblPrEx tblGrid trPr tcPr sdtPr background")
 	// A control keeps nothing that could take the place of its words, such as a binding, a date or a list to choose from.
 	controlProperties = setOf("rPr alias id docPartObj")
 	attributes        = setOf(`id type name anchor instr fldCharType space val font char clear alignment relativeTo leader
@@ -84,40 +88,57 @@ func (s *sieve) blocks() { s.content(hiding{}) }
 // content goes through the rest of an element that holds text.
 func (s *sieve) content(hidden hiding) {
 	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
-		start := len(s.out)
-		switch name := n.Local(); {
-		case name == "fldChar" || name == "instrText" || name == "delInstrText":
-			s.fieldPart(n)
-		case hidden.run && name != "rPr":
-			s.in.Next()
-		case name == "t" || name == "delText":
-			s.words()
-		case name == "hyperlink" || name == "fldSimple":
-			s.wrapper(hidden)
-		case holders[name]:
-			s.write(listedTag(s.in.Enter()))
-			s.content(hiding{run: name == "r" && hidden.paragraph, paragraph: hidden.paragraph && name != "p"})
-			s.write(s.in.Leave())
-		case unwrapped[name] || s.keepsContent(n):
-			s.in.Enter()
-			s.content(hidden)
-			s.in.Leave()
-		case marks[name]:
-			s.mark()
-		case name == "sdtPr":
-			s.write(s.in.Enter().Tag)
-			s.only(controlProperties)
-			s.write(s.in.Leave())
-		case objects[name]:
-			s.shown++
-			s.copy(n)
-		case layout[name]:
-			s.copy(n)
-			hidden = s.hidingAfter(name, s.out[start:], hidden)
-		default:
+		hidden = s.node(n, hidden)
+	}
+}
+
+// between goes through what lies outside the body's paragraphs.
+func (s *sieve) between() {
+	for n := s.in.Peek(); n != nil; n = s.in.Peek() {
+		if wordless[n.Local()] {
+			s.node(n, hiding{})
+		} else {
 			s.in.Next()
 		}
 	}
+}
+
+// node writes what may go out of the next one, and says whether the text after it is hidden.
+func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
+	start := len(s.out)
+	switch name := n.Local(); {
+	case name == "fldChar" || name == "instrText" || name == "delInstrText":
+		s.fieldPart(n)
+	case hidden.run && name != "rPr":
+		s.in.Next()
+	case name == "t" || name == "delText":
+		s.words()
+	case name == "hyperlink" || name == "fldSimple":
+		s.wrapper(hidden)
+	case holders[name]:
+		s.write(listedTag(s.in.Enter()))
+		s.content(hiding{run: name == "r" && hidden.paragraph, paragraph: hidden.paragraph && name != "p"})
+		s.write(s.in.Leave())
+	case unwrapped[name] || s.keepsContent(n):
+		s.in.Enter()
+		s.content(hidden)
+		s.in.Leave()
+	case marks[name]:
+		s.mark()
+	case name == "sdtPr":
+		s.write(s.in.Enter().Tag)
+		s.only(controlProperties)
+		s.write(s.in.Leave())
+	case objects[name]:
+		s.shown++
+		s.copy(n)
+	case layout[name]:
+		s.copy(n)
+		hidden = s.hidingAfter(name, s.out[start:], hidden)
+	default:
+		s.in.Next()
+	}
+	return hidden
 }
 
 // keepsContent is true of a tracked deletion, which counts as rejected, unless its author's changes are accepted. Then it is true of an insertion.
@@ -280,7 +301,7 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.in.Enter()
 		s.copyRest()
 		s.in.Leave()
-	case isInsertion(n.Name) || isDeletion(n.Name) || isReviewMarkup(n.Name) || descriptions[n.Name]:
+	case isInsertion(n.Name) || isDeletion(n.Name) || isReviewMarkup(n.Name) || descriptions[n.Name] || embeddings[n.Local()]:
 		s.in.Next()
 	default:
 		s.name(n)
