@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -41,19 +42,28 @@ func (n *Node) ImportWord(ctx context.Context, doc string, author Author, file [
 			return problem.New(problem.TooLarge, "this Word file needs more than the %d bytes that this node has for reading one: "+
 				"split it, or have the operator raise --memory", answers.Largest())
 		}
-		return cmp.Or(borrowed.raise(borrowed.held+bytes), ctx.Err())
+		return borrowed.raise(borrowed.held + bytes)
 	}
-	endTurn, err := n.takeTurn(ctx, owner)
-	var content *docx.Imported
-	if err == nil {
-		content, err = docx.Import(file, markNames, reserve)
-	}
-	endTurn()
+	content, err := n.readWord(ctx, file, markNames, reserve)
 	if err != nil {
 		return Imported{}, err
 	}
 	version, err := methodImport.on(ctx, n, mesh.ShardOf(doc), importing{Doc: doc, Author: author, Text: content.Text, Pins: content.Pins})
 	return Imported{version, content.Report}, err
+}
+
+// wordWithin is the most of the contract's five seconds that reading or writing a Word file may take.
+const wordWithin = 4500 * time.Millisecond
+
+func (n *Node) readWord(ctx context.Context, file []byte, markNames bool, reserve docx.Reserve) (*docx.Imported, error) {
+	ctx, cancel := context.WithTimeout(ctx, wordWithin)
+	defer cancel()
+	endTurn, err := n.takeTurn(ctx, memory.Owner(ctx))
+	defer endTurn()
+	if err != nil {
+		return nil, err
+	}
+	return docx.Import(ctx, file, markNames, reserve)
 }
 
 type importing service.Import
@@ -125,7 +135,7 @@ func structureBytes(r *replica.Reading, d *structure.Document, perWeight int) in
 // withStructure counts the memory that some work on a document's structure takes.
 func (n *Node) withStructure(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
 	if mostBytes > 4*n.budget.answers.Largest() {
-		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, or have the operator raise --memory")
+		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, reject its longest suggestions, or have the operator raise --memory")
 	}
 	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, work)
 }
@@ -153,19 +163,38 @@ func (n *Node) ExportWord(ctx context.Context, q WordExport) (WordFile, error) {
 const exportPerWeight = 6
 
 func (n *Node) exportHere(ctx context.Context, q WordExport) (file WordFile, err error) {
+	writing, cancel := context.WithTimeout(ctx, wordWithin)
+	defer cancel()
 	var failure error
 	file.Of, err = n.withReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		d := structure.Open(structure.At(r.Text, r.At))
 		mostBytes := structureBytes(r, d, exportPerWeight) + d.PackageBytes()
+		if !q.Clean {
+			mostBytes += suggestedLineBytes * countSuggestedLines(r)
+		}
 		return n.withStructure(ctx, mostBytes, func() []memory.Piece {
 			out := boundedFile{room: min(emptyFileBytes+mostBytes, n.budget.answers.Largest())}
-			reviewed := review.FrozenTextOf(r.Text, r.At)
-			failure = docx.Export(&out, docx.Document{Structure: d, Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}, q.Clean)
+			doc := docx.Document{Structure: d}
+			if reviewed := review.FrozenTextOf(r.Text, r.At); !q.Clean {
+				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
+			}
+			failure = docx.Export(writing, &out, doc, q.Clean)
 			file.Bytes = out.bytes
 			return file.pieces()
 		})
 	})
 	return file, cmp.Or(err, failure)
+}
+
+// suggestedLineBytes is the memory that an export takes for a paragraph that is not in the agreed text.
+const suggestedLineBytes = 2 * structure.ParagraphBytes
+
+// countSuggestedLines is at least the paragraphs of the suggestions and the comments. It decodes none of them.
+func countSuggestedLines(r *replica.Reading) (lines int) {
+	for pin := range r.Text.Pins(r.At, 0, r.Text.Len(r.At), review.SuggestionKinds|review.CommentKinds) {
+		lines += strings.Count(pin.Data, "\n")
+	}
+	return lines
 }
 
 // emptyFileBytes is generous for the Word file of an empty document.

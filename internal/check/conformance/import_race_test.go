@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,6 +52,45 @@ func TestOfImportsThatRaceOneMakesTheDocument(t *testing.T) {
 			if kept < 0 || answer.status == 201 && i != kept {
 				t.Errorf("with site %d paused, the import at site %d got %s, and the document is %q", paused, i, answer.outcome(), text)
 			}
+		}
+	}
+}
+
+// The slow site's links are slow enough for view changes, and for nominations to cross. One name in two is also created by a plain PUT.
+func TestOfImportsThatRaceBesideASlowSiteOneMakesTheDocument(t *testing.T) {
+	c, a, _ := start(t, lab.Config{})
+	texts := []string{"The lease of Quay Street.\n", "The merger of Acme.\n", "The loan to Bolt.\n"}
+	for round, extra := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 1200 * time.Millisecond} {
+		slow := c.Nodes[round : round+1]
+		c.Slow(slow, c.Except(slow), extra)
+		var answers [12][3]answer
+		var sending sync.WaitGroup
+		for doc := range answers {
+			path := fmt.Sprintf("/v1/docs/d%d-%d", round, doc)
+			for i, text := range texts {
+				file := documentsWordFile(documentsP(documentsR(strings.TrimSpace(text))), "")
+				sending.Go(func() { answers[doc][i] = ask(t, c.Nodes[i], "PUT "+path+"/docx", file) })
+			}
+			if doc%2 == 1 {
+				sending.Go(func() { ask(t, c.Nodes[doc%3], "PUT "+path, "") })
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		sending.Wait()
+		c.Heal()
+		for doc := range answers {
+			var read answer
+			eventually(t, "a fresh read", func() bool {
+				read = ask(t, a, fmt.Sprintf("GET /v1/docs/d%d-%d?fresh=true", round, doc), "")
+				return read.status != 503
+			})
+			kept := slices.Index(texts, read.Text)
+			for i, answer := range answers[doc] {
+				if kept < 0 && read.Text != "" || answer.status == 201 && i != kept || answer.status == 409 && i == kept {
+					t.Errorf("with site %d slow, the import at site %d got %s, and the document is %q", round, i, answer.outcome(), read.Text)
+				}
+			}
+			t.Log(round, doc, answers[doc][0].status, answers[doc][1].status, answers[doc][2].status, kept)
 		}
 	}
 }

@@ -67,6 +67,9 @@ var paragraphProperties = properties{
 	{name: "before", most: 1584}, {name: "after", most: 1584},
 }
 
+// longestShown bounds a name that came from a file, which a view repeats for every run or paragraph. A client can set none so long.
+const longestShown = 256
+
 // look leaves out whatever a client could not set.
 func (known properties) look(p Props) Look {
 	var look Look
@@ -80,7 +83,7 @@ func (known properties) look(p Props) Look {
 		}
 		switch {
 		case k.pattern != nil:
-			look[k.name] = value
+			look[k.name] = strings.ToValidUTF8(value[:min(len(value), longestShown)], "")
 		case k.most != 0:
 			look[k.name], _ = strconv.ParseFloat(value, 64)
 		default:

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"net/url"
@@ -99,9 +100,14 @@ func (c *call) replyNothing() error {
 	return nil
 }
 
+// writeJSON breaks the response off if the value cannot be encoded, since its status or its start may have been sent.
 func writeJSON(w http.ResponseWriter, v any) {
 	// An error's detail may quote a client's bytes.
-	if json.MarshalWrite(w, v, jsontext.AllowInvalidUTF8(true), json.Deterministic(true)) == nil {
+	err := json.MarshalWrite(w, v, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+	if _, isOurs := errors.AsType[*json.SemanticError](err); isOurs {
+		breakOff("an answer", err)
+	}
+	if err == nil {
 		w.Write([]byte{'\n'})
 	}
 }

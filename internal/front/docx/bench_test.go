@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"context"
 	"encoding/xml"
 	"io"
 	"runtime"
@@ -27,7 +28,7 @@ func BenchmarkImport(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		reserved = 0
-		if _, err := Import(file, false, func(bytes int) error { reserved += bytes; return nil }); err != nil {
+		if _, err := Import(context.Background(), file, false, func(bytes int) error { reserved += bytes; return nil }); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -101,7 +102,7 @@ func BenchmarkPlan(b *testing.B) {
 func BenchmarkMemory(b *testing.B) {
 	// Texts share their pins' data, so nothing but the images may be left of the import.
 	images := func() (plain, word []byte) {
-		imported, _ := Import(contract(), false, unlimited)
+		imported, _ := Import(context.Background(), contract(), false, unlimited)
 		b.ReportMetric(float64(len(imported.Pins)), "pins")
 		encode := func(pins []text.Pin) []byte {
 			d := text.New()

@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -264,7 +265,7 @@ func TestALinkThatWasInsertedComesWithItsWords(t *testing.T) {
 }
 
 func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
-	imported, err := Import(bodyFile(para(plain("It is "), ins(1, plain("not ")), plain("due."))), true, unlimited)
+	imported, err := Import(context.Background(), bodyFile(para(plain("It is "), ins(1, plain("not ")), plain("due."))), true, unlimited)
 	if err != nil {
 		t.Fatal(err)
 	}

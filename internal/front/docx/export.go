@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -30,7 +31,7 @@ type Document struct {
 }
 
 // Export writes a Word file. A clean one has the agreed text only: no tracked changes and no comments, in any of its parts.
-func Export(w io.Writer, doc Document, clean bool) error {
+func Export(ctx context.Context, w io.Writer, doc Document, clean bool) error {
 	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
 	var err error
 	if doc.Structure.IsImported() {
@@ -39,12 +40,15 @@ func Export(w io.Writer, doc Document, clean bool) error {
 	if err != nil {
 		return err
 	}
-	f, err := openFile(bytes, func(int) bool { return true }) // The import has said what that takes: see PackageBytes.
-	if err != nil {
-		return err
+	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
+	if err == nil {
+		doc.disownRivals()
+		err = newExporter(doc, f, origin, clean).write(ctx, w)
 	}
-	doc.disownRivals()
-	return newExporter(doc, f, origin, clean).write(w)
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
 }
 
 // disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
@@ -81,10 +85,12 @@ type exporter struct {
 	written    map[uint64]bool // containers, by ID
 	usedStyles map[string]bool // built-in ones
 	usedLists  []string        // built-in ones, which are numbered from firstList on
+	listIndex  map[string]int  // in usedLists
 	firstList  int
 	added      []string // the kinds of the parts that the file did not have
 	revisions  int      // the last ID given to one
 
+	ctx       context.Context
 	out       *bufio.Writer
 	original  io.Reader // the imported main part
 	passed    int       // bytes of that
@@ -99,7 +105,7 @@ const firstRevision = 900_000_000
 func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 	e := &exporter{
 		doc: doc.Structure, file: f, origin: origin, clean: clean, revisions: max(firstRevision, origin.lastRevision),
-		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{},
+		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
 	}
 	if clean {
 		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f, doc.Structure)
@@ -119,9 +125,13 @@ func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 const (
 	longestLine = 32 << 20
 	longestBody = 2 * ooxml.MaxUnpacked
+	mostLists   = 5000
 )
 
-var errTooLong = problem.New(problem.TooLarge, "this document, or one of its paragraphs, is too long for a Word file: export it as text")
+var (
+	errTooLong      = problem.New(problem.TooLarge, "this document, or one of its paragraphs, is too long for a Word file: export it as text")
+	errTooManyLists = problem.New(problem.TooLarge, "a Word file may gain up to %d separate lists: join some, or export this document as text", mostLists)
+)
 
 func (e *exporter) sourceOf(l *line) *source {
 	if number := l.paragraph.Source(); number > 0 && number <= len(e.origin.sources) {
@@ -138,7 +148,8 @@ func (e *exporter) hashSources() {
 	}
 }
 
-func (e *exporter) write(w io.Writer) error {
+func (e *exporter) write(ctx context.Context, w io.Writer) error {
+	e.ctx = ctx
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
 		abstract, _ := n.Int("abstractNumId")
 		concrete, _ := n.Int("numId")
@@ -266,6 +277,7 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 			e.writeLine(&e.lines[i])
 		}
 		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
+		e.err = cmp.Or(e.err, e.ctx.Err())
 	}
 }
 
@@ -322,10 +334,13 @@ func (e *exporter) numberOf(list string) string {
 	if structure.BuiltInList(list) == nil {
 		return list
 	}
-	if !slices.Contains(e.usedLists, list) {
-		e.usedLists = append(e.usedLists, list)
+	if _, isUsed := e.listIndex[list]; !isUsed {
+		e.listIndex[list], e.usedLists = len(e.usedLists), append(e.usedLists, list)
 	}
-	return strconv.Itoa(e.firstList + slices.Index(e.usedLists, list))
+	if len(e.usedLists) > mostLists {
+		e.err = errTooManyLists
+	}
+	return strconv.Itoa(e.firstList + e.listIndex[list])
 }
 
 // partFor names a part that is about to be written, and arranges to add it if the file has none.
@@ -361,7 +376,7 @@ func (e *exporter) writeStyles(out *ooxml.Copy) {
 
 // writeLists adds the built-in lists that are used. All abstract lists must come before the concrete ones.
 func (e *exporter) writeLists(out *ooxml.Copy) {
-	if len(e.usedLists) == 0 {
+	if len(e.usedLists) == 0 || e.err != nil {
 		return
 	}
 	var all, concretes strings.Builder

@@ -3,6 +3,7 @@ package docx
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/xml"
 	"flag"
 	"fmt"
@@ -75,7 +76,7 @@ func unlimited(int) error { return nil }
 
 func open(t testing.TB, file []byte) opened {
 	t.Helper()
-	imported, err := Import(file, false, unlimited)
+	imported, err := Import(context.Background(), file, false, unlimited)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,7 +91,7 @@ func (o opened) at(site mesh.Site) Document {
 func (o opened) exportAt(site mesh.Site, clean bool) []byte {
 	o.Helper()
 	var file bytes.Buffer
-	if err := Export(&file, o.at(site), clean); err != nil {
+	if err := Export(context.Background(), &file, o.at(site), clean); err != nil {
 		o.Fatal(err)
 	}
 	return file.Bytes()

@@ -3,6 +3,7 @@ package docx
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -76,7 +77,7 @@ func TestBrokenAndHostileFilesAreRefused(t *testing.T) {
 		},
 	} {
 		for name, file := range files {
-			if _, err := Import(file, false, unlimited); !problem.Has(err, code) {
+			if _, err := Import(context.Background(), file, false, unlimited); !problem.Has(err, code) {
 				t.Errorf("%s: %v, want %s", name, err, code)
 			}
 		}
@@ -92,7 +93,7 @@ func TestAnImportStopsWhenItsMemoryIsRefused(t *testing.T) {
 		"cells":      "<w:tbl><w:tr>" + strings.Repeat(`<w:tc><w:tcPr><w:gridSpan w:val="999999"/></w:tcPr><w:p/></w:tc>`, 20_000) + "</w:tr></w:tbl>",
 	} {
 		left := 10 << 20
-		_, err := Import(bodyFile(body), false, func(bytes int) error {
+		_, err := Import(context.Background(), bodyFile(body), false, func(bytes int) error {
 			if left -= bytes; left < 0 {
 				return refused
 			}
@@ -122,7 +123,7 @@ func TestAnImportBuildsNothingOnceItsMemoryIsRefused(t *testing.T) {
 		var before, after runtime.MemStats
 		left := budget
 		runtime.ReadMemStats(&before)
-		_, err := Import(file, false, func(bytes int) error {
+		_, err := Import(context.Background(), file, false, func(bytes int) error {
 			if left -= bytes; left < 0 {
 				return problem.New(problem.TooLarge, "no more")
 			}
@@ -145,7 +146,7 @@ func FuzzImport(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		file := bodyFile(body)
-		if _, err := Import(file, false, unlimited); err != nil {
+		if _, err := Import(context.Background(), file, false, unlimited); err != nil {
 			return
 		}
 		o := open(t, file)
@@ -169,7 +170,7 @@ func FuzzImport(f *testing.F) {
 func FuzzArchive(f *testing.F) {
 	f.Add([]byte(readFile(f, "testdata/docxodus-xref-footnotes.docx")))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if imported, err := Import(file, false, unlimited); err == nil {
+		if imported, err := Import(context.Background(), file, false, unlimited); err == nil {
 			opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}.exportAt(0, true)
 		}
 	})
@@ -189,7 +190,7 @@ func TestMemoryForReadingPartsIsCounted(t *testing.T) {
 		"elements":      bodyFile("<w:p>" + strings.Repeat("<w:r/>", 240_000) + "</w:p>"),
 	} {
 		reserved := 0
-		imported, err := Import(file, false, func(bytes int) error {
+		imported, err := Import(context.Background(), file, false, func(bytes int) error {
 			reserved += bytes
 			return nil
 		})
@@ -259,7 +260,7 @@ func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
 func checkRacedImports(t *testing.T, files ...[]byte) {
 	sites := structuretest.Start("", nil)
 	for site, file := range files {
-		imported, err := Import(file, false, unlimited)
+		imported, err := Import(context.Background(), file, false, unlimited)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -321,7 +322,7 @@ func TestWhatListsRepeatIsCounted(t *testing.T) {
 		"labels": listFile(references.String(), valued("start", "3999")+valued("numFmt", "lowerLetter")+valued("lvlText", strings.Repeat("%2", 50)), 1),
 	} {
 		reserved, built := 0, 0
-		imported, err := Import(file, false, func(bytes int) error {
+		imported, err := Import(context.Background(), file, false, func(bytes int) error {
 			reserved += bytes
 			return nil
 		})
@@ -334,5 +335,31 @@ func TestWhatListsRepeatIsCounted(t *testing.T) {
 		if definitionCopies*built > reserved {
 			t.Errorf("%s: it built %d bytes of pins, and reserved %d", name, built, reserved)
 		}
+	}
+}
+
+// expiring is a context that ends once it has been asked so often.
+type expiring struct {
+	context.Context
+	left *int
+}
+
+func (c expiring) Err() error {
+	if *c.left--; *c.left < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestWorkOnAFileEndsWithItsContext(t *testing.T) {
+	after := func(looks int) context.Context { return expiring{t.Context(), &looks} }
+	parts := partsOf(t, bodyFile("<w:p/>"))
+	parts["word/footnotes.xml"] = "<w:footnotes" + declareW + ">" + strings.Repeat(`<w:x w:val="`+strings.Repeat("a", 1000)+`"/>`, 25_000) + "</w:footnotes>"
+	if _, err := Import(after(80), zipOf(parts), false, unlimited); err != context.Canceled {
+		t.Errorf("an import that needs time and no memory gave %v", err)
+	}
+	o := open(t, bodyFile(strings.Repeat(para(plain("A clause.")), 1000)))
+	if err := Export(after(500), io.Discard, o.at(0), false); err != context.Canceled {
+		t.Errorf("an export gave %v", err)
 	}
 }

@@ -7,6 +7,7 @@ package docx
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -87,17 +88,18 @@ type importer struct {
 
 	markNames bool
 
+	ctx     context.Context
 	reserve Reserve
 	spare   int // bytes reserved, and not yet used
 	again   int // bytes that each export will need too
 	refusal error
 }
 
-// Import reads a Word file. Its errors are problems that a client may be told.
+// Import reads a Word file. Its errors are the context's, or problems that a client may be told.
 // Where authors are known by their credentials, markNames keeps the names in the file from passing for theirs.
-func Import(bytes []byte, markNames bool, reserve Reserve) (*Imported, error) {
+func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) (*Imported, error) {
 	im := &importer{
-		builder: structure.NewBuilder(), markNames: markNames, reserve: reserve,
+		builder: structure.NewBuilder(), markNames: markNames, ctx: ctx, reserve: reserve,
 		links: map[string]string{}, notes: map[[2]string]note{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
 	}
 	imported, err := im.run(bytes)
@@ -122,9 +124,10 @@ func (im *importer) author(who revision) text.Author {
 	return text.Author{Name: who.author}
 }
 
-// afford reports whether there is the memory for something, and so whether to go on.
+// afford reports whether there is the memory and the time for something, and so whether to go on.
 func (im *importer) afford(bytes int) bool {
 	im.spare -= bytes
+	im.refusal = cmp.Or(im.refusal, im.ctx.Err())
 	if im.spare < 0 && im.refusal == nil {
 		step := 1<<20 - im.spare
 		im.refusal = im.reserve(step)

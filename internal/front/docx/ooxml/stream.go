@@ -36,7 +36,7 @@ type Stream struct {
 	prefix string    // the root element's, with its colon
 	open   []string  // the names of the elements that have been entered
 	err    error
-	// mayGrow, if set, is asked for all the memory that a large element may take, before the window grows to hold it.
+	// mayGrow, if set, is asked before each read, for all the memory that a large element may take.
 	mayGrow Afford
 
 	peeked token // the next one, if it has been cut
@@ -191,7 +191,11 @@ func (s *Stream) retry(err error) {
 	var b strings.Builder
 	wanted := max(readSize, min(len(s.window), maxElementBytes+1-len(s.window)))
 	size := len(s.window) + wanted
-	if size > 2*readSize && s.mayGrow != nil && !s.mayGrow(2*size+nodeBytes*min(size/4, maxElementNodes)) {
+	needs := 0
+	if size > 2*readSize {
+		needs = 2*size + nodeBytes*min(size/4, maxElementNodes)
+	}
+	if s.mayGrow != nil && !s.mayGrow(needs) {
 		s.fail(errNoMemory)
 		return
 	}
