@@ -14,8 +14,8 @@ GO_TEST = go test -timeout 40m -skip '$(KNOWN)'
 CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,3) -parallel $(call cores_over,2,12)
 
 # These start clusters, or links with heartbeats. The slowest come first.
-CLUSTERED = $(addprefix ./internal/,node check/verify front/api check/bench check/attack check/conformance node/store node/format2 node/peer \
-	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway) ./cmd/quillmesh
+CLUSTERED = $(addprefix ./internal/,node check/verify front/api check/bench check/attack check/conformance check/spending node/store node/format2 node/peer \
+	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox check/defences) ./cmd/quillmesh ./client
 # Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.
 PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
 	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))

@@ -111,6 +111,8 @@ func (w *guardedWriter) finish(err error) error {
 		_ = w.admit() // A handler may have stopped at a revocation without a word.
 	}
 	switch {
+	case w.harmless && w.begun:
+		return err // A watch may end anywhere, and its clients drop half an event.
 	case w.lapse != nil && w.begun:
 		panic(http.ErrAbortHandler) // No client must take it for a whole answer.
 	case w.lapse != nil:
