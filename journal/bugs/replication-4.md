@@ -19,8 +19,12 @@ The model has a mode with two bad disks beside a good one, and the weakening `Re
 If one site is retired and both others restart together, writes wait for any node at the third site, or for an override, which loses nothing if the two disks are good. Before, they went on.
 The scenarios `timeline-missed` and `history-from-a-new-timeline` began a timeline that way, and now give an override.
 
-In groups, a shard may fail over to a blank replica on the word of the one other voter. If that voter then restarts before their first view, the two now wait for the retired site; and if its disk is empty too, for an override.
-One of 150 new seeds of `TestNodeGroupsUnderFaults` (7000140) ended in that wait. The node that was replaced still had the shards, and does not take them back.
+In groups, a shard may fail over to a blank replica on the word of the one other voter. If that voter then restarts before their first view, the two now wait for the retired site; and if its disk is empty too, for the displaced node.
+
+## Found by an independent check
+That last wait ended only with an override, though two sites had the data (seed 7000140 of `TestNodeGroupsUnderFaults`). The displaced node now takes such a shard back, with its own copy.
+It does so only beside a restarted partner that had retired the third site, and has formed no view with the blank replica. So two lost disks beside a retired one still wait for an operator.
+`TestAFailoverBesideARetiredSiteOutlastsThePartnersRestart` was run at 17 moments of the failover: 12 failed without the change, and none with it.
 
 ## What was run
 On the way to the last commit: `make model`'s exhaustive searches, 2,000,000 walks and 500,000 beside one good disk; 17 mutants of these rules, all killed; 4,000 new seeds of `TestSeeds`, and 3,000 of `TestOldDisksUnderFaults`.

@@ -2,10 +2,14 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"reflect"
 	"sync"
 	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 var groupSeeds = flag.Uint64("groups", defaultSeeds/25, "how many seeds of node groups to run")
@@ -30,6 +34,49 @@ func TestNodeGroupsUnderFaults(t *testing.T) {
 	for i := range sums.NumField() {
 		if count >= 8 && sums.Field(i).IsZero() {
 			t.Errorf("no seed reached %s", sums.Type().Field(i).Name)
+		}
+	}
+}
+
+// A is retired, and has lost its disks. A shard of C's fails over to a blank replica on B's word, and B restarts a moment later.
+// B and the displaced node both have the data, so no operator may be needed once every node is back.
+func TestAFailoverBesideARetiredSiteOutlastsThePartnersRestart(t *testing.T) {
+	for _, moment := range []time.Duration{0, 400, 480} {
+		t.Run(fmt.Sprint(moment*time.Millisecond), func(t *testing.T) {
+			t.Parallel()
+			g := newGroups(7000140, nil)
+			if err := g.play(0, g.settle, func() { g.failOverAndRestart(moment * time.Millisecond) }, g.settle, g.auditGroups); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func (g *groups) failOverAndRestart(moment time.Duration) {
+	end := func(machines ...*machine) {
+		for _, m := range machines {
+			g.stop(m)
+		}
+	}
+	end(g.at(0)...)
+	for _, m := range g.at(0) {
+		m.disk, m.table = newDisk(), placement.Table{}
+	}
+	g.run(g.setup.Tuning.RetireAfter + 2*time.Second)
+	displaced, neighbour := g.at(2)[0], g.at(2)[1].node
+	hosted := neighbour.directory.Layout().Mine
+	end(displaced)
+	for limit := g.now + 10*time.Second; neighbour.directory.Layout().Mine == hosted; g.run(10 * time.Millisecond) {
+		if g.now > limit {
+			g.failf("stuck: no shard fails over")
+			return
+		}
+	}
+	g.run(moment)
+	end(g.at(1)...)
+	for _, m := range g.machines {
+		if m.node == nil {
+			g.start(m)
 		}
 	}
 }

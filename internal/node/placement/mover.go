@@ -40,6 +40,8 @@ type Inputs struct {
 	RemoteHosts [mesh.Shards][mesh.Sites - 1]RemoteHost // the other sites, in order
 	// Learned holds the shards whose planned node has made its copy.
 	Learned Set
+	// Stranded holds the shards that this node has a copy of, and whose failover to a neighbour can no longer finish.
+	Stranded Set
 }
 
 // calm reports whether a copy is worth starting. It could not take over before the other
@@ -84,6 +86,8 @@ func (m *Mover) Step(t *Table, s *Inputs) {
 		host, planned := t.Host(m.Site, shard), s.Plan[shard]
 		missed := m.missedFor(shard, s)
 		switch {
+		case s.Stranded.Has(shard):
+			t.Give(m.Site, shard, m.Self)
 		case host == planned:
 		case planned == m.Self && m.mayTake(host, shard, missed, s):
 			t.Give(m.Site, shard, m.Self)

@@ -42,8 +42,8 @@ func newPlanner(d *directory.Directory, now mesh.Instant, startedEmpty bool, lea
 // learning is the shards to copy, ahead of taking them over.
 func (p *planner) learning() placement.Set { return p.mover.Learning }
 
-// survey gathers what the mover needs to know.
-func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool) {
+// survey gathers what the mover needs to know. This node could go on with the shards in kept from its own disk.
+func (p *planner) survey(now mesh.Instant, alive, willing []string, kept placement.Set, forced bool) {
 	layout, inputs := p.directory.Layout(), &p.inputs
 	slices.Sort(willing)
 	if !slices.Equal(willing, p.willing) {
@@ -55,7 +55,12 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool)
 	inputs.Now, inputs.Plan = now, layout.Table.Plan(p.site, willing)
 	inputs.Informed = p.informed(alive, now)
 	inputs.Forced = forced || p.replacesSite()
-	inputs.Learned = 0
+	inputs.Learned, inputs.Stranded = 0, 0
+	for shard := range (kept &^ layout.Mine).Each() {
+		if p.failoverIsStranded(shard, layout, now) {
+			inputs.Stranded = inputs.Stranded.With(shard)
+		}
+	}
 	for shard := range placement.All.Each() {
 		inputs.RemoteHosts[shard] = p.remoteHosts(shard, layout, now)
 		if !layout.Mine.Has(shard) || inputs.Plan[shard] == p.directory.Name() {
@@ -66,6 +71,24 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, forced bool)
 			inputs.Learned = inputs.Learned.With(shard)
 		}
 	}
+}
+
+// failoverIsStranded reports whether a neighbour took a shard blank beside a retired site, and the one site that vouched for that
+// has restarted before their first view. The two must now wait for the retired site, and for an override if that comes back empty.
+func (p *planner) failoverIsStranded(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
+	host, ok := layout.Neighbour(shard).Report(shard, now)
+	if !ok || host.State.Whole {
+		return false
+	}
+	for site := range mesh.Everyone.Without(p.site).All() {
+		report, ok := layout.Hosts[site][shard].Report(shard, now)
+		partner := &report.State
+		vouched := ok && partner.Whole && partner.Voters.Sites == mesh.SiteSetOf(p.site, site)
+		if vouched && partner.Installed.IsZero() && partner.Disks[p.site] != host.State.Disk {
+			return true
+		}
+	}
+	return false
 }
 
 // claim writes in the table the claims that are due, unless news of others has come since the survey.

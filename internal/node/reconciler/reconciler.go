@@ -97,7 +97,7 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 // It returns the entries a second that the shards hosted here have kept up lately.
 func (r *Reconciler[R]) Step() (load float64) {
 	now, alive := r.env.Now(), r.env.Alive()
-	r.planner.survey(now, alive, r.willing(alive, now), now < mesh.Instant(r.forcedUntil.Load()))
+	r.planner.survey(now, alive, r.willing(alive, now), r.kept(), now < mesh.Instant(r.forcedUntil.Load()))
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
 		r.recordFoundings(t)
@@ -184,6 +184,23 @@ func (r *Reconciler[R]) willing(alive []string, now mesh.Instant) []string {
 		names = append(names, r.directory.Name())
 	}
 	return names
+}
+
+// kept is the shards that this node could go on with from its own disk. A copy that has not run since the node started is worth a try.
+func (r *Reconciler[R]) kept() (shards placement.Set) {
+	if r.failing() {
+		return 0
+	}
+	for shard := range (r.copies &^ r.outdated).Each() {
+		slot := &r.slots[shard]
+		if status, ok := slot.status(); ok {
+			slot.blank = !status.State.Whole
+		}
+		if !slot.blank && !slot.damaged && slot.erased == nil {
+			shards = shards.With(shard)
+		}
+	}
+	return shards
 }
 
 // recordFoundings notes in the table the shards that this node has seen open.

@@ -31,6 +31,7 @@ type slot[R Replica] struct {
 	mayFound    bool
 	predecessor *directory.Peer // the node whose shard this learner is copying
 
+	blank    bool // when it last ran, its disk had never been part of a view
 	fenced   bool
 	damaged  bool
 	failures int
