@@ -19,3 +19,7 @@ Any words between paragraphs are reported in `kept`. Such a date is left out, at
 ## Cost
 
 None. The last part of documents-15, names that share a checksum, is not about Word files and is not mended here.
+
+## Found by an independent check
+
+Any other value that could not be encoded still gave an empty 200. Such a response is now broken off (`TestAnAnswerThatCannotBeEncodedIsNeverTakenForAWholeOne`). The hidden clause was reported, but still went out in a clean export: see [documents-8](documents-8.md).

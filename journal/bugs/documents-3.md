@@ -19,3 +19,7 @@ The edges of [documents-2](documents-2.md) also say who its neighbours should be
 ## Cost
 
 As for documents-2.
+
+## Independent check
+
+The reproduction passes unchanged, and its replacement is as strict. A document that version 0.2 imported is not wholly mended: see [word-new-1](word-new-1.md).

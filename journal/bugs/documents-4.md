@@ -19,3 +19,7 @@ Where a note's reference is an insertion, its author's changes within the note a
 ## Cost
 
 None. Other tracked changes within notes still cannot be decided, and are reported in `kept`.
+
+## Independent check
+
+The reproduction passes unchanged, and its replacement is as strict. A document that version 0.2 imported is not wholly mended: see [word-new-1](word-new-1.md).

@@ -19,3 +19,7 @@ Only the decider logs an import. Another site first nominates itself, with the e
 ## Cost
 
 An import at a site that does not decide takes two more commits, and moves the shard's decider. Beside a decider that has just stopped it waits for a view change, and beside a very slow one it can get 503.
+
+## Independent check
+
+It held in 36 races of three imports beside a site that was slower by 200 to 1,200 ms (`TestOfImportsThatRaceBesideASlowSiteOneMakesTheDocument`). A plain `PUT` that races an import is not ordered with it, as two `PUT`s are not: both may get 201, and the document is then the whole file.

@@ -20,3 +20,7 @@ A search for more of the kind found two: styles and lists were counted at a fixe
 ## Cost
 
 Tables' properties are now counted, as are the other fixes' additions: a dense contract of 3 million characters reserves 119 MB, and not 115 MB.
+
+## Independent check
+
+The reproduction takes a node of the old code past 1.5 GB, and one of the new to 74 MB. Its replacement again kills a node that runs away.

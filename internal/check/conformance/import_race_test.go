@@ -72,7 +72,10 @@ func TestOfImportsThatRaceBesideASlowSiteOneMakesTheDocument(t *testing.T) {
 				sending.Go(func() { answers[doc][i] = ask(t, c.Nodes[i], "PUT "+path+"/docx", file) })
 			}
 			if doc%2 == 1 {
-				sending.Go(func() { ask(t, c.Nodes[doc%3], "PUT "+path, "") })
+				sending.Go(func() {
+					time.Sleep(time.Duration(doc) * 60 * time.Millisecond)
+					ask(t, c.Nodes[doc%3], "PUT "+path, "")
+				})
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
@@ -90,7 +93,6 @@ func TestOfImportsThatRaceBesideASlowSiteOneMakesTheDocument(t *testing.T) {
 					t.Errorf("with site %d slow, the import at site %d got %s, and the document is %q", round, i, answer.outcome(), read.Text)
 				}
 			}
-			t.Log(round, doc, answers[doc][0].status, answers[doc][1].status, answers[doc][2].status, kept)
 		}
 	}
 }

@@ -231,7 +231,7 @@ func (t Text) place(list ...*Suggestion) {
 			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
 		}
 		if !s.isRankedInsertion() {
-			s.Outdated = s.head.Kind == outdatedHead || slices.ContainsFunc(s.Guards, t.differs)
+			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || slices.ContainsFunc(s.Guards, t.differs)
 			continue
 		}
 		group := s.Span()
@@ -240,6 +240,12 @@ func (t Text) place(list ...*Suggestion) {
 		}
 		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead
 	}
+}
+
+// hasLostItsWords is for an insertion that version 0.2 imported. That guards nothing, but may stay with the agreed character before it.
+func (s *Suggestion) hasLostItsWords() bool {
+	g := s.Guards[0]
+	return s.Extra != "" && g.Words == "" && len(g.Patches) > 0 && s.head.Side == text.Left && s.head.Dead
 }
 
 func (t Text) boundsOf(list []*Suggestion) map[text.PinID]text.PlacedPin {

@@ -208,3 +208,14 @@ func TestNotesAndFieldsKeepTheirPlacesAmongAcceptedChanges(t *testing.T) {
 		}
 	}
 }
+
+// Readers differ on whether such words are agreed. We take them as part of the row's insertion.
+func TestUntrackedWordsInAnInsertedRowAreSuggestedWithIt(t *testing.T) {
+	deleted := "<w:del" + by(2) + "><w:r><w:delText>old </w:delText></w:r></w:del>"
+	row := "<w:tr><w:trPr><w:ins" + by(1) + "/></w:trPr><w:tc>" + para(plain("untracked "), deleted, plain("words")) + "</w:tc></w:tr>"
+	o := open(t, bodyFile("<w:tbl><w:tr><w:tc>"+para(plain("Head"))+"</w:tc></w:tr>"+row+"</w:tbl>"+para(plain("End."))))
+	o.want("what is suggested", o.suggestion("word-change:1").Changes()[0].New, "untracked words\n")
+	o.wantInExport(false, map[string]bool{"untracked ": true, "old ": true})
+	o.decideAll(review.Accepted)
+	o.wantInExport(true, map[string]bool{"untracked words": true, "old ": false})
+}
