@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -158,6 +159,7 @@ func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, b
 	guards := slices.DeleteFunc(review.FrozenTextOf(view.Text, view.At).Guards(patches), func(g review.Guard) bool {
 		return g.Patches[0].Delete > 0 && g.Patches[0].Insert == g.Words // The author has undone this one already.
 	})
+	bringBackCells(structure.At(view.Text, view.At), guards)
 	reason := fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
 	for group := range slices.Chunk(guards, len(guards)/maxReverts+1) {
 		s := review.Suggestion{
@@ -167,4 +169,18 @@ func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, b
 		pins, names = append(pins, s.Pins()...), append(names, s.ID)
 	}
 	return pins, names, nil
+}
+
+// bringBackCells has the words of deleted cells return as cells.
+func bringBackCells(t structure.Text, guards []review.Guard) {
+	for i, g := range guards {
+		p := g.Patches[0]
+		if p.Delete > 0 {
+			continue
+		}
+		for _, mark := range structure.FormerMarks(t, g.From+p.At, p.Insert) {
+			mark.At += p.At
+			guards[i].Pins = append(guards[i].Pins, mark)
+		}
+	}
 }

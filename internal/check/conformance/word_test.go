@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -267,5 +268,47 @@ func TestWordsWrittenOverADateFieldLeaveIt(t *testing.T) {
 	_, result, _ := strings.Cut(d.export(true)[documentsMain], `"separate"`)
 	if result, _, _ = strings.Cut(result, `"end"`); strings.Contains(result, "the Closing Date") {
 		t.Error("the agreed words are exported as the cached result of the DATE field")
+	}
+}
+
+func TestARevertBringsBackDeletedCellsAsCells(t *testing.T) {
+	table := `<w:tbl><w:tblGrid><w:gridCol w:w="100"/><w:gridCol w:w="100"/></w:tblGrid>`
+	for _, row := range [][2]string{{"Item", "Price"}, {"Licence", "100"}, {"Support", "20"}} {
+		table += "<w:tr><w:tc>" + documentsP(documentsR(row[0])) + "</w:tc><w:tc>" + documentsP(documentsR(row[1])) + "</w:tc></w:tr>"
+	}
+	operation := func(op string, at int) documentsObject {
+		return documentsObject{"operations": []documentsObject{{"op": op, "at": at}}}
+	}
+	n := documentsCluster(t).Nodes[0]
+	for _, requests := range [][]documentsObject{
+		{operation("delete_row", 12)},
+		{operation("delete_row", 12), operation("delete_row", 12)},
+		{operation("delete_row", 24), operation("delete_row", 12)},
+		{operation("delete_column", 6)},
+		{operation("delete_table", 0)},
+		{{"patches": []documentsObject{{"at": 11, "delete": 12}}}},
+	} {
+		d := documentsImport(t, n, documentsWordFile(table+"</w:tbl>"+documentsP(documentsR("End")), ""))
+		rows := func() (all []string) {
+			for _, row := range strings.Split(d.export(true)[documentsMain], "</w:tr>") {
+				all = append(all, documentsWordsOf(strings.ReplaceAll(row, "</w:tc>", "<w:t>|</w:t>")))
+			}
+			return all
+		}
+		before := fmt.Sprint(rows())
+		for _, request := range requests {
+			route := "/structure"
+			if request["patches"] != nil {
+				route = "/edits"
+			}
+			d.post("rogue", route, request, "200")
+		}
+		d.post("ann", "/revert", documentsObject{"author": "rogue", "since": "2020-01-01T00:00:00Z"}, "200")
+		for _, s := range d.list("suggestions") {
+			d.decide(s.ID, "accept")
+		}
+		if after := fmt.Sprint(rows()); after != before {
+			t.Errorf("the table was %s, and after %v and the revert it is %s", before, requests, after)
+		}
 	}
 }

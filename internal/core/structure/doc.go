@@ -36,6 +36,7 @@ const (
 	kindWritten  // has the fingerprints of the references that have been updated
 	kindInserted // is at either end of the words of an accepted insertion
 	kindCut      // names items that went with the words around them. With no data, it says that its edit takes none so
+	kindFormer   // has the marks of cells that were deleted where it is
 )
 
 // Kinds are the kinds of pin that belong to this package.

@@ -124,9 +124,12 @@ func (p *plan) edge(b *Block, after bool) int {
 
 func (p *plan) deleteBlocks(blocks ...*Block) error {
 	var patches []text.Patch
+	deleted := 0
 	for _, b := range blocks {
 		from, to := p.edge(b, false), min(p.edge(b, true), p.text.Len())
 		patches = append(patches, text.Patch{At: from, Delete: to - from})
+		p.rememberBlock(b, from-deleted)
+		deleted += to - from
 	}
 	return p.patch(patches)
 }
