@@ -88,12 +88,15 @@ type replaceRequest struct {
 	To   int     `json:"to,omitzero" jsonschema:"look for old only up to here"`
 }
 
+// noEnd stands for an absent To. It is part of the digest by which a retry is known, so it must never change.
+const noEnd = 1 << 40
+
 // replace finds the quotation in the text at base, never in the newest text. So every
 // copy of the request, at any site, becomes the same edit, which is applied once.
 func (s *server) replace(c *call) error {
 	var b body
 	defer s.release(&b)
-	request := replaceRequest{To: maxOffset}
+	request := replaceRequest{To: noEnd}
 	if err := s.decodeLarge(c, &b, maxEditBody, &request); err != nil {
 		return err
 	}
@@ -126,7 +129,7 @@ func (s *server) replace(c *call) error {
 }
 
 func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, error) {
-	question := clause.Question{From: r.From, To: r.To, Quotation: r.Old}
+	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old}
 	result, err := s.node.Inspect(ctx, node.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
 	if err != nil {
 		return 0, err
