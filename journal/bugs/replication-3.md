@@ -13,7 +13,7 @@ A copy is now of a site. The node that is asked opens a view at each host, which
 Any node of the site may start on the copy. The table says which shards it hosts, and it erases the others once their hosts are sound, as after a move. Copies taken at different nodes of one site may be mixed.
 
 That alone left a restore waiting for an override if shards had moved at two sites after their copies and before the third's: the newest copy knew those sites by other disks, so rule 10 took both for lost.
-So `disk restore` now marks each shard's hard state, and the rule does not count such disks as lost when no site is on a disk that was in use. The model has no restore of all three sites, so it does not cover this.
+So `disk restore` now marks each shard's hard state, and the rule does not count such disks as lost when no site is on a disk that was in use.
 
 ## Tests
 The reproductions: `TestAFullBackupHasTheShardsThatADrainMoves`, `TestAFullBackupAroundADrainRestoresOnEmptyDisks`, and with the tag `long`, `TestAFullBackupHasTheShardsThatLoadMoves` and `TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks`.
@@ -24,3 +24,7 @@ A new form of archive, a new field of the hard state, and three new calls betwee
 
 ## Tried and failed
 Nothing else was built. Checking a set of single nodes' copies was rejected: the check could only fail after the first new copy had replaced a good old one.
+
+## Independent check
+The change to rule 10 held. The model now restores all three sites, from copies of any ages, and wants all that was committed before the first. It loses an entry only if one copy may go on beside two empty disks, which the rule still refuses.
+A wider search, with a retirement, was run once and found nothing in 16 million states. `TestOneCopyBesideTwoEmptySitesWaitsForAnOverride` shows the wait on real processes.

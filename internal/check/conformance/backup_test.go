@@ -187,3 +187,27 @@ func saveSite(t *testing.T, c *lab.Cluster, n *lab.Node, dir string) {
 		must(t, os.Link(file, filepath.Join(dir, other.Name+".tar.zst")))
 	}
 }
+
+// That copy's site may have been behind, as it was here, so going on would lose an edit that was acknowledged before the backup began.
+func TestOneCopyBesideTwoEmptySitesWaitsForAnOverride(t *testing.T) {
+	t.Parallel()
+	c, v, _, n := replStart(t, lab.Config{})
+	want(t, n, "GET /v1/docs/d?after="+replAppend(t, v, "d", "Draft."), "", "200")
+	replAwaitWhole(t, c)
+	c.Isolate(lab.Group{n}, lab.Reset)
+	replAppend(t, v, "d", " Signed.")
+	file := replSave(t, n)
+
+	must(t, c.Nodes.Wipe())
+	c.Heal()
+	replRestore(t, n, file)
+	must(t, c.Nodes.Start())
+	eventually(t, "a wait for the lost disks", func() bool {
+		return strings.Contains(fmt.Sprint(replStatusOf(n).Waiting), "empty or old disks")
+	})
+	for _, node := range c.Nodes {
+		if a := replAsk(node, "GET /v1/docs/d?fresh=true", ""); a.status == 200 {
+			t.Errorf("%s went on with %q", node, a.Text)
+		}
+	}
+}

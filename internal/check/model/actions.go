@@ -31,11 +31,13 @@ type action struct {
 	donor     uint8     // catchUp
 	disk      disk      // restart
 	zombie    bool      // restart, failOver: the old incarnation lives on
+	restored  set       // restart: every site restarts, these on their last backups and the others on empty disks
 }
 
 // enabled appends every action that can happen next.
 func (m *Model) enabled(s *state, out []action) []action {
 	out = m.newViewChanges(s, out)
+	out = m.fullRestores(s, out)
 	for slot := range uint8(running) {
 		if s.slots[slot].id == 0 {
 			continue
@@ -222,9 +224,12 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 		s.askedStale = only(firstZombie+s.used.Zombies) - 1
 		s.used.StaleAnswers++
 	case backUp:
-		s.backups[p.site] = [2]hardState{p.hardState, s.backups[p.site][0]}
-		s.used.Backups++
+		m.backUp(s, p)
 	case restart:
+		if a.restored != 0 {
+			m.restoreAll(s, a.restored)
+			break
+		}
 		m.replace(s, p.site, a.disk, a.zombie)
 		s.used.Restarts++
 		if a.disk != sameDisk {

@@ -108,6 +108,9 @@ func describe(a action, before, after *state) string {
 	case backUp:
 		return "is backed up"
 	}
+	if a.restored != 0 {
+		return "and the others are restored, from the backups of " + a.restored.sites()
+	}
 	text := "fails over to " + p.name()
 	if a.kind == restart {
 		text = "restarts as " + p.name() + [...]string{"", " on an empty disk", " on its last backup", " on an earlier backup"}[a.disk]
@@ -129,6 +132,15 @@ func describeWrite(a action, entry uint8) string {
 }
 
 func (b ballot) String() string { return fmt.Sprintf("%d.%d", b.round(), b.tieBreak()) }
+
+func (s set) sites() (letters string) {
+	for site := range uint8(numSites) {
+		if s.has(site) {
+			letters += string(rune('A' + site))
+		}
+	}
+	return letters
+}
 
 func (p *incarnation) name() string {
 	if p.id <= numSites {

@@ -135,9 +135,45 @@ func (m *Model) notePledgedZombies(s *state) {
 	}
 }
 
+func (m *Model) backUp(s *state, p *incarnation) {
+	s.backups[p.site] = [2]hardState{p.hardState, s.backups[p.site][0]}
+	s.used.Backups++
+	s.saved &^= only(p.site)
+	if s.used.FullRestores < m.FullRestores && p.installed != 0 {
+		s.saved |= only(p.site)
+		s.savedBefore[p.site] = s.committed
+	}
+}
+
+// fullRestores may use any of the copies, however far apart they were taken.
+func (m *Model) fullRestores(s *state, out []action) []action {
+	for sites := set(1); sites <= allSites && s.used.FullRestores < m.FullRestores; sites++ {
+		if s.saved.includes(sites) {
+			out = append(out, action{kind: restart, restored: sites})
+		}
+	}
+	return out
+}
+
+// restoreAll gives up what was committed after the first of the copies was taken, and nothing else (rule 10).
+// The model's disks have no names, so only a blank one ever counts as lost: it allows all that the mark of a restored disk does.
+func (m *Model) restoreAll(s *state, restored set) {
+	for site := range uint8(numSites) {
+		if restored.has(site) {
+			m.replace(s, site, lastBackup, false)
+			s.committed &= s.savedBefore[site]
+		} else {
+			m.replace(s, site, emptyDisk, false)
+		}
+	}
+	s.backups, s.saved, s.savedBefore = [numSites][2]hardState{}, 0, [numSites]set{}
+	s.used.FullRestores++
+}
+
 // forgetBackups drops them once no restart can use them, so that equal states compare equal.
 func (m *Model) forgetBackups(s *state) {
-	if s.used.Restarts == m.Restarts || s.used.BadDisks == m.BadDisks {
+	mayRestore := s.used.FullRestores < m.FullRestores
+	if !mayRestore && (s.used.Restarts == m.Restarts || s.used.BadDisks == m.BadDisks) {
 		s.backups, s.used.Backups = [numSites][2]hardState{}, m.Backups
 	}
 }

@@ -101,8 +101,12 @@ func (e *exhaustion) firstVisit(s *state) bool {
 
 func (e *exhaustion) fail(err error) { e.failure.CompareAndSwap(nil, &err) }
 
-// OneGoodDiskSeeds is the first of the seeds whose walks have [Model.OneGoodDisk].
-const OneGoodDiskSeeds = 1 << 40
+const (
+	// OneGoodDiskSeeds is the first of the seeds whose walks have [Model.OneGoodDisk].
+	OneGoodDiskSeeds = 1 << 40
+	// FullRestoreSeeds ends those, and is the first whose walks have [Bounds.FullRestores].
+	FullRestoreSeeds = 1 << 41
+)
 
 // Walk takes one random walk, within far wider bounds than can be searched exhaustively.
 // The same seed gives the same walk. A violation is returned as a [*Counterexample].
@@ -116,8 +120,11 @@ func Walk(seed uint64, weakened Weakening) error {
 	m.Weakened = weakened
 	m.SafetyOnly = weakened != "" && weakened != NeverStuck // A weakened rule must be shown to break safety.
 	if seed >= OneGoodDiskSeeds {
-		m.OneGoodDisk, m.Clocked, m.SafetyOnly = true, true, true
+		m.OneGoodDisk, m.Clocked, m.SafetyOnly = seed < FullRestoreSeeds, true, true
 		m.ViewChanges, m.Zombies, m.Failovers, m.Limit = 12, 0, 0, 0
+	}
+	if seed >= FullRestoreSeeds {
+		m.FullRestores = 2
 	}
 	w.drawWeights()
 

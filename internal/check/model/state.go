@@ -154,6 +154,10 @@ type history struct {
 	badZombies  set    // the sites with a zombie that is pledged or was never a member: each counts as a bad disk for good
 	mayBeStuck  bool   // something has happened that may cost a healthy incarnation its membership
 	overtaken   bool   // a recovery finished after a later view change had begun
+
+	// Only with FullRestores.
+	saved       set           // the sites whose last backups were taken while they served, as "disk save" demands
+	savedBefore [numSites]set // the entries that were committed by then
 }
 
 // mayLoseDisk is the assumption of one bad disk at a time.
@@ -171,6 +175,7 @@ type Bounds struct {
 	CatchUps     uint8
 	StaleAnswers uint8
 	Failovers    uint8 // to a blank replica on a neighbouring node
+	FullRestores uint8 // of all three sites at once; needs Clocked, and no zombies
 }
 
 // Start is the state in which a search begins.

@@ -32,7 +32,7 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 		}
 	}
 	change.founding = highestView == 0
-	if blank == 2 && full == 1 && m.Weakened != TwoBadDisks {
+	if blank == 2 && full == 1 && m.Weakened != TwoBadDisks && m.Weakened != RestoreFromOneCopy {
 		return change, highest, twoBlankDisks
 	}
 

@@ -38,6 +38,9 @@ const (
 	FailoverForgetsVoters     Weakening = "fail over on one partner's word without first writing down who the voters are"
 	FailoverForgetsMembership Weakening = "fail over on one partner's word, writing down the voters but not the membership"
 
+	// Full restores.
+	RestoreFromOneCopy Weakening = "carry on from one site's backup beside two empty disks"
+
 	// Fresh reads.
 	ProbeAnyone        Weakening = "probe a peer that is not active in the same view"
 	ProbeSkipsOwnTail  Weakening = "do not wait for one's own uncommitted entries in a fresh read"
@@ -64,6 +67,7 @@ var Weakenings = []Weakening{
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
+	RestoreFromOneCopy,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,
 	TwoBadDisks, TwoZombies, NonMemberZombie, PledgedZombie, NeverStuck,
