@@ -66,4 +66,4 @@ The kinds of seed run one after another, so a mutant that only reviewing could c
 | **survive** | 7 |
 
 The survivors are `bug-early-409`, `bug-seen-not-committed`, `bug-write-after-install`, `snapshot-drops-own-tail`, `erase-behind-own-hold`, `erase-waits-for-deleted-payload` and `review-fresh-without-own-decisions`.
-The first two have scenarios that no longer set up their case, and the third a kept seed that no longer reaches it. So `make mutants` may well fail, and nothing in these runs would notice the loss of those seven rules. Each needs a scenario.
+The first two have scenarios that no longer set up their case, and the third a kept seed that no longer reaches it. So `make mutants` may well fail, and nothing in these runs would notice the loss of those seven rules. Each now has a test in its own package, which fails with that mutant, and which `make mutants` falls back on.

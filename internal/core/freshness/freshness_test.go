@@ -75,3 +75,16 @@ func TestAnotherSitesEntryIsAcknowledgedOnlyOnceASecondSiteKnowsOfItsCommit(t *t
 		t.Error("the confirmation outlasts an override that gave the entry up")
 	}
 }
+
+// The third site may have applied the decision, and acknowledged it, before either of these two heard that it was committed.
+func TestAProbeWaitsForThisSitesOwnDecision(t *testing.T) {
+	tracker := New(0)
+	tracker.Decided(2)
+	tracker.Probed(1, sentAt, Tally{Voted: mesh.Vector{3}}, Tally{})
+	if tracker.Applied(mesh.Vector{1}); tracker.FreshAt() == sentAt {
+		t.Error("it is fresh without the decision")
+	}
+	if tracker.Applied(mesh.Vector{2}); tracker.FreshAt() != sentAt {
+		t.Error("it waits for more than the decision")
+	}
+}

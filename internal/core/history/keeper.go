@@ -38,7 +38,7 @@ type Config struct {
 type Clock struct {
 	Now           mesh.Instant
 	Wall          time.Time
-	WallConfirmed bool // some other site's clock is at least as late
+	WallConfirmed bool // both other sites' clocks are at least as late
 }
 
 // Keeper keeps the indexes of one shard's documents. It is for one goroutine.

@@ -176,6 +176,23 @@ func (g *Gate) Latest(now mesh.Instant, own time.Time) time.Time {
 	return latest
 }
 
+// Earliest is the time by the slowest of the sites' clocks, however long ago each was heard. It is zero until all have been.
+func (g *Gate) Earliest(now mesh.Instant, own time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	earliest := own
+	for site := range mesh.Everyone.Without(g.site).All() {
+		r := g.readings[site]
+		if r.wall.IsZero() {
+			return time.Time{}
+		}
+		if theirs := r.wall.Add(now.Sub(r.at)); theirs.Before(earliest) {
+			earliest = theirs
+		}
+	}
+	return earliest
+}
+
 const (
 	// readingLag is the most by which a reading is late because of its journey, on sound links.
 	readingLag = 250 * time.Millisecond

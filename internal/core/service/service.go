@@ -95,12 +95,13 @@ type Output struct {
 
 // Service is for one goroutine.
 type Service struct {
-	config  Config
-	state   *state.Machine
-	signer  signer
-	watched func(doc string) bool
-	pool    pool.Inputs // of this turn, with its clocks
-	out     Output
+	config       Config
+	state        *state.Machine
+	signer       signer
+	watched      func(doc string) bool
+	pool         pool.Inputs // of this turn, with its clocks
+	earliestWall time.Time   // by which history expires
+	out          Output
 
 	submitted  []*call
 	waiting    []*call // to be tried again, oldest first
@@ -178,9 +179,9 @@ func (s *Service) Submit(request Request, tag any) {
 	s.submitted = append(s.submitted, &call{request: request, tag: tag})
 }
 
-// BeginTurn takes the clocks, as the pool sees them.
-func (s *Service) BeginTurn(clocks pool.Inputs) {
-	s.pool = clocks
+// BeginTurn takes the clocks, as the pool sees them, and the time by the slowest site's, or zero if that is not known.
+func (s *Service) BeginTurn(clocks pool.Inputs, earliestWall time.Time) {
+	s.pool, s.earliestWall = clocks, earliestWall
 	clear(s.out.Changes)
 	clear(s.out.Answers)
 	s.out = Output{Changes: s.out.Changes[:0], Answers: s.out.Answers[:0]}
@@ -236,7 +237,7 @@ func (s *Service) Serve(tick bool) {
 		s.retry()
 	}
 	s.decide(tick)
-	s.history.Advance(s.state.Docs, history.Clock{Now: s.now(), Wall: s.pool.Wall, WallConfirmed: !s.pool.WallUnconfirmed}, tick)
+	s.history.Advance(s.state.Docs, history.Clock{Now: s.now(), Wall: s.earliestWall, WallConfirmed: !s.earliestWall.IsZero()}, tick)
 	if tick {
 		s.expireLogged()
 	}

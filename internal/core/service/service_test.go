@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +29,7 @@ type rig struct {
 	clock    mesh.Instant
 	serving  bool
 	replaced bool // it follows a view that it has not installed
+	changing bool // its view may yet change
 	appended []*entry.Entry
 	answers  map[any]Answer
 }
@@ -42,14 +44,17 @@ func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
 func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
 func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
 func (r *rig) Overloaded() bool                      { return false }
-func (r *rig) AwaitsOwn(entry.Kind) bool             { return false }
 func (r *rig) Crowded() bool                         { return false }
 func (r *rig) Heard() mesh.SiteSet                   { return mesh.SiteSetOf(1, 2) }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
 func (r *rig) FreshAt() mesh.Instant                 { return r.clock }
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
-func (r *rig) MayChangeView() bool                   { return false }
+func (r *rig) MayChangeView() bool                   { return r.changing }
+
+func (r *rig) AwaitsOwn(kind entry.Kind) bool {
+	return slices.ContainsFunc(r.appended, func(e *entry.Entry) bool { return e.Kind == kind })
+}
 
 func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
@@ -92,7 +97,7 @@ func (r *rig) applyRemote(insert string) {
 // turn runs the jobs that the last turn started, if it is told to.
 func (r *rig) turn(runJobs bool) {
 	r.clock = r.clock.Add(10 * time.Millisecond)
-	r.BeginTurn(pool.Inputs{Now: r.clock})
+	r.BeginTurn(pool.Inputs{Now: r.clock}, time.Time{})
 	r.state.Docs.SetTime(document.Time{Instant: r.clock, FreshAt: r.clock})
 	if runJobs {
 		r.jobs.Run(r.t)
@@ -260,5 +265,32 @@ func TestAReplacedProcessGivesNoVerdict(t *testing.T) {
 	r.replaced = true
 	if a := r.ask(&question); codeOf(a) != "behind" {
 		t.Errorf("once replaced, it answers %+v", a)
+	}
+}
+
+// A view change without this site may keep both contents, and a 409 says that this one was not applied.
+func TestAnotherContentIsNotRefusedWhileTheViewMayChange(t *testing.T) {
+	r := newRig(t, 1<<30)
+	base := r.insert("w:1", "a").Version
+	r.changing = true
+	r.Submit(&Edit{Doc: "lease", ID: "w:1", Base: base, Patches: []text.Patch{{Insert: "b"}}}, "rival")
+	r.turn(true)
+	if a, answered := r.answers["rival"]; answered {
+		t.Fatalf("it got %s while the next view may keep it", codeOf(a))
+	}
+	r.changing = false
+	r.turn(true)
+	if got := codeOf(r.answers["rival"]); got != "id_reused" {
+		t.Errorf("once the view stands, it gets %s", got)
+	}
+}
+
+func TestAnErasureWaitsForALegalHoldThatItsSiteHasLogged(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "a")
+	r.Submit(&LegalHold{Doc: "lease", Change: PlaceLegalHold}, "hold")
+	got := codeOf(r.ask(&Erase{Doc: "lease"}))
+	if got != "legal_hold" || r.state.Docs.Erased("lease") {
+		t.Errorf("the erasure gets %s", got)
 	}
 }

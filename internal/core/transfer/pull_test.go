@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -213,4 +214,24 @@ func TestALongWaitForASilentSiteEndsWhenTheOtherIsBack(t *testing.T) {
 	if took := r.now.Sub(healed); took > 3*time.Second {
 		t.Errorf("the payload came %v after the heal", took)
 	}
+}
+
+// heardErased is the documents that a donor has called erased.
+type heardErased map[string]bool
+
+func (h heardErased) Erased(doc string) bool { return h[doc] }
+func (h heardErased) HeardErased(doc string) { h[doc] = true }
+
+// The entry that erases the document comes later in the log than the one that needs the payload.
+func TestADonorsWordErasesADocumentWhosePayloadIsGone(t *testing.T) {
+	r, heard := newRig(t), heardErased{}
+	r.sites[0].Puller.config.Erasures = heard
+	var batch kv.Batch
+	batch.Set(r.tables[1].Tombstones.Named("contract"), []byte{1})
+	r.tables[1].Disk.Commit(batch)
+	ref, _ := chunk.Compress([]byte("a long paste"))
+	r.runUntil(func() bool {
+		r.sites[0].Payloads.Require(chunk.ID{Doc: "contract", Ref: ref}, 1)
+		return heard["contract"]
+	})
 }
