@@ -1,4 +1,4 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-long test-known test-alerts-and-browsers lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-long test-alerts-and-browsers lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -7,7 +7,7 @@ build:
 # More than 12 in one process can use up 20,000 file descriptors.
 CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 cores_over = $(shell n=$$(($(CORES) / $(1))); echo $$((n < 1 ? 1 : n > $(2) ? $(2) : n)))
-# The tests of open bugs have a target of their own.
+# The tests of open bugs belong to test-long.
 KNOWN = ^TestBug
 GO_TEST = go test -timeout 40m -skip '$(KNOWN)'
 # Go's cache of results does not know of the binary that these tests build.
@@ -56,15 +56,9 @@ test-loaded:
 	$(CLUSTER_TEST) -run '$(LOADED)' ./internal/check/bench
 	$(CLUSTER_TEST) -tags faults -run Faults ./internal/node/store
 
-# Tests that take minutes or gigabytes are in files with the build tag "long".
-LONG_FILES = $(shell grep -rl --include '*_test.go' '^//go:build long' client cmd internal)
-LONG_TESTS = $(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' $(LONG_FILES) | paste -sd '|' -)
+# The tests that take minutes or gigabytes, and those of the README's known issues, each of which must fail for its stated reason.
 test-long:
-	$(CLUSTER_TEST) -tags long -run '^($(LONG_TESTS))$$' $(addprefix ./,$(sort $(dir $(LONG_FILES))))
-
-# The tests of the README's known issues. Each must fail, and for its stated reason.
-test-known:
-	$(CLUSTER_TEST) -tags long -skip '' -run '$(KNOWN)' ./client ./cmd/... ./internal/...
+	CORES=$(CORES) internal/check/long.sh
 
 lint:
 	test -z "$$(gofmt -l client cmd internal web/*.go)"
