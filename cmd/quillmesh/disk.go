@@ -51,8 +51,8 @@ If a node there is down, catching up or mending damage, the command waits for it
 
 A copy made by version 0.1 is converted to this build's format. In place of the file you may give the data
 directory of a node that is stopped, or the store from it. That is only read, so it is the way to upgrade from 0.1.`,
-		RunE: func(_ *cobra.Command, args []string) error {
-			return restoreDisk(args[0], args[1], &key)
+		RunE: func(command *cobra.Command, args []string) error {
+			return restoreDisk(command.Context(), args[0], args[1], &key)
 		},
 	}
 	key.addFlag(restore)
@@ -77,13 +77,14 @@ func saveDisk(ctx context.Context, c *client.Client, file *backupFile, name stri
 	}
 }
 
-func restoreDisk(source, dir string, key *backupKey) error {
+func restoreDisk(ctx context.Context, source, dir string, key *backupKey) error {
 	converter := store.Converter{Format: format2.Format, Convert: format2.Convert}
 	backup, err := os.Open(source)
 	if err != nil {
 		return err
 	}
 	defer backup.Close()
+	defer context.AfterFunc(ctx, func() { backup.Close() })() // An interrupt ends the reading, and what was unpacked is removed.
 	info, err := backup.Stat()
 	if err != nil {
 		return err

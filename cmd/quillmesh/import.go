@@ -35,7 +35,7 @@ func init() {
 		if replace != (base != "") {
 			return errors.New("--replace and --base go together: give the version that export printed, so that what others have written since is kept")
 		}
-		text, err := readTextFile(args[1])
+		text, err := readTextFile(ctx, args[1])
 		if err != nil {
 			return err
 		}
@@ -45,16 +45,33 @@ func init() {
 	flags.StringVar(&base, "base", "", "the version that the file was exported from")
 }
 
-func readTextFile(path string) (string, error) {
+func readTextFile(ctx context.Context, path string) (string, error) {
 	read := os.ReadFile
 	if path == "-" {
-		read = func(string) ([]byte, error) { return io.ReadAll(os.Stdin) }
+		read = func(string) ([]byte, error) { return readStandardInput(ctx) }
 	}
 	bytes, err := read(path)
 	if err == nil && !utf8.Valid(bytes) {
 		err = fmt.Errorf("%s is not UTF-8 text: convert it first", path)
 	}
 	return string(bytes), err
+}
+
+// readStandardInput leaves the read behind when ctx ends, since a terminal's cannot be interrupted.
+func readStandardInput(ctx context.Context) ([]byte, error) {
+	var input []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		input, err = io.ReadAll(os.Stdin)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return input, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // importText without a base only adds to the end, and so goes on from wherever an earlier run stopped.

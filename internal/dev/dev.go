@@ -72,8 +72,8 @@ func (p *Playground) writeContract(ctx context.Context, size int) error {
 	}
 	defer c.Close()
 	imported, err := c.ImportWord(ctx, Doc, prose.New(1).WordContract(prose.WordOptions{Size: size}))
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "exists" {
-		return nil
+	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Code == "exists" || refusal.Code == client.NoSuchDocument) {
+		return nil // An earlier run on this data wrote it, and it may have been erased since.
 	}
 	if err != nil {
 		return err
