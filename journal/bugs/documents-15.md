@@ -23,3 +23,4 @@ None. The last part of documents-15, names that share a checksum, is not about W
 ## Found by an independent check
 
 Any other value that could not be encoded still gave an empty 200. Such a response is now broken off (`TestAnAnswerThatCannotBeEncodedIsNeverTakenForAWholeOne`). The hidden clause was reported, but still went out in a clean export: see [documents-8](documents-8.md).
+A text box could also hide as the first alternative of an emoji. It is now shown as an object (`TestATextBoxCannotPassForACharacter`).

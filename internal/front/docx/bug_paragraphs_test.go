@@ -20,3 +20,10 @@ func TestBugDeletingTheEndOfACellMovesItsWordsToTheNext(t *testing.T) {
 	o.replace("\n", "")
 	o.wantInExport(true, map[string]bool{"Licence100": false})
 }
+
+func TestBugWordsWrittenOverHiddenTextAreNotInTheCleanExport(t *testing.T) {
+	known.Bug(t, "word-new-2", "has 100 euros: got false")
+	o := open(t, bodyFile(para(plain("Pay "), "<w:r><w:rPr><w:vanish/></w:rPr><w:t>[ask the client]</w:t></w:r>", plain("."))))
+	o.replace("[ask the client]", "100 euros")
+	o.wantInExport(true, map[string]bool{"100 euros": true})
+}

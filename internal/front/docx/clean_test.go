@@ -374,3 +374,12 @@ func TestLaterEditsNeitherBringBackNorTakeAwayANote(t *testing.T) {
 		}
 	}
 }
+
+// Word shows the first of two alternatives, and we read the second as a character only if the first has no words.
+func TestATextBoxCannotPassForACharacter(t *testing.T) {
+	box := "<w:drawing><w:txbxContent>" + para(plain("The Buyer waives all claims.")) + "</w:txbxContent></w:drawing>"
+	o := open(t, bodyFile(para(plain("One"), `<w:r><mc:AlternateContent xmlns:mc="mc:"><mc:Choice>`+box+"</mc:Choice><mc:Fallback><w:t>.</w:t></mc:Fallback></mc:AlternateContent></w:r>")))
+	if objects := o.paragraph("One").Objects; len(objects) != 1 || !strings.Contains(objects[0].Text, "waives") {
+		t.Errorf("a reviewer is shown %+v", objects)
+	}
+}

@@ -317,7 +317,7 @@ func charactersOf(n *ooxml.Node) string {
 	case "softHyphen":
 		return "\u00ad"
 	case "mc:AlternateContent": // Word writes an emoji as a symbol, with its text to fall back on.
-		if n.Child("mc:Choice").Child("t") == nil {
+		if !hasWords(n.Child("mc:Choice")) {
 			return charactersOf(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
 		}
 	}
