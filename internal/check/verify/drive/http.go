@@ -134,6 +134,9 @@ func (r *Round) callAs(ctx context.Context, credential string, node int, method,
 	if answer != nil && json.Unmarshal(content, answer) != nil {
 		c.Status, problem.Code, problem.Detail = -c.Status, "not JSON", string(content[:min(len(content), 200)])
 	}
+	if marked, ok := answer.(interface{ takeHeaders(http.Header) }); ok {
+		marked.takeHeaders(response.Header)
+	}
 	c.Code = problem.Code
 	if c.Status != http.StatusTooManyRequests && c.Status != http.StatusServiceUnavailable {
 		c.Detail = problem.Detail

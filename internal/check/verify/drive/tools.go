@@ -98,12 +98,21 @@ func namedPath(naming *record.Naming) string {
 	return "/v1/docs/" + naming.Doc + "/versions/" + naming.Name
 }
 
+// namedVersion is the answer to a read of one. Its bound on staleness is in the headers alone.
+type namedVersion struct {
+	record.Text
+	Rivals []record.Text
+}
+
+// takeHeaders follows the body, which is made a moment before the headers and so may not be stale yet.
+func (v *namedVersion) takeHeaders(h http.Header) {
+	v.StalenessMS, _ = strconv.ParseInt(h.Get("Quillmesh-Staleness-Ms"), 10, 64)
+	v.Stale = v.Stale || h.Get("Quillmesh-Stale") == "true"
+}
+
 func (r *Round) readNamed(ctx context.Context, node int, naming *record.Naming) record.Call {
 	read := &record.Read{Doc: naming.Doc, Name: naming.Name}
-	var answer struct {
-		record.Text
-		Rivals []record.Text
-	}
+	var answer namedVersion
 	read.Call = r.call(ctx, node, http.MethodGet, namedPath(naming), nil, &answer)
 	complete := func(text record.Text) record.Text {
 		text.Length, text.Site = utf8.RuneCountInString(text.Text), r.Nodes[node].Site
