@@ -84,6 +84,7 @@ func (w *watcher) replace(text string) error {
 
 func (w *watcher) reach(version string) {
 	w.version = version
+	w.view.changed(w.now) // The text may be as it was, and yet have later edits: those that delete only what had gone.
 	w.tally.watchedVersions.Add(1)
 	if w.checkVersion(w.view.doc, version, versionFacts{w.text.length * record.Width, w.text.digest, w.node.Name}, w, w.now.at) {
 		w.checkClaims(w.view, version, w.text.slice)
