@@ -326,6 +326,7 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 func (l *patchLog) decodePages(r *wire.Reader, isFirst bool) error {
 	for ; len(r.Rest()) > 0; isFirst = false {
 		page := patchPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
+		page.lacksBase = page.count > 0
 		if !isFirst && page.first != l.end() {
 			r.Fail()
 		}

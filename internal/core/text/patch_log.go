@@ -31,8 +31,10 @@ type patchPage struct {
 	count int32
 	upTo  mesh.Vector               // includes the edits of this page and all earlier ones
 	rows  wire.Writer               // of the last page
-	base  mesh.Vector               // that the bases of its patches all include. Images leave it out, so it may be zero.
+	base  mesh.Vector               // that the bases of its patches all include
 	body  *atomic.Pointer[pageBody] // of a full one
+
+	lacksBase bool // it came in an image, which leaves that out
 }
 
 // pageBody is rows at first. The first image to need it compresses it, which keeps that work off the editing goroutine.
@@ -114,6 +116,7 @@ func (l *patchLog) hasOnlyAuthorOutside(v mesh.Vector) bool { return v.Includes(
 
 // commonBaseFrom returns a version that the bases of all patches from one on include.
 func (l *patchLog) commonBaseFrom(id patchID) mesh.Vector {
+	l.restoreBases(l.pageOf(id))
 	common := l.page(l.pageOf(id)).base
 	for i := l.pageOf(id) + 1; i <= len(l.full); i++ {
 		if page := l.page(i); page.count > 0 {
@@ -121,6 +124,33 @@ func (l *patchLog) commonBaseFrom(id patchID) mesh.Vector {
 		}
 	}
 	return common
+}
+
+// restoreBases reads the base of each page that lacks it, from one on.
+// Without that nothing would end a search for covering patches before the start of the text.
+func (l *patchLog) restoreBases(from int) {
+	isShared := true // with Frozen copies
+	for i := from; i <= len(l.full); i++ {
+		if !l.page(i).lacksBase {
+			continue
+		}
+		if isShared {
+			l.full, isShared = slices.Clone(l.full), false
+		}
+		l.page(i).readBase()
+	}
+}
+
+func (p *patchPage) readBase() {
+	open := p.open()
+	for i, start := range open.starts {
+		row := readRow(wire.NewReader(open.rows[start:]), 0)
+		if i == 0 {
+			p.base = row.wording().base
+		}
+		p.base = p.base.Meet(row.wording().base)
+	}
+	p.lacksBase = false
 }
 
 // endOf returns a patch such that a version includes none from it on.
@@ -190,6 +220,14 @@ type openPage struct {
 	starts []uint32
 }
 
+func (p *patchPage) open() openPage {
+	body := p.load()
+	if body.isCompressed {
+		return decompressRows(body.data, int(p.count))
+	}
+	return indexRows(body.data, int(p.count))
+}
+
 func (t *patchTable) newReader(most int) *patchLogReader {
 	return &patchLogReader{table: t, pages: map[patchID]openPage{}, most: most}
 }
@@ -204,11 +242,7 @@ func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
 		clear(r.pages)
 		r.bytes = 0
 	}
-	if body := page.load(); body.isCompressed {
-		open = decompressRows(body.data, int(page.count))
-	} else {
-		open = indexRows(body.data, int(page.count))
-	}
+	open = page.open()
 	r.pages[page.first] = open
 	r.bytes += capacity(open.rows) + capacity(open.starts)
 	return open
