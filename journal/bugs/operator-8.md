@@ -14,3 +14,6 @@ Named versions no longer pass through the document ([replication-12](replication
 
 ## Cost
 A restore that an earlier build left at one of the named versions is refused as other text, and must go to a new cluster.
+
+## Independent check
+The reproduction is unchanged. A live text that happens to be a stage on the way to the zip's, such as one that has been emptied since, is taken for an unfinished restore, and gets the zip's words back. That is from reading.

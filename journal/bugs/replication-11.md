@@ -14,3 +14,6 @@ A backup no longer copies any of Pebble's files. It holds rows, read from a view
 
 ## Cost
 A restore writes each row again, where it used to unpack files.
+
+## Independent check
+It held. But the test's commits no longer fired, since nothing reads the log now. They now also come at each write of the archive, and the test wants the rows of the instant at which it began.

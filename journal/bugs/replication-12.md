@@ -18,3 +18,6 @@ New: `TestAZipRestoreGoesOnPastADocumentWithOtherText`, `TestAnyAuthorsNameIsMad
 ## Cost
 That route replaces the one that named a version as another author. Only an administrator can now restore named versions; an editor's restore brings the texts, and says which versions it left out.
 A restored named version's `version` is a digest of its text, and no version of the document. It is read and compared by its name.
+
+## Independent check
+The reproductions are unchanged, and the code was read. No way was found in which the restore deletes a character, or stops at one document.

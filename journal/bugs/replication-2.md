@@ -25,3 +25,8 @@ Two tests asserted that a damaged large value sets the store aside. They now ass
 The patrol reads 4 MB a second. A start after damage to a table first copies Pebble's rows, and needs room for them.
 Damage among the small values still costs the whole of its shard at that site, without asking the others first, though the old store is kept. Damage to the write-ahead log or the manifest still costs the store.
 A document whose image is damaged at all three sites waits, though its history could make the text again.
+
+## Independent check
+It held with every large value rotted at two sites at once, at the donor of a refill, and at a node that was being drained: all texts and histories came back. `TestADamagedRowOfTheLogIsMendedFromAnotherSite` is new.
+Two things stay open. Damaged tables at two sites, in one shard, stop that shard until an override, though the third site is sound (`TestBugDamagedTablesAtTwoSitesStopTheirShard`).
+And a lost write-ahead file that holds no milestone is not noticed (known-45, `TestBugALostWALWithoutAMilestoneIsNotNoticed`). A cure would put commits in order under a lock, and follow each new file with a milestone at once. It was not built.

@@ -17,3 +17,7 @@ The 5 s are counted in checks, so a pause of the whole process is not taken for 
 ## Cost
 An idle node syncs one small write a second. A hung site is noticed after about 6 s, where a dead one is after 1.2 s. A node whose loop is busy for 5 s on end is dropped until it turns again.
 A disk on which only the reads of background jobs hang, while writes complete, is not noticed.
+
+## Independent check
+It held with all six disks of three groups slow at once, under edits. With syncs of 0.7 s and of 2 s no node went out of service. With 3 s all did, since a write may wait for two syncs.
+After that, after all had hung, and after all had been short of room, the cluster was whole again by itself within 4 s.

@@ -19,3 +19,6 @@ A request for chunks also goes to the other site when its donor is heard and sen
 ## Cost
 Such a site is now retired after 15 s, so if a second site is then lost, writes wait for that one, as after any retirement. Its answers no longer help another site to prove that a read is fresh.
 In a group, a full node's shards move to its neighbours, and some come back once that has made room.
+
+## Independent check
+See [replication-6](replication-6.md#independent-check).

@@ -1,0 +1,52 @@
+//go:build long
+
+package conformance
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Damage to a table costs its whole shard at that site. Here two sites have some in old documents of one shard, and the third is sound and up to date.
+func TestBugDamagedTablesAtTwoSitesStopTheirShard(t *testing.T) {
+	known.RacyBug(t, "replication-2", "an undamaged document of that shard: 503")
+	c, v, k, n := replStart(t, lab.Config{})
+	var archive []string // Their texts are too short for files of their own, and are more than a log keeps.
+	for i := uint64(0); len(archive) < 100; i++ {
+		if doc := fmt.Sprint("archive-", i); mesh.ShardOf(doc) == mesh.ShardOf("contract") {
+			replAppend(t, v, doc, replLetters(i, 200_000))
+			archive = append(archive, doc)
+		}
+	}
+	replAppend(t, v, "contract", "agreed ")
+	replAwaitWhole(t, c)
+	damaged := lab.Group{v, k}
+	must(t, damaged.Stop())
+	for _, node := range damaged {
+		tables, _ := filepath.Glob(filepath.Join(node.Data, "store", "db", "*.sst"))
+		for _, path := range tables {
+			if content, _ := os.ReadFile(path); len(content) > 1<<20 {
+				flip(t, path, content, len(content)/2)
+			}
+		}
+	}
+	must(t, damaged.Start())
+	replWithin(30*time.Second, func() bool {
+		for _, node := range damaged {
+			for i := 0; i < len(archive) && !hasSetAside(node); i++ {
+				replAsk(node, "GET /v1/docs/"+archive[i], "")
+			}
+		}
+		return hasSetAside(v) && hasSetAside(k)
+	})
+	if a := replTryAppend(n, "contract", "more ", 10*time.Second); a.status != 200 {
+		t.Errorf("an undamaged document of that shard: %d %s", a.status, a.body)
+	}
+}
