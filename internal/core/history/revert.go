@@ -82,13 +82,32 @@ func (u *undoing) visit(s span, trace []byte, mayHaveAuthor bool) (err error) {
 			}
 		}
 		for _, f := range u.steps.effectsOf(edit) {
+			if !own && edit.entry != noEntry {
+				err = errors.Join(err, u.notePutBack(s, edit.entry, f))
+			}
 			removed = u.marks.apply(f, own, removed)
 		}
 	}
 	if u.marks.count > maxPieces {
 		return ErrTooMuch
 	}
-	return nil
+	return err
+}
+
+// notePutBack forgets one of the author's deletions if another's effect inserts those very words in their place, as an earlier revert has.
+func (u *undoing) notePutBack(s span, entry int, f effect) error {
+	if f.inserted == 0 {
+		return nil
+	}
+	p := u.marks.deletionAt(f.at)
+	if p == nil || utf8.RuneCountInString(p.replaced) != f.inserted {
+		return nil
+	}
+	words, err := u.rows.words(s)
+	if err == nil && slices.ContainsFunc(words.entry(entry).Patches, func(made Patch) bool { return made.Inserted == p.replaced }) {
+		p.replaced = ""
+	}
+	return err
 }
 
 func (u *undoing) isOwn(h heading) bool {
@@ -152,6 +171,25 @@ func (m *marks) apply(f effect, own bool, removed string) string {
 		m.divide(index)
 	}
 	return removed
+}
+
+// deletionAt gives the piece at an offset that has no length, if there is one. It is the author's.
+func (m *marks) deletionAt(at int) *piece {
+	for _, r := range m.runs {
+		if at > r.length {
+			at -= r.length
+			continue
+		}
+		for i, p := range r.pieces {
+			if at == 0 && p.length == 0 {
+				return &r.pieces[i]
+			}
+			if at -= p.length; at < 0 {
+				return nil
+			}
+		}
+	}
+	return nil
 }
 
 func (m *marks) divide(index int) {

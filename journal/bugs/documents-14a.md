@@ -1,0 +1,21 @@
+# documents-14a: a second revert put a deleted clause back twice
+
+## How it showed
+
+An author deleted a clause, and a revert of that was accepted. A second revert, since the same time, proposed the clause again.
+
+## Cause
+
+A revert did not notice that somebody had inserted the deleted words again.
+
+## Fix
+
+A deletion is forgotten once another's edit inserts exactly its words at its place.
+
+## Tests
+
+`TestASecondRevertDoesNotPutBackADeletedClauseTwice`.
+
+## Cost
+
+A revert looks up the place of each of the others' inserts twice. Words that were typed back in pieces are still proposed again.
