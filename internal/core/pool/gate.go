@@ -163,6 +163,24 @@ func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.D
 	return wall, max(latest[len(latest)/2].Sub(wall), 0), len(earliest) == 1
 }
 
+// Stamp is the time that history gives an edit. It is this node's own, unless both other sites agree on another.
+// Of two clocks either may be the wrong one, and one site's fault must not date the edits of a site that has none.
+func (g *Gate) Stamp(now mesh.Instant, own time.Time) time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var others []time.Time
+	for site := range mesh.Everyone.Without(g.site).All() {
+		if r := g.readings[site]; r.recent(now) {
+			others = append(others, r.wall.Add(now.Sub(r.at)))
+		}
+	}
+	agree := func(a, b time.Time) bool { return a.Sub(b).Abs() <= slowTrip }
+	if len(others) == 2 && agree(others[0], others[1]) && !agree(own, others[0]) && !agree(own, others[1]) {
+		return others[0]
+	}
+	return own
+}
+
 // Latest is the time by the fastest of the sites' clocks, however long ago each was heard.
 func (g *Gate) Latest(now mesh.Instant, own time.Time) time.Time {
 	g.mu.Lock()

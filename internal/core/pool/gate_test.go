@@ -189,3 +189,17 @@ func TestAReadingThatWaitedThroughMidnightPaysForNothing(t *testing.T) {
 		t.Errorf("verdict %d for an edit that costs a token, and %d for one that costs none", paid, free)
 	}
 }
+
+func TestOneWrongClockDatesNoEditOfAnotherSite(t *testing.T) {
+	right := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+	slow, fast := right.Add(-5*time.Hour), right.Add(time.Hour)
+	for _, clocks := range [][]time.Time{{right, slow}, {right, fast}, {right, slow, right}, {slow, right, right}, {right, slow, slow.Add(time.Minute)}} {
+		g := NewGate(0, 24*time.Hour)
+		for i, other := range clocks[1:] {
+			g.Heard(0, 0, mesh.Site(i+1), other)
+		}
+		if got := g.Stamp(0, clocks[0]); !got.Equal(right) {
+			t.Errorf("with the clocks %v, the first site's edit has the time %v", clocks, got)
+		}
+	}
+}

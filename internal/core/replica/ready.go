@@ -22,6 +22,7 @@ type Clock struct {
 	WallUnconfirmed bool      // no other site's clock has been heard lately
 	LatestWall      time.Time // by the fastest site's clock, so that one slow clock cannot make history look old
 	EarliestWall    time.Time // by the slowest, so that two fast clocks cannot either; zero until every site's has been heard
+	Stamp           time.Time // for the edits that are taken now
 
 	Links [mesh.Sites]health.Link // zero if the caller cannot tell. A lost request is then noticed a little later.
 }
@@ -31,6 +32,7 @@ func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
 	c := Clock{Now: now, Today: gate.Today(now, wall)}
 	c.Wall, c.WallLag, c.WallUnconfirmed = gate.Wall(now, wall)
 	c.LatestWall, c.EarliestWall = gate.Latest(now, wall), gate.Earliest(now, wall)
+	c.Stamp = gate.Stamp(now, wall)
 	c.Dawning = gate.Dawning(now, wall, c.Today)
 	c.Overdue = c.Dawning && gate.Overdue(now, wall, c.Today)
 	return c

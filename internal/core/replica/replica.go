@@ -254,7 +254,7 @@ func (r *Replica) begin(clock Clock) {
 	r.service.BeginTurn(pool.Inputs{
 		Now: clock.Now, Today: clock.Today, Dawning: clock.Dawning, Overdue: clock.Overdue,
 		Wall: clock.Wall, WallLag: clock.WallLag, WallUnconfirmed: clock.WallUnconfirmed,
-	}, clock.EarliestWall)
+	}, clock.EarliestWall, clock.Stamp)
 }
 
 func (r *Replica) documentTime() document.Time {

@@ -284,7 +284,7 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 // entryOf makes an edit's entry, which is free until it is given an Op.
 func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.pool.Wall.UnixMilli(), Asks: edit.asks(),
+		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.stampMS, Asks: edit.asks(),
 	}}
 	if c.large != nil {
 		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload

@@ -101,6 +101,7 @@ type Service struct {
 	watched      func(doc string) bool
 	pool         pool.Inputs // of this turn, with its clocks
 	earliestWall time.Time   // by which history expires
+	stampMS      int64       // the time of this turn's edits
 	out          Output
 
 	submitted  []*call
@@ -179,9 +180,9 @@ func (s *Service) Submit(request Request, tag any) {
 	s.submitted = append(s.submitted, &call{request: request, tag: tag})
 }
 
-// BeginTurn takes the clocks, as the pool sees them, and the time by the slowest site's, or zero if that is not known.
-func (s *Service) BeginTurn(clocks pool.Inputs, earliestWall time.Time) {
-	s.pool, s.earliestWall = clocks, earliestWall
+// BeginTurn takes the clocks, as the pool sees them; the time by the slowest site's, or zero if that is not known; and the time that edits are given.
+func (s *Service) BeginTurn(clocks pool.Inputs, earliestWall, stamp time.Time) {
+	s.pool, s.earliestWall, s.stampMS = clocks, earliestWall, stamp.UnixMilli()
 	clear(s.out.Changes)
 	clear(s.out.Answers)
 	s.out = Output{Changes: s.out.Changes[:0], Answers: s.out.Answers[:0]}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -55,6 +56,9 @@ func (v *Verdict) subject() dedup.Key {
 // answerIfKnown gives an error if the call should be tried again after the next change.
 func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *problem.Error) {
 	d := s.state.Docs.Get(v.Doc)
+	if d == nil && v.Digest != "" && s.state.Docs.Erased(v.Doc) {
+		d = document.Blank(v.Doc) // The retry of a rewrite that was applied must still be told so.
+	}
 	if d == nil {
 		return true, s.refuseMissing(c, v.Doc)
 	}

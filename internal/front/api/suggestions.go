@@ -43,7 +43,7 @@ func proposalOf(edit node.Edit, mode review.Mode) node.Proposal {
 // proposeReplacement guards all the quoted words, and changes only those that differ.
 func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit, request replaceRequest) error {
 	at, err := s.locate(ctx, c, request)
-	if problem.Has(err, problem.VersionTooOld) {
+	if isBaseGone(err) {
 		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
 	}
 	if err != nil {

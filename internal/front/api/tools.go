@@ -119,7 +119,7 @@ func (s *server) replace(c *call) error {
 	case err == nil:
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
 		ack, err = s.editInTime(ctx, edit)
-	case problem.Has(err, problem.VersionTooOld):
+	case isBaseGone(err):
 		ack, err = s.recall(ctx, edit, err)
 	}
 	if err != nil {
@@ -141,12 +141,20 @@ func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, er
 	return at, err
 }
 
-// recall answers a replace whose base is too old to read: with its acknowledgement if it was applied, and otherwise with tooOld.
-func (s *server) recall(ctx context.Context, edit node.Edit, tooOld error) (node.Ack, error) {
+// isBaseGone is true if a base is too old to read, or may have been erased with its document.
+func isBaseGone(err error) bool {
+	return problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.NoSuchDocument)
+}
+
+// recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
+func (s *server) recall(ctx context.Context, edit node.Edit, refusal error) (node.Ack, error) {
 	edit.Tokens, edit.Hold = 0, ""
-	ack, err := node.AckIfApplied(ctx, edit, tooOld, s.editInTime)
+	ack, err := node.AckIfApplied(ctx, edit, refusal, s.editInTime)
 	if problem.Has(err, problem.IDReused) { // The ID is taken, by content that can no longer be compared.
 		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
+		if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
+			return node.Ack{Version: edit.Base, Duplicate: true}, nil
+		}
 		return node.Ack{Version: text.Version, Duplicate: true}, err
 	}
 	return ack, err

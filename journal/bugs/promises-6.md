@@ -1,0 +1,21 @@
+# promises-6: after an erasure, the retry of a charged rewrite was not told that it had been applied
+
+## How it showed
+
+The retry of a `replace` got 404, and that of an applied `if_unchanged` edit 202 `pending`, though the ledger kept both charges.
+
+## Cause
+
+A `replace` looked for its ID only if its base was too old, and a verdict was not looked up in an erased document.
+
+## Fix
+
+Both are now looked up there too, in the records that an erasure keeps.
+
+## Tests
+
+`TestARetryOfAChargedEditGetsItsAnswerAfterAnErasure`.
+
+## Cost
+
+A `replace` in the mode `merge` cannot be compared with an erased text, so any under a used ID is a `duplicate`, whose version is its base. A rewrite that was undecided at the erasure stays `pending`.
