@@ -83,6 +83,11 @@ func (n *Node) request(ctx context.Context, d Decision, listed []*review.Suggest
 	case d.Verdict == review.Accepted:
 		act = review.AskedToAccept
 	}
+	if d.Verdict == review.Accepted && !listed[0].Outdated && len(listed[0].Surroundings()) > 0 {
+		if err := n.checkNeighbours(ctx, d); err != nil {
+			return err
+		}
+	}
 	_, err := n.editHere(ctx, Edit{
 		Doc: d.Doc, ID: review.UniqueID(act, d.Suggestion, rand.Uint64()), Author: d.Reviewer, Base: version,
 		Pins: listed[0].RequestPins(d.Verdict, d.Reviewer),

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -45,7 +46,16 @@ func (n *Node) recallSettlement(ctx context.Context, edit Edit) (result Proposed
 	if err != nil {
 		return Proposed{}, err != errNotApplied && !problem.Has(err, problem.VersionTooOld), err
 	}
-	// In format 8, one that lost took its ID too.
+	// In format 8 the request took its ID, so it may yet have to be decided, or have lost. Its request goes when its verdict comes.
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: ack.Version, Brief: true})
+	if err != nil {
+		return Proposed{}, true, err
+	}
+	defer a.Reading.Text.Release()
+	if review.FrozenTextOf(a.Reading.Text, a.Reading.At).AwaitsSettling(edit.ID) {
+		return Proposed{Ack: ack, State: Pending}, true, nil
+	}
+	ack.Version = a.Version
 	verdicts, _, err := n.verdicts(ctx, replica.Verdict{Doc: edit.Doc, ID: edit.ID})
 	if slices.Contains(verdicts, review.Rejected) {
 		return Proposed{Ack: ack, State: Rejected}, true, err

@@ -19,3 +19,7 @@ A site logs a request for a decision only once it is sure of every entry committ
 ## Cost
 
 A rewrite, an accept, a rejection and a settlement each wait one more round trip to the nearest site, and are no longer logged while a view change keeps the site from being sure. Other edits do not wait.
+
+## Independent check
+
+The first reproduction passes unchanged, and a reading of the change found no way round it.

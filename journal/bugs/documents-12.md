@@ -19,3 +19,7 @@ The largest offset is 2^38, so it can be passed on even when it is added to itse
 ## Cost
 
 None.
+
+## Independent check
+
+The new offset changed the digest of a `replace`, and so the answer to its retry after an upgrade: see [upgrade-new-1](upgrade-new-1.md). The first reproductions pass unchanged.

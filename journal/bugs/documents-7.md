@@ -19,3 +19,7 @@ Equal pieces are found with a map. The search for pieces within others is made o
 ## Cost
 
 The `original` of a conflict with very many pieces may repeat words that rivals deleted from different bases.
+
+## Independent check
+
+The first reproduction passes unchanged, and a reading of the change found no way round it.

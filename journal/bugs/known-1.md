@@ -29,3 +29,8 @@ The second replaces a reproduction that wanted 200 for two accepts of the shared
 
 A repeated decision reads the document's text. The deciding site looks up three IDs before it accepts, not one.
 An acceptance of format 8 does not say what it applied, so if its ID was shared, both authors' retries are told `outdated`.
+
+## Independent check
+
+The first reproductions pass, but for the one that was replaced, which required that an accept apply one of two suggestions that nothing tells apart.
+On a disk of f9f5be0, retries of rewrites, suggestions, an accept and a revert got their first answers at all three sites, once [upgrade-new-1](upgrade-new-1.md) was mended.

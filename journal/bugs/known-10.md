@@ -19,3 +19,7 @@ Both count steps instead, so the patches depend on the texts alone. `restore` no
 ## Cost
 
 A long quotation can take longer than 20 ms to compare, and a restore longer than a second on a busy node. Texts that differ all over are still replaced in larger pieces.
+
+## Independent check
+
+The first reproduction passes unchanged, and a reading of the change found no way round it.

@@ -25,3 +25,7 @@ None.
 ## Tried and failed
 
 On paper: keeping every ID for ever would make a conflict grow with its edits, and an ID cannot carry its place, since that moves. The ID that the settler's `base` lists always works.
+
+## Independent check
+
+The first reproduction passes unchanged, and a reading of the change found no way round it within the window.

@@ -14,11 +14,7 @@ A person's accept was an edit on the deciding site's newest text, which had seen
 - Once the base is too old, no conflict can be listed. A suggestion now has two more pins for each range, which stay with the characters beside it. If those show an edit that touches its patches, it is outdated.
 - A patch also meets one whose neighbour lies between its own, deleted in its base (`text/claim_cover.go`). It leaves no claims for that: whichever is applied later looks for the other.
 
-A Word file's tracked change has no base, so it has those two pins too, unless it touches another.
-
-Three cases are left. A tracked deletion or replacement that touches another is applied to the newest text unchecked, and so is a suggestion of format 8 whose base is too old.
-And if one author has three inserts in flight at one place, somebody who has seen only the outer two can write beside the middle one with no conflict: `TestBugAnInsertBetweenTwoOfThreeInFlightMeetsTheThirdUnlisted`.
-To close that, a patch would have to cover the unseen inserts between its neighbours too, and every insert would have to look for those that cover it.
+A Word file's tracked change has no base, so it has those two pins too.
 
 ## Tests
 
@@ -31,6 +27,22 @@ The simulator holds runs with reviews to promise 8, and requires a conflict wher
 - A suggestion has seven pins where it had five. Accepting two authors' suggestions that touch lists a conflict. On a base that is too old, accepting one outdates the other, even if they have one author.
 - `BenchmarkPeak -age 150000` went from 2.57 s to 2.60 and 2.92 in two runs, and with one author from 2.25 to 2.48, on a crowded machine.
 - Formats: a logged edit has a flag that says which rule it goes by, so that sites agree on the edits of format 8 whether they replay them or have them in an image.
+
+## Found by an independent check
+
+Three cases were left, and are now closed.
+
+- With three inserts of one author in flight at one place, somebody who had seen the outer two wrote beside the middle one unlisted. A patch now also covers one that opens between its ends and straddles its words (`text/claim_straddle.go`).
+  `TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird` has both orders, and places that must not be listed. The text's model has the rule.
+- A tracked deletion or replacement that touched another was applied unchecked. Each now has a rank, and margins around its group: `TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords`.
+  An insertion also took another group's words for its neighbour once all between them was deleted: `TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour`.
+- A suggestion of format 8 has no margins. If it has no usable base, the history is asked what lies beside it before an accept is logged: `TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords`.
+  That accept is 503 while the index is made, and takes up to eight searches for each range. An edit that arrives between that check and the decision is still not seen.
+
+The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`.
+The author's own deletion of a neighbour, or replacement of the one before, still does: a purged text does not say who deleted.
+
+The simulator's `checkRival` had come to excuse a listed edit if any stranger's neighbour, anywhere, was missing from its base. That neighbour must now lie between the edit's own, and be deleted or straddle its words.
 
 ## Tried and failed
 

@@ -21,3 +21,7 @@ It keeps no old words, which were never compared. Its new words are bounded as a
 ## Cost
 
 The deciding site copies a settlement's text, of up to 16 MiB, on its loop.
+
+## Independent check
+
+Settlements of 2 bytes, 300 KB and 15 MiB under IDs of 128 characters were each applied once, and their retries at another site were duplicates.

@@ -20,3 +20,8 @@ If another edit has taken the ID meanwhile, the settlement is rejected.
 ## Cost
 
 In a watch, the request has the act `settle`, and the applied settlement is an ordinary edit with no act.
+
+## Found by an independent check
+
+A retry of a settlement of format 8 was told `applied` as soon as its request was found, though that might still be undecided, and lose. It now gets 503 until the request has gone from the text.
+This was found by reading, and `TestASettlementAwaitsItsDecision` covers only that question. On a disk of f9f5be0, a settlement that had won and one that had lost got their first answers at every site.

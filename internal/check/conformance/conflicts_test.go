@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 )
 
 // Promise 8: "Where two authors' edits meet in the same words, and neither had seen the other's, the place is listed as a conflict."
@@ -147,5 +148,74 @@ func TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw(t *testing.
 	d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 14, "insert": "0"}}}, "200")
 	if a := d.decide("word-change:1", "accept"); a.outcome() != "409 outdated" {
 		t.Errorf("accepting it gets %s, and the text is %q", a.outcome(), d.text())
+	}
+}
+
+// Each of these changes touches another, which must not outdate it. Words that somebody has typed beside it must.
+func TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords(t *testing.T) {
+	n := documentsCluster(t).Nodes[0]
+	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "$"), documentsIns(1, "€"),
+		documentsDel(2, "100"), documentsIns(2, "250"), documentsDel(3, "k"), documentsR(" a day.")), "")
+	for _, c := range []struct {
+		typedAt  int
+		order    string
+		outdated string
+		text     string
+	}{
+		{0, "123", "", "0The fee is €250 a day.\n"},
+		{0, "321", "", "0The fee is €250 a day.\n"},
+		{0, "132", "", "0The fee is €250 a day.\n"},
+		{11, "321", "1", "The fee is 0$250 a day.\n"},
+		{12, "123", "12", "The fee is $0100 a day.\n"},
+		{15, "123", "23", "The fee is €1000k a day.\n"},
+		{16, "123", "3", "The fee is €250k0 a day.\n"},
+		{16, "213", "3", "The fee is €250k0 a day.\n"},
+	} {
+		d, outdated := documentsImport(t, n, file), ""
+		d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": c.typedAt, "insert": "0"}}}, "200")
+		for _, number := range c.order {
+			if d.decide("word-change:"+string(number), "accept").outcome() == "409 outdated" {
+				outdated += string(number)
+			}
+		}
+		if text := d.text(); outdated != c.outdated || text != c.text {
+			t.Errorf("%+v: %q were outdated, and the text is %q", c, outdated, text)
+		}
+	}
+}
+
+// All between two tracked changes is deleted, so the insertion has lost a neighbour.
+func TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour(t *testing.T) {
+	file := documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "15"), documentsR(" or "), documentsIns(2, "30"), documentsR(" days.")), "")
+	d := documentsImport(t, documentsCluster(t).Nodes[0], file)
+	d.decide("word-change:1", "accept")
+	d.replace("bob", " or ", "")
+	if a := d.decide("word-change:2", "accept"); a.outcome() != "409 outdated" {
+		t.Errorf("accepting it gets %s, and the text is %q", a.outcome(), d.text())
+	}
+}
+
+// The planted build records suggestions as format 8 did, without margins.
+func TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords(t *testing.T) {
+	build := labtest.Plant(t, "core/review/suggestion.go", "s.hasBase() && s.Mode != Settle || s.Group != nil", "false")
+	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
+	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "100"), documentsIns(1, "250"), documentsR(" euros.")), "")
+	for _, c := range []struct {
+		patch   documentsObject
+		outcome string
+	}{
+		{documentsObject{"at": 14, "insert": "0"}, "409 outdated"},
+		{documentsObject{"at": 11, "insert": "1"}, "409 outdated"},
+		{documentsObject{"at": 14, "delete": 1}, "409 outdated"},
+		{documentsObject{"at": 8, "delete": 3, "insert": "was "}, "409 outdated"},
+		{documentsObject{"at": 15, "delete": 5}, "200"},
+		{documentsObject{"at": 15, "insert": "new "}, "200"},
+		{documentsObject{"at": 8, "delete": 2, "insert": "was"}, "200"},
+	} {
+		d := documentsImport(t, n, file)
+		d.post("bob", "/edits", documentsObject{"patches": []documentsObject{c.patch}}, "200")
+		if a := d.decide("word-change:1", "accept"); a.outcome() != c.outcome {
+			t.Errorf("after %v accepting it gets %s, and the text is %q", c.patch, a.outcome(), d.text())
+		}
 	}
 }

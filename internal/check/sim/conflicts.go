@@ -51,9 +51,25 @@ func (e *edit) meets(other *edit) bool {
 	return slices.ContainsFunc(e.sides(), func(side rune) bool { return slices.Contains(theirs, side) })
 }
 
-// mayCover reports whether one of another edit's neighbours is missing from an edit's base, as it is if that had deleted it.
-func (e *edit) mayCover(other *edit) bool {
-	return slices.ContainsFunc([]rune{other.left, other.right}, func(c rune) bool { return c != 0 && !slices.Contains(e.base.text, c) })
+// mayCover reports whether one of another edit's neighbours lies between an edit's own, and is missing from its base.
+// Either somebody has deleted that character, or the other edit has straddled this one's words.
+func (d *history) mayCover(e, other *edit, r *reading) bool {
+	liesWithin := func(c rune) bool { return c != 0 && e.mayEnclose(c, other.base.text) && e.mayEnclose(c, r.text) }
+	isDeleted := func(c rune) bool {
+		return !slices.Contains(r.text, c) && slices.ContainsFunc(d.edits, func(by *edit) bool { return slices.Contains(by.deletes, c) })
+	}
+	isStraddled := len(e.inserts) > 0 && other.mayEnclose(e.inserts[0], r.text)
+	return liesWithin(other.left) && (isDeleted(other.left) || isStraddled) || liesWithin(other.right) && isDeleted(other.right)
+}
+
+// mayEnclose reports whether an edit's base lacks a character, which lies between its neighbours as far as some text shows.
+func (e *edit) mayEnclose(c rune, text []rune) bool {
+	at, gap := slices.Index(text, c), slices.Index(e.base.text, e.left)+1
+	hasAny := func(part, of []rune) bool {
+		return slices.ContainsFunc(part, func(c rune) bool { return slices.Contains(of, c) })
+	}
+	isOutside := at >= 0 && (hasAny(text[at:], e.base.text[:gap]) || hasAny(text[:at], e.base.text[gap+len(e.deletes):]))
+	return !slices.Contains(e.base.text, c) && !isOutside
 }
 
 // checkConflicts holds a reading to promise 8. The first reading of a version is judged, and the rest must equal it.
@@ -70,7 +86,7 @@ func (w *World) checkConflicts(doc string, r *reading, f *text.Frozen) {
 	w.checkNoneMissing(r, f.Watermark())
 	for _, c := range r.conflicts {
 		for _, rival := range c.Rivals {
-			w.checkRival(w.docs[doc], c, rival)
+			w.checkRival(w.docs[doc], r, c, rival)
 		}
 	}
 }
@@ -125,7 +141,7 @@ func (r *reading) isCovered(at int, e, other *edit) bool {
 }
 
 // checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
-func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
+func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.Rival) {
 	i := slices.IndexFunc(d.edits, func(e *edit) bool {
 		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts), Deleted: string(e.deletes)}
 	})
@@ -138,8 +154,8 @@ func (w *World) checkRival(d *history, c text.Conflict, rival text.Rival) {
 		w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
 	}
 	couldBeRival := func(other *edit) bool {
-		meets := e.meets(other) || e.mayCover(other) || other.mayCover(e)
-		return other.request.Author.Name != rival.Author && meets && !e.sawAnyOf(other) && !other.sawAnyOf(e)
+		areStrangers := other.request.Author.Name != rival.Author && !e.sawAnyOf(other) && !other.sawAnyOf(e)
+		return areStrangers && (e.meets(other) || d.mayCover(e, other, r) || d.mayCover(other, e, r))
 	}
 	if !slices.ContainsFunc(d.edits, couldBeRival) {
 		w.failf("conflict: edit %s is listed, and has no rival", rival.ID)

@@ -1,6 +1,7 @@
 package review
 
 import (
+	"cmp"
 	"slices"
 	"unicode/utf8"
 
@@ -10,10 +11,14 @@ import (
 // A suggestion is accepted on its author's base, and so conflicts with whatever it touches that its author had not seen.
 // Once that base is too old, or if it has none, no such conflict can be listed, and the suggestion must not be accepted if there would be one.
 // Its margins tell: they part from its bounds when something is inserted between them, and die with the characters that they stay with.
+// Those of a tracked change lie around its whole group, within which the edges of the other changes take their place (rank.go).
 
 // marginPins follow the bounds of a new suggestion.
 func (s *Suggestion) marginPins() (pins []text.Pin) {
 	for _, g := range s.Guards {
+		if s.Group != nil {
+			g.Range = *s.Group
+		}
 		pins = append(pins, text.Pin{At: g.From, Side: text.Left, Kind: margin}, text.Pin{At: g.To, Side: text.Right, Kind: margin})
 	}
 	return pins
@@ -33,24 +38,30 @@ func (t Text) placeMargins(s *Suggestion) {
 			}
 		}
 		if len(s.margins) == 2*len(s.Guards) {
+			slices.SortFunc(s.margins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID-first, b.ID-first) })
 			return
 		}
 	}
 }
 
-// isTouched reports whether an edit that its author had not seen lies right beside one of its patches.
-func (s *Suggestion) isTouched() bool {
-	return slices.ContainsFunc(s.margins, func(pin text.PlacedPin) bool {
-		g := s.Guards[(pin.ID-s.boundID(len(s.Guards)))/2]
-		if len(g.Patches) == 0 {
-			return false
+// isTouched reports whether another author's edit, which its own had not seen, may lie right beside one of its patches.
+func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
+	parts := func(neighbour text.PlacedPin, between Range) bool {
+		if between.From < between.To {
+			return !d.IsAllBy(s.Author.Name, between.From, between.To)
 		}
-		if pin.Side == text.Left {
-			return g.Patches[0].At == 0 && (pin.Dead || pin.At != g.From)
+		return neighbour.Dead || between.From > between.To
+	}
+	for i := range len(s.margins) / 2 {
+		g, before, after := s.Guards[i], s.margins[2*i], s.margins[2*i+1]
+		if s.Rank > 0 {
+			before, after = s.neighboursAmong(before, after, t.edgesIn(Range{before.At, after.At}))
 		}
-		last := g.Patches[len(g.Patches)-1]
-		return last.At+last.Delete == utf8.RuneCountInString(g.Words) && (pin.Dead || pin.At != g.To)
-	})
+		if g.changesStart() && parts(before, Range{before.At, g.From}) || g.changesEnd() && parts(after, Range{g.To, after.At}) {
+			return true
+		}
+	}
+	return false
 }
 
 // marginsAtBase is for guards that lie as their author placed them.
@@ -62,4 +73,28 @@ func (s *Suggestion) marginsAtBase() (margins []text.PlacedPin) {
 		margins = append(margins, text.PlacedPin{Pin: pin, ID: s.boundID(len(s.Guards)) + text.PinID(i)})
 	}
 	return margins
+}
+
+// Surroundings is for a suggestion of format 8, and is empty for any that has margins or a rank. For each end of a guard that
+// a patch reaches, it gives the empty range there, and the character beyond it.
+func (s *Suggestion) Surroundings() (places []Range) {
+	if s.hasMargins || s.Rank > 0 {
+		return nil
+	}
+	for _, g := range s.Guards {
+		if g.changesStart() {
+			places = append(places, Range{g.From, g.From}, Range{max(g.From-1, 0), g.From})
+		}
+		if g.changesEnd() {
+			places = append(places, Range{g.To, g.To}, Range{g.To, g.To + 1})
+		}
+	}
+	return places
+}
+
+func (g Guard) changesStart() bool { return len(g.Patches) > 0 && g.Patches[0].At == 0 }
+
+func (g Guard) changesEnd() bool {
+	last := len(g.Patches) - 1
+	return last >= 0 && g.Patches[last].At+g.Patches[last].Delete == utf8.RuneCountInString(g.Words)
 }

@@ -19,6 +19,7 @@ import (
 //
 // An insertion belongs between the last edge of a lower rank and the first of a higher, or else its bounds.
 // It is outdated if the character of either has been deleted, or if anything has come between the two.
+// A deletion or a replacement has margins around its group, and finds its neighbours in the same way.
 
 // An edge is a pin that stays with the first or the last character of a change's words.
 type edge struct {
@@ -85,13 +86,22 @@ func (t Text) edgesIn(group Range) (edges []edge) {
 
 // placeAmong finds where an insertion belongs, given its bounds and the edges between them. It reports whether its neighbours are unchanged.
 func (s *Suggestion) placeAmong(before, after text.PlacedPin, edges []edge) (unchanged bool) {
-	i := sort.Search(len(edges), func(i int) bool { return edges[i].rank > s.Rank })
-	if i > 0 {
-		before = edges[i-1].PlacedPin
-	}
-	if i < len(edges) {
-		after = edges[i].PlacedPin
-	}
+	before, after = s.neighboursAmong(before, after, edges)
 	s.Guards[0].Offset = before.At - s.Guards[0].From
 	return before.At == after.At && !before.Dead && !after.Dead
+}
+
+// neighboursAmong gives the nearest edge of another change on each side, or else the pin at that end of the group.
+// A live edge at the very end is another group's, which has come there because all between the two has been deleted.
+func (s *Suggestion) neighboursAmong(start, end text.PlacedPin, edges []edge) (before, after text.PlacedPin) {
+	before, after = start, end
+	lower := sort.Search(len(edges), func(i int) bool { return edges[i].rank >= s.Rank })
+	if lower > 0 && (edges[lower-1].Dead || edges[lower-1].At > start.At) {
+		before = edges[lower-1].PlacedPin
+	}
+	higher := sort.Search(len(edges), func(i int) bool { return edges[i].rank > s.Rank })
+	if higher < len(edges) && (edges[higher].Dead || edges[higher].At < end.At) {
+		after = edges[higher].PlacedPin
+	}
+	return before, after
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Deciding is tested in package decider, which drives it.
@@ -78,5 +79,33 @@ func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
 	}
 	if thread, _ := s.newest().Thread("late"); thread != (Thread{Comment: "c2", Replies: 2, Resolved: true}) {
 		t.Errorf("the thread of a reply is %+v", thread)
+	}
+}
+
+// Edits of one author never conflict, so theirs are no reason to refuse a suggestion whose base is too old.
+func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T) {
+	for author, want := range map[string]Act{"Åsa": Accepted, "bob": Outdated} {
+		for _, beside := range []text.Patch{{At: 6, Insert: "0"}, {At: 6, Delete: 5, Insert: " weeks"}, {At: 4, Insert: "1"}} {
+			s := newSheet("påy 30 days")
+			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "Åsa"}, Base: s.Version()}
+			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+			s.edit(text.Edit{Pins: old.Pins()})
+			s.edit(text.Edit{Author: text.Author{Name: author}, Patches: []text.Patch{beside}})
+			s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+			if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != want {
+				t.Errorf("after %+v by %s it is %s", beside, author, got)
+			}
+		}
+	}
+}
+
+func TestASettlementAwaitsItsDecision(t *testing.T) {
+	s := newSheet("påy 30 days")
+	settlement := Suggestion{ID: "a:1", Mode: Settle, Base: s.Version(), Guards: s.newest().Guards([]text.Patch{{At: 4, Delete: 2}})}
+	s.edit(text.Edit{Pins: settlement.Pins()})
+	before := s.newest().AwaitsSettling("a:1")
+	s.edit(Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Edit)
+	if after := s.newest().AwaitsSettling("a:1"); !before || after {
+		t.Errorf("it awaits one: %v before it, and %v after", before, after)
 	}
 }

@@ -30,8 +30,8 @@ type Suggestion struct {
 	Extra  string  // means nothing here. It keeps what a Word file said of a tracked change.
 	// Rank, if it is not 0, orders the tracked changes of a file that touch: see rank.go. The suggestion then has one guard.
 	Rank int
-	// StandsAlone is for recording a file's tracked change that touches no other. Whatever comes to touch it is then an edit that its author had not seen.
-	StandsAlone bool
+	// Group is for recording a file's tracked change that deletes words. It reaches over that change and those that touch it.
+	Group *Range
 
 	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
 	Outdated bool
@@ -112,7 +112,7 @@ func (s *Suggestion) Pins() []text.Pin {
 	for i := range s.Guards {
 		s.Guards[i].atBase = s.Guards[i].From
 	}
-	s.hasMargins = s.hasBase() && s.Mode != Settle || s.StandsAlone
+	s.hasMargins = s.hasBase() && s.Mode != Settle || s.Group != nil
 	pins := s.pinsAs(openHead, openBound)
 	if s.hasMargins {
 		pins = append(pins, s.marginPins()...)
@@ -218,6 +218,16 @@ func (t Text) named(id string, within Range) iter.Seq[*Suggestion] {
 			}
 		}
 	}
+}
+
+// AwaitsSettling reports whether a settlement that was recorded under an ID has yet to be decided.
+func (t Text) AwaitsSettling(id string) bool {
+	for head := range t.pinsFrom(0, openHead) {
+		if h := headerOf(head.Data); h.id == id && h.mode == Settle {
+			return true
+		}
+	}
+	return false
 }
 
 // place finds the guards of some suggestions, which are in the order of the text, and compares their words.

@@ -17,7 +17,7 @@ type merge struct {
 	overfull []overfull // in order
 	dense    bool
 	bookmark bookmark
-	covers   *coverSearch // nil until a patch has a neighbour that another edit has deleted
+	covers   *coverSearch // nil until a patch needs it
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.

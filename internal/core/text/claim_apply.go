@@ -17,6 +17,8 @@ type meeting struct {
 	ends              []claim    // in one leaf, between the patch's own
 	covered           []claimant // of the patches that have a neighbour which this one covers
 	deletedNeighbours []int      // offsets in the base text of those that the newest text lacks
+	open              reaching   // the patches that have opened between its ends, and not yet closed
+	hasGaps           bool       // characters that its base lacks may lie between its ends
 }
 
 type metRival struct {
@@ -69,6 +71,7 @@ func (m *merge) claim(x *meeting, id patchID, p Patch) {
 	} else {
 		m.findRuns(x, p)
 	}
+	x.hasGaps = len(x.runs) > 1 || flags.is(solid)
 	m.meet(x, id, p)
 	if x.isKnown {
 		return // No version has this copy without an earlier one.
@@ -226,7 +229,7 @@ func (m *merge) tellRivals(x *meeting, id patchID, index int, p Patch) {
 	if x.isKnown {
 		return
 	}
-	m.meetAcrossDeletions(x, id)
+	m.meetByCovering(x, id, p)
 	if len(x.copies) > 0 {
 		x.rivals = m.withoutSuccessors(x.rivals, x.copies)
 		m.patches.addCopy(id, x.copies, m.seen.vector.Sum(), x.isBorn, &m.generations)

@@ -18,15 +18,8 @@ import (
 // findCovered notes the claims that open or close at a character which the patch covers. It reads only the leaves between its ends.
 func (m *merge) findCovered(x *meeting, oldest patchID) {
 	first, last := x.runs[0], x.runs[len(x.runs)-1]
-	for a := first.leaf; !last.leaf.before(a); a = m.following(a) {
-		after, before := startSlot, endSlot
-		if a == first.leaf {
-			after = first.from
-		}
-		if a == last.leaf {
-			before = last.to
-		}
-		l := m.leafAt(a)
+	for start, before := range m.leavesBetween(position{first.leaf, first.from}, position{last.leaf, last.to}) {
+		l, after := m.leafAt(start.leaf), start.slot
 		x.ends = m.appendEnds(x.ends[:0], &l.claims, oldest, after, before)
 		slices.SortFunc(x.ends, func(a, b claim) int { return cmp.Compare(a.from, b.from) })
 		slots := m.readSlots(l, &m.base, 0)
@@ -35,20 +28,21 @@ func (m *merge) findCovered(x *meeting, oldest patchID) {
 				x.covered = append(x.covered, c.claimant)
 			}
 		}
+		m.findStraddling(x, l, after, before)
 	}
 }
 
-// appendEnds adds each end that lies strictly between two slots, as a claim to that slot alone.
+// appendEnds adds each end that lies strictly between two slots, as a claim to that slot alone, which either opens or closes.
 func (m *merge) appendEnds(ends []claim, l *claimList, oldest patchID, after, before slot) []claim {
 	for c := range l.since(oldest, after, before) {
 		if !c.is(opens|closes) || c.to <= after || c.from >= before || c.is(born) && !m.mayHaveCopies(c.patch()) {
 			continue
 		}
 		if c.is(opens) && after < c.from && c.from < before {
-			ends = append(ends, claim{c.from, c.from, c.claimant})
+			ends = append(ends, claim{c.from, c.from, c.claimant &^ closes})
 		}
 		if c.is(closes) && after < c.to && c.to < before {
-			ends = append(ends, claim{c.to, c.to, c.claimant})
+			ends = append(ends, claim{c.to, c.to, c.claimant &^ opens})
 		}
 	}
 	return ends
@@ -79,8 +73,8 @@ func (x *meeting) noteNeighbour(w *charWalk, k int) {
 	}
 }
 
-// meetAcrossDeletions adds the rivals that the patch covers, and those that cover it. It is never called in a partition.
-func (m *merge) meetAcrossDeletions(x *meeting, id patchID) {
+// meetByCovering adds the rivals that the patch covers, and those that cover it. It is never called in a partition.
+func (m *merge) meetByCovering(x *meeting, id patchID, p Patch) {
 	if m.edit.MeetsOnlyByClaims {
 		return
 	}
@@ -93,11 +87,11 @@ func (m *merge) meetAcrossDeletions(x *meeting, id patchID) {
 	if x.isBorn || m.patches.log.hasOnlyAuthorOutside(m.base.vector) {
 		return
 	}
+	if p.At > 0 && x.hasGaps {
+		m.meetStraddled(x, id, p)
+	}
 	for _, k := range x.deletedNeighbours {
-		if m.covers == nil {
-			m.covers = m.newCoverSearch(id)
-		}
-		m.covers.meet(x, k)
+		m.coverSearchFor(id).meet(x, k)
 	}
 }
 
@@ -142,15 +136,18 @@ func (r reaching) dropClosed() {
 	maps.DeleteFunc(r, func(_ patchID, c claimant) bool { return c.is(closes) })
 }
 
-func (m *merge) newCoverSearch(own patchID) *coverSearch {
-	oldest := m.patches.log.firstOutside(m.base.vector)
-	s := &coverSearch{merge: *m, own: own, oldest: oldest, common: m.patches.log.commonBaseFrom(oldest)}
-	s.walk = s.newCharWalk()
-	return s
+// coverSearchFor gives the edit's one search.
+func (m *merge) coverSearchFor(own patchID) *coverSearch {
+	if m.covers == nil {
+		oldest := m.patches.log.firstOutside(m.base.vector)
+		m.covers = &coverSearch{merge: *m, own: own, oldest: oldest, common: m.patches.log.commonBaseFrom(oldest)}
+		m.covers.walk = m.covers.newCharWalk()
+	}
+	return m.covers
 }
 
-// meet adds the rivals that cover character k of the base text.
-func (s *coverSearch) meet(x *meeting, k int) {
+// openAt gives the possible rivals that have character k of the base text between their ends. It leaves the walk at that character.
+func (s *coverSearch) openAt(k int) reaching {
 	if k < s.walk.count { // Two patches that touch have each other's characters as neighbours.
 		s.walk.leaf = nowhere
 	}
@@ -162,6 +159,13 @@ func (s *coverSearch) meet(x *meeting, k int) {
 	}
 	s.gather(around, l, slotOf(char, leftSide))
 	around.dropClosed()
+	return around
+}
+
+// meet adds the rivals that cover character k of the base text.
+func (s *coverSearch) meet(x *meeting, k int) {
+	around := s.openAt(k)
+	l := s.leafAt(s.walk.leaf)
 	deletions := l.dots.deletions(&l.segments[s.walk.segment], l.data[s.walk.offset:])
 	for _, other := range slices.Sorted(maps.Keys(around)) {
 		if base := versionSetOf(s.baseOf(other)); base.hasAny(deletions) {

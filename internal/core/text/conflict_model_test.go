@@ -87,6 +87,15 @@ func (m *model) covers(p, q *modelPatch) bool {
 	})
 }
 
+// straddles reports whether q opens between p's neighbours, and words of p's edit lie between the neighbours of both.
+func (m *model) straddles(q, p *modelPatch) bool {
+	from, to := m.ends(p)
+	opening, closing := m.ends(q)
+	return from < opening && slices.ContainsFunc(m.items, func(x *item) bool {
+		return opening < 2*x.index && 2*x.index < min(to, closing) && x.ins[0] == p.copies[0]
+	})
+}
+
 // applyPatches reports whether a new edit has rivals.
 func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 	if e.Settles != nil {
@@ -118,7 +127,7 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 				p.rivals, q.rivals = append(p.rivals, q), append(q.rivals, p)
 			}
 			for _, pair := range [][2]*modelPatch{{p, q}, {q, p}} {
-				if outer, inner := pair[0], pair[1]; m.areStrangers(p, q) && m.covers(outer, inner) {
+				if outer, inner := pair[0], pair[1]; m.areStrangers(p, q) && (m.covers(outer, inner) || m.straddles(inner, outer)) {
 					outer.covers, inner.coveredBy = append(outer.covers, inner), append(inner.coveredBy, outer)
 				}
 			}

@@ -284,3 +284,33 @@ func TestAConflictSaysIfItsWordsAreCut(t *testing.T) {
 		}
 	}
 }
+
+// Promise 8. Ann has three inserts in flight at one place, and Bob has seen the two that the merge puts on the outside.
+func TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird(t *testing.T) {
+	ann := func(r rivalry, key uint64, words string) {
+		r.Apply(&Edit{Base: firstVersion, Key: key, ID: words, Author: Author{Name: "ann"}, Patches: []Patch{{At: 11, Insert: words}}})
+	}
+	for _, c := range []struct {
+		at     int
+		listed bool
+	}{{13, true}, {12, false}, {14, false}} { // The last two are inside words that he had seen, and away from the third.
+		for _, bobIsLast := range []bool{true, false} {
+			r := newRivalry("Pay within  days.")
+			ann(r, 10, "([")
+			ann(r, 12, "])")
+			if bobIsLast {
+				ann(r, 11, "45")
+			}
+			r.edit("bob", mesh.Vector{3}, Patch{At: c.at, Insert: "60"}, nil)
+			if !bobIsLast {
+				ann(r, 11, "45")
+			}
+			for range 2 {
+				if conflicts := r.conflicts(); len(conflicts) != bit(c.listed) || c.listed && len(conflicts[0].Rivals) != 2 {
+					t.Errorf("the text is %q, and the conflicts are %+v", r.Slice(r.Version(), 0, 100), conflicts)
+				}
+				r.purgeAndRestart()
+			}
+		}
+	}
+}

@@ -77,7 +77,6 @@ func (m *model) apply(e *Edit) (overlap bool) {
 	me := stamp{e.Site, m.version[e.Site], e.Key}
 	base := m.visible(e.Base)
 	defer m.applyPins(e, me, base)
-	overlap = m.applyPatches(e, me, base)
 	inserts := map[int]string{}
 	for _, p := range e.Patches {
 		inserts[p.At] += p.Insert
@@ -89,7 +88,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		for _, x := range earlier {
 			x.ins = append(x.ins, me)
 		}
-		return overlap
+		return m.applyPatches(e, me, base)
 	}
 	for _, p := range e.Patches {
 		var left *item
@@ -99,7 +98,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		m.insert(e, me, left, inserts[p.At])
 		delete(inserts, p.At)
 	}
-	return overlap
+	return m.applyPatches(e, me, base)
 }
 
 func (m *model) insert(e *Edit, me stamp, left *item, text string) {

@@ -140,8 +140,7 @@ func objectsIn(inserted []token) string {
 // longestReason is about the most bytes that objectsIn gives.
 const longestReason = 1000
 
-// rank orders each group of changes that touch, if there is an insertion among them, and has its insertions guard the group.
-// Other changes have words of their own, which keep them in order.
+// rank orders each group of changes that touch, and tells each how far its group reaches, so that it can know its neighbours.
 func (c *changes) rank() {
 	for first, end := 0, 0; first < len(c.suggestions); first = end {
 		span := c.suggestions[first].Span()
@@ -149,18 +148,19 @@ func (c *changes) rank() {
 			span.To = c.suggestions[end].Span().To
 		}
 		group := c.suggestions[first:end]
-		if !slices.ContainsFunc(group, onlyInserts) {
-			group[0].StandsAlone = len(group) == 1
-			continue
-		}
 		for i, s := range group {
 			g := &s.Guards[0]
-			if onlyInserts(s) {
+			switch {
+			case onlyInserts(s):
 				g.Range, g.Offset, g.AtStart, g.AtEnd = span, g.From-span.From, true, true
-			} else if g.Words == "" {
+			case g.Words == "":
 				continue // It only removes objects, wherever they are.
+			default:
+				s.Group = &span
 			}
-			s.Rank = first + i + 1
+			if len(group) > 1 || s.Group == nil {
+				s.Rank = first + i + 1
+			}
 		}
 	}
 }

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// A suggestion of format 8 has no margins. Unless its base is usable, the deciding site cannot tell whether
+// an edit that its author never saw lies right beside it. The history can, so that is asked before an accept is logged.
+
+// latestChanges is how many of those to one place are looked at.
+const latestChanges = 100
+
+// checkNeighbours gives errWordsChanged if accepting such a suggestion would mix it with another author's edit, and list no conflict.
+func (n *Node) checkNeighbours(ctx context.Context, d Decision) error {
+	request := replica.History{Doc: d.Doc, Fresh: true}
+	_, err := n.withHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
+		if err != nil {
+			return err
+		}
+		s := review.FrozenTextOf(a.Reading.Text, a.Reading.At).Find(d.Suggestion, review.Everywhere)
+		a.Reading.Text.Release()
+		if s == nil || s.Outdated {
+			return nil // The deciding site answers these.
+		}
+		if s.Base != (mesh.Vector{}) {
+			_, err = n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(s.Base), Brief: true, Bare: true})
+			if !problem.Has(err, problem.VersionTooOld) {
+				return err
+			}
+		}
+		for _, place := range s.Surroundings() {
+			if err := checkPlace(r, s, place); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// checkPlace looks for another author's edit that a suggestion's own had not seen:
+// one that deleted words at an empty range, or that inserted the character of another.
+func checkPlace(r *history.Reader, s *review.Suggestion, place review.Range) error {
+	query := history.Query{Within: r.Version(), Range: &place, RangeAt: r.Version(), Limit: latestChanges, MaxBytes: pageBytes}
+	all, err := r.List(query)
+	if err != nil {
+		return err
+	}
+	query.Within = s.Base
+	seen, err := r.List(query)
+	if err != nil {
+		return err
+	}
+	for _, e := range all.Entries {
+		inserts := slices.ContainsFunc(e.Patches, func(p history.Patch) bool { return p.Inserted != "" })
+		if e.Author.Name == s.Author.Name || !inserts && place.From < place.To || cameTogether(s, e) {
+			continue
+		}
+		if !slices.ContainsFunc(seen.Entries, func(other *history.Entry) bool { return other.ID == e.ID }) {
+			return errWordsChanged
+		}
+	}
+	return nil
+}
+
+// cameTogether is true of a tracked change, and its file or another change in it.
+func cameTogether(s *review.Suggestion, e *history.Entry) bool {
+	return s.Base == mesh.Vector{} && (e.ID == review.ImportID || strings.HasPrefix(e.ID, review.ImportedChangePrefix))
+}
