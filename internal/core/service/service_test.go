@@ -97,7 +97,7 @@ func (r *rig) applyRemote(insert string) {
 // turn runs the jobs that the last turn started, if it is told to.
 func (r *rig) turn(runJobs bool) {
 	r.clock = r.clock.Add(10 * time.Millisecond)
-	r.BeginTurn(pool.Inputs{Now: r.clock}, time.Time{})
+	r.BeginTurn(pool.Inputs{Now: r.clock}, time.Time{}, time.Time{})
 	r.state.Docs.SetTime(document.Time{Instant: r.clock, FreshAt: r.clock})
 	if runJobs {
 		r.jobs.Run(r.t)
