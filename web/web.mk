@@ -1,5 +1,5 @@
 # The browser's side. Only these targets need Node.js; the binary embeds what "make web" built.
-.PHONY: web test-web test-browser bench-editor chromium firefox
+.PHONY: web test-web test-browser test-random bench-editor chromium firefox
 
 web: web/node_modules/.package-lock.json
 	cd web && npm run -s build
@@ -9,6 +9,9 @@ test-web: web/node_modules/.package-lock.json
 
 test-browser: build chromium firefox web/node_modules/.package-lock.json
 	cd web && npm run -s test-browser
+
+test-random: build chromium firefox web/node_modules/.package-lock.json
+	cd web && npm run -s bundle-tests && node --enable-source-maps --test --test-reporter=spec .built/browser/random.test.js
 
 bench-editor: build chromium web/node_modules/.package-lock.json
 	cd web && npm run -s bench

@@ -62,6 +62,8 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 		ack, err = c.Edit(ctx, doc, client.Edit{ID: r.ID, Base: r.Base, Tokens: r.Tokens, Mode: r.Mode, Reason: r.Reason, Patches: []client.Patch{patch}})
 	}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
+	case err == nil && ack.State == client.StateOutdated:
+		return errors.Join(printJSONLine(ack), errors.New("the words have changed since the base, so the edit was not applied: it stays as an outdated suggestion"))
 	case err == nil:
 		return printJSONLine(ack)
 	case !refused || refusal.Status >= 500 || refusal.Uncertain:

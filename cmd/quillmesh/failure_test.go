@@ -89,3 +89,14 @@ func carrySlowly(near net.Conn, address string) {
 		}
 	}
 }
+
+func TestAnEditThatIsOutdatedFails(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	t.write("lease.txt", "Pay in 30 days.\n")
+	t.says("", "import", "lease", "lease.txt")
+	base := t.base("conflicts", "lease")
+	t.says("", "edit", "lease", "--old", "30", "--new", "45")
+	t.refuses("not applied", "edit", "lease", "--base", base, "--mode", "if_unchanged", "--old", "30", "--new", "60")
+}

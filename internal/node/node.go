@@ -75,6 +75,7 @@ type Node struct {
 
 	// What it knows of the cluster, and the replicas that it runs.
 	directory *directory.Directory
+	urls      heardURLs
 	replicas  *reconciler.Reconciler[*loop.Host]
 	runner    *loop.Runner
 	board     *pool.Board
@@ -140,7 +141,7 @@ func Start(config Config) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling,
+		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

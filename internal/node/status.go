@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -130,7 +131,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		}
 		news := c.News()
 		node := NodeStatus{
-			Site: n.sites[c.Site], Node: c.Name, URL: news.URL, Build: news.Build,
+			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build,
 			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(),
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(),
 		}

@@ -14,3 +14,6 @@ An export is written beside its file and renamed, as a backup is. A link is foll
 
 ## Cost
 An export needs the right to make a file in its folder.
+
+## Found by an independent check
+`edit --mode if_unchanged` exited 0 when the edit was outdated and not applied. It still prints the answer, and now fails. Test: `TestAnEditThatIsOutdatedFails`.

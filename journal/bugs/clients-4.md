@@ -19,3 +19,8 @@ The two "deleting a row…" tests of `web/browser/unseen.test.ts`, which failed 
 ## Cost
 
 In a table where others are writing, the command may have to be given again.
+
+## Found by an independent check
+
+A merge changes no character. So if someone merged a cell with its neighbour while "Delete the column" waited, or just before it was drawn, the neighbour's words went too.
+A command that deletes now compares the cells that were drawn with those at its base, and is dropped if they differ. That costs one request. Test: "deleting a column spares…" in `web/browser/unseen.test.ts`.

@@ -104,3 +104,15 @@ test("signing out asks before it deletes unsaved changes, and then leaves no wor
   assert.doesNotMatch(await stored(), /Confidential|lease/);
   assert.match(ada.troubles.join(), /^dialog: You have unsaved changes in: lease/);
 });
+
+test("a first visitor can sign in at a node that has restarted while cut off", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const { urls, issue, administer, restartCutOff } = await startSecure(t);
+  administer("import", "lease", "cluster.toml");
+  await restartCutOff();
+  const ada = await Person.arrive(browser, "ignored");
+  await eventually(() => ada.page.goto(`${urls[0]}/d/lease`));
+  await signIn(ada, issue("ada", "editor"));
+  await ada.indicates("saved");
+});

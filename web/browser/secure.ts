@@ -1,6 +1,6 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import type { TestContext } from "node:test";
@@ -27,7 +27,7 @@ export async function stop(node: ChildProcess): Promise<void> {
 export async function startSecure(t: TestContext, settings = "", env = {}) {
   const cwd = mkdtempSync(`${tmpdir()}/quillmesh-secure-`);
   const run = (...args: string[]) => execFileSync(binary, args, { cwd, encoding: "utf8", stdio: "pipe" }).trim();
-  const ports = await freePorts(6);
+  const ports = await freePorts(7);
   const sites = ["east", "north", "west"];
   const urls = sites.map((_, i) => `https://127.0.0.1:${ports[i]}`);
   run("init", ".", ...sites.map((site, i) => `--node=${site}/${site}1=127.0.0.1:${ports[i + 3]},${urls[i]}`));
@@ -40,7 +40,8 @@ export async function startSecure(t: TestContext, settings = "", env = {}) {
     `--node=${site}1`,
     `--data=${site}`,
   ];
-  const nodes = sites.map((site) => spawn(binary, serve(site), { cwd, stdio: "ignore", env: { ...process.env, ...env } }));
+  const start = (site: string) => spawn(binary, serve(site), { cwd, stdio: "ignore", env: { ...process.env, ...env } });
+  const nodes = sites.map(start);
   t.after(async () => {
     await Promise.all(nodes.map(stop));
     rmSync(cwd, { recursive: true });
@@ -51,6 +52,14 @@ export async function startSecure(t: TestContext, settings = "", env = {}) {
     nodes,
     issue: (name: string, role: string, ...flags: string[]) => run("credential", name, `--role=${role}`, "--docs=*", ...flags),
     administer: (...args: string[]) => run(...args, ...admin),
+    /** Starts the first node again with wrong addresses for all its links, so that it hears nobody. */
+    async restartCutOff(): Promise<void> {
+      await stop(nodes[0]);
+      const file = `${cwd}/nodes/east/east1/cluster.toml`;
+      const mislead = (settings: string, port: number, i: number) => settings.replace(`:${ports[i + 3]}`, `:${port}`);
+      writeFileSync(file, [ports[6], 1, 2].reduce(mislead, readFileSync(file, "utf8")));
+      nodes[0] = start(sites[0]);
+    },
     revoke: (name: string) => run("revoke", `--name=${name}`, ...admin),
   };
 }

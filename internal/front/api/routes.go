@@ -107,7 +107,7 @@ func (s *server) routes() []route {
 		{"POST /v1/sign-in/finish", toNothing, "sign_in", s.finishSignIn, "finishSignIn", "Exchange the provider's code for a credential", nil, signon.Return{}, signInAnswer{}},
 		{"POST /v1/sign-out", toSignOut, "sign_out", s.signOut, "signOut", "End a credential from single sign-on, at every site", nil, nil, nil},
 		{"GET /v1/me", toRead, unaudited, s.me, "me", "Say whom the node takes the caller for", meParameters, nil, meAnswer{}},
-		{"GET /v1/nodes", toRead, unaudited, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
+		{"GET /v1/nodes", toObserve, unaudited, s.nodes, "nodes", "List the nodes that a client may fail over to", nil, nil, nodesAnswer{}},
 		{"GET /v1/cluster", toObserve, unaudited, s.cluster, "cluster", "Show the sites and their links", nil, nil, clusterAnswer{}},
 		{"GET /v1/status", toObserve, unaudited, s.status, "status", "Show every node and shard", nil, nil, node.Status{}},
 

@@ -39,7 +39,8 @@ export class Indicator {
     const site = siteName(client.link.node.site);
     if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];
     if (sync.setAside.length > 0) return ["refused", "Not saved", `${plural(sync.setAside.length, "change")} for you to place or discard`];
-    if (this.outbox.refused > 0) return ["refused", "Not saved", "Some of your suggestions, comments or formatting were refused"];
+    if (this.outbox.refused > 0)
+      return ["refused", "Not saved", "Some of your suggestions, comments, decisions or formatting were refused"];
     if (this.otherTabs.refusal) return ["refused", "Not saved", `What you typed in another tab: ${this.otherTabs.refusal.message}`];
     if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];

@@ -44,7 +44,10 @@ export async function connect(): Promise<Visit> {
 /** Tells whom a credential is for. It throws if that is not the person who has this page open. */
 async function tryCredential(client: Client, credential: string, sameAs?: Me): Promise<Me> {
   if (!/^[!-~]+$/.test(credential)) throw new Error("That is not a credential: it has spaces or unusual characters.");
-  const me = await whoAmI(new Client({ urls: client.nodes.map((node) => node.url), credential }));
+  // A node that has restarted while cut off can vouch for nobody, but it names the others.
+  const trial = new Client({ urls: client.nodes.map((node) => node.url), credential });
+  await trial.discover();
+  const me = await whoAmI(trial);
   if (sameAs && me.name !== sameAs.name) throw new Error(`This page is open as ${sameAs.name}. Use a credential in that name.`);
   client.credential = credential;
   return me;

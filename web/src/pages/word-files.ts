@@ -1,6 +1,6 @@
 // Word files in and out of the browser.
 
-import { isRefusal } from "../client";
+import { type Client, isRefusal, Uncertain } from "../client";
 import { displayName, mayEdit, type Visit } from "./connect";
 import { h } from "./dom";
 import { tell } from "./frame";
@@ -48,17 +48,35 @@ async function openWordFile(visit: Visit, file: File): Promise<void> {
 }
 
 /** A file never replaces a document. If its name is taken, it gets a number. */
-async function importFile({ client }: Visit, file: File): Promise<string> {
+async function importFile(visit: Visit, file: File): Promise<string> {
   const base = slug(file.name.replace(/\.docx$/i, "")).slice(0, 120) || "document";
-  for (let n = 1; ; n++) {
+  for (let n = 1; n <= mostNamesakes; n++) {
     const name = n === 1 ? base : `${base}-${n}`;
-    try {
-      await client.importWord(name, file);
-      return name;
-    } catch (error) {
-      if (!isRefusal(error) || error.code !== "exists" || n === mostNamesakes) throw error;
-    }
+    if (!(await exists(visit.client, name)) && (await importAs(visit, name, file))) return name;
   }
+  throw new Error("too many documents have its name. Rename the file.");
+}
+
+/** If the cluster will not say, the import's own answer will. */
+function exists(client: Client, doc: string): Promise<boolean> {
+  return client.read(doc, { fresh: true, to: 0 }).then(
+    () => true,
+    () => false,
+  );
+}
+
+/** Imports a file under a name that was free just now. Reports whether it got the name. */
+async function importAs({ client, me }: Visit, doc: string, file: File): Promise<boolean> {
+  try {
+    await client.importWord(doc, file);
+    return true;
+  } catch (error) {
+    if (!isRefusal(error) || error.code !== "exists") throw error;
+    if (!(error instanceof Uncertain)) return false;
+  }
+  // An attempt whose answer was lost has made the document, unless someone else was quicker.
+  const entries = client.review(doc).history({ author: me.secure ? me.author : "import", fresh: true });
+  return !(await entries.next().catch(() => ({ done: true }))).done;
 }
 
 /** The file has at least what `version` has. A clean one has no tracked changes and no comments. */

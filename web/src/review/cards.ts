@@ -1,8 +1,9 @@
-import { isRefusal, type Reply, type Review } from "../client";
+import { isRefusal, type Reply } from "../client";
 import { type Child, h } from "../pages/dom";
 import { authorName, plural } from "../pages/words";
 import type { FlatText } from "../view/flat-text";
 import { type CommentMark, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
+import type { Decision } from "./outbox";
 import { action, byline, clip, replacement } from "./parts";
 
 const mostPatches = 20;
@@ -15,7 +16,7 @@ export interface Actions {
   mayComment: boolean;
   mayDecide: boolean;
   isOwn(mark: SuggestionMark): boolean;
-  review(): Review;
+  decide(decision: Decision): Promise<void>;
   /** Is told that the cluster has confirmed a decision or a resolution. */
   done(mark: Mark): void;
   reply(mark: CommentMark, text: string): void;
@@ -47,7 +48,8 @@ export class Cards {
     const { item } = mark;
     const decide = (verdict: "accept" | "reject") => async () => {
       try {
-        await actions.review()[verdict](item.id);
+        const about = clip(item.patches.map((patch) => `${patch.old} → ${patch.new}`).join(" … "), 400);
+        await actions.decide({ path: `suggestions/${encodeURIComponent(item.id)}/${verdict}`, about, typed: `to ${verdict} it` });
         actions.done(mark);
       } catch (error) {
         throw isRefusal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
@@ -92,7 +94,11 @@ export class Cards {
     const remark = (reply: Reply) => h("div", { class: "remark" }, byline(reply), h("p", {}, reply.text));
     const replies = item.replies ?? [];
     const resolve = async () => {
-      await actions.review().resolve(item.id);
+      await actions.decide({
+        path: `comments/${encodeURIComponent(item.id)}/resolve`,
+        about: clip(item.text, 400),
+        typed: "to resolve it",
+      });
       actions.done(mark);
     };
     const open = actions.mayComment && !item.resolved;

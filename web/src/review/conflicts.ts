@@ -1,9 +1,10 @@
-import { isRefusal, type Review } from "../client";
+import { isRefusal } from "../client";
 import type { EditorContext } from "../editor/context";
 import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
 import type { ConflictMark } from "./marks";
-import { action, byline, openDialog, replacement, sentence } from "./parts";
+import type { Decision } from "./outbox";
+import { action, byline, clip, openDialog, replacement, sentence } from "./parts";
 import { wordings } from "./wordings";
 
 /** How many characters are shown on either side of a conflict. */
@@ -11,7 +12,7 @@ const contextPoints = 140;
 
 export interface ConflictSource {
   mayDecide: boolean;
-  review(): Review;
+  decide(decision: Decision): Promise<void>;
   /** Goes to the next conflict, or the one before, round the document's ends. */
   step(direction: 1 | -1): Promise<ConflictMark | undefined>;
   done(mark: ConflictMark): void;
@@ -88,9 +89,11 @@ export class ConflictDialog {
   }
 
   private async settle(mark: ConflictMark, text: string): Promise<void> {
+    const { id, version: base, original } = mark.item;
+    const body = { base, text, author: this.editor.session.author };
     let note = "Settled. ";
     try {
-      await this.source.review().settle(mark.item, text);
+      await this.source.decide({ path: `conflicts/${encodeURIComponent(id)}/settle`, body, about: clip(original, 400), typed: text });
     } catch (error) {
       if (!isRefusal(error)) throw error;
       if (error.status !== 409) return void (this.status.textContent = sentence(error.message));

@@ -16,7 +16,7 @@ import { HistoryPanel } from "./history";
 import { Margin, type Note } from "./margin";
 import { type ConflictMark, decorate, hueOf, redline, type SuggestionMark } from "./marks";
 import { contentOf } from "./nearby";
-import { Outbox } from "./outbox";
+import { type Decision, Outbox } from "./outbox";
 import { sentence } from "./parts";
 import { touches } from "./proposal";
 import { Suggesting } from "./suggesting";
@@ -61,7 +61,7 @@ export class ReviewTools {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
       isOwn: (mark) => this.isOwn(mark),
-      review: () => this.review(),
+      decide: (decision) => this.outbox.decide(decision),
       done: (mark) => this.board.hide(mark),
       reply: (mark, text) => this.commenting.reply(mark, text),
       compare: (mark) => this.compare(mark),
@@ -207,7 +207,8 @@ export class ReviewTools {
     const { board, mayDecide } = this;
     const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
     board.activate(mark.key);
-    new ConflictDialog(this.editor, { mayDecide, review: () => this.review(), step, done: (settled) => board.hide(settled) }, mark);
+    const decide = (decision: Decision) => this.outbox.decide(decision);
+    new ConflictDialog(this.editor, { mayDecide, decide, step, done: (settled) => board.hide(settled) }, mark);
   }
 
   private redraw(): void {

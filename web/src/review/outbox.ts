@@ -10,9 +10,11 @@ const afterSignOutMs = 2000;
 const keepaliveUnits = 16_000;
 const placeLost = "The document has changed too much since, so its place is lost.";
 
-/** A suggestion, a comment or an earlier page's formatting that the cluster has yet to confirm. */
+/** A suggestion, a comment, a decision or an earlier page's formatting that the cluster has yet to confirm. */
 export interface Outgoing {
-  route: "edits" | "comments" | "structure";
+  route: "edits" | "comments" | "structure" | "decision";
+  /** A decision's own route, such as `suggestions/ID/accept`. */
+  path?: string;
   id: string;
   /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
@@ -29,8 +31,11 @@ export interface Outgoing {
   reword?(): boolean;
 }
 
+/** Accepts, rejects, resolves or settles something. Each is safe to repeat, however much later. */
+export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body">;
+
 /**
- * Keeps suggestions and comments in the browser until they are on two sites' disks, and sends them in order, each once.
+ * Keeps suggestions, comments and decisions in the browser until they are on two sites' disks, and sends them in order, each once.
  * One that is about unsaved typing is held in that typing's draft, so that whoever finishes the draft can place it.
  */
 export class Outbox {
@@ -79,6 +84,17 @@ export class Outbox {
   send(item: Outgoing): Promise<void> {
     this.keep(item);
     return (this.queue = this.queue.then(() => this.deliver(item)));
+  }
+
+  /** Sends a decision at once, and throws its refusal. If the page goes first, the next one sends it, and lists any refusal. */
+  async decide(decision: Decision): Promise<void> {
+    const item: Outgoing = { ...decision, route: "decision", id: this.session.client.nextID() };
+    this.keep(item);
+    try {
+      await this.post(item);
+    } finally {
+      this.discard(item);
+    }
   }
 
   discard(item: Outgoing): void {
@@ -162,8 +178,9 @@ export class Outbox {
     }
   }
 
-  private async post({ route, id, body, withdraws }: Outgoing): Promise<void> {
+  private async post({ route, path, id, body, withdraws }: Outgoing): Promise<void> {
     const { client, doc, author } = this.session;
+    if (path) return void (await client.write(doc, path, body ? { body: { ...body, id } } : { query: { author } }));
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isRefusal(error) || !status.includes(error.status)) throw error;
     };

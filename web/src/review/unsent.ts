@@ -6,11 +6,16 @@ import { sentence } from "./parts";
 /** Longer than it takes to send a suggestion after the last key. */
 const overdueMs = 6000;
 
-const labels = { edits: ["Instead of", "You suggest"], comments: ["On", "You wrote"], structure: ["At", "You changed"] };
+const labels = {
+  edits: ["Instead of", "You suggest"],
+  comments: ["On", "You wrote"],
+  structure: ["At", "You changed"],
+  decision: ["On", "You chose"],
+};
 
 const wordsOf = ({ about, typed }: Outgoing) => about + typed;
 
-/** Lists the suggestions and comments that the cluster has refused, or that have waited long. */
+/** Lists the suggestions, comments and decisions that the cluster has refused, or that have waited long. */
 export class UnsentPanel {
   readonly dom = h("aside", { class: "panel unsent", hidden: true, "aria-label": "Not saved yet" });
 

@@ -1,5 +1,14 @@
 import type { Change } from "../sync/change";
 import { movePosition, type Range, takingIn } from "../view/positions";
+import type { Cell } from "./protocol";
+
+/** The columns that some paragraphs' cells take up, in order. Cells that are not saved yet have no lasting names, so it has none. */
+export function gridOf(paragraphs: readonly { cells?: Cell[] }[]): string {
+  const cells = new Map<string, string>();
+  for (const { table, row, cell, column = 0, column_span = 1 } of paragraphs.flatMap((paragraph) => paragraph.cells ?? []))
+    cells.set(`${table} ${row} ${cell}`, `${column}+${column_span}`);
+  return [...cells.values()].join();
+}
 
 /** The cell that a command was given for. It moves with the text while the command waits. */
 export class CellTarget {
@@ -8,10 +17,14 @@ export class CellTarget {
   /** Someone else has put words into the table, which the person had not seen when they gave the command. */
   written = false;
 
-  /** `end` is the position of an LF in the cell. Unlike the cursor, that character cannot slip into a neighbour. */
+  /**
+   * `end` is the position of an LF in the cell. Unlike the cursor, that character cannot slip into a neighbour.
+   * `known` is the part of the table whose cells the page knew.
+   */
   constructor(
     public end: number,
     private table: Range,
+    public known = table,
   ) {}
 
   follow(changes: readonly Change[], own: boolean): void {
@@ -22,6 +35,7 @@ export class CellTarget {
       this.written ||= !own && from <= this.table.to && this.table.from <= to && /[^\n]/.test(insert);
       this.end = movePosition(this.end, [change], 1);
       this.table = takingIn(this.table, change);
+      this.known = takingIn(this.known, change);
     }
   }
 }

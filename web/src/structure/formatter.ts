@@ -2,10 +2,10 @@ import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import type { Range } from "../view/positions";
-import { CellTarget } from "./cell-target";
+import { CellTarget, gridOf } from "./cell-target";
 import type { StructureExcerpt } from "./excerpt";
 import { moveOperations } from "./pending";
-import type { Command, Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
+import type { Command, Operation, ParagraphFormat, Settings, Structure, TextFormat } from "./protocol";
 import { newList, type Structured } from "./structured";
 
 export type Emphasis = "bold" | "italic" | "underline";
@@ -14,6 +14,8 @@ export type Emphasis = "bold" | "italic" | "underline";
 const mostSteps = 200;
 const mostLevel = 8;
 const indentPoints = 36;
+const mostParagraphs = 5000;
+const gridPatienceMs = 10_000;
 
 /** What the toolbar and the formatting keys do to the selection. */
 export class Formatter {
@@ -125,15 +127,31 @@ export class Formatter {
     const { view, session } = this.editor;
     const { excerpt, pending } = this.structured;
     const end = view.text.lineAt(view.selection.from).to;
-    const table = excerpt.tables.get(excerpt.paragraphAt(end)?.cells[0]?.table ?? "");
-    const target = new CellTarget(end, table ?? { from: 0, to: view.text.length });
+    const table = excerpt.tables.get(excerpt.paragraphAt(end)?.cells[0]?.table ?? "") ?? { from: 0, to: view.text.length };
+    const known = { from: Math.max(table.from, excerpt.range.from), to: Math.min(table.to, excerpt.range.to) };
+    const drawn = gridOf(excerpt.paragraphsIn({ ...known, to: known.to + 1 }));
+    const target = new CellTarget(end, table, known);
     this.targets.add(target);
     const saved = await this.whenSaved();
     this.targets.delete(target);
     if (!saved) return;
-    if (target.gone || (target.written && command.op.startsWith("delete_")))
-      return tell("The table has just been changed by someone else, so nothing was done. Look at it, and try again.");
-    await pending.command({ ...command, at: session.sync.toOffset(target.end) });
+    const [base, at] = [session.sync.version, session.sync.toOffset(target.end)];
+    // A merge changes no character, yet it puts other words into a column.
+    if (target.gone || (command.op.startsWith("delete_") && (target.written || (await this.savedGrid(target.known)) !== drawn)))
+      return tell("The table has just been changed, or cannot be reached, so nothing was done. Look at it, and try again.");
+    await pending.command({ ...command, at }, base);
+  }
+
+  /** The cells of a range at the session's version. What is drawn may be older. */
+  private async savedGrid(range: Range): Promise<string | undefined> {
+    const { client, doc, sync } = this.editor.session;
+    const { from, to } = this.editor.offsets(range);
+    const query = { at: sync.version, from, to: to + 1, limit: mostParagraphs };
+    const asking = client.call<Structure>(`/v1/docs/${doc}/structure`, { query }, AbortSignal.timeout(gridPatienceMs));
+    return asking.then(
+      ({ paragraphs }) => gridOf((paragraphs ?? []).filter((paragraph) => paragraph.from <= to)),
+      () => undefined,
+    );
   }
 
   private whenSaved(): Promise<boolean> {

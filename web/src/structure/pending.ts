@@ -93,9 +93,9 @@ export class PendingOperations {
     return () => (this.sent = this.sent.filter((batch) => !included.includes(batch)));
   }
 
-  /** Sends a command whose offset is at the session's version. */
-  command(command: Command & { at?: number }): Promise<void> {
-    return this.post({ id: this.session.client.nextID(), operations: [] }, [command]);
+  /** Sends a command whose offset is at `base`. */
+  command(command: Command & { at?: number }, base?: string): Promise<void> {
+    return this.post({ id: this.session.client.nextID(), operations: [] }, [command], base);
   }
 
   /** The session has a keystroke only after the view has, and their positions must agree. */
@@ -145,11 +145,11 @@ export class PendingOperations {
   }
 
   /** Repeats the request until it is answered. The view shows the batch's own operations meanwhile. */
-  private async post(batch: Batch, operations: object[]): Promise<void> {
-    const { client, doc, sync, author } = this.session;
+  private async post(batch: Batch, operations: object[], base = this.session.sync.version): Promise<void> {
+    const { client, doc, author } = this.session;
     this.sent.push(batch);
     try {
-      await postSignedIn(client, `/v1/docs/${doc}/structure`, { id: batch.id, base: sync.version, author, operations });
+      await postSignedIn(client, `/v1/docs/${doc}/structure`, { id: batch.id, base, author, operations });
       batch.saved = true;
       setTimeout(() => (batch.arrived = true), echoMs);
     } catch (error) {

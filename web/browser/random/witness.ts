@@ -1,0 +1,113 @@
+// Runs inside each page, before the editor. It knows the page only as a person does, by what is drawn.
+
+/** What a page has done since it was last asked. */
+export interface Testimony {
+  /** The letters that a deleting key found beside the cursor. */
+  aimedAt: string;
+  /** What undo and redo took out, and brought back. */
+  undone: string;
+  restored: string;
+  clipboard: string;
+}
+
+export interface Witness {
+  /** The text without suggestions' new words or others' cursors, and without empty lines. */
+  lines(): string[];
+  /** Selects up to `count` letters from a place between 0 and 1, and gives them. */
+  select(place: number, count: number): string;
+  /** Gives a command of the Table menu at a cell, and gives the letters of its row. */
+  commandTable(place: number, command: string): string;
+  /** Those of some letters that the page has ever drawn. */
+  drawn(letters: string): string;
+  testify(): Testimony;
+}
+
+declare global {
+  const witness: Witness;
+}
+
+/** It is sent to the browser as text, so it can use nothing from outside itself. */
+export function installWitness(): void {
+  const silent = (): Testimony => ({ aimedAt: "", undone: "", restored: "", clipboard: "" });
+  const everDrawn = new Set<string>();
+  let testimony = silent();
+
+  const root = () => document.querySelector<HTMLElement>(".ProseMirror");
+  const pick = <T>(items: T[], place: number): T | undefined => items[Math.floor(place * items.length)];
+  const textNodes = (within: Node) => {
+    const walker = document.createTreeWalker(within, NodeFilter.SHOW_TEXT);
+    const nodes: Text[] = [];
+    while (walker.nextNode()) nodes.push(walker.currentNode as Text);
+    return nodes.filter((node) => !node.parentElement!.closest(".ProseMirror-widget"));
+  };
+  const letters = (within: Node = root()!) =>
+    textNodes(within).flatMap((node) => [...node.data].map((letter, offset) => ({ node, offset, letter })));
+  const spell = (some: { letter: string }[]) => some.map(({ letter }) => letter).join("");
+  const without = (text: string, others: string) => [...others].reduce((rest, letter) => rest.replace(letter, ""), text);
+  const setSelection = (...ends: [Node, number, Node, number]) => {
+    root()!.focus();
+    getSelection()!.setBaseAndExtent(...ends);
+    document.dispatchEvent(new Event("selectionchange"));
+  };
+  const click = (buttons: string, label: string) =>
+    [...document.querySelectorAll<HTMLElement>(buttons)].find((button) => button.textContent === label)?.click();
+
+  const noteAim = (backwards: boolean) => {
+    const selection = getSelection()!;
+    if (selection.rangeCount === 0 || letters().some(({ node, offset }) => isSelected(node, offset))) return;
+    const isBefore = ({ node, offset }: { node: Text; offset: number }) => selection.getRangeAt(0).comparePoint(node, offset + 1) <= 0;
+    testimony.aimedAt += (backwards ? letters().findLast(isBefore) : letters().find((letter) => !isBefore(letter)))?.letter ?? "";
+  };
+  const isSelected = (node: Text, offset: number) =>
+    [offset, offset + 1].every((end) => getSelection()!.getRangeAt(0).comparePoint(node, end) === 0);
+  const noteUndo = () => {
+    const before = spell(letters());
+    const compare = () => {
+      testimony.undone += without(before, spell(letters()));
+      testimony.restored += without(spell(letters()), before);
+    };
+    addEventListener("keydown", compare, { once: true });
+  };
+  const noteKey = ({ key, ctrlKey }: KeyboardEvent) => {
+    if (key === "Backspace" || key === "Delete") noteAim(key === "Backspace");
+    if (ctrlKey && (key === "z" || key === "y")) noteUndo();
+  };
+  addEventListener("keydown", noteKey, { capture: true });
+  addEventListener("cut", (event) => (testimony.clipboard = event.clipboardData!.getData("text/plain")));
+  const noteDrawn = () => [...(root()?.textContent ?? "")].forEach((letter) => everDrawn.add(letter));
+  new MutationObserver(noteDrawn).observe(document, { subtree: true, childList: true, characterData: true });
+
+  const witness: Witness = {
+    lines: () => [...root()!.querySelectorAll("p")].map((line) => spell(letters(line))).filter((line) => line !== ""),
+    select(place, count) {
+      const all = letters();
+      const first = pick(all, place)!;
+      // A drag across cells selects them whole, so this one stops at the cell's end.
+      const cellOf = ({ node }: { node: Text }) => node.parentElement!.closest("td");
+      const run = all.slice(all.indexOf(first), all.indexOf(first) + count);
+      const leaves = run.findIndex((letter) => cellOf(letter) !== cellOf(first));
+      const chosen = leaves < 0 ? run : run.slice(0, leaves);
+      const last = chosen.at(-1);
+      if (last) setSelection(first.node, first.offset, last.node, last.offset + 1);
+      else setSelection(first.node, first.offset + 1, first.node, first.offset + 1);
+      return spell(chosen);
+    },
+    commandTable(place, command) {
+      const cell = pick([...root()!.querySelectorAll("td p")], place);
+      if (!cell) return "";
+      const row = spell(letters(cell.closest("tr")!));
+      setSelection(cell, 0, cell, 0);
+      click(".toolbar button", "Table");
+      click(".menu button", command);
+      document.querySelector<HTMLElement>(":popover-open")?.hidePopover();
+      return row;
+    },
+    drawn: (some) => [...some].filter((letter) => everDrawn.has(letter)).join(""),
+    testify() {
+      const told = testimony;
+      testimony = silent();
+      return told;
+    },
+  };
+  Object.assign(window, { witness });
+}
