@@ -20,3 +20,7 @@ A selection that could not be deleted is ended before a composition starts, or t
 ## Cost
 
 None.
+
+## Independent check
+
+The reproductions pass unchanged. The random check (`web/browser/random.test.ts`) composes beside two agents in a Word document, and fails with this fix taken out.

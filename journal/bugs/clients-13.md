@@ -20,3 +20,7 @@ Unsaved text has no offsets, so the request had none or wrong ones, and only the
 ## Cost
 
 A draft has a new field, `held`.
+
+## Independent check
+
+The reproductions pass unchanged, and in the random check a reviewer accepts suggestions while they are typed. If someone else happens to write just the suggested words there, what is left to suggest still gives the text that its author meant.

@@ -19,3 +19,7 @@ The first test of `web/browser/library.test.ts`, which failed before the fix. It
 ## Cost
 
 A client that has written makes a small read before each such request.
+
+## Independent check
+
+The first reproduction now ends without a file, since no two sites can hear each other. Its replacement heals the cut, and asserts the same of the file.

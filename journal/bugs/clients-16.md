@@ -20,3 +20,7 @@ A reloaded page asks for its draft back, and gets it. A finished draft's lock is
 ## Cost
 
 A tab says "Saving…" while another is being typed in.
+
+## Independent check
+
+The reproduction passes unchanged. In the random check each person has two tabs, and closes, reloads and crashes them with unsaved typing.

@@ -25,3 +25,7 @@ The first two tests of `web/browser/drafts.test.ts`, which failed before the fix
 ## Cost
 
 After such a 409 the page starts over, so undo is emptied and what was typed behind that edit is set aside. The person may be asked about words that are already there. A draft has a new field, `reserved`.
+
+## Independent check
+
+The reproductions pass unchanged. The random check crashes with older drafts, and finds doubled words with this fix taken out. A wrong match in the history would need the same page to have sent the same words under that ID, so it was judged harmless.

@@ -20,3 +20,8 @@ The first one checked only after the key that the sentence had never been drawn.
 ## Cost
 
 Words that arrive in plain sight are spared too, until they are selected afresh. A selection ends if over 5,000 changes go into it.
+
+## Independent check
+
+The moved precondition is as strict: it holds until the key, and the last assertion is the same. The random check pauses over selections while agents write, and fails with this fix taken out.
+A script that rewrites the page's elements over a selection, with no input event, is still taken at its word.

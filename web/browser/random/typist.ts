@@ -35,9 +35,9 @@ export class Typist {
     return typist;
   }
 
-  /** Errors in her pages. Firefox reports each request that fails as one. */
+  /** Errors in her pages. Firefox reports each request that fails as one, and has some in its own page about a failure. */
   get troubles(): string[] {
-    return this.first.troubles.filter((trouble) => !/^dialog|CORS request did not succeed/.test(trouble));
+    return this.first.troubles.filter((trouble) => !/^dialog|CORS request did not succeed|about:neterror/.test(trouble));
   }
 
   /** Does everything that she can do, in a random order. */
@@ -72,10 +72,14 @@ export class Typist {
     return this.tabs[0].page;
   }
 
+  private get inChromium(): boolean {
+    return this.first.computer.browser()!.browserType().name() === "chromium";
+  }
+
   private acts(): Act[] {
     const times = (count: number, act: Act) => Array<Act>(count).fill(act);
     // Only Chromium lets a test drive an input method.
-    const composes = this.first.computer.browser()!.browserType().name() === "chromium";
+    const composes = this.inChromium;
     return [
       ...times(3, () => this.select(0).then(() => this.type())),
       ...times(2, () => this.selectSome().then(() => this.type())),
@@ -130,7 +134,9 @@ export class Typist {
   private async type(): Promise<void> {
     const word = this.ledger.fresh(2 + this.random.below(5));
     this.tell(`types ${word}`);
-    await this.tabs[0].type(word);
+    // For a letter that no US key has, Firefox's driver would rewrite the page's elements, as no keyboard does.
+    if (this.inChromium) await this.tabs[0].type(word);
+    else for (const letter of word) await this.page.evaluate((key) => witness.input(key), letter);
     await this.noteWritten(word);
   }
 
@@ -183,9 +189,15 @@ export class Typist {
 
   private async suggest(): Promise<void> {
     await (this.random.oneIn(2) ? this.select(0) : this.selectSome());
-    await this.press("Control+Shift+e");
+    await this.setMode(true);
     await this.type();
-    await this.press("Control+Shift+e");
+    await this.setMode(false);
+  }
+
+  /** By its button, since a key is lost while the editor lacks the focus. */
+  private async setMode(suggesting: boolean): Promise<void> {
+    this.tell(suggesting ? "starts suggesting" : "stops suggesting");
+    await this.page.dispatchEvent(`.mode[aria-pressed="${!suggesting}"]`, "click");
   }
 
   private async changeTable(): Promise<void> {
@@ -196,6 +208,7 @@ export class Typist {
   }
 
   private async switchTab(): Promise<void> {
+    this.tell("goes to the other tab");
     this.tabs.reverse();
     await this.page.bringToFront();
   }
@@ -262,6 +275,7 @@ export class Typist {
     if (discarded !== "") this.tell(`discards ${JSON.stringify(discarded)}`);
     this.unconfirmed = [...this.unconfirmed].filter((letter) => !discarded.includes(letter)).join("");
     if (!saved) return false;
+    if (this.unconfirmed !== "") this.tell(`sees that ${this.unconfirmed} is saved`);
     this.ledger.noteSaved(this.unconfirmed);
     this.unconfirmed = "";
     return true;

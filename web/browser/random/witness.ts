@@ -15,6 +15,8 @@ export interface Witness {
   lines(): string[];
   /** Selects up to `count` letters from a place between 0 and 1, and gives them. */
   select(place: number, count: number): string;
+  /** Offers a letter to the page as a keyboard would, and has the browser insert it unless the page does. */
+  input(letter: string): void;
   /** Gives a command of the Table menu at a cell, and gives the letters of its row. */
   commandTable(place: number, command: string): string;
   /** Those of some letters that the page has ever drawn. */
@@ -91,6 +93,10 @@ export function installWitness(): void {
       if (last) setSelection(first.node, first.offset, last.node, last.offset + 1);
       else setSelection(first.node, first.offset + 1, first.node, first.offset + 1);
       return spell(chosen);
+    },
+    input(data) {
+      const offer = new InputEvent("beforeinput", { inputType: "insertText", data, bubbles: true, cancelable: true });
+      if (document.activeElement!.dispatchEvent(offer)) document.execCommand("insertText", false, data);
     },
     commandTable(place, command) {
       const cell = pick([...root()!.querySelectorAll("td p")], place);
