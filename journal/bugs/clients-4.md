@@ -24,3 +24,5 @@ In a table where others are writing, the command may have to be given again.
 
 A merge changes no character. So if someone merged a cell with its neighbour while "Delete the column" waited, or just before it was drawn, the neighbour's words went too.
 A command that deletes now compares the cells that were drawn with those at its base, and is dropped if they differ. That costs one request. Test: "deleting a column spares…" in `web/browser/unseen.test.ts`.
+
+What the person typed in the row after confirming was deleted with it. Their own words now stop the command as anyone's do. Test: "deleting a row spares what she types…".

@@ -74,13 +74,17 @@ async function play(t: TestContext, seed: number, isWord: boolean, ledger: Ledge
 
   await amid(steps, Promise.all(people.map((person) => person.work())));
   await Promise.all(people.map((person) => person.finish()));
-  const outcome = await readOutcome(reviewer);
+  // A table command, or a request of a page that crashed, may still be on its way.
+  const outcome = await eventually(async () => {
+    const found = await readOutcome(reviewer);
+    for (const person of people) await person.assertShows(found.text);
+    for (const { client } of cluster.sites) assert.equal((await client.read(doc)).text, found.text);
+    return found;
+  });
   for await (const { id, author, state, patches } of reviewer.review(doc).history({ suggestions: true }))
     ledger.tell(`history: ${id} by ${author}, ${state}: ${JSON.stringify(patches)}`);
   ledger.tell(`still suggested: ${outcome.suggested}`);
   assert.deepEqual([...ledger.judge(outcome), ...people.flatMap((person) => person.troubles)], []);
-  for (const person of people) await person.assertShows(outcome.text);
-  for (const { client } of cluster.sites) await eventually(async () => assert.equal((await client.read(doc)).text, outcome.text));
 }
 
 const first = Number(process.env.SEED ?? 1);

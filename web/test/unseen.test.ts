@@ -53,11 +53,11 @@ test("an input method changes only what it composed, though the letters beside t
   assert.deepEqual(changeAt("teh end", "the end", range(7)), { from: 1, to: 3, insert: "he" });
 });
 
-test("a table command keeps its cell when a row is put above it, and notices others' words in the table", () => {
+test("a table command keeps its cell when a row is put above it, and notices new words in the table", () => {
   const target = new CellTarget(10, range(5, 20));
-  target.follow([insert(10, "\n\n"), insert(0, "Before. ")], false);
-  target.follow([insert(14, "mine")], true);
+  target.follow([insert(10, "\n\n"), insert(0, "Before. ")]);
+  target.follow([insert(4, "mine")]);
   assert.deepEqual([target.end, target.gone, target.written], [24, false, false]);
-  target.follow([insert(25, "theirs"), { ...range(20, 25), insert: "" }], false);
+  target.follow([insert(25, "theirs"), { ...range(20, 25), insert: "" }]);
   assert.deepEqual([target.gone, target.written], [true, true]);
 });

@@ -13,7 +13,7 @@ export interface Testimony {
 export interface Witness {
   /** The text without suggestions' new words or others' cursors, and without empty lines. */
   lines(): string[];
-  /** Selects up to `count` letters from a place between 0 and 1, and gives them. */
+  /** Selects up to `count` letters from a place between 0 and 1, and gives all that is then selected, suggested words included. */
   select(place: number, count: number): string;
   /** Offers a letter to the page as a keyboard would, and has the browser insert it unless the page does. */
   input(letter: string): void;
@@ -92,7 +92,7 @@ export function installWitness(): void {
       const last = chosen.at(-1);
       if (last) setSelection(first.node, first.offset, last.node, last.offset + 1);
       else setSelection(first.node, first.offset + 1, first.node, first.offset + 1);
-      return spell(chosen);
+      return getSelection()!.getRangeAt(0).toString();
     },
     input(data) {
       const offer = new InputEvent("beforeinput", { inputType: "insertText", data, bubbles: true, cancelable: true });
@@ -101,12 +101,14 @@ export function installWitness(): void {
     commandTable(place, command) {
       const cell = pick([...root()!.querySelectorAll("td p")], place);
       if (!cell) return "";
-      const row = spell(letters(cell.closest("tr")!));
       setSelection(cell, 0, cell, 0);
+      const row = [...root()!.querySelectorAll("tr")].find((tr) => tr.contains(getSelection()!.anchorNode));
+      if (!row) return "";
+      const words = spell(letters(row));
       click(".toolbar button", "Table");
       click(".menu button", command);
       document.querySelector<HTMLElement>(":popover-open")?.hidePopover();
-      return row;
+      return words;
     },
     drawn: (some) => [...some].filter((letter) => everDrawn.has(letter)).join(""),
     testify() {

@@ -14,7 +14,7 @@ export function gridOf(paragraphs: readonly { cells?: Cell[] }[]): string {
 export class CellTarget {
   /** The cell has been deleted. */
   gone = false;
-  /** Someone else has put words into the table, which the person had not seen when they gave the command. */
+  /** Words have gone into the table since the command was given. Whoever wrote them, it was not meant for those. */
   written = false;
 
   /**
@@ -27,12 +27,12 @@ export class CellTarget {
     public known = table,
   ) {}
 
-  follow(changes: readonly Change[], own: boolean): void {
+  follow(changes: readonly Change[]): void {
     for (const change of changes) {
       const { from, to, insert } = change;
       this.gone ||= from <= this.end && this.end < to;
       // A new row or column is only line ends.
-      this.written ||= !own && from <= this.table.to && this.table.from <= to && /[^\n]/.test(insert);
+      this.written ||= from <= this.table.to && this.table.from <= to && /[^\n]/.test(insert);
       this.end = movePosition(this.end, [change], 1);
       this.table = takingIn(this.table, change);
       this.known = takingIn(this.known, change);

@@ -177,7 +177,7 @@ export class Formatter {
 
   private follow(changes: readonly Change[], own: boolean): void {
     for (const operations of this.steps) moveOperations(operations, changes);
-    for (const target of this.targets) target.follow(changes, own);
+    for (const target of this.targets) target.follow(changes);
     const { ahead } = this;
     if (!ahead) return;
     if (!own) return void (ahead.at = this.editor.view.selection.head);
