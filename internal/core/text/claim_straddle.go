@@ -115,7 +115,11 @@ func (m *merge) meetStraddled(x *meeting, id patchID, p Patch) {
 func (m *merge) unseenBetween(from, to position) map[dot]position {
 	var unseen map[dot]position
 	for start, before := range m.leavesBetween(from, to) {
-		for at, in := range m.leafAt(start.leaf).insertsBetween(start.slot, before) {
+		l := m.leafAt(start.leaf)
+		if l.touched.allIn(&m.base) {
+			continue
+		}
+		for at, in := range l.insertsBetween(start.slot, before) {
 			if in.dot == m.dot || m.inserted(&m.base, in) {
 				continue
 			}
