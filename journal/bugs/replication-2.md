@@ -28,5 +28,6 @@ A document whose image is damaged at all three sites waits, though its history c
 
 ## Independent check
 It held with every large value rotted at two sites at once, at the donor of a refill, and at a node that was being drained: all texts and histories came back. `TestADamagedRowOfTheLogIsMendedFromAnotherSite` is new.
+`verify` ran for 90 s at 300 edits a second, with kills and cuts, while 44 bytes were flipped in two sites' large values. Every promise held. `verify --faults rot` now draws that.
 Two things stay open. Damaged tables at two sites, in one shard, stop that shard until an override, though the third site is sound (`TestBugDamagedTablesAtTwoSitesStopTheirShard`).
 And a lost write-ahead file that holds no milestone is not noticed (known-45, `TestBugALostWALWithoutAMilestoneIsNotNoticed`). A cure would put commits in order under a lock, and follow each new file with a milestone at once. It was not built.

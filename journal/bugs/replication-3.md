@@ -28,3 +28,4 @@ Nothing else was built. Checking a set of single nodes' copies was rejected: the
 ## Independent check
 The change to rule 10 held. The model now restores all three sites, from copies of any ages, and wants all that was committed before the first. It loses an entry only if one copy may go on beside two empty disks, which the rule still refuses.
 A wider search, with a retirement, was run once and found nothing in 16 million states. `TestOneCopyBesideTwoEmptySitesWaitsForAnOverride` shows the wait on real processes.
+In groups, the black-box check took a full backup under load and drains, restored it, and found every promise kept. So it was with either of two sites' copies lost, after shards had moved.

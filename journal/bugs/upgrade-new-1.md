@@ -15,3 +15,6 @@ An absent `to` has a constant of its own, with the old value.
 
 ## Cost
 None.
+
+## The rest of that check
+Three such runs were made, one in groups and one with large pastes, each with Word documents, suggestions, holds, calls, budgets and walls. In the last, with this fix, no rule was broken after the upgrade.

@@ -51,6 +51,9 @@ func replaceDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
+// LargeValues matches the names of the files that each hold one large value.
+var LargeValues = strings.Repeat("[0-9a-f]", 16)
+
 // Corrupt flips one byte in the files whose names match pattern, such as "*.sst" or "*", and
 // returns the file's path. The seed picks the byte, each being as likely as any other.
 func (n *Node) Corrupt(pattern string, seed uint64) (string, error) {

@@ -41,7 +41,7 @@ func elsewhere(f, other *record.Fault) bool {
 
 // losesSite is false for the faults in which a site goes on taking part.
 func losesSite(f *record.Fault) bool {
-	return !slices.Contains([]string{"slow-link", "slow-disk", "drain"}, f.Kind)
+	return !slices.Contains([]string{"slow-link", "slow-disk", "drain", "rot"}, f.Kind)
 }
 
 // mayGoUnheard is what it takes for a site to be retired.

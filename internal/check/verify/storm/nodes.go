@@ -103,6 +103,21 @@ func (m *Maker) corrupt() *fault {
 	return f
 }
 
+// rot flips a byte in the large values of each running node at two sites, which must mend them when they come upon them.
+// It is always the same two, since damage can lie unnoticed, and some site must have each value.
+func (m *Maker) rot() *fault {
+	nodes, seed := m.Cluster.Except(m.Cluster.Site(lab.Northmoor)), m.random.Uint64()
+	f := m.onNodes("rot a large value of", nodes)
+	f.do = func(context.Context, *fault) error {
+		for _, n := range nodes {
+			n.Corrupt(lab.LargeValues, seed) // A node may have none, or may just have removed this one.
+		}
+		return nil
+	}
+	f.undo, f.restarts, f.Silent, f.claims = func() error { return nil }, nil, nil, []string{badDisk}
+	return f
+}
+
 // supervise starts a node until it is ready, as a service manager would: one that finds damage may exit.
 func (m *Maker) supervise(ctx context.Context, n *lab.Node) (err error) {
 	patient, cancel := context.WithTimeout(ctx, m.Patience)
