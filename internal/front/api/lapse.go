@@ -101,6 +101,16 @@ func (w *guardedWriter) FlushError() error {
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
+// inOnePiece checks the caller's right once for several writes, of what has been read already, so that no lapse comes between them.
+func (w *guardedWriter) inOnePiece(write func() error) error {
+	if err := w.call.lapse(); err != nil {
+		return err
+	}
+	w.harmless = true
+	defer func() { w.harmless = false }()
+	return write()
+}
+
 // Unwrap is for http.ResponseController.
 func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
@@ -140,5 +141,35 @@ func TestRevocationEndsAnAnswerThatGoesUnread(t *testing.T) {
 	}
 	if _, err := io.Copy(io.Discard, unread.Body); err == nil {
 		t.Error("the answer passes for a whole one")
+	}
+}
+
+// slowClient lets something happen during each write.
+type slowClient struct {
+	*httptest.ResponseRecorder
+	meanwhile func()
+}
+
+func (c slowClient) Write(b []byte) (int, error) {
+	c.meanwhile()
+	return c.ResponseRecorder.Write(b)
+}
+
+func TestRevocationDuringAnEventEndsACompressedWatchProperly(t *testing.T) {
+	r := newSecureRig(t)
+	request, w := httptest.NewRequest("GET", "/v1/docs/contract/watch", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", strings.TrimPrefix(r.as("ann", auth.Reader, "*"), "Authorization: "))
+	request.Header.Set("Accept-Encoding", "gzip")
+	r.server.ServeHTTP(slowClient{w, func() {
+		if w.Flushed { // The headers have gone, so this is an event.
+			r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
+		}
+	}}, request)
+	events, err := gzip.NewReader(w.Body)
+	if err == nil {
+		_, err = io.Copy(io.Discard, events)
+	}
+	if err != nil {
+		t.Errorf("the stream did not end properly: %v", err)
 	}
 }

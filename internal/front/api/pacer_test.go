@@ -37,7 +37,7 @@ func TestRefusalsWaitOnlySoLong(t *testing.T) {
 func TestAHugeEventArrivesWhole(t *testing.T) {
 	event, got := make([]byte, 2*hugeEvent+1), httptest.NewRecorder()
 	rand.NewChaCha8([32]byte{}).Read(event)
-	out := newStream(got, newHugePacer(), false)
+	out := newStream(&guardedWriter{ResponseWriter: got, call: &call{}}, newHugePacer(), false)
 	if err := out.send(feed.Chunk{Bytes: event}); err != nil || !bytes.Equal(got.Body.Bytes(), event) {
 		t.Errorf("%d of %d bytes arrived, or others: %v", got.Body.Len(), len(event), err)
 	}

@@ -59,7 +59,7 @@ func (s *server) watch(c *call) error {
 		h.Set("Content-Encoding", "gzip")
 	}
 	h.Add("Vary", "Accept-Encoding")
-	out := newStream(c.w, s.huge, gzip)
+	out := newStream(&c.out, s.huge, gzip)
 	if out.send() != nil || c.r.Method == http.MethodHead {
 		return nil
 	}
@@ -80,7 +80,8 @@ func (s *server) watch(c *call) error {
 	}
 	endRelay()
 	c.out.harmless = true
-	out.encoder.Close() // It fails only if the client has gone.
+	setWriteDeadline(c.w, lastWords) // The time that a revocation gave may have run out.
+	out.encoder.Close()              // It fails only if the client has gone.
 	return nil
 }
 
@@ -115,19 +116,32 @@ func acceptsGzip(r *http.Request) bool {
 // stream is a response that is flushed as it goes, and that two goroutines may write.
 type stream struct {
 	mu      sync.Mutex
+	guard   *guardedWriter
 	out     patientWriter
 	encoder feed.Encoder
 }
 
-func newStream(w http.ResponseWriter, huge *pacer, gzip bool) *stream {
-	s := &stream{out: patientWriter{w: w}}
+func newStream(w *guardedWriter, huge *pacer, gzip bool) *stream {
+	s := &stream{guard: w, out: patientWriter{w: w}}
 	s.encoder = feed.NewEncoder(pacedWriter{&s.out, huge}, gzip)
 	return s
 }
 
+// send lets a lapse break off only a long write, since a compressed stream cannot be ended properly after that.
 func (s *stream) send(chunks ...feed.Chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	size := 0
+	for _, chunk := range chunks {
+		size += len(chunk.Bytes)
+	}
+	if s.guard.begun && size <= textPiece {
+		return s.guard.inOnePiece(func() error { return s.write(chunks) })
+	}
+	return s.write(chunks)
+}
+
+func (s *stream) write(chunks []feed.Chunk) error {
 	s.out.extend()
 	if err := s.encoder.Write(chunks...); err != nil {
 		return err
