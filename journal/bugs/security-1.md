@@ -16,3 +16,7 @@ A change whose right ended while it waited gets 503, since a 4xx would say that 
 
 ## Cost
 Two more checks for each edit, in memory; not measured. A replica does not check again: an edit that was allowed, and then waits there (for up to 3 s), is applied.
+
+## Found by an independent check
+A revocation that came between the check of a watch's event and its last write left a gzip stream without its end, which `TestStreamsAreBoundedAndEndWithTheirCredential` met about once in 300 runs.
+Events of up to 64 KB are now checked once, and written whole: `TestRevocationDuringAnEventEndsACompressedWatchProperly`.

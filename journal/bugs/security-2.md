@@ -25,3 +25,12 @@ on virtual time, `policy/gate_test.go`, `TestNoNodeAllowsChangesByAnOldListOnceA
 - Those messages are up to 9 bytes longer, unless the list is empty. Each node passes each record to every other, and answers every comparison.
 - A secure site that is cut off answers 503 to a change before it looks at it, even to a retry or a malformed one.
 - Just after a node falls silent, a confirmation takes up to 1.5 s more, where it took up to 1 s. That rests on the rates of the nodes' monotonic clocks.
+
+## Found by an independent check
+With 9,000 shares in the list and more coming at all three sites, no edit was acknowledged anywhere, for as long as the load lasted (real processes on three cores, links of 40 to 120 ms, no fault).
+- While records keep coming, two lists differ in most buckets, so every comparison was answered with most of the list. A comparison now names the last stamp that the asker has covered, and gets only what was added since (`growth.go`). An answer of over 1,000 records goes to a node at most twice a second.
+- Every request that waited for a list started a comparison of its own. There are now at most 25 a second, so such a request may wait 40 ms more.
+- A message whose stamp was forgotten, or never learned, was lost and not delayed. It is now also delivered once the list has all that was confirmed before it came.
+
+The same load then reached 20,000 shares, with a site cut off and healed on the way, and edits went on, at 165 ms at most once it had healed.
+`TestStreamOfRecordsDoesNotHaveALongListSentOverAndOver`, `TestWaitingRequestsDoNotFloodTheOtherNodes` and `TestMessageWithAForgottenStampOnlyWaits` each failed before.

@@ -1280,7 +1280,9 @@ type PolicyMessage_Compare struct {
 	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Summary []uint64               `protobuf:"varint,3,rep,packed,name=summary,proto3" json:"summary,omitempty"`
 	// By the asker's own clock.
-	Asked         int64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asked int64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	// A stamp that the receiver's list has had, and all of which the asker has.
+	Covered       uint64 `protobuf:"varint,5,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *PolicyMessage_Compare) GetSummary() []uint64 {
 func (x *PolicyMessage_Compare) GetAsked() int64 {
 	if x != nil {
 		return x.Asked
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Compare) GetCovered() uint64 {
+	if x != nil {
+		return x.Covered
 	}
 	return 0
 }
@@ -1697,7 +1706,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achecked\x18\x1a \x01(\x06R\achecked\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x80\x06\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x9a\x06\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1705,11 +1714,12 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"difference\x126\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x123\n" +
-	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x1aQ\n" +
+	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x1ak\n" +
 	"\aCompare\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
-	"\x05asked\x18\x04 \x01(\x03R\x05askedJ\x04\b\x02\x10\x03\x1a\x86\x01\n" +
+	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x18\n" +
+	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\x86\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +

@@ -83,10 +83,10 @@ func (l *List) hearsAnotherSite() bool {
 func (l *List) compare(hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	message := compareMessage(round{l.run, max(time.Since(l.opened), 1)}, l.records.summary)
+	asked := round{l.run, max(time.Since(l.opened), 1)}
 	for _, peer := range l.config.Cluster().Peers {
 		if peer.Answering || hurried {
-			l.config.Send(peer.Name, message)
+			l.config.Send(peer.Name, compareMessage(asked, l.records.summary, l.gate.lastCovered(peer.Name)))
 		}
 	}
 }
@@ -97,11 +97,30 @@ type round struct {
 	asked time.Duration
 }
 
-func (l *List) hearCompare(from string, asked round, theirs summary) {
+func (l *List) hearCompare(from string, asked round, theirs summary, covered Stamp) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	records := l.lacking(theirs, covered)
+	if len(records) > longAnswer {
+		if time.Since(l.answeredAtLength[from]) < compareEvery {
+			return // The last is still on its way, and more would only slow it.
+		}
+		l.answeredAtLength[from] = time.Now()
+	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, l.config.Cluster().Standing, l.Stamp(), l.records.differingFrom(theirs)))
+	l.config.Send(from, differenceMessage(asked, l.config.Cluster().Standing, l.Stamp(), records))
+}
+
+// longAnswer is the records from which an answer to a comparison takes a link some time.
+const longAnswer = 1000
+
+// lacking returns every record that a peer may lack, and few others if it has been keeping up. The caller holds the lock.
+func (l *List) lacking(theirs summary, covered Stamp) []record {
+	added, known := l.growth.since(covered)
+	if known && len(added) <= l.records.countDifferingFrom(theirs) {
+		return added
+	}
+	return l.records.differingFrom(theirs)
 }
 
 // vouchedFor names the peers whose lists may be current because of an answer from this node. The caller holds the lock.
@@ -133,6 +152,7 @@ func (l *List) advanceTo(asked time.Duration) {
 	answered := func(peer string) (Standing, bool) { return l.answers[peer].standing, l.answers[peer].asked >= asked }
 	if int64(asked) > l.asOf.Load() && newQuorum(l.config.Site, l.config.Cluster(), answered).vouches() {
 		l.asOf.Store(int64(asked))
+		l.gate.setWhole(l.AsOf())
 		close(l.advanced)
 		l.advanced = make(chan struct{})
 	}
@@ -151,6 +171,7 @@ func (l *List) announce(added []record) {
 			l.config.Send(peer.Name, message)
 		}
 	}
+	l.growth.note(after, added)
 	l.gate.setOwn(after)
 }
 

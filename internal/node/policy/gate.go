@@ -20,7 +20,8 @@ func (l *List) Stamp() Stamp { return Stamp(l.gate.own.Load()) }
 // If not, the node must not act on the message yet: see Hold.
 func (l *List) Covers(peer string, stamp Stamp) bool { return l.gate.covers(peer, stamp) }
 
-// Hold calls deliver once the list covers a message's stamp. It loses the message, as a link may, if that takes long or too many wait.
+// Hold calls deliver once the list covers a message's stamp, or has all that was confirmed before the message came.
+// It loses the message, as a link may, if that takes long or too many wait.
 func (l *List) Hold(peer string, stamp Stamp, bytes int, deliver func()) {
 	if first := l.gate.hold(heldMessage{peer, stamp, bytes + heldOverhead, time.Now(), deliver}); first {
 		signal(l.toCompare)
@@ -45,7 +46,8 @@ type gate struct {
 	covered   map[string][]Stamp // of each peer's
 	held      []heldMessage
 	heldBytes int
-	learned   bool // a stamp, since held was last searched
+	whole     time.Time // see List.AsOf
+	learned   bool      // something, since held was last searched
 }
 
 type heldMessage struct {
@@ -78,6 +80,21 @@ func (g *gate) learn(peer string, stamp Stamp) {
 		g.covered = map[string][]Stamp{}
 	}
 	g.covered[peer], g.learned = remember(g.covered[peer], stamp), true
+}
+
+func (g *gate) setWhole(asOf time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.whole, g.learned = asOf, true
+}
+
+func (g *gate) lastCovered(peer string) Stamp {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if stamps := g.covered[peer]; len(stamps) > 0 {
+		return stamps[len(stamps)-1]
+	}
+	return 0
 }
 
 func (g *gate) covers(peer string, stamp Stamp) bool {
@@ -119,7 +136,7 @@ func (g *gate) takeCovered() []heldMessage {
 		return nil
 	}
 	g.learned = false
-	return g.take(func(m heldMessage) bool { return g.knows(m.from, m.stamp) })
+	return g.take(func(m heldMessage) bool { return m.since.Before(g.whole) || g.knows(m.from, m.stamp) })
 }
 
 // expire loses the messages that have waited too long, and reports whether any others wait.

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 func TestMessageWaitsForWhatItsSenderKnew(t *testing.T) {
@@ -46,6 +48,7 @@ func TestNoMessageWaitsWhileLinksWork(t *testing.T) {
 func TestHeldMessagesAreBounded(t *testing.T) {
 	run(t, three, func(n *network) {
 		l := n.lists["a1"]
+		n.with(func() { n.cut["a1"] = true })
 		for range 100 {
 			l.Hold("b1", 12345, 1<<20, func() { n.Error("delivered with a stamp that no list has") })
 		}
@@ -60,6 +63,65 @@ func TestHeldMessagesAreBounded(t *testing.T) {
 		time.Sleep(2 * holdFor)
 		if held() != 0 {
 			n.Errorf("%d bytes are still held", held())
+		}
+	})
+}
+
+// A large message comes by another connection, and the news may overtake it by any number of records.
+func TestMessageWithAForgottenStampOnlyWaits(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.mustRevoke("a1", "mallory")
+		stamp := n.lists["a1"].Stamp()
+		for i := range 2 * keptStamps {
+			n.mustRevoke("a1", fmt.Sprint("agent-", i))
+		}
+		var delivered atomic.Bool
+		n.lists["b1"].Hold("a1", stamp, 100, func() { delivered.Store(true) })
+		time.Sleep(2 * retryEvery)
+		if !delivered.Load() {
+			n.Fatal("the message was not delivered")
+		}
+	})
+}
+
+func TestStreamOfRecordsDoesNotHaveALongListSentOverAndOver(t *testing.T) {
+	run(t, three, func(n *network) {
+		const listed, streamed = 5000, 300
+		var old []auth.Revocation
+		for i := range listed {
+			old = append(old, auth.Revocation{Name: fmt.Sprint("old-", i), At: time.Now()})
+		}
+		n.stop(three...)
+		for _, name := range three {
+			if err := Import(n.disks[name], old); err != nil {
+				n.Fatal(err)
+			}
+		}
+		n.start(three...)
+		n.wantComplete(true, three...)
+		n.sentBytes.Store(0)
+		for i := range streamed {
+			go n.revoke(three[i%len(three)], fmt.Sprint("agent-", i))
+			time.Sleep(11 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		n.wantListed(listed+streamed, three...)
+		if each := n.sentBytes.Load() / streamed; each > 2000 {
+			n.Fatalf("%d bytes were sent for each record", each)
+		}
+	})
+}
+
+func TestWaitingRequestsDoNotFloodTheOtherNodes(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.sentBytes.Store(0)
+		for range 2000 {
+			go n.lists["a1"].AwaitFresh(n.Context())
+			time.Sleep(time.Second / 2000)
+		}
+		time.Sleep(time.Second)
+		if sent := n.sentBytes.Load(); sent > 50_000 {
+			n.Fatalf("%d bytes were sent", sent)
 		}
 	})
 }

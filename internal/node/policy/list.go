@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -35,6 +37,8 @@ const (
 	// compareEvery spaces out the comparisons of a current list with the other nodes' lists.
 	compareEvery = 500 * time.Millisecond
 	forgetEvery  = time.Minute
+	// mostComparisons in a second keeps a node's waiting requests from becoming the other nodes' load.
+	mostComparisons = 25
 )
 
 // Peer is another node of the cluster.
@@ -81,6 +85,7 @@ type List struct {
 
 	mu       sync.Mutex
 	records  set
+	growth   growth
 	unsaved  map[digest]record
 	enforcer Enforcer
 	answers  map[string]answer
@@ -88,6 +93,8 @@ type List struct {
 	advanced chan struct{}              // closed when asOf moves
 	offers   map[*offer]digest          // a retry may offer a record while the first attempt still does
 	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
+
+	answeredAtLength map[string]time.Time
 }
 
 var keyPrefix = []byte("n/policy/")
@@ -113,7 +120,7 @@ func Open(config Config) (*List, error) {
 		config: config, run: rand.Uint64(), opened: time.Now(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
 		unsaved: map[digest]record{}, answers: map[string]answer{}, answered: map[string]time.Time{},
-		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{},
+		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
@@ -128,6 +135,7 @@ func Open(config Config) (*List, error) {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
 	l.gate.setOwn(l.records.summary.stamp())
+	l.growth.note(l.Stamp(), nil)
 	return l, nil
 }
 
@@ -136,7 +144,7 @@ func (l *List) Run(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() { l.keepSaving(ctx) })
-	for {
+	for pace := rate.NewLimiter(mostComparisons, 2); pace.Wait(ctx) == nil; {
 		holding := l.gate.expire()
 		hurried := holding || !l.currentAt(time.Now().Add(compareEvery/2))
 		l.compare(hurried)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,7 +60,8 @@ func (d *disk) setBroken(broken bool) {
 // network runs lists on virtual time. A node's name begins with its site: a, b or c.
 type network struct {
 	*testing.T
-	disks map[string]*disk
+	disks     map[string]*disk
+	sentBytes atomic.Int64
 
 	mu      sync.Mutex
 	lists   map[string]*List
@@ -104,6 +106,7 @@ func (n *network) reach(from, to string) (l *List) {
 func (n *network) start(names ...string) {
 	for _, name := range names {
 		send := func(to string, message []byte) {
+			n.sentBytes.Add(int64(len(message)))
 			time.AfterFunc(40*time.Millisecond, func() {
 				if l := n.reach(name, to); l != nil {
 					l.Hear(name, message)

@@ -20,7 +20,7 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Compare_:
 		var theirs summary
 		if copy(theirs[:], kind.Compare.Summary) == len(theirs) {
-			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs)
+			l.hearCompare(from, round{kind.Compare.Run, time.Duration(kind.Compare.Asked)}, theirs, Stamp(kind.Compare.Covered))
 		}
 	case *pb.PolicyMessage_Difference_:
 		d := kind.Difference
@@ -46,8 +46,8 @@ func (l *List) Hear(from string, message []byte) {
 	}
 }
 
-func compareMessage(r round, ours summary) []byte {
-	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:]}
+func compareMessage(r round, ours summary, covered Stamp) []byte {
+	compare := &pb.PolicyMessage_Compare{Run: r.run, Asked: int64(r.asked), Summary: ours[:], Covered: uint64(covered)}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 

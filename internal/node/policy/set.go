@@ -119,6 +119,15 @@ func (s *set) differingFrom(other summary) (records []record) {
 	return records
 }
 
+func (s *set) countDifferingFrom(other summary) (count int) {
+	for i, bucket := range &s.buckets {
+		if s.summary[i] != other[i] {
+			count += len(bucket)
+		}
+	}
+	return count
+}
+
 func (s *set) revocations() (all []auth.Revocation) {
 	for _, bucket := range &s.buckets {
 		for _, r := range bucket {
