@@ -1,0 +1,50 @@
+package text
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Edits that lag by 20,000 others are merged twice. The second time, one of those others has a base that has since been purged.
+func TestBugOnePatchOnAPurgedBaseSlowsEveryEditThatHadNotSeenIt(t *testing.T) {
+	known.RacyBug(t, "check-5", "beside a patch on a purged base")
+	const length, others, late = 3_000_000, 20_000, 2000
+	merge := func(hasOldPatch bool) time.Duration {
+		r, random := newRivalry(strings.Repeat("word ", length/5)), rand.New(rand.NewPCG(1, 1))
+		first := r.Version()
+		rewrite := func(author string, base mesh.Vector, at int) {
+			r.edit(author, base, Patch{At: at, Delete: 4, Insert: "text"}, nil)
+		}
+		for range others { // These fill the pages of the log that lie before the late edits' base.
+			rewrite("ann", r.Version(), 10*random.IntN(length/10))
+		}
+		watermark := r.Version()
+		for range others {
+			rewrite("ann", r.Version(), 10*random.IntN(length/10))
+		}
+		base, places := r.Version(), random.Perm(length/10 - 1)[:others]
+		for _, place := range places {
+			rewrite("bob", r.Version(), 10*place)
+		}
+		if hasOldPatch {
+			rewrite("cat", first, 5)
+		}
+		r.Settle(watermark)
+		tidyAll(r.Doc)
+		began := time.Now()
+		for i, place := range places[:late] {
+			seen, author := base.Join(mesh.Vector{1: uint64(i)}), fmt.Sprint("bot", i)
+			r.Apply(&Edit{Site: 1, Base: base, Seen: seen, Key: 1<<32 + uint64(i), ID: author, Author: Author{Name: author}, Patches: []Patch{{At: 10*place + 4, Insert: "s"}}})
+		}
+		return time.Since(began)
+	}
+	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
+		t.Errorf("%d edits take %v, and %v beside a patch on a purged base", late, usual, slowed)
+	}
+}
