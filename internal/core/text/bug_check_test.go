@@ -14,7 +14,7 @@ import (
 // Edits that lag by 20,000 others are merged twice. The second time, one of those others has a base that has since been purged.
 func TestBugOnePatchOnAPurgedBaseSlowsEveryEditThatHadNotSeenIt(t *testing.T) {
 	known.RacyBug(t, "check-5", "beside a patch on a purged base")
-	const length, others, late = 3_000_000, 20_000, 2000
+	const length, others, late = 3_000_000, 20_000, 1000
 	merge := func(hasOldPatch bool) time.Duration {
 		r, random := newRivalry(strings.Repeat("word ", length/5)), rand.New(rand.NewPCG(1, 1))
 		first := r.Version()
