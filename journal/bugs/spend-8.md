@@ -26,3 +26,6 @@ In `pool`: `TestADayOpenedAgainHasWhatWasLeft`, `TestANewLimitReachesADayThatWas
 One entry for each hold that is open at midnight. A book and its checkpoint keep eight days' draws, and up to sixteen, in place of one.
 Refusals where the past is unknown: on a date whose draws are forgotten, or were made before format 9, and for agents in a document where others were counted together.
 If more than the new limit was spent on a date before it came back, `GET /v1/pool` shows its old limit, though nothing more can be spent.
+
+## Independent check
+The original reproductions pass. The simulator's check that no tokens are stranded failed on a date that came back past a lowered limit. The refusal is right, since the new limit binds, so the check now demands it, where it had only excused it.

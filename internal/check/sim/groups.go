@@ -22,6 +22,8 @@ type groups struct {
 	byID     map[string]*machine
 	blocked  map[[2]*machine]int // how many faults block what one machine sends another
 	faults   int                 // that have not ended
+
+	carriesAsks bool // otherwise requests for quota are dropped, since the pool is ample
 	GroupCoverage
 }
 

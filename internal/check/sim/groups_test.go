@@ -80,3 +80,8 @@ func (g *groups) failOverAndRestart(moment time.Duration) {
 		}
 	}
 }
+
+func TestRestoresAndOverridesOfNodeGroupsOverspendNoDay(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, (*groupSeeds+3)/4, RunGroupRestore)
+}

@@ -85,6 +85,22 @@ func (n *node) tellBoards() {
 	}
 }
 
+func (n *node) carry(ask pool.Ask) {
+	if !n.groups.carriesAsks {
+		return
+	}
+	deliver := func(at *node, _ *directory.Peer) {
+		if m := at.replicas.Current(ask.To.Shard); m != nil {
+			m.Do(func(r *replica.Replica) { r.Asked(ask) })
+		}
+	}
+	if host := n.directory.Layout().Hosts[ask.To.Site][ask.To.Shard]; host != nil {
+		n.send(host.ID, deliver)
+	} else {
+		n.after(0, func() { deliver(n, nil) })
+	}
+}
+
 // every calls do at intervals, from a random moment in the first.
 func (n *node) every(interval time.Duration, do func()) {
 	var again func()
@@ -301,12 +317,14 @@ func (m *member) Send(e replica.Envelope) {
 	})
 }
 
-// Publish drops requests for quota, since the node groups' pool is ample.
 func (m *member) Publish(ready *replica.Ready) {
 	n := m.node
 	if slices.Contains(n.w.shards, m.shard) { // Clients use no other.
 		m.auditPool()
 		m.show(ready)
+	}
+	for _, ask := range ready.Asks {
+		n.carry(ask)
 	}
 	if !ready.Probe {
 		return

@@ -80,18 +80,23 @@ func (w *World) expectToSpendAll(p *process) {
 	if w.failure != nil || w.setup.Calls { // A budget may forbid it.
 		return
 	}
-	t, doc := w.totals(p, p.Clock().Today), pick(w, w.setup.Docs...)
+	today := p.Clock().Today
+	t, doc := w.totals(p, today), pick(w, w.setup.Docs...)
 	e := w.composeOn(w.docs[doc].texts[w.call(p, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version], doc, w.newID(), t.Limit-t.Spent-t.Held)
 	if e.request.Tokens <= 0 {
 		return
 	}
 	w.tracef("%s spends the last %d tokens", p.name(), e.request.Tokens)
-	err := w.call(p, doc, e.pending()).Err
-	if err != nil { // a day of three seconds may end while the tokens are being gathered
-		err = w.call(p, doc, e.pending()).Err
+	answer := w.call(p, doc, e.pending())
+	if answer.Err != nil { // a day of three seconds may end while the tokens are being gathered
+		answer = w.call(p, doc, e.pending())
 	}
-	if w.Reclaimed++; err != nil && !w.isPastTheNewLimit(p, t) {
-		w.failf("stranded: %s cannot spend the %d tokens that are left: %v%s", p.name(), e.request.Tokens, err, w.describe())
+	w.Reclaimed++
+	switch past := w.isPastTheNewLimit(p, t); {
+	case !past && answer.Err != nil:
+		w.failf("stranded: %s cannot spend the %d tokens that are left: %v%s", p.name(), e.request.Tokens, answer.Err, w.describe())
+	case past && answer.Err == nil && p.Clock().Today == today:
+		w.failf("overspent: %s spends %d tokens on a date that is past the limit that was last set", p.name(), e.request.Tokens)
 	}
 }
 

@@ -26,9 +26,11 @@ type Account struct {
 	notice       notice
 	budgetWait   budgetWait
 	inbox        inboxMark
-	takesChecked bool   // The board has shown a give for every token that this log's counters have taken.
-	lossesSeen   uint64 // The board's count of losses at that time.
-	checked      uint64 // The board's digest of timelines at that time, or 0 if that was in an earlier view.
+	takesChecked bool      // The board has shown a give for every token that this log's counters have taken.
+	lossesSeen   uint64    // The board's count of losses at that time.
+	checked      uint64    // The board's digest when they were last checked in doubt, or 0 if that was in an earlier view.
+	doubtedOn    Day       // The last day on which the pool was in doubt.
+	balances     []balance // In order. Replaced, and never changed.
 	timeline     uint32
 
 	active    bool   // Steer has run in this view, so this is the process that writes.

@@ -132,7 +132,7 @@ func (a *Account) frozen(v Inputs, day Day, p price) bool {
 	if _, awaited := v.Board.awaitedLimit(day); awaited && p.needs[today] > 0 && p.op.kind != opAdjust {
 		return true
 	}
-	return p.usesTokens() && a.inDoubt(v.Board)
+	return p.usesTokens() && a.inDoubt(v.Board, day)
 }
 
 func (a *Account) valid(req Request) bool {

@@ -87,7 +87,7 @@ func (b *Board) advanceTo(to Address, date Date) (totals [accounts]int64) {
 	defer b.mu.Unlock()
 	for i := range b.reports {
 		r := &b.reports[i]
-		if len(r.given[later]) == 0 || r.view != b.views[r.From.Shard] {
+		if len(r.given[later]) == 0 || !b.isCurrent(r) {
 			continue
 		}
 		for _, c := range r.advanceFor(date) {

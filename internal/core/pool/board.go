@@ -29,8 +29,9 @@ type Board struct {
 	inbox     [spans][mesh.Shards][accounts]int64 // The counters in each shard's favour, indexed like moved.taken.
 	views     [mesh.Shards]uint64                 // The newest view that each shard's reports have named.
 	timelines [mesh.Shards]uint32                 // Of those views.
-	opened    dateSet                             // Has every date that any report has named as opened.
-	ended     [mesh.Shards]endedInbox             // The same, for earlier days that had the board's date.
+	doubts    [mesh.Shards]doubtedDays
+	opened    dateSet                 // Has every date that any report has named as opened.
+	ended     [mesh.Shards]endedInbox // The same, for earlier days that had the board's date.
 	outlook   outlook
 	fresh     bool // outlook is of these reports.
 }

@@ -29,6 +29,7 @@ type book struct {
 	limitOwner mesh.Site // Whose log may change the limit.
 	history    history
 	doubted    bool // Its timeline has begun, and is not yet confirmed.
+	confirmed  confirmation
 }
 
 // moved counts the tokens of one span that have left or entered the shard's quota.
@@ -121,7 +122,7 @@ func (b *book) apply(site mesh.Site, op Op) {
 	case opPass, opPassHold, opPassDebt:
 		b.pass(op)
 	case opConfirm:
-		b.doubted = false
+		b.confirm(op)
 	case opGive:
 		b.counters(op).given[op.peer.index()] += op.Tokens
 		b.move(site, op, -op.Tokens)

@@ -25,6 +25,8 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.budgets.encode(w)
 	b.draws.of(b.day).encode(w)
 	w.Bool(b.doubted)
+	w.Uint(uint64(b.confirmed.day))
+	b.confirmed.opened.encode(w)
 	b.lapsed.encode(w)
 	b.encodeEarlierDraws(w)
 }
@@ -74,7 +76,7 @@ func (b *book) decodeFormat9(r *wire.Reader) {
 		}
 		return
 	}
-	b.doubted = r.Bool()
+	b.doubted, b.confirmed = r.Bool(), confirmation{Day(decodeAmount(r)), decodeDateSet(r)}
 	b.lapsed.decode(r)
 	b.decodeEarlierDraws(r)
 }

@@ -182,6 +182,9 @@ func (a *Account) payDueDebts(t *turn) {
 			continue
 		}
 		if t.inDoubt {
+			if d.day.Date() != t.day.Date() {
+				continue // See fitPastDebts.
+			}
 			a.shrinkToFit(t, d)
 			return
 		}
@@ -193,12 +196,17 @@ func (a *Account) payDueDebts(t *turn) {
 	}
 }
 
-// shrinkToFit is for a debt that falls due while the pool is in doubt. If the pool cannot cover it,
+// shrinkToFit is for a debt of today that falls due while the pool is in doubt. If the pool cannot cover it,
 // its report was lost, and the tokens that this freed were spent in another shard. They become an overrun.
 func (a *Account) shrinkToFit(t *turn, d *debt) {
-	known := a.known(t.Inputs, t.day)
-	excess := min(known.Spent+known.Held-known.Limit, d.tokens)
-	if excess > 0 && d.day == t.day && len(a.tail) == 0 {
+	if known := a.known(t.Inputs, t.day); len(a.tail) == 0 {
+		t.shrink(d, known.Spent+known.Held-known.Limit)
+	}
+}
+
+// shrink turns as much of a debt as it can, up to the excess, into an overrun.
+func (t *turn) shrink(d *debt, excess int64) {
+	if excess = min(excess, d.tokens); excess > 0 {
 		op := d.about(opReport)
 		op.Tokens, op.overrun, op.at = d.tokens-excess, excess, d.expires
 		t.ops, t.closing = append(t.ops, op), append(t.closing, holdKey{id: d.id})

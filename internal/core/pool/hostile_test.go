@@ -66,6 +66,7 @@ type hostile struct {
 	*model
 	restores bool
 	backups  [modelShards]*backup
+	ahead    [modelShards]Day // By how much the gates of a shard's nodes are ahead of their sites'.
 }
 
 // A backup is a shard whose sites have applied all its entries.
@@ -112,7 +113,7 @@ func (h *hostile) run() error {
 func (h *hostile) spendQuotas() {
 	for _, shard := range &h.shards {
 		for site, a := range shard.accounts {
-			h.ask(a, charge(a.ahead.quota(mesh.Site(site), today, 1)))
+			h.ask(a, charge(a.ahead.quota(mesh.Site(site), today, a.day(h.inputs(a)))))
 		}
 	}
 }
@@ -150,7 +151,7 @@ func (h *hostile) step() {
 // inputs has every site heard, so that accounts ask each other for tokens.
 func (h *hostile) inputs(a *Account) Inputs {
 	v := h.model.inputs(a)
-	v.Present = mesh.Everyone
+	v.Present, v.Today = mesh.Everyone, v.Today+h.ahead[a.self.Shard]
 	return v
 }
 
@@ -222,18 +223,23 @@ func (h *hostile) saveOrRestore(shard mesh.Shard) {
 // settle delivers everything, until every hold has ended.
 func (h *hostile) settle() {
 	for range 60 {
-		h.now = h.now.Add(300 * ms)
-		for i := range modelShards * mesh.Sites {
-			at := addressAt(i)
-			s := &h.shards[at.Shard]
-			for s.applied[at.Site] != s.logs.vector() {
-				s.applyNext(at.Site, mesh.Site(h.rand.IntN(mesh.Sites)))
-			}
-			h.work(s.accounts[at.Site])
-			report, _ := s.accounts[at.Site].Report()
-			for _, board := range h.boards {
-				board.Merge(report)
-			}
+		h.deliver()
+	}
+}
+
+// deliver has each account apply all entries, work and report.
+func (h *hostile) deliver() {
+	h.now = h.now.Add(300 * ms)
+	for i := range modelShards * mesh.Sites {
+		at := addressAt(i)
+		s := &h.shards[at.Shard]
+		for s.applied[at.Site] != s.logs.vector() {
+			s.applyNext(at.Site, mesh.Site(h.rand.IntN(mesh.Sites)))
+		}
+		h.work(s.accounts[at.Site])
+		report, _ := s.accounts[at.Site].Report()
+		for _, board := range h.boards {
+			board.Merge(report)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type Op struct {
 	overrun int64     // report: what the call cost beyond Tokens, because nothing covered it.
 
 	standing int64   // adjust: what is added to the limit of the dates that are not excepted.
-	except   dateSet // adjust, and a give or take for later: the dates that it leaves alone. They include its own.
+	except   dateSet // adjust, and a give or take for later: the dates that it leaves alone. They include its own. confirm: those opened so far.
 }
 
 type opKind uint8
@@ -102,6 +102,8 @@ func (ref modelRef) name() string {
 
 func (op Op) raises() bool { return op.kind == opAdjust && max(op.Tokens, op.standing) > 0 }
 
+func (op Op) hasDates() bool { return op.kind == opAdjust || op.kind == opConfirm || op.span == later }
+
 func (op Op) hasPeer() bool {
 	switch op.kind {
 	case opGive, opTake, opPass, opPassHold, opPassDebt, opClaim, opWithhold, opShift:
@@ -138,7 +140,7 @@ func (op Op) Encode(w *wire.Writer) {
 	if op.kind == opAdjust {
 		w.Int(op.standing)
 	}
-	if op.kind == opAdjust || op.span == later {
+	if op.hasDates() {
 		op.except.encode(w)
 	}
 	w.Text(op.hold)
@@ -174,7 +176,7 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	if op.kind == opAdjust {
 		op.standing = r.Int()
 	}
-	if op.kind == opAdjust || op.span == later {
+	if op.hasDates() {
 		op.except = decodeDateSet(r)
 	}
 	op.hold = r.Text()

@@ -15,7 +15,8 @@
 // and are made again if such a date comes back (standing.go).
 // If a date opens between such a give and its take, the taker claims that date's tokens apart (advance.go).
 //
-// If a shard may have lost entries, nothing is spent until all have checked their transfers (timeline.go).
+// If a shard may have lost entries, nothing is spent until all have checked their transfers (timeline.go),
+// and the debts of earlier dates (past.go).
 //
 // A model call's hold is a debt, which can only become a charge (debts.go). A document
 // may have a budget, which binds beside the pool (budgets.go).

@@ -17,6 +17,7 @@ type Report struct {
 
 	givenBefore    []endedCounter // The same, on earlier days that had the report's date.
 	givenInAdvance []counter      // The part of given[later] that is good for the report's date.
+	balances       []balance      // Of the dates that a doubted shard must add up, in order.
 }
 
 type figures struct {
@@ -41,12 +42,14 @@ type figures struct {
 	opened        dateSet // Has every date that the applied ops have opened or excepted.
 	changes       uint64
 	raising       bool
+
+	forgottenBefore Day // givenBefore may lack earlier days.
 }
 
 // Report returns the account's state, and whether that has changed since the
 // last call. An idle account's does not change, even from day to day, unless the clocks have ever gone back.
 func (a *Account) Report() (r Report, changed bool) {
-	b, day := a.applied, a.ahead.day
+	b, day := a.applied, max(a.ahead.day, a.doubtedOn) // A doubt ends only when all are on one day.
 	if a.steeredOn.Rewinds() > 0 {
 		day = max(day, a.steeredOn) // Its date may have been open before, so boards cannot take it to be unspent.
 	}
@@ -54,15 +57,15 @@ func (a *Account) Report() (r Report, changed bool) {
 	f := figures{
 		From: a.self, Day: day, Quota: a.ahead.quota(a.self.Site, today, day), Rate: a.demand.rounded(),
 		view: b.view, active: a.active, present: a.present & b.members,
-		members: b.members, timeline: a.timeline, doubted: b.doubted, checked: a.checked,
+		members: b.members, timeline: a.timeline, doubted: b.doubts(day), checked: a.checked,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
-		standingLimit: b.history.standingLimit(), opened: b.opened(),
+		standingLimit: b.history.standingLimit(), opened: b.opened(), forgottenBefore: b.ended.forgottenBefore(),
 	}
-	if a.report.seq > 0 && f == a.report.figures && !a.gave {
+	if a.report.seq > 0 && f == a.report.figures && !a.gave && slices.Equal(a.balances, a.report.balances) {
 		return a.report, false
 	}
-	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given, givenBefore: a.report.givenBefore, givenInAdvance: a.report.givenInAdvance}
+	r = Report{figures: f, seq: max(a.report.seq+1, a.steeredAt), given: a.report.given, givenBefore: a.report.givenBefore, givenInAdvance: a.report.givenInAdvance, balances: a.balances}
 	if a.gave || day != a.report.Day {
 		r.given = [spans][]counter{later: listCounters(&b.moved[later].given)}
 		r.givenBefore = b.givenBefore(day)
@@ -78,7 +81,7 @@ func (a *Account) Report() (r Report, changed bool) {
 // Equal reports whether two reports are the same.
 func (r Report) Equal(o Report) bool {
 	return r.figures == o.figures && r.seq == o.seq && slices.Equal(r.givenBefore, o.givenBefore) && slices.Equal(r.givenInAdvance, o.givenInAdvance) &&
-		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later])
+		slices.Equal(r.given[today], o.given[today]) && slices.Equal(r.given[later], o.given[later]) && slices.Equal(r.balances, o.balances)
 }
 
 // Routine reports whether r tells only of more spending than an earlier report did.
@@ -115,6 +118,10 @@ func (r Report) Encode(w *wire.Writer) {
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
 		GivenInAdvance: countersProto(r.givenInAdvance), Members: uint32(r.members), Timeline: r.timeline, Doubted: r.doubted, Checked: r.checked,
+		ForgottenBefore: uint64(r.forgottenBefore),
+	}
+	for _, b := range r.balances {
+		m.BalanceDates, m.Balances = append(m.BalanceDates, uint64(b.date)), append(m.Balances, b.tokens)
 	}
 	var before []counter
 	for _, c := range r.givenBefore {
@@ -144,16 +151,19 @@ func DecodeReport(r *wire.Reader) Report {
 	report := Report{seq: m.Seq, figures: figures{
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
 		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
-		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked,
+		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked, forgottenBefore: Day(check.amount(m.ForgottenBefore)),
 		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)
 	report.given[today], report.given[later] = check.counters(m.GivenToday, accounts), check.counters(m.GivenLater, accounts)
 	report.givenInAdvance = check.counters(m.GivenInAdvance, accounts)
 	before := check.counters(m.GivenBefore, (keptEndedDays+1)*accounts)
-	if check.Err() != nil || opened.End() != nil || len(before) != len(m.GivenBeforeDays) {
+	if check.Err() != nil || opened.End() != nil || len(before) != len(m.GivenBeforeDays) || len(m.Balances) != len(m.BalanceDates) {
 		r.Fail()
 		return Report{}
+	}
+	for i, tokens := range m.Balances {
+		report.balances = append(report.balances, balance{Date(check.Below(m.BalanceDates[i], uint64(endOfDates))), tokens})
 	}
 	for i, c := range before {
 		report.givenBefore = append(report.givenBefore, endedCounter{Day(check.amount(m.GivenBeforeDays[i])), c})

@@ -36,12 +36,16 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 		return nil, nil
 	}
 	a.steeredOn = t.day
-	t.outlook, t.inDoubt = v.Board.look(t.day), a.inDoubt(v.Board)
+	t.outlook, t.inDoubt = v.Board.look(t.day), a.inDoubt(v.Board, t.day)
+	if t.inDoubt {
+		a.doubtedOn = t.day
+	}
 	for s := range spans {
 		t.quota[s] = a.ahead.quota(a.self.Site, s, t.day)
 	}
 	waiting = append(a.applyStandingLimit(&t), waiting...)
 	a.take(&t)
+	a.updateBalances(&t)
 	a.returnUngiven(&t)
 	a.confirmTimeline(&t)
 	a.withhold(&t)
@@ -143,11 +147,11 @@ func (a *Account) askToPass(t *turn, op Op) {
 // so, a replica should drop an absent site after a second rather than wait for it.
 func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || a.inDoubt(v.Board) || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
+	return a.ticket != 0 || len(a.passAt) > 0 || a.inDoubt(v.Board, o.day) || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.
 func (a *Account) Busy() bool {
-	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 || a.ahead.doubted ||
+	return a.demand.rate > 0 || a.demand.counted > 0 || a.ticket != 0 || len(a.pending) > 0 || a.ahead.doubts(a.steeredOn) ||
 		len(a.requests[today].sent) > 0 || len(a.requests[later].sent) > 0
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -10,9 +11,29 @@ import (
 // again that another shard has taken, and perhaps spent. So the pool is in doubt, and nothing is spent, until
 // every member of every shard has reported that it has put back all that it took without a give (ungiven.go).
 //
-// Such a report names the timelines that it was checked against, so an earlier one proves nothing. The shard's book
+// Such a report names the timelines and the day that it was checked for, so no other proves anything. The shard's book
 // remembers the doubt until its log confirms the timeline, so a restart neither ends the wait nor begins it again.
 // Meanwhile tokens go only to accounts that know of the doubt: the others can spend only what they had.
+//
+// A check covers today's date and those not yet opened. So the doubt returns whenever one of the others is opened again.
+
+// A confirmation is what a shard's latest opConfirm said.
+type confirmation struct {
+	day    Day
+	opened dateSet // By any shard, until then.
+}
+
+func (b *book) confirm(op Op) {
+	b.doubted = false
+	if cmp.Or(cmp.Compare(op.Day, b.confirmed.day), cmp.Compare(op.except, b.confirmed.opened)) > 0 {
+		b.confirmed = confirmation{op.Day, op.except}
+	}
+}
+
+// doubts reports whether the shard may have tokens for a day that it has also given away.
+func (b *book) doubts(day Day) bool {
+	return b.doubted || day.Rewinds() > 0 && day > b.confirmed.day && b.confirmed.opened.has(day.Date())
+}
 
 // SetTimeline names the timeline that the applied entries are on.
 func (a *Account) SetTimeline(id uint32) { a.timeline = id }
@@ -20,14 +41,14 @@ func (a *Account) SetTimeline(id uint32) { a.timeline = id }
 // Doubt is called after the Begin of a view that may lack entries which were committed before it.
 func (a *Account) Doubt() { a.applied.doubted, a.ahead.doubted = true, true }
 
-// inDoubt reports whether some tokens may exist twice.
-func (a *Account) inDoubt(board *Board) bool {
-	return (a.ahead.doubted || board.doubted.Load() != 0) && !board.allChecked(a.self.Shard, a.timeline)
+// inDoubt reports whether some of a day's tokens may exist twice.
+func (a *Account) inDoubt(board *Board, day Day) bool {
+	return (a.ahead.doubts(day) || board.doubted.Load() != 0) && !board.allChecked(a.self.Shard, a.timeline, day)
 }
 
 func (a *Account) confirmTimeline(t *turn) {
-	if a.ahead.doubted && !t.inDoubt {
-		t.ops = append(t.ops, Op{kind: opConfirm, Day: t.day})
+	if a.ahead.doubts(t.day) && !t.inDoubt {
+		t.ops = append(t.ops, Op{kind: opConfirm, Day: t.day, except: a.excepted(t.Board, t.day)})
 	}
 }
 
@@ -38,13 +59,14 @@ func (b *Board) ExpectOnly(shards []mesh.Shard) {
 	}
 }
 
-// allChecked reports whether every member of every shard has checked its takes against the board's timelines, which include the given one.
-func (b *Board) allChecked(own mesh.Shard, timeline uint32) bool {
+// allChecked reports whether every member of every shard has checked a day's takes against the board's timelines, which include the given one.
+func (b *Board) allChecked(own mesh.Shard, timeline uint32, day Day) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	digest := b.digest()
+	digest := b.digest(day)
+	hasChecked := func(r *Report) bool { return r.checked == digest }
 	for shard := range mesh.Shard(mesh.Shards) {
-		if !b.absent[shard] && !b.hasChecked(shard, digest) {
+		if !b.absent[shard] && !b.allMembers(shard, hasChecked) {
 			return false
 		}
 	}
@@ -57,30 +79,36 @@ func (b *Board) isOn(shard mesh.Shard, timeline uint32) bool {
 	return b.timelines[shard] == timeline
 }
 
-// hasChecked needs the lock.
-func (b *Board) hasChecked(shard mesh.Shard, digest uint64) bool {
-	var members, checked mesh.SiteSet
-	for site := range mesh.Everyone.All() {
-		if r := &b.reports[Address{shard, site}.index()]; r.view == b.views[shard] && r.checked == digest {
-			members, checked = r.members, checked.With(site)
-		}
-	}
-	return members != 0 && members&^checked == 0
+// isCurrent reports whether a report is of its shard's newest view. It needs the lock.
+func (b *Board) isCurrent(r *Report) bool {
+	return r.view == b.views[r.From.Shard] && r.timeline == b.timelines[r.From.Shard]
 }
 
-// digest names the timelines of all shards. It is never 0, and needs the lock.
-func (b *Board) digest() (digest uint64) {
+// allMembers reports whether something holds of the report of every member of a shard's newest view. It needs the lock.
+func (b *Board) allMembers(shard mesh.Shard, holds func(*Report) bool) bool {
+	var members, found mesh.SiteSet
+	for site := range mesh.Everyone.All() {
+		if r := &b.reports[Address{shard, site}.index()]; b.isCurrent(r) && holds(r) {
+			members, found = r.members, found.With(site)
+		}
+	}
+	return members != 0 && members&^found == 0
+}
+
+// digest names a day and the timelines of all shards. It is never 0, and needs the lock.
+func (b *Board) digest(day Day) uint64 {
 	const prime = 1099511628211
+	digest := uint64(day) * prime
 	for _, id := range &b.timelines {
 		digest = (digest ^ uint64(id)) * prime
 	}
 	return digest<<1 | 1
 }
 
-func (b *Board) timelinesDigest() uint64 {
+func (b *Board) timelinesDigest(day Day) uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.digest()
+	return b.digest(day)
 }
 
 // followView takes note of a report's view and timeline, and reports whether they are its shard's newest. It needs the lock.
@@ -91,19 +119,33 @@ func (b *Board) followView(r Report) bool {
 		b.views[shard], b.timelines[shard] = r.view, r.timeline
 		b.forgetLostGives(r)
 	}
-	if r.view != b.views[shard] || r.timeline != b.timelines[shard] {
+	if !b.isCurrent(&r) {
 		return false
 	}
 	if begins {
 		b.forgetEnded(shard)
+		b.doubts[shard] = doubtedDays{}
 		b.losses.Add(1)
 	}
-	if bit := uint64(1) << shard; !r.doubted {
-		b.doubted.And(^bit)
-	} else if begins {
+	if bit := uint64(1) << shard; b.doubts[shard].note(r) {
 		b.doubted.Or(bit)
+	} else {
+		b.doubted.And(^bit)
 	}
 	return true
+}
+
+// doubtedDays has the days before which a shard has been doubted, and has been confirmed, by its reports on one timeline.
+type doubtedDays struct{ doubted, confirmed Day }
+
+// note takes a report, in any order, and returns whether the shard is doubted.
+func (d *doubtedDays) note(r Report) bool {
+	if r.doubted {
+		d.doubted = max(d.doubted, r.Day+1)
+	} else {
+		d.confirmed = max(d.confirmed, r.Day+1)
+	}
+	return d.doubted > d.confirmed
 }
 
 // overrides reports whether an account has just begun a timeline, which counts even if the board has seen a later view.

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -59,19 +60,44 @@ type endedCounter struct {
 	counter
 }
 
-// givenBefore lists the applied gives of the earlier days that had the same date as the given one.
-func (b *book) givenBefore(day Day) (list []endedCounter) {
-	add := func(earlier Day, m *moved) {
-		if earlier < day && earlier.Date() == day.Date() {
-			for _, c := range listCounters(&m.given) {
-				list = append(list, endedCounter{earlier, c})
+// forgottenBefore is the day before which counters may have been dropped.
+func (e endedDays) forgottenBefore() Day {
+	if len(e) < keptEndedDays {
+		return 0
+	}
+	return e[0].day
+}
+
+// takenOn is how much of a counter was taken on any day. It is false if the book may have forgotten that.
+func (b *book) takenOn(day Day, counter Address) (int64, bool) {
+	if day < b.day {
+		return b.ended.taken(day, counter)
+	}
+	return b.taken(counter, today, day), true
+}
+
+// openingsBefore yields the counters of the earlier days that had the same date as the given one.
+func (b *book) openingsBefore(day Day) iter.Seq2[Day, *moved] {
+	return func(yield func(Day, *moved) bool) {
+		visit := func(earlier Day, m *moved) bool {
+			return earlier >= day || earlier.Date() != day.Date() || yield(earlier, m)
+		}
+		for i := range b.ended {
+			if !visit(b.ended[i].day, &b.ended[i].moved) {
+				return
 			}
 		}
+		visit(b.day, &b.moved[today])
 	}
-	for i := range b.ended {
-		add(b.ended[i].day, &b.ended[i].moved)
+}
+
+// givenBefore lists the applied gives of those days.
+func (b *book) givenBefore(day Day) (list []endedCounter) {
+	for earlier, m := range b.openingsBefore(day) {
+		for _, c := range listCounters(&m.given) {
+			list = append(list, endedCounter{earlier, c})
+		}
 	}
-	add(b.day, &b.moved[today])
 	return list
 }
 
@@ -116,6 +142,18 @@ func (b *Board) endedCounters(to Address) (list []endedCounter) {
 	return list
 }
 
+// endedTotals returns those of one such day, indexed like moved.taken.
+func (b *Board) endedTotals(to mesh.Shard, day Day) (totals [accounts]int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for key, total := range b.ended[to] {
+		if key.day == day {
+			totals[key.from.index()] = total
+		}
+	}
+	return totals
+}
+
 func (k endedKey) compare(o endedKey) int {
 	return cmp.Or(cmp.Compare(k.day, o.day), cmp.Compare(k.from.index(), o.from.index()))
 }
@@ -126,10 +164,7 @@ func (a *Account) takeEnded(t *turn) {
 		if c.day >= t.day || c.day.Date() != t.day.Date() || !a.keeps(c.peer.Site) {
 			continue
 		}
-		taken, known := a.ahead.taken(c.peer, today, c.day), true
-		if c.day < a.ahead.day {
-			taken, known = a.ahead.ended.taken(c.day, c.peer)
-		}
+		taken, known := a.ahead.takenOn(c.day, c.peer)
 		if gain := c.total - taken; known && gain > 0 {
 			t.ops = append(t.ops, Op{kind: opTake, Day: c.day, peer: c.peer, Tokens: gain})
 			t.quota[today] += gain

@@ -9,19 +9,21 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // from other accounts, as for a waiting request. To put back too much is safe, since it is taken again once the board shows it.
 func (a *Account) returnUngiven(t *turn) {
 	losses := t.Board.losses.Load()
-	if a.takesChecked && a.lossesSeen == losses {
+	if a.takesChecked && a.lossesSeen == losses && !t.inDoubt {
 		return
 	}
-	digest := t.Board.timelinesDigest() // The counters are then of these timelines, or of later ones.
+	digest := t.Board.timelinesDigest(t.day) // The counters are then of these timelines, or of later ones.
+	if a.takesChecked && a.lossesSeen == losses && a.checked == digest {
+		return
+	}
 	given, ok := t.Board.counters(a.self.Shard, t.day)
 	if !ok {
 		return
 	}
 	ungiven := [spans][]counter{a.ungiven(t, today, &given[today]), a.ungiven(t, later, &given[later])}
 	a.takesChecked, a.lossesSeen = len(ungiven[today])+len(ungiven[later]) == 0, losses
-	if a.takesChecked {
+	if a.takesChecked && t.inDoubt && a.returnUngivenBefore(t) && a.fitPastDebts(t) {
 		a.checked = digest
-		return
 	}
 	if a.returnUngivenAdvance(t, ungiven[later]) {
 		ungiven[later] = nil
@@ -61,6 +63,49 @@ func (a *Account) returnUngivenAdvance(t *turn, counters []counter) (found bool)
 		}
 	}
 	return found
+}
+
+// returnUngivenBefore puts back what came to today's date without a give before this day began: in advance,
+// or when the date was open before. It reports whether nothing is left of that.
+func (a *Account) returnUngivenBefore(t *turn) (done bool) {
+	done = true
+	check := func(op Op, applied, ahead, given int64) {
+		if max(applied, ahead) <= given || op.peer.Shard == a.self.Shard || !a.keeps(op.peer.Site) {
+			return
+		}
+		forgotten, told := t.Board.forgottenBefore(op.peer.Shard, t.day)
+		if op.kind == opTake && op.Day < forgotten {
+			return
+		}
+		if done = false; told {
+			a.putBack(t, op, max(ahead-given, 0))
+		}
+	}
+	date := t.day.Date()
+	applied, _ := a.applied.calendar.advanceOn(date)
+	ahead, _ := a.ahead.calendar.advanceOn(date)
+	for i, given := range t.Board.advanceTo(a.self, date) {
+		check(Op{kind: opClaim, Day: t.day, peer: addressAt(i)}, applied.taken[i], ahead.taken[i], given)
+	}
+	for day, moved := range a.ahead.openingsBefore(t.day) {
+		for i, given := range t.Board.endedTotals(a.self.Shard, day) {
+			applied, _ := a.applied.takenOn(day, addressAt(i))
+			check(Op{kind: opTake, Day: day, peer: addressAt(i)}, applied, moved.taken[i], given)
+		}
+	}
+	return done
+}
+
+// forgottenBefore returns the day before which a shard no longer knows its gives. It is false until the shard has reported on the given day.
+func (b *Board) forgottenBefore(shard mesh.Shard, day Day) (forgotten Day, told bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for site := range mesh.Everyone.All() {
+		if r := &b.reports[Address{shard, site}.index()]; b.isCurrent(r) && r.Day == day {
+			forgotten, told = max(forgotten, r.forgottenBefore), true
+		}
+	}
+	return forgotten, told
 }
 
 // putBack logs a take or a claim in reverse, for as many of the tokens as are at hand, and gathers the rest.

@@ -82,12 +82,12 @@ func TestTheBoardFollowsAnOverrideToAnEarlierView(t *testing.T) {
 	post(1, figures{view: 9, timeline: 1})
 	post(0, figures{view: 4, timeline: 2, doubted: true})
 	for site := range mesh.SiteSetOf(0, 1).All() {
-		if b.allChecked(5, 2) {
+		if b.allChecked(5, 2, 0) {
 			t.Errorf("the doubt is over before site %d has checked its takes", site)
 		}
-		post(site, figures{view: 4, timeline: 2, doubted: true, checked: b.timelinesDigest()})
+		post(site, figures{view: 4, timeline: 2, doubted: true, checked: b.timelinesDigest(0)})
 	}
-	if !b.allChecked(5, 2) {
+	if !b.allChecked(5, 2, 0) {
 		t.Error("the doubt does not end")
 	}
 }

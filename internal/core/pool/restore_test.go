@@ -1,0 +1,181 @@
+//go:build !race
+
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// These tests take one shard of the hostile model back to a backup. Each of the three shards begins with 12 tokens a day.
+
+const modelPool = modelLimit - idleShare
+
+func newRestoring(t *testing.T) *hostile {
+	h := newHostile(t, 0, nil)
+	for site, board := range h.boards { // So that the whole pool is as dry as the three shards are.
+		board.Merge(Report{seq: 1, figures: figures{From: Address{modelShards, mesh.Site(site)}, Day: 1, spent: [mesh.Sites]int64{idleShare}}})
+	}
+	h.settle()
+	return h
+}
+
+func (h *hostile) account(shard mesh.Shard, site mesh.Site) *Account {
+	return h.shards[shard].accounts[site]
+}
+
+// insist asks until a request is paid, and reports whether it was.
+func (h *hostile) insist(shard mesh.Shard, req Request) bool {
+	for range 60 {
+		a := h.account(shard, 0)
+		if op, verdict := a.Admit(h.inputs(a), req); verdict == Paid {
+			h.log(a, op)
+			return true
+		}
+		h.work(a, req)
+		h.deliver()
+	}
+	return false
+}
+
+func (h *hostile) mustPay(shard mesh.Shard, req Request) {
+	h.t.Helper()
+	if !h.insist(shard, req) {
+		h.t.Fatalf("shard %d did not pay for %+v", shard, req)
+	}
+}
+
+func (h *hostile) openDay(day Day) { h.today = [mesh.Sites]Day{day, day, day} }
+
+func (h *hostile) wantCharged(date Date, tokens int64) {
+	h.t.Helper()
+	if err := h.check(); err != nil {
+		h.t.Fatal(err)
+	}
+	if charged := h.charged()[date]; charged != tokens {
+		h.t.Errorf("date %d: %d tokens are charged, want %d", date, charged, tokens)
+	}
+}
+
+// The backup has a call's debt of 10. The provider then refused it, and another shard spent 6 of those tokens.
+func TestADebtWhoseReportWasLostDoesNotOverspendItsDay(t *testing.T) {
+	for name, restoredOn := range map[string]Day{"the same day": 1, "a later day": 3} {
+		t.Run(name, func(t *testing.T) {
+			h := newRestoring(t)
+			h.mustPay(1, Request{Kind: Owe, Hold: "call", Tokens: 10, TTL: 30 * time.Second})
+			h.saveOrRestore(1)
+			h.mustPay(1, Request{Kind: ReportUsage, Hold: "call", TTL: time.Second})
+			h.mustPay(2, charge(modelPool-4))
+			h.openDay(restoredOn)
+			h.saveOrRestore(1)
+			h.settle()
+			h.settle()
+
+			h.wantCharged(1, modelPool)
+			if overrun := h.account(1, 0).Totals(1).Overrun; overrun != 6 {
+				t.Errorf("the overrun is %d, want 6", overrun)
+			}
+			h.openDay(4)
+			h.mustPay(0, charge(1))
+		})
+	}
+}
+
+// A restart of all sites loses nothing, so a call that was running is charged in full to its day.
+func TestADebtThatFitsItsPastDayIsChargedInFullOnANewTimeline(t *testing.T) {
+	h := newRestoring(t)
+	h.mustPay(1, Request{Kind: Owe, Hold: "call", Tokens: 10, TTL: 30 * time.Second})
+	h.mustPay(2, charge(modelPool-10))
+	h.saveOrRestore(1)
+	h.openDay(3)
+	h.saveOrRestore(1)
+	h.settle()
+	h.settle()
+	h.wantCharged(1, modelPool)
+}
+
+// The taker's node is past midnight, so its check says nothing of the day that the restored shard is still on.
+func TestACheckOfTomorrowsTransfersDoesNotEndTodaysDoubt(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.mustPay(2, charge(modelPool))
+	h.settle()
+	h.settle()
+	h.saveOrRestore(1)
+	h.ahead[2] = 1
+	h.settle()
+	h.spendQuotas()
+	h.wantCharged(1, modelPool)
+}
+
+// Shard 1 gave tokens for later dates, when the limit was lowered. One such date has been opened since.
+func TestWhatALostGiveBroughtToALaterDateIsPutBack(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	giver := h.account(1, 0)
+	giver.Asked(h.now, Ask{From: Address{2, 0}, To: giver.self, day: 1, span: later, tokens: 3, ticket: 1})
+	h.work(giver)
+	h.deliver()
+	h.deliver()
+	h.openDay(2)
+	h.mustPay(2, charge(1))
+	if taken, _ := h.account(2, 0).applied.calendar.advanceOn(2); taken.taken[giver.self.index()] != 3 {
+		t.Fatal("the tokens did not move")
+	}
+	h.saveOrRestore(1)
+	h.settle()
+	h.spendQuotas()
+	h.wantCharged(2, modelPool)
+}
+
+// Two fast clocks opened date 3, on which shard 1 gave all its tokens away. The backup is from before that.
+func TestADateThatWasOpenedEarlyIsCheckedAfterARestore(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.openDay(3)
+	h.mustPay(2, charge(modelPool-2))
+	h.openDay(dayOf(1, 1))
+	h.mustPay(2, charge(1))
+	h.saveOrRestore(1)
+	h.settle()
+	h.openDay(dayOf(1, 3))
+	h.spendQuotas()
+	h.settle()
+	h.spendQuotas()
+	h.wantCharged(3, modelPool)
+}
+
+// Days end, and dates are opened again, between the backups and the restores. No seed has more days than a book remembers.
+func TestRestoresAmidWrongClocksOverspendNoDate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds * 4) {
+		h := newHostile(t, 2*seed, nil)
+		for range keptEndedDays {
+			for range hostileSteps / 5 {
+				h.step()
+			}
+			for range h.rand.IntN(4) {
+				h.saveOrRestore(h.anyAccount().self.Shard)
+			}
+			for range h.rand.IntN(20) {
+				h.deliver()
+			}
+			if h.rand.IntN(2) == 0 {
+				h.spendQuotas()
+			}
+			day := h.today[0]
+			next := day.On(Date(1 + h.rand.IntN(modelDates)))
+			if next < day {
+				next = dayOf(day.Rewinds()+1, next.Date())
+			}
+			h.openDay(next)
+		}
+		h.settle()
+		h.spendQuotas()
+		if err := h.check(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
