@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -93,36 +94,53 @@ func (n *Node) holdWithin(ctx context.Context, bound *HoldBound, doc string, req
 
 // claim counts a coming hold against its holder's bound, or says why it does not fit.
 // It claims here before it asks the site's other nodes, so of two reservations that race at two nodes, at least one sees the other.
-// It waits for a node that is slow, but goes on without one that is down.
 func (n *Node) claim(ctx context.Context, holder Holder, tokens int64, allowed HoldBound) error {
 	day := n.clock.Today()
 	bound := pool.Usage{Holds: allowed.Holds, Tokens: math.MaxInt64}
 	if allowed.Percent < 100 { // Otherwise the pool is the only bound, and says 429.
 		bound.Tokens = int64(float64(n.board.Limit()) * allowed.Percent / 100)
 	}
-	mine := n.directory.Layout().Mine
-	total, claimed := n.board.Tally.Claim(holder, tokens, bound, day, mine.Each())
-	if claimed && mine != placement.All {
-		ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
-		defer cancel()
-		ask := func(c *directory.Peer, shards placement.Set) (pool.Usage, error) {
-			usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, holder})
-			return usage, err
-		}
-		for _, p := range atEachHost(n, ask) {
-			if p.node != nil && p.err == nil {
-				total = total.Plus(p.answer)
-			}
-		}
-	}
-	if total.Within(bound) {
-		return nil
-	}
+	total, claimed := n.board.Tally.Claim(holder, tokens, bound, day, n.directory.Layout().Mine.Each())
 	if claimed {
+		var err error
+		if total, err = n.usageAtSite(ctx, holder, day); err == nil && total.Within(bound) {
+			return nil
+		}
 		n.board.Tally.Unclaim(holder, tokens)
+		if err != nil {
+			return errUncounted
+		}
 	}
 	return problem.New(problem.HoldLimit, "this credential may have %d holds open, of %g%% of the pool's limit in all, and this would make %d holds of %d tokens: "+
 		"reserve less or lower max_tokens, settle or release some, or ask an administrator for a credential with higher bounds", allowed.Holds, allowed.Percent, total.Holds, total.Tokens)
+}
+
+var errUncounted = problem.New(problem.Recovering, "a node of this site is not answering, or is taking shards over, so this credential's holds cannot be counted: "+
+	"send the same request again, to any site")
+
+// usageAtSite adds up a holder's usage at all of this site's nodes. It waits for one that is slow, and for shards that are moving.
+func (n *Node) usageAtSite(ctx context.Context, holder Holder, day pool.Day) (pool.Usage, error) {
+	ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
+	defer cancel()
+	ask := func(c *directory.Peer, shards placement.Set) (pool.Usage, error) {
+		usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, holder})
+		return usage, err
+	}
+	for {
+		var total pool.Usage
+		var err error
+		for _, p := range atEachHost(n, ask) {
+			total, err = total.Plus(p.answer), cmp.Or(err, p.err)
+		}
+		if err == nil {
+			return total, nil
+		}
+		select {
+		case <-time.After(sumAgainAfter):
+		case <-ctx.Done():
+			return total, err
+		}
+	}
 }
 
 // usageOf asks what one holder has on hold in some shards.
@@ -132,6 +150,11 @@ type usageOf struct {
 }
 
 func (n *Node) usageHere(_ context.Context, q usageOf) (pool.Usage, error) {
+	for shard := range q.Shards.Each() {
+		if h, err := n.host(shard); err != nil || !h.Condition().Serving {
+			return pool.Usage{}, errNotHosted
+		}
+	}
 	return n.board.Tally.Usage(q.Holder, q.Day, q.Shards.Each()), nil
 }
 

@@ -299,6 +299,46 @@ func TestABurstDoesNotPassTheBoundOnHolds(t *testing.T) {
 	}
 }
 
+// The bounds are exact at one site, so a neighbour that does not answer may not be counted as holding nothing.
+func TestASlowNeighbourDoesNotLiftTheBoundOnHolds(t *testing.T) {
+	const bound = 20
+	s := startSecured(t, sized(t, 2, 1, 1))
+	first, second := s.Site(lab.Varnholm)[0], s.Site(lab.Varnholm)[1]
+	time.Sleep(3 * time.Second) // until the shards have their places
+	hosted := map[string]string{}
+	for i := 0; len(hosted) < 2; i++ {
+		var owner struct{ Node string }
+		doc := fmt.Sprint("deed-", i)
+		expect(t, 201, s.admin.call(first, "PUT", "/v1/docs/"+doc, nil))
+		if s.admin.sendBytes(t, first, "GET", "/v1/docs/"+doc+"/owner", nil, &owner) == 200 {
+			hosted[owner.Node] = doc
+		}
+	}
+	bot := s.agent("bot", "--holds", fmt.Sprint(bound))
+	for i := range bound {
+		expect(t, 200, bot.reserve(second, hosted[second.Name], i, 1))
+	}
+	expect(t, 403, bot.reserve(first, hosted[first.Name], bound, 1))
+
+	second.Pause()
+	resume := time.AfterFunc(2200*time.Millisecond, second.Resume)
+	defer resume.Stop()
+	var more atomic.Int64
+	var asking sync.WaitGroup
+	for i := range bound {
+		asking.Go(func() {
+			if bot.reserve(first, hosted[first.Name], 100+i, 1).Status == 200 {
+				more.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	second.Resume()
+	if more.Load() > 0 {
+		t.Errorf("one site granted %d holds to a credential that may have %d", bound+more.Load(), bound)
+	}
+}
+
 func TestAReservationNeverSucceedsWithNothingHeld(t *testing.T) {
 	t.Parallel()
 	t.Run("after a release", func(t *testing.T) {

@@ -14,3 +14,6 @@ The same.
 
 ## Cost
 The same.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

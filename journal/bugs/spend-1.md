@@ -18,3 +18,6 @@ The pool's hostile model, and the simulator's `TestHoldsUnderTheIDsOfCalls`, aud
 
 ## Cost
 Two new kinds of op, and a field in an ask. Books that had already come to differ are not mended, but a hold ends with its day.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

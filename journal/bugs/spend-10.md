@@ -14,3 +14,6 @@ Messages, their parts and tools have lists too, and any other name that is not n
 
 ## Cost
 A field that a provider adds is refused until it is listed. The lists were not tried on a real provider.
+
+## Found by an independent check
+The lists lacked three names that the SDKs' own types have: `toolset_name`, a tool result's `status`, and `prompt_cache_breakpoint`. So an answer that was echoed back could get 400. They are now listed (`TestWhatTheSDKsSendIsPassed`).

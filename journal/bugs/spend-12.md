@@ -16,3 +16,6 @@ A reservation needs its document, or gets 404. Under a cap for agents, an edit t
 
 ## Cost
 A client can no longer reserve before it has created the document. Such an edit as above needs room for all its cost beside its hold.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

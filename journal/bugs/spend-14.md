@@ -14,3 +14,6 @@ An error that is cut, or breaks off, loses a key's length more at its end, after
 
 ## Cost
 None.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

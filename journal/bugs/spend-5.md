@@ -16,3 +16,6 @@ The day counts as dawning once any two sites' clocks may be past midnight. And a
 
 ## Cost
 Some 429s take a round trip: in a day's last moments, and in node groups while a host of shard 0 has not been heard for 650 ms.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

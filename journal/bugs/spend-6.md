@@ -16,3 +16,6 @@ An expiry is set by the middle of all three clocks, with the absent site's carri
 
 ## Cost
 At a node that has never heard the third site, one fast clock makes abandoned holds last that much longer, until their day ends at most.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

@@ -14,3 +14,6 @@ The command read the budget at the stale site, and wrote both caps at another.
 
 ## Cost
 A round trip more. Two administrators who change different caps at the same moment can still overwrite each other.
+
+## Independent check
+The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.

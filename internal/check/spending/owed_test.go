@@ -8,11 +8,13 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // The hold of a call that no edit names stays for a minute. Tens of thousands of them would pass the memory budget.
@@ -23,6 +25,8 @@ func TestOneAgentsTinyCallsKeepToItsBoundAndTheMemoryBudget(t *testing.T) {
 	mallory := f.agent(name)
 	f.create(doc)
 	call := fmt.Sprintf(`{"model":%q,"max_tokens":1,"messages":[{"role":"user","content":"a"}]}`, strings.Repeat("m", 120))
+
+	defer f.keepTyping(namesInShard(mesh.ShardOf(doc), "contract", 1)[0])()
 
 	var calling sync.WaitGroup
 	end := time.Now().Add(time.Minute)
@@ -45,6 +49,28 @@ func TestOneAgentsTinyCallsKeepToItsBoundAndTheMemoryBudget(t *testing.T) {
 		if peak := residentBytes(n, "VmHWM"); peak > int64(n.Memory) {
 			t.Errorf("%s has a budget of %d bytes, and has had %d", n, n.Memory, peak)
 		}
+	}
+}
+
+// keepTyping has a bystander edit a document at every node until it is stopped. Each edit must be acknowledged.
+func (f firm) keepTyping(doc string) (stop func()) {
+	base, typist := f.create(doc), f.issue(auth.Grant{Name: "bystander", Role: auth.Editor, Docs: []string{"*"}})
+	var stopped atomic.Bool
+	var typing sync.WaitGroup
+	for _, n := range f.Nodes {
+		typing.Go(func() {
+			for i := 0; !stopped.Load(); i++ {
+				if r := f.do(n, typist, edits(doc), editing(fmt.Sprint("bystander/", n.Name, ":", i), base, 0, "", "x")); r.status != 200 {
+					f.Errorf("a bystander's edit at %s got %v", n, r)
+					return
+				}
+				time.Sleep(20 * ms)
+			}
+		})
+	}
+	return func() {
+		stopped.Store(true)
+		typing.Wait()
 	}
 }
 

@@ -229,31 +229,35 @@ func (g *Gate) Dawning(now mesh.Instant, wall time.Time, today Day) bool {
 			setBack++
 		}
 	}
-	past, _ := g.mayBePast(now, wall, today)
-	return past >= 2 || setBack >= 2
+	return g.mayBePast(now, wall, today) >= 2 || setBack >= 2
 }
 
 // Overdue reports whether today may have ended long ago. A reading that was slow to come, as through
 // a pause of this node, shows a time that is long past. Nothing should be spent until there is a better one.
+// One such is enough, so that two sites that hear each other never wait for the third.
 func (g *Gate) Overdue(now mesh.Instant, wall time.Time, today Day) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	past, slowly := g.mayBePast(now, wall, today)
-	return past >= 2 && slowly
+	for site := range mesh.Everyone.Without(g.site).All() {
+		if r := g.readings[site]; r.recent(now) && r.trip <= slowTrip {
+			return false
+		}
+	}
+	return g.mayBePast(now, wall, today) >= 2
 }
 
-// mayBePast counts the sites whose clocks may be past the end of today, and reports whether any of them was slow to be heard.
-func (g *Gate) mayBePast(now mesh.Instant, wall time.Time, today Day) (sites int, slowly bool) {
+// mayBePast counts the sites whose clocks may be past the end of today.
+func (g *Gate) mayBePast(now mesh.Instant, wall time.Time, today Day) (sites int) {
 	var leastLag time.Duration
 	if DateAt(wall, g.period) > today.Date() {
 		sites, leastLag = 1, readingLag // A clock that is nearly there will follow in a moment.
 	}
 	for site := range mesh.Everyone.Without(g.site).All() {
 		if r := g.readings[site]; r.date(now, max(leastLag, r.trip), g.period) > today.Date() {
-			sites, slowly = sites+1, slowly || r.trip > slowTrip
+			sites++
 		}
 	}
-	return sites, slowly
+	return sites
 }
 
 func (r reading) recent(now mesh.Instant) bool {

@@ -203,3 +203,18 @@ func TestOneWrongClockDatesNoEditOfAnotherSite(t *testing.T) {
 		}
 	}
 }
+
+// Promise 6: the two sites that hear each other keep spending, though one's clock is fast and the third is slow to be heard.
+func TestASlowThirdSiteBesideAFastClockMakesNoDayOverdue(t *testing.T) {
+	const period, trip = 5 * time.Second, 4 * time.Second
+	now, wall := mesh.Instant(time.Minute), Day(20_000).Start(period).Add(2*time.Second)
+	for fast := range mesh.SiteSetOf(0, 1).All() {
+		g, clocks := NewGate(0, period), [2]time.Time{wall, wall}
+		clocks[fast] = wall.Add(90 * time.Second)
+		g.Heard(now.Add(-80*ms), now, 1, clocks[1])
+		g.Heard(now.Add(-trip), now, 2, wall.Add(-time.Second/2))
+		if today := g.Today(now, clocks[0]); today != 20_000 || g.Overdue(now, clocks[0], today) {
+			t.Errorf("with site %d's clock fast, day %d is overdue", fast, today)
+		}
+	}
+}

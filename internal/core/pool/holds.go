@@ -358,3 +358,14 @@ func (a *Account) discardHolds(t *turn) {
 		})
 	}
 }
+
+// manyClosed is how many closed IDs are worth an entry to forget.
+const manyClosed = 256
+
+// forgetClosed is for a shard that has gone quiet. Only the closing of an ID moves their clock on, so it closes one that no client can name.
+func (a *Account) forgetClosed(t *turn) {
+	h, now := &a.ahead.holds, t.Wall.UnixMilli()
+	if h.closed.len()+h.closedBefore.len() >= manyClosed && now/closedFor > h.clock+1 && !t.WallUnconfirmed {
+		t.ops = append(t.ops, Op{kind: opRelease, Day: t.day, hold: "-", at: now})
+	}
+}

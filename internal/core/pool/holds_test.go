@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -205,5 +206,26 @@ func TestAFrozenAccountKeepsItsHolds(t *testing.T) {
 	var got wire.Writer
 	if write(&got); !slices.Equal(got, want) {
 		t.Errorf("a later release changed the checkpoint from %v to %v", want, got)
+	}
+}
+
+func TestClosedIDsTakeLittleRoomAndAQuietShardForgetsThem(t *testing.T) {
+	const count = 1000
+	a, long := NewAccount(0, 2, roundLimit), strings.Repeat("h", 600)
+	for i := range count {
+		a.Apply(2, Op{kind: opRelease, Day: 5, hold: fmt.Sprint(long, i), at: closedFor - 1})
+	}
+	if err := a.Decode(readerOf(a)); err != nil || !a.applied.holds.isClosed(long+"7") || a.applied.holds.isClosed(long) {
+		t.Fatalf("a checkpoint has other IDs: %v", err)
+	}
+	if size := len(bytesOf(a)); size > 40*count {
+		t.Errorf("they take %d bytes", size)
+	}
+	if ops := steered(a, 2*closedFor*ms-ms); len(ops) != 0 {
+		t.Errorf("too soon: %+v", ops)
+	}
+	steered(a, 2*closedFor*ms)
+	if size := len(bytesOf(a)); size > count {
+		t.Errorf("they still take %d bytes", size)
 	}
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"crypto/sha256"
+
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
@@ -15,7 +17,16 @@ type hashedID struct {
 	id   string
 }
 
-func hashed(id string) hashedID { return hashedID{xxhash.Sum64String(id), id} }
+// longestKept is the length beyond which a set keeps only an ID's digest, since clients choose IDs of up to 640 bytes.
+const longestKept = sha256.Size
+
+func hashed(id string) hashedID {
+	if len(id) > longestKept {
+		digest := sha256.Sum256([]byte(id))
+		id = string(digest[:])
+	}
+	return hashedID{xxhash.Sum64String(id), id}
+}
 
 func lessByHash(a, b hashedID) bool { return a.hash < b.hash || a.hash == b.hash && a.id < b.id }
 
@@ -24,6 +35,7 @@ func newIDSet() idSet { return idSet{btree.NewG(treeDegree, lessByHash)} }
 func (s idSet) add(id string)      { s.tree.ReplaceOrInsert(hashed(id)) }
 func (s idSet) remove(id string)   { s.tree.Delete(hashed(id)) }
 func (s idSet) has(id string) bool { return s.tree.Has(hashed(id)) }
+func (s idSet) len() int           { return s.tree.Len() }
 func (s idSet) clone() idSet       { return idSet{s.tree.Clone()} }
 
 func (s idSet) encode(w *wire.Writer) {

@@ -54,6 +54,7 @@ func (a *Account) Steer(v Inputs, waiting []Request) ([]Op, []Ask) {
 	a.askForRoom(&t)
 	a.discardHolds(&t)
 	a.discardLapsed(&t)
+	a.forgetClosed(&t)
 	a.payDueDebts(&t)
 	a.answer(&t)
 	for s := range spans {

@@ -38,7 +38,8 @@ type withContent struct {
 func checkAnthropicMessages(messages jsontext.Value, _ *bounded) error {
 	return cmp.Or(onlyNames(messages, "a message", "role", "content"), each(messages, func(message withContent) error {
 		return cmp.Or(each(message.Content, checkBlock), onlyNames(message.Content, "content",
-			"type", "text", "citations", "cache_control", "id", "name", "input", "caller", "thinking", "signature", "data", "tool_use_id", "content", "is_error"))
+			"type", "text", "citations", "cache_control", "id", "name", "input", "caller", "thinking", "signature", "data", "tool_use_id", "content", "is_error",
+			"status", "toolset_name"))
 	}))
 }
 

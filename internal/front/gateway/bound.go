@@ -192,7 +192,7 @@ func onlyNames(array jsontext.Value, what string, names ...string) error {
 
 // onlyText is the check of a list of parts that must be text.
 func onlyText(parts jsontext.Value, what string, types ...string) error {
-	return cmp.Or(onlyTypes(parts, what, types...), onlyNames(parts, what, "type", "text", "refusal", "citations", "cache_control"))
+	return cmp.Or(onlyTypes(parts, what, types...), onlyNames(parts, what, "type", "text", "refusal", "citations", "cache_control", "prompt_cache_breakpoint"))
 }
 
 // onlyTools is the check of a list of tools. A tool that the provider runs by itself adds input without bound.

@@ -102,3 +102,25 @@ func TestAnAnswerWithProbabilitiesCountsItsMemory(t *testing.T) {
 		t.Errorf("200,000 probabilities count as %d bytes: %v", b.memoryBytes(), err)
 	}
 }
+
+// These have every name that the SDKs' types give to a message of text and tools, and the nulls that an echoed answer has.
+func TestWhatTheSDKsSendIsPassed(t *testing.T) {
+	const cached = `"cache_control":{"type":"ephemeral"}`
+	for dialect, request := range map[*Dialect]string{
+		OpenAI: `"stream":true,"tools":[{"type":"function","function":{"name":"f","strict":true,"parameters":{}}}],"messages":[
+			{"role":"developer","name":"n","content":[{"type":"text","text":"a","prompt_cache_breakpoint":{"mode":"explicit"}}]},
+			{"role":"assistant","content":null,"refusal":null,"annotations":[],"audio":null,"function_call":null,"parsed":{"a":1},
+				"tool_calls":[{"id":"c","type":"function","function":{"name":"f","arguments":"{}","parsed_arguments":{}}}]},
+			{"role":"tool","tool_call_id":"c","content":[{"type":"text","text":"done"}]}]`,
+		Anthropic: `"stream":true,"system":[{"type":"text","text":"a",` + cached + `}],"tools":[{"name":"f","input_schema":{},` + cached + `}],"messages":[
+			{"role":"assistant","content":[{"type":"thinking","thinking":"a","signature":"s"},{"type":"redacted_thinking","data":"d"},
+				{"type":"text","text":"a","citations":null,"parsed_output":null},
+				{"type":"tool_use","id":"c","name":"f","input":{},"caller":{"type":"direct"},"toolset_name":"t"}]},
+			{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","is_error":false,"status":"s","toolset_name":"t",` + cached + `,
+				"content":[{"type":"text","text":"done"}]}]}]`,
+	} {
+		if _, err := dialect.bound([]byte(`{"model":"m",` + request + `}`)); err != nil {
+			t.Errorf("%s: %v", dialect.Name, err)
+		}
+	}
+}

@@ -46,6 +46,8 @@ const (
 
 	// callBytes is the memory of an open call: the stacks and buffers of its two connections.
 	callBytes = 64 << 10
+	// withdrawalBytes is that of a call whose hold has failed, and is being cancelled: one stack.
+	withdrawalBytes = 8 << 10
 	// bytesPerToken is generous for an answer that is read whole.
 	bytesPerToken = 8
 	// bytesPerProbability is for each token that a model weighed, if it is asked to list them.
@@ -115,9 +117,17 @@ type call struct {
 	bounded
 	provider Provider
 	debt     node.ModelCall
-	// done gives back the call's memory. That lasts until it has been reported, which bounds the reports that wait too.
-	done func()
+	counted  int // bytes of memory
 }
+
+// keepOnly gives back the rest of the call's memory.
+func (c *call) keepOnly(bytes int) {
+	c.memory.Give(c.Owner, c.counted-bytes)
+	c.counted = bytes
+}
+
+// done gives back all of it. That waits until the call has been reported, which bounds the reports that wait too.
+func (c *call) done() { c.keepOnly(0) }
 
 // Serve makes one call. If it returns an error it has written nothing but headers, and the caller answers with Dialect.ErrorBody.
 func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
@@ -130,11 +140,9 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {
 		return err
 	}
-	size := c.memoryBytes()
-	if !g.memory.Take(c.Owner, size) {
+	if c.counted = c.memoryBytes(); !g.memory.Take(c.Owner, c.counted) {
 		return errBusy
 	}
-	c.done = func() { g.memory.Give(c.Owner, size) }
 	c.Body = nil
 	c.BodyRead()
 
@@ -164,6 +172,8 @@ func (c *call) withdraw(cause error) {
 		c.done()
 		return
 	}
+	c.Request, c.bounded = Request{Owner: c.Owner}, bounded{}
+	c.keepOnly(withdrawalBytes)
 	// The first report cancels a hold that is already in the log, before this node can be lost. The second is for a request that was still on its way.
 	go func() {
 		defer c.done()

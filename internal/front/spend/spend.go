@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,13 +37,14 @@ type Row struct {
 // Columns are the heading of a CSV file.
 var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges"}
 
+// formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
+var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@]|^[\t\r])`)
+
 // Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
 func (r Row) Cells() []string {
 	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model, strconv.FormatInt(r.Tokens, 10), strconv.FormatInt(r.Charges, 10)}
 	for i, cell := range cells {
-		if strings.IndexAny(cell, "=+-@\t\r") == 0 {
-			cells[i] = "'" + cell
-		}
+		cells[i] = formula.ReplaceAllString(cell, "$1'$2")
 	}
 	return cells
 }

@@ -1,0 +1,16 @@
+# known-13: a slow neighbour lifted the bound on holds
+
+## How it showed
+With one node of a group paused for 2.2 s, its site granted 40 holds of 20. On a busy machine `TestABurstDoesNotPassTheBoundOnHolds` failed now and then.
+
+## Cause
+A neighbour that did not answer, and a shard that was being taken over, counted as holding nothing.
+
+## Fix
+A new hold needs a count from a serving replica of every shard. It waits 1.8 s for that, and then gets 503. A retry of a hold that exists still succeeds.
+
+## Tests
+`TestASlowNeighbourDoesNotLiftTheBoundOnHolds` (`internal/node`).
+
+## Cost
+With security on, new reservations and model calls get 503 at a site from the loss of one of its nodes until its shards are taken over. Edits, and the other sites, go on.

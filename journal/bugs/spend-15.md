@@ -1,0 +1,16 @@
+# spend-15: a model's name put a formula in the CSV
+
+## How it showed
+The model `m;=6*7;` was written as it was. A spreadsheet that splits at `;` or at a tab got a cell that begins with `=`.
+
+## Cause
+Only a cell's first character was looked at.
+
+## Fix
+An apostrophe also goes before a formula that follows any character at which a spreadsheet may split.
+
+## Tests
+`TestAModelsNameIsNoFormulaInTheCSV` (`internal/check/spending`).
+
+## Cost
+None.
