@@ -5,6 +5,9 @@ package spending
 import (
 	"encoding/base64"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
@@ -109,5 +113,76 @@ func TestACutOffSiteServesReadsBesideRefusedModelCalls(t *testing.T) {
 	}
 	if refused > 0 {
 		t.Errorf("after %d refused calls, %d of 5 reads at the cut-off site got %v", sent.Load(), refused, last)
+	}
+}
+
+// The gateway checks and copies a request several times. This one has 1.9 million names in one object.
+func TestCheckingAModelCallKeepsToTheMemoryBudget(t *testing.T) {
+	const budget memory.Size = 512_000_000
+	config, _ := withStandIn(t, lab.Config{Secure: true, Memory: budget, PoolLimit: 1 << 40, Delays: &lab.Delays{}}, nil)
+	f := startFirm(t, config)
+	v, agent := f.Nodes[0], f.agent("a")
+	f.create("d")
+	var fields strings.Builder
+	const letters = "abcdefghijklmnopqrs!uvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789+-"
+	for i := 0; fields.Len() < 16<<20-1000; i++ {
+		fmt.Fprintf(&fields, `"%c%c%c%c":0,`, letters[i%64], letters[i>>6%64], letters[i>>12%64], letters[i>>18%64])
+	}
+	body := `{"model":"m","max_tokens":1,"messages":[{"role":"user","content":[{` + fields.String() + `"type":"text","text":"x"}]}]}`
+	var flood sync.WaitGroup
+	for range 3 {
+		flood.Go(func() {
+			for began := time.Now(); time.Since(began) < 60*time.Second; {
+				f.once(v, agent, callTo("d"), body)
+			}
+		})
+	}
+	flood.Wait()
+	peak := residentBytes(v, "VmHWM")
+	t.Logf("the node has had %d MB resident", peak/1e6)
+	if peak > int64(budget) {
+		t.Errorf("its budget is %d MB", budget/1e6)
+	}
+}
+
+// An answer that is not streamed is expected to have 8 bytes a token, and is read whole. Real vocabularies have tokens of over 100 bytes, and logit_bias
+// lets an agent ask for nothing else. This provider keeps to the cap, and gives 100 bytes a token.
+func TestModelAnswersKeepToTheMemoryBudget(t *testing.T) {
+	const budget memory.Size = 512_000_000
+	const choices, maxTokens = 128, 2000
+	answer := `{"choices":[` + strings.TrimSuffix(strings.Repeat(`{"message":{"content":"`+strings.Repeat("-", 100*maxTokens)+`"}},`, choices), ",") +
+		fmt.Sprintf(`],"usage":{"prompt_tokens":10,"completion_tokens":%d}}`, choices*maxTokens)
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Second)
+		io.WriteString(w, answer)
+	}))
+	defer provider.Close()
+	f := startFirm(t, lab.Config{
+		Secure: true, Memory: budget, PoolLimit: 15_000_000, Delays: &lab.Delays{},
+		Flags: []string{"--provider", "openai=" + provider.URL}, Env: []string{"QUILLMESH_OPENAI_KEY=sk-test-0123456789"},
+	})
+	v, agent := f.Nodes[0], f.agent("a")
+	f.create("d")
+	body := fmt.Sprintf(`{"model":"m","n":%d,"max_tokens":%d,"logit_bias":{"12345":100},"messages":[{"role":"user","content":"go"}]}`, choices, maxTokens)
+	var calls sync.WaitGroup
+	var answered atomic.Int64
+	for range 20 {
+		calls.Go(func() {
+			request, _ := http.NewRequest(http.MethodPost, v.URL+"/v1/docs/d"+gateway.OpenAI.Route, strings.NewReader(body))
+			request.Header.Set("Authorization", "Bearer "+agent)
+			if response, err := f.http.Do(request); err == nil {
+				if response.StatusCode == 200 {
+					answered.Add(1)
+				}
+				time.Sleep(8 * time.Second) // The agent is in no hurry to read.
+				response.Body.Close()
+			}
+		})
+	}
+	calls.Wait()
+	peak := residentBytes(v, "VmHWM")
+	t.Logf("%d calls were answered, and the node has had %d MB resident", answered.Load(), peak/1e6)
+	if peak > int64(budget) {
+		t.Errorf("its budget is %d MB", budget/1e6)
 	}
 }

@@ -26,6 +26,8 @@ const (
 
 	maxTokens    = 1 << 40
 	maxModelName = 128
+	// maxNames bounds the memory in which a request is searched for a name that comes twice.
+	maxNames = 250_000
 )
 
 // bounded is a request whose cost has a bound.
@@ -83,6 +85,9 @@ func (d *Dialect) bound(body []byte) (b bounded, err error) {
 }
 
 func (d *Dialect) checkFields(body []byte, b *bounded) (fields, error) {
+	if hasTooManyNames(body) {
+		return nil, problem.New(problem.BadRequest, "a request may have %d fields in all: send fewer messages or tools", maxNames)
+	}
 	if !jsontext.Value(body).IsValid() || jsontext.Value(body).Kind() != '{' { // That also refuses a name that comes twice.
 		return nil, problem.New(problem.BadRequest, "the request must be one JSON object, in UTF-8, that gives no field twice")
 	}
@@ -111,6 +116,23 @@ func (d *Dialect) checkFields(body []byte, b *bounded) (fields, error) {
 		f[name] = value
 	}
 	return f, nil
+}
+
+func hasTooManyNames(body []byte) bool {
+	const shortestField = len(`"":0,`)
+	if len(body) < maxNames*shortestField {
+		return false
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
+	for names := 0; names <= maxNames; {
+		if _, err := decoder.ReadToken(); err != nil {
+			return false
+		}
+		if kind, tokens := decoder.StackIndex(decoder.StackDepth()); kind == '{' && tokens%2 == 1 {
+			names++
+		}
+	}
+	return true
 }
 
 // read leaves into as it is if the field is absent.

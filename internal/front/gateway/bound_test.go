@@ -124,3 +124,12 @@ func TestWhatTheSDKsSendIsPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestHasOnlySoManyFields(t *testing.T) {
+	for messages, passes := range map[int]bool{maxNames/2 - 1: true, maxNames / 2: false} {
+		body := `{"model":"m","messages":[` + strings.TrimSuffix(strings.Repeat(`{"role":"user","content":"a"},`, messages), ",") + `]}`
+		if _, err := OpenAI.bound([]byte(body)); (err == nil) != passes {
+			t.Errorf("%d messages: %v", messages, err)
+		}
+	}
+}

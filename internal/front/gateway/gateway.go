@@ -48,7 +48,9 @@ const (
 	callBytes = 64 << 10
 	// withdrawalBytes is that of a call whose hold has failed, and is being cancelled: one stack.
 	withdrawalBytes = 8 << 10
-	// bytesPerToken is generous for an answer that is read whole.
+	// checkingFactor is how many times its size a request takes while it is checked and copied.
+	checkingFactor = 8
+	// bytesPerToken is usually enough for an answer that is read whole. One that is longer is counted as it comes.
 	bytesPerToken = 8
 	// bytesPerProbability is for each token that a model weighed, if it is asked to list them.
 	bytesPerProbability = 256
@@ -120,6 +122,14 @@ type call struct {
 	counted  int // bytes of memory
 }
 
+// countAtLeast reports whether there was room for so many bytes in all.
+func (c *call) countAtLeast(bytes int) bool {
+	if bytes > c.counted && c.memory.Take(c.Owner, bytes-c.counted) {
+		c.counted = bytes
+	}
+	return bytes <= c.counted
+}
+
 // keepOnly gives back the rest of the call's memory.
 func (c *call) keepOnly(bytes int) {
 	c.memory.Give(c.Owner, c.counted-bytes)
@@ -137,7 +147,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	if !configured {
 		return problem.New(problem.NotFound, "this node has no provider for %s: have the operator start it with --provider %[1]s=URL", c.Dialect.Name)
 	}
-	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {
+	if err := c.check(); err != nil {
 		return err
 	}
 	if c.counted = c.memoryBytes(); !g.memory.Take(c.Owner, c.counted) {
@@ -154,6 +164,17 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	}
 	w.Header().Set(ReservationHeader, reservation)
 	return c.run(w)
+}
+
+// check bounds the request. The most that it counts for that leaves room for only one such at a time from each agent.
+func (c *call) check() (err error) {
+	size := min(checkingFactor*len(c.Body), c.memory.Limit()/3+1)
+	if !c.memory.Take(c.Owner, size) {
+		return errBusy
+	}
+	defer c.memory.Give(c.Owner, size)
+	c.bounded, err = c.Dialect.bound(c.Body)
+	return err
 }
 
 // memoryBytes is about the most that an open call takes.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxAnswer    = 32 << 20 // or one event of a stream
-	maxErrorBody = 32 << 10
+	maxAnswer        = 32 << 20 // or one event of a stream
+	maxErrorBody     = 32 << 10
+	firstAnswerBytes = 1 << 10
 	// agentPatience is how long one write may wait for an agent, before the stream goes on without it.
 	agentPatience = 10 * time.Second
 	// shortestKey is the length under which a key is a test's, and too likely to be an ordinary word to be hidden.
@@ -30,6 +31,8 @@ var (
 	relayedHeaders = []string{"Content-Type", "Retry-After", "Retry-After-Ms", "X-Should-Retry", "Request-Id", "X-Request-Id"}
 
 	errBrokeOff = problem.New(problem.ProviderFailed, "the provider's answer broke off, so the call is charged in full: make it again")
+
+	errAnswerTooLong = problem.New(problem.ProviderFailed, "this node has no memory for so long an answer, so the call is charged in full: make it again as a stream")
 )
 
 // agent is the client's end of a call. Once it has left, or is too slow, what is sent to it is dropped.
@@ -86,10 +89,10 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	case strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream"):
 		return c.relayStream(a, response, giveUp)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
-	if err != nil || len(body) == maxAnswer {
+	body, err := c.readAnswer(response.Body)
+	if err != nil {
 		c.end(unknown)
-		return errBrokeOff
+		return err
 	}
 	m := c.Dialect.newMeter(c.bounded)
 	m.whole(body)
@@ -100,6 +103,27 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	c.end(outcomeOf(m))
 	a.send(body[lastByte:])
 	return a.finish()
+}
+
+// readAnswer reads an answer whole, and counts any room that it needs beyond what was set aside for it.
+func (c *call) readAnswer(from io.Reader) ([]byte, error) {
+	body := make([]byte, 0, firstAnswerBytes)
+	for len(body) < maxAnswer {
+		if len(body) == cap(body) {
+			size := min(2*len(body), maxAnswer)
+			if !c.countAtLeast(len(c.body) + size) { // A short one fits in callBytes.
+				return nil, errAnswerTooLong
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+		n, err := from.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+n]; err == io.EOF {
+			return body, nil
+		} else if err != nil {
+			break
+		}
+	}
+	return nil, errBrokeOff
 }
 
 func outcomeOf(m meter) outcome {
