@@ -10,10 +10,13 @@ That of [promises-4](promises-4.md): any site logged the copy, under one fixed I
 The same: only the decider logs it, and another site first takes that role. The promise is as it was. Rivals that an earlier build kept are still shown.
 
 ## Tests
-`TestOfVersionsThatRaceOneGetsTheName` pauses each site in turn. The rule in `verify` is the looser one still.
+`TestOfVersionsThatRaceOneGetsTheName` pauses each site in turn.
 
 ## Cost
 Naming a version at a site that does not decide takes two more commits, and moves the shard's decider. Beside a decider that has just stopped it waits for a view change, and can get 503.
 
 ## Tried and failed
 The report also names reverts, whose two sets of suggestions may both be kept. That is the general case, [replication-9](replication-9.md), and was not changed.
+
+## Independent check
+The rule in `verify` is strict again: two versions under one name are convicted, whatever site was lost (`TestTwoVersionsNeverShareANameThoughASiteWasLost`).

@@ -16,3 +16,6 @@ A node on another cluster's disk says that it may be the only copy.
 
 ## Cost
 A new cluster does not open while nodes are missing at two sites. `status` names them. Nodes whose lists leave out the old ones altogether are still another cluster.
+
+## Independent check
+The reproduction passes. `TestANewClusterOpensWithoutOneNodeOfAGroup` shows that one missing node of three holds nothing up.

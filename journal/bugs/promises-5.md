@@ -15,3 +15,6 @@ Imports ([promises-4](promises-4.md)) and names ([known-41](known-41.md)) are no
 ## Cost
 None beyond theirs. If a faulty client sends two contents under one edit ID just as copies are taken, a restore can still keep both, as the loss of a site in that race can.
 Having `disk save` wait for open conflicts would not prevent that: two copies may each hold one of the two, and neither know of a conflict.
+
+## Independent check
+The reproduction is unchanged, and passes.

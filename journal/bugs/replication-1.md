@@ -21,3 +21,7 @@ and the model `internal/check/model/timelines`, with five weakenings. The model'
 ## Cost
 A view grows by about 40 bytes at each restart of two sites, up to 256 times. The node on that disk needs an operator, who moves it aside: it may hold the only copy of Tuesday's edits.
 If the good sites restart while a disk with a higher ballot is running, all wait until it is taken away. A disk that parted before the oldest fork on record, or before format 9, is still judged by its counts.
+
+## Independent check
+The reproductions are unchanged, and pass. 50 simulated runs of node groups put one node on an old disk and an old table after two or three sites had restarted together: none needed an operator. Their clocks were right.
+The node on a given-up disk still stops, which falls short of the contract's "no operator step is needed".

@@ -14,3 +14,6 @@ Once the inbox has had to forget entries of a later view, the replica asks for a
 
 ## Cost
 One inbox's worth is still fetched in vain first. A node whose inboxes are together too full now takes snapshots where it used to fetch again.
+
+## Independent check
+The reproduction is unchanged, and passes.

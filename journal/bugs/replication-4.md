@@ -34,3 +34,8 @@ One of those failed, because the site with the good disk did not say why it wait
 Two bad disks still lose, with no override, an edit that the third site never heard of. If it has restarted too, that is just what a restore looks like.
 If it was only cut off, it could often tell that both disks had gone back. But it cannot tell whether they took an edit meanwhile, and the reproduction, in which they did not, requires the three to carry on by themselves.
 Its node now logs a warning. `TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf` shows the loss, and is expected to fail.
+
+## Independent check
+The new wait is one that promise 6 allows: a node that starts may wait for a site that it cannot reach. `TestARetiredSiteEndsTheWaitOfTwoThatRestartedOnAnyDisk` shows that an empty or an old disk there ends it.
+The changed scenarios and mutants are as strict: `timeline-restored-disks` still begins a timeline by a restart, and kills that mutant.
+What is left of known-22 cannot be fixed in general. If the two copies date from the moment at which the third site was cut off, all three disks are just as after a plain restart of two sites, from which they must go on unaided.

@@ -14,3 +14,6 @@ The same. Three restored disks form only a view of all three, which starts from 
 
 ## Cost
 A restore needs a node at every site, if only on an empty disk, or an override.
+
+## Independent check
+The reproduction is unchanged, and passes.

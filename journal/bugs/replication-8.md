@@ -14,3 +14,6 @@ An override covers only a view that leaves out no site but the named one. If the
 
 ## Cost
 Where two sites are lost and an empty node is started at one, the operator must name the other.
+
+## Independent check
+The reproduction is unchanged, and passes. The rule was read for a named site that is silent, running or blank, and no way round it was found.

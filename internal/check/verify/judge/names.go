@@ -38,29 +38,20 @@ func (t *trial) checkNames() {
 
 // checkName holds the reads of one name to the one naming, or the two that raced, for it.
 func (t *trial) checkName(namings []*record.Naming, reads []*record.Read) {
-	first, last := namings[0], namings[len(namings)-1]
-	// Both may be kept if a site is lost during the race. Once the sites have converged, each must then give both.
-	both := first != last && !t.noSiteLost(min(first.Sent, last.Sent), max(first.Done, last.Done))
 	settled := ""
 	for _, r := range reads {
-		converged, given := r.Sent >= t.closing.Agreed, []string{r.At}
-		for _, rival := range r.Rivals {
-			given = append(given, rival.Version)
-		}
-		what := fmt.Sprintf("%s gave %d %s%v for %s of %s", t.headers[0].Nodes[r.Node].Name, r.Status, r.Code, given, r.Name, r.Doc)
-		if converged && r.OK() {
+		what := fmt.Sprintf("%s gave %d %s%s for %s of %s", t.headers[0].Nodes[r.Node].Name, r.Status, r.Code, r.At, r.Name, r.Doc)
+		if r.OK() {
 			settled = cmp.Or(settled, r.At)
 		}
-		if len(given) > 1 && !both || converged && r.OK() && r.At != settled {
-			t.report(lostName, r.Done, "%s: two versions with no site lost, or not the one that another site gave", what)
+		if len(r.Rivals) > 0 || r.OK() && r.At != settled {
+			t.report(lostName, r.Done, "%s, and that name has another version too", what)
 		}
 		for _, n := range namings {
-			has := slices.Contains(given, n.Version)
-			lagging := both && !converged && (r.At == first.Version || r.At == last.Version)
 			switch {
-			case n.OK() && (r.Refused() || r.OK() && !has && !lagging):
+			case n.OK() && (r.Refused() || r.OK() && r.At != n.Version):
 				t.report(lostName, r.Done, "%s, which was acknowledged as %s at %.3fs", what, n.Version, n.Done.Seconds())
-			case n.Refused() && has:
+			case n.Refused() && r.OK() && r.At == n.Version:
 				t.report(refusedTrace, r.Done, "%s, though naming %s so got %s", what, n.Version, n.Code)
 			}
 		}

@@ -7,29 +7,30 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 )
 
-func TestTwoVersionsShareANameOnlyIfASiteWasLostAndBothAreKept(t *testing.T) {
+func TestTwoVersionsNeverShareANameThoughASiteWasLost(t *testing.T) {
 	const converged = time.Minute
 	read := func(at record.Time, version string, rivals ...record.Text) *record.Read {
 		return &record.Read{Call: record.Call{Sent: at, Status: 200}, At: version, Rivals: rivals}
 	}
-	a, b := record.Text{Version: "a"}, record.Text{Version: "b"}
+	b := record.Text{Version: "b"}
 	for name, c := range map[string]struct {
-		fault string
-		reads []*record.Read
-		sound bool
+		forA, forB int
+		reads      []*record.Read
+		sound      bool
 	}{
-		"both kept":           {"kill", []*record.Read{read(0, "b"), read(converged, "a", b)}, true},
-		"one gone":            {"kill", []*record.Read{read(converged, "a")}, false},
-		"neither":             {"kill", []*record.Read{read(0, "c")}, false},
-		"sites that disagree": {"kill", []*record.Read{read(converged, "a", b), read(converged, "b", a)}, false},
-		"no site lost":        {"drain", []*record.Read{read(converged, "a", b)}, false},
+		"one wins":            {200, 409, []*record.Read{read(0, "a"), read(converged, "a")}, true},
+		"both kept":           {200, 503, []*record.Read{read(converged, "a", b)}, false},
+		"one gone":            {200, 200, []*record.Read{read(converged, "a")}, false},
+		"neither":             {200, 503, []*record.Read{read(0, "c")}, false},
+		"sites that disagree": {503, 503, []*record.Read{read(0, "b"), read(converged, "a")}, false},
 	} {
 		trial := &trial{
 			headers: []*record.Header{{Local: true, Nodes: []record.Node{{}}}}, closing: &record.Closing{Agreed: converged},
-			faults: []*record.Fault{{Kind: c.fault, To: time.Second, Over: time.Second}},
+			faults: []*record.Fault{{Kind: "kill", To: time.Second, Over: time.Second}},
 		}
-		ok := record.Call{Status: 200}
-		trial.checkName([]*record.Naming{{Call: ok, Version: "a", Rival: true}, {Call: ok, Version: "b", Rival: true}}, c.reads)
+		trial.checkName([]*record.Naming{
+			{Call: record.Call{Status: c.forA}, Version: "a", Rival: true}, {Call: record.Call{Status: c.forB}, Version: "b", Rival: true},
+		}, c.reads)
 		if sound := trial.byRule[lostName] == nil; sound != c.sound {
 			t.Errorf("%s: taken for sound: %v", name, sound)
 		}
