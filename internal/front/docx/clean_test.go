@@ -383,3 +383,36 @@ func TestATextBoxCannotPassForACharacter(t *testing.T) {
 		t.Errorf("a reviewer is shown %+v", objects)
 	}
 }
+
+// A reviewer is shown the words of an object's first alternative. The others, which older programs show, may only repeat them.
+func TestAnObjectsFallbackBringsNoWordsOfItsOwnIntoACleanExport(t *testing.T) {
+	box := func(runs ...string) string {
+		return "<w:pict><w:txbxContent>" + para(runs...) + "</w:txbxContent></w:pict>"
+	}
+	either := func(choice, fallback string) string {
+		return `<mc:AlternateContent xmlns:mc="mc:"><mc:Choice>` + choice + "</mc:Choice><mc:Fallback>" + fallback + "</mc:Fallback></mc:AlternateContent>"
+	}
+	emoji := "<w:r>" + either("<w:symEx/>", "<w:t>☺</w:t>") + "</w:r>"
+	for name, c := range map[string]struct {
+		object string
+		times  map[string]int
+	}{
+		"the same words":   {either(box(plain("Sign here")), box(plain("Sign"), plain(" here"))), map[string]int{"Sign": 2, "here": 2}},
+		"more words":       {either(box(plain("Sign")), box(plain("Sign"), plain("secret"))), map[string]int{"Sign": 2}},
+		"a picture's":      {either("<w:drawing/>", box(plain("secret"))), nil},
+		"a drawing's":      {"<w:drawing>" + either(`<a:t xmlns:a="a:">Sign</a:t>`, `<a:t xmlns:a="a:">secret</a:t>`) + "</w:drawing>", map[string]int{"Sign": 1}},
+		"after an emoji":   {either("<w:symEx/>", "<w:t>☺</w:t><w:t>secret</w:t>"), map[string]int{"☺": 1}},
+		"a second choice":  {either("<w:symEx/></mc:Choice><mc:Choice><w:t>secret</w:t>", "<w:t>☺</w:t>"), map[string]int{"☺": 1}},
+		"an emoji in both": {either(box(emoji, plain("Sign")), box(emoji, plain("Sign"))), map[string]int{"☺": 2, "Sign": 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := open(t, bodyFile(para(plain("One"), "<w:r>"+c.object+"</w:r>")))
+			body := partsOf(t, o.export(true))[mainPart]
+			for _, word := range []string{"Sign", "here", "☺", "secret"} {
+				if got := strings.Count(body, word); got != c.times[word] {
+					t.Errorf("%q goes out %d times, not %d: %s", word, got, c.times[word], body)
+				}
+			}
+		})
+	}
+}

@@ -12,7 +12,7 @@ import (
 // These lists say what a clean export lets out of the body, a header, a footer or a note. Whatever is on none of them stays behind.
 var (
 	// holders go out with whatever of their content is on the lists.
-	holders = setOf("p r tbl tr tc sdt sdtContent dir bdo ruby rt rubyBase footnote endnote txbxContent AlternateContent Choice Fallback")
+	holders = setOf("p r tbl tr tc sdt sdtContent dir bdo ruby rt rubyBase footnote endnote txbxContent")
 	// Of these only the content goes out.
 	unwrapped = setOf("smartTag customXml")
 	marks     = setOf(`bookmarkStart bookmarkEnd tab ptab br cr noBreakHyphen softHyphen sym symEx pgNum
@@ -55,6 +55,7 @@ type sieve struct {
 	cuts   []span // of out, which turned out not to be wanted
 	fields []*openField
 	shown  int // counts the words and objects that have gone out
+	within *alternatives
 }
 
 type span struct{ from, to int }
@@ -115,6 +116,9 @@ func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
 		s.words()
 	case name == "hyperlink" || name == "fldSimple":
 		s.wrapper(hidden)
+	case name == "AlternateContent":
+		inner := hidden
+		s.alternatives(func(n *ooxml.Node) { inner = s.node(n, inner) })
 	case holders[name]:
 		s.write(listedTag(s.in.Enter()))
 		s.content(hiding{run: name == "r" && hidden.paragraph, paragraph: hidden.paragraph && name != "p"})
@@ -167,7 +171,7 @@ func (s *sieve) hidingAfter(name string, xml []byte, hidden hiding) hiding {
 
 func (s *sieve) words() {
 	n := s.in.Next()
-	if words := n.Text(); words != "" {
+	if words := n.Text(); words != "" && s.within.admits(words) {
 		s.element(n, "t", words)
 		if strings.TrimSpace(words) != "" {
 			s.shown++
@@ -295,8 +299,14 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.write(listedTag(s.in.Enter()))
 		s.blocks()
 		s.write(s.in.Leave())
+	case n.Local() == "AlternateContent":
+		s.alternatives(s.copy)
 	case n.Name == "delText":
 		s.words()
+	case n.Local() == "t" && s.within != nil:
+		if t := s.in.Next(); t.Text() != "" && s.within.admits(t.Text()) {
+			s.write(t.Tag + ooxml.Escape(t.Text()) + t.Close())
+		}
 	case s.keepsContent(n):
 		s.in.Enter()
 		s.copyRest()
