@@ -14,3 +14,7 @@ A retry that finds no verdict waits until the site has all that was acknowledged
 
 ## Cost
 The retry of an undecided suggestion or rewrite takes a round trip more, and is 503 at a site that is cut off. First attempts, and retries whose verdict is known, do not wait.
+
+## Found by an independent check
+One case is still open. A site that missed the suggestion too logs the retry as a first attempt as soon as it is back, and answers 202 `pending` with `duplicate` false (`TestBugRetryAtASiteThatMissedAnAcceptedSuggestionIsPending`; three rounds of four).
+It cannot tell the two apart, so a fix must have every suggestion wait until its site is up to date, as `if_unchanged` does. That has not been tried: it must first be held against promise 6.
