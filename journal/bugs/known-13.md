@@ -14,3 +14,4 @@ A new hold needs a count from a serving replica of every shard. It waits 1.8 s f
 
 ## Cost
 With security on, new reservations and model calls get 503 at a site from the loss of one of its nodes until its shards are taken over. Edits, and the other sites, go on.
+So they do at a site where any one shard has not yet served since its node started, whichever document they are for.

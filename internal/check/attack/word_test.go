@@ -73,10 +73,10 @@ func TestASmallWordFileStaysWithinTheBudget(t *testing.T) {
 
 func TestASuggestionOfMillionsOfLinesLeavesAnExportWithinTheBudget(t *testing.T) {
 	t.Parallel()
-	cluster, mallory := startForWord(t, lab.Config{Memory: wordBudget})
-	ctx, ann := t.Context(), newClient(cluster, "ann", auth.Editor)
+	cluster, _ := startForWord(t, lab.Config{Memory: wordBudget})
+	ctx, ann, mallory := t.Context(), newClient(cluster, "ann", auth.Editor), newClient(cluster, "bot", auth.Agent)
 	base := ann.grow(ctx, "lease", insertion("The parties agree."), 1)[1]
-	suggestion := fmt.Appendf(nil, `{"id":%q,"base":%q,"mode":"suggest","patches":[{"at":3,"insert":"%s"}]}`, mallory.newID(), base, strings.Repeat(`\n`, 4_000_000))
+	suggestion := fmt.Appendf(nil, `{"id":%q,"base":%q,"tokens":1,"mode":"suggest","patches":[{"at":3,"insert":"%s"}]}`, mallory.newID(), base, strings.Repeat(`\n`, 4_000_000))
 	want(t, "the suggestion", mallory.insist(ctx, 0, editRoute("lease"), suggestion), 202, "")
 	wantWithinWordBudget(t, cluster, func() {
 		want(t, "the export", ann.insist(ctx, 0, "GET /v1/docs/lease/docx", nil), 413, "suggestions")
