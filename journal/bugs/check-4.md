@@ -17,7 +17,7 @@ A page of the patch log that came in an image has its base read from its rows wh
 `TestTheBasesOfPatchesOutlastAnImage`, which fails without the fix. The same seed then converged in 12 ms, with no stall.
 
 ## Cost
-Such a page is unpacked once more. The search still goes to the text's start if one of the patches that the edit had not seen has a base that has since been purged: [check-5](check-5.md).
+Such a page is unpacked once more. The search also went to the text's start if one of the patches that the edit had not seen has a base that has since been purged: [check-5](check-5.md).
 
 ## Independent check
 A reading found no fault: a page's base is read from all its rows, those added since the image too, and frozen copies keep their own pages.

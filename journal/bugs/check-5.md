@@ -1,4 +1,4 @@
-# check-5: once versions expire, a site that has fallen behind can stay behind (open)
+# check-5: once versions expire, a site that has fallen behind can stay behind
 
 The fix of [known-2](known-2.md) brought it in. It is what is left of [check-4](check-4.md).
 
@@ -11,13 +11,14 @@ The search for covering patches ends at a character that all their bases show. A
 One such patch makes every edit that had not seen it, and that has a deleted neighbour, read the text back to its start: 5.5 ms in place of 0.09 ms, in 3 MB and 20,000 edits behind.
 
 ## Fix
-None yet. Beyond the first character that the other bases show, the search needs only the patches of the few pages whose base is that old, and a leaf's claims are sorted by patch.
+Beyond the first character that the other bases show, the search looks only for the patches of the pages whose base is that old. In the test such an edit now takes 0.11 to 0.14 ms, against 0.04 to 0.05.
+The seed above has not been run again since.
 
 ## Tests
-`TestBugOnePatchOnAPurgedBaseSlowsEveryEditThatHadNotSeenIt`.
+`TestAPatchOnAPurgedBaseSlowsOtherEditsLittle`. It is the reproduction, with its workload and its limit, but counts the processor's time and not the clock's.
 
 ## Cost
-None.
+None. Such an edit still visits every leaf to its left, and saves less if most pages have so old a base.
 
 ## Tried and failed
 Passing over claims that both open and close a patch saved nothing in that test.

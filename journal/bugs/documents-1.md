@@ -19,3 +19,7 @@ The words are joined in one pass. A packed set of over 64 KiB is carried as it i
 ## Cost
 
 None. That last merge is still one step, whose time grows with the conflict's patches.
+
+## Independent check
+
+The test on real processes has the workload and the limits of the first reproduction, and passed. The last merge was not measured.

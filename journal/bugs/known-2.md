@@ -26,6 +26,7 @@ The simulator holds runs with reviews to promise 8, and requires a conflict wher
 
 - A suggestion has seven pins where it had five. Accepting two authors' suggestions that touch lists a conflict. On a base that is too old, accepting one outdates the other, even if they have one author.
 - `BenchmarkPeak -age 150000` went from 2.57 s to 2.60 and 2.92 in two runs, and with one author from 2.25 to 2.48, on a crowded machine.
+- An author's stale insert into their own deletion of 3 MB in 100,000 patches takes 7 ms to merge, where it took 0.006. That time is charged to them.
 - Formats: a logged edit has a flag that says which rule it goes by, so that sites agree on the edits of format 8 whether they replay them or have them in an image.
 
 ## Found by an independent check

@@ -1,19 +1,27 @@
+//go:build unix
+
 package text
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+// processorTime does not pass while a busy machine keeps the test waiting.
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
 // Edits that lag by 20,000 others are merged twice. The second time, one of those others has a base that has since been purged.
-func TestBugOnePatchOnAPurgedBaseSlowsEveryEditThatHadNotSeenIt(t *testing.T) {
-	known.RacyBug(t, "check-5", "beside a patch on a purged base")
+func TestAPatchOnAPurgedBaseSlowsOtherEditsLittle(t *testing.T) {
 	const length, others, late = 3_000_000, 20_000, 1000
 	merge := func(hasOldPatch bool) time.Duration {
 		r, random := newRivalry(strings.Repeat("word ", length/5)), rand.New(rand.NewPCG(1, 1))
@@ -37,12 +45,12 @@ func TestBugOnePatchOnAPurgedBaseSlowsEveryEditThatHadNotSeenIt(t *testing.T) {
 		}
 		r.Settle(watermark)
 		tidyAll(r.Doc)
-		began := time.Now()
+		began := processorTime()
 		for i, place := range places[:late] {
 			seen, author := base.Join(mesh.Vector{1: uint64(i)}), fmt.Sprint("bot", i)
 			r.Apply(&Edit{Site: 1, Base: base, Seen: seen, Key: 1<<32 + uint64(i), ID: author, Author: Author{Name: author}, Patches: []Patch{{At: 10*place + 4, Insert: "s"}}})
 		}
-		return time.Since(began)
+		return processorTime() - began
 	}
 	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
 		t.Errorf("%d edits take %v, and %v beside a patch on a purged base", late, usual, slowed)
