@@ -1,0 +1,67 @@
+# The check of the fixes
+
+An independent check of the merged fixes against the promises of f9f5be0, on real processes, while the last fixes were still coming in. [The result](../docs/promises.md#the-latest-results) is with the promises.
+It made 34 runs with 531 faults. `verify` had 1,357,387 edits acknowledged, and the black-box checker recorded 420,957 requests and faults. **No run lost or doubled an edit, overspent, or gave a wrong text.**
+
+It found five bugs. The fixes had brought in three: [check-3](bugs/check-3.md), [check-4](bugs/check-4.md) and [check-5](bugs/check-5.md). [check-1](bugs/check-1.md) and [check-2](bugs/check-2.md) are older, and were staged from earlier runs.
+check-2 and check-4 are fixed. So, from 54448cc on, are promises-3 and promises-6.
+
+## Every run
+
+The cores were shared with other work, the eight less than the three. LIGHT is `--rate 200 --size 200000 --watchers 3 --duration 120s`. `verify` kept the pool near its limit, as it does by default. A commit with * was rebased after the run.
+
+| commit | command | seed | cores | faults | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 736f86c | `blackbox -loads import,mix -backup=false` | 7 | 3 | 13 | 17,127 records | promises-3 |
+| 736f86c | `verify calls --duration 60s` | 149587 | 8 | 18 | 8,097 calls | held |
+| 736f86c | `blackbox -duration 90s` | 71803 | 3 | 22 | 61,051 records | promises-3, promises-6 |
+| 736f86c | `verify reviews --agents 150 --duration 60s` | 127509 | 8 | 17 | 8,794 rewrites | held |
+| 736f86c | `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 631898 | 8 | 8 | 174,816 edits | 4,524 late, beside two other clusters |
+| 736f86c | `blackbox -nodes 2 -duration 100s` | 538777 | 8 | 24 | 53,275 records | promises-3, promises-6 |
+| 736f86c | `blackbox -duration 60s -faults corrupt,kill,isolate` | 279813 | 3 | 14 | 36,196 records | promises-3, **check-3** |
+| 736f86c | `verify calls --nodes 2 --duration 60s` | 247106 | 8 | 16 | 8,121 calls | held |
+| 72a1326* | `blackbox -duration 60s -nodes 2 -faults corrupt,kill,isolate,wipe,drain,pause` | 80233 | 3 | 12 | 30,681 records | promises-3, promises-6 |
+| d7f23a6 | `verify LIGHT --faults extended,hung-disk,short-disk --clashes 2 --tools` | 403896 | 3 | 24 | 19,206 edits | 2 `staleness`, a mistake of the checker; 1 late |
+| 72a1326* | `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 727490 | 8 | 9 | 123,034 edits | **check-4**; 1 `after`, a mistake of the judge |
+| d7f23a6 | `blackbox -duration 90s -clocks=false -loads mix,import,revert,restore,policy` | 570575 | 3 | 24 | 36,489 records | held |
+| d7f23a6 | `verify LIGHT --faults two-clocks,clock,holds,kill-all,old-disk,empty-disk,amnesia,isolate,drain,handover,dead-and-crash --nodes 2 --docs 20 --pool-period 3s` | 239350 | 3 | 8 | 20,277 edits | 1 late |
+| d7f23a6 | `blackbox -duration 75s -nodes 2 -loads budget,calls,erase,policy,zips,fill` | 10501 | 3 | 19 | 16,732 records | promises-3, promises-6 |
+| d7f23a6 | `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 727490 | 8 | 7 | 146,160 edits | **check-4** |
+| e0b7a0c* | `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 727490 | 8 | 9 | 146,123 edits | 3 answers took up to 5.7 s, just after a pause |
+| 6730b73 | `verify LIGHT --faults hung-disk,short-disk,corrupt,full-disk,failing-disk,old-disk,kill,stop-all,outage-and-crash --secure` | 697971 | 3 | 11 | 19,326 edits | 1 late |
+| 6730b73 | `blackbox -duration 60s -paste -faults corrupt,wipe,kill,old-disk,pause,cut` | 974408 | 3 | 16 | 28,670 records | promises-3 |
+| 6730b73 | `verify reviews --nodes 2 --agents 40 --duration 45s` | 669293 | 3 | 11 | 3,765 rewrites | held |
+| 6730b73 | `verify calls --agents 48 --duration 45s` | 561435 | 3 | 11 | 4,353 calls | held |
+| 6730b73 | `verify --faults extended,hung-disk,short-disk --secure --tools --range-watchers 4 --duration 240s` | 519943 | 8 | 35 | 359,405 edits | **check-5** |
+| 6730b73 | `blackbox -duration 75s -nodes 2` | 807418 | 3 | 18 | 44,237 records | held |
+| 6730b73 | `verify LIGHT --faults extended,hung-disk,short-disk --clashes 2 --tools` | 723302 | 3 | 17 | 20,998 edits | 1,539 late (below) |
+| 6730b73 | `blackbox -duration 60s -paste -faults corrupt,wipe,kill,old-disk,pause,cut` | 681625 | 3 | 15 | 29,960 records | promises-3; `restored-unasked` (below) |
+| 6730b73 | `verify LIGHT --faults hung-disk,short-disk,corrupt,full-disk,failing-disk,old-disk,kill,stop-all,outage-and-crash --secure` | 734615 | 3 | 14 | 19,335 edits | held |
+| 54448cc | `verify LIGHT --faults hung-disk,short-disk,corrupt,full-disk,failing-disk,old-disk,kill,stop-all,outage-and-crash --secure` | 697971 | 8 | 12 | 20,653 edits | held |
+| 54448cc | `verify LIGHT --faults extended,hung-disk,short-disk --clashes 2 --tools` | 403896 | 8 | 25 | 18,232 edits | held |
+| 54448cc | `verify LIGHT --faults two-clocks,clock,holds,kill-all,old-disk,empty-disk,amnesia,isolate,drain,handover,dead-and-crash --nodes 2 --docs 20 --pool-period 3s` | 239350 | 8 | 10 | 20,923 edits | held |
+| 54448cc | `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 631898 | 8 | 12 | 171,255 edits | held |
+| 54448cc | `blackbox -duration 60s -nodes 2 -loads mix,erase,revert -backup=false` | 171971 | 3 | 15 | 15,951 records | 1 `wrong-time`, a mistake of the checker |
+| 54448cc | `blackbox -duration 75s` | 854424 | 3 | 18 | 50,588 records | held |
+| c164b09 | `verify calls --agents 48 --nodes 2 --duration 45s` | 308870 | 3 | 14 | 2,819 calls | held |
+| c164b09 | `verify calls --nodes 2 --duration 60s` | 30949 | 8 | 18 | 13,860 calls | held |
+| c164b09 | `verify --faults extended,hung-disk,short-disk --secure --tools --pool-period 3s --rate 1000 --duration 90s` | 740119 | 8 | 15 | 77,644 edits | held |
+
+Three more were stopped from outside when their cores were needed, and have no verdict: `verify` with seeds 926289 (736f86c) and 411667 (d7f23a6), and `verify reviews` with seed 610294 (736f86c).
+
+## What was not a bug
+
+- **Late on crowded cores.** Seeds 403896, 239350 and 697971 held when they were repeated on eight cores, at a later commit. So did seed 631898, with no other cluster beside it. The three late answers of seed 727490 were not traced.
+- **Seed 723302.** A site was retired, and a second was lost 1.5 s after the first one's links healed, before it had rejoined. Writes then wait, as documented, but the judge counts a site as back after a second. It was not repeated on quiet cores.
+- **`restored-unasked`.** An accept and a reject raced while the backup was being taken. The reject won, and the restored cluster accepted. Both were sent after the backup began, so it promises nothing about them. The rule was left as it is.
+
+## Changes to the checkers
+
+- A named version now says whether it is stale, with its bound in the headers. `verify` took the missing field for a bound of 0, and now reads the headers.
+- The judge dated a watcher's text by its last change, so a catch-up that changed nothing seemed to lack an edit that was sent meanwhile and deleted only what had gone. It now dates the text when the version arrives. The same record then has nothing wrong.
+- An edit may be dated by the clock of another node of its site, which hosts the shard. `wrong-time` allowed only that of the node that was asked. It still convicts the records that show promises-3 (seed 80233 was judged again).
+- From 6730b73 on, five of the black-box checker's notes are broken rules: two imports mixed, a name given twice, a share unknown at a cut-off site, and an erased document shown or found there without a mark.
+
+## Not run
+
+`blackbox -flood`, `-zip` and `-doctor`, `verify --pasters`, three nodes a site, and any round of over four minutes.
