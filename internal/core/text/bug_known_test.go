@@ -3,10 +3,13 @@ package text
 import (
 	"strings"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 // "Conflicts that touch are one, which answers to the IDs of all." Once its parts have left the window, it keeps only some.
 func TestBugAJoinedConflictForgetsTheIDsOfItsOldParts(t *testing.T) {
+	known.Bug(t, "known-15", "answers to|no conflict")
 	const parts = 40
 	r := newRivalry(strings.Repeat("a word, ", parts))
 	for i := range parts {
