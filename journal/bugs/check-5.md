@@ -1,4 +1,4 @@
-# check-5: once versions expire, a site that has fallen behind can stay behind
+# check-5: once versions expire, a site that has fallen behind can stay behind (open)
 
 The fix of [known-2](known-2.md) brought it in. It is what is left of [check-4](check-4.md).
 
@@ -12,7 +12,7 @@ One such patch makes every edit that had not seen it, and that has a deleted nei
 
 ## Fix
 Beyond the first character that the other bases show, the search looks only for the patches of the pages whose base is that old. In the test such an edit now takes 0.11 to 0.14 ms, against 0.04 to 0.05.
-The seed above has not been run again since.
+**That does not end the stall.** The seed above, run once since, had 977 stalls in place of 1,703, at Kestrel Bay until at least 294 s, and nothing wrong. So there is another cause, or more of this one. That run was not profiled either.
 
 ## Tests
 `TestAPatchOnAPurgedBaseSlowsOtherEditsLittle`. It is the reproduction, with its workload and its limit, but counts the processor's time and not the clock's.
