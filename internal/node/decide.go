@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -51,13 +53,30 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 	if err != errUndecided {
 		return decided, err
 	}
+	decided, shared, err := n.askOnce(ctx, d, began)
+	if shared && err == errNoSuggestion { // The copy that looked may be older than the suggestion. A second is newer than this one.
+		decided, _, err = n.askOnce(ctx, d, began)
+	}
+	return decided, err
+}
+
+// askOnce has the copies of a decision share one request, since each would cost this node and the decider a copy of the suggestion's words.
+func (n *Node) askOnce(ctx context.Context, d Decision, began time.Time) (_ Decided, shared bool, _ error) {
+	decided, err, shared := n.deciding.Do(fmt.Sprintf("%#v", d), func() (any, error) { return n.askForVerdict(ctx, d, began) })
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = errUndecided // Another copy's client has gone.
+	}
+	return decided.(Decided), shared, err
+}
+
+func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
 	var listed []*review.Suggestion
 	version, err := n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
 		listed = t.Named(d.Suggestion)
 		return len(listed) > 0
 	})
 	if err == errNoSuggestion { // It may have been decided just now.
-		decided, err = n.outcomeOf(ctx, d, 0)
+		decided, err := n.outcomeOf(ctx, d, 0)
 		if err == errUndecided {
 			err = errNoSuggestion
 		}

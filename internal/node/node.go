@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -84,6 +86,7 @@ type Node struct {
 	budget    *budget
 
 	// What it keeps for its clients.
+	deciding        singleflight.Group
 	feeds           *feed.Hub
 	policy          *policy.List
 	audit           *audit.Log

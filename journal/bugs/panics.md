@@ -15,3 +15,6 @@ A document's feed and the gateway's renewals serve many requests, and are not co
 
 ## Cost
 None known.
+
+## Independent check
+Both tests end their process if `Survive` does not recover.

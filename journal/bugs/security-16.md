@@ -18,3 +18,6 @@ It also ends with its reader's right, as [every answer does](security-1.md).
 ## Cost
 A copy that takes longer than that fails if something is erased meanwhile, or a shard leaves the node, and must be taken again.
 Still open from known-40: a `damaged-*` folder, and a moved shard's old copy, until the site has a full copy.
+
+## Independent check
+`TestBugStoreThatWasSetAsideKeepsErasedText` (long) is for the `damaged-*` folder.

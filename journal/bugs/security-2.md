@@ -34,3 +34,5 @@ With 9,000 shares in the list and more coming at all three sites, no edit was ac
 
 The same load then reached 20,000 shares, with a site cut off and healed on the way, and edits went on, at 165 ms at most once it had healed.
 `TestStreamOfRecordsDoesNotHaveALongListSentOverAndOver`, `TestWaitingRequestsDoNotFloodTheOtherNodes` and `TestMessageWithAForgottenStampOnlyWaits` each failed before.
+
+Still open, as security-new-4: a cut-off site takes revocations and walls from an administrator whose own revocation it has missed, and they spread at the heal (`TestBugRevokedAdministratorRevokesOthersAtACutOffSite`).

@@ -220,7 +220,7 @@ func (s *Set) HasNewWork() bool { return s.newWork }
 func (s *Set) tidy(d *Document) bool {
 	d.text.Settle(d.window.watermark)
 	d.untidy = d.text.Tidy()
-	d.weight = d.text.Weight()
+	d.weight, d.searchWeight = d.text.Weight(), d.text.SearchWeight()
 	s.node.hold(d, d.weight, s.now.Instant)
 	return d.untidy
 }
@@ -413,7 +413,8 @@ func (s *Set) settleIn(d *Document, t *text.Doc) {
 	if d.erased {
 		return
 	}
-	d.text, d.weight, d.untidy = t, t.Weight(), true
+	d.text, d.untidy = t, true
+	d.weight, d.searchWeight = t.Weight(), t.SearchWeight()
 	for _, q := range d.queue[:min(len(d.queue), 64)] {
 		d.weight += q.size().Weight() // A large edit is among the first, or its document is backlogged anyway.
 	}

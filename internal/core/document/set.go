@@ -127,6 +127,8 @@ type Document struct {
 	unindexed  []Segment // copied from another site, and not yet listed in the history
 	oldImages  bool      // the disk may hold chunks of images that the manifest no longer names
 
+	searchWeight int // the part of its weight that searches have built at this node
+
 	needsImage bool      // a chunk of its manifest is damaged
 	suspect    []Segment // need a damaged chunk, and are why it has a gap
 
@@ -296,7 +298,8 @@ func (d *Document) Name() string { return d.name }
 func (d *Document) Version() mesh.Vector { return d.version }
 
 // Weight is about how much memory the text takes when it is loaded, deleted text included.
-func (d *Document) Weight() int { return d.weight }
+// It leaves out what searches have built, so that no reader can make a site refuse an edit.
+func (d *Document) Weight() int { return d.weight - d.searchWeight }
 
 // List returns, in order, up to limit of the names that begin with prefix, sort beyond after, and pass the filter.
 func (s *Set) List(prefix, after string, limit int, filter func(name string) bool) ([]string, error) {

@@ -33,8 +33,11 @@ const (
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
 // histories, authors' names, cold history, the pages that a sweep has open, and the summaries that searches have built. It does not count old leaves that only a Frozen still holds.
 func (d *Doc) Weight() int {
-	return d.weight.total() + d.coldHistory.weight() + d.sweep.purge.weight() + d.weight.summaries + int(d.weight.summarized.Load())
+	return d.weight.total() + d.coldHistory.weight() + d.sweep.purge.weight() + d.SearchWeight()
 }
+
+// SearchWeight is the part of Weight that searches have built, which differs from site to site.
+func (d *Doc) SearchWeight() int { return d.weight.summaries + int(d.weight.summarized.Load()) }
 
 func (w *weight) total() int { return w.measured + w.estimated }
 

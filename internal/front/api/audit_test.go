@@ -158,3 +158,14 @@ func TestActsOutliveAKillInTheAuditLog(t *testing.T) {
 		}
 	})
 }
+
+func TestReplaceThatFindsNothingIsRecordedAsAnOpening(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	n := f.Nodes[0]
+	guess := `{"id":"mallory:1","base":"` + f.write(n, "acme", secret) + `","old":"5 million","new":""}`
+	f.definitely(n, f.as("mallory", auth.Editor, "*"), "POST /v1/docs/acme/replace", guess, 422)
+	f.eventually("recorded", func() bool {
+		return f.definitely(n, f.admin, "GET /v1/admin/audit?who=mallory&action=open", "", 200).body != ""
+	})
+}

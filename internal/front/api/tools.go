@@ -135,7 +135,7 @@ func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, er
 		return 0, err
 	}
 	at, err := result.Answer.Places.Only()
-	if problem.Has(err, problem.Ambiguous) {
+	if err != nil { // Even "no match" tells something of the text.
 		s.recordQuoting(c, c.doc)
 	}
 	return at, err

@@ -26,14 +26,11 @@ func history(ctx context.Context, c *client.Client, in historyInput) (historyOut
 		options = in.options()
 	}
 	var list reviewOutput
-	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author}, options), &list)
-	for i := range entries {
-		shorten(&entries[i])
-	}
+	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author}, options), &list, shorten)
 	return historyOutput{entries, list.More}, err
 }
 
-func shorten(e *client.HistoryEntry) {
+func shorten(e *client.HistoryEntry) (bytes int) {
 	if len(e.Patches) > mostReviewed {
 		e.Patches, e.Truncated = e.Patches[:mostReviewed], true
 	}
@@ -41,5 +38,7 @@ func shorten(e *client.HistoryEntry) {
 		most := mostHistoryWords / len(e.Patches)
 		e.Patches[i] = client.HistoryPatch{Deleted: clause.Head(whole.Deleted, most), Inserted: clause.Head(whole.Inserted, most)}
 		e.Truncated = e.Truncated || e.Patches[i] != whole
+		bytes += len(whole.Deleted) + len(whole.Inserted)
 	}
+	return bytes
 }

@@ -12,6 +12,7 @@ type Hub struct {
 	ctx    context.Context
 	open   func(doc string) Source
 	slots  catchUpSlots
+	unread unread
 	memory *memory.Pool
 
 	mu    sync.Mutex

@@ -3,6 +3,8 @@ package feed
 import (
 	"context"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 // Range is the code points in [From, To).
@@ -38,6 +40,7 @@ type view struct {
 	dueAt   time.Time // of the next change event
 
 	delivered place
+	unread    *unread
 }
 
 // place is what a status says of a range.
@@ -53,20 +56,23 @@ func (v *view) held() bool { return len(v.pending) > 0 && time.Now().Before(v.du
 // WatchRange returns a watcher whose first event is a reset with the range's text, at a version
 // that includes whatever the source had when WatchRange was called.
 func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Watcher, error) {
+	if h.unread.isFull(memory.Owner(ctx)) { // Spare the node the making of a text that it would refuse.
+		return nil, errUnread
+	}
 	f := h.join(doc)
-	first := f.excerpt(ctx, watch.At, watch.Range)
+	first := f.excerpt(ctx, watch.At, watch.Range, &h.unread)
 	if first.err != nil {
 		f.count(-1)
 		return nil, first.err
 	}
 	w := h.newWatcher(ctx, f, &f.ranges)
-	w.view = &view{every: watch.Every}
-	w.begin(first, "")
+	w.view = &view{every: watch.Every, unread: &h.unread}
+	w.begin(w.uncountAtClose(first), "")
 	return w, nil
 }
 
 // excerpt makes the reset that takes a range of the text at since to the feed's head.
-func (f *Feed) excerpt(ctx context.Context, since string, r Range) (b bridge) {
+func (f *Feed) excerpt(ctx context.Context, since string, r Range, unread *unread) (b bridge) {
 	var newest Mark
 	b.err = f.askForExcerpt(ctx, func() (err error) {
 		newest, err = f.source.Newest(ctx, since)
@@ -84,9 +90,28 @@ func (f *Feed) excerpt(ctx context.Context, since string, r Range) (b bridge) {
 			return err
 		}
 		excerpt, err := f.source.Excerpt(ctx, since, r, b.to)
+		if err != nil {
+			return err
+		}
+		b.written = unread.take(memory.Owner(ctx), len(excerpt.Text))
+		if b.written == nil {
+			return errUnread
+		}
 		b.event, b.moved = Chunk{Bytes: rangeResetEvent(b.to.Version, excerpt)}, excerpt.Range
-		return err
+		return nil
 	})
+	return b
+}
+
+// uncountAtClose sees to it that a reset which is never written does not stay counted.
+func (w *Watcher) uncountAtClose(b bridge) bridge {
+	if give := b.written; give != nil {
+		forget := context.AfterFunc(w.life, give)
+		b.written = func() {
+			forget()
+			give()
+		}
+	}
 	return b
 }
 

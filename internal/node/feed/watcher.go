@@ -30,6 +30,7 @@ type Watcher struct {
 	statusDue bool
 	catching  chan bridge // set while a catch-up is being made
 	freeSlot  func()      // set while a large one is being written
+	written   func()      // set while the reset of a range is being written
 	batches   []*batch
 	chunks    []Chunk
 	own       []byte // for the events that are this watcher's alone
@@ -42,6 +43,7 @@ type bridge struct {
 	moved    Range // where a watched range lies at to
 	err      error
 	freeSlot func()
+	written  func() // set if the event is counted as unread
 }
 
 // begin has the watcher's first catch-up delivered: at once, or when it has a slot if it is large.
@@ -64,6 +66,10 @@ func (w *Watcher) Next(ctx context.Context) ([]Chunk, error) {
 	if w.freeSlot != nil {
 		w.freeSlot()
 		w.freeSlot = nil
+	}
+	if w.written != nil {
+		w.written()
+		w.written = nil
 	}
 	for {
 		g := w.look()
@@ -105,7 +111,7 @@ func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 	if b.err != nil {
 		return nil, nil
 	}
-	w.at, w.freeSlot = b.to, b.freeSlot
+	w.at, w.freeSlot, w.written = b.to, b.freeSlot, b.written
 	if w.view != nil {
 		w.view.Range, w.view.pending = b.moved, nil
 		w.view.delivered = place{b.to.Version, b.moved.From, w.asOf}
@@ -174,7 +180,9 @@ func (w *Watcher) startCatchUp() {
 	catchUp := func(ctx context.Context) bridge { return w.feed.catchUp(ctx, since) }
 	if w.view != nil {
 		r := w.view.Range
-		catchUp = func(ctx context.Context) bridge { return w.feed.excerpt(ctx, since, r) }
+		catchUp = func(ctx context.Context) bridge {
+			return w.uncountAtClose(w.feed.excerpt(ctx, since, r, w.view.unread))
+		}
 	}
 	w.await(func() bridge {
 		ctx, cancel := context.WithTimeout(w.life, catchUpWithin)

@@ -1,0 +1,45 @@
+//go:build long
+
+package api
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/node/store"
+)
+
+// A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled.
+func TestBugStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "known-40", "still has the erased text")
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	n := f.Nodes[0]
+	f.write(n, "acme", secret)
+	f.once(n, f.admin, "DELETE /v1/docs/acme", "")
+	f.definitely(n, f.admin, "GET /v1/docs/acme", "", 404)
+	f.Nodes.Kill()
+	aside, err := store.SetAside(n.Data)
+	f.must(err)
+	f.must(n.Start())
+	holding := func() (found string) {
+		filepath.WalkDir(aside, func(path string, _ fs.DirEntry, _ error) error {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(secret)) {
+				found = path
+			}
+			return nil
+		})
+		return found
+	}
+	for end := time.Now().Add(5 * time.Minute); holding() != ""; time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatalf("after five minutes %s still has the erased text", holding())
+		}
+	}
+}

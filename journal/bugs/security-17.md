@@ -1,0 +1,16 @@
+# security-17: a reader's search made a large document refuse comments
+
+## How it showed
+After a search of 32 million characters, a comment got 413 at that site only.
+
+## Cause
+The summaries that a search builds were part of the weight by which edits are admitted.
+
+## Fix
+Admission leaves them out. They still count against the node's memory for texts.
+
+## Tests
+`TestReadersSearchMakesNoDocumentRefuseComments`.
+
+## Cost
+None known.
