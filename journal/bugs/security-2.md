@@ -36,3 +36,5 @@ The same load then reached 20,000 shares, with a site cut off and healed on the 
 `TestStreamOfRecordsDoesNotHaveALongListSentOverAndOver`, `TestWaitingRequestsDoNotFloodTheOtherNodes` and `TestMessageWithAForgottenStampOnlyWaits` each failed before.
 
 Still open, as security-new-4: a cut-off site takes revocations and walls from an administrator whose own revocation it has missed, and they spread at the heal (`TestBugRevokedAdministratorRevokesOthersAtACutOffSite`).
+
+With shares coming at every node, single nodes and groups of two, Northmoor was cut off, paused, killed and started on empty disks. No edit at the other two sites failed, and none took over 155 ms.
