@@ -18,3 +18,6 @@ A node still claims a shard whose old jobs have not ended. That now lasts for on
 
 ## Cost
 One atomic read for each edit that is merged in a job.
+
+## Independent check
+The diff was read for an abandoned text or image that is used afterwards, and none was found. The three unit tests fail with their parts of the fix taken out.

@@ -14,3 +14,6 @@ It is dropped first.
 
 ## Cost
 None.
+
+## Independent check
+By reading only. A rendering that fails after the old one was dropped leaves nothing that a later read could take for a text.

@@ -19,3 +19,8 @@ A load or merge that failed was also never tried again while its document was in
 ## Cost
 Old versions are still kept decoded, so a node whose texts do not fit keeps loading the lightest. Their requests wait for that, and at several times the share some get 503. A small text can now wait a second for a heavier one that was just loaded.
 While a client waits for a large history, texts and replays together can take one and a half times the share.
+
+## Found by an independent check
+Since [stalls-6](stalls-6.md) a text can weigh over three quarters of the share. Beside a replay it then fitted only if no other text was there at all, and tiny ones kept slipping past it.
+With two of those in use it stayed out for 39 s of a share of 4 MB, and for longer of a larger one. Replays now count for no more than leaves room for that text, and a sixteenth of the share beside it.
+The test is `TestAReplayOfHistoryKeepsNotEvenTheHeaviestTextOut`.

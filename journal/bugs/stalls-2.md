@@ -20,3 +20,7 @@ A payload that a stopped replica never wrote also kept its part of the `pushes` 
 
 ## Cost
 `ChunkRequest` has a new field, and a donor remembers its last few hundred requests. A donor that takes over 1.4 s to begin any reply may be asked twice, or passed over.
+
+## Independent check
+The diff was read for leaks of the window and for requests that are repeated for ever, and none was found. The unit tests of `transfer` fail with their parts of the fix taken out.
+The reset at 10 MB has the same workload and limit as that at 30 MB, and can no longer pass by coming after the transfer. No link under 1 MB/s was run.

@@ -14,3 +14,6 @@ A snapshot is waited for as chunks are ([stalls-2](stalls-2.md)). A small one is
 
 ## Cost
 A reminder that crosses a small snapshot costs its donor one more checkpoint. A donor that sends nothing for 1.4 s has the other site asked too.
+
+## Independent check
+By reading only. A snapshot from an earlier attempt is still accepted, so a slow donor costs repeats and cannot starve its asker.

@@ -14,3 +14,7 @@ Replays have turns of their own. One goes on for as long as its caller keeps ask
 
 ## Cost
 Reads and replays together may take half of the cores, not a quarter. Old versions still wait for each other, and one can now keep its turn for over a minute.
+
+## Independent check
+At 512 MB, large reads of a document of 96 MB went on while an old version of it was replayed again and again.
+A replay still holds up to three quarters of the `answers` share meanwhile, so a read that needs more than the rest gets 503.

@@ -16,3 +16,8 @@ Those versions have an allowance of their own, of 320 bytes each and at most thr
 
 ## Cost
 One document may take seven eighths of the share, and then takes turns with the others. With a replay of its history, texts can take one and three quarter times the share.
+
+## Found by an independent check
+The history of the heaviest document got 503 for ever: 108 MB and 17 MB for a job's work are more than the share of 124 MB at 512 MB. At 400 MB that began at 76 MB, which Peak comes close to.
+A replay that is the only one may now have nine eighths of the share (`TestTheHistoryOfTheHeaviestTextCanBeReplayed`). Such a text could also be [kept out by its own replay](stalls-1.md#found-by-an-independent-check).
+With both changes, texts and a replay can be counted at just over twice the share.

@@ -25,6 +25,7 @@ type Resources struct {
 	texts, records, jobs *capacity.Share
 	replays              int  // the part of texts that is replaying history
 	large                int  // and the part that large texts take
+	huge                 int  // and that of the one, if any, that has over half of the share
 	loads, largeLoads    line // A large one that needs other large texts to leave waits in the second, before it joins the first.
 	residents            map[*Document]resident
 	serial               uint64
@@ -142,8 +143,8 @@ func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
 func (r *Resources) RoomToReplay(from, to int, wanted bool) bool {
 	more := to - from
 	if wanted {
-		alone := r.replays == from
-		return r.replays+more <= r.limit*3/4 || alone && to <= r.limit
+		alone := r.replays == from // It then has room for the heaviest text, and for its job's work.
+		return r.replays+more <= r.limit*3/4 || alone && to <= r.limit+r.limit/8
 	}
 	return r.replays+more <= r.limit/4 && r.Used()+more <= r.limit*3/4
 }

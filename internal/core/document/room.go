@@ -69,12 +69,22 @@ const inUseFor = time.Second
 
 func (r *Resources) isLarge(weight int) bool { return weight > r.limit/16 }
 
-// largePart leaves room for one text of the greatest weight, and a little more.
+// largePart leaves room for one text of half the share, and a little more. One that its usable versions make heavier takes turns with the small ones.
 func (r *Resources) largePart() int { return r.limit / 8 * 5 }
 
-// counted is the weight that leaves no room for loads. A text that is replaying history cannot be made to leave,
-// so those count for a quarter of the share at most. Otherwise one reader of a history could keep its document out.
-func (r *Resources) counted() int { return r.Used() - max(0, r.replays-r.limit/4) }
+// counted is the weight that leaves no room for loads.
+func (r *Resources) counted() int { return r.Used() - r.replays + r.replaysBeside(r.huge) }
+
+// replaysBeside is what the texts that are replaying history count for, beside a text of some weight. They cannot be made to leave,
+// so that is a quarter of the share at most, and leaves room for that text and a few small ones. Otherwise one reader of a history could keep its document out.
+func (r *Resources) replaysBeside(weight int) int {
+	return min(r.replays, r.limit/4, max(0, r.limit-r.limit/16-weight))
+}
+
+// roomFor is what a load adds to the counted weight.
+func (r *Resources) roomFor(d *Document) int {
+	return d.weight + r.replaysBeside(d.weight) - r.replaysBeside(0)
+}
 
 func (r *Resources) fits(bytes int) bool { return r.counted()+bytes <= r.limit }
 
@@ -97,12 +107,20 @@ func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
 func (r *Resources) weigh(d *Document, held resident, weight int) {
 	r.texts.Add(weight - held.weight)
 	r.large += r.ifLarge(weight) - r.ifLarge(held.weight)
+	r.huge += r.ifHuge(weight) - r.ifHuge(held.weight)
 	held.weight = weight
 	r.residents[d] = held
 }
 
 func (r *Resources) ifLarge(weight int) int {
 	if r.isLarge(weight) {
+		return weight
+	}
+	return 0
+}
+
+func (r *Resources) ifHuge(weight int) int {
+	if weight > r.limit/2 {
 		return weight
 	}
 	return 0
@@ -132,9 +150,9 @@ func (r *Resources) takeTurn(d *Document, now mesh.Instant) bool {
 		return false
 	}
 	ahead, atFront := r.loads.join(d, now)
-	bytes := d.weight
+	bytes := r.roomFor(d)
 	for _, other := range ahead {
-		bytes += other.weight
+		bytes += r.roomFor(other)
 	}
 	if atFront && (r.unloadIdle(bytes, d, now) || r.unloadInUse(bytes, d, now) || len(ahead)+len(r.residents) == 0) {
 		return true

@@ -104,3 +104,27 @@ func TestAHugeTextThatCannotGetInKeepsNoOtherOut(t *testing.T) {
 		t.Errorf("the contract was out for %v", wait)
 	}
 }
+
+func TestAReplayOfHistoryKeepsNotEvenTheHeaviestTextOut(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("tiny", 2, 100)
+	r.add("contract", 1, crowdBudget*8/10)
+	r.node.CountReplay(crowdBudget*8/10, r.clock.Instant)
+	for _, name := range r.names[:2] { // Their turns do not end together.
+		r.read(name)
+		r.pass(inUseFor / 3)
+	}
+	for doc, wait := range r.longestWaits() {
+		if wait > 100*time.Millisecond {
+			t.Errorf("%s was out for %v", doc, wait)
+		}
+	}
+}
+
+// A replay weighs more than its text while a job works on it: 17 MB more, in the share of 92 MB that a budget of 400 MB gives.
+func TestTheHistoryOfTheHeaviestTextCanBeReplayed(t *testing.T) {
+	const share, job = 92_000_000, 16 << 20
+	if !NewResources(share, nil).RoomToReplay(0, share/8*7+job, true) {
+		t.Error("a client would wait for ever")
+	}
+}
