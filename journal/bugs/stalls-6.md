@@ -21,3 +21,4 @@ One document may take seven eighths of the share, and then takes turns with the 
 The history of the heaviest document got 503 for ever: 108 MB and 17 MB for a job's work are more than the share of 124 MB at 512 MB. At 400 MB that began at 76 MB, which Peak comes close to.
 A replay that is the only one may now have nine eighths of the share (`TestTheHistoryOfTheHeaviestTextCanBeReplayed`). Such a text could also be [kept out by its own replay](stalls-1.md#found-by-an-independent-check).
 With both changes, texts and a replay can be counted at just over twice the share.
+The budget held on real processes, while one client read the heaviest document and its history in several ways at once: at most 339 of 400 MB with a text of 81 MB, and 445 of 512 MB with one of 96 MB, of which an expired version was replayed too.
