@@ -48,7 +48,7 @@ type Byline struct {
 	Time   time.Time `json:"time"`
 }
 
-// bylineOf leaves out a time that RFC 3339 cannot write, such as version 0.2 may have taken from a Word file.
+// bylineOf leaves out a time that RFC 3339 cannot write, such as a build of format 8 may have taken from a Word file.
 func bylineOf(id string, author Author, unixMS int64) Byline {
 	if year := time.UnixMilli(unixMS).UTC().Year(); year < 0 || year > 9999 {
 		unixMS = 0

@@ -19,4 +19,4 @@ Deleting a row, a column or a table leaves a pin with each paragraph's fingerpri
 ## Cost
 
 A new kind of pin, the last that is free, which stays in the text. The cells come back without their characters' formatting and their objects.
-They still come back as plain paragraphs if the author also changed their words or wrote in their place, if there were over 10,000, or if version 0.2 deleted them.
+They still come back as plain paragraphs if the author also changed their words or wrote in their place, if there were over 10,000, or if a build of format 8 deleted them.

@@ -19,8 +19,8 @@ Notes, fields and controls at the same offset had the same fault. They now keep 
 
 ## Cost
 
-Two new kinds of pin, of which up to six stay in the text for each such change. Suggestions that version 0.2 imported have no ranks, and behave as they did.
+Two new kinds of pin, of which up to six stay in the text for each such change. Suggestions that a build of format 8 imported have no ranks, and behave as they did.
 
 ## Independent check
 
-The reproduction passes unchanged, and its replacement is as strict. A document that version 0.2 imported is not wholly mended: see [word-new-1](word-new-1.md).
+The reproduction passes unchanged, and its replacement is as strict. A document that a build of format 8 imported is not wholly mended: see [word-new-1](word-new-1.md).

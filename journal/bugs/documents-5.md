@@ -18,7 +18,7 @@ The import keeps a fingerprint of each field's and control's words. Once they di
 
 ## Cost
 
-Fields that version 0.2 imported, and very long ones, have no fingerprint, and stay fields in an export that is not clean.
+Fields that a build of format 8 imported, and very long ones, have no fingerprint, and stay fields in an export that is not clean.
 
 ## Independent check
 

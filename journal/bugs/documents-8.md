@@ -20,7 +20,7 @@ An edit that deletes imported paragraphs, and writes no `\n` in their place, is 
 ## Cost
 
 A clean export loses the file's title, protection and pictures' descriptions, and most fields become plain text. Every paragraph of it is parsed, which takes 1.1 s and not 0.55 s for a dense contract of 3 million characters. A file with relationships that cannot be read is refused. Typing a deleted paragraph again does not bring its note back.
-Deletions that version 0.2 logged have no such pin.
+Deletions that a build of format 8 logged have no such pin.
 
 ## Found by an independent check
 

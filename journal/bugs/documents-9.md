@@ -18,7 +18,7 @@ Such an acceptance hands the paragraph's objects to the next. An export gives th
 
 ## Cost
 
-The sections of files that version 0.2 imported still go with their last paragraphs.
+The sections of files that a build of format 8 imported still go with their last paragraphs.
 
 ## Found by an independent check
 

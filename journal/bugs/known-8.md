@@ -18,7 +18,7 @@ With security on, they end with ` [Word]`, which no credential's signature can. 
 
 ## Cost
 
-With security on, clients see the mark. Names that version 0.2 imported have none.
+With security on, clients see the mark. Names that a build of format 8 imported have none.
 
 ## Found by an independent check
 

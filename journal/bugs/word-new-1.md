@@ -1,8 +1,8 @@
-# word-new-1: documents that version 0.2 imported keep some of its faults
+# word-new-1: documents that a build of format 8 imported keep some of its faults
 
 ## How it showed
 
-With the pins that version 0.2 made of a file: changes that touch are accepted in the wrong order ([documents-2](documents-2.md)), an accepted footnote is empty in a clean export ([documents-4](documents-4.md)), and a corrected cross-reference is overwritten ([documents-6](documents-6.md)). Its authors have no mark ([known-8](known-8.md)).
+With the pins that a build of format 8 made of a file: changes that touch are accepted in the wrong order ([documents-2](documents-2.md)), an accepted footnote is empty in a clean export ([documents-4](documents-4.md)), and a corrected cross-reference is overwritten ([documents-6](documents-6.md)). Its authors have no mark ([known-8](known-8.md)).
 
 ## Cause
 

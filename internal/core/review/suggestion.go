@@ -252,7 +252,7 @@ func (t Text) place(list ...*Suggestion) {
 	}
 }
 
-// hasLostItsWords is for an insertion that version 0.2 imported. That guards nothing, but may stay with the agreed character before it.
+// hasLostItsWords is for an insertion that a build of format 8 imported. That guards nothing, but may stay with the agreed character before it.
 func (s *Suggestion) hasLostItsWords() bool {
 	g := s.Guards[0]
 	return s.Extra != "" && g.Words == "" && len(g.Patches) > 0 && s.head.Side == text.Left && s.head.Dead

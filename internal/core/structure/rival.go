@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// On a disk of version 0.2, a document may hold several imports that raced for its name. Each numbers its definitions and its
+// On a disk of format 8, a document may hold several imports that raced for its name. Each numbers its definitions and its
 // paragraphs from the start, so they cannot be read together. The one with the least IDs has the structure, and the others' words are plain text.
 
 // importSpan is more than the pins of one import, whose IDs are consecutive. Two edits' IDs lie so close by a chance of one in 2^39.

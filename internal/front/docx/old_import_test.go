@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 )
 
-// openOldImport has the text and the pins that version 0.2 made of this file, whose changes are all by "alice":
+// openOldImport has the text and the pins that a build of format 8 made of this file, whose changes are all by "alice":
 //
 //	Pay within [del 30][ins 1][ins 5] days.
 //	The Seller shall [ins not ]be liable.
@@ -21,7 +21,7 @@ import (
 //	See clause [a reference: 1] above.
 func openOldImport(t *testing.T) opened {
 	var imported structure.Fragment
-	if err := gob.NewDecoder(strings.NewReader(readFile(t, "testdata/imported-by-0.2.gob"))).Decode(&imported); err != nil {
+	if err := gob.NewDecoder(strings.NewReader(readFile(t, "testdata/imported-in-format-8.gob"))).Decode(&imported); err != nil {
 		t.Fatal(err)
 	}
 	return opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}
