@@ -15,3 +15,6 @@ A new hold needs a count from a serving replica of every shard. It waits 1.8 s f
 ## Cost
 With security on, new reservations and model calls get 503 at a site from the loss of one of its nodes until its shards are taken over. Edits, and the other sites, go on.
 So they do at a site where any one shard has not yet served since its node started, whichever document they are for.
+
+## Independent check
+By reading only. The refusal is needed, since a shard that cannot be counted may hold the whole bound. A replica that has served once counts until it stops, so the loss of another site or of a link causes no 503, and after any one fault two sites still grant holds.

@@ -18,3 +18,4 @@ On links with a round trip of over half a second, paid requests wait for about t
 ## Found by an independent check
 At first one slow reading was enough. So with one fast clock, two healthy sites stopped paying for the last part of each day, for as long as the third site's round trip, against promise 6.
 They now go on (`TestASlowThirdSiteBesideAFastClockMakesNoDayOverdue`). With a slow clock beside a slow link, a charge can therefore be late by that link's round trip.
+A second check read that change, and found nothing beyond this cost.

@@ -17,3 +17,6 @@ If there is no room for such an answer, the call gets 502 and is charged in full
 
 ## Tried and failed
 Counting the check alone: the node reached 534 MB.
+
+## Independent check
+A reading of the fix found no way past it. Its long tests were not run again.

@@ -32,8 +32,11 @@ A new op, new fields in reports and asks, and one at the end of a book.
 Three overspends were left. Each was shown on the pool's model, with a limit of 36, before it was mended (`pool/restore_test.go`).
 - **A debt whose report was lost, restored on a later day** (42 charged). Before the doubt ends, all shards now add up each earlier date on which a doubted shard has debts (`pool/past.go`). What does not fit becomes an overrun. After a mere restart all fits, and is charged in full.
 - **Midnight during the doubt** (48 charged). A check of tomorrow's transfers ended the doubt for a shard that was still on today. A check now names its day, and an account in doubt reports its day, so that all come to the same one.
-- **A date that had been opened before the restore** (46 charged). A confirmation now records which dates were open by then. When one comes back, the shard is in doubt again, and that date's earlier transfers are checked. [spend-new-1](spend-new-1.md) is what remains.
+- **A date that had been opened before the restore** (46 charged). A confirmation now records which dates were open by then. When one comes back, the shard is in doubt again, and that date's earlier transfers are checked. [spend-new-1](spend-new-1.md) is about those that are forgotten.
 
 The same file tests negative claims and `shrinkToFit`, and draws restores amid wrong clocks. The simulator's `TestRestoresAndOverridesOfNodeGroupsOverspendNoDay` restores and overrides node groups from copies of different ages.
 
 That costs one more round of reports before spending resumes, if debts of an ended day are open, and one wait when such a date is opened again. Reports have three more fields, and a confirmation and a book have a set of dates.
+
+## Independent check
+A second check read these three fixes, and drew restores over 24 days and 16 dates. The first two held. The third passed a take whose giver had forgotten the day, which is mended with spend-new-1.

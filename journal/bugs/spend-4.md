@@ -15,3 +15,6 @@ An ID of over 32 bytes is remembered by its digest. A shard with 256 closed IDs 
 ## Cost
 A hash for each use of a hold. Checkpoints have the digests, and older ones are read as before.
 Closed IDs are still in no share of the memory: only a credential's rate bounds them, to those of a minute.
+
+## Independent check
+A reading of the fix found no way past it. Its long tests were not run again.

@@ -14,3 +14,6 @@ Such a call drops its request at once, and keeps 8 KB.
 
 ## Cost
 None. Each refused call still counts for those 8 KB, so far more of them could fill the share again.
+
+## Independent check
+A reading of the fix found no way past it. Its long tests were not run again.

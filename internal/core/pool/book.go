@@ -14,6 +14,7 @@ import (
 // on an earlier day again. Quota belongs to a date, which a later day may open again.
 // Holds lapse with their day, and are then discarded. Debts stay until they are paid.
 type book struct {
+	shard      mesh.Shard
 	view       uint64
 	members    mesh.SiteSet
 	day        Day
@@ -41,6 +42,7 @@ type moved struct {
 
 func newBook(shard mesh.Shard, limit int64) *book {
 	b := &book{
+		shard:    shard,
 		calendar: newCalendar([mesh.Sites]int64{share(limit, int(shard), mesh.Shards)}),
 		holds:    newHolds(),
 		lapsed:   newLapsedHolds(),
@@ -129,6 +131,9 @@ func (b *book) apply(site mesh.Site, op Op) {
 	case opTake:
 		b.counters(op).taken[op.peer.index()] += op.Tokens
 		b.move(site, op, op.Tokens)
+		if op.span == today && op.peer.Shard != b.shard {
+			b.calendar.noteTake(op.Day)
+		}
 	case opClaim:
 		b.calendar.add(site, op.Day.Date(), op.Tokens)
 		b.calendar.countAdvance(op)

@@ -27,6 +27,8 @@ type run struct {
 	opened  bool
 	quota   [mesh.Sites]int64
 	advance *advance // Never changed once it is set, because runs and copies of the calendar share it.
+
+	firstTake Day // The first day of this date on which tokens came from another shard, or 0.
 }
 
 func newCalendar(standing [mesh.Sites]int64) calendar {

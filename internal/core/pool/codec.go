@@ -29,6 +29,7 @@ func (a *Account) Encode(w *wire.Writer) {
 	b.confirmed.opened.encode(w)
 	b.lapsed.encode(w)
 	b.encodeEarlierDraws(w)
+	b.calendar.encodeFirstTakes(w)
 }
 
 // Freeze returns a function that writes what Encode would write now. It may run on any
@@ -41,7 +42,7 @@ func (a *Account) Freeze() func(*wire.Writer) {
 // Decode replaces the applied book with one that any site's Encode wrote, and
 // forgets the logged ops. If it returns an error, the account is as it was.
 func (a *Account) Decode(r *wire.Reader) error {
-	b := &book{view: r.Uint(), members: r.SiteSet(), day: Day(decodeAmount(r)), limitOwner: r.Site()}
+	b := &book{shard: a.self.Shard, view: r.Uint(), members: r.SiteSet(), day: Day(decodeAmount(r)), limitOwner: r.Site()}
 	b.calendar = decodeCalendar(r)
 	for s := range b.moved {
 		b.moved[s] = decodeMoved(r)
@@ -52,6 +53,7 @@ func (a *Account) Decode(r *wire.Reader) error {
 	b.overrun, b.budgets = decodeBySite(r), decodeBudgets(r)
 	openDay := decodeDrawn(r)
 	b.decodeFormat9(r)
+	b.decodeFirstTakes(r)
 	if len(openDay) > 0 {
 		b.draws = append(b.draws, dayDraws{b.day, openDay})
 	}

@@ -299,15 +299,14 @@ func (m *model) checkLimits() error {
 	return nil
 }
 
-// spendEverything opens each date once more, and has every account spend all that it may.
+// spendEverything opens each date once more, and has every account spend all that it has, even if it would first have to wait.
 func (m *model) spendEverything() error {
 	for date := Date(1); date <= modelDates; date++ {
 		day := dayOf(modelSteps+int64(date), date)
 		m.today = [mesh.Sites]Day{day, day, day}
 		for _, shard := range &m.shards {
 			for site, a := range shard.accounts {
-				m.request(a, charge(0))
-				m.request(a, charge(a.ahead.quota(mesh.Site(site), today, day)))
+				m.log(a, Op{kind: opCharge, Day: day, Tokens: a.ahead.quota(mesh.Site(site), today, day)})
 			}
 		}
 	}

@@ -42,8 +42,6 @@ type figures struct {
 	opened        dateSet // Has every date that the applied ops have opened or excepted.
 	changes       uint64
 	raising       bool
-
-	forgottenBefore Day // givenBefore may lack earlier days.
 }
 
 // Report returns the account's state, and whether that has changed since the
@@ -60,7 +58,7 @@ func (a *Account) Report() (r Report, changed bool) {
 		members: b.members, timeline: a.timeline, doubted: b.doubts(day), checked: a.checked,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
-		standingLimit: b.history.standingLimit(), opened: b.opened(), forgottenBefore: b.ended.forgottenBefore(),
+		standingLimit: b.history.standingLimit(), opened: b.opened(),
 	}
 	if a.report.seq > 0 && f == a.report.figures && !a.gave && slices.Equal(a.balances, a.report.balances) {
 		return a.report, false
@@ -118,7 +116,6 @@ func (r Report) Encode(w *wire.Writer) {
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
 		GivenInAdvance: countersProto(r.givenInAdvance), Members: uint32(r.members), Timeline: r.timeline, Doubted: r.doubted, Checked: r.checked,
-		ForgottenBefore: uint64(r.forgottenBefore),
 	}
 	for _, b := range r.balances {
 		m.BalanceDates, m.Balances = append(m.BalanceDates, uint64(b.date)), append(m.Balances, b.tokens)
@@ -151,7 +148,7 @@ func DecodeReport(r *wire.Reader) Report {
 	report := Report{seq: m.Seq, figures: figures{
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
 		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
-		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked, forgottenBefore: Day(check.amount(m.ForgottenBefore)),
+		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked,
 		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // These tests take one shard of the hostile model back to a backup. Each of the three shards begins with 12 tokens a day.
@@ -147,12 +148,105 @@ func TestADateThatWasOpenedEarlyIsCheckedAfterARestore(t *testing.T) {
 	h.wantCharged(3, modelPool)
 }
 
-// Days end, and dates are opened again, between the backups and the restores. No seed has more days than a book remembers.
+// moveTokensForDays has a shard spend more than its share on more days than a book remembers.
+func (h *hostile) moveTokensForDays(shard mesh.Shard, from Date) {
+	for date := range Date(keptEndedDays + 1) {
+		h.openDay(dayOf(1, from+date))
+		h.mustPay(shard, charge(modelPool/2))
+	}
+}
+
+// As above, but the taker has forgotten that day's transfers. What was left of the date is lost, and no other date suffers.
+func TestADateWhoseTakesAreForgottenIsRefusedAfterARestore(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.openDay(30)
+	h.mustPay(2, charge(modelPool-2))
+	h.moveTokensForDays(2, 2)
+	h.saveOrRestore(1)
+	h.settle()
+	for rewinds := range int64(2) {
+		h.openDay(dayOf(1+rewinds, 30))
+		h.settle()
+		h.spendQuotas()
+		h.wantCharged(30, modelPool-2)
+		h.openDay(dayOf(1+rewinds, 31+Date(rewinds)))
+		h.mustPay(1, charge(modelPool))
+	}
+}
+
+// Here the restored shard goes on until it can no longer tell a lost give from one that it has forgotten.
+func TestAGiveThatMayBeLostOrForgottenIsPutBack(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.openDay(30)
+	h.mustPay(2, charge(modelPool-2))
+	h.openDay(dayOf(1, 1))
+	h.mustPay(2, charge(1))
+	h.saveOrRestore(1)
+	h.settle()
+	for date := range Date(keptEndedDays + 1) {
+		h.openDay(dayOf(1, 2+date))
+		giver := h.account(1, 0)
+		giver.Asked(h.now, Ask{From: Address{0, 0}, To: giver.self, day: h.today[0], tokens: 1, ticket: 1})
+		h.deliver()
+	}
+	h.openDay(dayOf(1, 30))
+	h.settle()
+	h.spendQuotas()
+	if err := h.check(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Date 1 was open when the timeline began, so it is checked when it comes back. That must not put date 30 in doubt.
+func TestADateFirstOpenedAfterARestoreIsNeverRefused(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.saveOrRestore(1)
+	h.settle()
+	h.openDay(30)
+	h.mustPay(2, charge(modelPool-2))
+	h.openDay(dayOf(1, 1))
+	h.settle()
+	h.moveTokensForDays(2, 2)
+	h.openDay(dayOf(1, 30))
+	h.settle()
+	h.mustPay(2, charge(2))
+}
+
+func TestABookWithoutFirstTakesVouchesOnlyForWhatItStillHas(t *testing.T) {
+	h := newRestoring(t)
+	h.mustPay(2, charge(modelPool))
+	h.moveTokensForDays(2, 2)
+	h.settle()
+	old := h.account(2, 0).applied.clone()
+	for i := range old.calendar.runs {
+		old.calendar.runs[i].firstTake = 0
+	}
+	old.decodeFirstTakes(wire.NewReader(nil))
+	for date, want := range map[Date]bool{1: false, old.day.Date(): true, old.day.Date() + 1: true} {
+		if got := old.remembersTakes(date); got != want {
+			t.Errorf("date %d: its takes are remembered: %v", date, got)
+		}
+	}
+}
+
+// Days end, and dates are opened again, between the backups and the restores.
 func TestRestoresAmidWrongClocksOverspendNoDate(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seeds * 4) {
+	restoreAmidWrongClocks(t, *seeds*4, keptEndedDays, modelDates)
+}
+
+func TestRestoresAfterMoreDaysThanABookRemembersOverspendNoDate(t *testing.T) {
+	t.Parallel()
+	restoreAmidWrongClocks(t, *seeds, 3*keptEndedDays, 2*keptEndedDays)
+}
+
+func restoreAmidWrongClocks(t *testing.T, seeds, days, dates int) {
+	for seed := range uint64(seeds) {
 		h := newHostile(t, 2*seed, nil)
-		for range keptEndedDays {
+		for range days {
 			for range hostileSteps / 5 {
 				h.step()
 			}
@@ -166,7 +260,7 @@ func TestRestoresAmidWrongClocksOverspendNoDate(t *testing.T) {
 				h.spendQuotas()
 			}
 			day := h.today[0]
-			next := day.On(Date(1 + h.rand.IntN(modelDates)))
+			next := day.On(Date(1 + h.rand.IntN(dates)))
 			if next < day {
 				next = dayOf(day.Rewinds()+1, next.Date())
 			}

@@ -3,6 +3,7 @@ package pool
 // A change of the limit skips the dates that were already opened, since their tokens may be spent. When the clocks
 // come back to such a date, the change is made again for it. If it lowered the limit, nothing is spent until then.
 // If more than the new limit was spent on that date already, it cannot be made, and nothing more is spent at all.
+// Only LimitShard can tell. So once the clocks have gone back, each day waits for its report.
 
 // applyStandingLimit gives today the limit that was last set. It returns the request for that, if it must wait like any other.
 func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
@@ -33,7 +34,7 @@ func (b *Board) awaitedLimit(day Day) (limit int64, awaited bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch r := b.limitReport(); {
-	case r.seq == 0:
+	case r.Day < day: // The limit may have been lowered since that report.
 		return MaxLimit, true
 	case r.changes == 0:
 		return 0, false

@@ -16,11 +16,12 @@ import (
 // Meanwhile tokens go only to accounts that know of the doubt: the others can spend only what they had.
 //
 // A check covers today's date and those not yet opened. So the doubt returns whenever one of the others is opened again.
+// If a shard has by then forgotten what it took on that date (forgotten.go), the doubt lasts for the whole day.
 
 // A confirmation is what a shard's latest opConfirm said.
 type confirmation struct {
 	day    Day
-	opened dateSet // By any shard, until then.
+	opened dateSet // By any shard, until the timeline was first confirmed.
 }
 
 func (b *book) confirm(op Op) {
@@ -47,9 +48,14 @@ func (a *Account) inDoubt(board *Board, day Day) bool {
 }
 
 func (a *Account) confirmTimeline(t *turn) {
-	if a.ahead.doubts(t.day) && !t.inDoubt {
-		t.ops = append(t.ops, Op{kind: opConfirm, Day: t.day, except: a.excepted(t.Board, t.day)})
+	if !a.ahead.doubts(t.day) || t.inDoubt {
+		return
 	}
+	opened := a.ahead.confirmed.opened // The dates opened since then have lost nothing.
+	if a.ahead.doubted {
+		opened = a.excepted(t.Board, t.day)
+	}
+	t.ops = append(t.ops, Op{kind: opConfirm, Day: t.day, except: opened})
 }
 
 // ExpectOnly tells the board of a simulation which shards exist. It must be called first.

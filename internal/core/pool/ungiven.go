@@ -67,17 +67,17 @@ func (a *Account) returnUngivenAdvance(t *turn, counters []counter) (found bool)
 
 // returnUngivenBefore puts back what came to today's date without a give before this day began: in advance,
 // or when the date was open before. It reports whether nothing is left of that.
+// A give that is forgotten counts as lost. A take that is forgotten cannot be put back, so its date stays in doubt.
 func (a *Account) returnUngivenBefore(t *turn) (done bool) {
+	if !a.ahead.remembersTakes(t.day.Date()) {
+		return false
+	}
 	done = true
 	check := func(op Op, applied, ahead, given int64) {
 		if max(applied, ahead) <= given || op.peer.Shard == a.self.Shard || !a.keeps(op.peer.Site) {
 			return
 		}
-		forgotten, told := t.Board.forgottenBefore(op.peer.Shard, t.day)
-		if op.kind == opTake && op.Day < forgotten {
-			return
-		}
-		if done = false; told {
+		if done = false; t.Board.hasReportedOn(op.peer.Shard, t.day) {
 			a.putBack(t, op, max(ahead-given, 0))
 		}
 	}
@@ -96,16 +96,16 @@ func (a *Account) returnUngivenBefore(t *turn) (done bool) {
 	return done
 }
 
-// forgottenBefore returns the day before which a shard no longer knows its gives. It is false until the shard has reported on the given day.
-func (b *Board) forgottenBefore(shard mesh.Shard, day Day) (forgotten Day, told bool) {
+// hasReportedOn reports whether a shard has told of a day, and so of the earlier gives for its date.
+func (b *Board) hasReportedOn(shard mesh.Shard, day Day) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for site := range mesh.Everyone.All() {
 		if r := &b.reports[Address{shard, site}.index()]; b.isCurrent(r) && r.Day == day {
-			forgotten, told = max(forgotten, r.forgottenBefore), true
+			return true
 		}
 	}
-	return forgotten, told
+	return false
 }
 
 // putBack logs a take or a claim in reverse, for as many of the tokens as are at hand, and gathers the rest.

@@ -1,0 +1,59 @@
+package pool
+
+import "quillmesh.dev/quillmesh/internal/wire"
+
+// A book keeps the counters of only a few days. So that it can tell whether it has
+// dropped any takes of a date, its calendar has the first day on which each date had one.
+
+// remembersTakes reports whether the book still has all that it took from other shards for a date.
+func (b *book) remembersTakes(date Date) bool {
+	i := b.calendar.find(date)
+	if i < 0 {
+		return false
+	}
+	first := b.calendar.runs[i].firstTake
+	return first == 0 || first >= b.ended.forgottenBefore()
+}
+
+// noteTake needs the day's date to have been opened.
+func (c *calendar) noteTake(day Day) {
+	if i := c.find(day.Date()); i >= 0 && (c.runs[i].firstTake == 0 || day < c.runs[i].firstTake) {
+		c.runs[i].firstTake = day
+	}
+}
+
+// encodeFirstTakes writes, for each run, 0 or one more than the rewinds of that day.
+func (c *calendar) encodeFirstTakes(w *wire.Writer) {
+	for _, r := range c.runs {
+		if r.firstTake == 0 {
+			w.Uint(0)
+		} else {
+			w.Uint(uint64(r.firstTake.Rewinds()) + 1)
+		}
+	}
+}
+
+func (b *book) decodeFirstTakes(r *wire.Reader) {
+	if len(r.Rest()) == 0 {
+		b.assumeFirstTakes()
+		return
+	}
+	for i := range b.calendar.runs {
+		if run, n := &b.calendar.runs[i], r.Below(maxRewinds+2); n > 0 {
+			run.firstTake = dayOf(int64(n-1), run.from)
+		}
+	}
+}
+
+// assumeFirstTakes is for a book that was written without them. It assumes the worst of every date but
+// the open one, which would otherwise be refused after an upgrade wherever the clocks had ever gone back.
+func (b *book) assumeFirstTakes() {
+	for i := range b.calendar.runs {
+		if run := &b.calendar.runs[i]; run.opened && run.from != b.day.Date() {
+			run.firstTake = dayOf(0, run.from)
+		}
+	}
+	for day := range b.openingsBefore(dayOf(b.day.Rewinds()+1, b.day.Date())) {
+		b.calendar.noteTake(day)
+	}
+}
