@@ -14,3 +14,6 @@ An apostrophe also goes before a formula that follows any character at which a s
 
 ## Cost
 None.
+
+## Found by an independent check
+A name that began with a tab or a carriage return got its apostrophe only before that, so a split there still left a formula. It now gets both (`TestAFormulaAfterALeadingTabIsEscapedToo`).

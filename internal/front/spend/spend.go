@@ -38,13 +38,16 @@ type Row struct {
 var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges"}
 
 // formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
-var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@]|^[\t\r])`)
+var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
 
 // Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
 func (r Row) Cells() []string {
 	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model, strconv.FormatInt(r.Tokens, 10), strconv.FormatInt(r.Charges, 10)}
 	for i, cell := range cells {
 		cells[i] = formula.ReplaceAllString(cell, "$1'$2")
+		if strings.IndexAny(cell, "\t\r") == 0 {
+			cells[i] = "'" + cells[i]
+		}
 	}
 	return cells
 }

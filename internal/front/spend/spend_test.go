@@ -46,3 +46,11 @@ func TestNoCellIsAFormula(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAFormulaAfterALeadingTabIsEscapedToo(t *testing.T) {
+	for model, want := range map[string]string{"\t=6*7": "'\t'=6*7", "\r=6*7": "'\r'=6*7", "\tm": "'\tm", "gpt-5": "gpt-5"} {
+		if got := (Row{Key: Key{Model: model}}).Cells()[3]; got != want {
+			t.Errorf("%q is written as %q, want %q", model, got, want)
+		}
+	}
+}
