@@ -1,4 +1,4 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-clustered test-loaded test-long test-alerts-and-browsers lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -11,11 +11,13 @@ cores_over = $(shell n=$$(($(CORES) / $(1))); echo $$((n < 1 ? 1 : n > $(2) ? $(
 KNOWN = ^TestBug
 GO_TEST = go test -timeout 40m -skip '$(KNOWN)'
 # Go's cache of results does not know of the binary that these tests build.
-CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,3) -parallel $(call cores_over,2,12)
+CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,2) -parallel $(call cores_over,2,12)
 
 # These start clusters, or links with heartbeats. The slowest come first.
-CLUSTERED = $(addprefix ./internal/,node check/verify front/api check/bench check/attack check/conformance check/spending node/store node/format2 node/peer \
+CLUSTERED = $(addprefix ./internal/,check/verify check/spending check/attack node check/bench node/store node/format2 node/peer \
 	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox check/defences) ./cmd/quillmesh ./client
+# These do too, but mostly one at a time, so they take long and need few cores.
+UNHURRIED = ./internal/check/conformance ./internal/front/api
 # Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.
 PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
 	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
@@ -26,9 +28,13 @@ LOADED = ASiteKilledAndWipedAtPeak|NoSplitNearTheLimit|CanSpend
 # First the tests that only compute, side by side. Then those that wait for real processes.
 test:
 	$(MAKE) -j$(call cores_over,2,8) --output-sync test-computing
-	$(MAKE) -j$(call cores_over,8,2) --output-sync test-clustered test-browser test-loaded
+	$(MAKE) -j$(call cores_over,8,2) --output-sync test-unhurried test-busy
 
 test-computing: test-pure test-text-race test-race lint test-web test-text test-alerts-and-browsers test-package build
+
+# One after the other, since each keeps most cores busy.
+test-busy:
+	$(MAKE) -j1 test-browser test-loaded test-clustered
 
 # One after the other, since both may need apt-get.
 test-alerts-and-browsers:
@@ -46,11 +52,14 @@ test-text-race:
 
 # Seeds that run side by side show whether replicas share anything that they should not.
 test-race:
-	$(GO_TEST) -race $(filter-out $(shell go list $(CLUSTERED) $(PURE) ./internal/core/text),$(shell go list ./...))
+	$(GO_TEST) -race $(filter-out $(shell go list $(CLUSTERED) $(UNHURRIED) $(PURE) ./internal/core/text),$(shell go list ./...))
 	$(GO_TEST) -race ./internal/check/sim -run 'TestSeeds$$|Erasing|Reviews|HistoryUnder' -seeds 20
 
 test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
 	$(CLUSTER_TEST) -race -skip '$(KNOWN)|$(LOADED)' $(CLUSTERED)
+
+test-unhurried:
+	$(CLUSTER_TEST) -race $(UNHURRIED)
 
 test-loaded:
 	$(CLUSTER_TEST) -run '$(LOADED)' ./internal/check/bench

@@ -8,7 +8,7 @@ test-web: web/node_modules/.package-lock.json
 	cd web && npm run -s test
 
 test-browser: build chromium firefox web/node_modules/.package-lock.json
-	cd web && npm run -s test-browser
+	cd web && AT_ONCE=$(call cores_over,4,8) npm run -s test-browser
 
 test-random: build chromium firefox web/node_modules/.package-lock.json
 	cd web && npm run -s bundle-tests && node --enable-source-maps --test --test-reporter=spec .built/browser/random.test.js
