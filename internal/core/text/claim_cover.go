@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -120,10 +119,10 @@ func (x *meeting) addRival(c claimant, copies dots, except uint8) {
 type coverSearch struct {
 	merge  // a copy, so that other edits need not allocate theirs
 	walk   charWalk
-	own    patchID      // one of the edit's patches
-	oldest patchID      // the edit's base has all patches before it
-	common mesh.Vector  // that the bases of all the others include, but for the older ones
-	older  []patchRange // whose bases may lack swept text, so that no character is known to end the search for them
+	own    patchID    // one of the edit's patches
+	oldest patchID    // the edit's base has all patches before it
+	common versionSet // No patch that the base lacks has more than reach of this version's undeleted characters between its ends.
+	reach  int
 
 	leaf    address
 	open    reaching // at the start of that leaf
@@ -142,8 +141,11 @@ func (r reaching) dropClosed() {
 func (m *merge) coverSearchFor(own patchID) *coverSearch {
 	if m.covers == nil {
 		oldest := m.patches.log.firstOutside(m.base.vector)
-		m.covers = &coverSearch{merge: *m, own: own, oldest: oldest}
-		m.covers.common, m.covers.older = m.patches.log.commonBaseFrom(oldest, m.sweep.target)
+		common, reach := m.patches.log.commonBaseFrom(oldest), 0
+		if !common.Includes(m.sweep.target) {
+			common, reach = m.sweep.target, m.longestReachFrom(oldest)
+		}
+		m.covers = &coverSearch{merge: *m, own: own, oldest: oldest, common: versionSetOf(common), reach: reach}
 		m.covers.walk = m.covers.newCharWalk()
 	}
 	return m.covers
@@ -156,7 +158,7 @@ func (s *coverSearch) openAt(k int) reaching {
 	}
 	a, char := s.walk.findInBase(k)
 	l, around := s.leafAt(a), reaching{}
-	if len(s.older) > 0 || !s.showsAnyOf(s.common, l, s.walk.segment) {
+	if s.passed(0, l, s.walk.segment) <= s.reach {
 		s.advance(a)
 		maps.Copy(around, s.open)
 	}
@@ -177,25 +179,21 @@ func (s *coverSearch) meet(x *meeting, k int) {
 	}
 }
 
-// advance finds the patches that are open at the start of a leaf. It goes left from there only as far as
-// a character that all their bases show: if that lay between their ends, they would have claimed it.
-// Beyond that it looks only for the older patches.
+// advance finds the patches that are open at the start of a leaf. It goes left from there only until it has passed
+// more common characters than any of them reaches over. That is one, if all their bases show it: they would have claimed it.
 func (s *coverSearch) advance(to address) {
 	if to.before(s.leaf) {
 		s.leaf, s.open = address{}, nil
 	}
-	open, isComplete := reaching{}, false
-	for a := to; a != s.leaf && (!isComplete || len(s.older) > 0); {
+	open, passed := reaching{}, 0
+	for a := to; a != s.leaf && passed <= s.reach; {
 		a = s.preceding(a)
-		if l := s.leafAt(a); isComplete {
-			s.gatherOlder(open, l)
-		} else {
-			s.gather(open, l, endSlot)
-			isComplete = s.showsAnyOf(s.common, l, len(l.segments))
-		}
+		l := s.leafAt(a)
+		s.gather(open, l, endSlot)
+		passed = s.passed(passed, l, len(l.segments))
 	}
-	for other, c := range s.open {
-		if !isComplete || s.isOlder(other) {
+	if passed <= s.reach {
+		for other, c := range s.open {
 			open[other] |= c
 		}
 	}
@@ -215,20 +213,6 @@ func (s *coverSearch) gather(found reaching, l *leaf, before slot) {
 	}
 }
 
-// gatherOlder is gather for the older patches, and a whole leaf.
-func (s *coverSearch) gatherOlder(found reaching, l *leaf) {
-	for c := range l.claims.since(s.older[0].from, startSlot-1, endSlot) {
-		if c.is(opens) != c.is(closes) && s.isOlder(c.patch()) && s.mayBeRival(s.own, c.claimant) {
-			found[c.patch()] |= c.claimant
-		}
-	}
-}
-
-func (s *coverSearch) isOlder(id patchID) bool {
-	i := sort.Search(len(s.older), func(i int) bool { return id.before(s.older[i].to) })
-	return i < len(s.older) && !id.before(s.older[i].from)
-}
-
 func (s *coverSearch) baseOf(id patchID) mesh.Vector {
 	if s.bases == nil {
 		s.details, s.bases = s.patches.newReader(readerBytes), map[patchID]mesh.Vector{}
@@ -240,12 +224,10 @@ func (s *coverSearch) baseOf(id patchID) mesh.Vector {
 	return s.bases[id]
 }
 
-// showsAnyOf reports whether every version from v on is sure to show one of a leaf's first segments.
-// It must include what has been swept, since such a segment no longer says when it was inserted.
-func (m *merge) showsAnyOf(v mesh.Vector, l *leaf, segments int) bool {
-	if l.newest == 0 {
-		return false
+// passed adds the common, undeleted characters of a leaf's first segments to a count, until that is out of reach.
+func (s *coverSearch) passed(count int, l *leaf, segments int) int {
+	for i := 0; i < segments && l.newest > 0 && count <= s.reach; i++ {
+		count += s.survivors(&s.common, l, i)
 	}
-	set := versionSetOf(v)
-	return slices.ContainsFunc(l.segments[:segments], func(s segment) bool { return s.newest() > 0 && set.has(l.dots[s.ins]) })
+	return count
 }

@@ -56,3 +56,33 @@ func TestAPatchOnAPurgedBaseSlowsOtherEditsLittle(t *testing.T) {
 		t.Errorf("%d edits take %v, and %v beside a patch on a purged base", late, usual, slowed)
 	}
 }
+
+// At a site that is catching up, every page of the log has some patch on a purged base, and every leaf has many claims.
+func TestPatchesOnPurgedBasesAllThroughTheLogSlowOtherEditsLittle(t *testing.T) {
+	const length, others, late = 3_000_000, 100_000, 2000
+	merge := func(hasOldPatches bool) time.Duration {
+		r, random := newRivalry(strings.Repeat("word ", length/5)), rand.New(rand.NewPCG(1, 1))
+		first, places := r.Version(), random.Perm(length/20-1)
+		for _, place := range places[:others] {
+			r.edit("ann", r.Version(), Patch{At: 20*place + 10, Delete: 4, Insert: "text"}, nil)
+		}
+		base := r.Version()
+		for i, place := range places[:others] {
+			r.edit("bob", r.Version(), Patch{At: 20 * place, Delete: 4, Insert: "text"}, nil)
+			if hasOldPatches && i%200 == 0 {
+				r.edit("cat", first, Patch{At: 20*places[others+i/200] + 5, Delete: 4, Insert: "text"}, nil)
+			}
+		}
+		r.Settle(base)
+		tidyAll(r.Doc)
+		began := processorTime()
+		for i, place := range places[:late] {
+			seen, author := base.Join(mesh.Vector{1: uint64(i)}), fmt.Sprint("bot", i)
+			r.Apply(&Edit{Site: 1, Base: base, Seen: seen, Key: 1<<32 + uint64(i), ID: author, Author: Author{Name: author}, Patches: []Patch{{At: 20*place + 4, Insert: "s"}}})
+		}
+		return processorTime() - began
+	}
+	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
+		t.Errorf("%d edits take %v, and %v beside patches on purged bases", late, usual, slowed)
+	}
+}

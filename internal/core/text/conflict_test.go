@@ -314,3 +314,24 @@ func TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird(t *testing.T) {
 		}
 	}
 }
+
+// The same, but the first of the three fills many leaves, and has been swept before Bob's edit comes. The search must go beyond it.
+func TestAPatchThatReachesOverSweptWordsIsFound(t *testing.T) {
+	for _, length := range []int{1, 2, 1000, 200_000} {
+		r := newRivalry(strings.Repeat("word ", 20_000) + "Pay within  days.")
+		at := r.Len(firstVersion) - len(" days.")
+		ann := func(key uint64, words string) {
+			r.Apply(&Edit{Base: firstVersion, Key: key, ID: fmt.Sprint(key), Author: Author{Name: "ann"}, Patches: []Patch{{At: at, Insert: words}}})
+		}
+		ann(10, strings.Repeat("(", length))
+		ann(12, ")")
+		outer := r.Version()
+		ann(11, "45")
+		r.Settle(outer)
+		tidyAll(r.Doc)
+		r.edit("bob", outer, Patch{At: at + length, Insert: "60"}, nil)
+		if conflicts := r.conflicts(); len(conflicts) != 1 || len(conflicts[0].Rivals) != 2 {
+			t.Errorf("behind %d swept characters there are %d conflicts, or the one lacks a rival", length, len(conflicts))
+		}
+	}
+}

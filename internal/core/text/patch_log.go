@@ -114,24 +114,16 @@ func (l *patchLog) firstOutside(v mesh.Vector) patchID {
 // hasOnlyAuthorOutside reports whether all the patches that a version lacks are known to be by the last one's author.
 func (l *patchLog) hasOnlyAuthorOutside(v mesh.Vector) bool { return v.Includes(l.streak.after) }
 
-// patchRange is the patches from one up to another.
-type patchRange struct{ from, to patchID }
-
-// commonBaseFrom returns a version that the bases of the patches from one on include, and that includes what has been swept.
-// It leaves out the pages that have an older base, and lists their patches in order.
-func (l *patchLog) commonBaseFrom(id patchID, swept mesh.Vector) (common mesh.Vector, older []patchRange) {
+// commonBaseFrom returns a version that the bases of the patches from one on include.
+func (l *patchLog) commonBaseFrom(id patchID) mesh.Vector {
 	l.restoreBases(l.pageOf(id))
-	common = l.last.upTo.Join(swept)
+	common := l.last.upTo
 	for i := l.pageOf(id); i <= len(l.full); i++ {
-		switch page := l.page(i); {
-		case page.count == 0:
-		case page.base.Includes(swept):
+		if page := l.page(i); page.count > 0 {
 			common = common.Meet(page.base)
-		default:
-			older = append(older, patchRange{page.first, page.first.plus(int(page.count))})
 		}
 	}
-	return common, older
+	return common
 }
 
 // restoreBases reads the base of each page that lacks it, from one on.

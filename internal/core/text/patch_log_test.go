@@ -26,8 +26,8 @@ func TestTheBasesOfPatchesOutlastAnImage(t *testing.T) {
 	}
 	for i := len(bases) - 1; i > 0; i -= 100 {
 		oldest := r.patches.log.firstOutside(bases[i])
-		got, _ := restarted.patches.log.commonBaseFrom(oldest, mesh.Vector{})
-		if want, _ := r.patches.log.commonBaseFrom(oldest, mesh.Vector{}); got != want {
+		got := restarted.patches.log.commonBaseFrom(oldest)
+		if want := r.patches.log.commonBaseFrom(oldest); got != want {
 			t.Fatalf("the patches after %v have the common base %v, and %v after a restart", bases[i], want, got)
 		}
 	}

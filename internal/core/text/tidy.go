@@ -9,10 +9,11 @@ type sweep struct {
 	done     mesh.Vector
 	target   mesh.Vector
 	next     address
-	behind   dot    // what the leaves from next on call the last settled segment before them
-	ahead    dot    // the same for the first one after them, or never if that is not known
-	repacks  bool   // it moves every leaf and page in memory
-	purge    *purge // nil until a step needs it
+	behind   dot      // what the leaves from next on call the last settled segment before them
+	ahead    dot      // the same for the first one after them, or never if that is not known
+	repacks  bool     // it moves every leaf and page in memory
+	purge    *purge   // nil until a step needs it
+	reaches  *reaches // nil until a search needs them
 }
 
 const longWindow = 1 << 20
