@@ -1,24 +1,27 @@
-# check-5: once versions expire, a site that has fallen behind can stay behind (open)
+# check-5: once versions expired, a site that had fallen behind could stay behind
 
-The fix of [known-2](known-2.md) brought it in. It is what is left of [check-4](check-4.md).
+The fix of [known-2](known-2.md) brought it in. It is what was left of [check-4](check-4.md).
 
 ## How it showed
 Under `verify --seed 519943 --faults extended,hung-disk,short-disk --secure --tools --range-watchers 4 --duration 240s`, from about 190 s on, sites that had restarted answered 503 `overloaded` to most edits.
-One did so for 60 s, 35 s of it after the load had ended. Nothing was lost. That run was not profiled, so the cause below is inferred for it, and shown only by the test.
+One did so for 60 s, 35 s of it after the load had ended. Nothing was lost.
 
 ## Cause
-The search for covering patches ends at a character that all their bases show. A purged segment no longer says when it was inserted, so nothing ends the search if one of those bases is older than the last purge.
-One such patch makes every edit that had not seen it, and that has a deleted neighbour, read the text back to its start: 5.5 ms in place of 0.09 ms, in 3 MB and 20,000 edits behind.
+The search for covering patches ends at a character that all their bases show. A swept segment no longer says when it was inserted, so nothing ended the search if one of those bases was older than the last sweep.
+At Peak some always are, so an edit that was merged late read the claims of every leaf back to the text's start. That took 80% of the time spent merging, in three profiles of the stall.
+With the covering rule taken out, the same seed kept every promise.
 
 ## Fix
-Beyond the first character that the other bases show, the search looks only for the patches of the pages whose base is that old. In the test such an edit now takes 0.11 to 0.14 ms, against 0.04 to 0.05.
-**That does not end the stall.** The seed above, run once since, had 977 stalls in place of 1,703, at Kestrel Bay until at least 294 s, and nothing wrong. So there is another cause, or more of this one. That run was not profiled either.
+Once for each sweep, a text measures how many swept, undeleted characters lie between the ends of each patch (`text/claim_reach.go`). A search ends when it has passed more than the longest such reach.
+That bounds the work and not what is found, so sites need not agree on it, and neither the rule nor any format changes. The seed then kept every promise.
 
 ## Tests
-`TestAPatchOnAPurgedBaseSlowsOtherEditsLittle`. It is the reproduction, with its workload and its limit, but counts the processor's time and not the clock's.
+`TestPatchesOnPurgedBasesAllThroughTheLogSlowOtherEditsLittle`: an edit that is 100,000 behind takes 0.07 ms, and 19 ms without the fix. `TestAPatchOnAPurgedBaseSlowsOtherEditsLittle` is the first reproduction.
+`TestAPatchThatReachesOverSweptWordsIsFound` fails if the search ends too soon.
 
 ## Cost
-None. Such an edit still visits every leaf to its left, and saves less if most pages have so old a base.
+The first search after a sweep has begun reads the whole text and its claims once, if some base is that old.
+A patch that reaches over a large swept paste still lengthens the search of each edit that had not seen it, by the length of that paste. So does a stretch in which no swept character is left.
 
 ## Tried and failed
-Passing over claims that both open and close a patch saved nothing in that test.
+Looking only for the patches of the log's pages whose base is that old. That passed the first test, which has one such patch, but the seed still had 977 stalls, and 184 in a second run: the search still read the claims of every leaf.
