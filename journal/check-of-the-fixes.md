@@ -65,3 +65,23 @@ Three more were stopped from outside when their cores were needed, and have no v
 ## Not run
 
 `blackbox -flood`, `-zip` and `-doctor`, `verify --pasters`, three nodes a site, and any round of over four minutes.
+
+## After the last fix
+
+The same checkers ran again on f1f94fe, with new seeds, beside the long tests. Seed 519943, which had shown check-5, was run unchanged on that commit too: 38 faults, 376,516 edits, and every promise held.
+
+| command | seed | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| `verify --faults extended,two-clocks,holds,rot --secure --tools --range-watchers 4 --pool-period 3s --duration 120s` | 266719 | 27 | 186,362 edits | held |
+| `verify --faults extended,drain,handover,hung-disk,short-disk --nodes 2 --docs 12 --secure --tools --batches --duration 150s` | 384642 | 17 | 256,098 edits | held |
+| `blackbox -duration 90s` | 125296 | 18 | 64,797 records | held; one late answer, not traced |
+| `blackbox -nodes 2 -duration 100s` | 488000 | 26 | 66,190 records | held |
+| `verify reviews --duration 60s` | 81416 | 21 | 21,584 rewrites | held |
+| `verify calls --nodes 2 --duration 60s` | 469280 | 12 | 16,630 calls | held |
+| `verify --faults amnesia,kill,empty-disk,old-disk,corrupt,pause,hung-disk,short-disk --duration 120s` | 19499 | 10 | 197,264 edits | held |
+| `blackbox -duration 60s -faults corrupt,kill,isolate,wipe` | 476995 | 15 | 40,312 records | `restored-unasked` |
+| `blackbox -nodes 2 -duration 75s -clocks=false -paste` | 635562 | 18 | 46,694 records | held |
+| `verify reviews --nodes 2 --duration 60s` | 510127 | 10 | 41,677 rewrites | held |
+| `verify calls --duration 60s` | 39408 | 16 | 8,378 calls | held |
+
+`restored-unasked` is as above: an accept and a reject raced while the last copy was taken. The accept got 409, and the restored cluster has it applied. That is close to [promises-5](bugs/promises-5.md), so the README now lists it.

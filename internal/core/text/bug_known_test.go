@@ -9,7 +9,7 @@ import (
 
 // "Conflicts that touch are one, which answers to the IDs of all." Once its parts have left the window, it keeps only some.
 func TestBugAJoinedConflictForgetsTheIDsOfItsOldParts(t *testing.T) {
-	known.Bug(t, "known-15", "answers to|no conflict")
+	known.Bug(t, "known-15", "does not answer to the ID of a part")
 	const parts = 40
 	r := newRivalry(strings.Repeat("a word, ", parts))
 	for i := range parts {
