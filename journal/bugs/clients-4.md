@@ -26,3 +26,7 @@ A merge changes no character. So if someone merged a cell with its neighbour whi
 A command that deletes now compares the cells that were drawn with those at its base, and is dropped if they differ. That costs one request. Test: "deleting a column spares…" in `web/browser/unseen.test.ts`.
 
 What the person typed in the row after confirming was deleted with it. Their own words now stop the command as anyone's do. Test: "deleting a row spares what she types…".
+
+## Found by a test that failed now and then
+The comparison of the cells also refused "Delete the row" just after the person's own new column, if that was not yet drawn. Only a column's words depend on the cells, so only its deletion compares them now.
+A deletion in the table cancels the command as an insert does. The test is "a row can be deleted before the person's own new column is drawn".

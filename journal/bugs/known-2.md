@@ -49,3 +49,6 @@ The simulator's `checkRival` had come to excuse a listed edit if any stranger's 
 
 With the rule for every patch, that benchmark took 40 s: in a busy clause most edits have lost their neighbours. So a patch that is born in conflict, and is listed in any case, is not met in this way.
 A later insert beside it may then lie at the edge of that conflict without being one of its rivals.
+
+## What all of it costs
+On an idle machine, `BenchmarkPeak -age 400000` takes 6.8 s (6.6 to 6.8 in three runs), where f9f5be0 took 5.0 s (4.8 to 5.8). Once the window is full it merges 55,000 to 61,000 edits a second, against 56,000 to 66,000.

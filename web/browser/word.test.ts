@@ -161,6 +161,35 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       });
     });
 
+    test("a row can be deleted before the person's own new column is drawn", async (t) => {
+      const doc = `undrawn-${engine.toLowerCase()}`;
+      await createDocument(cluster, doc, "End.\n");
+      const ada = await arrive(t, "Ada", 0, doc);
+      const { page } = ada;
+      const choose = async (item: string) => {
+        await page.click(`.toolbar button:text-is("Table")`);
+        await page.click(`.menu >> text=${item}`);
+      };
+      await ada.paste({ "text/html": fromWord });
+      const clauses = ["1. *Fees*", "1.1 They are /fixed/."];
+      await holds(doc, ...clauses, "0,0|Item", "0,1|Fee", "1,0|Set-up", "1,1|", "End.", "");
+      await page.waitForSelector(".sheet td");
+      await ada.indicates("saved");
+
+      // The page goes on hearing of the text, but cannot fetch the new structure.
+      await page.evaluate(() => {
+        const send = fetch;
+        window.fetch = (url, init) => (String(url).includes("/structure?") ? Promise.reject(new TypeError("no network")) : send(url, init));
+      });
+      await ada.select("Set-up");
+      await choose("Insert a column to the right");
+      await holds(doc, ...clauses, "0,0|Item", "0,1|", "0,2|Fee", "1,0|Set-up", "1,1|", "1,2|", "End.", "");
+      await ada.select("Item");
+      await choose("Delete the row");
+      await holds(doc, ...clauses, "0,0|Set-up", "0,1|", "0,2|", "End.", "");
+      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
+    });
+
     test("references follow a new clause, formatting waits for a connection, and a footnote is not deleted unasked", async (t) => {
       const doc = `contract-${engine.toLowerCase()}`;
       const { client } = cluster.sites[0];

@@ -14,7 +14,7 @@ export function gridOf(paragraphs: readonly { cells?: Cell[] }[]): string {
 export class CellTarget {
   /** The cell has been deleted. */
   gone = false;
-  /** Words have gone into the table since the command was given. Whoever wrote them, it was not meant for those. */
+  /** The table's words have changed since the command was given. Whoever changed them, it was not meant for those. */
   written = false;
 
   /**
@@ -31,8 +31,8 @@ export class CellTarget {
     for (const change of changes) {
       const { from, to, insert } = change;
       this.gone ||= from <= this.end && this.end < to;
-      // A new row or column is only line ends.
-      this.written ||= from <= this.table.to && this.table.from <= to && /[^\n]/.test(insert);
+      // A new row or column is only line ends. Deleting the end of a cell moves its words into the next.
+      this.written ||= from <= this.table.to && this.table.from <= to && (from < to || /[^\n]/.test(insert));
       this.end = movePosition(this.end, [change], 1);
       this.table = takingIn(this.table, change);
       this.known = takingIn(this.known, change);

@@ -136,8 +136,9 @@ export class Formatter {
     this.targets.delete(target);
     if (!saved) return;
     const [base, at] = [session.sync.version, session.sync.toOffset(target.end)];
-    // A merge changes no character, yet it puts other words into a column.
-    if (target.gone || (command.op.startsWith("delete_") && (target.written || (await this.savedGrid(target.known)) !== drawn)))
+    // A merge changes no character, yet it puts other words into a column. A row keeps its words, whatever becomes of the columns.
+    const regrouped = command.op === "delete_column" && (await this.savedGrid(target.known)) !== drawn;
+    if (target.gone || regrouped || (command.op.startsWith("delete_") && target.written))
       return tell("The table has just been changed, or cannot be reached, so nothing was done. Look at it, and try again.");
     await pending.command({ ...command, at }, base);
   }
