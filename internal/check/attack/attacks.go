@@ -31,7 +31,7 @@ var All = []Attack{
 	{"refill", "the same, and a site's disk is wiped", auth.Editor, pasteAndDelete, wipeSite},
 	{"heavy-documents", "small edits and reads of more heavy documents than fit in memory", auth.Editor, useHeavyDocuments, nil},
 	{"heavy-restart", "the same, and all nodes are killed and restarted", auth.Editor, useHeavyDocuments, restartAll},
-	{"many-patches", "edits of 200,000 patches that are accepted", auth.Editor, sendManyPatches, nil},
+	{"many-patches", "edits of 300,000 patches that are accepted", auth.Editor, sendManyPatches, nil},
 	{"old-bases", "edits and reads at the first versions of short documents with long histories", auth.Editor, useOldBases, nil},
 	{"tiny-documents", "new documents, as fast as they are created", auth.Editor, createDocuments, nil},
 	{"tiny-refill", "the same, and a site's disk is wiped", auth.Editor, createDocuments, wipeSite},
@@ -232,15 +232,21 @@ func useHeavyDocuments(ctx context.Context, c *client) error {
 }
 
 func sendManyPatches(ctx context.Context, c *client) error {
-	const count = 200_000
+	const count = 300_000
 	patches := between(count)
+	var accepted atomic.Bool
 	flood(ctx, 4, func(site, n int) {
 		doc := neighbour("patched", n)
 		a := c.edit(ctx, site, doc, c.create(ctx, site, doc).Version, insertion(strings.Repeat("a", count)))
 		for a.ok() {
-			a = c.edit(ctx, site, doc, a.Version, patches)
+			if a = c.edit(ctx, site, doc, a.Version, patches); a.ok() {
+				accepted.Store(true)
+			}
 		}
 	})
+	if !accepted.Load() {
+		return errNotPrepared
+	}
 	return nil
 }
 

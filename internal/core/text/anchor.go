@@ -90,7 +90,8 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	if l.anchors.isEmpty() {
 		return
 	}
-	at, distance := slotOf(storedChars(l.segments[:p.segment]), purgedBefore), slotOf(count, 0)
+	// It counts from the end, since a dense edit may have added thousands of segments before p, and none after it.
+	at, distance := slotOf(l.stored-storedChars(l.segments[p.segment:]), purgedBefore), slotOf(count, 0)
 	l.pins.makeRoom(at, distance)
 	l.claims.makeRoom(at, distance)
 	for i := range l.brackets {

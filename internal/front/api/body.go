@@ -130,10 +130,10 @@ func (s *server) makeRoomForPatches(b *body) error {
 	switch {
 	case needed <= b.taken:
 		return nil
-	case needed > s.largestBody:
+	case needed > s.bodies.Largest():
 		return problem.New(problem.TooLarge, "this node has the memory for %d patches in one request: split it into several, or have the operator raise --memory",
-			s.largestBody/parsedPatchBytes-1)
-	case !s.bodies.Take(b.owner.name(), needed-b.taken):
+			s.bodies.Largest()/parsedPatchBytes-1)
+	case !s.bodies.Enlarge(b.owner.name(), b.taken, needed):
 		return errNoRoom
 	}
 	b.taken = needed

@@ -35,15 +35,19 @@ func (p *Pool) Used() int {
 func (p *Pool) Largest() int { return p.limit / 4 * 3 }
 
 // Take reports whether there was room. If so, the owner must Give the bytes back.
-func (p *Pool) Take(owner string, bytes int) bool {
+func (p *Pool) Take(owner string, bytes int) bool { return p.Enlarge(owner, 0, bytes) }
+
+// Enlarge is Take for a piece of which some has been taken already. If there is no room, the owner keeps that.
+func (p *Pool) Enlarge(owner string, taken, bytes int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held, left := p.held[owner], p.limit-p.used-bytes
+	held, used := p.held[owner]-taken, p.used-taken
+	left := p.limit - used - bytes
 	fair := owner == "" || held+bytes <= left || held == 0 && bytes <= 3*left
 	if left < 0 || !fair {
 		return false
 	}
-	p.used, p.held[owner] = p.used+bytes, held+bytes
+	p.used, p.held[owner] = used+bytes, held+bytes
 	return true
 }
 
