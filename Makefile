@@ -15,7 +15,7 @@ CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,2) -parallel $(call co
 
 # These start clusters, or links with heartbeats. The slowest come first.
 CLUSTERED = $(addprefix ./internal/,check/verify check/spending check/attack node check/bench node/store node/format2 node/peer \
-	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox check/defences) ./cmd/quillmesh ./client
+	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox) ./cmd/quillmesh ./client
 # These do too, but mostly one at a time, so they take long and need few cores.
 UNHURRIED = ./internal/check/conformance ./internal/front/api
 # Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.

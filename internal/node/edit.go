@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -48,13 +49,13 @@ type Created struct {
 	New     bool
 }
 
-// Create makes an empty document, unless it exists.
+// Create makes an empty document, unless it exists. It counts against the context's owner.
 func (n *Node) Create(ctx context.Context, doc string) (Created, error) {
-	return methodCreate.on(ctx, n, mesh.ShardOf(doc), doc)
+	return methodCreate.on(ctx, n, mesh.ShardOf(doc), replica.Create{Doc: doc, By: memory.Owner(ctx)})
 }
 
-func (n *Node) createHere(ctx context.Context, doc string) (Created, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Create{Doc: doc})
+func (n *Node) createHere(ctx context.Context, create replica.Create) (Created, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(create.Doc), &create)
 	return Created{a.Version, !a.Duplicate}, err
 }
 

@@ -26,7 +26,7 @@ type method[Q, A any] struct {
 }
 
 var (
-	methodCreate      = method[string, Created]{1, (*Node).createHere}
+	methodCreate      = method[replica.Create, Created]{1, (*Node).createHere}
 	methodEdit        = method[Edit, Ack]{2, (*Node).editHere}
 	methodRead        = method[Read, Text]{3, (*Node).readHere}
 	methodPull        = method[pull, update]{4, (*Node).pullHere}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
@@ -126,4 +127,25 @@ func TestOtherSitesCannotFillASmallerDisk(t *testing.T) {
 	s.enlarge(small)
 	s.must(s.admin.until(ctx, small, fmt.Sprintf("GET /v1/docs/filler-%d?to=0", pastes-1), nil, func(a answer) bool { return a.Length == 4_000_000 }))
 	want(t, "an edit once there is room", s.admin.edit(ctx, small, "lease", version, insertion("x")), 200, "")
+}
+
+// Mallory goes on with ever smaller pastes once it is refused.
+func TestOneCredentialLeavesRoomOnTheDisksForOthers(t *testing.T) {
+	s := startOnSmallDisks(t, 256, 256, 256)
+	ctx, ann := t.Context(), newClient(s.Cluster, "ann", auth.Editor)
+	base, scratch := ann.grow(ctx, "contract", insertion("The parties agree."), 1)[1], s.writer.grow(ctx, "scratch", insertion("x"), 1)[1]
+	for size, began := 3_000_000, time.Now(); size > 10_000 && time.Since(began) < 3*time.Minute; {
+		a := s.writer.send(ctx, 0, editRoute("scratch"), s.writer.editBody(scratch, insertion(noise(size/3*4))))
+		if refusedForSpace(a) {
+			size = size * 3 / 4
+		}
+		if !a.ok() {
+			pause(ctx, 250*time.Millisecond)
+		}
+	}
+	s.revoke(0)
+	pause(ctx, 5*time.Second)
+	for site := range s.Nodes {
+		want(t, "an edit of another document", ann.send(ctx, site, editRoute("contract"), ann.editBody(base, insertion("x"))), 200, "")
+	}
 }

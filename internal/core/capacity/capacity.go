@@ -1,5 +1,5 @@
 // Package capacity counts the memory and the disk space that all of one node's replicas share.
-// Its types are safe for concurrent use. A nil one has no limit, and counts nothing.
+// Shares and Disks are safe for concurrent use. A nil one has no limit, and counts nothing.
 package capacity
 
 import "sync/atomic"
@@ -69,6 +69,11 @@ func (d *Disk) Spend(bytes int) {
 // HasRoom reports whether a write would leave the reserve untouched.
 func (d *Disk) HasRoom(bytes int) bool { return d == nil || d.leaves(bytes, d.Reserve()) }
 
+// HasRoomBeside reports whether a write would leave so much more than the reserve.
+func (d *Disk) HasRoomBeside(kept int64, bytes int) bool {
+	return d == nil || d.leaves(bytes, d.Reserve()+kept)
+}
+
 // HasRoomToFollow reports whether a write for another site would leave half of the reserve.
 func (d *Disk) HasRoomToFollow(bytes int) bool { return d == nil || d.leaves(bytes, d.Reserve()/2) }
 
@@ -76,5 +81,11 @@ func (d *Disk) leaves(bytes int, least int64) bool {
 	return least == 0 || d.Free()-d.spent.Load()-d.spentBefore.Load()-int64(bytes) >= least
 }
 
-func (d *Disk) Free() int64    { return d.free.Load() }
-func (d *Disk) Reserve() int64 { return d.reserve.Load() }
+func (d *Disk) Free() int64 { return d.free.Load() }
+
+func (d *Disk) Reserve() int64 {
+	if d == nil {
+		return 0
+	}
+	return d.reserve.Load()
+}

@@ -1,6 +1,9 @@
 package capacity
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 func TestTheReserveStopsClientsFirstAndOtherSitesLater(t *testing.T) {
 	var d Disk
@@ -27,5 +30,16 @@ func TestAWriteCountsBeforeItCanBeMeasured(t *testing.T) {
 			t.Errorf("after %d measurements: room is %v", measurements, !want)
 		}
 		d.Measured(1000, 1000)
+	}
+}
+
+func TestATallyStaysSmallAndKeepsItsHeavyNames(t *testing.T) {
+	var tally Tally
+	tally.Add("mallory", 1_000_000)
+	for i := range 100 * maxNames {
+		tally.Add(strconv.Itoa(i), 300)
+	}
+	if tally.Of("mallory") != 1_000_000 || len(tally.used) > maxNames {
+		t.Errorf("it has %d names, and %d for the heavy one", len(tally.used), tally.Of("mallory"))
 	}
 }

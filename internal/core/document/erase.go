@@ -3,6 +3,7 @@ package document
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -106,6 +107,18 @@ func (s *Set) HasErasures() bool { return s.erasures.any }
 
 // Blank stands in for an erased document, where only its name matters. It belongs to no Set.
 func Blank(name string) *Document { return &Document{name: name, erased: true} }
+
+// CountCovered counts the documents that erasing a name would end.
+func (s *Set) CountCovered(name string) int {
+	companions, err := s.List(name+"~", "", math.MaxInt, func(companion string) bool { return Covers(name, companion) })
+	if err != nil {
+		s.fail(err)
+	}
+	if s.Get(name) == nil {
+		return len(companions)
+	}
+	return len(companions) + 1
+}
 
 // Erase ends a document and its companions, whether or not they exist here. It may be repeated.
 // The Listener hears of their queued edits as skipped.

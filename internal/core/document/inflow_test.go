@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -13,8 +14,10 @@ import (
 const leaseLength = 100_000
 
 // newFloodRig has a document that can take about 150 edits a second for ever.
-func newFloodRig(t *testing.T) *rig {
-	r := newRig(t, 6<<20)
+func newFloodRig(t *testing.T) *rig { return newFloodRigWith(t, 6<<20) }
+
+func newFloodRigWith(t *testing.T, memory int) *rig {
+	r := newRig(t, memory)
 	r.tuning.WindowEdits, r.tuning.CandidateEdits, r.tuning.MinReplay, r.tuning.MaxBacklog = 1000, 2, time.Hour, 1000
 	r.apply("lease", "first:1", text.Patch{Insert: strings.Repeat("x", leaseLength)})
 	r.read("lease")
@@ -62,6 +65,14 @@ func TestAFloodAtAnotherSiteLeavesThisOneItsShare(t *testing.T) {
 	r := newFloodRig(t)
 	r.offer(0, 600, 15)
 	if taken := r.offer(600, 160, 10); slices.Min(taken[1:]) < 20 || slices.Max(taken) > 60 {
+		t.Errorf("the edits taken in each second were %v", taken)
+	}
+}
+
+// All three tests above passed with this much memory before every patch had to be kept for its rivals.
+func TestBugAFloodNeedsTwiceTheMemory(t *testing.T) {
+	known.Bug(t, "flood-1", "the edits taken in each second")
+	if taken := newFloodRigWith(t, 3<<20).offer(600, 0, 200); taken[5] != 600 || slices.Min(taken) < 75 {
 		t.Errorf("the edits taken in each second were %v", taken)
 	}
 }

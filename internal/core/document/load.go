@@ -35,7 +35,7 @@ func (s *Set) imageIsDue(d *Document) bool {
 		worthwhile *= 4
 	}
 	due := d.needsImage || d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
-	return due && !d.imaging && s.node.Disk.HasRoom(d.weight)
+	return due && !d.imaging && s.node.HasDiskForCopy(d.weight)
 }
 
 // loadIfNeeded starts a load if somebody wants the text, or if it is time for a new image.

@@ -16,7 +16,7 @@ type Resources struct {
 	// ProcessorTime does some work, and returns how long a processor ran it. It may be nil. Jobs call it too.
 	ProcessorTime func(work func()) time.Duration
 
-	// Disk is asked before an image is written. It may be nil.
+	// Disk may be nil.
 	Disk *capacity.Disk
 
 	Spare SpareTime
@@ -32,6 +32,10 @@ type Resources struct {
 
 	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
 	prunedAt  mesh.Instant
+
+	// The bytes that edits through any site have put on the disk since the node started: by payer, and in all.
+	written    capacity.Tally
+	allWritten int64
 }
 
 // NewResources allows the texts in memory to weigh limit bytes together.
@@ -90,6 +94,9 @@ const (
 	// A payer earns one second of a core in every timeShare, and may owe maxDebt of that time.
 	timeShare = 4
 	maxDebt   = 2 * time.Second
+	// longestBar bounds the wait for a debt to be earned. Someone else can make an edit slow, by fragmenting its document,
+	// and its payer is refused in every document meanwhile.
+	longestBar = time.Minute
 )
 
 // Payer names whoever is charged for the time that an edit takes: its credential, or else the writer of its ID.
@@ -122,7 +129,8 @@ func (r *Resources) Charge(payer string, took time.Duration, now mesh.Instant) {
 	if took <= freeTime {
 		return
 	}
-	r.paidUntil[strings.Clone(payer)] = max(r.paidUntil[payer], now).Add(timeShare * (took - freeTime))
+	earnedAt := max(r.paidUntil[payer], now).Add(timeShare * (took - freeTime))
+	r.paidUntil[strings.Clone(payer)] = min(earnedAt, now.Add(timeShare*maxDebt+longestBar))
 	if now.Sub(r.prunedAt) > time.Minute {
 		r.prunedAt = now
 		for payer, until := range r.paidUntil {

@@ -256,6 +256,7 @@ func (s *Set) MergeAll(all bool) { s.mergeAll = all }
 // If tag is not nil, the Listener will hear of the edit, and get the tag back.
 func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	size := e.size()
+	s.node.CountWrite(e.Payer(), size.Bytes()+len(e.Reason))
 	if d.isResident() || len(d.queue) > 0 || tag != nil || s.mergeAll || s.listener.Wants(d.name) {
 		s.enqueue(d, Queued{Edit: e, Tag: tag, expected: size.worstTime()})
 	}

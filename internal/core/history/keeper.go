@@ -192,7 +192,7 @@ func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
 		return nil
 	}
 	weight := max(d.weighed, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
-	if !k.config.Node.RoomToReplay(d.weight, weight, d.wanted) || !k.config.Node.Disk.HasRoom(0) {
+	if !k.config.Node.RoomToReplay(d.weight, weight, d.wanted) || !k.config.Node.HasDiskForCopy(doc.Weight()) {
 		return nil
 	}
 	past := docs.Past(doc)

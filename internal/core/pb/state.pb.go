@@ -456,15 +456,17 @@ type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied []uint64               `protobuf:"varint,1,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	// The log on the disk holds the entries beyond these.
-	Floor         []uint64           `protobuf:"varint,2,rep,packed,name=floor,proto3" json:"floor,omitempty"`
-	View          uint64             `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
-	Members       uint32             `protobuf:"varint,4,opt,name=members,proto3" json:"members,omitempty"`
-	Timeline      uint32             `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Seen          []*Checkpoint_Seen `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
-	Documents     uint64             `protobuf:"varint,7,opt,name=documents,proto3" json:"documents,omitempty"`
-	Account       []byte             `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
-	DedupRecords  []byte             `protobuf:"bytes,9,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
-	Decider       *Decider           `protobuf:"bytes,12,opt,name=decider,proto3" json:"decider,omitempty"`
+	Floor        []uint64           `protobuf:"varint,2,rep,packed,name=floor,proto3" json:"floor,omitempty"`
+	View         uint64             `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
+	Members      uint32             `protobuf:"varint,4,opt,name=members,proto3" json:"members,omitempty"`
+	Timeline     uint32             `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Seen         []*Checkpoint_Seen `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
+	Documents    uint64             `protobuf:"varint,7,opt,name=documents,proto3" json:"documents,omitempty"`
+	Account      []byte             `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
+	DedupRecords []byte             `protobuf:"bytes,9,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
+	Decider      *Decider           `protobuf:"bytes,12,opt,name=decider,proto3" json:"decider,omitempty"`
+	// Counts the erasures that have been taken off documents. In format 8 none were.
+	Erased        uint64 `protobuf:"varint,13,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *Checkpoint) GetDecider() *Decider {
 		return x.Decider
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetErased() uint64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
 }
 
 // Decider is the site that decides a shard's suggestions, and the documents that may hold requests for it.
@@ -2096,7 +2105,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\"%\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xe3\x02\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xfb\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -2108,7 +2117,8 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\tdocuments\x18\a \x01(\x04R\tdocuments\x12\x18\n" +
 	"\aaccount\x18\b \x01(\fR\aaccount\x12#\n" +
 	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x12,\n" +
-	"\adecider\x18\f \x01(\v2\x12.quillmesh.DeciderR\adecider\x1a \n" +
+	"\adecider\x18\f \x01(\v2\x12.quillmesh.DeciderR\adecider\x12\x16\n" +
+	"\x06erased\x18\r \x01(\x04R\x06erased\x1a \n" +
 	"\x04Seen\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x04R\aentries\"\x96\x01\n" +
 	"\aDecider\x12\x12\n" +

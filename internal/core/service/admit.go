@@ -41,7 +41,6 @@ var (
 	errTooLarge    = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
 	errTooHeavy    = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
-	errTooMany    = problem.New(problem.TooLarge, "this name falls in a shard that already holds as many documents as it can: choose another name")
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
 	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
 	errFlooded    = problem.New(problem.Overloaded, "this document's recent edits have filled its share of the node's memory: send this one again in a minute or two")
@@ -49,6 +48,7 @@ var (
 	errHugeEdit   = problem.New(problem.TooLarge, "one edit, or the text of one named version, may be up to %d bytes: split the document", maxEditBytes)
 	errLogsFull   = problem.New(problem.Overloaded, "this node's memory is full of edits that have yet to reach every site: send this one again shortly")
 	errDiskFull   = problem.New(problem.Overloaded, "this node's disk is nearly full, so it takes no new edits: try another site, and tell the operator")
+	errDiskShared = problem.New(problem.Overloaded, "this node's disk is filling up, and what is left is kept for those who have written less than this client: tell the operator")
 	errLoading    = problem.New(problem.Behind, "this site is still loading or copying this document: try again, or at another site")
 	errLookingUp  = problem.New(problem.Behind, "this site is still finding out whether this ID has been used: try again, or at another site")
 )
@@ -215,10 +215,11 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
 	case !c.large.pushed() && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
-	case !c.large.pushed() && !s.config.Resources.Disk.HasRoom(c.size.Bytes()):
-		return false, s.refuse(c, errDiskFull)
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
+	}
+	if why := s.checkDisk(c, edit.payer()); why != nil {
+		return false, s.refuse(c, why)
 	}
 	t, err := s.state.Docs.TextForBase(d, base.Vector)
 	if t == nil {
@@ -245,6 +246,19 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	}
 	c.admitted = true
 	return true, nil
+}
+
+// checkDisk says why a call may not write what it brings, if it may not.
+func (s *Service) checkDisk(c *call, payer string) *problem.Error {
+	switch resources := s.config.Resources; {
+	case c.large.pushed():
+		return nil // It has been written.
+	case !resources.Disk.HasRoom(c.size.Bytes()):
+		return errDiskFull
+	case !resources.LeavesDiskForOthers(payer, c.size.Bytes()):
+		return errDiskShared
+	}
+	return nil
 }
 
 // awaitText is the try of a call whose document's text cannot be used: not yet, or because of the error.
@@ -323,24 +337,4 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes())*timePerLoggedByte, s.now())
 	}
 	return why
-}
-
-func (create *Create) try(s *Service, c *call) *problem.Error {
-	if d := s.state.Docs.Get(create.Doc); d != nil {
-		return s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: true})
-	}
-	if s.state.Docs.Erased(create.Doc) {
-		return s.refuse(c, errErased)
-	}
-	if why, wait := s.config.Log.Unwritable(); why != nil {
-		return s.awaitWritable(c, why, wait)
-	}
-	if !s.config.Resources.Disk.HasRoom(0) {
-		return s.refuse(c, errDiskFull)
-	}
-	if s.state.Documents() >= uint64(s.config.Resources.MaxDocuments()) {
-		return s.refuseOnceFresh(c, errTooMany)
-	}
-	s.log(c, &entry.Entry{Kind: entry.Create, Doc: create.Doc})
-	return nil
 }

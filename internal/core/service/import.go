@@ -1,11 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -60,15 +62,17 @@ func (im *Import) try(s *Service, c *call) *problem.Error {
 		return s.awaitNews(c, errUnsure)
 	case c.size.Weight() > resources.MaxWeightBesideTyping():
 		return s.refuse(c, errImportTooHeavy)
-	case s.state.Documents() >= uint64(resources.MaxDocuments()):
-		return s.refuse(c, errTooMany)
-	case !c.large.pushed() && !resources.Disk.HasRoom(c.size.Bytes()):
-		return s.refuse(c, errDiskFull)
+	}
+	creator := history.LoginOf(im.Author.Name)
+	switch why := cmp.Or(s.checkPlace(creator), s.checkDisk(c, edit.payer())); {
+	case why != nil:
+		return s.refuse(c, why)
 	case c.large != nil && !c.large.pushed():
 		return s.push(c, edit)
 	case !s.mayDecide():
 		return s.awaitTerm(c)
 	}
+	s.countPlace(creator)
 	return s.logEdit(c, blank, edit, mesh.Vector{})
 }
 

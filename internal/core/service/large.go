@@ -73,6 +73,7 @@ func (s *Service) strikeAndPush(c *call, d *document.Document, edit *Edit, base 
 func (s *Service) push(c *call, edit *Edit) *problem.Error {
 	l := c.large
 	s.config.Resources.Charge(edit.payer(), c.size.Time(), s.now())
+	s.config.Resources.CountWrite(edit.payer(), len(l.data)) // The edit may yet be refused, and never be applied.
 	s.config.Payloads.Push(l.id, l.data, s.Wake)
 	l.data, l.pushedAt, l.pushedTo = nil, mesh.At(s.now()), s.config.Log.Heard()
 	return errTravelling

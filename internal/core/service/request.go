@@ -53,9 +53,6 @@ func (edit *Edit) body() *text.Edit {
 	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles}
 }
 
-// Create makes an empty document, unless it exists.
-type Create struct{ Doc string }
-
 // Read asks for a Reading of a document. A watcher that starts at a version sets Since.
 type Read struct {
 	Doc              string

@@ -8,6 +8,7 @@ package service
 import (
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -118,6 +119,7 @@ type Service struct {
 	term        termState
 	history     *history.Keeper
 	nominatedAt mesh.Moment
+	created     capacity.Tally // documents, through this replica, by credential
 }
 
 // call is a request on its way to an answer.

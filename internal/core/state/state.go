@@ -39,6 +39,7 @@ type Machine struct {
 	members   mesh.SiteSet
 	timeline  document.Timeline
 	documents uint64
+	erased    uint64 // the erasures that have been taken off documents
 }
 
 // Config is what a Machine is opened with.
@@ -75,8 +76,12 @@ func (m *Machine) Members() mesh.SiteSet { return m.members }
 
 func (m *Machine) Timeline() document.Timeline { return m.timeline }
 
-// Documents counts the shard's documents.
-func (m *Machine) Documents() uint64 { return m.documents }
+// tombstonesPerPlace is about how many tombstones take as much of a snapshot, and of its receiver's memory, as one document.
+const tombstonesPerPlace = 4
+
+// PlacesTaken counts the shard's documents, and a little for each that has been erased.
+// Sites may differ by a few, since an erasure that is applied again after a crash finds nothing left to count.
+func (m *Machine) PlacesTaken() uint64 { return m.documents + m.erased/tombstonesPerPlace }
 
 // Floor is the entries that the log on disk need not hold, as of the last checkpoint.
 func (m *Machine) Floor() mesh.Vector { return m.floor }
@@ -203,14 +208,22 @@ func (m *Machine) applyErasure(e *entry.Entry) bool {
 	}
 	e.Erased = m.Docs.Erased(e.Doc)
 	if e.Kind == entry.Erase || e.Redacted && !e.Erased {
-		m.Docs.Erase(e.Doc, m)
-		m.Decider.Forget(e.Doc)
+		m.erase(e.Doc)
 		e.Erased = true
 	}
 	if e.Erased && e.Record != nil {
 		m.chargeOnce(e)
 	}
 	return e.Erased
+}
+
+func (m *Machine) erase(doc string) {
+	if ended := uint64(m.Docs.CountCovered(doc)); ended > 0 {
+		m.documents -= min(ended, m.documents)
+		m.erased++
+	}
+	m.Docs.Erase(doc, m)
+	m.Decider.Forget(doc)
 }
 
 // chargeOnce refunds whichever copy of an edit is not to pay.
@@ -242,7 +255,7 @@ func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
 	m.Records.Write(&records)
 	checkpoint := &pb.Checkpoint{
 		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
-		Documents: m.documents, DedupRecords: records, Decider: m.Decider.Proto(),
+		Documents: m.documents, Erased: m.erased, DedupRecords: records, Decider: m.Decider.Proto(),
 	}
 	for _, seen := range m.seen {
 		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
@@ -261,7 +274,8 @@ func (m *Machine) decode(data []byte) error {
 	if err := proto.Unmarshal(data, &checkpoint); err != nil || len(checkpoint.Seen) != mesh.Sites {
 		return errors.Join(err, wire.ErrMalformed)
 	}
-	m.applied, m.floor, m.documents = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor), checkpoint.Documents
+	m.applied, m.floor = pb.Vector(checkpoint.Applied), pb.Vector(checkpoint.Floor)
+	m.documents, m.erased = checkpoint.Documents, checkpoint.Erased
 	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
 	m.Account.SetTimeline(checkpoint.Timeline)
 	m.Decider = decider.StateFrom(checkpoint.Decider)
