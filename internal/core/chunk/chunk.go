@@ -20,6 +20,9 @@ const (
 	MaxSize = 64 << 20
 )
 
+// Ceiling bounds a chunk that is read, packed or not. Version 0.1 logged a whole text as one edit, whatever its size.
+const Ceiling = 1 << 30
+
 // Kind says how long a chunk is kept.
 type Kind uint8
 
@@ -55,7 +58,7 @@ func (r Ref) Proto() *pb.ChunkRef {
 
 // RefFrom undoes Proto. Whatever is malformed becomes a Ref that names no chunk.
 func RefFrom(m *pb.ChunkRef) Ref {
-	r := Ref{Kind: Kind(m.GetKind()), Size: int(min(m.GetSize(), MaxSize))}
+	r := Ref{Kind: Kind(m.GetKind()), Size: int(min(m.GetSize(), Ceiling))}
 	copy(r.Hash[:], m.GetHash())
 	return r
 }

@@ -15,7 +15,7 @@ var encoders = sync.Pool{New: func() any {
 }}
 
 // decoder may be used by many goroutines at once.
-var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(MaxSize))
+var decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(Ceiling))
 
 // Pack compresses bytes.
 func Pack(raw []byte) []byte {

@@ -38,7 +38,8 @@ const (
 	hasPins
 	asks
 	hasReason
-	covers   // see text.Edit.MeetsOnlyByClaims
+	covers // see text.Edit.MeetsOnlyByClaims
+	converted
 	allFlags = 1<<iota - 1
 )
 
@@ -68,6 +69,9 @@ func (e *Edit) Write(w *wire.Writer) {
 	}
 	if !e.MeetsOnlyByClaims {
 		flags |= covers
+	}
+	if e.Converted {
+		flags |= converted
 	}
 	w.Byte(flags)
 	if e.Reason != "" {
@@ -99,7 +103,7 @@ func (e *Edit) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	flags := r.Below(allFlags + 1)
-	e.Asks, e.MeetsOnlyByClaims = flags&asks != 0, flags&covers == 0
+	e.Asks, e.MeetsOnlyByClaims, e.Converted = flags&asks != 0, flags&covers == 0, flags&converted != 0
 	if flags&hasReason != 0 {
 		e.Reason = r.Text()
 	}
@@ -109,7 +113,7 @@ func (e *Edit) Read(r *wire.Reader) {
 	}
 	ref := chunk.Ref{Kind: chunk.History}
 	copy(ref.Hash[:], r.Bytes())
-	ref.Size = int(r.Below(chunk.MaxSize))
+	ref.Size = int(r.Below(chunk.Ceiling))
 	size := Size{Patches: readLength(r), Inserted: readLength(r), Deleted: readLength(r)}
 	if flags&hasPins != 0 {
 		size.Pins, size.PinBytes = readLength(r), readLength(r)

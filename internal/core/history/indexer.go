@@ -145,7 +145,7 @@ func (x *indexer) add(e *document.Edit) (more bool, err error) {
 	x.took += took
 	x.effects = appendEffects(x.effects[:0], change.Patches)
 	var entry *Entry
-	if !change.Rejected {
+	if !change.Rejected && !e.Converted {
 		entry, err = x.entryOf(e, before, change)
 	}
 	if x.lastBlock().isFull(x.tuning.BlockEdits) {

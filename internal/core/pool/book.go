@@ -129,11 +129,11 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.counters(op).given[op.peer.index()] += op.Tokens
 		b.move(site, op, -op.Tokens)
 	case opTake:
-		b.counters(op).taken[op.peer.index()] += op.Tokens
-		b.move(site, op, op.Tokens)
-		if op.span == today && op.peer.Shard != b.shard {
-			b.calendar.noteTake(op.Day)
-		}
+		b.take(site, op)
+	case opTakeUpTo:
+		// A counter has one taker at a time, so its takes are in one order, and every site finds the same gain.
+		op.kind, op.Tokens = opTake, max(op.Tokens-b.counters(op).taken[op.peer.index()], 0)
+		b.take(site, op)
 	case opClaim:
 		b.calendar.add(site, op.Day.Date(), op.Tokens)
 		b.calendar.countAdvance(op)
@@ -141,6 +141,14 @@ func (b *book) apply(site mesh.Site, op Op) {
 		b.history.adjust(limitChange{op.Day, op.Tokens, op.standing, op.except})
 		b.calendar.add(site, op.Day.Date(), op.Tokens)
 		b.calendar.addStanding(site, op.except, op.standing)
+	}
+}
+
+func (b *book) take(site mesh.Site, op Op) {
+	b.counters(op).taken[op.peer.index()] += op.Tokens
+	b.move(site, op, op.Tokens)
+	if op.span == today && op.peer.Shard != b.shard {
+		b.calendar.noteTake(op.Day)
 	}
 }
 

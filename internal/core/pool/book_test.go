@@ -20,6 +20,7 @@ func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
 		{kind: opGive, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
 		{kind: opTake, Day: 5, Tokens: 10},
 		{kind: opTake, Day: 5, Tokens: 10, span: later, except: pack(only(5))},
+		{kind: opTakeUpTo, Day: 5, Tokens: 10},
 		{kind: opAdjust, Day: 5, Tokens: -10, standing: -10, except: pack(only(5))},
 	} {
 		a, b := NewAccount(0, 0, roundLimit), NewAccount(0, 1, roundLimit)
@@ -30,6 +31,22 @@ func TestOpsOnEitherSideOfMidnightCommute(t *testing.T) {
 		if !bytes.Equal(bytesOf(a), bytesOf(b)) {
 			t.Errorf("%+v: the quotas are %v in one order and %v in the other", op, a.applied.calendar.runs, b.applied.calendar.runs)
 		}
+	}
+}
+
+// One site's checkpoint had applied the first of these takes when it was converted, and the other's had not.
+func TestTakesOfVersion01GainTheSameFromAnyCheckpoint(t *testing.T) {
+	giver := Address{Shard: 1}
+	after := func(taken int64, totals ...int64) int64 {
+		balance := Balance{Quota: [mesh.Sites]int64{taken}, Taken: map[Address]int64{giver: taken}}
+		account := (&Statement{Members: mesh.Everyone, Day: 5, Today: balance}).Account()
+		for _, total := range totals {
+			account.applied.apply(0, ImportedOp{Action: DoTake, Day: 5, Tokens: total, Peer: giver}.Op())
+		}
+		return account.applied.quota(0, today, 5)
+	}
+	if behind, ahead := after(100, 500, 700), after(500, 700); behind != 700 || ahead != 700 {
+		t.Errorf("the quotas are %d and %d, want 700", behind, ahead)
 	}
 }
 

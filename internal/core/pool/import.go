@@ -112,7 +112,7 @@ const (
 	DoNothing = Action(opNone)
 	DoCharge  = Action(opCharge)
 	DoGive    = Action(opGive)
-	DoTake    = Action(opTake)
+	DoTake    = Action(opTakeUpTo)
 	DoHold    = Action(opHold)
 	DoRelease = Action(opRelease)
 	DoDiscard = Action(opDiscard)

@@ -52,6 +52,7 @@ const (
 	opPassHold        // Let another site's log close one copy of a hold.
 	opPassDebt        // Let another site's log change or pay a debt.
 	opConfirm         // End the doubt that began with the timeline.
+	opTakeUpTo        // Take as much of a counter as brings what was taken of it to Tokens. Only logs of version 0.1 have it.
 	opKinds
 )
 
@@ -106,7 +107,7 @@ func (op Op) hasDates() bool { return op.kind == opAdjust || op.kind == opConfir
 
 func (op Op) hasPeer() bool {
 	switch op.kind {
-	case opGive, opTake, opPass, opPassHold, opPassDebt, opClaim, opWithhold, opShift:
+	case opGive, opTake, opTakeUpTo, opPass, opPassHold, opPassDebt, opClaim, opWithhold, opShift:
 		return true
 	}
 	return false

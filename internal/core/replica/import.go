@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Importer writes a shard to a disk that has nothing of it, for a converter of old backups.
@@ -42,6 +43,17 @@ func (im *Importer) SetView(v view.View) error { return im.set(im.tables.View, p
 // SetLog takes all the entries beyond the checkpoint's floor.
 func (im *Importer) SetLog(record shardlog.Record) error {
 	return im.set(im.tables.Log.Key(1), record.Encode())
+}
+
+// MoveToPayload puts a large edit's patches in a chunk, which the edit then names. Every site makes the same one.
+func (im *Importer) MoveToPayload(doc string, e *document.Edit) error {
+	var body wire.Writer
+	document.WriteBody(&body, &e.Edit)
+	payload, data := document.PackPayload(body, document.SizeOf(&e.Edit), e.Key)
+	e.Patches, e.Payload = nil, payload
+	var batch kv.Batch
+	im.tables.Docs.Chunks().Put(&batch, chunk.ID{Doc: doc, Ref: payload.Ref}, data)
+	return im.disk.Commit(batch)
 }
 
 // SetCheckpoint fills in the checkpoint's account and dedup records.

@@ -60,7 +60,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	} else {
 		m.split()
 	}
-	if !d.limits.ignoresConflicts {
+	if !d.limits.ignoresConflicts && !e.Converted {
 		m.claimPatches()
 	}
 	if e.Settles != nil {

@@ -46,6 +46,14 @@ func (r rivalry) want(t *testing.T, want string) {
 	}
 }
 
+// A site whose checkpoint had applied Ann's edit in version 0.1 has no record of its patches.
+func TestAConvertedEditIsInNoConflict(t *testing.T) {
+	r := newRivalry("within 30 days")
+	r.Apply(&Edit{Base: firstVersion, Seen: firstVersion, Key: 7, Author: Author{Name: "ann"}, Patches: []Patch{{7, 2, "60"}}, Converted: true})
+	r.edit("bob", firstVersion, Patch{7, 2, "45"}, nil)
+	r.want(t, "")
+}
+
 func TestWhichPatchesConflict(t *testing.T) {
 	for _, c := range []struct {
 		ann, bob Patch

@@ -39,6 +39,9 @@ type Edit struct {
 	// MeetsOnlyByClaims marks an edit that was logged before patches could cover each other (claim_cover.go).
 	// Some sites have it in an image already, so the others must find the same rivals for it as those did.
 	MeetsOnlyByClaims bool
+	// Converted marks an edit of version 0.1, which kept neither conflicts nor history. Some sites have it
+	// only in an image, and so it is in no conflict and no history at the others either.
+	Converted bool
 }
 
 // Change is what an edit did to the newest text.

@@ -1,6 +1,7 @@
 package format2
 
 import (
+	"slices"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -28,7 +29,7 @@ func oldTake(total int64) (w wire.Writer) {
 	return w
 }
 
-func TestTheLogBeginsAfterAppliedTakesAndLaterOnesSayWhatTheyGain(t *testing.T) {
+func TestTheLogKeepsAppliedTakesThatAnotherSiteMayLack(t *testing.T) {
 	var record wire.Writer
 	record.Vector(mesh.Vector{})
 	record.Vector(mesh.Vector{2})
@@ -46,19 +47,19 @@ func TestTheLogBeginsAfterAppliedTakesAndLaterOnesSayWhatTheyGain(t *testing.T) 
 	// The first is applied, and no other site has seen it.
 	account := pool.Statement{Day: someDay, Today: pool.Balance{Taken: map[pool.Address]int64{{}: 500}}}
 	floor, err := s.convertLog(&checkpoint{applied: mesh.Vector{1}, members: mesh.Everyone, account: account})
-	if err != nil || floor != (mesh.Vector{1}) {
+	if err != nil || floor != (mesh.Vector{}) {
 		t.Fatalf("the floor is %v: %v", floor, err)
 	}
-	var gains []int64
+	var totals []int64
 	to.Scan(nil, []byte{0xff}, func(_, row []byte) bool {
 		written, _ := shardlog.DecodeRecord(row)
 		for _, data := range written.Runs[0].Entries {
 			e, _ := entry.Decode(0, data)
-			gains = append(gains, e.Op.Tokens)
+			totals = append(totals, e.Op.Tokens)
 		}
 		return true
 	})
-	if len(gains) != 2 || gains[0] != 200 || gains[1] != 50 {
-		t.Errorf("the takes gain %v", gains)
+	if !slices.Equal(totals, []int64{500, 700, 750}) {
+		t.Errorf("the takes go up to %v", totals)
 	}
 }

@@ -1,9 +1,6 @@
 package format2
 
 import (
-	"cmp"
-	"slices"
-
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -14,7 +11,6 @@ var actions = []pool.Action{
 	pool.DoNothing, pool.DoCharge, pool.DoGive, pool.DoTake, pool.DoHold, pool.DoRelease, pool.DoDiscard, pool.DoPass, pool.DoAdjust,
 }
 
-// readOp gives a take the Tokens that it had in format 2. See convertTakes.
 func readOp(r *wire.Reader) (op pool.ImportedOp) {
 	op.Action = actions[r.Below(uint64(len(actions)))]
 	if op.Action == pool.DoNothing {
@@ -29,40 +25,6 @@ func readOp(r *wire.Reader) (op pool.ImportedOp) {
 		op.Copy, op.Frees, op.AtMS = r.Site(), readAmount(r), r.Int()
 	}
 	return op
-}
-
-// convertTakes makes each take say what it gains. In format 2 it said the total that had then been taken of its counter.
-// A counter has one taker at a time, so every site finds the same gain for an entry.
-func convertTakes(unapplied []*logged, account *pool.Statement) {
-	type counter struct {
-		later bool
-		day   pool.Day // zero for a counter of later days, which is never reset
-		peer  pool.Address
-	}
-	taken := map[counter]int64{}
-	for peer, total := range account.Today.Taken {
-		taken[counter{day: account.Day, peer: peer}] = total
-	}
-	for peer, total := range account.Later.Taken {
-		taken[counter{later: true, peer: peer}] = total
-	}
-	// An entry has seen more than any entry that it has seen, so this order is causal.
-	slices.SortStableFunc(unapplied, func(a, b *logged) int { return cmp.Compare(a.entry.Seen.Sum(), b.entry.Seen.Sum()) })
-	for _, l := range unapplied {
-		op := &l.op
-		if op.Action != pool.DoTake {
-			continue
-		}
-		c := counter{later: op.Later, peer: op.Peer}
-		if !op.Later {
-			c.day = op.Day
-		}
-		op.Tokens = max(op.Tokens-taken[c], 0)
-		if !op.Later && op.Day < account.Day {
-			op.Tokens = 0 // The checkpoint no longer has that day's counters, and gives that day no tokens.
-		}
-		taken[c] += op.Tokens
-	}
 }
 
 func readStatement(r *wire.Reader) pool.Statement {
