@@ -1,8 +1,8 @@
-# word-new-2: words written over hidden text are not in the clean export
+# word-new-2: words written over hidden text were not in the clean export
 
 ## How it showed
 
-A plain edit replaced a note that was formatted as hidden with a price. A plain read has the price. The clean export does not, and the other export hides it.
+A plain edit replaced a note that was formatted as hidden with a price. A plain read had the price. The clean export did not, and the other export hid it.
 
 ## Cause
 
@@ -10,12 +10,14 @@ New words take the format of those that they replace or follow, and a plain read
 
 ## Fix
 
-None yet. The structure would have to know which characters came with the import. Until then, turn `hidden` off for such words.
+An edit whose words would be hidden, by their format or by a style, is logged with a layer that turns `hidden` off for them (`structure/hidden.go`).
+Words in the midst of hidden text stay hidden, so that an amended note does not go to the other side in part.
 
 ## Tests
 
-`TestBugWordsWrittenOverHiddenTextAreNotInTheCleanExport` (docx) is expected to fail.
+`TestWordsWrittenOverHiddenTextAreInTheCleanExport` (the reproduction, unchanged) and `TestNewWordsAreHiddenOnlyInTheMidstOfHiddenText`, in `docx`.
 
 ## Cost
 
-None.
+An edit of a document with structure, if it touches a change of format or a paragraph's start or end, reads some thousands of characters around it. See [known-43](known-43.md) for the time.
+It does not see a hidden stretch that began over 32,000 characters before it, nor a layer that began over 2,000 before. Words that an earlier build logged stay as they were.

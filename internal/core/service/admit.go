@@ -100,7 +100,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 		return why
 	}
 	if c.large != nil && !c.large.pushed() {
-		return s.strikeAndPush(c, d, edit, base.Vector)
+		return s.completeAndPush(c, d, edit, base.Vector)
 	}
 	if strings.Contains(edit.Doc, mesh.VersionMark) && !s.mayDecide() {
 		return s.awaitTerm(c) // A version's name is given once, as a document is imported once: see Import.
@@ -297,29 +297,27 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 
 // entryOf makes an edit's entry, which is free until it is given an Op.
 func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
-	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{
-		Edit: *edit.body(), Reason: edit.Reason, UnixMS: s.stampMS, Asks: edit.asks(),
-	}}
+	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{Reason: edit.Reason, UnixMS: s.stampMS, Asks: edit.asks()}}
 	if c.large != nil {
-		e.Edit.Edit, e.Edit.Payload = text.Edit{}, c.large.payload
-	} else if struck := s.strike(d, base, edit); len(struck) > 0 {
-		e.Edit.Pins = slices.Concat(e.Edit.Pins, struck)
+		e.Edit.Payload = c.large.payload
+	} else {
+		body, _ := s.completed(c, d, edit, base)
+		e.Edit.Edit = *body
 	}
 	e.Edit.ID = edit.ID
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
 	return e
 }
 
-// strike returns the pins by which an edit takes the footnotes and objects of a Word file's paragraphs away with them.
-func (s *Service) strike(d *document.Document, base mesh.Vector, edit *Edit) []text.Pin {
-	if !slices.ContainsFunc(edit.Patches, func(p text.Patch) bool { return p.Delete > 0 }) {
-		return nil
+// completed returns an edit's body with the pins that only its base can tell, and whether there are any: see structure.Complete.
+func (s *Service) completed(c *call, d *document.Document, edit *Edit, base mesh.Vector) (body *text.Edit, hasMore bool) {
+	body = edit.body()
+	if len(body.Patches) == 0 {
+		return body, false
 	}
 	t, _ := s.state.Docs.TextForBase(d, base) // The patches have just been held against it.
-	if t == nil {
-		return nil
-	}
-	return structure.Strike(t, base, edit.body())
+	body.Key = c.key
+	return body, t != nil && structure.Complete(t, base, body)
 }
 
 func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {

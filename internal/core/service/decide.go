@@ -257,7 +257,7 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 		return false
 	}
 	if c.large != nil && !c.large.pushed() {
-		s.strikeAndPush(c, d, edit, r.Base)
+		s.completeAndPush(c, d, edit, r.Base)
 		return false
 	}
 	s.config.Log.AppendDecision(s.entryOf(c, d, edit, r.Base))

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -17,7 +16,7 @@ type large struct {
 	payload  *document.Payload // nil until it has been packed
 	id       chunk.ID
 	data     []byte // until it has been pushed
-	struck   bool   // it has the pins of Service.strike, if there are any
+	complete bool   // it has the pins of Service.completed, if there are any
 	pushedAt mesh.Moment
 	pushedTo mesh.SiteSet
 }
@@ -53,20 +52,20 @@ func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	return errTravelling
 }
 
-// strikeAndPush first packs an edit again, if it needs pins that only its base can tell. Its key stays that of what the client sent.
-func (s *Service) strikeAndPush(c *call, d *document.Document, edit *Edit, base mesh.Vector) *problem.Error {
-	if c.large.struck {
+// completeAndPush first packs an edit again, if it needs pins that only its base can tell. Its key stays that of what the client sent.
+func (s *Service) completeAndPush(c *call, d *document.Document, edit *Edit, base mesh.Vector) *problem.Error {
+	if c.large.complete {
 		return s.push(c, edit)
 	}
-	pins := s.strike(d, base, edit)
-	if len(pins) == 0 {
+	body, hasMore := s.completed(c, d, edit, base)
+	if !hasMore {
 		return s.push(c, edit)
 	}
 	whole := *edit
-	whole.Pins = slices.Concat(edit.Pins, pins)
+	whole.setBody(body)
 	c.size = document.SizeOf(whole.body())
 	why := s.pack(c, &whole, base)
-	c.large.struck = true
+	c.large.complete = true
 	return why
 }
 

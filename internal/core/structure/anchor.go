@@ -14,6 +14,7 @@ import (
 // A soft anchor lets inserted words come before it, unless they replace the character that follows.
 // One pin cannot tell those two cases apart, so it has two: its data stays with the character after it, and a
 // fallback with the character before. Once the character after has been deleted, the anchor is at its fallback.
+// Either sort is at its stand-in, if it has one: see standin.go.
 type anchor struct {
 	group stamp // a layer; 0 for the base layer and for items
 	// index orders the anchors of a group. The base layer's all have 0, and keep the text's own order:
@@ -69,6 +70,9 @@ func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor)
 		if pin.Side == text.Right && pin.Dead {
 			// Paragraphs that were inserted between the two pins do not take the anchor with them.
 			a.at = max(a.pins.fallback.At, d.paragraphAt(a.at).From)
+		}
+		if at, found := d.allStandIns()[pin.ID]; found {
+			a.at = at
 		}
 		anchors = append(anchors, a)
 	}

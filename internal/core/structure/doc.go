@@ -29,18 +29,18 @@ const (
 	kindRemoval  // names an item that an accepted suggestion has deleted
 	kindDefinitions
 	kindPackage
-	kindUpdated // says that the references have been updated since the import
+	kindUpdated // says that the references have been updated since the import. It may have the fingerprints of their new words
 	kindPack
 	kindStruck   // names imported paragraphs that were deleted, and not rewritten
 	kindJoined   // names one whose items belong to the next, since an accepted suggestion deleted only its end
-	kindWritten  // has the fingerprints of the references that have been updated
+	kindStandIn  // takes the place of anchors whose words have been replaced
 	kindInserted // is at either end of the words of an accepted insertion
 	kindCut      // names items that went with the words around them. With no data, it says that its edit takes none so
 	kindFormer   // has the marks of cells that were deleted where it is
 )
 
-// Kinds are the kinds of pin that belong to this package.
-const Kinds text.PinKinds = 0xffff << 16
+// Kinds are the kinds of pin by which an edit changes the structure. A stand-in only keeps it as it is.
+const Kinds text.PinKinds = 0xffff << 16 &^ (1 << kindStandIn)
 
 // Text is one version of a text, with its pins.
 type Text interface {
@@ -61,6 +61,7 @@ type Document struct {
 	labels     []label
 	landmarks  []Item
 	notes      map[int]string
+	standIns   map[text.PinID]int
 	lines      int // 0 until they have been counted
 }
 
@@ -171,8 +172,10 @@ func (f flat) Text(from, to int) string {
 	return string(f.runes[min(from, len(f.runes)):min(to, len(f.runes))])
 }
 
-func (f flat) Pieces(to int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) { yield([]byte(f.Text(0, to))) }
+func (f flat) Pieces(to int) iter.Seq[[]byte] { return onePiece(f, to) }
+
+func onePiece(t Text, to int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) { yield([]byte(t.Text(0, to))) }
 }
 
 func (f flat) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {

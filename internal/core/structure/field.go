@@ -153,7 +153,7 @@ func (d *Document) newResolver() resolver {
 	if !d.referencesUpdated() {
 		r.imported = d.defs.get(Def(d.defs.get(contents).Number(importedLabels)))
 	}
-	for pin := range d.text.Pins(0, 0, text.KindsOf(kindWritten)) {
+	for pin := range d.text.Pins(0, 0, text.KindsOf(kindUpdated)) {
 		data := fields(pin.Data)
 		r.written = append(r.written, data.props())
 	}

@@ -92,8 +92,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 		a.at = inserted.place(a.index, a.at)
 		i := indexAt(all, a.at)
 		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {
-			// A paragraph without a mark was written in the deleted one's place, or split from it.
-			if struck || i == 0 || all[i-1].marked {
+			if struck || i == 0 || !all[i-1].mayBeRewritten() {
 				continue
 			}
 			i--

@@ -17,6 +17,9 @@ const stampStep stamp = 1 << 32
 // pathKey is the property that says which tables and wrappers hold a paragraph.
 const pathKey = "in"
 
+// lentKey is on the marks that a plain edit has copied from the paragraphs which it replaced.
+const lentKey = "lent"
+
 // A mark holds all of a paragraph's properties. A change replaces the marks that it saw by one, so
 // only concurrent changes leave several, which merge property by property.
 type mark struct {
@@ -71,6 +74,9 @@ func (m mark) inherited() mark {
 	return m
 }
 
+// lent is the mark of a paragraph that a plain edit has written in this one's place.
+func (m mark) lent() mark { return m.inherited().with(change{key: lentKey}) }
+
 func (m mark) changed(key string) (string, bool) {
 	for _, c := range m.changes {
 		if c.key == key {
@@ -99,6 +105,12 @@ func (p *Paragraph) Source() int { return p.mark.source }
 // Def is the definition that the paragraph's properties began as.
 func (p *Paragraph) Def() Def { return p.mark.def }
 
+// mayBeRewritten is true of a paragraph that was written in the place of one that lies deleted after it, or was split from that.
+func (p *Paragraph) mayBeRewritten() bool {
+	_, isLent := p.mark.changed(lentKey)
+	return !p.marked || isLent
+}
+
 // Paragraphs returns all the paragraphs, of which there is always one. It goes through the whole text, once.
 func (d *Document) Paragraphs() []Paragraph {
 	if d.paragraphs != nil {
@@ -117,6 +129,17 @@ func (d *Document) Paragraphs() []Paragraph {
 		}
 		all[i].add(pin)
 	}
+	inherit(all)
+	// Deleting the text's last \n does not take the last paragraph's look away.
+	if last := &all[len(all)-1]; !last.marked && last.From < last.To && len(last.deleted) == 0 {
+		last.mark = last.first
+	}
+	d.paragraphs = all
+	return all
+}
+
+// inherit completes some paragraphs, to which their pins have been added.
+func inherit(all []Paragraph) {
 	var next mark
 	for i := len(all) - 1; i >= 0; i-- {
 		p := &all[i]
@@ -128,12 +151,6 @@ func (d *Document) Paragraphs() []Paragraph {
 			next = p.first
 		}
 	}
-	// Deleting the text's last \n does not take the last paragraph's look away.
-	if last := &all[len(all)-1]; !last.marked && last.From < last.To && len(last.deleted) == 0 {
-		last.mark = last.first
-	}
-	d.paragraphs = all
-	return all
 }
 
 func (p *Paragraph) add(pin text.PlacedPin) {
@@ -175,7 +192,7 @@ func (d *Document) paragraphAt(offset int) *Paragraph {
 func (d *Document) Props(p *Paragraph) Props {
 	changes := Props{}
 	for _, c := range p.mark.changes {
-		if c.key != pathKey {
+		if c.key != pathKey && c.key != lentKey {
 			changes[c.key] = c.value
 		}
 	}

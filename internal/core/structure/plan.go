@@ -108,6 +108,7 @@ type draft struct {
 func (p *plan) survey() {
 	all, layers := p.Paragraphs(), p.layers()
 	p.edit.Unpins = uselessLayers(layers, p.text.Len())
+	p.edit.Unpins = append(p.edit.Unpins, p.standInsOf(p.edit.Unpins)...)
 	if len(layers) > 0 {
 		p.stamp = layers[len(layers)-1].group
 	}
@@ -213,7 +214,7 @@ func (p *plan) deleteItems(deletions []text.Patch) {
 		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
 			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
 		} else if it.At == holder.To && slices.ContainsFunc(deletions[max(0, i-1):i+1], func(d text.Patch) bool { return d.At+d.Delete == it.At && d.At < holder.From }) {
-			spares = true // Its author can see it, and Strike would take it.
+			spares = true // Its author can see it, and strike would take it.
 		}
 	}
 	if spares {

@@ -265,12 +265,13 @@ func (p *plan) updateReferences() error {
 
 // recordWritten says which words are not a person's. It takes the place of the earlier records.
 func (p *plan) recordWritten(written Props) {
-	for pin := range p.text.Pins(0, 0, text.KindsOf(kindWritten)) {
-		data := fields(pin.Data)
-		written = data.props().With(written)
-		p.edit.Unpins = append(p.edit.Unpins, text.Unpin{ID: pin.ID})
+	for pin := range p.text.Pins(0, 0, text.KindsOf(kindUpdated)) {
+		if data := fields(pin.Data); data != "" {
+			written = data.props().With(written)
+			p.edit.Unpins = append(p.edit.Unpins, text.Unpin{ID: pin.ID})
+		}
 	}
 	var data wire.Writer
 	written.write(&data)
-	p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindWritten, Data: string(data)})
+	p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindUpdated, Data: string(data)})
 }

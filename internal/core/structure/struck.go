@@ -16,9 +16,8 @@ import (
 // even if someone has put a new paragraph before it. The text looks the same after both, so a deletion leaves a pin that says so.
 // Nor must a deletion that begins or ends in the middle of a paragraph hand the objects within it to the words that are left.
 
-// Strike returns the pins to add to an edit that deletes imported paragraphs and writes none in their place.
-// They depend only on the text at base, so every copy of the edit gets the same.
-func Strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
+// strike returns the pins to add to an edit that deletes imported paragraphs and writes none in their place.
+func strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
 	if !d.MayHavePins(text.KindsOf(kindPack)) {
 		return nil
 	}

@@ -1,0 +1,131 @@
+package structure
+
+import (
+	"iter"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A plain read does not show which text is hidden, and a clean export leaves such text out. So new words are hidden
+// only in the midst of hidden text. Any others that would take that format get a layer that turns it off.
+
+// noteIfHidden looks only at a patch that touches a change of format, or a paragraph's start or end. Any other is in the midst of its format.
+func (k *keeper) noteIfHidden(r *rewrite) {
+	atEnd := r.to == k.text.Len() || k.text.Text(r.to, r.to+1) == "\n"
+	if len(r.near) == 0 && !r.atStart && !atEnd && !strings.Contains(k.text.Text(r.from, r.to), "\n") {
+		return
+	}
+	if r.to >= k.hidden.to {
+		k.readHidden(r.from, r.to)
+	}
+	from, to := r.from, r.to // the characters whose looks the new words may take
+	switch {
+	case from == to && r.atStart:
+		to++
+	case from == to:
+		from--
+	}
+	inMidst := !r.atStart && !atEnd && k.hidden.hasAny(r.from-1, r.from) && k.hidden.hasAny(r.to, r.to+1)
+	if !inMidst && k.hidden.hasAny(from, to) {
+		last := r.new[len(r.new)-1]
+		endsLine := last.words == "" || strings.HasSuffix(last.words, "\n")
+		k.revealed = append(k.revealed, edge{r.new[0].from, r.atStart}, edge{last.to, endsLine})
+	}
+}
+
+// An edge is the start or the end of some new words.
+type edge struct {
+	at      int
+	atStart bool // of a paragraph
+}
+
+// reveal returns the layer for an edit's revealed words. It lies above those that hid them.
+func (k *keeper) reveal(key uint64) (pins []text.Pin) {
+	layer := k.hidden.topLayer&^(stampStep-1) + stampStep | stamp(key)&(stampStep-1)
+	for i, e := range k.revealed {
+		var p paint
+		if i%2 == 0 {
+			p.Changes = Props{"hidden": "false"}
+		}
+		pins = appendAnchor(pins, kindLayer, anchor{group: layer, index: i, at: e.at, data: p.encode()}, !e.atStart)
+	}
+	return pins
+}
+
+// hiddenText is what is hidden in a part of the text.
+type hiddenText struct {
+	to       int   // where that part ends
+	runs     []Run // in order
+	topLayer stamp // of all the parts that have been read
+}
+
+func (h *hiddenText) hasAny(from, to int) bool {
+	i := sort.Search(len(h.runs), func(i int) bool { return h.runs[i].To > from })
+	return i < len(h.runs) && h.runs[i].From < to
+}
+
+// readHidden reads the part around a patch, from the change of format before it to the mark after.
+// It takes in at least shortestPart on each side, which may do for the next patch too, and at most longestPart.
+func (k *keeper) readHidden(from, to int) {
+	const shortestPart, longestPart = 2 << 10, 32 << 10
+	start := max(0, from-shortestPart)
+	if !hasPins(k.text, start, from-1, kindBase) {
+		start = max(0, from-longestPart)
+	}
+	end := min(k.text.Len(), to+longestPart, k.markFrom(min(to+shortestPart, k.text.Len())).At+1)
+	part := &Document{text: window{k.opened().text, start, end}, defs: k.opened().defs}
+	k.hidden.to, k.hidden.runs = end, nil
+	if layers := part.layers(); len(layers) > 0 {
+		k.hidden.topLayer = max(k.hidden.topLayer, layers[len(layers)-1].group)
+	}
+	for run := range part.hiddenRuns(max(0, from-1-start)) {
+		k.hidden.runs = append(k.hidden.runs, Run{From: start + run.From, To: start + run.To})
+	}
+}
+
+func hasPins(t Text, from, to int, kind text.PinKind) bool {
+	for range t.Pins(from, to, text.KindsOf(kind)) {
+		return true
+	}
+	return false
+}
+
+// hiddenRuns yields those from an offset on, that are hidden by their own format, by its style, or by their paragraph's.
+func (d *Document) hiddenRuns(from int) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		all := d.Paragraphs()
+		for _, run := range d.Runs(from, d.text.Len()) {
+			props := d.TextProps(run.Format)
+			byStyle := props["style"] != "" && d.style(props["style"]).Text["hidden"] == "true"
+			for i := indexAt(all, run.From); i < len(all) && all[i].From < run.To; i++ {
+				hidden := props["hidden"] == "true" || props["hidden"] == "" && (byStyle || d.style(d.own(&all[i], "style")).Text["hidden"] == "true")
+				if hidden && !yield(Run{max(run.From, all[i].From), min(run.To, all[i].To+1), run.Format}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// window is a part of a text, with offsets that count from its start.
+type window struct {
+	whole    Text
+	from, to int
+}
+
+func (w window) Len() int                       { return w.to - w.from }
+func (w window) Text(from, to int) string       { return w.whole.Text(w.from+from, min(w.from+to, w.to)) }
+func (w window) Pieces(to int) iter.Seq[[]byte] { return onePiece(w, to) }
+
+func (w window) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return func(yield func(text.PlacedPin) bool) {
+		for pin := range w.whole.Pins(w.from+from, min(w.from+to, w.to), kinds) {
+			pin.At -= w.from
+			if !yield(pin) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package structure
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The text puts new words directly after the character before them, and so ahead of all that they replace, and of all that was
+// deleted there earlier. Left to the pins that are there, they would often get the look of the wrong words.
+
+// Complete adds the pins by which an edit keeps the structure around it, and takes with it what it deletes.
+// They depend only on the edit and the text at base, so every copy of the edit gets the same. It reports whether there are any.
+// The edit's first Unpin stays its first, and the others its last, since a decision is known by those.
+func Complete(d *text.Doc, base mesh.Vector, e *text.Edit) bool {
+	if !d.MayHavePins(Kinds) {
+		return false
+	}
+	k := keeper{text: live{d, base}, searchedFrom: math.MaxInt, settled: map[text.PinID]bool{}}
+	var own text.PinKinds
+	for _, pin := range e.Pins {
+		own |= text.KindsOf(pin.Kind)
+	}
+	growth, end := 0, -1
+	for p := range byOffset(e.Patches) {
+		if p.Insert != "" {
+			r := k.rewriteOf(p, p.At+growth, p.At == end)
+			k.holdAnchors(r)
+			if !own.Has(kindMark) {
+				k.lendMarks(r)
+			}
+			if !own.Has(kindLayer) {
+				k.noteIfHidden(r)
+			}
+		}
+		growth, end = growth+utf8.RuneCountInString(p.Insert)-p.Delete, p.At+p.Delete
+	}
+	added := slices.Concat(strike(d, base, e), k.pins, k.reveal(e.Key))
+	if len(added) == 0 {
+		return false
+	}
+	first := min(1, len(e.Unpins))
+	e.Pins, e.Unpins = slices.Concat(e.Pins, added), slices.Concat(e.Unpins[:first], k.unpins, e.Unpins[first:])
+	return true
+}
+
+// byOffset makes one patch of those that begin at one offset.
+func byOffset(patches []text.Patch) iter.Seq[text.Patch] {
+	return func(yield func(text.Patch) bool) {
+		var inserts []string
+		for i, p := range patches {
+			if inserts = append(inserts, p.Insert); i+1 < len(patches) && patches[i+1].At == p.At {
+				continue
+			}
+			if p.Insert, inserts = strings.Join(inserts, ""), inserts[:0]; !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// A keeper gathers the pins that keep the look of an edit's new words right. It reads only the text near each patch.
+type keeper struct {
+	text   Text
+	doc    *Document // nil until it is needed
+	pins   []text.Pin
+	unpins []text.Unpin
+
+	searchedFrom int // markFrom's last question, and its answer
+	nextMark     text.PlacedPin
+
+	settled   map[text.PinID]bool // the anchors that have a stand-in before the present patch
+	settledTo int
+
+	hidden   hiddenText
+	revealed []edge
+}
+
+// opened is for reading marks and definitions. Its Paragraphs would go through the whole text.
+func (k *keeper) opened() *Document {
+	if k.doc == nil {
+		k.doc = Open(k.text)
+	}
+	return k.doc
+}
+
+// A rewrite is a patch that inserts something.
+type rewrite struct {
+	from, to int              // what it deletes
+	atStart  bool             // of a paragraph
+	touches  bool             // the patch before it
+	near     []text.PlacedPin // the pins of formats in that range
+	old      []line           // only if it both deletes and writes a \n. The last has no \n in the patch.
+	new      []line           // likewise, or else one line for all its words
+}
+
+// A line is the part of a paragraph that a patch deletes or writes. A new one has offsets in the text as the edit leaves it.
+type line struct {
+	from, to int
+	words    string
+	model    int // the old line whose place a new one takes
+}
+
+func (k *keeper) rewriteOf(p text.Patch, at int, touches bool) *rewrite {
+	r := &rewrite{from: p.At, to: p.At + p.Delete, atStart: p.At == 0 || k.text.Text(p.At-1, p.At) == "\n", touches: touches}
+	r.near = slices.Collect(k.text.Pins(r.from, r.to, text.KindsOf(kindBase, kindLayer, kindStandIn)))
+	r.new = []line{{from: at, to: at + utf8.RuneCountInString(p.Insert), words: p.Insert}}
+	if p.Delete == 0 || !strings.Contains(p.Insert, "\n") {
+		return r
+	}
+	deleted := k.text.Text(r.from, r.to)
+	if olds, news := strings.Count(deleted, "\n"), strings.Count(p.Insert, "\n"); olds > 0 && max(olds, news) <= maxWork {
+		r.old, r.new = cutLines(deleted, r.from), cutLines(p.Insert, at)
+		pair(r.old, r.new)
+	}
+	return r
+}
+
+func cutLines(words string, at int) (lines []line) {
+	for words := range strings.SplitSeq(words, "\n") {
+		lines = append(lines, line{from: at, to: at + utf8.RuneCountInString(words), words: words})
+		at = lines[len(lines)-1].to + 1
+	}
+	return lines
+}
+
+// pair gives each new line its model: the old one with the same words, or else the one after the last model.
+// A line that has been added has the model of the line before. The last lines share their \n.
+func pair(old, new []line) {
+	inOld, inNew := indexLines(old), indexLines(new)
+	last := len(old) - 1
+	if old[last].words == "" {
+		last-- // The patch ends where a paragraph begins.
+	}
+	model := -1
+	for i := range new[:len(new)-1] {
+		if same, found := inOld[new[i].words]; found && same > model {
+			model = same
+		} else if model < 0 || model < last && inNew[old[model+1].words] <= i {
+			model++
+		}
+		new[i].model = model
+	}
+	new[len(new)-1].model = len(old) - 1
+}
+
+// indexLines finds lines by their words. It leaves out the empty ones, and those that are there twice.
+func indexLines(lines []line) map[string]int {
+	index, repeated := map[string]int{}, []string{""}
+	for i, l := range lines {
+		if _, found := index[l.words]; found {
+			repeated = append(repeated, l.words)
+		}
+		index[l.words] = i
+	}
+	for _, words := range repeated {
+		delete(index, words)
+	}
+	return index
+}
+
+// lendMarks gives each new \n the properties of its model, unless it inherits those anyway.
+func (k *keeper) lendMarks(r *rewrite) {
+	if r.old == nil {
+		return
+	}
+	first := k.markFrom(r.from)
+	if first.Data == "" {
+		return // No paragraph from here on has any properties.
+	}
+	lend := func(at int, data string) {
+		k.pins = append(k.pins, text.Pin{At: at, Side: text.Right, Kind: kindMark, Data: data})
+	}
+	models, inherited := k.marksOf(r.old), decodeMark(fields(first.Data)).lent().encode()
+	next := inherited
+	if r.touches {
+		next = "" // Some of the marks at its start may lie before its words.
+	}
+	for _, l := range slices.Backward(r.new[:len(r.new)-1]) {
+		if models[l.model] != next {
+			next = models[l.model]
+			lend(l.to, next)
+		}
+	}
+	// The paragraph before may inherit from a dead mark, which is now behind the new ones.
+	if r.atStart && !r.touches && r.from > 0 && next != inherited && !k.hasMark(r.from-1) {
+		lend(r.new[0].from-1, inherited)
+	}
+}
+
+// marksOf gives the encoded mark that each of some lines can lend.
+func (k *keeper) marksOf(lines []line) []string {
+	marks, last := make([]string, len(lines)), len(lines)-1
+	all := make([]Paragraph, len(lines))
+	for i, l := range lines {
+		all[i] = Paragraph{From: l.from, To: l.to}
+	}
+	i := 0
+	for pin := range k.opened().text.Pins(lines[0].from, lines[last].from-1, text.KindsOf(kindMark)) {
+		for all[i].To < pin.At {
+			i++
+		}
+		all[i].add(pin)
+	}
+	all[last].first, all[last].hasAny = decodeMark(fields(k.markFrom(lines[last].from).Data)), true
+	all[last].mark, all[last].marked = k.ownMarkFrom(lines[last].from), true
+	inherit(all)
+	for i := range all {
+		marks[i] = all[i].mark.lent().encode()
+	}
+	return marks
+}
+
+// markFrom returns the first mark at or after an offset, dead or alive. It has no Data if there is none.
+func (k *keeper) markFrom(at int) text.PlacedPin {
+	if at < k.searchedFrom || at > k.nextMark.At {
+		k.searchedFrom, k.nextMark = at, text.PlacedPin{Pin: text.Pin{At: k.text.Len()}}
+		for pin := range k.opened().text.Pins(at, k.text.Len(), text.KindsOf(kindMark)) {
+			k.nextMark = pin
+			break
+		}
+	}
+	return k.nextMark
+}
+
+// ownMarkFrom is that of the paragraph which begins at an offset. Any dead ones just there are of the paragraphs before it.
+func (k *keeper) ownMarkFrom(at int) mark {
+	for pin := range k.opened().text.Pins(at, at, text.KindsOf(kindMark)) {
+		if !pin.Dead {
+			return decodeMark(fields(pin.Data))
+		}
+	}
+	return decodeMark(fields(k.markFrom(min(at+1, k.text.Len())).Data))
+}
+
+func (k *keeper) hasMark(at int) bool {
+	for pin := range k.text.Pins(at, at, text.KindsOf(kindMark)) {
+		if !pin.Dead {
+			return true
+		}
+	}
+	return false
+}
+
+// live is a version of a document that is not frozen, and that nobody edits meanwhile.
+type live struct {
+	doc     *text.Doc
+	version mesh.Vector
+}
+
+func (l live) Len() int                 { return l.doc.Len(l.version) }
+func (l live) Text(from, to int) string { return l.doc.Slice(l.version, from, to) }
+
+func (l live) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return l.doc.Pins(l.version, from, to, kinds)
+}
+
+func (l live) Pieces(to int) iter.Seq[[]byte] { return onePiece(l, to) }

@@ -1,0 +1,154 @@
+package structure
+
+import (
+	"slices"
+	"sort"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Once the words on both sides of an anchor have been replaced, its pins lie behind all the new ones. So a replacement that
+// begins at some anchors leaves a stand-in for them: one pin at the start of its words, whose data is their IDs.
+// It stays with the character after it, or at a paragraph's start with the \n before. The next such replacement removes it.
+
+// mostStoodFor bounds a stand-in. More anchors lie in one place only where a great deal has been deleted.
+const mostStoodFor = 1000
+
+// lookBack is how far from an anchor's own pins an edit looks for its stand-in, so as not to add another.
+const lookBack = 4096
+
+func idsOf(standIn text.PlacedPin) (ids []text.PinID) {
+	for data := fields(standIn.Data); data != ""; {
+		ids = append(ids, text.PinID(data.uint()))
+	}
+	return ids
+}
+
+// allStandIns gives their offsets, by the ID of each anchor. Of an anchor's several, the first counts.
+func (d *Document) allStandIns() map[text.PinID]int {
+	if d.standIns != nil {
+		return d.standIns
+	}
+	d.standIns = map[text.PinID]int{}
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStandIn)) {
+		for _, id := range idsOf(pin) {
+			if _, found := d.standIns[id]; !found {
+				d.standIns[id] = pin.At
+			}
+		}
+	}
+	return d.standIns
+}
+
+// reachOfStandIns is how far the pins lie of the base layer's anchors that are at or before an offset.
+func (d *Document) reachOfStandIns(to int) int {
+	standIns, reach := d.allStandIns(), to
+	if len(standIns) == 0 {
+		return to
+	}
+	for pin := range d.text.Pins(to, d.text.Len(), text.KindsOf(kindBase)) {
+		if at, found := standIns[pin.ID]; found && at <= to {
+			reach = pin.At
+		}
+	}
+	return reach
+}
+
+// standInsOf returns those that stand for nothing but some pins.
+func (d *Document) standInsOf(pins []text.Unpin) (standIns []text.Unpin) {
+	among := map[text.PinID]bool{}
+	for _, pin := range pins {
+		among[pin.ID] = true
+	}
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStandIn)) {
+		if !slices.ContainsFunc(idsOf(pin), func(id text.PinID) bool { return !among[id] }) {
+			standIns = append(standIns, text.Unpin{ID: pin.ID, At: pin.At})
+		}
+	}
+	return standIns
+}
+
+// A seat is for the anchors up to some offset of the base, which belong at another of the new text.
+type seat struct {
+	upTo, at int
+	atStart  bool
+	ids      []text.PinID
+	former   []text.Unpin // the stand-ins that they had
+}
+
+// seats has one for the start of each new line that is the first with its model.
+func (r *rewrite) seats() []seat {
+	seats := []seat{{upTo: r.from, at: r.new[0].from, atStart: r.atStart}}
+	for i, l := range r.new {
+		isEnd := i == len(r.new)-1 && l.words == ""
+		switch {
+		case i == 0 && l.model > 0:
+			seats[0].upTo = r.old[l.model].from
+		case i > 0 && l.model > r.new[i-1].model && !isEnd:
+			seats = append(seats, seat{upTo: r.old[l.model].from, at: l.from, atStart: true})
+		}
+	}
+	return seats
+}
+
+// holdAnchors keeps those that belong before a patch's words, or among its lines, from falling behind them.
+func (k *keeper) holdAnchors(r *rewrite) {
+	if len(r.near) == 0 || r.from == r.to && !r.atStart {
+		return
+	}
+	seats, fallbacks := r.seats(), map[text.PinID]int{}
+	for _, pin := range r.near {
+		at, hasFallback := fallbacks[pin.ID-1]
+		if !hasFallback || !pin.Dead || pin.Kind == kindStandIn {
+			at = pin.At
+		}
+		i := sort.Search(len(seats), func(i int) bool { return seats[i].upTo >= at })
+		switch {
+		case pin.Data == "":
+			fallbacks[pin.ID] = pin.At
+		case i == len(seats), pin.At == r.from && pin.Side == text.Left && !pin.Dead: // It lies where it should.
+		case pin.Kind == kindStandIn:
+			seats[i].ids, seats[i].former = append(seats[i].ids, idsOf(pin)...), append(seats[i].former, text.Unpin{ID: pin.ID, At: pin.At})
+		case pin.Side == text.Left || !pin.Dead || hasFallback: // Any other is at a fallback before the patch.
+			seats[i].ids = append(seats[i].ids, pin.ID)
+		}
+	}
+	if seats = slices.DeleteFunc(seats, func(s seat) bool { return len(s.ids) == 0 }); len(seats) > 0 {
+		k.settleBefore(r.from)
+	}
+	for _, s := range seats {
+		k.addStandIn(s)
+	}
+}
+
+// settleBefore finds the stand-ins that lie shortly before whatever is inserted at an offset.
+func (k *keeper) settleBefore(at int) {
+	for pin := range k.text.Pins(max(k.settledTo, at-lookBack), at, text.KindsOf(kindStandIn)) {
+		if pin.At == at && (pin.Side == text.Right || pin.Dead) {
+			continue
+		}
+		for _, id := range idsOf(pin) {
+			k.settled[id] = true
+		}
+	}
+	k.settledTo = at
+}
+
+func (k *keeper) addStandIn(s seat) {
+	slices.Sort(s.ids)
+	ids := slices.DeleteFunc(slices.Compact(s.ids), func(id text.PinID) bool { return k.settled[id] })
+	if len(ids) == 0 || len(ids) > mostStoodFor {
+		return
+	}
+	var data wire.Writer
+	for _, id := range ids {
+		data.Uint(uint64(id))
+		k.settled[id] = true
+	}
+	pin := text.Pin{At: s.at, Side: text.Right, Kind: kindStandIn, Data: string(data)}
+	if s.atStart {
+		pin.Side = text.Left
+	}
+	k.pins, k.unpins = append(k.pins, pin), append(k.unpins, s.former...)
+}
