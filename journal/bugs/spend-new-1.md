@@ -24,3 +24,6 @@ A book of format 8 is taken to have forgotten every earlier date that it may hav
 
 ## Tried and failed
 The date could be saved by adding up all shards' tokens for it. But shards forget at different moments, so a give can be counted as forgotten by one and as checked by another. That was not built.
+
+## Independent check
+A reading of the fix found no way past it. Nor did drawing lowerings of the limit among restores and wrong clocks (`TestLoweringsAmidRestoresAndWrongClocksOverspendNoDate`).

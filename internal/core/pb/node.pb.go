@@ -747,8 +747,10 @@ type PoolReport struct {
 	Doubted        bool                 `protobuf:"varint,25,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	Checked        uint64               `protobuf:"fixed64,26,opt,name=checked,proto3" json:"checked,omitempty"`
 	// What the shard has charged and owes on each of some earlier dates, beyond its part of the limit.
-	BalanceDates  []uint64 `protobuf:"varint,27,rep,packed,name=balance_dates,json=balanceDates,proto3" json:"balance_dates,omitempty"`
-	Balances      []int64  `protobuf:"zigzag64,28,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	BalanceDates []uint64 `protobuf:"varint,27,rep,packed,name=balance_dates,json=balanceDates,proto3" json:"balance_dates,omitempty"`
+	Balances     []int64  `protobuf:"zigzag64,28,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// No change of the limit that is missing from this report can be for an earlier day than this.
+	LimitDay      uint64 `protobuf:"varint,29,opt,name=limit_day,json=limitDay,proto3" json:"limit_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +979,13 @@ func (x *PoolReport) GetBalances() []int64 {
 		return x.Balances
 	}
 	return nil
+}
+
+func (x *PoolReport) GetLimitDay() uint64 {
+	if x != nil {
+		return x.LimitDay
+	}
+	return 0
 }
 
 // PolicyMessage has one of its fields, or none that an earlier build knows.
@@ -1689,7 +1698,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\fbudget_agent\x18\t \x01(\x06R\vbudgetAgent\x12\x12\n" +
 	"\x04debt\x18\n" +
 	" \x01(\bR\x04debt\x12\x19\n" +
-	"\bin_doubt\x18\v \x01(\bR\ainDoubt\"\xbb\a\n" +
+	"\bin_doubt\x18\v \x01(\bR\ainDoubt\"\xd8\a\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x10\n" +
@@ -1722,7 +1731,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\adoubted\x18\x19 \x01(\bR\adoubted\x12\x18\n" +
 	"\achecked\x18\x1a \x01(\x06R\achecked\x12#\n" +
 	"\rbalance_dates\x18\x1b \x03(\x04R\fbalanceDates\x12\x1a\n" +
-	"\bbalances\x18\x1c \x03(\x12R\bbalances\x1a>\n" +
+	"\bbalances\x18\x1c \x03(\x12R\bbalances\x12\x1b\n" +
+	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
 	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x9a\x06\n" +

@@ -93,7 +93,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 	switch {
 	case p.running:
 		return Op{}, Running
-	case day == 0, p.op.raises() && !a.notice.served(v.Now), p.expired:
+	case day == 0, p.op.raises() && !a.notice.served(v.Now), p.op.skipsComingDate(), p.expired:
 		return Op{}, Pending
 	case v.Overdue && day == v.Today && p.usesTokens():
 		return Op{}, Overdue

@@ -85,6 +85,9 @@ func (a *audit) count(e entry) {
 		a.holds[auditedHold{op.Day, holdKey{op.hold, e.site}}] = e.call.Tokens
 		a.held[op.Day.Date()] += e.call.Tokens
 	case opAdjust:
+		if e.call == nil && op.Tokens == 0 { // It only begins the day.
+			return
+		}
 		change := dayLimit{day: op.Day, limit: a.limits[len(a.limits)-1].limit} // Without a request, the last change is made again.
 		if e.call != nil {
 			change.limit = e.call.Tokens
@@ -143,6 +146,9 @@ func (w *world) checkNothingStranded() {
 	w.run(50 * ms)
 	shard, site := mesh.Shard(w.rand.IntN(mesh.Shards)), mesh.Site(w.rand.IntN(mesh.Sites))
 	free := w.audit.free(w.today())
+	if lastSet := w.audit.limits[len(w.audit.limits)-1].limit; w.audit.limit(w.today())-free > lastSet {
+		free = 0 // The date has come back with more spent than the limit that now binds.
+	}
 	if c := w.call(shard, site, Request{Tokens: free + 1}); c.outcome != refused || c.waited > 0 {
 		w.fatalf("an edit for one more than the %d free tokens %s after %v", free, c.outcome, c.waited)
 	}

@@ -149,7 +149,10 @@ func (t *trio) budgetLeaves(test *testing.T, spender Spender, tokens int64) {
 func (t *trio) moveTo(day Day) {
 	t.inputs.Today = day
 	limits := NewAccount(LimitShard, 0, 1)
-	limits.Steer(t.inputs, nil)
+	ops, _ := limits.Steer(t.inputs, nil)
+	for _, op := range ops {
+		limits.Apply(0, op)
+	}
 	report, _ := limits.Report()
 	t.inputs.Board.Merge(report)
 }

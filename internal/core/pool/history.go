@@ -17,7 +17,7 @@ type history struct {
 	days     []dayTotals   // In order.
 	limits   []limitChange // In order.
 	founding int64         // The limit before those.
-	changes  uint64        // How many times the limit has changed.
+	changes  uint64        // How many adjust ops there have been.
 }
 
 type dayTotals struct {
@@ -87,12 +87,24 @@ func (h *history) adjust(change limitChange) {
 			last.standing += change.standing
 			return
 		}
+		if last.today == 0 && last.standing == 0 { // It only named its day.
+			*last = change
+			return
+		}
 	}
 	h.limits = append(h.limits, change)
 	if len(h.limits) > keptDays {
 		h.founding += h.limits[0].standing
 		h.limits = h.limits[1:]
 	}
+}
+
+// limitDay is the day of the last change. Their days never fall, since each is logged after the one before was applied.
+func (h *history) limitDay() Day {
+	if len(h.limits) == 0 {
+		return 0
+	}
+	return h.limits[len(h.limits)-1].day
 }
 
 // limit is the limit of a day's date, after the changes that were made up to that day.

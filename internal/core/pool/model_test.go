@@ -121,7 +121,8 @@ type model struct {
 
 	used    map[Date]int64 // Charged or held, counted without the books.
 	limits  [modelDates + 2]int64
-	lastSet int64
+	sets    []dayLimit // As the administrators asked.
+	overSet error      // The first request that was paid beyond the last of those.
 }
 
 type modelShard struct {
@@ -131,7 +132,7 @@ type modelShard struct {
 }
 
 func newModel(t *testing.T, seed uint64, weaken weakening) *model {
-	m := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0)), weaken: weaken, used: map[Date]int64{}}
+	m := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0)), weaken: weaken, used: map[Date]int64{}, sets: []dayLimit{{limit: modelLimit}}}
 	for date := range m.limits {
 		m.limits[date] = modelLimit
 	}
@@ -204,14 +205,19 @@ func (m *model) step() {
 
 func (m *model) request(a *Account, req Request) {
 	op, verdict := a.Admit(m.inputs(a), req)
+	if verdict == Frozen {
+		m.hearOfLimit(a)
+		op, verdict = a.Admit(m.inputs(a), req)
+	}
 	if verdict != Paid {
 		return
 	}
 	op = m.log(a, op)
 	if req.Kind != SetLimit {
+		m.checkLastSet(op)
 		return
 	}
-	m.lastSet = req.Tokens
+	m.sets = append(m.sets, dayLimit{day: op.Day, limit: req.Tokens})
 	for date := range m.limits {
 		if Date(date) == op.Day.Date() || !op.except.has(Date(date)) {
 			m.limits[date] = req.Tokens
@@ -219,11 +225,36 @@ func (m *model) request(a *Account, req Request) {
 	}
 }
 
+// hearOfLimit is what a request waits for on a day after a rewind. Without it the model would spend little on such days.
+func (m *model) hearOfLimit(a *Account) {
+	for _, limits := range m.shards[LimitShard].accounts {
+		if limits.self.Site == a.self.Site || limits.keeps(limits.ahead.limitOwner) {
+			m.today[limits.self.Site] = max(m.today[limits.self.Site], a.day(m.inputs(a)))
+			m.steer(limits)
+			report, _ := limits.Report()
+			m.boards[a.self.Site].Merge(report)
+		}
+	}
+}
+
+// checkLastSet holds an op to the limit that was last set by its day, whichever dates that change skipped.
+func (m *model) checkLastSet(op Op) {
+	var limit int64
+	for _, set := range m.sets {
+		if set.day <= op.Day {
+			limit = set.limit - idleShare
+		}
+	}
+	if used := m.used[op.Day.Date()]; op.Tokens > op.frees && used > limit && m.overSet == nil {
+		m.overSet = fmt.Errorf("date %d: %d tokens are charged or held, after the limit was set to %d", op.Day.Date(), used, limit)
+	}
+}
+
 func (m *model) steer(a *Account, waiting ...Request) {
 	ops, _ := a.Steer(m.inputs(a), waiting)
 	for _, op := range ops {
-		if m.log(a, op).kind == opAdjust {
-			m.limits[op.Day.Date()] = m.lastSet
+		if m.log(a, op).kind == opAdjust && op.Tokens != 0 {
+			m.limits[op.Day.Date()] = m.sets[len(m.sets)-1].limit
 		}
 	}
 }
@@ -282,6 +313,9 @@ func (m *model) restart(a *Account) {
 }
 
 func (m *model) checkLimits() error {
+	if m.overSet != nil {
+		return m.overSet
+	}
 	for date, limit := range m.limits {
 		if used := m.used[Date(date)]; used > limit-idleShare {
 			return fmt.Errorf("date %d: %d tokens are charged or held, of %d", date, used, limit-idleShare)

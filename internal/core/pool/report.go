@@ -39,6 +39,7 @@ type figures struct {
 	held          int64
 	limit         int64
 	standingLimit int64
+	limitDay      Day     // No change of the limit that the report lacks can be for an earlier day.
 	opened        dateSet // Has every date that the applied ops have opened or excepted.
 	changes       uint64
 	raising       bool
@@ -58,7 +59,7 @@ func (a *Account) Report() (r Report, changed bool) {
 		members: b.members, timeline: a.timeline, doubted: b.doubts(day), checked: a.checked,
 		later: a.ahead.quota(a.self.Site, later, day), ticket: a.ticket,
 		spent: t.BySite, held: t.Held, limit: b.history.limit(day), changes: b.history.changes, raising: a.raising(day),
-		standingLimit: b.history.standingLimit(), opened: b.opened(),
+		standingLimit: b.history.standingLimit(), limitDay: b.history.limitDay(), opened: b.opened(),
 	}
 	if a.report.seq > 0 && f == a.report.figures && !a.gave && slices.Equal(a.balances, a.report.balances) {
 		return a.report, false
@@ -116,6 +117,7 @@ func (r Report) Encode(w *wire.Writer) {
 		Held: r.held, Limit: r.limit, Changes: r.changes, Raising: r.raising, StandingLimit: r.standingLimit, Opened: opened,
 		Seq: r.seq, GivenToday: countersProto(r.given[today]), GivenLater: countersProto(r.given[later]),
 		GivenInAdvance: countersProto(r.givenInAdvance), Members: uint32(r.members), Timeline: r.timeline, Doubted: r.doubted, Checked: r.checked,
+		LimitDay: uint64(r.limitDay),
 	}
 	for _, b := range r.balances {
 		m.BalanceDates, m.Balances = append(m.BalanceDates, uint64(b.date)), append(m.Balances, b.tokens)
@@ -148,7 +150,7 @@ func DecodeReport(r *wire.Reader) Report {
 	report := Report{seq: m.Seq, figures: figures{
 		From: check.address(m.From), Day: Day(check.amount(m.Day)), Quota: m.Quota, Rate: check.amount(m.Rate),
 		view: m.View, active: m.Active, present: check.SiteSet(m.Present), later: m.Later, ticket: m.Ticket,
-		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked,
+		members: check.SiteSet(m.Members), timeline: m.Timeline, doubted: m.Doubted, checked: m.Checked, limitDay: Day(check.amount(m.LimitDay)),
 		held: m.Held, limit: m.Limit, changes: m.Changes, raising: m.Raising, standingLimit: m.StandingLimit, opened: decodeDateSet(opened),
 	}}
 	copy(report.spent[:], m.Spent)

@@ -247,24 +247,7 @@ func restoreAmidWrongClocks(t *testing.T, seeds, days, dates int) {
 	for seed := range uint64(seeds) {
 		h := newHostile(t, 2*seed, nil)
 		for range days {
-			for range hostileSteps / 5 {
-				h.step()
-			}
-			for range h.rand.IntN(4) {
-				h.saveOrRestore(h.anyAccount().self.Shard)
-			}
-			for range h.rand.IntN(20) {
-				h.deliver()
-			}
-			if h.rand.IntN(2) == 0 {
-				h.spendQuotas()
-			}
-			day := h.today[0]
-			next := day.On(Date(1 + h.rand.IntN(dates)))
-			if next < day {
-				next = dayOf(day.Rewinds()+1, next.Date())
-			}
-			h.openDay(next)
+			h.passADay(dates)
 		}
 		h.settle()
 		h.spendQuotas()
@@ -272,4 +255,26 @@ func restoreAmidWrongClocks(t *testing.T, seeds, days, dates int) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// passADay has requests and restores, and ends by opening any of the first few dates.
+func (h *hostile) passADay(dates int) {
+	for range hostileSteps / 5 {
+		h.step()
+	}
+	for range h.rand.IntN(4) {
+		h.saveOrRestore(h.anyAccount().self.Shard)
+	}
+	for range h.rand.IntN(20) {
+		h.deliver()
+	}
+	if h.rand.IntN(2) == 0 {
+		h.spendQuotas()
+	}
+	day := h.today[0]
+	next := day.On(Date(1 + h.rand.IntN(dates)))
+	if next < day {
+		next = dayOf(day.Rewinds()+1, next.Date())
+	}
+	h.openDay(next)
 }

@@ -49,3 +49,88 @@ func TestALoweredLimitBindsWhereItsReportIsLate(t *testing.T) {
 	h.openDay(dayOf(1, 4))
 	h.mustPay(1, charge(modelPool-loweredBy))
 }
+
+// The date comes back before site 1's replica of shard 0 has applied the change, so its report of the day proves nothing.
+func TestADateThatComesBackJustAfterALoweringKeepsToIt(t *testing.T) {
+	h := spendAnEarlyDate(t)
+	h.mustPay(LimitShard, setLimit(modelLimit-loweredBy))
+	h.openDay(dayOf(1, 3))
+	lagging := h.account(LimitShard, 1)
+	h.work(lagging)
+	report, _ := lagging.Report()
+	h.boards[1].Merge(report)
+	h.ask(h.account(1, 1), charge(1))
+	h.wantCharged(3, modelPool-loweredBy)
+}
+
+// Sites 1 and 2 are on the date, and have all that is committed. Site 0 is not there yet, and lowers the limit.
+func TestALoweringAtASiteThatIsLateForTheDateBindsIt(t *testing.T) {
+	h := spendAnEarlyDate(t)
+	lowering := setLimit(modelLimit - loweredBy)
+	for range 10 {
+		h.work(h.account(LimitShard, 0), lowering)
+		h.deliver()
+	}
+	h.today[1] = dayOf(1, 3)
+	h.work(h.account(LimitShard, 1))
+	report, _ := h.account(LimitShard, 1).Report()
+	h.boards[1].Merge(report)
+	h.ask(h.account(LimitShard, 0), lowering)
+	if limit := h.account(LimitShard, 0).Totals(dayOf(1, 1)).Limit; limit != lowering.Tokens {
+		t.Fatalf("the limit is still %d", limit)
+	}
+	h.ask(h.account(1, 1), charge(1))
+	h.wantCharged(3, modelPool-loweredBy)
+}
+
+// Before any rewind, nobody makes a change again. Here the board names tomorrow just after the account has read its day.
+func TestAChangeOfTheLimitSkipsNoComingDateBeforeARewind(t *testing.T) {
+	a, v := NewAccount(LimitShard, 0, modelLimit), Inputs{Today: 1, Board: NewBoard(0, modelLimit)}
+	v.Board.opened = pack(only(2))
+	if _, verdict := a.Admit(v, setLimit(modelLimit-1)); verdict != Pending {
+		t.Errorf("on the day before, the verdict is %d", verdict)
+	}
+	v.Today = 2
+	if _, verdict := a.Admit(v, setLimit(modelLimit-1)); verdict != Paid {
+		t.Errorf("on that day, the verdict is %d", verdict)
+	}
+}
+
+// The site whose log begins each day is lost just before midnight. The other two wait for one view change, and no longer.
+func TestTwoSitesBeginADayWithoutTheLimitsOwner(t *testing.T) {
+	const period = 8 * time.Second
+	w := newWorld(t, 0, 1_000_000, period)
+	w.twoClocksErr = true
+	for _, skew := range []time.Duration{3 * period, 0} {
+		w.sites[1].skew, w.sites[2].skew = skew, skew
+		w.run(3700 * ms)
+	}
+	yesterday := w.today()
+	if yesterday.Rewinds() == 0 {
+		t.Fatal("the day did not go back")
+	}
+	w.isolate(0)
+	w.run(200 * ms)
+	if c := w.call(17, 1, charge(1)); c.outcome != acknowledged || c.day <= yesterday || c.waited > 1500*ms {
+		t.Errorf("an edit just after midnight %s after %v, on day %d", c.outcome, c.waited, c.day)
+	}
+}
+
+// Lowerings move tokens for later dates, and destroy them, so a lost give has nothing left to be put back from.
+func TestLoweringsAmidRestoresAndWrongClocksOverspendNoDate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		h := newHostile(t, 2*seed, nil)
+		for range keptEndedDays {
+			h.passADay(modelDates)
+			h.insist(LimitShard, setLimit(h.account(LimitShard, 0).ahead.history.standingLimit()-2))
+			h.deliver()
+			for date, tokens := range h.charged() {
+				limits := h.account(LimitShard, 0)
+				if limit := limits.Totals(limits.applied.day.On(date)).Limit - idleShare; tokens > limit {
+					t.Fatalf("seed %d: date %d: %d tokens are charged, of %d", seed, date, tokens, limit)
+				}
+			}
+		}
+	}
+}

@@ -148,7 +148,8 @@ func (a *Account) askToPass(t *turn, op Op) {
 // so, a replica should drop an absent site after a second rather than wait for it.
 func (a *Account) Short(v Inputs) bool {
 	o := v.Board.look(a.day(v))
-	return a.ticket != 0 || len(a.passAt) > 0 || a.inDoubt(v.Board, o.day) || a.budgetWait.waiting || o.starving() || o.rate > 0 && o.runway() < maxRunway
+	waits := a.ticket != 0 || len(a.passAt) > 0 || a.budgetWait.waiting || a.inDoubt(v.Board, o.day) || a.awaitsLimitOwner(o.day)
+	return waits || o.starving() || o.rate > 0 && o.runway() < maxRunway
 }
 
 // Busy reports whether the account wants Steer every 20 ms or so. Otherwise four times a second will do.
