@@ -1,11 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
-	"math"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -13,9 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/node/liveness"
-	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -32,15 +27,6 @@ type Reservation struct {
 	Bound  *HoldBound // nil for none
 	Tokens int64
 	For    time.Duration // after which an abandoned hold lapses
-}
-
-// HoldBound is the most that one holder may have on hold, over all shards.
-//
-// A site grants a hold only if it fits beside all that the site has applied or is granting. The sites do not
-// wait for each other, so a holder who asks all three within one link delay can get up to the bound from each.
-type HoldBound struct {
-	Holds   int
-	Percent float64 // of the pool's limit
 }
 
 // Hold is an open reservation.
@@ -90,72 +76,6 @@ func (n *Node) holdWithin(ctx context.Context, bound *HoldBound, doc string, req
 		return answer, refusal
 	}
 	return answer, err
-}
-
-// claim counts a coming hold against its holder's bound, or says why it does not fit.
-// It claims here before it asks the site's other nodes, so of two reservations that race at two nodes, at least one sees the other.
-func (n *Node) claim(ctx context.Context, holder Holder, tokens int64, allowed HoldBound) error {
-	day := n.clock.Today()
-	bound := pool.Usage{Holds: allowed.Holds, Tokens: math.MaxInt64}
-	if allowed.Percent < 100 { // Otherwise the pool is the only bound, and says 429.
-		bound.Tokens = int64(float64(n.board.Limit()) * allowed.Percent / 100)
-	}
-	total, claimed := n.board.Tally.Claim(holder, tokens, bound, day, n.directory.Layout().Mine.Each())
-	if claimed {
-		var err error
-		if total, err = n.usageAtSite(ctx, holder, day); err == nil && total.Within(bound) {
-			return nil
-		}
-		n.board.Tally.Unclaim(holder, tokens)
-		if err != nil {
-			return errUncounted
-		}
-	}
-	return problem.New(problem.HoldLimit, "this credential may have %d holds open, of %g%% of the pool's limit in all, and this would make %d holds of %d tokens: "+
-		"reserve less or lower max_tokens, settle or release some, or ask an administrator for a credential with higher bounds", allowed.Holds, allowed.Percent, total.Holds, total.Tokens)
-}
-
-var errUncounted = problem.New(problem.Recovering, "a node of this site is not answering, or is taking shards over, so this credential's holds cannot be counted: "+
-	"send the same request again, to any site")
-
-// usageAtSite adds up a holder's usage at all of this site's nodes. It waits for one that is slow, and for shards that are moving.
-func (n *Node) usageAtSite(ctx context.Context, holder Holder, day pool.Day) (pool.Usage, error) {
-	ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
-	defer cancel()
-	ask := func(c *directory.Peer, shards placement.Set) (pool.Usage, error) {
-		usage, _, err := methodUsage.atByAnyWay(ctx, n, c, usageOf{dayOf{shards, day}, holder})
-		return usage, err
-	}
-	for {
-		var total pool.Usage
-		var err error
-		for _, p := range atEachHost(n, ask) {
-			total, err = total.Plus(p.answer), cmp.Or(err, p.err)
-		}
-		if err == nil {
-			return total, nil
-		}
-		select {
-		case <-time.After(sumAgainAfter):
-		case <-ctx.Done():
-			return total, err
-		}
-	}
-}
-
-// usageOf asks what one holder has on hold in some shards.
-type usageOf struct {
-	dayOf
-	Holder Holder
-}
-
-func (n *Node) usageHere(_ context.Context, q usageOf) (pool.Usage, error) {
-	for shard := range q.Shards.Each() {
-		if h, err := n.host(shard); err != nil || !h.Condition().Serving {
-			return pool.Usage{}, errNotHosted
-		}
-	}
-	return n.board.Tally.Usage(q.Holder, q.Day, q.Shards.Each()), nil
 }
 
 // Release returns a hold's tokens to the pool, or charges them if they are owed for a model call.

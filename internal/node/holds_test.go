@@ -293,10 +293,24 @@ func TestABurstDoesNotPassTheBoundOnHolds(t *testing.T) {
 	if granted != bound {
 		t.Errorf("one site granted %d holds, want %d", granted, bound)
 	}
-	everywhere := burst(s.agent("everywhere", "--holds", fmt.Sprint(bound)), s.Nodes)
-	if t.Logf("three sites at once granted %d", everywhere); everywhere > 3*bound {
-		t.Errorf("that is over three times the bound of %d", bound)
+	if everywhere := burst(s.agent("everywhere", "--holds", fmt.Sprint(bound)), s.Nodes); everywhere > bound {
+		t.Errorf("three sites at once granted %d holds, and the bound is %d", everywhere, bound)
 	}
+}
+
+// docsByHost makes a document at each of the nodes of one site.
+func (s *secured) docsByHost(t *testing.T, at *lab.Node, nodes int) map[string]string {
+	time.Sleep(3 * time.Second) // until the shards have their places
+	hosted := map[string]string{}
+	for i := 0; len(hosted) < nodes; i++ {
+		var owner struct{ Node string }
+		doc := fmt.Sprint("deed-", i)
+		expect(t, 201, s.admin.call(at, "PUT", "/v1/docs/"+doc, nil))
+		if s.admin.sendBytes(t, at, "GET", "/v1/docs/"+doc+"/owner", nil, &owner) == 200 {
+			hosted[owner.Node] = doc
+		}
+	}
+	return hosted
 }
 
 // The bounds are exact at one site, so a neighbour that does not answer may not be counted as holding nothing.
@@ -304,16 +318,7 @@ func TestASlowNeighbourDoesNotLiftTheBoundOnHolds(t *testing.T) {
 	const bound = 20
 	s := startSecured(t, sized(t, 2, 1, 1))
 	first, second := s.Site(lab.Varnholm)[0], s.Site(lab.Varnholm)[1]
-	time.Sleep(3 * time.Second) // until the shards have their places
-	hosted := map[string]string{}
-	for i := 0; len(hosted) < 2; i++ {
-		var owner struct{ Node string }
-		doc := fmt.Sprint("deed-", i)
-		expect(t, 201, s.admin.call(first, "PUT", "/v1/docs/"+doc, nil))
-		if s.admin.sendBytes(t, first, "GET", "/v1/docs/"+doc+"/owner", nil, &owner) == 200 {
-			hosted[owner.Node] = doc
-		}
-	}
+	hosted := s.docsByHost(t, first, 2)
 	bot := s.agent("bot", "--holds", fmt.Sprint(bound))
 	for i := range bound {
 		expect(t, 200, bot.reserve(second, hosted[second.Name], i, 1))
@@ -337,6 +342,23 @@ func TestASlowNeighbourDoesNotLiftTheBoundOnHolds(t *testing.T) {
 	if more.Load() > 0 {
 		t.Errorf("one site granted %d holds to a credential that may have %d", bound+more.Load(), bound)
 	}
+}
+
+// The lost node's shards cannot be taken over while a second site is lost too. The third site counts them.
+func TestASiteThatHasLostANodeStillGrantsHolds(t *testing.T) {
+	s := startSecured(t, sized(t, 2, 1, 1))
+	first, second := s.Site(lab.Varnholm)[0], s.Site(lab.Varnholm)[1]
+	hosted := s.docsByHost(t, first, 2)
+	bot := s.agent("bot", "--holds", "2")
+	expect(t, 200, bot.reserve(second, hosted[second.Name], 1, 1))
+	s.awaitHeld(t, s.Nodes, 1)
+
+	for _, lost := range []*lab.Node{second, s.Site(lab.KestrelBay)[0]} {
+		lost.Pause()
+		defer lost.Resume()
+	}
+	expect(t, 200, bot.reserve(first, hosted[first.Name], 2, 1))
+	expect(t, 403, bot.reserve(first, hosted[first.Name], 3, 1))
 }
 
 func TestAReservationNeverSucceedsWithNothingHeld(t *testing.T) {

@@ -128,7 +128,7 @@ func (n *Node) dispatch(c *directory.Peer, topic peer.Topic, payload []byte) {
 		n.audit.Hear(c.ID, payload)
 	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)
-	case topic == topicCall && c.Site == n.site:
+	case topic == topicCall:
 		n.calls.Receive(c.ID, payload)
 	case topic == topicGroup && c.Site == n.site:
 		n.group.Hear(payload)

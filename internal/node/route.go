@@ -19,7 +19,7 @@ import (
 )
 
 // method is something that one node can ask of another at its site, or of itself.
-// Nothing is ever passed to another site: an edit must be on disk at the site that took it.
+// No request is ever passed to another site: an edit must be on disk at the site that took it. Other sites are asked only for methodUsage.
 type method[Q, A any] struct {
 	number byte // never reused, so that nodes can be upgraded one at a time
 	run    func(*Node, context.Context, Q) (A, error)
@@ -56,7 +56,7 @@ var (
 	methodComments    = method[ReviewListing, Comments]{75, (*Node).commentsHere}
 	methodConflicts   = method[ReviewListing, Conflicts]{79, (*Node).conflictsHere}
 	methodReserve     = method[Reservation, Hold]{20, (*Node).reserveHere}
-	methodUsage       = method[usageOf, pool.Usage]{21, (*Node).usageHere}
+	methodUsage       = method[usageOf, pool.Count]{21, (*Node).usageHere}
 	methodHolds       = method[holdListing, holdsFound]{22, (*Node).holdsHere}
 
 	methodCallStep  = method[callStep, string]{60, (*Node).callStepHere}
@@ -228,8 +228,13 @@ func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question
 
 // atEachHost calls ask for all those nodes at once. This node is given as nil.
 func atEachHost[A any](n *Node, ask func(*directory.Peer, placement.Set) (A, error)) []part[A] {
+	return atEachHostOf(n, n.site, ask)
+}
+
+// atEachHostOf is the same for any site. At another, nil stands for the shards whose host is not known.
+func atEachHostOf[A any](n *Node, site mesh.Site, ask func(*directory.Peer, placement.Set) (A, error)) []part[A] {
 	hosted := map[*directory.Peer]placement.Set{}
-	for shard, c := range &n.directory.Layout().Hosts[n.site] {
+	for shard, c := range &n.directory.Layout().Hosts[site] {
 		hosted[c] = hosted[c].With(mesh.Shard(shard))
 	}
 	var parts []part[A]

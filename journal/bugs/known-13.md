@@ -18,3 +18,8 @@ So they do at a site where any one shard has not yet served since its node start
 
 ## Independent check
 By reading only. The refusal is needed, since a shard that cannot be counted may hold the whole bound. A replica that has served once counts until it stops, so the loss of another site or of a link causes no 503, and after any one fault two sites still grant holds.
+
+## Found by an independent check
+The refusal was not needed, and could last: if a second site had failed too, the lost node's shards were not taken over, and its site granted no hold for any document.
+The other sites now count the shards of a node that is down ([spend-13](spend-13.md)). `TestASiteThatHasLostANodeStillGrantsHolds` (`internal/node`) fails without that.
+What is left of the cost above is the wait, of up to 1.8 s, for a neighbour that has just fallen silent.

@@ -16,7 +16,6 @@ Calls and reservations now take one path, `holdWithin`. A call past the bound ge
 
 ## Cost
 A call counts until it is charged, which is a minute after its end if no edit names it. So a default credential can make about 1,000 such calls a minute. In a node group, a call first asks the site's other nodes, as a reservation does.
-The bound has the same gaps as for reservations (spend-13, known-13).
 
 ## Independent check
 The original reproduction passes. The test of tiny calls had lost its bystander, who types in the same shard, and has it again.

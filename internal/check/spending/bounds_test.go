@@ -114,6 +114,26 @@ func TestAStreamedCallHoldsNoMoreThanItsCredentialsBound(t *testing.T) {
 	}
 }
 
+// No site has heard of the others' holds when it is asked.
+func TestThreeSitesAtOnceKeepToTheBoundOnHolds(t *testing.T) {
+	f := startFirm(t, lab.Config{Secure: true})
+	f.create("d")
+	agent := f.issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"d"}, HoldPercent: 33})
+	const bound = poolLimit * 33 / 100
+	var asking sync.WaitGroup
+	for _, n := range f.Nodes {
+		f.do(n, agent, "GET /v1/pool", "")
+	}
+	for _, n := range f.Nodes {
+		asking.Go(func() { f.once(n, agent, reservations("d"), reserving("a/"+n.Name+":1", bound, 10*time.Minute)) })
+	}
+	asking.Wait()
+	time.Sleep(time.Second)
+	if pool := f.do(f.Nodes[0], f.admin, "GET /v1/pool", ""); pool.Held > bound {
+		t.Errorf("a credential whose bound is %d tokens holds %d", bound, pool.Held)
+	}
+}
+
 func namesInShard(shard mesh.Shard, prefix string, count int) (names []string) {
 	for i := 0; len(names) < count; i++ {
 		if name := fmt.Sprint(prefix, i); mesh.ShardOf(name) == shard {

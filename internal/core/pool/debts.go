@@ -66,7 +66,7 @@ func (b *book) addDebt(d debt) {
 	b.debts.byID.ReplaceOrInsert(&d)
 	b.debts.byExpiry.ReplaceOrInsert(&d)
 	if d.day == b.day { // The usage starts afresh each day.
-		b.holds.usage.add(d.holder, Usage{1, d.tokens})
+		b.holds.usage.add(d.holder, d.keeper, Usage{1, d.tokens})
 	}
 }
 
@@ -78,7 +78,7 @@ func (b *book) takeDebt(id string) (debt, bool) {
 	}
 	b.debts.byExpiry.Delete(d)
 	if d.day == b.day {
-		b.holds.usage.add(d.holder, Usage{-1, -d.tokens})
+		b.holds.usage.add(d.holder, d.keeper, Usage{-1, -d.tokens})
 	}
 	return *d, true
 }

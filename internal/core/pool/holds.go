@@ -176,7 +176,7 @@ func (h *holds) put(c holdCopy) {
 		h.unlist(old)
 	}
 	h.due.ReplaceOrInsert(c.asDue())
-	h.usage.add(c.holder, Usage{1, c.tokens})
+	h.usage.add(c.holder, c.keeper, Usage{1, c.tokens})
 }
 
 func (h *holds) remove(key holdKey) {
@@ -187,7 +187,7 @@ func (h *holds) remove(key holdKey) {
 
 func (h *holds) unlist(c *holdCopy) {
 	h.due.Delete(c.asDue())
-	h.usage.add(c.holder, Usage{-1, -c.tokens})
+	h.usage.add(c.holder, c.keeper, Usage{-1, -c.tokens})
 }
 
 // reschedule sets when each copy of a hold is to be discarded, after a change to which of them counts.

@@ -190,7 +190,12 @@ func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
 		}
 		shards := slices.Values([]mesh.Shard{0, 1})
 		for _, holder := range holders {
-			got, tomorrow := v.Board.Tally.Usage(holder, v.Today, shards), v.Board.Tally.Usage(holder, v.Today+1, shards)
+			tallied := func(day Day) Usage {
+				var census Census
+				census.Add(0, v.Board.Tally.Count(0, holder, day, shards))
+				return census.Total(0)
+			}
+			got, tomorrow := tallied(v.Today), tallied(v.Today+1)
 			if got != usage[holder] || tomorrow != (Usage{}) {
 				t.Fatalf("step %d: the tally of %v is %v today and %v tomorrow, want %v today", step, holder, got, tomorrow, usage[holder])
 			}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"sync"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -17,27 +18,39 @@ type Usage struct {
 // Plus returns the sum.
 func (u Usage) Plus(v Usage) Usage { return Usage{u.Holds + v.Holds, u.Tokens + v.Tokens} }
 
+func (u Usage) atLeast(v Usage) Usage { return Usage{max(u.Holds, v.Holds), max(u.Tokens, v.Tokens)} }
+
+// Within reports whether the usage passes neither of the bound's figures.
+func (u Usage) Within(bound Usage) bool { return u.Holds <= bound.Holds && u.Tokens <= bound.Tokens }
+
+// UsageBySite divides a holder's usage by the site that keeps each hold.
+type UsageBySite [mesh.Sites]Usage
+
+func (u UsageBySite) total() Usage { return u[0].Plus(u[1]).Plus(u[2]) }
+
 // usageByHolder adds up one book's holds.
 type usageByHolder struct {
-	of map[holderRef]Usage
+	of map[holderRef]UsageBySite
 	// changed is the holders whose usage has changed since it was last posted. It is nil if it never was.
 	changed map[holderRef]bool
 }
 
-func newUsageByHolder() usageByHolder { return usageByHolder{of: map[holderRef]Usage{}} }
+func newUsageByHolder() usageByHolder { return usageByHolder{of: map[holderRef]UsageBySite{}} }
 
 func (u usageByHolder) clone() usageByHolder { return usageByHolder{of: maps.Clone(u.of)} }
 
-func (u usageByHolder) add(holder holderRef, change Usage) {
-	addUsage(u.of, holder, change)
+func (u usageByHolder) add(holder holderRef, keeper mesh.Site, change Usage) {
+	usage := u.of[holder]
+	usage[keeper] = usage[keeper].Plus(change)
+	setUsage(u.of, holder, usage)
 	if u.changed != nil {
 		u.changed[holder] = true
 	}
 }
 
-func addUsage(of map[holderRef]Usage, holder holderRef, change Usage) {
-	of[holder] = of[holder].Plus(change)
-	if of[holder] == (Usage{}) {
+func setUsage[U comparable](of map[holderRef]U, holder holderRef, usage U) {
+	var none U
+	if of[holder] = usage; usage == none {
 		delete(of, holder)
 	}
 }
@@ -56,8 +69,7 @@ func (a *Account) PostUsage(b *Board) {
 		*posted = postedUsage{a.applied.day, maps.Clone(usage.of)}
 	} else {
 		for holder := range usage.changed {
-			delete(posted.of, holder)
-			addUsage(posted.of, holder, usage.of[holder])
+			setUsage(posted.of, holder, usage.of[holder])
 		}
 	}
 	usage.changed = map[holderRef]bool{}
@@ -71,39 +83,51 @@ type Tally struct {
 	mu     sync.Mutex
 	shards [mesh.Shards]postedUsage
 	claims map[holderRef]Usage
+
+	contended map[holderRef]mesh.Instant // Until when another site may be granting a holder more than its third.
 }
 
 type postedUsage struct {
 	day Day
-	of  map[holderRef]Usage
+	of  map[holderRef]UsageBySite
 }
 
 // on returns nothing once the posted holds have lapsed.
-func (p *postedUsage) on(day Day) map[holderRef]Usage {
+func (p *postedUsage) on(day Day) map[holderRef]UsageBySite {
 	if day > p.day {
 		return nil
 	}
 	return p.of
 }
 
-// Usage returns a holder's usage, claims included.
-func (t *Tally) Usage(holder Holder, day Day, shards iter.Seq[mesh.Shard]) Usage {
+// Count returns a holder's usage at this node. The shards are those whose replicas serve here.
+func (t *Tally) Count(now mesh.Instant, holder Holder, day Day, shards iter.Seq[mesh.Shard]) Count {
 	ref := refTo(holder)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.usage(ref, day, shards)
-}
-
-func (t *Tally) usage(holder holderRef, day Day, shards iter.Seq[mesh.Shard]) Usage {
-	total := t.claims[holder]
+	c := Count{Applied: map[mesh.Shard]UsageBySite{}, Claimed: t.claims[ref], Contended: now < t.contended[ref]}
 	for shard := range shards {
-		total = total.Plus(t.shards[shard].on(day)[holder])
+		c.Served |= 1 << shard
+		if usage, holds := t.shards[shard].on(day)[ref]; holds {
+			c.Applied[shard] = usage
+		}
 	}
-	return total
+	return c
 }
 
-// Within reports whether the usage passes neither of the bound's figures.
-func (u Usage) Within(bound Usage) bool { return u.Holds <= bound.Holds && u.Tokens <= bound.Tokens }
+// contendedFor outlasts a request for a hold, and the journey of its entry to every site that may still write.
+const contendedFor = 15 * time.Second
+
+// Contend notes that another site is about to grant a holder more than a third of its bound. Call it before the Count for that site.
+func (t *Tally) Contend(now mesh.Instant, holder Holder) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.contended == nil {
+		t.contended = map[holderRef]mesh.Instant{}
+	}
+	maps.DeleteFunc(t.contended, func(_ holderRef, until mesh.Instant) bool { return until <= now })
+	t.contended[refTo(holder)] = now.Add(contendedFor)
+}
 
 // Claim counts a coming hold, if the holder then stays within the bound, and returns its usage with that hold.
 // After a claim that succeeded, call Unclaim once the reservation has been answered.
@@ -111,14 +135,17 @@ func (t *Tally) Claim(holder Holder, tokens int64, bound Usage, day Day, shards 
 	ref, claim := refTo(holder), Usage{1, tokens}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	total = t.usage(ref, day, shards).Plus(claim)
+	total = t.claims[ref].Plus(claim)
+	for shard := range shards {
+		total = total.Plus(t.shards[shard].on(day)[ref].total())
+	}
 	if !total.Within(bound) {
 		return total, false
 	}
 	if t.claims == nil {
 		t.claims = map[holderRef]Usage{}
 	}
-	addUsage(t.claims, ref, claim)
+	setUsage(t.claims, ref, t.claims[ref].Plus(claim))
 	return total, true
 }
 
@@ -127,7 +154,7 @@ func (t *Tally) Unclaim(holder Holder, tokens int64) {
 	ref := refTo(holder)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	addUsage(t.claims, ref, Usage{-1, -tokens})
+	setUsage(t.claims, ref, t.claims[ref].Plus(Usage{-1, -tokens}))
 }
 
 // Holders returns everyone who has a hold in a shard.
