@@ -17,3 +17,5 @@ None.
 
 ## Found by an independent check
 A name that began with a tab or a carriage return got its apostrophe only before that, so a split there still left a formula. It now gets both (`TestAFormulaAfterALeadingTabIsEscapedToo`).
+
+A further reading of that change found no way past it.

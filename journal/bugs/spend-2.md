@@ -40,3 +40,6 @@ That costs one more round of reports before spending resumes, if debts of an end
 
 ## Independent check
 A second check read these three fixes, and drew restores over 24 days and 16 dates. The first two held. The third passed a take whose giver had forgotten the day, which is mended with spend-new-1.
+
+A third check looked at the cost: one shard that cannot run, as after a further fault, stops all paid edits until it does, or is overridden. That wait cannot be avoided.
+In `TestAShardThatDoesNotRunAfterARestoreMayHaveSpentEverything` (`pool`) the running shards give the very same reports whether the missing one has spent nothing or the whole pool.

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -277,4 +278,33 @@ func (h *hostile) passADay(dates int) {
 		next = dayOf(day.Rewinds()+1, next.Date())
 	}
 	h.openDay(next)
+}
+
+// Shard 2 does not run after the restore. The others hear the same whether or not it has spent their tokens, so they must wait for it.
+func TestAShardThatDoesNotRunAfterARestoreMayHaveSpentEverything(t *testing.T) {
+	var heard [2][]Report
+	for spent, tokens := range []int64{0, modelPool} {
+		h := newRestoring(t)
+		h.saveOrRestore(0)
+		h.saveOrRestore(1)
+		h.mustPay(2, charge(tokens))
+		h.saveOrRestore(0)
+		h.saveOrRestore(1)
+		board := NewBoard(0, modelLimit)
+		board.ExpectOnly([]mesh.Shard{0, 1, 2})
+		h.boards, h.now = [mesh.Sites]*Board{board, board, board}, mesh.Instant(0).Add(time.Hour)
+		for i := range 10 * 2 * mesh.Sites {
+			at := addressAt(i % (2 * mesh.Sites))
+			h.work(h.account(at.Shard, at.Site))
+			report, _ := h.account(at.Shard, at.Site).Report()
+			board.Merge(report)
+		}
+		if _, verdict := h.account(1, 0).Admit(h.inputs(h.account(1, 0)), charge(1)); verdict != Frozen {
+			t.Errorf("with %d tokens spent in the missing shard, the verdict is %d", tokens, verdict)
+		}
+		heard[spent] = board.Reports()
+	}
+	if !slices.EqualFunc(heard[0], heard[1], Report.Equal) {
+		t.Errorf("the running shards could tell:\n%+v\n%+v", heard[0], heard[1])
+	}
 }

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"strings"
+
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -44,7 +46,9 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 	if debt, _, isCall := SplitReceipt(edit.Hold); isCall {
 		return s.settle(c, e, debt)
 	}
-	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, history.LoginOf(edit.Author.Name))})
+	// Without security the author may be an ID's writer, to which a client adds "/<run>" each time it starts.
+	agent, _, _ := strings.Cut(history.LoginOf(edit.Author.Name), "/")
+	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
 }
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.

@@ -36,7 +36,7 @@ type spendAnswer struct {
 func (s *server) spend(c *call) error {
 	q := c.query()
 	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
-	query := spend.Query{After: q.Get("after"), Limit: q.pageSize()}
+	query := spend.Query{After: q.Get("after"), Limit: q.pageSize(), Until: time.Now().Add(answerWithin / 2)}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
@@ -109,16 +109,16 @@ func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
 	}
 	c.beginFile("text/csv; charset=utf-8")
 	out := csv.NewWriter(&patientWriter{w: c.w})
-	defer out.Flush()
 	out.Write(spend.Columns)
 	for {
 		for _, row := range rows {
 			out.Write(row.Cells())
 		}
+		out.Flush()
 		if next == "" || out.Error() != nil { // A failed write means that the client has gone.
 			return nil
 		}
-		query.After = next
+		query.After, query.Until = next, time.Time{} // The answer has begun.
 		if rows, next, err = query.Page(ledger); err != nil {
 			breakOff("the spend", err)
 		}

@@ -277,14 +277,18 @@ var (
 
 func reported(tokens int64) outcome { return outcome{"reported", tokens} }
 
+// believedExcess is more than any model reads and writes in one call. A usage that is further
+// beyond its hold is a mistake, which would otherwise be withheld from the pool for years.
+const believedExcess = 10_000_000
+
 // end has the call's cost recorded, and waits briefly for that.
 func (c *call) end(o outcome) {
 	calls.WithLabelValues(c.Dialect.Name, o.name).Inc()
-	if o == unknown {
-		o.tokens = c.tokens()
-	}
 	if o.tokens > c.tokens() {
 		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", o.tokens)
+	}
+	if o == unknown || o.tokens > c.tokens()+believedExcess {
+		o.tokens = c.tokens()
 	}
 	saved := make(chan struct{})
 	go func() {

@@ -142,6 +142,9 @@ func (c *call) relayError(a *agent, response *http.Response) error {
 	} else {
 		c.end(unknown)
 	}
+	if status == http.StatusRequestTimeout { // A 4xx would say that nothing is charged.
+		return errBrokeOff
+	}
 	if status == http.StatusUnauthorized || status/100 == 3 { // The first often quotes part of the key.
 		slog.Error("a provider turned this node away: check its URL and its key", "provider", c.Dialect.Name, "status", status)
 		return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)

@@ -95,6 +95,7 @@ type Query struct {
 	By    Grouping
 	After string // the next of the page before
 	Limit int
+	Until time.Time // if set, a page ends with the first day that is added up after this, however few rows it has
 }
 
 // Page returns rows in order of day and key, and where the next page begins if there is one.
@@ -104,7 +105,7 @@ func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	for _, day := range q.Days {
+	for i, day := range q.Days {
 		if day.Before(after.Day) {
 			continue
 		}
@@ -121,6 +122,9 @@ func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
 		rows = append(rows, sums.sorted()...)
 		if len(rows) > q.Limit {
 			return rows[:q.Limit], cursorAt(rows[q.Limit-1]), nil
+		}
+		if i+1 < len(q.Days) && !q.Until.IsZero() && time.Now().After(q.Until) {
+			return rows, cursorAt(Row{Day: day.Add(time.Nanosecond)}), nil // After all of this day's rows, and before the next day's.
 		}
 	}
 	return rows, "", nil

@@ -41,6 +41,26 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 	}
 }
 
+func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
+	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
+	ledger := func(day time.Time, visit func(Key, int64)) error {
+		if day != days[1] {
+			visit(Key{}, 3)
+		}
+		return nil
+	}
+	var pages [][]Row
+	for q := (Query{Days: days, Limit: 1000, Until: days[0]}); len(pages) == 0 || q.After != "" && len(pages) < 9; {
+		var rows []Row
+		rows, q.After, _ = q.Page(ledger)
+		pages = append(pages, rows)
+	}
+	want := [][]Row{{{days[0], Key{}, 3, 1}}, nil, {{days[2], Key{}, 3, 1}}}
+	if !slices.EqualFunc(pages, want, slices.Equal) {
+		t.Errorf("the pages are %v, want %v", pages, want)
+	}
+}
+
 func TestNoCellIsAFormula(t *testing.T) {
 	if got := (Row{Key: Key{Model: "=cmd()"}}).Cells()[3]; got != "'=cmd()" {
 		t.Error(got)
