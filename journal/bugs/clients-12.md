@@ -19,3 +19,8 @@ The second test of `web/browser/library.test.ts`, which failed before the fix, a
 ## Cost
 
 None.
+
+## Found by an independent check
+
+`isRefusal` was still true of an `Uncertain`, so a caller who went by it would redo the edit under a new ID. It is now false ("an uncertain write does not pass…" in `web/test/client.test.ts`).
+The editor, which sends a write again under its ID, asks `isFinal`, and behaves as before.

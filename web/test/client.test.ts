@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { Client, Uncertain } from "../src/client";
+import { Client, isRefusal, Uncertain } from "../src/client";
 
 type Reply = [status: number, body: object | string] | "hang up";
 
@@ -120,6 +120,14 @@ test("only a refusal that follows an unanswered attempt is uncertain", async (t)
   const client = new Client({ urls: [first.url, second.url] });
   await assert.rejects(client.edit("d", { ...edit, id: "ada:7" }), { status: 429, uncertain: true, id: "ada:7" });
   await assert.rejects(client.edit("d", edit), (error) => !(error instanceof Uncertain));
+});
+
+test("an uncertain write does not pass for one that was refused", async (t) => {
+  const refusal: Reply = [429, { code: "no_headroom" }];
+  const [first, second] = [await node(t, "hang up"), await node(t, refusal, refusal)];
+  const client = new Client({ urls: [first.url, second.url] });
+  await assert.rejects(client.edit("d", edit), (error) => error instanceof Uncertain && !isRefusal(error));
+  await assert.rejects(client.edit("d", edit), isRefusal);
 });
 
 test("a watch does not start at a site that lacks the client's edit", async (t) => {

@@ -1,7 +1,7 @@
 // What goes on around the people: agents, a reviewer and faults. Each takes one step when it is called.
 
 import assert from "node:assert/strict";
-import { type Client, isRefusal } from "../../src/client";
+import { type Client, isFinal } from "../../src/client";
 import { pause } from "../../src/client/client";
 import type { Random } from "../../test/model";
 import type { Cluster } from "../cluster";
@@ -28,7 +28,7 @@ export async function reviewerAccepts(client: Client, doc: string, random: Rando
   const review = client.review(doc, "Reviewer");
   for await (const { id, state } of review.suggestions()) {
     if (state !== "pending" || random.oneIn(2)) continue;
-    const answer = await review.accept(id).catch((error) => (isRefusal(error) ? { state: error.code } : Promise.reject(error)));
+    const answer = await review.accept(id).catch((error) => (isFinal(error) ? { state: error.code } : Promise.reject(error)));
     ledger.tell(`the reviewer finds ${id} ${answer.state}`);
   }
   await pause(random.below(1500));

@@ -1,5 +1,5 @@
 import type { Link } from "./link";
-import { type Ack, type Edit, isRefusal, Problem } from "./protocol";
+import { type Ack, type Edit, isFinal, Problem } from "./protocol";
 
 // Edits that are made in one turn of the event loop share a request. Beyond that they are pooled only
 // when they crowd: while manyInFlight are unanswered, requests leave gapMs apart.
@@ -64,7 +64,7 @@ export class Batcher {
       });
     } catch (error) {
       // An older node has no batches, for one.
-      if (isRefusal(error)) sendEachAlone();
+      if (isFinal(error)) sendEachAlone();
       else for (const { reject } of batch) reject(error);
     }
   }

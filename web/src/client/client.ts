@@ -2,7 +2,7 @@ import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, WatchEvent } from "./protocol";
-import { isRefusal, Uncertain } from "./protocol";
+import { isFinal, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 
 export interface Options {
@@ -309,13 +309,13 @@ export class Client {
   private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal): Promise<T> {
     let unanswered = false;
     const note = (error: unknown) => {
-      unanswered ||= !isRefusal(error);
+      unanswered ||= !isFinal(error);
       throw error;
     };
     try {
       return await this.persist((link) => attempt(link).catch(note), signal);
     } catch (error) {
-      throw unanswered && isRefusal(error) ? new Uncertain(error, id) : error;
+      throw unanswered && isFinal(error) ? new Uncertain(error, id) : error;
     }
   }
 
@@ -329,8 +329,8 @@ export class Client {
         return result;
       } catch (error) {
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
-        if (isRefusal(error) && error.status === 401 && credential !== this.credential) continue;
-        if (isRefusal(error)) throw error;
+        if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
+        if (isFinal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
         this.failures++;

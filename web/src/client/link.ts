@@ -1,4 +1,4 @@
-import { isRefusal, type Node, Problem } from "./protocol";
+import { isFinal, type Node, Problem } from "./protocol";
 
 export type Query = Record<string, string | number | boolean | undefined>;
 
@@ -63,7 +63,7 @@ export class Link {
         yield decoder.decode(value, { stream: true });
       }
     } catch (error) {
-      throw isRefusal(error) ? error : (stop.signal.reason ?? error);
+      throw isFinal(error) ? error : (stop.signal.reason ?? error);
     } finally {
       clearTimeout(timer);
       stop.abort();

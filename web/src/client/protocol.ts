@@ -209,8 +209,11 @@ export class Uncertain extends Problem {
   }
 }
 
-/** Whether asking again, here or elsewhere, would get the same answer. */
-export const isRefusal = (error: unknown): error is Problem => error instanceof Problem && error.status < 500;
+/** Whether this is a 4xx, after which the client does not try again by itself. It may be an `Uncertain`. */
+export const isFinal = (error: unknown): error is Problem => error instanceof Problem && error.status < 500;
+
+/** Whether nothing was applied or charged, so that the request may be made afresh under a new ID. */
+export const isRefusal = (error: unknown): error is Problem => isFinal(error) && !(error instanceof Uncertain);
 
 /** Whether the cluster can make nothing of a version: it is too old, was given up, or came from a cluster before this one. */
-export const isUnknownVersion = (error: unknown) => isRefusal(error) && (error.status === 410 || error.status === 400);
+export const isUnknownVersion = (error: unknown) => isFinal(error) && (error.status === 410 || error.status === 400);

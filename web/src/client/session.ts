@@ -5,7 +5,7 @@ import type { SetAside } from "../sync/set-aside";
 import { type Draft, Sync } from "../sync/sync";
 import { type Client, newWriter, pause } from "./client";
 import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Edit, Snapshot, Status, WatchEvent } from "./protocol";
-import { isRefusal, isUnknownVersion } from "./protocol";
+import { isFinal, isUnknownVersion } from "./protocol";
 
 /** What a session needs from the page that shows it. */
 export interface Host {
@@ -82,7 +82,7 @@ export class Session {
   }
 
   get signedOut(): boolean {
-    return isRefusal(this.refusal) && this.refusal.status === 401;
+    return isFinal(this.refusal) && this.refusal.status === 401;
   }
 
   /** Runs until `close`. */
@@ -141,7 +141,7 @@ export class Session {
         await step();
       } catch (error) {
         if (this.closed.signal.aborted) return;
-        if (!isRefusal(error)) throw error;
+        if (!isFinal(error)) throw error;
         this.refusal = error;
         await pause(afterRefusalMs);
       }
@@ -158,7 +158,7 @@ export class Session {
       sync.acknowledged(edit, ack.version);
       void this.expectEcho(edit.id);
     } catch (error) {
-      if (!isRefusal(error)) throw error;
+      if (!isFinal(error)) throw error;
       const version = error.code === "id_reused" && sync.onLastWording && (await this.findInHistory(edit));
       if (version) sync.savedEarlier(edit, version);
       else sync.refused(edit, error.code);
@@ -242,7 +242,7 @@ export class Session {
     try {
       return await this.client.call<CatchUp>(`/v1/docs/${this.doc}/catch-up`, { body }, this.closed.signal);
     } catch (error) {
-      if (isUnknownVersion(error) || (isRefusal(error) && error.code === "too_large")) return undefined;
+      if (isUnknownVersion(error) || (isFinal(error) && error.code === "too_large")) return undefined;
       throw error;
     }
   }

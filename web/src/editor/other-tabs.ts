@@ -1,4 +1,4 @@
-import { type Draft, isRefusal, Session } from "../client";
+import { type Draft, isFinal, Session } from "../client";
 import type { Visit } from "../pages/connect";
 import type { Overlap } from "../sync/overlap";
 import { claim, draftKeys, loadDraft, onAskedBack, outboxKeys, storeDraft, Unstored } from "./drafts";
@@ -69,7 +69,7 @@ export class OtherTabs {
     } catch (error) {
       // A draft that the cluster refuses stays where it is, for a later visit.
       if (!job.stop.signal.aborted) job.refusal = error as Error;
-      if (job.refusal && !isRefusal(error)) reportError(error);
+      if (job.refusal && !isFinal(error)) reportError(error);
     }
     release?.();
     if (!job.refusal) this.jobs.delete(key);

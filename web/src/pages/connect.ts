@@ -1,4 +1,4 @@
-import { Client, isRefusal, type Me, type Node } from "../client";
+import { Client, isFinal, type Me, type Node } from "../client";
 import { discardDrafts, draftedDocuments } from "../editor/drafts";
 import { h } from "./dom";
 import { ask, showPage } from "./frame";
@@ -26,7 +26,7 @@ export async function connect(): Promise<Visit> {
   const me = await whoAmI(client)
     .finally(() => clearTimeout(slow))
     .catch((error) => {
-      if (!isRefusal(error) || error.status !== 401) throw error;
+      if (!isFinal(error) || error.status !== 401) throw error;
       showPage("Sign in · Quillmesh");
       return signIn(client, undefined, complaint);
     });

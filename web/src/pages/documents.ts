@@ -1,4 +1,4 @@
-import { isRefusal, type Listed } from "../client";
+import { isFinal, type Listed } from "../client";
 import { draftedDocuments } from "../editor/drafts";
 import { displayName, mayEdit, signOut, type Visit } from "./connect";
 import { h } from "./dom";
@@ -104,7 +104,7 @@ async function freeName({ client }: Visit, base: string): Promise<string> {
     try {
       await client.describe(name);
     } catch (error) {
-      if (isRefusal(error) && error.status === 404) return name;
+      if (isFinal(error) && error.status === 404) return name;
       throw error;
     }
   }

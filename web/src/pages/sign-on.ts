@@ -1,6 +1,6 @@
 // Single sign-on: the way to the firm's identity provider and back. docs/api.md has the requests.
 
-import { type Client, isRefusal } from "../client";
+import { type Client, isFinal } from "../client";
 import { type Call, Link } from "../client/link";
 
 /** What a tab keeps while it is at the provider. It stays after a failure, so that the tab does not go there again unasked. */
@@ -28,7 +28,7 @@ async function askAny<T>(client: Client, path: string, call: Call): Promise<T> {
     try {
       return await new Link(node, client.credential).json<T>(path, call);
     } catch (error) {
-      if (isRefusal(error)) throw error;
+      if (isFinal(error)) throw error;
       failure ??= error;
     }
   }
@@ -72,7 +72,7 @@ export async function endSignOn(client: Client): Promise<boolean> {
   const credential = sharedCredential();
   if (!credential) return true;
   client.credential = credential;
-  const ended = await askAny(client, "/v1/sign-out", { method: "POST" }).then(() => true, isRefusal);
+  const ended = await askAny(client, "/v1/sign-out", { method: "POST" }).then(() => true, isFinal);
   localStorage.removeItem("credential");
   return ended;
 }

@@ -1,6 +1,6 @@
 // Word files in and out of the browser.
 
-import { type Client, isRefusal, Uncertain } from "../client";
+import { type Client, isFinal, Uncertain } from "../client";
 import { displayName, mayEdit, type Visit } from "./connect";
 import { h } from "./dom";
 import { tell } from "./frame";
@@ -42,7 +42,7 @@ async function openWordFile(visit: Visit, file: File): Promise<void> {
     await client.setTitle(name, toTitle(file.name.replace(/\.docx$/i, "")), me.secure ? undefined : displayName(me));
     location.assign(`/d/${name}`);
   } catch (error) {
-    const isForbidden = isRefusal(error) && error.code === "forbidden";
+    const isForbidden = isFinal(error) && error.code === "forbidden";
     tell(`${file.name} could not be opened: ${isForbidden ? forbiddenName : (error as Error).message}`);
   }
 }
@@ -71,7 +71,7 @@ async function importAs({ client, me }: Visit, doc: string, file: File): Promise
     await client.importWord(doc, file);
     return true;
   } catch (error) {
-    if (!isRefusal(error) || error.code !== "exists") throw error;
+    if (!isFinal(error) || error.code !== "exists") throw error;
     if (!(error instanceof Uncertain)) return false;
   }
   // An attempt whose answer was lost has made the document, unless someone else was quicker.

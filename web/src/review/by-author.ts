@@ -1,4 +1,4 @@
-import { isRefusal, type Review, type Suggestion } from "../client";
+import { isFinal, type Review, type Suggestion } from "../client";
 import { h } from "../pages/dom";
 import { number, plural } from "../pages/words";
 import { byline, openDialog, sentence } from "./parts";
@@ -43,7 +43,7 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
           await review[verdict](id, signal);
           done++;
         } catch (error) {
-          if (!isRefusal(error) || (error.status !== 409 && error.status !== 404)) throw error;
+          if (!isFinal(error) || (error.status !== 409 && error.status !== 404)) throw error;
           passed++;
         }
         status.textContent = `${number(done + passed)} of ${number(ids.length)} done. Closing this stops it.`;

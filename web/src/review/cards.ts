@@ -1,4 +1,4 @@
-import { isRefusal, type Reply } from "../client";
+import { isFinal, type Reply } from "../client";
 import { type Child, h } from "../pages/dom";
 import { authorName, plural } from "../pages/words";
 import type { FlatText } from "../view/flat-text";
@@ -52,7 +52,7 @@ export class Cards {
         await actions.decide({ path: `suggestions/${encodeURIComponent(item.id)}/${verdict}`, about, typed: `to ${verdict} it` });
         actions.done(mark);
       } catch (error) {
-        throw isRefusal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
+        throw isFinal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
       }
     };
     const pending = item.state === "pending";

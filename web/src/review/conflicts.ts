@@ -1,4 +1,4 @@
-import { isRefusal } from "../client";
+import { isFinal } from "../client";
 import type { EditorContext } from "../editor/context";
 import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
@@ -95,7 +95,7 @@ export class ConflictDialog {
     try {
       await this.source.decide({ path: `conflicts/${encodeURIComponent(id)}/settle`, body, about: clip(original, 400), typed: text });
     } catch (error) {
-      if (!isRefusal(error)) throw error;
+      if (!isFinal(error)) throw error;
       if (error.status !== 409) return void (this.status.textContent = sentence(error.message));
       note = "Someone else settled that one first. ";
     }

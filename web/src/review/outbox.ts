@@ -1,4 +1,4 @@
-import { type Held, isRefusal, type Me, type Session } from "../client";
+import { type Held, isFinal, type Me, type Session } from "../client";
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import { hasEffect, type Operation } from "../structure/protocol";
@@ -165,7 +165,7 @@ export class Outbox {
         await this.post(item);
         return this.discard(item);
       } catch (error) {
-        if (!isRefusal(error)) throw error;
+        if (!isFinal(error)) throw error;
         const tooOld = error.code === "version_too_old";
         if (error.status !== 401 && !(tooOld && item.reword?.())) {
           item.refusal = tooOld ? placeLost : error.message;
@@ -182,7 +182,7 @@ export class Outbox {
     const { client, doc, author } = this.session;
     if (path) return void (await client.write(doc, path, body ? { body: { ...body, id } } : { query: { author } }));
     const ignoring = (status: number[]) => (error: unknown) => {
-      if (!isRefusal(error) || !status.includes(error.status)) throw error;
+      if (!isFinal(error) || !status.includes(error.status)) throw error;
     };
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };

@@ -1,4 +1,4 @@
-import { type Client, type Held, isRefusal, type Session } from "../client";
+import { type Client, type Held, isFinal, type Session } from "../client";
 import { pause } from "../client/client";
 import type { Outgoing } from "../review/outbox";
 import type { Change } from "../sync/change";
@@ -153,7 +153,7 @@ export class PendingOperations {
       batch.saved = true;
       setTimeout(() => (batch.arrived = true), echoMs);
     } catch (error) {
-      if (!isRefusal(error)) throw error;
+      if (!isFinal(error)) throw error;
       this.sent = this.sent.filter((other) => other !== batch);
       this.refused(error);
     }
@@ -166,8 +166,8 @@ async function postSignedIn(client: Client, path: string, body: object): Promise
     try {
       return await client.call(path, { body });
     } catch (error) {
-      if (isRefusal(error) && error.code === "id_reused") return;
-      if (!isRefusal(error) || error.status !== 401) throw error;
+      if (isFinal(error) && error.code === "id_reused") return;
+      if (!isFinal(error) || error.status !== 401) throw error;
     }
   }
 }
