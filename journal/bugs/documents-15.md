@@ -18,7 +18,13 @@ Any words between paragraphs are reported in `kept`. Such a date is left out, at
 
 ## Cost
 
-None. The last part of documents-15, names that share a checksum, is not about Word files and is not mended here.
+None.
+
+## Names that share a checksum
+
+This last part is not about Word files. A patch knew its author by a CRC-32 of the name, so two such authors were taken for one, and "6045 days" had no conflict.
+It now has a second, unrelated hash too, so two names are confused once in 2^63. A patch of format 8 has only the first, at every site.
+`TestAuthorsWhoseNamesShareAChecksumConflict` is the reproduction, unchanged. The cost is 4 bytes for each patch in the window (1 MB at Peak), and a flag in images.
 
 ## Found by an independent check
 

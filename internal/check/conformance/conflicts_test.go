@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -217,5 +219,22 @@ func TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords(t *testing.T) {
 		if a := d.decide("word-change:1", "accept"); a.outcome() != c.outcome {
 			t.Errorf("after %v accepting it gets %s, and the text is %q", c.patch, a.outcome(), d.text())
 		}
+	}
+}
+
+func TestAuthorsWhoseNamesShareAChecksumConflict(t *testing.T) {
+	random, table, seen := rand.New(rand.NewPCG(1, 1)), crc32.MakeTable(crc32.Castagnoli), map[uint32]string{}
+	var first, second string
+	for first == "" || first == second {
+		second = fmt.Sprintf("agent-%x", random.Uint64())
+		sum := crc32.Checksum([]byte(second), table)
+		first, seen[sum] = seen[sum], second
+	}
+	d := documentsPlain(t, documentsCluster(t).Nodes[0], "within 30 days")
+	base := d.version()
+	d.post(first, "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}, "200")
+	d.post(second, "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
+	if len(d.list("conflicts")) == 0 {
+		t.Errorf("%s and %s have made %q, and no conflict is listed", first, second, d.text())
 	}
 }

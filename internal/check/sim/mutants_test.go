@@ -229,7 +229,7 @@ var mutants = []mutant{
 
 	one("conflict-tells-one-side", "core/text/claim_apply.go", "if !rival.is(born) {", "if false {"),
 	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots {", "if true {"),
-	one("bug-insert-between-deleted-neighbours", "core/text/claim_cover.go", "if m.edit.MeetsOnlyByClaims {", "if true {"),
+	one("bug-insert-between-deleted-neighbours", "core/text/claim_cover.go", "if m.edit.OfFormat8 {", "if true {"),
 	{name: "bug-accepted-on-the-newest-text", changes: []change{
 		{"core/review/decision.go", "hasBase, old := s.hasBase() &&", "hasBase, old := r.data == \"\" &&"},
 		{"core/review/decision.go", "case hasBase, t.isTouched(d, s):", "case hasBase:"},

@@ -38,7 +38,7 @@ const (
 	hasPins
 	asks
 	hasReason
-	covers // see text.Edit.MeetsOnlyByClaims
+	covers // see text.Edit.OfFormat8
 	converted
 	allFlags = 1<<iota - 1
 )
@@ -67,7 +67,7 @@ func (e *Edit) Write(w *wire.Writer) {
 	if e.Payload != nil {
 		flags |= hasPayload
 	}
-	if !e.MeetsOnlyByClaims {
+	if !e.OfFormat8 {
 		flags |= covers
 	}
 	if e.Converted {
@@ -103,7 +103,7 @@ func (e *Edit) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	flags := r.Below(allFlags + 1)
-	e.Asks, e.MeetsOnlyByClaims, e.Converted = flags&asks != 0, flags&covers == 0, flags&converted != 0
+	e.Asks, e.OfFormat8, e.Converted = flags&asks != 0, flags&covers == 0, flags&converted != 0
 	if flags&hasReason != 0 {
 		e.Reason = r.Text()
 	}

@@ -57,7 +57,7 @@ func (t *totals) count(b *bracket) {
 	t.rivalBytes += len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil)
 }
 
-func (a *anchors) addClaim(c claim, author uint32, pileFrom int) {
+func (a *anchors) addClaim(c claim, author authorCode, pileFrom int) {
 	a.claims.add(c, author, pileFrom)
 	a.opened += int32(c.depth())
 }

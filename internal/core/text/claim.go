@@ -44,11 +44,11 @@ type pile struct {
 	slot      slot
 	claimants []claimant // all born, or none
 	// The last few claimants are by one author, whose next patch need not look at them.
-	author uint32
+	author authorCode
 	streak int32
 }
 
-func (p *pile) add(c claimant, author uint32) {
+func (p *pile) add(c claimant, author authorCode) {
 	if author != p.author {
 		p.author, p.streak = author, 0
 	}
@@ -77,7 +77,7 @@ func (l *claimList) weight() int {
 }
 
 // add takes a claim that is no older than those of its slot. Piles begin once there are so many claims.
-func (l *claimList) add(c claim, author uint32, pileFrom int) {
+func (l *claimList) add(c claim, author authorCode, pileFrom int) {
 	if c.from == c.to && !c.is(solid) {
 		for i := range l.piles {
 			if p := &l.piles[i]; p.slot == c.from && p.claimants[0]&born == c.claimant&born {

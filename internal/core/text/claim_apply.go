@@ -53,7 +53,7 @@ func (m *merge) claimPatches() {
 }
 
 func (m *merge) recordPatch(index int) patchID {
-	id, name := m.patches.end(), nameOfPatch(m.edit.Key, index, m.edit.Author.Name)
+	id, name := m.patches.end(), nameOfPatch(m.edit.Key, index, codeOfAuthor(m.edit.Author.Name, m.edit.OfFormat8))
 	if m.edit.Settles != nil {
 		name.author = settlingAuthor(uint32(PinIDOf(m.edit.Key, 0))) // A late rival must meet it, even one by the same author.
 	}
@@ -215,7 +215,7 @@ func (s *claimSearch) judge(c claimant) {
 		if !slices.Contains(x.copies, id) {
 			x.copies = append(x.copies, id)
 		}
-	case other.author == own.author || m.base.hasAny(m.patches.copiesOf(id)):
+	case other.author.isSameAuthor(own.author) || m.base.hasAny(m.patches.copiesOf(id)):
 	case len(x.rivals) == 0 || x.rivals[len(x.rivals)-1].patch() != id:
 		x.rivals = append(x.rivals, metRival{c, other.dot})
 		x.isBorn = x.isBorn || m.seen.has(other.dot)

@@ -75,7 +75,7 @@ func (x *meeting) noteNeighbour(w *charWalk, k int) {
 
 // meetByCovering adds the rivals that the patch covers, and those that cover it. It is never called in a partition.
 func (m *merge) meetByCovering(x *meeting, id patchID, p Patch) {
-	if m.edit.MeetsOnlyByClaims {
+	if m.edit.OfFormat8 {
 		return
 	}
 	for _, c := range x.covered {
@@ -97,7 +97,7 @@ func (m *merge) meetByCovering(x *meeting, id patchID, p Patch) {
 
 // mayBeRival is true of the first copy of an earlier patch that is a rival if the two meet.
 func (m *merge) mayBeRival(id patchID, c claimant) bool {
-	if !c.patch().before(id) || m.patches.record(c.patch()).author == m.patches.record(id).author {
+	if !c.patch().before(id) || m.patches.record(c.patch()).author.isSameAuthor(m.patches.record(id).author) {
 		return false
 	}
 	notes := m.patches.notesOf(c.patch())

@@ -24,6 +24,8 @@ const (
 	flagPlainName = 4 << iota // its name is that which its edit's record gives
 	flagOwnRival              // its own dot stands for a rival
 	flagRivalAt               // and the next two: it has a rival at that site
+
+	flagLongAuthor = flagRivalAt << mesh.Sites // its authorCode is not short
 )
 
 // The columns of a part of claims and brackets, which is for the same leaves as a part of those.
@@ -106,11 +108,11 @@ func encodePatchPages(out *columnWriter, pages []patchPage) []byte {
 }
 
 // plainName is the name of an edit's first patch, if an image has its key and author already.
-func (r *metadata) plainName(d dot, watermark, version *versionSet) (name patchName, ok bool) {
+func (r *metadata) plainName(d dot, isShort bool, watermark, version *versionSet) (name patchName, ok bool) {
 	if watermark.has(d) || !version.has(d) || r.authorOf(d) == 0 {
 		return patchName{}, false
 	}
-	return nameOfPatch(r.record(d).key(), 0, r.names.get(uint32(r.authorOf(d))).Name), true
+	return nameOfPatch(r.record(d).key(), 0, codeOfAuthor(r.names.get(uint32(r.authorOf(d))).Name, isShort)), true
 }
 
 func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {
@@ -119,14 +121,14 @@ func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {
 	var last frontier
 	for n := from; n < to; n++ {
 		rec := t.record(t.first().plus(n))
-		flags := byte(rec.dot.site())
+		flags := byte(rec.dot.site()) | byte(bit(!rec.author.isShort()))*flagLongAuthor
 		c[colPatchSteps].Uint(uint64(rec.dot>>2-last[rec.dot.site()]>>2) & dotMask)
 		last[rec.dot.site()] = rec.dot
-		if name, ok := f.plainName(rec.dot, &watermark, &version); ok && name == rec.patchName {
+		if name, ok := f.plainName(rec.dot, rec.author.isShort(), &watermark, &version); ok && name == rec.patchName {
 			flags |= flagPlainName
 		} else {
 			c[colPatchIDs].Fixed64(uint64(rec.id()))
-			c[colPatchAuthors].Fixed32(rec.author)
+			rec.author.write(&c[colPatchAuthors])
 		}
 		for site, d := range rec.rivals {
 			if d == rec.dot {
@@ -152,11 +154,12 @@ func (d *Doc) decodePatchRecords(p part, count int) error {
 		}
 		last[site] = dotOf(site, uint64(last[site]>>2)+p[colPatchSteps].Uint())
 		rec, ok := patchRecord{dot: last[site], rivals: noDots}, true
+		isShort := flags&flagLongAuthor == 0
 		if flags&flagPlainName != 0 {
-			rec.patchName, ok = d.plainName(rec.dot, &watermark, &version)
+			rec.patchName, ok = d.plainName(rec.dot, isShort, &watermark, &version)
 		} else {
 			id := p[colPatchIDs].Fixed64()
-			rec.patchName = patchName{p[colPatchAuthors].Fixed32(), uint32(id >> 32), uint32(id)}
+			rec.patchName = patchName{readAuthorCode(p[colPatchAuthors], isShort), uint32(id >> 32), uint32(id)}
 		}
 		if !ok {
 			return wire.ErrMalformed
@@ -164,12 +167,26 @@ func (d *Doc) decodePatchRecords(p part, count int) error {
 		if flags&flagOwnRival != 0 {
 			rec.rivals[site] = rec.dot
 		}
-		for site := range mesh.SiteSet(flags / flagRivalAt).All() {
+		for site := range mesh.SiteSet(flags % flagLongAuthor / flagRivalAt).All() {
 			rec.rivals[site] = dotOf(site, uint64(last[site]>>2)-uint64(unzigzag(p[colRivalAges:colPatchAuthors].gather(1<<32))))
 		}
 		d.patches.records.push(rec, &d.generations)
 	}
 	return p.end()
+}
+
+func (a authorCode) write(w *wire.Writer) {
+	w.Fixed32(a.first)
+	if !a.isShort() {
+		w.Fixed32(a.second)
+	}
+}
+
+func readAuthorCode(r *wire.Reader, isShort bool) authorCode {
+	if isShort {
+		return authorCode{first: r.Fixed32()}
+	}
+	return authorCode{r.Fixed32(), r.Fixed32()}
 }
 
 func encodeClaims(out *columnWriter, leaves []*leaf, first patchID) []byte {

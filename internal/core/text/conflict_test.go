@@ -210,7 +210,7 @@ func TestEditsThatWereLoggedBeforeCoveringKeepTheirRivals(t *testing.T) {
 		{Base: mesh.Vector{2}, Author: Author{Name: "bob"}, Patches: []Patch{{At: 11, Insert: "60"}}},
 	}
 	for i, e := range edits {
-		e.Key, e.MeetsOnlyByClaims = uint64(i+10), true
+		e.Key, e.OfFormat8 = uint64(i+10), true
 		log.append(&e, mesh.Vector{uint64(i + 1)})
 	}
 	r := newRivalry("Pay within [] days.")

@@ -36,9 +36,9 @@ type Edit struct {
 	Unpins []Unpin
 	// Settles, if it is not nil, closes a conflict. A rival that Base lacks stays in conflict, with this edit too.
 	Settles *Settlement
-	// MeetsOnlyByClaims marks an edit that was logged before patches could cover each other (claim_cover.go).
-	// Some sites have it in an image already, so the others must find the same rivals for it as those did.
-	MeetsOnlyByClaims bool
+	// OfFormat8 marks an edit of format 8, when patches could not cover each other (claim_cover.go), authors had shorter codes,
+	// and less was quoted. Some sites have it in an image already, so the others must find the same conflicts for it as those did.
+	OfFormat8 bool
 	// Converted marks an edit of version 0.1, which kept neither conflicts nor history. Some sites have it
 	// only in an image, and so it is in no conflict and no history at the others either.
 	Converted bool

@@ -19,7 +19,7 @@ func (l *editLog) append(e *Edit, version mesh.Vector) {
 	l.weight += estimateWeight(e)
 	w := &l.data
 	hasExtras := len(e.ID)+len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil
-	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras | uint64(bit(!e.MeetsOnlyByClaims))*withCovering | uint64(bit(e.Converted))*wasConverted)
+	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras | uint64(bit(!e.OfFormat8))*withCovering | uint64(bit(e.Converted))*wasConverted)
 	seen := e.Seen.Meet(version)
 	for site := range version {
 		w.Uint(version[site] - e.Base[site])
@@ -42,7 +42,7 @@ func (l *editLog) append(e *Edit, version mesh.Vector) {
 // These flags are set beside an edit's site.
 const (
 	withExtras   = 4 // it has more than patches
-	withCovering = 8 // see Edit.MeetsOnlyByClaims
+	withCovering = 8 // see Edit.OfFormat8
 	wasConverted = 16
 )
 
@@ -89,7 +89,7 @@ func (l *editLog) replay(d *Doc) error {
 	for len(r.Rest()) > 0 {
 		head := r.Below(wasConverted + withCovering + withExtras + mesh.Sites)
 		e = Edit{Site: mesh.Site(min(head%withExtras, mesh.Sites-1)), Patches: e.Patches[:0]}
-		e.MeetsOnlyByClaims, e.Converted = head&withCovering == 0, head&wasConverted != 0
+		e.OfFormat8, e.Converted = head&withCovering == 0, head&wasConverted != 0
 		for site, n := range d.version {
 			e.Base[site], e.Seen[site] = n-r.Uint(), n-r.Uint()
 		}

@@ -22,7 +22,7 @@ type patchLog struct {
 // streak is the last patches, which have one author. Images leave it out.
 type streak struct {
 	hasBegun bool
-	author   uint32
+	author   authorCode
 	after    mesh.Vector // includes all the earlier patches
 }
 
@@ -71,7 +71,7 @@ func (p *patchPage) compressed(out *columnWriter) []byte {
 func (l *patchLog) end() patchID { return l.last.first.plus(int(l.last.count)) }
 
 // append logs the next patch. Its edit has seen every earlier one of its site.
-func (l *patchLog) append(e *Edit, author uint32, seen mesh.Vector, index int, p Patch, deleted []byte) {
+func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index int, p Patch, deleted []byte) {
 	page := &l.last
 	if !l.streak.hasBegun || l.streak.author != author {
 		l.streak = streak{true, author, page.upTo}

@@ -2,6 +2,7 @@ package text
 
 import (
 	"hash/crc32"
+	"hash/fnv"
 	"maps"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -33,19 +34,38 @@ type patchRecord struct {
 
 // patchName is the same for the copies of a patch.
 type patchName struct {
-	author        uint32 // a hash of the author's name
-	idHigh, idLow uint32 // the ID that it would give a conflict, in halves, to keep a record at 28 bytes
+	author        authorCode
+	idHigh, idLow uint32 // the ID that it would give a conflict, in halves, to keep a record at 32 bytes
 }
 
-func nameOfPatch(key uint64, index int, author string) patchName {
+func nameOfPatch(key uint64, index int, author authorCode) patchName {
 	id := PinIDOf(key, index)
-	return patchName{crc32.Checksum(readOnly(author), castagnoli), uint32(id >> 32), uint32(id)}
+	return patchName{author, uint32(id >> 32), uint32(id)}
+}
+
+// authorCode is two unrelated hashes of an author's name. A patch of format 8 has only the first, which names shared too easily.
+type authorCode struct{ first, second uint32 }
+
+func codeOfAuthor(name string, isShort bool) authorCode {
+	code := authorCode{first: crc32.Checksum(readOnly(name), castagnoli)}
+	if !isShort {
+		hash := fnv.New32a()
+		hash.Write(readOnly(name))
+		code.second = hash.Sum32() | 1
+	}
+	return code
+}
+
+func (a authorCode) isShort() bool { return a.second == 0 }
+
+func (a authorCode) isSameAuthor(b authorCode) bool {
+	return a.first == b.first && (a.second == b.second || a.isShort() || b.isShort())
 }
 
 func (n patchName) id() ConflictID { return ConflictID(n.idHigh)<<32 | ConflictID(n.idLow) }
 
 // settlingAuthor stands for the author of an edit that settles a conflict, given its first patch's idLow. It is nobody else's.
-func settlingAuthor(idLow uint32) uint32 { return idLow }
+func settlingAuthor(idLow uint32) authorCode { return authorCode{first: idLow} }
 
 // isSettling is true of such an edit's first patch.
 func (n patchName) isSettling() bool { return n.author == settlingAuthor(n.idLow) }
