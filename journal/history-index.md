@@ -126,5 +126,5 @@ The other has the suggestions, under an ID that follows from the first. If two s
 
 ## Limits
 
-- A site that is refilled, or that fell far behind a flood of edits, answers 503 for that document's history until it has indexed it. Copying the index would be quicker, but it is in its own site's order.
+- A site that is refilled, or that fell far behind a flood of edits, answers 503 for that document's history until it has indexed it. Copying the index would be quicker. It was in its own site's order until [all sites were given one](bugs/operator-9.md).
 - If a site is lost during the race of a revert, both sets of suggestions may be kept, as with any ID. Accepting one makes its twin outdated.

@@ -108,7 +108,7 @@ func historyError(err error) error {
 	return problem.New(problem.Recovering, "this site cannot read this document's history: try another site, and tell the operator. %v", err)
 }
 
-// historyCursor is the Next of a page. Any site can go on from it, though each has the edits in an order of its own.
+// historyCursor is the Next of a page. Any site can go on from it.
 type historyCursor struct {
 	version string      // of the whole list
 	next    mesh.Vector // the edits that are left
@@ -177,7 +177,7 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 	return page, err
 }
 
-// historyQueryOf places the range at a version that this site's index has passed through. If there is no other, that is its newest.
+// historyQueryOf goes on with a cursor's range if the index passes that way, and otherwise takes the range back from the listed version again.
 func (n *Node) historyQueryOf(ctx context.Context, q HistoryQuery, cursor *historyCursor, listed mesh.Vector, past *service.Past, r *history.Reader) (history.Query, error) {
 	deadline := time.Now().Add(searchWithin)
 	query := history.Query{
@@ -191,19 +191,25 @@ func (n *Node) historyQueryOf(ctx context.Context, q HistoryQuery, cursor *histo
 		return query, nil
 	}
 	query.Range, query.RangeAt = new(review.Range(*q.Range)), listed
-	if cursor != nil {
+	query.Follow = func(later mesh.Vector) (review.Range, bool) { return n.followRange(ctx, q, past.NameOf(later)) }
+	if cursor == nil || !listed.Includes(cursor.reached) {
+		return query, nil
+	}
+	passed, err := r.Passed(cursor.reached)
+	if passed {
 		query.Range, query.RangeAt = &cursor.within, cursor.reached
 	}
-	passed, err := r.Passed(query.RangeAt)
-	if passed || err != nil {
-		return query, err
-	}
-	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.At, At: past.NameOf(r.Version())})
+	return query, err
+}
+
+// followRange finds a query's range in a later version of the live text, if that still has both.
+func (n *Node) followRange(ctx context.Context, q HistoryQuery, later string) (place review.Range, known bool) {
+	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.At, At: later})
 	if err != nil {
-		return query, err
+		return place, false
 	}
-	defer a.Reading.Text.Release()
-	from, to := a.Reading.Text.Follow(listed, r.Version(), q.Range.From, q.Range.To)
-	query.Range, query.RangeAt = &review.Range{From: from, To: to}, r.Version()
-	return query, nil
+	view := a.Reading
+	defer view.Text.Release()
+	place.From, place.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To)
+	return place, q.Range.To <= view.Text.Len(view.Since)
 }

@@ -124,7 +124,7 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	if err != nil {
 		return Reverted{}, err
 	}
-	// Two sites can come to different patches on one base, since each goes by its own order of edits.
+	// Two sites can come to different patches on one base, if more of the history has expired at one.
 	ack, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base, patches)})
 	if err != nil && !problem.Has(err, problem.IDReused) {
 		return Reverted{}, err

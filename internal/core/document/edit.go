@@ -12,7 +12,7 @@ import (
 type Edit struct {
 	text.Edit
 	Tokens int64
-	UnixMS int64 // when it was logged. It is for people to read, and decides nothing.
+	UnixMS int64 // when it was logged. It is for people to read, and decides only the order of the history.
 	Reason string
 	Asks   bool // it adds a request for the deciding site, which can be told without its body
 	// Payload takes the place of the body of a large edit.

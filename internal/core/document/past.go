@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Past is a document's whole history at one moment, saved or not. One goroutine at a time may use it, and that may be a job's.
@@ -121,7 +120,7 @@ func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err er
 		return nil, err
 	}
 	t.IgnoreConflicts()
-	return t, p.eachSegment(t, version, func(from mesh.Vector, raw []byte) (bool, error) { return true, l.replay(t, from, raw) })
+	return t, p.eachSegment(t, version, func(from mesh.Vector, raw []byte) error { return l.replay(t, from, raw) })
 }
 
 // AfterHole is for a version from which the history leads no further. It makes the earliest later text from which it may.
@@ -141,55 +140,21 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 	return nil, ErrNotHeld
 }
 
-// Replay gives apply each edit that the text lacks, with its body and in an order in which it can be merged.
-// Apply must merge it, and says whether to go on.
-func (p *Past) Replay(t *text.Doc, apply func(*Edit) (more bool, err error)) error {
-	err := p.eachSegment(t, p.Version, func(from mesh.Vector, raw []byte) (more bool, err error) {
-		for number, e := range editsOf(wire.NewReader(raw), from) {
-			if number != t.Version()[e.Site]+1 || number > p.Version[e.Site] {
-				continue
-			}
-			whole, err := e.whole(p.Tables.Chunks(), p.Name)
-			if err != nil {
-				return false, err
-			}
-			e.Edit = *whole
-			if why := t.Unless(p.Stopped, func() { more, err = apply(e) }); why != nil {
-				return false, why
-			}
-			if !more || err != nil {
-				return false, err
-			}
-		}
-		return true, nil
-	})
-	if errors.Is(err, chunk.ErrMissing) && !errors.Is(err, chunk.ErrDamaged) { // Damage is mended, so it leaves no hole.
-		return ErrNotHeld
-	}
-	return err
-}
-
 // eachSegment visits segments that take a text nearer to a version, until it is there. Purging would take longer than the merging,
 // so it waits until the text has doubled.
-func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh.Vector, raw []byte) (more bool, err error)) error {
-	tidyWeight := t.Weight()
-	for more := true; more && t.Version() != target; {
+func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh.Vector, raw []byte) error) error {
+	for tidyWeight := t.Weight(); t.Version() != target; {
 		before := t.Version()
-		s, err := p.nextSegment(before, target)
-		if err == nil {
-			err = errorOf(p.Stopped)
-		}
-		if err == nil && s.edits == nil {
-			s.edits, err = p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})
-		}
-		if err != nil {
+		s, err := p.openSegment(func(s openSegment) bool {
+			return before.Includes(s.From.Meet(target)) && !before.Includes(s.To.Meet(target))
+		})
+		if err = cmp.Or(errorOf(p.Stopped), err); err != nil {
 			return err
 		}
 		if before.Includes(s.From) {
 			t.Settle(s.Watermark)
 		}
-		more, err = visit(s.From, s.edits)
-		if err != nil {
+		if err := visit(s.From, s.edits); err != nil {
 			return err
 		} else if t.Version() == before {
 			return ErrNotHeld // The segment is malformed.
@@ -202,19 +167,23 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 	return nil
 }
 
-func (p *Past) nextSegment(version, target mesh.Vector) (openSegment, error) {
-	for _, s := range p.segments {
-		if !s.Origin && version.Includes(s.From.Meet(target)) && !version.Includes(s.To.Meet(target)) {
-			return s, nil
-		}
+// openSegment reads the edits of the first segment that is wanted.
+func (p *Past) openSegment(wanted func(openSegment) bool) (s openSegment, err error) {
+	find := func() int {
+		return slices.IndexFunc(p.segments, func(s openSegment) bool { return !s.Origin && wanted(s) })
 	}
-	if p.listed {
-		return openSegment{}, ErrNotHeld
+	if find() < 0 {
+		err = p.listAll()
 	}
-	if err := p.listAll(); err != nil {
-		return openSegment{}, err
+	if err != nil {
+		return s, err
+	} else if find() < 0 {
+		return s, ErrNotHeld
 	}
-	return p.nextSegment(version, target)
+	if s = p.segments[find()]; s.edits == nil {
+		s.edits, err = p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})
+	}
+	return s, err
 }
 
 // Contain runs some work on a text. It returns a panic of the merge engine as an error that is about one document alone.

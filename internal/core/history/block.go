@@ -3,29 +3,33 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // A block is a few hundred consecutive edits of the replay. Its position is the number of edits before it.
-// It has four rows under that position, so that a search reads only what it needs:
+// It has these rows under that position, so that a search reads only what it needs:
 //
 //	summary   its span, and a hash of each of its authors
 //	trace     its span, and for each edit its site and where it changed the text: a few bytes
 //	places    its span, and where its edits changed the text, taken together and in order (places.go)
 //	words     its entries, compressed
+//	costs     what its edits replaced in the rows of suggestions' costs, if anything (tokens.go)
 //
-// Only the last block changes, and only by growing.
+// The last firm block grows, and the loose ones are made again (rewind.go).
 type block struct {
 	span
 	authors []byte
 	trace   wire.Writer
+	costs   wire.Writer
 	entries [][]byte // encoded, one for each edit that has one
 	bytes   int      // of those
 }
@@ -33,7 +37,7 @@ type block struct {
 // span is what a block covers.
 type span struct {
 	from, to mesh.Vector
-	// These are times of its entries.
+	// These are times of its entries, but the latest is that of any edit.
 	firstMS, earliestMS, latestMS int64
 }
 
@@ -72,9 +76,10 @@ const (
 )
 
 // add takes the next edit. Its entry may be nil.
-func (b *block) add(site mesh.Site, effects []effect, e *Entry) {
-	b.to[site]++
-	b.trace.Uint(uint64(len(effects))<<effectsShift | uint64(flag(e != nil, hasEntry)) | uint64(site))
+func (b *block) add(edit *document.Edit, effects []effect, e *Entry) {
+	b.to[edit.Site]++
+	b.latestMS = max(b.latestMS, edit.UnixMS)
+	b.trace.Uint(uint64(len(effects))<<effectsShift | uint64(flag(e != nil, hasEntry)) | uint64(edit.Site))
 	last := 0
 	for _, f := range effects {
 		b.trace.Count(f.at - last)
@@ -88,7 +93,7 @@ func (b *block) add(site mesh.Site, effects []effect, e *Entry) {
 	if len(b.entries) == 0 {
 		b.firstMS = e.UnixMS
 	}
-	b.earliestMS, b.latestMS = min(b.earliestMS, e.UnixMS), max(b.latestMS, e.UnixMS)
+	b.earliestMS = min(b.earliestMS, e.UnixMS)
 	if hash := authorHash(e.Author.Name); !bytes.Contains(b.authors, hash) {
 		b.authors = append(b.authors, hash...)
 	}
@@ -151,8 +156,11 @@ const (
 	traceRows   = 'T'
 	placesRows  = 'N'
 	wordsRows   = 'W'
+	costsRows   = 'U'
 	tokensRows  = 'P' // by the ID of a suggestion that waits: what it cost
 )
+
+var blockRows = []byte{summaryRows, traceRows, placesRows, wordsRows, costsRows}
 
 // rows is where one document's index is.
 type rows struct {
@@ -172,6 +180,20 @@ func (r rows) put(batch *kv.Batch, b *block) {
 	batch.Set(r.of(traceRows).Key(b.position()), b.row(b.trace))
 	batch.Set(r.of(placesRows).Key(b.position()), b.row(placesOf(b.trace)))
 	batch.Set(r.of(wordsRows).Key(b.position()), chunk.Pack(words))
+	if len(b.costs) > 0 {
+		batch.Set(r.of(costsRows).Key(b.position()), b.costs)
+	}
+}
+
+// deleteFrom deletes the blocks from a position on. They are few, and a deleted range with every job would slow the disk's reads.
+func (r rows) deleteFrom(batch *kv.Batch, position uint64) error {
+	return r.disk.Scan(r.of(summaryRows).Key(position), r.of(summaryRows).End(), func(_, row []byte) bool {
+		s, _ := cutSpan(row)
+		for _, letter := range blockRows {
+			batch.Delete(r.of(letter).Key(s.position()))
+		}
+		return true
+	})
 }
 
 // words reads a block's entries, and nothing else of it.
@@ -203,9 +225,10 @@ func (r rows) whole(position uint64) (*block, error) {
 		return nil, err
 	}
 	trace, err := r.disk.Get(r.of(traceRows).Key(position))
-	b.authors = slices.Clip(authors)
+	costs, costsErr := r.disk.Get(r.of(costsRows).Key(position))
+	b.authors, b.costs = slices.Clip(authors), slices.Clip(costs)
 	_, b.trace = cutSpan(slices.Clip(trace))
-	return b, err
+	return b, errors.Join(err, costsErr)
 }
 
 // encoded gives nothing for an entry that a damaged row lacks.

@@ -4,7 +4,7 @@
 // text, apart from the main job, and writes an index of what each edit did there (indexer.go). The index is derived:
 // it is never copied between sites, and a site that lacks it makes it again.
 //
-// The index is a row of blocks (block.go), in the order of that replay. A query reads them backwards (query.go).
+// The index is a row of blocks (block.go), in the one order that all sites agree on (document.Order). A query reads them backwards (query.go).
 // A Keeper decides when to index, and when old history expires (keeper.go, expire.go).
 package history
 
@@ -40,7 +40,7 @@ type Entry struct {
 	Formatting bool
 	Truncated  bool
 	Patches    []Patch
-	Version    mesh.Vector // just after it
+	Version    mesh.Vector // just after it, in the order of the version that is listed
 
 	// A retry may be logged at several sites. Each copy has an entry, and is listed only for a version that lacks the earlier ones.
 	// These are their numbers at their sites, or zero.

@@ -114,11 +114,11 @@ func addExpiry(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) err
 	if err != nil || start == (mesh.Vector{}) {
 		return err
 	}
-	if !h.version.Includes(start) {
+	if !h.firm.Includes(start) {
 		batch.DeleteRange(r.table, r.table.End())
 		return nil
 	}
-	// The blocks that have only expired edits go. Another site's order may leave a few more in the next, where they are hidden.
+	// The blocks that have only expired edits go. Segments are in another order, which may leave a few more in the next, where they are hidden.
 	h.expired = h.expired.Join(start)
 	err = r.disk.Scan(r.of(summaryRows), r.of(summaryRows).End(), func(_, row []byte) bool {
 		s, _ := cutSpan(row)
@@ -131,7 +131,7 @@ func addExpiry(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) err
 		return err
 	}
 	h.last = max(h.last, h.first)
-	for _, letter := range []byte{summaryRows, traceRows, placesRows, wordsRows} {
+	for _, letter := range blockRows {
 		batch.DeleteRange(r.of(letter), r.of(letter).Key(h.first))
 	}
 	h.images = slices.DeleteFunc(h.images, func(i image) bool { return !i.version.Includes(start) })

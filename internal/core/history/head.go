@@ -14,8 +14,10 @@ import (
 // head says how far an index has come. The zero head is that of no index.
 type head struct {
 	version document.Version
-	expired mesh.Vector // the edits that it must no longer show
-	// These are positions of blocks. The last is that of one which is not full, or else of none yet.
+	firm    mesh.Vector      // where the loose edits begin (rewind.go)
+	sorted  document.Version // Those of its edits that are not firm come after all that are.
+	expired mesh.Vector      // the edits that it must no longer show
+	// These are positions of blocks. The last is that of the last firm one, or else of none yet.
 	first, last uint64
 	images      []image
 	replay      time.Duration // about how long the edits beyond the last image take to merge
@@ -63,7 +65,7 @@ func (h *head) deleteOtherImages(batch *kv.Batch, p *document.Past) error {
 }
 
 // layout changes whenever these rows do. An index with another is made afresh.
-const layout = 3
+const layout = 4
 
 func rowsOf(p *document.Past, disk kv.Reader) rows {
 	return rows{disk: disk, table: p.Tables.Index.Within(p.Name)}
@@ -84,6 +86,9 @@ func (r rows) putHead(batch *kv.Batch, h *head) {
 	w := wire.Writer{layout}
 	w.Vector(h.version.Vector)
 	w.Uint(uint64(h.version.Timeline))
+	w.Vector(h.firm)
+	w.Vector(h.sorted.Vector)
+	w.Uint(uint64(h.sorted.Timeline))
 	w.Vector(h.expired)
 	w.Uint(h.first)
 	w.Uint(h.last)
@@ -113,6 +118,7 @@ func (r rows) head() (h head, sound bool, err error) {
 		return head{}, false, nil
 	}
 	h.version = document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
+	h.firm, h.sorted = fields.Vector(), document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
 	h.expired, h.first, h.last, h.replay = fields.Vector(), fields.Uint(), fields.Uint(), time.Duration(fields.Int())
 	for range fields.Count() {
 		i := image{version: fields.Vector(), weight: int(fields.Uint()), replay: time.Duration(fields.Int())}

@@ -81,7 +81,7 @@ func (r *rig) restartKeeper() {
 	if r.keeper != nil {
 		r.keeper.Close()
 	}
-	tuning := Tuning{Keep: keep, BlockEdits: 7, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
+	tuning := Tuning{Keep: keep, BlockEdits: 7, LooseEdits: 5, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
 	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
 }
 
@@ -138,7 +138,7 @@ func (r *rig) edit(author string, lag int) {
 		r.leftOfWall = append(r.leftOfWall, want)
 	}
 	if r.rand.IntN(8) == 0 {
-		e.Site = (e.Site + 1) % 3
+		e.Site, e.UnixMS = (e.Site+1)%3, e.UnixMS+1
 		r.apply(e)
 	}
 	if r.rand.IntN(20) == 0 {

@@ -1,8 +1,8 @@
 package history
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +14,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // indexer is one job, which takes one document's index some way further.
@@ -22,7 +21,7 @@ type indexer struct {
 	past      *document.Past
 	tuning    Tuning
 	stopwatch func() time.Duration
-	text      *text.Doc // at the head's version. It is nil until it is needed, unless an earlier job has left it.
+	text      *text.Doc // at the head's firm point. It is nil until it is needed, unless an earlier job has left it.
 	head      head
 	// tidyWeight is what the text weighed when it was last purged.
 	tidyWeight int
@@ -35,13 +34,18 @@ type indexer struct {
 
 	rows    rows
 	batch   kv.Batch
-	blocks  []*block         // that it has added to, oldest first
-	tokens  map[string]int64 // the rows of tokensRows that it has changed. Zero deletes one.
-	edits   int
-	bytes   int
-	took    time.Duration // in merging
+	blocks  []*block // that it has added to, oldest first
+	tokens  costs
+	firm    *firmPoint // nil unless the text is a fork
+	spent   spent
 	effects []effect
 	steps   steps
+}
+
+// spent is the work that a job has done on its firm edits, or on its loose ones.
+type spent struct {
+	edits, bytes int
+	merging      time.Duration
 }
 
 const (
@@ -55,7 +59,8 @@ const (
 )
 
 func (x *indexer) run() error {
-	x.rows, x.tokens = rowsOf(x.past, x.past.Tables.Disk), map[string]int64{}
+	x.rows = rowsOf(x.past, x.past.Tables.Disk)
+	x.tokens = costs{x.rows, map[string]int64{}}
 	if err := x.readHead(); err != nil {
 		return err
 	}
@@ -65,7 +70,7 @@ func (x *indexer) run() error {
 	}
 	err := x.resume()
 	if err == nil {
-		err = x.past.Replay(x.text, x.add)
+		err = x.replay()
 	}
 	if errors.Is(err, document.ErrNotHeld) {
 		err = x.crossHole()
@@ -91,7 +96,7 @@ func (x *indexer) readHead() (err error) {
 	if !x.afresh {
 		x.head, sound, err = x.rows.head()
 	}
-	if err != nil || sound && x.head.version == x.past.VersionAt(x.head.version.Vector) {
+	if err != nil || sound && x.head.sorted == x.past.VersionAt(x.head.sorted.Vector) {
 		return err
 	}
 	x.head, x.text = head{}, nil
@@ -100,19 +105,20 @@ func (x *indexer) readHead() (err error) {
 	return x.past.Tables.Disk.Commit(batch)
 }
 
-// resume goes on with the last block, and makes the text again if need be.
-func (x *indexer) resume() (err error) {
-	version := x.head.version.Vector
-	last := newBlock(version)
-	if x.head.last < version.Sum() {
+// resume goes on with the last firm block, and makes the text again if need be.
+func (x *indexer) resume() error {
+	if !x.past.Version.Includes(x.head.version.Vector) {
+		return errAhead
+	}
+	err := x.rewind()
+	firm := x.head.firm
+	last := newBlock(firm)
+	if err == nil && x.head.last < firm.Sum() {
 		last, err = x.rows.whole(x.head.last)
 	}
 	x.blocks = []*block{last}
-	if !x.past.Version.Includes(version) {
-		return errAhead
-	}
-	if err == nil && (x.text == nil || x.text.Version() != version) {
-		x.text, err = x.past.TextAt(version, x.head.imagesIn(x.past))
+	if err == nil && (x.text == nil || x.text.Version() != firm) {
+		x.text, err = x.past.TextAt(firm, x.head.imagesIn(x.past))
 	}
 	return err
 }
@@ -121,6 +127,11 @@ func (x *indexer) resume() (err error) {
 var errAhead = errors.New("the index has edits that have yet to be applied again")
 
 func (x *indexer) lastBlock() *block { return x.blocks[len(x.blocks)-1] }
+
+func (x *indexer) startBlock() {
+	x.blocks = append(x.blocks, newBlock(x.text.Version()))
+	x.head.last = x.lastBlock().position()
+}
 
 // crossHole goes on from beyond some edits that the history lacks.
 func (x *indexer) crossHole() (err error) {
@@ -131,34 +142,65 @@ func (x *indexer) crossHole() (err error) {
 	if x.lastBlock().to == (mesh.Vector{}) {
 		x.head.first, x.head.expired = x.text.Version().Sum(), x.text.Version()
 	}
-	x.blocks = append(x.blocks, newBlock(x.text.Version()))
-	x.head.replay = acrossHole
+	x.startBlock()
+	x.firm, x.head.replay = nil, acrossHole
 	return x.saveImage()
 }
 
+// replay adds edits until there are none left, or the job has done enough. Loose edits that are so dear become firm.
+// Purging would take longer than the merging, so it waits until the text has doubled.
+func (x *indexer) replay() error {
+	order, tidyWeight := x.past.InOrder(x.text.Version(), x.past.Version), x.text.Weight()
+	for x.text.Version() != x.past.Version {
+		if err := x.addNext(order); err != nil {
+			return err
+		}
+		if x.spent.edits >= x.tuning.JobEdits || x.spent.bytes >= jobBytes || x.spent.merging >= x.tuning.JobTime {
+			x.firm = nil
+			break
+		}
+		if x.firm == nil && x.text.Weight() > 2*tidyWeight {
+			document.Tidy(x.text)
+			tidyWeight = x.text.Weight()
+		}
+	}
+	return nil
+}
+
+func (x *indexer) addNext(order *document.Order) error {
+	e, err := order.Next()
+	if err != nil {
+		return err
+	}
+	x.text.Settle(order.Watermark())
+	x.forkIfLoose(e)
+	why := x.text.Unless(x.past.Stopped, func() { err = x.add(e) })
+	return cmp.Or(why, err)
+}
+
 // add merges one edit, and notes what it did.
-func (x *indexer) add(e *document.Edit) (more bool, err error) {
+func (x *indexer) add(e *document.Edit) (err error) {
+	if x.lastBlock().isFull(x.tuning.BlockEdits) {
+		x.startBlock()
+	}
 	before := x.text.Version()
 	began := x.stopwatch()
 	change := x.text.Apply(&e.Edit)
 	took := x.stopwatch() - began
-	x.took += took
 	x.effects = appendEffects(x.effects[:0], change.Patches)
 	var entry *Entry
 	if !change.Rejected && !e.Converted {
 		entry, err = x.entryOf(e, before, change)
 	}
-	if x.lastBlock().isFull(x.tuning.BlockEdits) {
-		x.blocks = append(x.blocks, newBlock(before))
-	}
-	x.lastBlock().add(e.Site, x.effects, entry)
+	x.lastBlock().add(e, x.effects, entry)
 	// Some edits cost far more than their size suggests, such as a pin among thousands. The stopwatch also counts waiting, so it is half believed.
 	x.head.replay += max(document.SizeOf(&e.Edit).Time(), took/2)
-	x.edits++
+	x.spent.edits++
+	x.spent.merging += took
 	if entry != nil {
-		x.bytes += entry.Bytes()
+		x.spent.bytes += entry.Bytes()
 	}
-	return x.edits < x.tuning.JobEdits && x.bytes < jobBytes && x.took < x.tuning.JobTime, err
+	return err
 }
 
 func appendEffects(effects []effect, patches []text.Patch) []effect {
@@ -179,16 +221,16 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 		if reviewer, asked := review.TextOf(x.text, before).ReviewerOf(&e.Edit); asked {
 			entry.State, entry.DecidedBy = Accepted, reviewer
 		}
-		entry.Tokens, err = x.takeTokens(id)
+		entry.Tokens, err = x.tokens.swap(x.lastBlock(), id, 0)
 	case act == review.Rejected, act == review.Outdated:
 		return x.refusal(e, act, id)
 	case act != "":
 		return nil, nil
 	case len(e.Patches) == 0 && !entry.Formatting:
 		if e.Tokens > 0 && change.PinKinds&review.SuggestionKinds != 0 {
-			x.tokens[id] = e.Tokens
+			_, err = x.tokens.swap(x.lastBlock(), id, e.Tokens)
 		}
-		return nil, nil
+		return nil, err
 	case len(change.Patches) == 0:
 		entry.earlier, err = x.earlierCopies(e)
 	}
@@ -207,7 +249,7 @@ func (x *indexer) suggestionOf(decision *document.Edit, id string) *review.Sugge
 
 // refusal is the entry for a suggestion that was not applied.
 func (x *indexer) refusal(e *document.Edit, verdict review.Act, id string) (*Entry, error) {
-	tokens, err := x.takeTokens(id)
+	tokens, err := x.tokens.swap(x.lastBlock(), id, 0)
 	s := x.suggestionOf(e, id)
 	if s == nil {
 		return nil, err
@@ -228,20 +270,6 @@ func (x *indexer) placeNow(base mesh.Vector, at int) int {
 		return x.text.Len(x.text.Version())
 	}
 	return x.text.PlaceNow(base, at)
-}
-
-// takeTokens gives what a suggestion cost when it was recorded. Deciding is free.
-func (x *indexer) takeTokens(id string) (int64, error) {
-	tokens, recent := x.tokens[id]
-	if recent {
-		x.tokens[id] = 0
-		return tokens, nil
-	}
-	row, err := x.rows.disk.Get(x.rows.of(tokensRows).Named(id))
-	if row != nil {
-		x.tokens[id] = 0
-	}
-	return wire.NewReader(row).Int(), err
 }
 
 // earlierCopies is for an edit that changed no text. It is a retry that another site logged too, or else rivals had done all its deleting.
@@ -323,8 +351,12 @@ const timePerByte = 20 * time.Nanosecond
 const unloadingShare = 30
 
 func (x *indexer) commit() error {
+	version := x.text.Version()
+	if x.firm != nil {
+		x.text, x.head = x.firm.text, x.firm.head
+	}
 	// An image that later edits would soon thin out is not worth writing.
-	later := time.Duration(x.past.Version.Sum()-x.text.Version().Sum()) * document.Size{Patches: 1}.Time()
+	later := time.Duration(x.past.Version.Sum()-version.Sum()) * document.Size{Patches: 1}.Time()
 	imageAfter := longestReplay(later, x.tuning.ImageAfter)
 	if x.unloading {
 		imageAfter /= unloadingShare
@@ -344,17 +376,8 @@ func (x *indexer) commit() error {
 			x.rows.put(&x.batch, b)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(x.tokens)) {
-		key := x.rows.of(tokensRows).Named(id)
-		if x.tokens[id] == 0 {
-			x.batch.Delete(key)
-			continue
-		}
-		var row wire.Writer
-		row.Int(x.tokens[id])
-		x.batch.Set(key, row)
-	}
-	x.head.version, x.head.last = x.past.VersionAt(x.text.Version()), x.lastBlock().position()
+	x.tokens.addTo(&x.batch)
+	x.head.version, x.head.firm, x.head.sorted = x.past.VersionAt(version), x.text.Version(), x.past.VersionAt(x.past.Version)
 	x.rows.putHead(&x.batch, &x.head)
 	return x.past.Tables.Disk.Commit(x.batch)
 }

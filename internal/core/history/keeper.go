@@ -17,6 +17,7 @@ import (
 type Tuning struct {
 	Keep       time.Duration // for which history is kept; for ever if it is zero
 	BlockEdits uint64
+	LooseEdits uint64 // the newest, which each job indexes again; fewer than JobEdits
 	JobEdits   int
 	JobTime    time.Duration // of merging, after which a job ends however few its edits
 	FarBehind  uint64        // in edits: an index that lacks more catches up only on a quiet node, or for a query
@@ -65,7 +66,7 @@ type Keeper struct {
 type kept struct {
 	name    string
 	indexed *document.Version // nil until a job has read the head
-	text    *text.Doc         // at that version, or nil
+	text    *text.Doc         // at its firm point, or nil
 	weight  int               // that is counted for the text
 	weighed int               // what the text last weighed. It is more than the document does now, if its edits once came faster.
 	failure error

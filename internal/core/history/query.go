@@ -46,9 +46,11 @@ type Query struct {
 	Refusals bool // also the suggestions that were not applied
 	// Within has the edits that are to be looked at. It is the Reader's version for a first page, and any site's Next for another.
 	Within mesh.Vector
-	// Range, unless it is nil, picks the changes that made part of the text at RangeAt, a version that the Reader has Passed.
+	// Range, unless it is nil, picks the changes that made part of the text at RangeAt.
 	Range   *review.Range
 	RangeAt mesh.Vector
+	// Follow, if it is set, may know where the range lies at a later version. That can save a replay if the Reader has not Passed RangeAt.
+	Follow func(later mesh.Vector) (place review.Range, known bool)
 
 	Limit, MaxBytes int
 	// Tired, if it is set, is asked now and then whether to end the page early.
@@ -59,7 +61,8 @@ type Query struct {
 type Page struct {
 	Entries []*Entry
 	Bytes   int
-	// More says that the list may go on with the edits in Next. At this site the search had come to Range of the text at Reached.
+	// More says that the list may go on with the edits in Next.
+	// The search had come to Reached. If RangeAt includes that, Range is where the range lay in its text.
 	More          bool
 	Next, Reached mesh.Vector
 	Range         review.Range
@@ -70,22 +73,19 @@ type search struct {
 	*Reader
 	Query
 	Page
+	detour *detour // says which edits made the range, until the search has come to its end
 }
 
 // List goes through the blocks that have the author, or for a range through the places of all.
 // That takes a few nanoseconds for each edit, and needs no name for any character.
 func (r *Reader) List(q Query) (Page, error) {
-	s := &search{Reader: r, Query: q, Page: Page{Reached: r.Version()}}
+	s := &search{Reader: r, Query: q}
+	if err := s.begin(); err != nil {
+		return Page{}, err
+	}
 	letter := byte(summaryRows)
 	if q.Range != nil {
-		letter, s.Reached, s.Page.Range = placesRows, q.RangeAt, *q.Range
-	} else if r.Version().Includes(q.Within) {
-		passed, err := r.Passed(q.Within)
-		if err != nil {
-			return Page{}, err
-		} else if passed {
-			s.Reached = q.Within
-		}
+		letter = placesRows
 	}
 	author := authorHash(q.Author)
 	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
@@ -101,17 +101,38 @@ func (r *Reader) List(q Query) (Page, error) {
 		default:
 			s.Reached = b.from
 		}
-		s.More = s.More || q.Tired != nil && q.Tired()
+		s.More = s.More || q.Tired != nil && !s.onDetour() && q.Tired()
 		return !s.More, err
 	})
 	s.Next = s.Reached.Meet(q.Within)
 	return s.Page, err
 }
 
+// begin sets the search at a point of the index that has all the edits to be looked at.
+func (s *search) begin() error {
+	s.Reached = s.Within
+	if s.Query.Range != nil {
+		s.Reached, s.Page.Range = s.RangeAt, *s.Query.Range
+	}
+	passed, err := s.Passed(s.Reached)
+	switch {
+	case passed || err != nil:
+	case s.Query.Range == nil:
+		s.Reached = s.Version()
+	default:
+		if s.detour, s.Reached, err = s.detourOf(&s.Query); err == nil {
+			s.Page.Range = s.detour.place
+		}
+	}
+	return err
+}
+
+func (s *search) onDetour() bool { return s.detour != nil && !s.detour.reached.Includes(s.Reached) }
+
 // follow takes the range back through one block.
 func (s *search) follow(b span, places []byte) error {
 	earlier, touches := passBy(places, s.Page.Range)
-	if touches || s.Reached != b.to {
+	if touches || s.Reached != b.to || s.onDetour() {
 		return s.visit(b)
 	}
 	s.Page.Range, s.Reached = earlier, b.from
@@ -131,7 +152,9 @@ func (s *search) visit(b span) error {
 	for i := len(list) - 1; i >= 0; i-- {
 		edit := &list[i]
 		earlier, touched := s.Page.Range, true
-		if s.Query.Range != nil {
+		if s.onDetour() {
+			touched = s.detour.makers[dot{edit.site, s.Reached[edit.site]}]
+		} else if s.Query.Range != nil {
 			earlier, touched = undo(s.steps.effectsOf(*edit), s.Page.Range)
 		}
 		if touched && edit.entry != noEntry && s.shows(edit.site) {
@@ -163,7 +186,7 @@ func (s *search) take(words *block, index int) bool {
 	s.More = len(s.Entries) == s.Limit || len(s.Entries) > 0 && s.Bytes+len(words.encoded(index)) > s.MaxBytes
 	if !s.More {
 		e := words.entry(index)
-		e.Version = s.Reached
+		e.Version = s.Reached.Meet(s.Within)
 		s.Entries, s.Bytes = append(s.Entries, e), s.Bytes+e.Bytes()
 	}
 	return !s.More
@@ -191,9 +214,9 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 	return earlier, touched
 }
 
-// Passed reports whether the replay went through exactly this version. Another site's may have taken another way.
+// Passed reports whether the index goes through exactly this version, as it does unless that lacks an edit which comes before some of its own.
 func (r *Reader) Passed(version mesh.Vector) (passed bool, err error) {
-	if version == r.Version() {
+	if version == r.Version() || version == (mesh.Vector{}) {
 		return true, nil
 	}
 	end := min(version.Sum(), r.Version().Sum())

@@ -54,7 +54,7 @@ var Standard = Tuning{
 		GrowthEdits: 2048, ShortEdits: 8192,
 	},
 	History: history.Tuning{
-		BlockEdits: 512, JobEdits: 16_384, JobTime: 500 * time.Millisecond, FarBehind: 250_000,
+		BlockEdits: 512, LooseEdits: 1024, JobEdits: 16_384, JobTime: 500 * time.Millisecond, FarBehind: 250_000,
 		ImageAfter: 3 * time.Second, IdleAfter: time.Minute,
 	},
 

@@ -228,12 +228,13 @@ func (r *run) readEnds(ctx context.Context, doc string) error {
 			version = read.Version
 		}
 		end.Text = read.Text
-		var errs [5]error
+		var errs [6]error
 		end.Suggestions, errs[0] = list[client.Suggestion](ctx, r, n, path+"/suggestions?at="+version, "suggestions")
 		end.Comments, errs[1] = list[client.Comment](ctx, r, n, path+"/comments?at="+version, "comments")
 		end.Conflicts, errs[2] = list[client.Conflict](ctx, r, n, path+"/conflicts?at="+version, "conflicts")
 		end.History, errs[3] = list[Entry](ctx, r, n, path+"/history?suggestions=false", "entries")
 		end.Charges, errs[4] = r.charges(ctx, n, doc)
+		end.Past, errs[5] = r.readPast(ctx, n, doc, version, read.Length)
 		if err := errors.Join(errs[:]...); err != nil {
 			return err
 		}

@@ -266,6 +266,7 @@ func (j *judge) end(e *End) {
 	j.suggestions(e)
 	j.charges(e)
 	j.history(e)
+	j.past(e, &first)
 	switch e.Doc {
 	case negotiated:
 		j.comments(e)

@@ -114,6 +114,7 @@ type End struct {
 	Comments        []client.Comment
 	Conflicts       []client.Conflict
 	History         []Entry
+	Past            map[string]uint32 // see readPast
 	Charges         []client.Charge
 }
 

@@ -77,6 +77,7 @@ func TestTheJudgePassesARealRunAndNoDoctoredOne(t *testing.T) {
 		{"wrong-history", func() { e := end(contested); e.History = e.History[1:] }},
 		{"wrong-history", func() { end(contested).History[0].Author = "another" }},
 		{"wrong-history", func() { end(contested).History[0].Patches[0].Deleted += " not" }},
+		{"histories-differ", func() { end(clashing).Past["history?suggestions=true"]++ }},
 		{"settled-twice", func() {
 			c := first(t, r.Clashes, func(c *Clash) bool { return c.Settles != nil })
 			c.Settles = append(c.Settles, &Change{Request: Request{Attempts: []Attempt{ok}}})

@@ -1,0 +1,137 @@
+package history
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A version that a site once held may lack an edit that comes before some of its own. Its edits then leave the index's way at some point,
+// and beyond that the traces say what they did to a text with other edits in it. A range's history must not depend on those.
+
+// detour is a range's way back from such a version to that point.
+type detour struct {
+	makers  map[dot]bool // the edits on the way that made the range
+	reached mesh.Vector
+	place   review.Range // in the text there
+}
+
+// dot names an edit by its site, and its number there.
+type dot struct {
+	site   mesh.Site
+	number uint64
+}
+
+// errDisturbed means that an edit which the version lacks has touched the range.
+var errDisturbed = errors.New("the index does not tell how the range was made")
+
+// detourOf goes by the index if the other edits kept away from the range, and otherwise replays the version's own.
+// It also gives the first point of the index that has all of the version.
+func (r *Reader) detourOf(q *Query) (d *detour, rejoins mesh.Vector, err error) {
+	leaves, rejoins, err := r.around(q.RangeAt)
+	if err != nil {
+		return nil, rejoins, err
+	}
+	if q.Follow != nil {
+		if later, known := q.Follow(rejoins); known {
+			d, err = r.detourByIndex(q.RangeAt, leaves, rejoins, later)
+			if !errors.Is(err, errDisturbed) {
+				return d, rejoins, err
+			}
+		}
+	}
+	d, err = r.detourByReplay(q.RangeAt, leaves, *q.Range)
+	return d, rejoins, err
+}
+
+// departure is the last point of the index that a version includes, and the beginning of its block.
+type departure struct{ point, block mesh.Vector }
+
+// around finds where a version's way leaves that of the index, and the first end of a block that has all of it.
+func (r *Reader) around(version mesh.Vector) (leaves departure, rejoins mesh.Vector, err error) {
+	found := false
+	err = r.rows.backwards(traceRows, r.head.first, version.Sum(), func(b span, trace []byte) (bool, error) {
+		if found = version.Includes(b.from); !found {
+			return true, nil
+		}
+		leaves = departure{b.from, b.from}
+		r.steps.decode(trace)
+		for _, edit := range r.steps.list {
+			if leaves.point[edit.site] == version[edit.site] {
+				break
+			}
+			leaves.point[edit.site]++
+		}
+		return false, nil
+	})
+	if err != nil {
+		return leaves, rejoins, err
+	} else if !found {
+		return leaves, rejoins, document.ErrNotHeld
+	}
+	summaries := r.rows.of(summaryRows)
+	err = r.rows.disk.Scan(summaries.Key(leaves.block.Sum()), summaries.End(), func(_, row []byte) bool {
+		b, _ := cutSpan(row)
+		rejoins = b.to
+		return !rejoins.Includes(version)
+	})
+	return leaves, rejoins, err
+}
+
+func (r *Reader) detourByIndex(version mesh.Vector, leaves departure, rejoins mesh.Vector, place review.Range) (*detour, error) {
+	d := &detour{makers: map[dot]bool{}, reached: rejoins, place: place}
+	return d, r.rows.backwards(traceRows, leaves.block.Sum(), rejoins.Sum(), func(b span, trace []byte) (bool, error) {
+		if b.to != d.reached {
+			return false, errDisturbed // by a hole
+		}
+		r.steps.decode(trace)
+		return d.reached != leaves.point, d.goBack(&r.steps, version, leaves.point)
+	})
+}
+
+func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place review.Range) (*detour, error) {
+	if r.rows.afford != nil {
+		if err := r.rows.afford(r.Weight(version)); err != nil {
+			return nil, err
+		}
+	}
+	t, err := r.TextAt(leaves.block)
+	if err != nil {
+		return nil, err
+	}
+	x := &indexer{
+		past: r.past, text: t, head: r.head, rows: r.rows, tokens: costs{r.rows, map[string]int64{}}, blocks: []*block{newBlock(leaves.block)},
+		tuning: Tuning{BlockEdits: math.MaxUint64}, stopwatch: func() time.Duration { return 0 },
+	}
+	for order := r.past.InOrder(leaves.block, version); err == nil && x.text.Version() != version; {
+		err = document.Contain(func() error { return x.addNext(order) })
+	}
+	d := &detour{makers: map[dot]bool{}, reached: version, place: place}
+	for i := len(x.blocks) - 1; i >= 0 && err == nil; i-- {
+		r.steps.decode(x.blocks[i].trace)
+		err = d.goBack(&r.steps, version, leaves.point)
+	}
+	return d, err
+}
+
+// goBack undoes the edits of a block at whose end it is, but goes no further than a point.
+func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
+	touches := func(f effect) bool { return f.at <= d.place.To && f.at+f.inserted >= d.place.From }
+	for _, edit := range slices.Backward(s.list) {
+		if d.reached == point {
+			break
+		}
+		name := dot{edit.site, d.reached[edit.site]}
+		if name.number > version[name.site] && slices.ContainsFunc(s.effectsOf(edit), touches) {
+			return errDisturbed
+		}
+		d.place, d.makers[name] = undo(s.effectsOf(edit), d.place)
+		d.reached[edit.site]--
+	}
+	return nil
+}

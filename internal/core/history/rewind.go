@@ -1,0 +1,70 @@
+package history
+
+import (
+	"errors"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// An edit that arrives may belong before some that are indexed already, and then changes what those did.
+// A text cannot take an edit back. So the last edits are loose: they are merged into a fork of the text, and every job indexes them again.
+// The rest are firm. For an edit that belongs even before those, the text is made again from an image, which is slow and rare.
+
+// firmPoint is what a job had when it came to the loose edits.
+type firmPoint struct {
+	text *text.Doc
+	head head
+}
+
+// forkIfLoose is called before each edit is merged. A large one is never loose, nor is what comes before it.
+func (x *indexer) forkIfLoose(e *document.Edit) {
+	version := x.text.Version()
+	switch {
+	case e.Payload != nil:
+		x.firm = nil
+	case x.firm == nil && x.past.Version.Sum()-version.Sum() <= x.tuning.LooseEdits:
+		x.firm = &firmPoint{x.text, x.head}
+		x.text, x.spent = x.text.Fork(), spent{}
+		x.startBlock()
+	}
+}
+
+// rewind takes out the loose edits, and the blocks among whose edits a new one may belong.
+func (x *indexer) rewind() error {
+	firm := x.head.firm
+	order := x.past.InOrder(firm, x.past.Version)
+	for site := range mesh.Everyone.All() {
+		if x.head.sorted.Vector[site] > firm[site] {
+			continue // Its next edit is known to come later, and so do all its others.
+		}
+		e, err := order.Peek(site)
+		if e != nil {
+			err = x.makeRoomFor(e, firm)
+		}
+		if err != nil && !errors.Is(err, document.ErrNotHeld) {
+			return err
+		}
+	}
+	if err := x.tokens.rewind(x.head.firm.Sum()); err != nil {
+		return err
+	}
+	return x.rows.deleteFrom(&x.batch, x.head.firm.Sum())
+}
+
+// makeRoomFor moves the firm point back to where a site's next edit may come. That is never across a hole, nor among expired edits.
+func (x *indexer) makeRoomFor(e *document.Edit, reached mesh.Vector) error {
+	needs := e.Needs()
+	needs[e.Site] = reached[e.Site]
+	return x.rows.backwards(summaryRows, x.head.first, reached.Sum(), func(b span, _ []byte) (bool, error) {
+		if b.to != reached || !b.from.Includes(x.head.expired) || !b.to.Includes(needs) || b.to == needs {
+			return false, nil
+		}
+		if b.latestMS >= e.UnixMS && b.position() < x.head.firm.Sum() {
+			x.head.firm, x.head.last = b.from, b.position()
+		}
+		reached = b.from
+		return true, nil
+	})
+}
