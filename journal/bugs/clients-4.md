@@ -30,3 +30,7 @@ What the person typed in the row after confirming was deleted with it. Their own
 ## Found by a test that failed now and then
 The comparison of the cells also refused "Delete the row" just after the person's own new column, if that was not yet drawn. Only a column's words depend on the cells, so only its deletion compares them now.
 A deletion in the table cancels the command as an insert does. The test is "a row can be deleted before the person's own new column is drawn".
+
+## Found by a second independent check
+That went too far. Until it has fetched the structure again, a page draws the lines of someone's rewrite in the cell where the rewrite ends. If it began in the row above, "Delete the row" there deleted that other row.
+The cells are compared for any deletion again, if the page has heard of someone else's edit that may have changed them, and has not drawn it. Test: "deleting a row spares another…" in `web/browser/word.test.ts`.

@@ -190,6 +190,53 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
     });
 
+    test("deleting a row spares another, into which someone's rewrite reaches that is not drawn yet", async (t) => {
+      const doc = `rewritten-${engine.toLowerCase()}`;
+      const { client } = cluster.sites[0];
+      await createDocument(cluster, doc, "Item\nFee\nSet-up\n100\nEnd.\n");
+      const operations = [{ op: "make_table", from: 0, to: 20, columns: 2 }];
+      const table = { id: "table:1", base: (await client.read(doc, { fresh: true })).version, operations };
+      const { version: base } = await client.write(doc, "structure", { body: table });
+      const ada = await arrive(t, "Ada", 0, doc);
+      const { page } = ada;
+      await page.waitForSelector(".sheet td");
+      await page.evaluate(() => {
+        const send = fetch;
+        window.fetch = (url, init) => (String(url).includes("/structure?") ? Promise.reject(new TypeError("no network")) : send(url, init));
+      });
+      await client.edit(doc, { base, patches: [{ at: 5, delete: 11, insert: "Price\nStart\n" }] });
+      await page.waitForSelector(".sheet tr:has-text('Price'):has-text('100')");
+      await ada.select("Price");
+      await page.click(`.toolbar button:text-is("Table")`);
+      await page.click(".menu >> text=Delete the row");
+      await page.waitForSelector("text=so nothing was done");
+      await holds(doc, "0,0|Item", "0,1|Price", "1,0|Start", "1,1|100", "End.", "");
+      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
+    });
+
+    test("after a lost answer and a reload, formatting is applied once and in its order", async (t) => {
+      const doc = `reloaded-${engine.toLowerCase()}`;
+      const { client } = cluster.sites[0];
+      await createDocument(cluster, doc, "One two three\n");
+      const ada = await arrive(t, "Ada", 0, doc);
+      await ada.page.evaluate(() => {
+        const send = fetch;
+        const isFormatting = (url: unknown) => String(url).endsWith("/structure");
+        window.fetch = (url, init) => send(url, init).then((answer) => (isFormatting(url) ? new Promise(() => {}) : answer));
+      });
+      await ada.select("", "One two three");
+      await ada.press("Control+b");
+      await holds(doc, "*One two three*", "");
+      await ada.select("One two ", "three");
+      await ada.press("Control+b");
+      const { version: base } = await client.read(doc, { fresh: true });
+      const operations = [{ op: "format", from: 2, to: 6, set: { bold: false } }];
+      await client.write(doc, "structure", { body: { id: "bo:1", base, patches: [{ at: 0, insert: "A " }], operations } });
+      await ada.reload();
+      await holds(doc, "*A *One *two *three", "");
+      await ada.indicates("saved");
+    });
+
     test("references follow a new clause, formatting waits for a connection, and a footnote is not deleted unasked", async (t) => {
       const doc = `contract-${engine.toLowerCase()}`;
       const { client } = cluster.sites[0];

@@ -1,8 +1,10 @@
 import { type Held, isFinal, type Me, type Session } from "../client";
 import { pause } from "../client/client";
+import type { CatchUp } from "../client/protocol";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
+import { moveOperations } from "../structure/pending";
 import { hasEffect, type Operation } from "../structure/protocol";
-import type { Change } from "../sync/change";
+import { type Change, countPoints } from "../sync/change";
 import { isEmpty } from "./proposal";
 
 const afterSignOutMs = 2000;
@@ -184,6 +186,9 @@ export class Outbox {
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isFinal(error) || !status.includes(error.status)) throw error;
     };
+    // If its base is too old for that, its own answer says whether it had been applied.
+    if (body && route === "structure")
+      body = (await onNewestText(this.session, body as Formatting).catch(ignoring([400, 410, 413]))) ?? body;
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
     if (body) await client.write(doc, route, call).catch(ignoring([409]));
@@ -194,6 +199,26 @@ export class Outbox {
         .reject(withdraws)
         .catch(ignoring([403, 404, 409]));
   }
+}
+
+interface Formatting {
+  base: string;
+  operations: Operation[];
+}
+
+/** An earlier page's formatting must have a base with all that the page sent before it. Otherwise either might win. */
+async function onNewestText({ client, doc }: Session, formatting: Formatting): Promise<Formatting> {
+  const { version: after } = await client.read(doc, { fresh: true, to: 0 });
+  const { version, others } = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: formatting.base, after, own: [] } });
+  // These count code points, as the operations do, so only the length of an insert matters.
+  const changes = (others ?? []).map(({ at, delete: length = 0, insert = "" }) => ({
+    from: at,
+    to: at + length,
+    insert: " ".repeat(countPoints(insert)),
+  }));
+  const operations = formatting.operations.map((operation) => ({ ...operation }));
+  moveOperations(operations, changes.reverse());
+  return { ...formatting, base: version, operations };
 }
 
 const heldIn = ({ sync }: Session) => sync.held as readonly Held<Outgoing>[];

@@ -20,6 +20,8 @@ export class StructureFeed {
   /** Counts the changes that may have renumbered clauses. */
   renumberings = 0;
 
+  /** Counts others' edits that may have changed the cells, and how many of those the excerpt has. */
+  private reshapings = { heard: 0, drawn: 0 };
   /** How long after the last question the next is due. */
   private dueMs = 0;
   private askedAt = -Infinity;
@@ -37,6 +39,11 @@ export class StructureFeed {
     this.excerpt = new StructureExcerpt(view.text);
   }
 
+  /** Whether someone else's edit may have left words in other cells than those in which they are drawn. */
+  get mayMisplaceWords(): boolean {
+    return this.reshapings.drawn < this.reshapings.heard;
+  }
+
   follow(changes: readonly Change[]): void {
     const { range } = this.excerpt;
     if (changes.some((change) => change.from <= range.to && change.to >= range.from) && this.hasStructure()) this.askWithin(routineMs);
@@ -52,6 +59,8 @@ export class StructureFeed {
       const structure = edit.structure || isCatchUp(edit);
       const splits = this.hasStructure() && patches?.some((patch) => patch.insert?.includes("\n"));
       const deletes = this.hasStructure() && patches?.some((patch) => patch.delete);
+      const isOwn = this.pending.has(edit.id) || edit.id?.startsWith(`${this.session.sync.writer}:`);
+      if ((structure || splits) && !isOwn) this.reshapings.heard++;
       if (structure || splits) this.askWithin(urgentMs);
       else if (deletes) this.askWithin(routineMs);
       if (structure || splits || deletes) this.renumberings++;
@@ -71,8 +80,10 @@ export class StructureFeed {
     this.askedAt = performance.now();
     this.dueMs = Infinity;
     const forgetIncluded = this.pending.asking();
+    const { heard } = this.reshapings;
     const loaded = await this.load(this.around(marginUnits), (excerpt) => {
       forgetIncluded();
+      this.reshapings.drawn = heard;
       this.excerpt = excerpt;
     });
     if (loaded) view.redraw();

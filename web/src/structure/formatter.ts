@@ -125,20 +125,22 @@ export class Formatter {
   /** Has the cluster change the table, at the cell that has the cursor now. That too is never kept for later. */
   async changeTable(command: Command): Promise<void> {
     const { view, session } = this.editor;
-    const { excerpt, pending } = this.structured;
+    const { excerpt, pending, feed } = this.structured;
     const end = view.text.lineAt(view.selection.from).to;
     const table = excerpt.tables.get(excerpt.paragraphAt(end)?.cells[0]?.table ?? "") ?? { from: 0, to: view.text.length };
     const known = { from: Math.max(table.from, excerpt.range.from), to: Math.min(table.to, excerpt.range.to) };
     const drawn = gridOf(excerpt.paragraphsIn({ ...known, to: known.to + 1 }));
+    const deletes = command.op.startsWith("delete_");
+    // A merge changes no character, yet it puts other words into a column. A row keeps its words, whatever becomes of the columns.
+    const mustCompare = command.op === "delete_column" || (deletes && feed.mayMisplaceWords);
     const target = new CellTarget(end, table, known);
     this.targets.add(target);
     const saved = await this.whenSaved();
     this.targets.delete(target);
     if (!saved) return;
     const [base, at] = [session.sync.version, session.sync.toOffset(target.end)];
-    // A merge changes no character, yet it puts other words into a column. A row keeps its words, whatever becomes of the columns.
-    const regrouped = command.op === "delete_column" && (await this.savedGrid(target.known)) !== drawn;
-    if (target.gone || regrouped || (command.op.startsWith("delete_") && target.written))
+    const regrouped = mustCompare && (await this.savedGrid(target.known)) !== drawn;
+    if (target.gone || regrouped || (deletes && target.written))
       return tell("The table has just been changed, or cannot be reached, so nothing was done. Look at it, and try again.");
     await pending.command({ ...command, at }, base);
   }

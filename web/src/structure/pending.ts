@@ -37,7 +37,7 @@ export class PendingOperations {
   /** The ID that the waiting ones will have. The draft needs it now, so that no later page applies them again. */
   private waitingID?: string;
   private sent: Batch[] = [];
-  private held?: Held<Outgoing>;
+  private held: Held<Outgoing>[] = [];
   private sending = false;
 
   constructor(
@@ -52,7 +52,7 @@ export class PendingOperations {
 
   /** Whether some are unsaved and only in this page: a command, or more than fit in one request. */
   get unstored(): boolean {
-    return this.unsaved && !this.held;
+    return this.unsaved && this.held.length === 0;
   }
 
   /** Whether the session's version has them all. */
@@ -73,7 +73,7 @@ export class PendingOperations {
 
   follow(changes: readonly Change[]): void {
     moveOperations(this.operations, changes);
-    if (this.held) this.holdSoon();
+    if (this.held.length > 0) this.holdSoon();
   }
 
   /** Forgets those that have not been sent, whose positions mean nothing in a new text. */
@@ -81,6 +81,10 @@ export class PendingOperations {
     this.waiting = [];
     this.sent = [];
     this.holdSoon();
+  }
+
+  has(id: string | undefined): boolean {
+    return this.sent.some((batch) => batch.id === id);
   }
 
   heard(id: string | undefined): void {
@@ -103,19 +107,21 @@ export class PendingOperations {
     queueMicrotask(() => this.hold());
   }
 
-  /** Puts all the unsaved ones in the draft as one request, so that they keep their order. */
+  /** Puts the unsaved ones in the draft, each request under its own ID, since one that has been sent may have been applied. */
   private hold(): void {
     const { session } = this;
     const batches = this.sent.filter((batch) => !batch.saved && batch.operations.length > 0);
-    const operations = [...batches.flatMap((batch) => batch.operations), ...this.waiting];
-    if (this.held) session.release(this.held);
-    this.held = undefined;
-    if (operations.length === 0 || operations.length > mostOperations) return;
-    const id = this.waiting.length > 0 ? (this.waitingID ??= session.client.nextID()) : batches.at(-1)!.id;
-    const about = this.wordsAt(operations[0]);
-    const changes = operations.map(({ from, to }) => ({ from, to, insert: "" }));
-    this.held = { what: { route: "structure", id, operations, about, typed: "its formatting" }, changes };
-    session.hold(this.held);
+    if (this.waiting.length > 0) batches.push({ id: (this.waitingID ??= session.client.nextID()), operations: this.waiting });
+    for (const held of this.held) session.release(held);
+    this.held = this.waiting.length > mostOperations ? [] : batches.map((batch) => this.heldOf(batch));
+    for (const held of this.held) session.hold(held);
+  }
+
+  private heldOf({ id, operations }: Batch): Held<Outgoing> {
+    return {
+      what: { route: "structure", id, operations: [...operations], about: this.wordsAt(operations[0]), typed: "its formatting" },
+      changes: operations.map(({ from, to }) => ({ from, to, insert: "" })),
+    };
   }
 
   private async sendAll(): Promise<void> {
