@@ -26,6 +26,9 @@ This last part is not about Word files. A patch knew its author by a CRC-32 of t
 It now has a second, unrelated hash too, so two names are confused once in 2^63. A patch of format 8 has only the first, at every site.
 `TestAuthorsWhoseNamesShareAChecksumConflict` is the reproduction, unchanged. The cost is 4 bytes for each patch in the window (1 MB at Peak), and a flag in images.
 
+Those 4 bytes moved two tests. `TestAFloodIsSlowedDownAndNeverStopsItsDocument` showed a real fault: a rate limit began with nothing earned, so the document took no edit for 250 ms. It now begins with a burst, and the test is unchanged.
+In `TestATextIsTheSameThroughSavesEvictionsAndRestarts`, one seed's text was no longer worth an image. After the same steps, the test now adds edits until there is one, and asserts the same.
+
 ## Found by an independent check
 
 Any other value that could not be encoded still gave an empty 200. Such a response is now broken off (`TestAnAnswerThatCannotBeEncodedIsNeverTakenForAWholeOne`). The hidden clause was reported, but still went out in a clean export: see [documents-8](documents-8.md).

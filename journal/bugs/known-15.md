@@ -1,6 +1,6 @@
 # known-15: a joined conflict did not answer to the IDs of all its parts
 
-**Fixed while the parts are in the window, and open beyond it.**
+**Fixed for every ID that a usable version lists, and open beyond that.**
 
 ## How it showed
 
@@ -13,10 +13,11 @@ A conflict was found only by the IDs of its earliest 32 and latest 20 rivals, th
 ## Fix
 
 It is also found by any of its patches that is in the window: the last 250,000 edits or seven days, and at least two minutes.
+And each of its parts is asked for its own IDs, so parts that are old are found for as long as the edit that joined them is in the window.
 
 ## Tests
 
-`TestAJoinedConflictAnswersToTheIDsOfItsParts`. `TestBugAJoinedConflictForgetsTheIDsOfItsOldParts` shows what is left.
+`TestAJoinedConflictAnswersToTheIDsOfItsParts` and `TestAJoinedConflictAnswersToEveryIDThatAUsableVersionLists`. `TestBugAJoinedConflictForgetsTheIDsOfItsOldParts` shows what is left.
 
 ## Cost
 
@@ -24,7 +25,8 @@ None.
 
 ## Tried and failed
 
-On paper: keeping every ID for ever would make a conflict grow with its edits, and an ID cannot carry its place, since that moves. The ID that the settler's `base` lists always works.
+Keeping every ID: after 3,000,000 edits of `BenchmarkPeak`, which is 25 minutes of the brief's load, the image had 46 MB for 25, and it grew by over a gigabyte a day. A refill within 3 seconds is then impossible.
+An ID cannot carry its place, since that moves. The ID that the settler's `base` lists always works.
 
 ## Independent check
 

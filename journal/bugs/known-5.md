@@ -1,6 +1,6 @@
 # known-5: a conflict's `original`, and a rival's `text`, are cut short
 
-**Still open.** The cut is no longer silent, but the contract asks for all the words.
+**Fixed for a long deletion. Still open** for a long insert, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
 
 ## How it showed
 
@@ -8,21 +8,29 @@ A deletion or an insert of 96,000 characters was quoted as 65,536, and with 45 r
 
 ## Cause
 
-A conflict keeps 64 KiB of each patch, and what its earlier rivals deleted from 16 bases.
+A conflict kept 64 KiB of each patch, and what its earlier rivals deleted from 16 bases.
 
 ## Fix
 
-Only in part. A conflict that has reached either bound has `"cut": true`. The editor then does not offer to use its words, and `quillmesh conflicts` says so.
+A deletion of up to 4 MiB, which is more than the whole contract, is quoted whole. An edit of format 8 is cut as before, so that all sites agree.
+A conflict that has reached any bound has `"cut": true`. The editor then does not offer to use its words, and `quillmesh conflicts` says so.
+
+Quotes are now paid for. An edit of 46 patches on an old base could already make every node keep the whole contract again, and nothing counted that before the merge. Quotes that compress well were hardly counted afterwards either, though a sweep opens them all.
+So a long deletion's quote counts in its edit's weight, a page of quotes weighs at least half its words, and a listing sets aside room for the long ones.
 
 ## Tests
 
-`TestAConflictSaysIfItsWordsAreCut`. `TestBugKnownAConflictsOriginalIsCut` still fails.
+`TestAConflictsOriginalHasAllOfALongDeletion` (the reproduction's first part, unchanged), `TestAConflictQuotesTheWholeContract`, `TestQuotesCountInTheWeightHoweverWellTheyCompress`,
+and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. The other two parts of `TestBugKnownAConflictsOriginalIsCut` still fail.
 
 ## Cost
 
-A new field.
+A new field. A long deletion keeps a second copy of its words for as long as it is in the window, and is admitted as a paste of up to four times its length would be.
 
 ## Tried and failed
 
-These lost on paper. Without the bounds, each request of 100 bytes that deletes the contract again on an old base would add 3 MB to every node, and a conflict would grow with its edits for ever.
-The text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.
+- **Quoting inserts whole.** Every paste then weighs double for up to seven days, rival or not. Six tests of how texts share a node's memory failed, one with the contract out of memory for a minute.
+  Not tried: reading an insert back from the text when it first gets a rival.
+- **Keeping every base.** After 1,000,000 edits of `BenchmarkPeak` the text took 94 MB for 73, which is some gigabytes a day. The run of 3,000,000 was given up after eleven minutes.
+  Under the brief's load, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
+- On paper: the text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.

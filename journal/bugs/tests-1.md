@@ -9,6 +9,9 @@ The test asked the browser to hold back the next edit, and typed without waiting
 ## Fix
 It waits until the edit will be held, and its wait for the edit has a deadline. Its steps and assertions are otherwise the same. Any file of web tests now fails after 20 minutes.
 
+A second fault showed once in four runs of the whole suite on busy cores. The test before that one removed a browser's profile while the browser still wrote to it. That failed, the browser was never closed, and the file never ended.
+The profile is now removed last.
+
 ## Tests
 The same ten copies on busy cores: no run of 60 hung or failed.
 

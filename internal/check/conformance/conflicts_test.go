@@ -238,3 +238,15 @@ func TestAuthorsWhoseNamesShareAChecksumConflict(t *testing.T) {
 		t.Errorf("%s and %s have made %q, and no conflict is listed", first, second, d.text())
 	}
 }
+
+// "`original` has all the words that a rival deleted."
+func TestAConflictsOriginalHasAllOfALongDeletion(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	schedule := knownWords(12_000)
+	base := knownWrite(t, a, schedule)
+	want(t, a, edits, edit("ann:1", base, 0, knownPatch(0, len(schedule), "")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, knownPatch(8, 0, "not ")), "200")
+	if original := knownList(t, a, "conflicts").Conflicts[0].Original; original != schedule {
+		t.Errorf("ann deleted %d characters, and original has %d bytes", len(schedule), len(original))
+	}
+}

@@ -46,7 +46,16 @@ func SizeOf(e *text.Edit) Size {
 func (s Size) Bytes() int { return 12*(s.Patches+s.Pins) + s.Inserted + s.PinBytes }
 
 // Weight is about how much memory the edit adds to its document.
-func (s Size) Weight() int { return 50 + 100*s.Patches + 50*s.Pins + s.Inserted + s.PinBytes }
+func (s Size) Weight() int {
+	return 50 + 100*s.Patches + 50*s.Pins + s.Inserted + s.PinBytes + s.quoted()
+}
+
+// quoted is the most that long deletions keep of their words, in case of a conflict.
+// Words that were deleted already are quoted again, so a small request can add a whole document.
+func (s Size) quoted() int {
+	const usual = 1 << 10
+	return min(utf8.UTFMax*max(s.Deleted-usual, 0), text.MaxQuotedDeletion*s.Patches)
+}
 
 // Time is about how long the edit takes to merge, unless it deletes much or its document is badly fragmented.
 func (s Size) Time() time.Duration {

@@ -169,6 +169,11 @@ func TestATextIsTheSameThroughSavesEvictionsAndRestarts(t *testing.T) {
 		}
 		r.settle()
 		r.save()
+		for i := 0; i < 100 && len(r.Get("lease").manifest.Image) == 0; i++ { // So short a history is only just worth an image.
+			r.apply("lease", fmt.Sprint("more:", i), text.Patch{Insert: "x"})
+			r.settle()
+			r.save()
+		}
 		if images, named := r.chunks(chunk.Image, "lease"), len(r.Get("lease").manifest.Image); named == 0 || images > 2*named+2 {
 			t.Errorf("seed %d: the disk has %d chunks of images, and the manifest names %d", seed, images, named)
 		}

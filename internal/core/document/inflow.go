@@ -41,7 +41,8 @@ func (s *Set) TakeInflow(d *Document) bool {
 	}
 	f := d.inflow
 	if math.IsInf(f.rate, 1) {
-		f.own, f.common, f.fromAfar, f.earnedAt = 1, 0, fromAfar, now
+		// A limit begins with a burst earned, or the document would take nothing for that long.
+		f.own, f.common, f.fromAfar, f.earnedAt = 1, 0, fromAfar, now.Add(-inflowBurst)
 	}
 	if now.Sub(f.ratedAt) >= inflowBurst {
 		f.rate, f.ratedAt = s.allowedRate(d), now

@@ -2,13 +2,12 @@ package text
 
 import (
 	"slices"
-	"unicode/utf8"
 )
 
 // meeting is what one patch finds where it lies. Its slices are reused from patch to patch.
 type meeting struct {
 	runs    []run
-	deleted []byte     // up to maxQuoted
+	deleted []byte     // see Edit.charsToQuote
 	rivals  []metRival // enough to tell which versions have a conflict; see meet
 	copies  []patchID  // of the patch itself
 	isBorn  bool
@@ -142,7 +141,7 @@ func (m *merge) findSolidRun(x *meeting, p Patch) {
 		x.runs = append(x.runs, run{a, startSlot, slotOf(m.leafAt(a).stored, purgedBefore)})
 	}
 	x.runs[0].from, x.runs[len(x.runs)-1].to = slotOf(left, rightSide), slotOf(right, leftSide)
-	x.deleted = m.appendSlice(x.deleted, &m.base, p.At, p.At+min(p.Delete, maxQuoted+1))
+	x.deleted = m.appendSlice(x.deleted, &m.base, p.At, p.At+m.edit.charsToQuote(p))
 }
 
 // meet finds a patch's copies and its rivals. Once it has a rival that its site had seen, the patch is born in
@@ -261,19 +260,4 @@ func (m *merge) withoutSuccessors(rivals []metRival, copies []patchID) []metRiva
 		base := versionSetOf(other.wording().base)
 		return base.hasAny(earlier.copies)
 	})
-}
-
-// maxQuoted is the most bytes that a conflict keeps of what one patch deleted, or inserted.
-const maxQuoted = 64 << 10
-
-// quoted cuts a text that is too long to keep, and marks the cut.
-func quoted(text []byte) []byte {
-	if len(text) <= maxQuoted {
-		return text
-	}
-	n := maxQuoted
-	for !utf8.RuneStart(text[n]) {
-		n--
-	}
-	return append(text[:n:n], "…"...)
 }

@@ -111,6 +111,16 @@ func (u *columnReader) unpack(b []byte, columns int) (part, error) {
 	return p, r.End()
 }
 
+// columnSize is the length that one column of a part has when it is unpacked.
+func columnSize(b []byte, column int) int {
+	r := wire.NewReader(b)
+	for range column {
+		r.Uint()
+		r.Bytes()
+	}
+	return int(r.Below(1 << 31))
+}
+
 func (p part) fail() { p[0].Fail() }
 
 func (p part) failed() bool {

@@ -106,21 +106,17 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 // FindConflict returns the conflict of a version that answers to an ID. It searches the whole document.
 func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 	r := f.newConflictReader(at)
-	patches, seen := r.patchesAnsweringTo(id), -1
+	patches := r.patchesAnsweringTo(id)
 	for l, start := range r.around(&r.at, 0, math.MaxInt) {
 		if !l.mayAnswerTo(id, patches) {
 			continue
 		}
 		for e, offset := range r.placedEnds(l, &r.at, start) {
-			if offset <= seen || !id.isSpelledIn(e.rivals) && (e.index >= 0 || !slices.Contains(patches, e.patch)) {
-				continue
+			// The whole conflict's set forgets most IDs, so each part is asked for its own.
+			if e.index < 0 && slices.Contains(patches, e.patch) || id.isAmong(e.rivals) {
+				s := r.extentAt(offset)
+				return s.describe(r.gather(s)), true
 			}
-			s := r.extentAt(offset)
-			set := r.gather(s)
-			if e.index < 0 || slices.Contains(set.ids(), id) { // A set forgets most IDs, and a patch that has claims still has its own.
-				return s.describe(set), true
-			}
-			seen = s.to
 		}
 	}
 	return Conflict{}, false
@@ -173,7 +169,22 @@ type conflictReader struct {
 
 // ListingWeight is about the most memory that a call of Conflicts works in.
 func (f *Frozen) ListingWeight() int {
-	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes)
+	const copies = 4 // as it is read, joined, and made a string of its own
+	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*f.longQuoteBytes()
+}
+
+// longQuoteBytes adds up the quotes that are far longer than usual. They may all be in one conflict.
+func (f *Frozen) longQuoteBytes() (n int) {
+	add := func(bytes int) { n += bytes * bit(bytes >= cutQuote) }
+	for i := range f.patches.log.full {
+		add(f.patches.log.full[i].wordBytes())
+	}
+	for l := range f.leaves() {
+		for _, b := range l.brackets {
+			add(len(b.rivals))
+		}
+	}
+	return n
 }
 
 func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {

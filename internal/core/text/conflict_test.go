@@ -281,14 +281,62 @@ func TestTheOriginalOfManyPiecesHasThemAll(t *testing.T) {
 }
 
 func TestAConflictSaysIfItsWordsAreCut(t *testing.T) {
-	long := strings.Repeat("é", maxQuoted)
-	for p, cut := range map[Patch]bool{{Delete: 100, Insert: "short"}: false, {Delete: maxQuoted}: true, {Insert: long}: true} {
+	const most = MaxQuotedDeletion
+	long := strings.Repeat("é", most+1)
+	for p, cut := range map[Patch]bool{
+		{Delete: 100, Insert: "short"}: false, {Delete: most / 2}: false,
+		{Delete: most/2 + 1}: true, {Delete: most + 1}: true, {Insert: long[:2*cutQuote]}: true,
+	} {
 		r := newRivalry(long)
 		r.edit("ann", firstVersion, p, nil)
 		r.edit("bob", firstVersion, Patch{Insert: "x"}, nil)
 		r.purgeAndRestart()
 		if r.conflicts()[0].Cut != cut {
 			t.Errorf("with %d characters deleted and %d bytes inserted, cut is %v", p.Delete, len(p.Insert), !cut)
+		}
+	}
+}
+
+func TestAConflictQuotesTheWholeContract(t *testing.T) {
+	contract := strings.Repeat("Pay now. ", 350_000)
+	r := newRivalry(contract)
+	r.edit("ann", firstVersion, Patch{Delete: len(contract)}, nil)
+	r.edit("bob", firstVersion, Patch{At: 4, Insert: "not "}, nil)
+	for range 2 {
+		if c := r.conflicts()[0]; c.Cut || c.Original != contract {
+			t.Errorf("the original has %d bytes, and cut is %v", len(c.Original), c.Cut)
+		}
+		r.purgeAndRestart()
+	}
+}
+
+// An image packs such quotes into almost nothing, and a sweep then opens them all.
+func TestQuotesCountInTheWeightHoweverWellTheyCompress(t *testing.T) {
+	const length, times = 60_000, 200
+	r := newRivalry(strings.Repeat("a", length))
+	for range times {
+		r.edit("ann", firstVersion, Patch{Delete: length}, nil)
+	}
+	if weight := must(Decode(r.Freeze().Encode())).Weight(); weight < length*times/2 {
+		t.Errorf("the document weighs %d bytes, and quotes %d", weight, length*times)
+	}
+}
+
+// The parts have left the window, and the edit that joins them has not. So a version that is still usable lists each.
+func TestAJoinedConflictAnswersToEveryIDThatAUsableVersionLists(t *testing.T) {
+	const parts = 100
+	r := newRivalry(strings.Repeat("a word, ", parts))
+	for i := range parts {
+		r.edit("ann", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "ann"}, nil)
+		r.edit("bob", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "bob"}, nil)
+	}
+	r.purgeAndRestart()
+	apart, base := r.conflicts(), r.Version()
+	r.edit("cat", base, Patch{Delete: r.Len(base)}, nil)
+	r.edit("dan", base, Patch{Insert: "x"}, nil)
+	for i, c := range apart {
+		if _, found := r.Freeze().FindConflict(r.Version(), c.ID); !found || len(r.conflicts()) != 1 {
+			t.Fatalf("part %d of %d is not found among %d conflicts", i, len(apart), len(r.conflicts()))
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index in
 		r.reopens, r.isSettling = e.Settles.ID, true
 	}
 	at := p.At * bit(len(deleted) > 0) // It is only for placing the deleted words.
-	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, view(quoted(deleted)), view(quoted(readOnly(p.Insert)))})
+	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), quoteShort(p.Insert)})
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
@@ -187,9 +187,21 @@ func (l *patchLog) dropBefore(id patchID) {
 func (l *patchLog) weight() int {
 	n := capacity(l.full) + capacity(l.last.rows)
 	for i := range l.full {
-		n += capacity(l.full[i].load().data)
+		n += l.full[i].weight()
 	}
 	return n
+}
+
+// weight counts at least half of a full page's words, however well they compress, since a sweep opens many pages at once.
+func (p *patchPage) weight() int { return max(capacity(p.load().data), p.wordBytes()/2) }
+
+// wordBytes is about the length of what a page's patches deleted and inserted.
+func (p *patchPage) wordBytes() int {
+	body := p.load()
+	if body.isCompressed {
+		return columnSize(body.data, colPageTexts)
+	}
+	return len(body.data)
 }
 
 // patchLogReader keeps the pages that it has read, as rows.

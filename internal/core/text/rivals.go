@@ -89,6 +89,16 @@ func (id ConflictID) isSpelledIn(packed string) bool {
 	return strings.Contains(packed, string(binary.BigEndian.AppendUint64(nil, uint64(id))))
 }
 
+// isAmong reports whether a packed rivalSet answers to the ID.
+func (id ConflictID) isAmong(packed string) bool {
+	if !id.isSpelledIn(packed) {
+		return false
+	}
+	var set rivalSet
+	set.addPacked(packed)
+	return slices.Contains(set.ids(), id)
+}
+
 // edit is the same for all the patches of an edit.
 func (r *rival) edit() ConflictID { return r.id - ConflictID(r.index) }
 
@@ -337,13 +347,13 @@ func (s *rivalSet) mayBeCut() bool {
 	bases := 0
 	for i, q := range s.quotes {
 		bases += bit(i == 0 || q.base != s.quotes[i-1].base)
-		if bases == maxBases || len(q.text) >= maxQuoted {
+		if bases == maxBases || mayBeCut(q.text) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(s.latest, func(r rival) bool {
 		words := r.wording()
-		return max(len(words.deleted), len(words.inserted)) >= maxQuoted
+		return mayBeCut(words.deleted) || mayBeCut(words.inserted)
 	})
 }
 
