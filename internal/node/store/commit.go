@@ -63,8 +63,5 @@ func (s *Store) apply(batch kv.Batch, refs map[int]fileRef) (err error) {
 			return fmt.Errorf("unknown verb %d", op.Verb)
 		}
 	}
-	if err := s.milestones.commit(b); err != nil {
-		return err
-	}
-	return b.Close()
+	return s.chain.commit(s.db, b)
 }

@@ -110,7 +110,7 @@ func openDamaged(dir string) (*Store, error) {
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return nil, s.health.judgeOpen(err)
 	}
-	if err := s.milestones.load(s.db); err != nil {
+	if err := s.chain.load(s.db); err != nil {
 		return nil, errors.Join(s.health.judgeOpen(err), s.db.Close())
 	}
 	return s, nil
@@ -130,7 +130,7 @@ func (s *Store) takeOver(old *Store, span Span) (whole bool, err error) {
 		}
 		b.Set(it.Key(), stored, nil)
 		if b.Len() >= pageBytes {
-			failure = errors.Join(failure, b.Commit(pebble.Sync))
+			failure = errors.Join(failure, s.chain.commit(s.db, b))
 			b = s.db.NewBatch()
 		}
 		return err == nil && failure == nil, err
@@ -140,7 +140,7 @@ func (s *Store) takeOver(old *Store, span Span) (whole bool, err error) {
 		b.DeleteRange(dataKey(span.From), dataKey(span.To), nil)
 		addScrub(b, kv.Op{Key: span.From, Value: span.To})
 	}
-	return unreadable == nil, errors.Join(failure, syncDir(s.fs, s.files.dir), b.Commit(pebble.Sync))
+	return unreadable == nil, errors.Join(failure, syncDir(s.fs, s.files.dir), s.chain.commit(s.db, b))
 }
 
 // linkFile gives this store the other's file for a key, if there is one.

@@ -87,7 +87,7 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return errors.Join(done.Commit(pebble.Sync), done.Close())
+	return s.chain.commit(s.db, done)
 }
 
 // scrubRequests adds the removal of each request to done.

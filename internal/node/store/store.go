@@ -1,7 +1,7 @@
 // Package store is a node's disk: a [kv.Disk] on Pebble that keeps large values
 // in files of their own, so that they never hold up a small commit.
 //
-//	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, 'c'+slot -> a milestone, and 'b'+ID -> a range to scrub
+//	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, 'e'+number -> a link of the chain, and 'b'+ID -> a range to scrub
 //	DIR/store/files/   one file for each large value
 //	DIR/store/format-N empty: N is the [wire.Format] that wrote it
 //	DIR/store/DAMAGED  left by a run that found damage
@@ -40,7 +40,7 @@ type Store struct {
 	users  users
 	gather atomic.Int64
 
-	milestones   milestones
+	chain        chain
 	foundDamaged atomic.Pointer[func(key []byte, size int)]
 
 	sweeping sync.Mutex // guards unused
@@ -84,7 +84,7 @@ func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) 
 
 func newStore(fs vfs.FS, dir, format string, die func(error)) *Store {
 	root := rootIn(dir)
-	return &Store{fs: fs, format: format, root: root, logs: &logFS{FS: fs}, health: newHealth(fs, root, die), files: newFiles(fs, filepath.Join(root, "files"))}
+	return &Store{fs: fs, format: format, root: root, chain: chain{die: die}, logs: &logFS{FS: fs}, health: newHealth(fs, root, die), files: newFiles(fs, filepath.Join(root, "files"))}
 }
 
 func (s *Store) load() (err error) {
@@ -105,7 +105,7 @@ func (s *Store) load() (err error) {
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return s.health.judgeOpen(err)
 	}
-	if err = s.milestones.load(s.db); err == nil { // first, because the files of lost commits would be removed
+	if err = s.chain.load(s.db); err == nil { // first, because the files of lost commits would be removed
 		err = errors.Join(s.files.load(s.db), s.fs.RemoveAll(filepath.Join(s.root, "scratch"))) // where earlier builds prepared backups
 	}
 	if err != nil {
@@ -139,7 +139,6 @@ func (s *Store) options() *pebble.Options {
 		Logger:                     s.health,
 		EventListener:              s.health.listener(),
 	}
-	o.EventListener.WALCreated = func(pebble.WALCreateInfo) { s.milestones.due.Store(true) }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the deeper levels inherit it
 	return o
 }

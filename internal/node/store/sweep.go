@@ -60,7 +60,7 @@ func (s *Store) findUnused() (found []unusedFile, err error) {
 		return nil, b.Close()
 	}
 	// This sync also covers the commits that replaced the values, which may have been visible before theirs.
-	if err := b.Commit(pebble.Sync); err != nil {
+	if err := s.chain.commit(s.db, b); err != nil {
 		return nil, err
 	}
 	s.files.forget(unused)
@@ -68,7 +68,7 @@ func (s *Store) findUnused() (found []unusedFile, err error) {
 	for c := range unused {
 		found = append(found, unusedFile{c.id, since})
 	}
-	return found, b.Close()
+	return found, nil
 }
 
 func (s *Store) holds(c fileOwner) (holds bool, err error) {

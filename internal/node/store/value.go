@@ -12,6 +12,7 @@ import (
 const (
 	dataSpace      = 'k'
 	fileSpace      = 'f'
+	linkSpace      = 'e'
 	milestoneSpace = 'c'
 	scrubSpace     = 'b'
 )

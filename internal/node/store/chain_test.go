@@ -9,14 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-// The commit that begins a new WAL file carries no milestone. If that file holds nothing else, its loss is not seen.
-func TestBugALostWALWithoutAMilestoneIsNotNoticed(t *testing.T) {
+// The lost file holds only the commit that began it.
+func TestALostWALOfOneCommitIsNoticed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "known-45", "opens with a later commit, and without")
 	disk, proceed := vfs.NewCrashableMem(), make(chan struct{})
 	s := openOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
@@ -47,5 +44,21 @@ func TestBugALostWALWithoutAMilestoneIsNotNoticed(t *testing.T) {
 	defer after.Close()
 	if must(after.Get([]byte(key))) == nil && must(after.Get([]byte("later"))) != nil {
 		t.Errorf("the store opens with a later commit, and without %s", key)
+	}
+}
+
+// A store of format 8 has no links until its first commit here.
+func TestAGapInTheMilestonesOfFormat8IsStillNoticed(t *testing.T) {
+	t.Parallel()
+	for milestones, want := range map[string]error{"\x01\x02\x03": nil, "\x01\x03": errHole} {
+		disk := vfs.NewMem()
+		s := openOn(disk)
+		for _, n := range []byte(milestones) {
+			must(0, s.db.Set([]byte{milestoneSpace, n}, []byte{n}, nil))
+		}
+		if err := s.chain.load(s.db); err != want {
+			t.Errorf("with milestones %q: %v", milestones, err)
+		}
+		s.Close()
 	}
 }

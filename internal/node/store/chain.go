@@ -1,0 +1,96 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// chain shows that some of the WAL is missing. Pebble replays the files that it finds, which leaves later
+// commits without earlier ones: no old copy of the disk looks like that, and a replica cannot always tell.
+//
+// So each commit writes a link, which is a key with its number, and deletes the link before. The first commit also writes link 0, which stays.
+// A store then has link 0 and the last. If any commits before the last are lost, it has one too many, or lacks link 0.
+type chain struct {
+	die func(error)
+
+	mu   sync.Mutex // keeps the links in the order of the WAL, so that no crash leaves a gap
+	last uint64
+}
+
+func linkKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{linkSpace}, n) }
+
+var errHole = fmt.Errorf("%w: later commits are there without earlier ones, so a write-ahead log file was lost", ErrDamaged)
+
+func (c *chain) load(db *pebble.DB) error {
+	links, err := numbersIn(db, linkSpace)
+	switch {
+	case err != nil:
+		return err
+	case len(links) == 0:
+		return checkMilestones(db)
+	case len(links) != 2 || links[0] != 0:
+		return errHole
+	}
+	c.last = links[1]
+	return nil
+}
+
+// commit returns once the batch is durable, and closes it. Commits that overlap still share a sync.
+func (c *chain) commit(db *pebble.DB, b *pebble.Batch) error {
+	if err := c.extend(db, b); err != nil {
+		return err
+	}
+	if err := b.SyncWait(); err != nil {
+		c.die(err)
+		return err
+	}
+	return b.Close()
+}
+
+func (c *chain) extend(db *pebble.DB, b *pebble.Batch) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last == 0 {
+		b.Set(linkKey(0), binary.AppendUvarint(nil, 0), nil)
+	} else {
+		b.SingleDelete(linkKey(c.last), nil) // This and the link cancel out, where a Delete would leave a tombstone for every commit.
+	}
+	b.Set(linkKey(c.last+1), binary.AppendUvarint(nil, c.last+1), nil)
+	err := db.ApplyNoSyncWait(b, pebble.Sync)
+	if err == nil {
+		c.last++
+	}
+	return err
+}
+
+// milestonesKept is how many of the latest milestones a store of format 8 has. It had no links, and numbered one commit of most WAL files.
+const milestonesKept = 128
+
+func checkMilestones(db *pebble.DB) error {
+	found, err := numbersIn(db, milestoneSpace)
+	if err != nil || found == nil {
+		return err
+	}
+	last := slices.Max(found)
+	if count := min(last, milestonesKept); uint64(len(found)) != count || slices.Min(found) != last-count+1 {
+		return errHole
+	}
+	return nil
+}
+
+// numbersIn reads the values of all the keys that begin with a byte.
+func numbersIn(db *pebble.DB, space byte) (numbers []uint64, err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}})
+	if err != nil {
+		return nil, err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		n, _ := binary.Uvarint(it.Value())
+		numbers = append(numbers, n)
+	}
+	return numbers, it.Close()
+}
