@@ -91,18 +91,15 @@ func (n *Node) archivePage(ctx context.Context, archive *store.Archive, from *di
 
 // RestoreDisk unpacks a copy into a data directory that holds no store, for a node of its site to start on.
 func RestoreDisk(dir string, backup io.Reader, converters ...store.Converter) error {
-	if err := store.Restore(dir, backup, converters...); err != nil {
-		return err
-	}
-	restored, err := store.Open(dir)
-	if err != nil {
-		return err
-	}
+	return store.Restore(dir, backup, markRestored, converters...)
+}
+
+func markRestored(restored kv.Disk) (err error) {
 	var batch kv.Batch
 	for shard := range placement.All.Each() {
 		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard))
 	}
-	return errors.Join(err, restored.Commit(batch), restored.Close())
+	return errors.Join(err, restored.Commit(batch))
 }
 
 // copyOf asks a node for some of its rows.

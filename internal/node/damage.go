@@ -41,13 +41,28 @@ func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 			return nil, contents{}, err
 		}
 		d, found, err = loadDisk(config, readMore)
+		found.salvaged = true
 	}
 	return d, found, err
 }
 
+// replaceable is most of what the shards have on a disk: the indexes of their histories, which are made again, and their chunks, which any site has.
+func replaceable() (spans []store.Replaceable) {
+	for shard := range placement.All.Each() {
+		docs := replica.Documents(nil, shard)
+		spans = append(spans, store.Replaceable{Span: spanOf(docs.Index)}, store.Replaceable{
+			Span: spanOf(docs.Data),
+			Needed: func(others kv.Disk, visit func([]byte, int)) error {
+				return replica.EachNeededChunk(others, shard, visit)
+			},
+		})
+	}
+	return spans
+}
+
 // salvage takes parts that begin with the shards, in order.
 func salvage(dir string, parts []store.Span, damage error) error {
-	aside, lost, err := store.Salvage(dir, parts)
+	aside, lost, err := store.Salvage(dir, parts, replaceable()...)
 	if err != nil {
 		return fmt.Errorf("%v; and what can still be read could not be copied: %w", damage, err)
 	}
@@ -98,6 +113,18 @@ func (n *Node) keepPatrolling(ctx context.Context) {
 			pause = patrolRests
 		}
 	}
+}
+
+// patrolOnceReady tells the replicas of the chunks that a salvage could not read.
+func (n *Node) patrolOnceReady(ctx context.Context) {
+	for ticks := time.Tick(patrolStep); !n.Ready(); {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+	signal(n.patrolNow)
 }
 
 func (n *Node) patrolAtOnce(ctx context.Context) {

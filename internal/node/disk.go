@@ -50,9 +50,10 @@ type disk struct {
 
 // contents is what a node finds on its disk as it starts.
 type contents struct {
-	table   *placement.Table
-	copies  placement.Set // the shards that have data
-	hadDisk bool          // one that was set aside as damaged, so this is no founding
+	table    *placement.Table
+	copies   placement.Set // the shards that have data
+	hadDisk  bool          // one that was set aside as damaged, so this is no founding
+	salvaged bool          // at this very start
 }
 
 func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {

@@ -148,6 +148,9 @@ func Start(config Config) (*Node, error) {
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}
+	if found.salvaged {
+		n.workers.Go(func() { n.patrolOnceReady(n.life) })
+	}
 	return n, nil
 }
 

@@ -36,6 +36,9 @@ func (n *Node) keepPulsing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if n.disk.AwaitReads(ctx) != nil {
+			return
+		}
 		// On a disk with no room at all, the write would end the process.
 		if !n.hasRoomToFollow() || n.disk.save(keyPulse, nil) == nil {
 			n.diskPulse.beat()
@@ -73,7 +76,7 @@ func (n *Node) stall() string {
 	const effect = ", so the others go on without it: check its disk. It rejoins by itself once that works"
 	switch {
 	case n.diskPulse.stalled():
-		return "this node's disk has completed no write for " + stalledAfter.String() + effect
+		return "this node's disk has completed no write, or has left a read unanswered, for " + stalledAfter.String() + effect
 	case n.loopPulse.stalled():
 		return "this node's replicas have taken no step for " + stalledAfter.String() + effect
 	}

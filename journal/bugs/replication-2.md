@@ -23,11 +23,21 @@ Two tests asserted that a damaged large value sets the store aside. They now ass
 
 ## Cost
 The patrol reads 4 MB a second. A start after damage to a table first copies Pebble's rows, and needs room for them.
-Damage among the small values still costs the whole of its shard at that site, without asking the others first, though the old store is kept. Damage to the write-ahead log or the manifest still costs the store.
+Damage among the small values, other than chunks and indexes, still costs the whole of its shard at that site, without asking the others first, though the old store is kept. Damage to the write-ahead log or the manifest still costs the store.
 A document whose image is damaged at all three sites waits, though its history could make the text again.
 
 ## Independent check
 It held with every large value rotted at two sites at once, at the donor of a refill, and at a node that was being drained: all texts and histories came back. `TestADamagedRowOfTheLogIsMendedFromAnotherSite` is new.
 `verify` ran for 90 s at 300 edits a second, with kills and cuts, while 44 bytes were flipped in two sites' large values. Every promise held. `verify --faults rot` now draws that.
-Two things stay open. Damaged tables at two sites, in one shard, stop that shard until an override, though the third site is sound (`TestBugDamagedTablesAtTwoSitesStopTheirShard`).
-And a lost write-ahead file that holds no milestone is not noticed (known-45, `TestBugALostWALWithoutAMilestoneIsNotNoticed`). A cure would put commits in order under a lock, and follow each new file with a milestone at once. It was not built.
+It left a lost write-ahead file, which is now fixed ([known-45](known-45.md)), and damaged tables at two sites.
+
+## Damaged tables at two sites
+Any damage to a table cost its shard, and a shard that two sites have lost waits for an override. Most of a table is chunks and indexes, which can be had again.
+A salvage now keeps the shard if the damage is among those. It carries over each chunk that the other rows name, and one that it cannot read becomes a damaged large value, which is mended as above.
+`TestDamagedChunksInTheTablesOfTwoSitesStopNoShard`, `TestDamageToReplaceableRowsCostsOnlyThem`. After a salvage the node reads its whole disk at once.
+
+**Still open:** damage to the log, the records or the ledger of one shard at two sites, or to a chunk's block that borders on those. `TestBugDamagedTablesAtTwoSitesStopTheirShard` damages both logs, and still fails.
+
+## Tried and failed
+The fix above was meant for that reproduction too, but its newest tables hold the log. To keep the log up to the damage would turn both disks into old ones, and an edit that only they held would then be lost in silence, where now the shard waits.
+A cure must carry how far each damaged log reached into the view change, and go on only if the third site has that much. That changes the protocol and its model, and was not built.

@@ -14,7 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Damage to a table costs its whole shard at that site. Here two sites have some in old documents of one shard, and the third is sound and up to date.
+// Damage to a log costs its whole shard at that site. Here two sites have some in every table of one shard, the newest of which hold its log, and the third is sound and up to date.
 func TestBugDamagedTablesAtTwoSitesStopTheirShard(t *testing.T) {
 	known.RacyBug(t, "replication-2", "an undamaged document of that shard: 503")
 	c, v, k, n := replStart(t, lab.Config{})

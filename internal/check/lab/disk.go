@@ -72,7 +72,7 @@ func (n *Node) Corrupt(pattern string, seed uint64) (string, error) {
 	return files[0].path, flipByte(files[0].path, offset)
 }
 
-// SetDisk makes the running node's disk misbehave: "slow 200ms" for each sync, "full", "failing", "hung", or "short" of room.
+// SetDisk makes the running node's disk misbehave: "slow 200ms" for each sync, "full", "failing", "hung", "hung-reads", or "short" of room.
 // An empty fault mends it. The node's program must have been built with the tag "faults".
 func (n *Node) SetDisk(fault string) error {
 	info, err := buildinfo.ReadFile(n.Binary)

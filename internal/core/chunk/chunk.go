@@ -83,23 +83,24 @@ type Store struct {
 
 func (s Store) ofKind(doc string, kind Kind) kv.Table { return append(s.Table.Within(doc), byte(kind)) }
 
-func (s Store) key(id ID) []byte { return append(s.ofKind(id.Doc, id.Kind), id.Hash[:]...) }
+// Key is the key of a chunk's row.
+func (s Store) Key(id ID) []byte { return append(s.ofKind(id.Doc, id.Kind), id.Hash[:]...) }
 
 // Put adds a chunk to a batch. The caller has checked that id names data.
 func (s Store) Put(batch *kv.Batch, id ID, data []byte) {
-	batch.Set(s.key(id), data)
+	batch.Set(s.Key(id), data)
 	s.Damage.forget(id)
 }
 
 // Delete adds the removal of a chunk to a batch.
 func (s Store) Delete(batch *kv.Batch, id ID) {
-	batch.Delete(s.key(id))
+	batch.Delete(s.Key(id))
 	s.Damage.forget(id)
 }
 
 // Get reads a chunk, and checks it against its hash.
 func (s Store) Get(id ID) ([]byte, error) {
-	data, err := s.Disk.Get(s.key(id))
+	data, err := s.Disk.Get(s.Key(id))
 	switch {
 	case errors.Is(err, kv.ErrDamaged), data != nil && sha256.Sum256(data) != id.Hash:
 		s.Damage.Note(id)
@@ -115,7 +116,7 @@ func (s Store) Has(id ID) (has bool, err error) {
 	if s.Damage.Has(id) {
 		return false, nil
 	}
-	key := s.key(id)
+	key := s.Key(id)
 	err = s.Disk.Keys(key, append(slices.Clip(key), 0), func([]byte) bool {
 		has = true
 		return false
@@ -128,7 +129,7 @@ func (s Store) Has(id ID) (has bool, err error) {
 func (s Store) DeleteOtherImages(batch *kv.Batch, doc string, keep []Ref) error {
 	kept := map[string]bool{}
 	for _, ref := range keep {
-		kept[string(s.key(ID{doc, ref}))] = true
+		kept[string(s.Key(ID{doc, ref}))] = true
 	}
 	images := s.ofKind(doc, Image)
 	return s.Disk.Keys(images, images.End(), func(key []byte) bool {

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -25,6 +26,24 @@ type mending struct {
 func (s *Set) TakeUnused() (unused []chunk.ID) {
 	unused, s.mending.unused = s.mending.unused, nil
 	return unused
+}
+
+// EachChunk visits the chunks that the saved manifests and histories name, some of them twice.
+func (t Tables) EachChunk(visit func(chunk.ID)) error {
+	var unreadable error
+	err := t.eachRecord("", func(name string, m *pb.Document) bool {
+		var segments []Segment
+		segments, unreadable = t.oldestSegments(name, math.MaxInt)
+		refs := ManifestFrom(m.Manifest).Chunks()
+		for _, s := range segments {
+			refs = append(refs, s.Chunks()...)
+		}
+		for _, ref := range refs {
+			visit(chunk.ID{Doc: name, Ref: ref})
+		}
+		return unreadable == nil
+	})
+	return errors.Join(err, unreadable)
 }
 
 // mend takes up one damaged chunk at a time.

@@ -5,6 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/transfer"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -16,6 +20,32 @@ func ShardOfKey(key []byte) (shard mesh.Shard, ok bool) {
 	}
 	number := binary.BigEndian.Uint16(key[1:])
 	return mesh.Shard(number), number < mesh.Shards
+}
+
+// EachNeededChunk visits the key and the size of each chunk that a shard's other rows refer to, perhaps more than once. It reads no chunk.
+func EachNeededChunk(disk kv.Disk, shard mesh.Shard, visit func(key []byte, size int)) error {
+	t := tablesOf(disk, shard)
+	needs := func(id chunk.ID) { visit(t.Docs.Chunks().Key(id), id.Size) }
+	return errors.Join(t.Docs.EachChunk(needs), transfer.EachProvisional(disk, t.payloads, needs), eachLoggedPayload(disk, t.Log, needs))
+}
+
+func eachLoggedPayload(disk kv.Disk, log kv.Table, visit func(chunk.ID)) error {
+	var malformed error
+	err := disk.Scan(log, log.End(), func(_, row []byte) bool {
+		var record shardlog.Record
+		record, malformed = shardlog.DecodeRecord(row)
+		for _, run := range record.Runs {
+			for _, data := range run.Entries {
+				if e, err := entry.Decode(run.Site, data); err == nil && e.Kind == entry.Edit {
+					if id, isLarge := e.Payload(); isLarge {
+						visit(id)
+					}
+				}
+			}
+		}
+		return malformed == nil
+	})
+	return errors.Join(err, malformed)
 }
 
 // FoundDamaged reports that one of the shard's rows, of the given size, cannot be read. Whoever read it may report it again.

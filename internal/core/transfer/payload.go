@@ -44,13 +44,20 @@ type payload struct {
 // OpenPayloads reads the list of provisional payloads.
 func OpenPayloads(config Config, puller *Puller, provisional kv.Table) (*Payloads, error) {
 	ps := &Payloads{config: config, puller: puller, provisional: provisional}
-	err := config.Tables.Disk.Scan(provisional, provisional.End(), func(_, row []byte) bool {
+	err := EachProvisional(config.Tables.Disk, provisional, func(id chunk.ID) {
+		ps.known = append(ps.known, &payload{id: id, saved: true, provisional: true})
+	})
+	return ps, err
+}
+
+// EachProvisional visits the payloads that a disk lists as provisional.
+func EachProvisional(disk kv.Disk, provisional kv.Table, visit func(chunk.ID)) error {
+	return disk.Scan(provisional, provisional.End(), func(_, row []byte) bool {
 		if m := new(pb.Chunk); proto.Unmarshal(row, m) == nil {
-			ps.known = append(ps.known, &payload{id: chunk.IDFrom(m), saved: true, provisional: true})
+			visit(chunk.IDFrom(m))
 		}
 		return true
 	})
-	return ps, err
 }
 
 func (ps *Payloads) find(id chunk.ID) *payload {

@@ -184,7 +184,7 @@ func TestABackupOfFilesIsStillRestored(t *testing.T) {
 	t.Parallel()
 	dir, want := fill(t)
 	restored := t.TempDir()
-	must(0, Restore(restored, filesOf(dir)))
+	must(0, Restore(restored, filesOf(dir), nil))
 	s := must(Open(restored))
 	defer s.Close()
 	if !maps.Equal(must(contents(s, "", "z")), want) {
@@ -203,7 +203,7 @@ func TestBackupUnderLoadIsOneInstant(t *testing.T) {
 		before, dir := w.progress(), t.TempDir()
 		var backup bytes.Buffer
 		must(0, s.Backup(&backup))
-		must(0, Restore(dir, &backup))
+		must(0, Restore(dir, &backup, nil))
 		restored := must(Open(dir))
 		for writer, acknowledged := range before {
 			checkLog(t, restored, writer, acknowledged)
@@ -226,13 +226,27 @@ func TestRestoreLeavesAllOrNothing(t *testing.T) {
 	flipped := bytes.Clone(whole)
 	flipped[len(whole)/2] ^= 1
 	for _, bad := range [][]byte{nil, whole[:len(whole)/2], whole[:len(whole)-1], flipped} {
-		if err := Restore(dir, bytes.NewReader(bad)); err == nil || len(must(os.ReadDir(dir))) > 0 {
+		if err := Restore(dir, bytes.NewReader(bad), nil); err == nil || len(must(os.ReadDir(dir))) > 0 {
 			t.Fatalf("from %d of %d bytes: %v, leaving %v", len(bad), len(whole), err, must(os.ReadDir(dir)))
 		}
 	}
-	must(0, Restore(dir, bytes.NewReader(whole)))
-	if Restore(dir, bytes.NewReader(whole)) == nil {
+	must(0, Restore(dir, bytes.NewReader(whole), nil))
+	if Restore(dir, bytes.NewReader(whole), nil) == nil {
 		t.Error("a restore replaced a store")
+	}
+}
+
+func TestARestoredStoreIsNotInItsPlaceUntilItIsAmended(t *testing.T) {
+	t.Parallel()
+	dir, failure := t.TempDir(), errors.New("the disk is full")
+	err := Restore(dir, bytes.NewReader(backupOf(t, set("k", []byte("v")))), func(kv.Disk) error {
+		if _, err := os.Stat(rootIn(dir)); err == nil {
+			t.Error("a crash would now leave a store that is not amended")
+		}
+		return failure
+	})
+	if left := must(os.ReadDir(dir)); !errors.Is(err, failure) || len(left) > 0 {
+		t.Errorf("got %v, leaving %v", err, left)
 	}
 }
 
@@ -249,7 +263,7 @@ func TestRestoreRefusesWhatNoNodeWrote(t *testing.T) {
 	must(0, errors.Join(s.db.Set([]byte{fileSpace, 1}, nil, nil), s.Close()))
 	archives["a short owner record"] = filesOf(filepath.Dir(s.root))
 	for name, archive := range archives {
-		if dir := t.TempDir(); Restore(dir, archive) == nil || len(must(os.ReadDir(dir))) > 0 {
+		if dir := t.TempDir(); Restore(dir, archive, nil) == nil || len(must(os.ReadDir(dir))) > 0 {
 			t.Errorf("an archive with %s was restored, or left files", name)
 		}
 	}
@@ -351,13 +365,13 @@ func repack(backup []byte, change func(*tar.Header)) *bytes.Buffer {
 func TestRestoreRefusesAnotherFormatAndWhatCannotFit(t *testing.T) {
 	t.Parallel()
 	whole := backupOf(t, set("k", []byte("v")))
-	must(0, Restore(t.TempDir(), repack(whole, func(*tar.Header) {})))
+	must(0, Restore(t.TempDir(), repack(whole, func(*tar.Header) {}), nil))
 	for says, change := range map[string]func(*tar.Header){
 		"has format 999": func(h *tar.Header) { h.Name = strings.Replace(h.Name, stamp, stampPrefix+"999", 1) },
 		"make room":      func(h *tar.Header) { h.Size = 1 << 60 },
 	} {
 		dir := t.TempDir()
-		if err := Restore(dir, repack(whole, change)); err == nil || !strings.Contains(err.Error(), says) || len(must(os.ReadDir(dir))) > 0 {
+		if err := Restore(dir, repack(whole, change), nil); err == nil || !strings.Contains(err.Error(), says) || len(must(os.ReadDir(dir))) > 0 {
 			t.Errorf("want %q and no files, got: %v", says, err)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 //	full         creating or writing a file fails with ENOSPC
 //	failing      so does every sync, and all with EIO
 //	hung         no read, write or sync returns
+//	hung-reads   no read returns, though writes and syncs do
 //	short        the file system says that it has next to no room, though writes still succeed
 //
 // An empty or missing file means a sound disk.
@@ -72,7 +73,8 @@ func (d *faultyDisk) currentOrders() string {
 }
 
 func (d *faultyDisk) inject(op errorfs.Op) error {
-	for d.currentOrders() == "hung" {
+	reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+	for d.currentOrders() == "hung" || reads && d.currentOrders() == "hung-reads" {
 		time.Sleep(20 * time.Millisecond)
 	}
 	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData

@@ -26,6 +26,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // fileID is random, and never 0.
 type fileID uint64
 
+func newFileID() fileID { return fileID(rand.Uint64() | 1) }
+
 func (id fileID) name() string { return fmt.Sprintf("%016x", uint64(id)) }
 func (id fileID) key() []byte  { return binary.BigEndian.AppendUint64([]byte{fileSpace}, uint64(id)) }
 
@@ -118,7 +120,7 @@ func (f *files) writeLarge(batch kv.Batch) (refs map[int]fileRef, err error) {
 }
 
 func (f *files) write(op kv.Op) (fileRef, error) {
-	ref := fileRef{id: fileID(rand.Uint64() | 1)}
+	ref := fileRef{id: newFileID()}
 	err := writeFile(f.fs, f.path(ref.id), io.TeeReader(bytes.NewReader(op.Value), &ref))
 	return ref, err
 }

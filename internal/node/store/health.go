@@ -24,12 +24,14 @@ var ErrDamaged = errors.New("the data on disk is damaged")
 
 // SetAside renames the closed store in dir, so that the next Open starts empty,
 // and returns its new path. Nothing is deleted.
-func SetAside(dir string) (string, error) {
+func SetAside(dir string) (string, error) { return setAside(vfs.Default, dir) }
+
+func setAside(disk vfs.FS, dir string) (string, error) {
 	aside := filepath.Join(dir, "damaged-"+time.Now().UTC().Format("20060102T150405.000"))
-	if err := os.Rename(rootIn(dir), aside); err != nil {
+	if err := disk.Rename(rootIn(dir), aside); err != nil {
 		return "", err
 	}
-	return aside, syncDir(vfs.Default, dir)
+	return aside, syncDir(disk, dir)
 }
 
 // WasSetAside reports whether a damaged store has been set aside in dir, and is still there.

@@ -28,8 +28,9 @@ type Converter struct {
 
 // Restore unpacks a backup into dir, which must not hold a store. It leaves either the whole
 // store or none. To the other sites the node is then one that started on an old copy of its disk.
-func Restore(dir string, backup io.Reader, converters ...Converter) error {
-	return restore(dir, converters, func(root string) error { return unpack(root, backup) })
+// If amend is not nil, it is given the store before that is put in its place.
+func Restore(dir string, backup io.Reader, amend func(kv.Disk) error, converters ...Converter) error {
+	return restore(dir, amend, converters, func(root string) error { return unpack(root, backup) })
 }
 
 // RestoreFrom is Restore for the folder of a store that no node is using, which it only reads.
@@ -38,10 +39,10 @@ func RestoreFrom(dir, folder string, converters ...Converter) error {
 	if _, err := os.Stat(rootIn(folder)); err == nil {
 		folder = rootIn(folder)
 	}
-	return restore(dir, converters, func(root string) error { return copyStore(root, folder) })
+	return restore(dir, nil, converters, func(root string) error { return copyStore(root, folder) })
 }
 
-func restore(dir string, converters []Converter, fill func(root string) error) error {
+func restore(dir string, amend func(kv.Disk) error, converters []Converter, fill func(root string) error) error {
 	if _, err := os.Stat(rootIn(dir)); err == nil {
 		return fmt.Errorf("%s already holds a store: restore into an empty directory", dir)
 	}
@@ -54,6 +55,9 @@ func restore(dir string, converters []Converter, fill func(root string) error) e
 		return errors.Join(errNotADisk, err)
 	}
 	ready, err := prepare(staging, converters)
+	if err == nil && amend != nil {
+		err = amendStore(ready, amend)
+	}
 	if err != nil {
 		return err
 	}
@@ -61,6 +65,14 @@ func restore(dir string, converters []Converter, fill func(root string) error) e
 		return err
 	}
 	return syncDir(vfs.Default, dir)
+}
+
+func amendStore(dir string, amend func(kv.Disk) error) error {
+	s, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(amend(s), s.Close())
 }
 
 var errNotADisk = errors.New("that is not a copy of a node's disk")

@@ -76,7 +76,7 @@ func (s *Store) scrub(ctx context.Context) (err error) {
 	if err := s.health.writable(); err != nil {
 		return err
 	}
-	if err := s.awaitUsers(ctx); err != nil { // A compaction keeps whatever a View can still see.
+	if err := s.users.await(ctx); err != nil { // A compaction keeps whatever a View can still see.
 		return err
 	}
 	if err := s.emptyOldLogs(ctx); err != nil {
@@ -103,18 +103,6 @@ func (s *Store) scrubRequests(done *pebble.Batch) (map[keyRange]bool, error) {
 		done.Delete(it.Key(), nil)
 	}
 	return ranges, it.Close()
-}
-
-// awaitUsers returns once the calls and Views that are now in progress have ended.
-func (s *Store) awaitUsers(ctx context.Context) error {
-	for ended := s.users.endEra(); s.users.oldest() <= ended; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(10 * time.Millisecond):
-		}
-	}
-	return nil
 }
 
 // emptyOldLogs has all that is in the WAL flushed, and empties the files that Pebble keeps in order to write over them.

@@ -38,6 +38,7 @@ type Store struct {
 	files  *files
 	health *health
 	users  users
+	reads  *users // of the files
 	gather atomic.Int64
 
 	chain        chain
@@ -83,11 +84,15 @@ func openFormat(fs vfs.FS, dir, format string, die func(error)) (*Store, error) 
 }
 
 func newStore(fs vfs.FS, dir, format string, die func(error)) *Store {
-	root := rootIn(dir)
-	return &Store{fs: fs, format: format, root: root, chain: chain{die: die}, logs: &logFS{FS: fs}, health: newHealth(fs, root, die), files: newFiles(fs, filepath.Join(root, "files"))}
+	root, reads := rootIn(dir), new(users)
+	fs = readingFS{fs, reads}
+	return &Store{fs: fs, reads: reads, format: format, root: root, chain: chain{die: die}, logs: &logFS{FS: fs}, health: newHealth(fs, root, die), files: newFiles(fs, filepath.Join(root, "files"))}
 }
 
 func (s *Store) load() (err error) {
+	if err := finishSalvage(s.fs, filepath.Dir(s.root)); err != nil {
+		return err
+	}
 	if err := makeDir(s.fs, s.root); err != nil {
 		return err
 	}

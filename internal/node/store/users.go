@@ -1,6 +1,10 @@
 package store
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
 // An era is a span of time between two sweeps. A file found unused during one era
 // may be removed once every user that entered in that era, or before, has left.
@@ -55,6 +59,18 @@ func (u *users) oldest() era {
 		oldest = min(oldest, e)
 	}
 	return oldest
+}
+
+// await returns once the present users have left.
+func (u *users) await(ctx context.Context) error {
+	for ended := u.endEra(); u.oldest() <= ended; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
 }
 
 // drain turns new users away and waits for the rest.
