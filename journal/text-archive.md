@@ -45,7 +45,7 @@ We first let `Passages` decode the snapshot for its overlap marks, which lapse o
 
 **Limits.** A document whose bases really are old holds everything, and the snapshot besides. That includes one that replays such edits at a start.
 The 3 MB contract gets no archive: it is not mostly history, and its bases span half the window. Nor does a document of over 32 MB, so that bringing versions back stays under a second.
-A decoded archive is trusted on its checksum. One that was forged with a valid checksum causes a panic when it is first needed.
+A decoded archive is trusted on its checksum. One that was forged with a valid checksum causes a panic when it is first needed, after which [its image is made again](bugs/known-45.md).
 
 ## Names
 

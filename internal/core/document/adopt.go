@@ -131,6 +131,9 @@ func (h *SkippedHistory) GapOf(name string) (*Gap, Manifest) { return h.gaps[nam
 // TextArrived is never due, since these gaps lack no text.
 func (h *SkippedHistory) TextArrived(string, Manifest) bool { return false }
 
+// TextIsLost is never due either.
+func (h *SkippedHistory) TextIsLost(string) {}
+
 func (h *SkippedHistory) HistoryArrived(name string, segments []Segment, last bool) {
 	h.arrived[name] = append(h.arrived[name], segments...)
 	if last {

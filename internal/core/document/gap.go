@@ -125,6 +125,7 @@ func (s *Set) reopenGap(d *Document) {
 	s.gaps.noteSaved(d.name, &pb.Document_Gap{Text: true})
 	s.gaps.found = append(s.gaps.found, d.name)
 	s.markDirty(d)
+	s.saveWanted = true // The other sites are answered from the saved record.
 }
 
 // TextArrived says that the disk has every chunk of a manifest whose version includes the document's gap.

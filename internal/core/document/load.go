@@ -116,6 +116,10 @@ func diskError(err error) error {
 // Anything else would probably happen again, so the document's requests get an error for a while.
 func (s *Set) giveUp(d *Document, err error) {
 	s.unload(d)
+	d.wrongText = nil
+	if errors.Is(err, errWrongImage) || errors.Is(err, text.ErrWrongHistory) {
+		s.wantRemake(d, fromFirstEdit)
+	}
 	if errors.Is(err, chunk.ErrMissing) && !d.erased {
 		s.reopenGap(d)
 	} else {
@@ -159,6 +163,8 @@ func (l *load) build() (*text.Doc, error) {
 	return t, err
 }
 
+var errWrongImage = errors.New("its image cannot be decoded")
+
 // decodeImage gives an empty text for an image of no chunks.
 func decodeImage(chunks chunk.Store, doc string, refs []chunk.Ref, stopped func() error) (*text.Doc, error) {
 	if len(refs) == 0 {
@@ -169,7 +175,7 @@ func decodeImage(chunks chunk.Store, doc string, refs []chunk.Ref, stopped func(
 	if why := cmp.Or(image.Err(), errorOf(stopped)); why != nil {
 		return nil, why
 	} else if err != nil {
-		return nil, panicError{fmt.Errorf("its image cannot be decoded: %w", err)}
+		return nil, panicError{fmt.Errorf("%w: %w", errWrongImage, err)}
 	}
 	return t, nil
 }
@@ -219,18 +225,31 @@ func (s *Set) imageIfDue(d *Document) {
 	s.node.Disk.Spend(d.weight)
 	s.startJob(class, func() job.Result {
 		version := frozen.Version()
-		_, err := frozen.WriteTo(stoppableWriter{w, s.stopped})
-		frozen.Release()
-		refs, lastErr := w.Finish()
-		return job.Result{Err: errors.Join(err, lastErr), Then: func() {
+		refs, err := s.writeImage(frozen, w)
+		return job.Result{Err: diskError(err), Then: func() {
 			d.imaging, d.oldImages, d.untidy = false, true, d.text != nil
 			d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 4)
 			s.activate(d)
-			if !d.lacksText() {
+			if err != nil {
+				d.wrongText = err
+			} else if !d.lacksText() {
 				d.manifest = Manifest{version, refs, beyond(version, d.manifest.Tail), max(0, d.manifest.Replay-replayed)}
 			}
 			s.markDirty(d)
 			s.saveWanted = s.saveWanted || replayed > 10*s.tuning.MinReplay // The next start should not replay that much.
 		}}
 	})
+}
+
+// writeImage releases the text.
+func (s *Set) writeImage(frozen *text.Frozen, w *chunk.Writer) (refs []chunk.Ref, err error) {
+	defer frozen.Release()
+	err = Contain(func() error {
+		_, err := frozen.WriteTo(stoppableWriter{w, s.stopped})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w.Finish()
 }

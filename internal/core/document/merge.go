@@ -14,13 +14,14 @@ import (
 
 // residence is a document's text in memory, and the edits that wait to be merged into it.
 type residence struct {
-	text    *text.Doc    // nil if it is not loaded, or if a job has it
-	inJob   bool         // a job is loading the text, or merging into it
-	imaging bool         // a job is writing an image of it
-	wanted  bool         // a request waits for it
-	untidy  bool         // it may have something to purge
-	oldBase *mesh.Vector // one does, for a version that the text keeps encoded
-	failure error        // why it cannot be loaded or merged
+	text      *text.Doc    // nil if it is not loaded, or if a job has it
+	inJob     bool         // a job is loading the text, or merging into it
+	imaging   bool         // a job is writing an image of it
+	wanted    bool         // a request waits for it
+	untidy    bool         // it may have something to purge
+	oldBase   *mesh.Vector // one does, for a version that the text keeps encoded
+	failure   error        // why it cannot be loaded or merged
+	wrongText error        // why it could not be written as an image, until it has been given up for that
 
 	failedAt  mesh.Instant
 	settlesAt mesh.Instant // until when it counts as just loaded for a client, or as just imaged
@@ -227,12 +228,16 @@ func (s *Set) tidy(d *Document) bool {
 
 // advance takes a document's next step, and reports whether it must be looked at again.
 func (s *Set) advance(d *Document) bool {
+	s.remakeIfDue(d)
 	switch {
 	case d.failure != nil:
 		s.unload(d)
 		return false
 	case d.inJob:
 		return len(d.queue) > 0
+	case d.wrongText != nil:
+		s.giveUp(d, d.wrongText)
+		return false
 	case d.text == nil:
 		return s.loadIfNeeded(d)
 	}
@@ -362,10 +367,16 @@ func (b *batch) merge(t *text.Doc, chunks chunk.Store, name string, stopwatch fu
 // panicError is a panic of the merge engine. It sets one document aside, and nothing else.
 type panicError struct{ error }
 
+func (p panicError) Unwrap() error { return p.error }
+
 func safely(use func()) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
-			err = panicError{fmt.Errorf("the merge failed: %v\n%s", p, debug.Stack())}
+			cause, isError := p.(error)
+			if !isError {
+				cause = fmt.Errorf("%v", p)
+			}
+			err = panicError{fmt.Errorf("the merge failed: %w\n%s", cause, debug.Stack())}
 		}
 	}()
 	use()

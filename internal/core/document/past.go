@@ -42,6 +42,10 @@ func (s *Set) Past(d *Document) *Past {
 	if d.gap != nil || s.gaps.has(d.name) {
 		return nil
 	}
+	return s.pastOf(d)
+}
+
+func (s *Set) pastOf(d *Document) *Past {
 	return &Past{
 		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight,
 		forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
@@ -114,13 +118,17 @@ func (p *Past) TextAt(version mesh.Vector, others []Image) (*text.Doc, error) {
 }
 
 func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err error) {
-	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version, stopped: p.Stopped}
 	t, err = decodeImage(image.Store, p.Name, image.Chunks, p.Stopped)
 	if err != nil {
 		return nil, err
 	}
 	t.IgnoreConflicts()
-	return t, p.eachSegment(t, version, func(from mesh.Vector, raw []byte) error { return l.replay(t, from, raw) })
+	return t, p.replayTo(t, version)
+}
+
+func (p *Past) replayTo(t *text.Doc, version mesh.Vector) error {
+	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version, stopped: p.Stopped}
+	return p.eachSegment(t, version, func(from mesh.Vector, raw []byte) error { return l.replay(t, from, raw) })
 }
 
 // AfterHole is for a version from which the history leads no further. It makes the earliest later text from which it may.

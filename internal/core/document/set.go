@@ -129,7 +129,8 @@ type Document struct {
 
 	searchWeight int // the part of its weight that searches have built at this node
 
-	needsImage bool      // a chunk of its manifest is damaged
+	needsImage bool // a chunk of its manifest is damaged
+	remaking   remaking
 	suspect    []Segment // need a damaged chunk, and are why it has a gap
 
 	inflow *inflow // nil unless it has more usable versions than it keeps in any case

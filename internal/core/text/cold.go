@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -109,6 +110,10 @@ func (d *Doc) restoreVersions() {
 	d.coldHistory = a
 }
 
+// ErrWrongHistory is the cause of a panic. A cold history is not decoded until it is needed, so one that was wrong before
+// its image got a checksum shows only then, in a call that has no error to return. The document must be made again from its edits.
+var ErrWrongHistory = errors.New("text: the cold history is wrong")
+
 // restore returns the document, at the given newest version, with every usable version in memory.
 func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func() error) *Doc {
 	d, err := decode(bytes.NewReader(a.snapshot.image), limits)
@@ -120,8 +125,7 @@ func (a *coldHistory) restore(version mesh.Vector, limits *limits, stopped func(
 		err = a.log.replay(d)
 	}
 	if err != nil || d.version != version {
-		// Both were written by this package, and have been in memory or under a checksum ever since.
-		panic(fmt.Sprintf("text: the cold history does not lead to version %v: %v", version, err))
+		panic(fmt.Errorf("%w: it does not lead to version %v: %v", ErrWrongHistory, version, err))
 	}
 	d.Settle(a.watermark)
 	return d

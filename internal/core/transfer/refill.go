@@ -14,6 +14,7 @@ type Documents interface {
 	TakeGaps() (found, wanted []string)
 	GapOf(name string) (*document.Gap, document.Manifest)
 	TextArrived(name string, m document.Manifest) bool
+	TextIsLost(name string)
 	HistoryArrived(name string, segments []document.Segment, last bool)
 }
 
@@ -39,6 +40,7 @@ type refill struct {
 
 	tried      mesh.SiteSet // that cannot give the manifest's chunks
 	lookedHere bool         // for those, which needs no other site
+	lacking    mesh.SiteSet // have said that they lack the text too
 	passes     passes       // over the other sites' histories
 
 	asked   mesh.SiteSet // for a manifest or a page of history
@@ -227,8 +229,18 @@ func (r *Refiller) Receive(m *pb.ManifestReply) {
 	if f := r.running[i]; f.history {
 		f.number = 0
 		r.fetchHistory(f, m)
-	} else if m.Manifest != nil { // Otherwise the request runs out, and goes to the other site.
-		f.number = 0
+	} else if m.Manifest != nil {
+		f.number, f.lacking = 0, f.lacking&^f.asked
 		r.fetchText(f, document.ManifestFrom(m.Manifest), f.asked)
+	} else { // The request runs out, and goes to the other site.
+		r.noteLacking(f)
+	}
+}
+
+// noteLacking has this site make the text itself once both others lack it. The asking goes on, since one of them may be quicker.
+func (r *Refiller) noteLacking(f *refill) {
+	if f.lacking |= f.asked; f.lacking.Len() == mesh.Sites-1 {
+		f.lookedHere = false
+		r.docs.TextIsLost(f.name)
 	}
 }

@@ -90,6 +90,8 @@ func (r *rig) TextArrived(name string, m document.Manifest) bool {
 	return true
 }
 
+func (r *rig) TextIsLost(string) {}
+
 func (r *rig) HistoryArrived(name string, segments []document.Segment, last bool) {
 	for _, s := range segments {
 		r.history[s.To[0]] = true

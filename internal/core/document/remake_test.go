@@ -1,0 +1,120 @@
+package document
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// imageNow leaves a document with a saved image of all its edits, and no text in memory.
+func (r *rig) imageNow(doc string) {
+	r.read(doc)
+	r.Get(doc).needsImage = true
+	r.activate(r.Get(doc))
+	r.settle()
+	r.save()
+	r.restart()
+}
+
+func (r *rig) conflicts(doc string) string {
+	r.read(doc)
+	t := r.Get(doc).text
+	return fmt.Sprint(slices.Collect(t.Freeze().Conflicts(t.Version(), 0)))
+}
+
+func TestAnImageThatNoSiteHasIsMadeFromTheHistory(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	base := r.Get("lease").version
+	for _, author := range []string{"ann", "bob"} {
+		e := r.edit("lease", author+":1", text.Patch{Delete: 2, Insert: author})
+		e.Author, e.Base = text.Author{Name: author}, base
+		r.Apply(r.Get("lease"), e, nil, r)
+	}
+	r.imageNow("lease")
+	r.apply("lease", "w:2", text.Patch{Insert: "in "})
+	r.save()
+	want, conflicts := r.read("lease"), r.conflicts("lease")
+	r.restart()
+	r.spoil(chunk.ID{Doc: "lease", Ref: r.Get("lease").manifest.Image[0]})
+	r.read("lease")
+	r.save()
+
+	r.TextIsLost("lease")
+	r.settle()
+	r.TextArrived("lease", r.Get("lease").manifest)
+	r.save()
+	r.restart()
+	if got := r.read("lease"); got != want {
+		t.Fatalf("it reads %q, and not %q", got, want)
+	}
+	if got := r.conflicts("lease"); got != conflicts || got == "[]" {
+		t.Errorf("its conflicts were %s, and are %s", conflicts, got)
+	}
+}
+
+// forgeColdHistory changes a byte of the snapshot within a document's image, and makes the image's checksum and hashes right again.
+func (r *rig) forgeColdHistory(doc string) {
+	d, chunks := r.Get(doc), r.tables.Chunks()
+	image, _ := io.ReadAll(chunks.NewReader(doc, d.manifest.Image))
+	image = image[:len(image)-4]
+	snapshot := bytes.Index(image[1:], image[:4]) + 1 // It begins as any image does.
+	if snapshot == 0 {
+		r.t.Fatal("the image has no cold history")
+	}
+	image[snapshot+100] ^= 1
+	w := chunks.NewWriter(doc, 1<<20)
+	w.Write(binary.BigEndian.AppendUint32(image, crc32.Checksum(image, crc32.MakeTable(crc32.Castagnoli))))
+	d.manifest.Image, _ = w.Finish()
+	r.markDirty(d)
+	r.save()
+	r.restart()
+}
+
+func TestAWrongColdHistoryIsMadeAgain(t *testing.T) {
+	const edits = 6000
+	churn := func(r *rig, from, to int) {
+		for n := from; n < to; n++ {
+			r.apply("lease", fmt.Sprint("w:", n), text.Patch{Delete: 1, Insert: fmt.Sprint(n % 10)})
+			if n%50 == 0 {
+				r.read("lease")
+			}
+		}
+	}
+	for name, needIt := range map[string]func(r *rig){
+		"for an old base": func(r *rig) {
+			e := r.edit("lease", "late:1", text.Patch{At: 7, Insert: "!"})
+			e.Base = mesh.Vector{1}
+			r.Apply(r.Get("lease"), e, nil, r)
+		},
+		"for a new image": func(r *rig) {
+			r.apply("lease", "late:1", text.Patch{At: 7, Insert: "!"})
+			churn(r, 2*edits, 3*edits)
+			r.imageNow("lease")
+		},
+	} {
+		r := newRig(t, 1<<30)
+		r.tuning.MinReplay = time.Hour
+		r.apply("lease", "first:1", text.Patch{Insert: "30 days"})
+		churn(r, 0, edits)
+		r.imageNow("lease")
+		churn(r, edits, 2*edits)
+		r.imageNow("lease")
+		r.forgeColdHistory("lease")
+		forged := r.Get("lease").manifest.Image
+		needIt(r)
+		r.read("lease") // which may be refused
+		if got := r.read("lease"); got != "90 days!" || slices.Equal(forged, r.Get("lease").manifest.Image) {
+			t.Errorf("once it was needed %s, the document reads %.200q", name, got)
+		}
+	}
+}
