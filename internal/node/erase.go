@@ -61,7 +61,7 @@ func (n *Node) legalHoldHere(ctx context.Context, request replica.LegalHold) (bo
 }
 
 // emptyLeftovers deletes the copies of stores that lie beside this node's own, if any document has been erased: nobody can tell what they hold.
-// It waits until the site has a full copy of every shard again, since until then they may hold the last copy of something.
+// It waits for as long as they may hold the last copy of something.
 func (n *Node) emptyLeftovers(ctx context.Context) {
 	for ticks := time.Tick(2 * time.Second); len(store.Leftovers(n.config.Dir)) > 0; {
 		select {
@@ -69,8 +69,8 @@ func (n *Node) emptyLeftovers(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		status := n.Status(ctx)
-		if !status.Backfilled || !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return s.Erasures }) {
+		shards, layout, now := n.Status(ctx).Shards, n.directory.Layout(), n.clock.Now()
+		if !leftoversMustGo(shards, func(shard mesh.Shard) bool { return layout.SoundAtOtherSites(shard, now) }) {
 			continue
 		}
 		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
@@ -78,4 +78,12 @@ func (n *Node) emptyLeftovers(ctx context.Context) {
 			slog.Error("erased text may still be in this node's files: trying again", "error", err)
 		}
 	}
+}
+
+// leftoversMustGo does not wait for this site's own refill, which can take longer than erased text may stay.
+func leftoversMustGo(shards []ShardStatus, soundAtOtherSites func(mesh.Shard) bool) bool {
+	mayBeLastCopy := func(s ShardStatus) bool {
+		return (!s.Backfilled || s.MovingTo != "") && !soundAtOtherSites(mesh.Shard(s.Shard))
+	}
+	return slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Erasures }) && !slices.ContainsFunc(shards, mayBeLastCopy)
 }

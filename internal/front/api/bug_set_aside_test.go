@@ -15,7 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
-// A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled.
+// A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled, or both others are sound.
 func TestBugStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
 	t.Parallel()
 	known.RacyBug(t, "known-40", "still has the erased text")

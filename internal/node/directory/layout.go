@@ -81,3 +81,14 @@ func (l *Layout) Sender(shard mesh.Shard, from *Peer, learner bool) (replica.Add
 	}
 	return replica.Address{Site: from.Site}, l.Hosts[from.Site][shard] == from
 }
+
+// SoundAtOtherSites reports whether both other sites run a full copy of a shard, so that nothing at this site can be the last copy of any of it.
+// That is only known of the shards that this node watches.
+func (l *Layout) SoundAtOtherSites(shard mesh.Shard, now mesh.Instant) bool {
+	for site := range mesh.Everyone.Without(l.site).All() {
+		if report, ok := l.Hosts[site][shard].Report(shard, now); !ok || !report.Sound {
+			return false
+		}
+	}
+	return true
+}

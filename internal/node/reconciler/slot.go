@@ -19,6 +19,8 @@ const (
 	maxReopenAfter = 8 * time.Second
 	// failingFor is how long a node whose disk has failed offers its shards to its neighbours.
 	failingFor = 2 * maxReopenAfter
+	// keepOldCopyFor is well within the five minutes for which erased text may stay on a disk. An old copy hears of no erasure.
+	keepOldCopyFor = 3 * time.Minute
 )
 
 // slot is one shard's place on this node. Only one replica or erasure uses it at a time.
@@ -36,6 +38,7 @@ type slot[R Replica] struct {
 	damaged  bool
 	failures int
 	failedAt mesh.Instant
+	wantedAt mesh.Instant // last, or when the node started
 }
 
 // run is a replica, from its opening to its end.
@@ -74,6 +77,9 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 	slot, mine := &r.slots[shard], layout.Mine.Has(shard)
 	wanted := mine || r.planner.learning().Has(shard)
 	slot.fenced = slot.fenced && mine // A learner replaces nobody.
+	if wanted || slot.wantedAt == 0 {
+		slot.wantedAt = now
+	}
 	if slot.erased != nil {
 		r.checkErasure(shard)
 		return false
@@ -92,7 +98,7 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 	case r.outdated.Has(shard):
 		r.erase(shard)
 	case !wanted:
-		if r.copies.Has(shard) && replaced(shard, layout, now) {
+		if r.copies.Has(shard) && replaced(shard, layout, now, now.Sub(slot.wantedAt)) {
 			r.erase(shard)
 		}
 	case !r.mayOpen(shard, now):
@@ -132,9 +138,10 @@ func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout,
 }
 
 // replaced reports whether another node of this site holds a full copy of the shard, and is registered for it.
-func replaced(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
+// If its copying is slow, it is enough in the end that both other sites hold one.
+func replaced(shard mesh.Shard, layout *directory.Layout, now mesh.Instant, unusedFor time.Duration) bool {
 	report, ok := layout.Neighbour(shard).Report(shard, now)
-	return ok && report.Sound
+	return ok && (report.Sound || unusedFor > keepOldCopyFor && layout.SoundAtOtherSites(shard, now))
 }
 
 func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {

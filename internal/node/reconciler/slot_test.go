@@ -1,0 +1,82 @@
+package reconciler
+
+import (
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/cluster"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+)
+
+// switchboard has one node's probes answered at once by the others.
+type switchboard struct {
+	directory.Environment // what else is called panics
+	now                   mesh.Instant
+	asker                 *directory.Directory
+	others                map[string]*directory.Directory
+	asked                 *directory.Peer
+}
+
+func (s *switchboard) Now() mesh.Instant                                                      { return s.now }
+func (s *switchboard) Wall() time.Time                                                        { return time.Unix(1e9, 0) }
+func (s *switchboard) Introduce(*directory.Peer)                                              {}
+func (s *switchboard) Lost(*directory.Peer)                                                   {}
+func (s *switchboard) HeardClock(_, _ mesh.Instant, _ mesh.Site, _ time.Time)                 {}
+func (s *switchboard) Probed(mesh.Site, mesh.Instant, iter.Seq2[mesh.Shard, *replica.Status]) {}
+func (s *switchboard) SendPong(_ *directory.Peer, message []byte)                             { s.asker.HearPong(s.asked, message) }
+
+func (s *switchboard) SendPing(p *directory.Peer, message []byte) {
+	s.asked = p
+	s.others[p.ID].HearPing(s.others[p.ID].Admit("a/old"), message)
+}
+
+// eraser is a reconciler's environment that records which shards are erased.
+type eraser struct {
+	warmer
+	erased placement.Set
+}
+
+func (e *eraser) Erase(shard mesh.Shard) <-chan error {
+	e.erased = e.erased.With(shard)
+	return make(chan error)
+}
+
+// The shard has moved, and its new host takes a long time to fill. The old copy may have text that has been erased since.
+func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
+	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "a", Name: "1"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
+	var table placement.Table
+	for site := range mesh.Everyone.All() {
+		table.Give(site, 0, "1")
+	}
+	for _, c := range []struct {
+		sound  []string
+		after  time.Duration
+		erased bool
+	}{{[]string{"a"}, 0, true}, {[]string{"b", "c"}, time.Minute, false}, {[]string{"b", "c"}, 4 * time.Minute, true}, {[]string{"b"}, time.Hour, false}} {
+		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+		open := func(self cluster.Node) *directory.Directory {
+			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
+		}
+		board.asker = open(nodes[0])
+		board.asker.Announce(directory.Announcement{Watching: placement.All})
+		for _, n := range nodes[1:] {
+			board.others[n.Site+"/1"] = open(n)
+			board.others[n.Site+"/1"].Post(0, &replica.Status{Progress: replica.Progress{Sound: slices.Contains(c.sound, n.Site)}})
+		}
+		env := new(eraser)
+		r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
+		for _, pause := range []time.Duration{0, c.after} {
+			board.now = board.now.Add(pause)
+			board.asker.ProbeAll()
+			r.reconcile(0, board.asker.Layout(), board.now)
+		}
+		if env.erased.Has(0) != c.erased {
+			t.Errorf("after %v, with sound copies at %v, erased: %v", c.after, c.sound, !c.erased)
+		}
+	}
+}
