@@ -1,4 +1,4 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak disks attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -110,6 +110,14 @@ word:
 soak:
 	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
 	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)
+
+# The faults of disks and backups that soak leaves out: a disk from a timeline that was given up, and an old disk beside an empty one;
+# bytes that flip at two sites; and a backup that is taken while shards move, then restored and judged. About ten minutes.
+disks:
+	go test ./internal/check/sim -run OldDisks -seeds 5000
+	go build -o .bin/quillmesh-disks ./cmd/quillmesh
+	.bin/quillmesh-disks verify --faults rot,kill,isolate --docs 12 --duration 2m
+	go run ./internal/check/blackbox -binary .bin/quillmesh-disks -nodes 2 -faults drain,kill,corrupt -duration 90s
 
 # Promise 11: each attack for 20 s on real processes, at two budgets. About a quarter of an hour, on a quiet machine. Pass more flags as ATTACKS="--duration 1m refill".
 attacks:
