@@ -23,4 +23,4 @@ Two new kinds of pin, of which up to six stay in the text for each such change. 
 
 ## Independent check
 
-The reproduction passes unchanged, and its replacement is as strict. A document that a build of format 8 imported is not wholly mended: see [word-new-1](word-new-1.md).
+The reproduction passes unchanged, and its replacement is as strict. For a document that a build of format 8 imported, see [word-new-1](word-new-1.md).

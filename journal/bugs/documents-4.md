@@ -22,4 +22,4 @@ None. Other tracked changes within notes still cannot be decided, and are report
 
 ## Independent check
 
-The reproduction passes unchanged, and its replacement is as strict. A document that a build of format 8 imported is not wholly mended: see [word-new-1](word-new-1.md).
+The reproduction passes unchanged, and its replacement is as strict. For a document that a build of format 8 imported, see [word-new-1](word-new-1.md).

@@ -18,8 +18,8 @@ A reference is brought up to date only while its words are those of the import (
 
 ## Cost
 
-A reference that someone has retyped, or whose tracked change was accepted, no longer follows its clause. Those that a build of format 8 imported behave as they did.
+A reference that someone has retyped, or whose tracked change was accepted, no longer follows its clause.
 
 ## Independent check
 
-The reproduction passes unchanged, and its replacement is as strict. A document that a build of format 8 imported is not wholly mended: see [word-new-1](word-new-1.md).
+The reproduction passes unchanged, and its replacement is as strict. For a document that a build of format 8 imported, see [word-new-1](word-new-1.md).

@@ -1,8 +1,8 @@
-# word-new-1: documents that a build of format 8 imported keep some of its faults
+# word-new-1: documents that a build of format 8 imported kept some of its faults
 
 ## How it showed
 
-With the pins that a build of format 8 made of a file: changes that touch are accepted in the wrong order ([documents-2](documents-2.md)), an accepted footnote is empty in a clean export ([documents-4](documents-4.md)), and a corrected cross-reference is overwritten ([documents-6](documents-6.md)). Its authors have no mark ([known-8](known-8.md)).
+With the pins that a build of format 8 made of a file: changes that touch were accepted in the wrong order ([documents-2](documents-2.md)), an accepted footnote was empty in a clean export ([documents-4](documents-4.md)), and a corrected cross-reference was overwritten ([documents-6](documents-6.md)).
 
 ## Cause
 
@@ -10,12 +10,17 @@ Those fixes rest on what an import records, and the old one recorded none of it.
 
 ## Fix
 
-Only [documents-3](documents-3.md) is mended for them, and only for an insertion that follows agreed words: it is outdated once the character before it is deleted. The rest is open. To be rid of it, export the document before deciding anything, and import it under a new name.
+- An old change's ID has its place in the file. Accepting one leaves edges with that rank, and an insertion goes back before the words of any later change that lie just ahead of it.
+- No reviewer was shown such a note's words, so they may not go out. The clean export is refused with 422, which quotes them and says what to do. That holds for any note whose words are all undecided insertions.
+- A reference with no fingerprint is overwritten only if it reads as its clause's label at the import. Otherwise it goes out as the agreed text has it.
+- An insertion that follows agreed words is outdated once the character before it is deleted ([documents-3](documents-3.md)).
 
 ## Tests
 
-`TestAnInsertionOfAnOldImportIsOutdatedWithItsSentence`, `TestAnOldImportCanBeDecidedAndExported`. Expected to fail: the three `TestBug...OfAnOldImport...` in `internal/front/docx/old_import_test.go`.
+`internal/front/docx/old_import_test.go`. Two of the three reproductions pass unchanged. That of the note wanted its words in the clean export, and now wants the refusal.
+Once, 400 generated files were imported by the build of format 8, and then accepted in random orders by this one. All gave the file's own text.
 
 ## Cost
 
-None.
+A reference that a build of format 8 had updated no longer follows its clause. What that build accepted left no edges, so an earlier insertion that is still pending goes after those words, where the list of suggestions shows it.
+The authors of an old import still have no mark ([known-8](known-8.md)).

@@ -31,7 +31,10 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Bool(reviewer.Agent)
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
-	if s.isRankedInsertion() {
+	if s.isOldInsertion() {
+		pins[0].At += s.Guards[0].Offset
+	}
+	if s.isRankedInsertion() || s.isOldInsertion() {
 		pins[0].Side, pins[1].Side = text.Left, text.Right // It must wait for any acceptance in its group, however that grows.
 	}
 	return pins[:]

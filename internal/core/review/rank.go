@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -41,11 +43,12 @@ func (s *Suggestion) isRankedInsertion() bool { return s.Rank > 0 && s.Guards[0]
 
 // edges returns those of some words of a suggestion, if it has a rank.
 func (s *Suggestion) edges(words edgeWords, r Range) []text.Pin {
-	if s.Rank == 0 {
+	rank := cmp.Or(s.Rank, s.oldRank())
+	if rank == 0 {
 		return nil
 	}
 	var w wire.Writer
-	w.Count(s.Rank)
+	w.Count(rank)
 	w.Byte(byte(words))
 	pins := around(r, rankEdge, rankEdge)
 	pins[0].Data, pins[1].Data = string(w), string(w)
@@ -53,7 +56,7 @@ func (s *Suggestion) edges(words edgeWords, r Range) []text.Pin {
 }
 
 func (s *Suggestion) edgesAtImport() []text.Pin {
-	if s.isRankedInsertion() {
+	if s.Rank == 0 || s.isRankedInsertion() {
 		return nil
 	}
 	return s.edges(oldWords, s.Guards[0].Range)
@@ -104,4 +107,41 @@ func (s *Suggestion) neighboursAmong(start, end text.PlacedPin, edges []edge) (b
 		after = edges[higher].PlacedPin
 	}
 	return before, after
+}
+
+// oldRank is for a change that a build of format 8 imported, which has only its ID to order it. It is 0 for any other.
+func (s *Suggestion) oldRank() int {
+	if s.Extra == "" || s.Rank > 0 || s.hasMargins || len(s.Guards[0].Patches) == 0 {
+		return 0
+	}
+	number, _ := strconv.Atoi(strings.TrimPrefix(s.ID, ImportedChangePrefix))
+	return number
+}
+
+func (s *Suggestion) isOldInsertion() bool { return s.oldRank() > 0 && s.Guards[0].Words == "" }
+
+// placeOldInsertion puts it back before the words of later changes, which went ahead of its pins when they were accepted.
+func (t Text) placeOldInsertion(s *Suggestion) {
+	g := &s.Guards[0]
+	for at, rank := g.From, s.oldRank(); ; {
+		edges := t.edgesIn(Range{at, at})
+		i := slices.IndexFunc(edges, func(e edge) bool { return e.rank > rank && e.Side == text.Left && t.startOf(e) < at })
+		if i < 0 {
+			g.Offset = at - g.From
+			return
+		}
+		at = t.startOf(edges[i])
+	}
+}
+
+// startOf finds the other edge of the words that one ends. It looks back in ever longer stretches.
+func (t Text) startOf(end edge) int {
+	for stretch := 256; stretch < 4*(end.At+256); stretch *= 4 {
+		for pin := range t.pins(t.at, max(0, end.At-stretch), end.At, text.KindsOf(rankEdge)) {
+			if pin.ID == end.ID-1 {
+				return pin.At
+			}
+		}
+	}
+	return end.At
 }

@@ -53,7 +53,7 @@ type Guard struct {
 	// Patches and Pins are what acceptance adds. Their offsets count from the start of the range.
 	Patches []text.Patch
 	Pins    []text.Pin
-	// Offset is to be added to those. It is where a ranked insertion belongs in its group, and is set when that is read.
+	// Offset is to be added to those. It is where an imported insertion belongs in its group, and is set when that is read.
 	Offset int
 
 	// A pure insert guards its neighbours. Where it has none, it guards the start or the end of the text.
@@ -240,6 +240,9 @@ func (t Text) place(list ...*Suggestion) {
 		for i := range s.Guards {
 			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
 		}
+		if s.isOldInsertion() {
+			t.placeOldInsertion(s)
+		}
 		if !s.isRankedInsertion() {
 			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || slices.ContainsFunc(s.Guards, t.differs)
 			continue
@@ -254,8 +257,7 @@ func (t Text) place(list ...*Suggestion) {
 
 // hasLostItsWords is for an insertion that a build of format 8 imported. That guards nothing, but may stay with the agreed character before it.
 func (s *Suggestion) hasLostItsWords() bool {
-	g := s.Guards[0]
-	return s.Extra != "" && g.Words == "" && len(g.Patches) > 0 && s.head.Side == text.Left && s.head.Dead
+	return s.isOldInsertion() && s.head.Side == text.Left && s.head.Dead
 }
 
 func (t Text) boundsOf(list []*Suggestion) map[text.PinID]text.PlacedPin {

@@ -120,20 +120,21 @@ func Fingerprint(words string) string { return strconv.FormatUint(xxhash.Sum64St
 
 // isEdited is false of a field with no fingerprint, and of words that update_references wrote.
 func (r resolver) isEdited(f *Field) bool {
-	if f.imported == "" {
-		return false
-	}
-	if f.To-f.From > LongestFingerprinted {
-		return true
-	}
-	now, key, wasUpdated := Fingerprint(r.text.Text(f.From, f.To)), strconv.Itoa(f.End), false
+	prints := r.fingerprintsOf(f)
+	return len(prints) > 0 && (f.To-f.From > LongestFingerprinted || !slices.Contains(prints, Fingerprint(r.text.Text(f.From, f.To))))
+}
+
+// fingerprintsOf gives those of the words that update_references wrote into a field, or else that of the import's, if it has one.
+func (r resolver) fingerprintsOf(f *Field) (prints []string) {
 	for _, written := range r.written {
-		if written[key] == now {
-			return false
+		if print := written[strconv.Itoa(f.End)]; print != "" {
+			prints = append(prints, print)
 		}
-		wasUpdated = wasUpdated || written[key] != ""
 	}
-	return wasUpdated || now != f.imported
+	if len(prints) == 0 && f.imported != "" {
+		return []string{f.imported}
+	}
+	return prints
 }
 
 // importedLabels is the key, in the contents, of the resolver's imported.
@@ -151,7 +152,7 @@ type resolver struct {
 func (d *Document) newResolver() resolver {
 	r := resolver{Document: d, bookmarks: make(map[string]int, len(d.allLandmarks()))}
 	if !d.referencesUpdated() {
-		r.imported = d.defs.get(Def(d.defs.get(contents).Number(importedLabels)))
+		r.imported = d.labelsAtImport()
 	}
 	for pin := range d.text.Pins(0, 0, text.KindsOf(kindUpdated)) {
 		data := fields(pin.Data)
@@ -163,6 +164,10 @@ func (d *Document) newResolver() resolver {
 		}
 	}
 	return r
+}
+
+func (d *Document) labelsAtImport() Props {
+	return d.defs.get(Def(d.defs.get(contents).Number(importedLabels)))
 }
 
 func (d *Document) referencesUpdated() bool {
@@ -230,9 +235,22 @@ func (r resolver) resolve(f *Field) {
 		return
 	}
 	f.targetKey, f.targetLabel = verb+" "+bookmark, forms[len(forms)-1]
-	if f.targetLabel != r.imported[f.targetKey] && !f.Edited {
-		f.Value = rewritten(r.text.Text(f.From, f.To), forms)
+	if f.targetLabel == r.imported[f.targetKey] || f.Edited {
+		return
 	}
+	present := r.text.Text(f.From, f.To)
+	f.Value = rewritten(present, forms)
+	// An import of format 8 has no fingerprints. Any number but the one that the clause had then may be a person's.
+	if f.Value != "" && len(r.fingerprintsOf(f)) == 0 && !isFormOf(present, r.labelsAtImport()[f.targetKey]) {
+		f.Value, f.Edited = "", true
+	}
+}
+
+// isFormOf reports whether a reference reads as a label, or as its last parts in brackets.
+func isFormOf(reference, label string) bool {
+	bare := func(s string) string { return strings.TrimRight(s[len(leadingWords.FindString(s)):], ".") }
+	reference, label = bare(reference), bare(label)
+	return reference == label || strings.HasPrefix(reference, "(") && strings.HasSuffix(label, reference)
 }
 
 // mostBeforeNote is how many bookmarks may lie between a note and the one that names it.

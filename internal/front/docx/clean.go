@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // A clean export goes to the other side, who can unpack it. So it is made from lists of what may go out: here of the
@@ -93,8 +94,23 @@ func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
 			return ""
 		}
 		s.sieveOf(r.Target).accepted = s.noteAuthors[note]
+		if isUndecided(n, s.noteAuthors[note]) {
+			s.err = cmp.Or(s.err, undecidedNote(n))
+		}
 	}
 	return s.sift(r.Target, n.Raw, prefix, visit)
+}
+
+// isUndecided is true of a note whose words are all tracked insertions that nobody has been shown.
+// An import of format 8 did not show those of a note that came with a tracked change.
+func isUndecided(note *ooxml.Node, accepted string) bool {
+	isBlank := func(accepts func(string) bool) bool { return strings.TrimSpace(wordsOf(note, accepts)) == "" }
+	return accepted == "" && isBlank(nobody) && !isBlank(everybody)
+}
+
+func undecidedNote(note *ooxml.Node) error {
+	return problem.New(problem.OutOfRange, "a clean export would have an empty %s, since its words (%.80q) are a tracked change that cannot be decided here: "+
+		"remove the note, or export without clean=true and decide the change in Word", note.Name, strings.TrimSpace(wordsOf(note, everybody)))
 }
 
 // keeps reports whether one of a part's relationships goes out. An object goes out with all that it is related to, but for embedded files.

@@ -2,13 +2,15 @@ package docx
 
 import (
 	"encoding/gob"
+	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // openOldImport has the text and the pins that a build of format 8 made of this file, whose changes are all by "alice":
@@ -30,9 +32,10 @@ func openOldImport(t *testing.T) opened {
 func TestAnOldImportCanBeDecidedAndExported(t *testing.T) {
 	o := openOldImport(t)
 	o.wantInExport(false, map[string]bool{"Net of tax": true, "REF fees": true})
+	o.decide("word-change:5", review.Rejected)
 	o.decideAll(review.Accepted)
 	o.find("Pay within 15 days.\nThe Seller shall not be liable.\n")
-	o.wantInExport(true, map[string]bool{"footnoteReference": true, "alice": false})
+	o.wantInExport(true, map[string]bool{"footnoteReference": false, "alice": false})
 }
 
 func TestAnInsertionOfAnOldImportIsOutdatedWithItsSentence(t *testing.T) {
@@ -41,8 +44,7 @@ func TestAnInsertionOfAnOldImportIsOutdatedWithItsSentence(t *testing.T) {
 	o.want("whether it is outdated", o.suggestion("word-change:4").Outdated, true)
 }
 
-func TestBugChangesOfAnOldImportAreAcceptedInTheWrongOrder(t *testing.T) {
-	known.Bug(t, "word-new-1", "within 51 days")
+func TestChangesOfAnOldImportKeepTheirOrder(t *testing.T) {
 	for _, order := range []string{"123", "132", "213", "231", "312", "321"} {
 		o := openOldImport(t)
 		for _, number := range order {
@@ -52,15 +54,41 @@ func TestBugChangesOfAnOldImportAreAcceptedInTheWrongOrder(t *testing.T) {
 	}
 }
 
-func TestBugAnAcceptedNoteOfAnOldImportIsEmpty(t *testing.T) {
-	known.Bug(t, "word-new-1", "has Net of tax: got false")
-	o := openOldImport(t)
-	o.decide("word-change:5", review.Accepted)
-	o.wantInExport(true, map[string]bool{"Net of tax": true})
+func TestChangesOfAnOldImportKeepTheirOrderWhenDecidedAtOnce(t *testing.T) {
+	for seed := range uint64(100) {
+		o := openOldImport(t)
+		o.decideAtRandom(rand.New(rand.NewPCG(seed, 0)), acceptEach)
+		o.find("within 15 days")
+	}
 }
 
-func TestBugACorrectedReferenceOfAnOldImportIsOverwritten(t *testing.T) {
-	known.Bug(t, "word-new-1", "has >7<: got false")
+// No reviewer was shown its words, so they must not go out. Nor must the note go out without them.
+func TestAnAcceptedNoteOfAnOldImportStopsTheCleanExport(t *testing.T) {
+	o := openOldImport(t)
+	o.decide("word-change:5", review.Accepted)
+	o.wantInExport(false, map[string]bool{"Net of tax": true})
+	if err := Export(t.Context(), io.Discard, o.at(0), true); !problem.Has(err, problem.OutOfRange) || !strings.Contains(err.Error(), "Net of tax") {
+		t.Errorf("the clean export's error is %v", err)
+	}
+	if err := o.Request(0, nil, structure.Operation{Op: "remove_object", ID: o.paragraph("The price").Objects[0].ID}); err != nil {
+		t.Fatal(err)
+	}
+	o.wantInExport(true, map[string]bool{"footnoteReference": false})
+}
+
+func TestAReferenceOfAnOldImportStillFollowsItsClause(t *testing.T) {
+	o := openOldImport(t)
+	for _, number := range []string{"2", "3"} {
+		o.Patch(0, o.paragraph("Fees").From, 0, "A new clause.\n")
+		o.wantInExport(true, map[string]bool{">" + number + "<": true, "REF fees": true})
+		if err := o.Request(0, nil, structure.Operation{Op: "update_references"}); err != nil {
+			t.Fatal(err)
+		}
+		o.find("See clause " + number)
+	}
+}
+
+func TestACorrectedReferenceOfAnOldImportIsKept(t *testing.T) {
 	o := openOldImport(t)
 	_, to := o.find("See clause ")
 	o.Patch(0, to, 1, "7")
