@@ -34,4 +34,10 @@ The original reproductions pass. Four more ways out were found, each with a test
 The cost: a clean export lacks an annex that was only embedded, and its charts cannot be edited.
 
 A second check found that words in an object's `Fallback`, which no reviewer is shown, still went out. An object's later forms may now only repeat the words of its first (`TestAnObjectsFallbackBringsNoWordsOfItsOwnIntoACleanExport`).
-A picture in such a form, and words that an old shape has in an attribute, still go out unread.
+A picture in such a form, and words that an old shape has in an attribute, still went out unread.
+
+## Found by a third independent check
+
+That let out the rest of an object's copy for older programs: its own picture, shaped words, a field's code. And where the agreed text has such a copy's characters, Word showed the first form instead, whatever that was.
+A clean export now has only the first form, or only those characters. Programs that do not know the first form, such as Word 2007, show nothing there.
+Tests: `TestACleanExportHasOnlyThePictureThatWordShows`, and four more cases of `TestAnObjectsFallbackBringsNothingIntoACleanExport`, which now wants each word once where it wanted it twice.

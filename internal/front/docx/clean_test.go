@@ -384,8 +384,8 @@ func TestATextBoxCannotPassForACharacter(t *testing.T) {
 	}
 }
 
-// A reviewer is shown the words of an object's first alternative. The others, which older programs show, may only repeat them.
-func TestAnObjectsFallbackBringsNoWordsOfItsOwnIntoACleanExport(t *testing.T) {
+// A reviewer is shown the words of an object's first alternative. The others, which older programs show, stay behind.
+func TestAnObjectsFallbackBringsNothingIntoACleanExport(t *testing.T) {
 	box := func(runs ...string) string {
 		return "<w:pict><w:txbxContent>" + para(runs...) + "</w:txbxContent></w:pict>"
 	}
@@ -397,13 +397,17 @@ func TestAnObjectsFallbackBringsNoWordsOfItsOwnIntoACleanExport(t *testing.T) {
 		object string
 		times  map[string]int
 	}{
-		"the same words":   {either(box(plain("Sign here")), box(plain("Sign"), plain(" here"))), map[string]int{"Sign": 2, "here": 2}},
-		"more words":       {either(box(plain("Sign")), box(plain("Sign"), plain("secret"))), map[string]int{"Sign": 2}},
+		"the same words":   {either(box(plain("Sign here")), box(plain("Sign"), plain(" here"))), map[string]int{"Sign": 1, "here": 1}},
+		"more words":       {either(box(plain("Sign")), box(plain("Sign"), plain("secret"))), map[string]int{"Sign": 1}},
 		"a picture's":      {either("<w:drawing/>", box(plain("secret"))), nil},
 		"a drawing's":      {"<w:drawing>" + either(`<a:t xmlns:a="a:">Sign</a:t>`, `<a:t xmlns:a="a:">secret</a:t>`) + "</w:drawing>", map[string]int{"Sign": 1}},
 		"after an emoji":   {either("<w:symEx/>", "<w:t>☺</w:t><w:t>secret</w:t>"), map[string]int{"☺": 1}},
 		"a second choice":  {either("<w:symEx/></mc:Choice><mc:Choice><w:t>secret</w:t>", "<w:t>☺</w:t>"), map[string]int{"☺": 1}},
-		"an emoji in both": {either(box(emoji, plain("Sign")), box(emoji, plain("Sign"))), map[string]int{"☺": 2, "Sign": 2}},
+		"an emoji in both": {either(box(emoji, plain("Sign")), box(emoji, plain("Sign"))), map[string]int{"☺": 1, "Sign": 1}},
+		"shaped words":     {either("<w:drawing/>", `<w:pict><v:textpath xmlns:v="v:" string="secret"/></w:pict>`), nil},
+		"a field's code":   {either(box(plain("Sign")), box(field(`EQ secret`, ""))), map[string]int{"Sign": 1}},
+		"a formula's":      {either("<w:drawing/>", `<w:pict><v:f xmlns:v="v:">secret</v:f></w:pict>`), nil},
+		"no character":     {either(`<w:pict><v:textpath xmlns:v="v:" string="secret"/></w:pict>`, "<w:t>here</w:t>"), map[string]int{"here": 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := open(t, bodyFile(para(plain("One"), "<w:r>"+c.object+"</w:r>")))
@@ -415,4 +419,20 @@ func TestAnObjectsFallbackBringsNoWordsOfItsOwnIntoACleanExport(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACleanExportHasOnlyThePictureThatWordShows(t *testing.T) {
+	f := &markedFile{parts: map[string]string{}}
+	picture := func(name string, words *[]string) string {
+		return `<w:pict><v:imagedata r:id="` + f.relate("image", name, f.word(words)) + `"/></w:pict>`
+	}
+	object := `<mc:AlternateContent xmlns:mc="mc:"><mc:Choice>` + picture("new.png", &f.public) +
+		"</mc:Choice><mc:Fallback>" + picture("old.png", &f.private) + "</mc:Fallback></mc:AlternateContent>"
+	parts := partsOf(t, blankFile())
+	maps.Copy(parts, f.parts)
+	parts[mainPart] = "<w:document" + markedNamespaces + "><w:body>" + para(plain("One"), "<w:r>"+object+"</w:r>") + "</w:body></w:document>"
+	parts["word/_rels/document.xml.rels"] = "<Relationships" + declareRelations + ">" + f.related + "</Relationships>"
+	o := open(t, zipOf(parts))
+	o.wantInExport(false, map[string]bool{f.public[0]: true, f.private[0]: true})
+	o.wantInExport(true, map[string]bool{f.public[0]: true, f.private[0]: false, "old.png": false})
 }

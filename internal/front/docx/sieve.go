@@ -51,11 +51,12 @@ type sieve struct {
 	accepted     string             // the author whose tracked changes count as accepted, if any
 
 	in     *ooxml.Stream
+	prefix string
 	out    []byte
 	cuts   []span // of out, which turned out not to be wanted
 	fields []*openField
 	shown  int // counts the words and objects that have gone out
-	within *alternatives
+	forms  int // how many calls of firstForm are open
 }
 
 type span struct{ from, to int }
@@ -65,7 +66,7 @@ type hiding struct{ run, paragraph bool }
 
 // sift returns what may go out of some elements, which visit goes through.
 func (s *sieve) sift(xml, prefix string, visit func(*sieve)) (string, error) {
-	s.in, s.out, s.cuts = ooxml.Scan(xml, prefix), s.out[:0], s.cuts[:0]
+	s.in, s.prefix, s.out, s.cuts = ooxml.Scan(xml, prefix), prefix, s.out[:0], s.cuts[:0]
 	visit(s)
 	for i := len(s.fields) - 1; i >= 0 && !s.fields[i].isSettled; i-- {
 		s.settle(s.fields[i])
@@ -117,8 +118,7 @@ func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
 	case name == "hyperlink" || name == "fldSimple":
 		s.wrapper(hidden)
 	case name == "AlternateContent":
-		inner := hidden
-		s.alternatives(func(n *ooxml.Node) { inner = s.node(n, inner) })
+		s.firstForm(func() { s.content(hidden) })
 	case holders[name]:
 		s.write(listedTag(s.in.Enter()))
 		s.content(hiding{run: name == "r" && hidden.paragraph, paragraph: hidden.paragraph && name != "p"})
@@ -144,6 +144,38 @@ func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
 	}
 	return hidden
 }
+
+// firstForm writes the next node, in which a file offers one object in several forms. A reviewer is shown only the first,
+// whose content visit goes through, or else the character that the agreed text has for it: see charactersOf.
+func (s *sieve) firstForm(visit func()) {
+	if s.forms < mostFormsReread {
+		whole, outer := s.in.Next(), s.in
+		if characters := charactersOf(whole); characters != "" {
+			s.shown++
+			s.element(whole.Child("mc:Fallback").Child("t"), "t", characters)
+			return
+		}
+		s.in = ooxml.Scan(whole.Raw, s.prefix)
+		defer func() { s.in = outer }()
+	}
+	s.forms++
+	s.write(listedTag(s.in.Enter()))
+	for isFirst, form := true, s.in.Peek(); form != nil; form = s.in.Peek() {
+		if !isFirst || form.Local() != "Choice" {
+			s.in.Next()
+			continue
+		}
+		s.write(listedTag(s.in.Enter()))
+		visit()
+		s.write(s.in.Leave())
+		isFirst = false
+	}
+	s.write(s.in.Leave())
+	s.forms--
+}
+
+// mostFormsReread is how deep within each other they are looked at for a character: in a paragraph, and in its text box.
+const mostFormsReread = 2
 
 // keepsContent is true of a tracked deletion, which counts as rejected, unless its author's changes are accepted. Then it is true of an insertion.
 func (s *sieve) keepsContent(n *ooxml.Node) bool {
@@ -171,7 +203,7 @@ func (s *sieve) hidingAfter(name string, xml []byte, hidden hiding) hiding {
 
 func (s *sieve) words() {
 	n := s.in.Next()
-	if words := n.Text(); words != "" && s.within.admits(words) {
+	if words := n.Text(); words != "" {
 		s.element(n, "t", words)
 		if strings.TrimSpace(words) != "" {
 			s.shown++
@@ -300,13 +332,9 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.blocks()
 		s.write(s.in.Leave())
 	case n.Local() == "AlternateContent":
-		s.alternatives(s.copy)
+		s.firstForm(s.copyRest)
 	case n.Name == "delText":
 		s.words()
-	case n.Local() == "t" && s.within != nil:
-		if t := s.in.Next(); t.Text() != "" && s.within.admits(t.Text()) {
-			s.write(t.Tag + ooxml.Escape(t.Text()) + t.Close())
-		}
 	case s.keepsContent(n):
 		s.in.Enter()
 		s.copyRest()
