@@ -100,12 +100,17 @@ func (w *World) watchLiveness(healthy *mesh.SiteSet) {
 	answer := w.call(w.sites[0].process, doc, &pendingRequest{request: &replica.Read{Doc: doc}})
 	base := w.docs[doc].texts[answer.Version]
 	acked := [mesh.Sites]time.Duration{w.now, w.now, w.now}
+	applied := map[string]bool{}
 	send := func(s mesh.Site, id string) {
 		e := w.composeOn(base, doc, id, w.rand.Int64N(2)).pending()
 		e.then = func(a replica.Answer) {
-			if a.Err == nil {
-				acked[s] = w.now
+			if a.Err != nil {
+				return
 			}
+			if applied[id] {
+				w.failf("two contents of %s were acknowledged, though only one site is in trouble", id)
+			}
+			acked[s], applied[id] = w.now, true
 		}
 		w.submit(w.sites[s].process, doc, e)
 	}

@@ -20,7 +20,7 @@ var (
 
 // mutants begin with the weakenings of the protocol's model (journal/simulator.md).
 var mutants = []mutant{
-	one("novote", "core/shardlog/votes.go", "byTwo.Join(v.reported)", "byTwo.Join(v.own).Join(v.reported)"),
+	one("novote", "core/shardlog/votes.go", "committed.Join(v.reported)", "committed.Join(v.own).Join(v.reported)"),
 	one("nopromise", "core/view/rights.go", "case m.state.active():\n\t\treturn mesh.Everyone", "case true:\n\t\treturn mesh.Everyone"),
 	one("notail", "core/view/change.go", "\town.Votes.Continues = continues\n", "\town.Votes.Continues = continues\n\town.Held[site] = max(m.config.Logs.Committed()[site], m.current.Start[site])\n"),
 	one("alltails", "core/view/promises.go", "base, start = promise.View, promise.Held\n\t\tcase base == promise.View:", "base, start = promise.View, start.Join(promise.Held)\n\t\tdefault:").
@@ -94,7 +94,7 @@ var mutants = []mutant{
 
 	// Staying fresh while entries are stuck.
 	one("late-vote-repeats-nothing", "core/shardlog/votes.go", "min(l.disk.durable[s], v.others[voter][s])", "l.disk.durable[s]"),
-	one("late-vote-without-the-first", "core/view/rights.go", " & m.change.promises.Proposal.comingFrom(m.current.Ballot)", ""),
+	one("late-vote-without-the-first", "core/view/rights.go", "\treturn m.Witnesses()\n", "\treturn m.otherSites()\n"),
 	one("acknowledge-unvouched", "core/service/admit.go", " && log.MayAcknowledge(held.Site, held.Seq)", ""),
 	all("any-registration-vouches",
 		change{"core/replica/peers.go", "if progress.Installed {", "if progress.Incarnation == r.view.Registered(site) {"},
@@ -115,12 +115,10 @@ var mutants = []mutant{
 	one("successor-across-an-override", "core/view/handoff.go", " && !h.View.Ballot.Less(m.current.Override)", ""),
 	one("successor-forgets-votes", "core/replica/handoff.go", "ResetVote(h.Votes.Voted)", "ResetVote(mesh.Vector{})"),
 	one("successor-forgets-commits", "core/replica/handoff.go", "r.logs.Learn(h.Committed)", ""),
-	one("successor-forgets-sent", "core/replica/handoff.go", "r.sender.InheritSent(h.Sent)", ""),
 	one("successor-forgets-promise", "core/view/state.go", "s.Disk, s.Successor = disk, true", "s.Disk, s.Successor, s.Promised = disk, true, old.Installed"),
 	one("successor-forgets-pledge", "core/view/state.go", "s.Disk, s.Successor = disk, true", "s.Disk, s.Successor, s.Pledge = disk, true, 0"),
 	one("successor-uses-old-hard-states", "core/view/handoff.go", "\tm.save(nil)\n", "\tm.save(nil)\n\tm.changedAt = mesh.Moment{}\n"),
 	one("successor-votes", "core/view/rights.go", " || m.state.Successor", ""),
-	one("successor-needs-no-deciding-voter", "core/view/propose.go", " || m.state.Successor", ""),
 	one("successor-writes", "core/view/rights.go", " && !m.state.Successor", ""),
 	one("learner-is-registered", "core/view/machine.go", "state.Disk = 0", "_ = state"),
 	one("registration-forgets-the-move", "core/view/proposal.go", "p.Registrations[s].Disk = state.Disk", ""),
@@ -138,11 +136,13 @@ var mutants = []mutant{
 
 	// IDs, order and versions.
 	one("vote-for-a-conflict", "core/view/rights.go", "m.conflict = true", "m.conflict = false"),
-	one("only-the-conflict-seen-here", "core/view/propose.go", "m.conflict || reported", "m.conflict || reported && false"),
 	one("no-op-for-nobody", "core/view/conflict.go", "if loses {", "if loses && false {"),
-	one("no-op-for-what-may-be-shown", "core/view/promises.go", "if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {", "if !p.remembers(other) {"),
+	one("no-op-for-what-may-be-shown", "core/view/promises.go", "dot.Seq <= own.Counted", "false"),
+	one("no-op-despite-a-late-vote", "core/view/promises.go", "if p.Of[s].Votes.cover(base.Ballot, dot) {", "if p.Of[s].Votes.cover(base.Ballot, dot) && !slices.ContainsFunc(rivals, func(c Copy) bool { return c.Dot.Site == s }) {"),
+	one("a-voter-commits-by-itself", "core/shardlog/votes.go", "if v.ofThree {", "if false {"),
+	one("count-an-absent-sites-vote", "core/replica/viewchange.go", "r.view.Witnesses()", "r.others()"),
 	one("no-handoff-state", "core/view/handoff.go", "votes = m.succession.votes", ""),
-	one("handoff-state-of-any-view", "core/view/promises.go", "votes.View == base || slices.Contains(votes.Skipped, base) {", "!votes.View.IsZero() {"),
+	one("handoff-state-of-any-view", "core/view/promises.go", "votes.View == view || slices.Contains(votes.Skipped, view)", "!votes.View.IsZero()"),
 	one("ids-without-backfill", "core/dedup/lookup.go", "\tif a.Backfilled() {", "\tif m.Through = nil; true {\n\t\tfor _, r := range rows {\n\t\t\tr.since = mesh.Vector{}\n\t\t}"),
 	one("ledger-without-backfill", "core/dedup/ledger.go", "if !a.Backfilled() {", "if false {"),
 	one("no-refund", "core/state/state.go", "loser != nil && loser.Op.IsCharge()", "false"),
@@ -207,7 +207,6 @@ var mutants = []mutant{
 	one("bug-hole-in-log", "core/shardlog/disk.go", "\tfor i := range d.unsynced {", "\tfor i := range d.records {\nd.records[i].held = d.records[i].held.Meet(keep)\n}\n\tfor i := range d.unsynced {"),
 	one("bug-highest-view", "core/view/machine.go", "if m.current.Ballot.Less(v.Ballot) {", "if m.current.Ballot.Less(v.Ballot) && (m.later == nil || m.later.Ballot.Less(v.Ballot)) {"),
 	one("bug-early-watermark-candidate", "core/document/window.go", "!at.Stable().Includes(w.notedAt) && ", "false && "),
-	one("bug-sent-after-promise", "core/view/rights.go", "if peer.Active || ", "if true || "),
 	one("bug-early-409", "core/service/admit.go", "applied && why == nil && log.MayChangeView():", "false:"),
 	one("bug-no-op-settlement", "core/entry/entry.go", ", Op: e.Op.ForNoOp()", ""),
 	one("bug-stale-409", "core/service/admit.go", "s.refuseOnceFresh(c, reused)", "s.refuse(c, reused)"),

@@ -110,6 +110,16 @@ func TestHealthySitesStayFresh(t *testing.T) {
 	eachSeed(t, *seeds, Liveness)
 }
 
+// In these seeds a view change once waited for a slow site, to resolve an ID conflict, until a healthy site was stale.
+func TestHealthySitesStayFreshBesideIDConflicts(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{56005350, 77000527} {
+		if err := Liveness(seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestHandoffCostsNoAvailability(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/4, LivenessOverHandoff)

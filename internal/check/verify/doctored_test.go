@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/judge"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 )
@@ -195,8 +196,12 @@ func TestDoctoredRecords(t *testing.T) {
 		}
 	})
 
-	t.Run("only a lost site excuses two contents under one ID", func(t *testing.T) {
-		for kind, convicted := range map[string]bool{"drain": true, "kill": false} {
+	t.Run("only two lost sites excuse two contents under one ID", func(t *testing.T) {
+		for kind, convicted := range map[string]bool{"drain": true, "kill": true, "kill-all": false} {
+			sites := lab.Sites
+			if kind == "kill" {
+				sites = sites[:1]
+			}
 			var first *record.Edit
 			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
 				if edit := e.Edit; edit != nil && edit.Tokens == 0 && edit.Attempts[0].OK() && first == nil {
@@ -204,7 +209,7 @@ func TestDoctoredRecords(t *testing.T) {
 				} else if first != nil && edit != nil && edit.Tokens == 0 && edit.Attempts[0].OK() && edit.Doc == first.Doc {
 					edit.Request.ID = first.Request.ID
 				}
-				return add(record.Event{Fault: &record.Fault{Kind: kind, To: time.Hour, Over: time.Hour}})(e)
+				return add(record.Event{Fault: &record.Fault{Kind: kind, Sites: sites, To: time.Hour, Over: time.Hour}})(e)
 			}))
 			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "applied-twice" }); found != convicted {
 				t.Errorf("during a %s:\n%s", kind, printed(verdict))

@@ -77,50 +77,6 @@ func (x *Ballot) GetMark() uint64 {
 	return 0
 }
 
-type VersionVector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []uint64               `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VersionVector) Reset() {
-	*x = VersionVector{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VersionVector) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VersionVector) ProtoMessage() {}
-
-func (x *VersionVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VersionVector.ProtoReflect.Descriptor instead.
-func (*VersionVector) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *VersionVector) GetEntries() []uint64 {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
 type Registration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -132,7 +88,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[2]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +100,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[2]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +113,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Registration) GetIncarnation() uint64 {
@@ -191,7 +147,7 @@ type Voters struct {
 
 func (x *Voters) Reset() {
 	*x = Voters{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[3]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +159,7 @@ func (x *Voters) String() string {
 func (*Voters) ProtoMessage() {}
 
 func (x *Voters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[3]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +172,7 @@ func (x *Voters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voters.ProtoReflect.Descriptor instead.
 func (*Voters) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Voters) GetSites() uint32 {
@@ -249,7 +205,7 @@ type HardState struct {
 
 func (x *HardState) Reset() {
 	*x = HardState{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[4]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +217,7 @@ func (x *HardState) String() string {
 func (*HardState) ProtoMessage() {}
 
 func (x *HardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[4]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +230,7 @@ func (x *HardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HardState.ProtoReflect.Descriptor instead.
 func (*HardState) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HardState) GetDisk() uint64 {
@@ -351,7 +307,7 @@ type ViewState struct {
 
 func (x *ViewState) Reset() {
 	*x = ViewState{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +319,7 @@ func (x *ViewState) String() string {
 func (*ViewState) ProtoMessage() {}
 
 func (x *ViewState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +332,7 @@ func (x *ViewState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewState.ProtoReflect.Descriptor instead.
 func (*ViewState) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ViewState) GetHardState() *HardState {
@@ -462,7 +418,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +430,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +443,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *View) GetBallot() *Ballot {
@@ -592,7 +548,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +560,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +573,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proposal) GetBallot() *Ballot {
@@ -682,13 +638,14 @@ type Votes struct {
 	Voted         []uint64               `protobuf:"varint,2,rep,packed,name=voted,proto3" json:"voted,omitempty"`
 	Continues     uint32                 `protobuf:"varint,3,opt,name=continues,proto3" json:"continues,omitempty"`
 	Skipped       []*Ballot              `protobuf:"bytes,4,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Counted       uint64                 `protobuf:"varint,5,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +657,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +670,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Votes) GetView() *Ballot {
@@ -744,6 +701,13 @@ func (x *Votes) GetSkipped() []*Ballot {
 	return nil
 }
 
+func (x *Votes) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
 type Promises struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposal      *Proposal              `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
@@ -754,7 +718,7 @@ type Promises struct {
 
 func (x *Promises) Reset() {
 	*x = Promises{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +730,7 @@ func (x *Promises) String() string {
 func (*Promises) ProtoMessage() {}
 
 func (x *Promises) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +743,7 @@ func (x *Promises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises.ProtoReflect.Descriptor instead.
 func (*Promises) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Promises) GetProposal() *Proposal {
@@ -805,7 +769,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +781,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +794,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetBallot() *Ballot {
@@ -846,7 +810,6 @@ type Handoff struct {
 	Votes         *Votes                 `protobuf:"bytes,1,opt,name=votes,proto3" json:"votes,omitempty"`
 	State         *ViewState             `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	Sent          []*VersionVector       `protobuf:"bytes,4,rep,name=sent,proto3" json:"sent,omitempty"`
 	View          *View                  `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
 	Held          []uint64               `protobuf:"varint,6,rep,packed,name=held,proto3" json:"held,omitempty"`
 	Committed     []uint64               `protobuf:"varint,7,rep,packed,name=committed,proto3" json:"committed,omitempty"`
@@ -857,7 +820,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +832,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +845,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Handoff) GetVotes() *Votes {
@@ -904,13 +867,6 @@ func (x *Handoff) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
-}
-
-func (x *Handoff) GetSent() []*VersionVector {
-	if x != nil {
-		return x.Sent
-	}
-	return nil
 }
 
 func (x *Handoff) GetView() *View {
@@ -953,7 +909,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +921,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +934,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1019,7 +975,7 @@ type UpdateExtension struct {
 
 func (x *UpdateExtension) Reset() {
 	*x = UpdateExtension{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +987,7 @@ func (x *UpdateExtension) String() string {
 func (*UpdateExtension) ProtoMessage() {}
 
 func (x *UpdateExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1000,7 @@ func (x *UpdateExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateExtension.ProtoReflect.Descriptor instead.
 func (*UpdateExtension) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateExtension) GetView() *View {
@@ -1065,7 +1021,7 @@ type Speculative struct {
 
 func (x *Speculative) Reset() {
 	*x = Speculative{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1033,7 @@ func (x *Speculative) String() string {
 func (*Speculative) ProtoMessage() {}
 
 func (x *Speculative) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1046,7 @@ func (x *Speculative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speculative.ProtoReflect.Descriptor instead.
 func (*Speculative) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Speculative) GetBallot() *Ballot {
@@ -1119,7 +1075,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1087,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1100,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Status) GetProgress() []byte {
@@ -1171,7 +1127,7 @@ type View_NoOp struct {
 
 func (x *View_NoOp) Reset() {
 	*x = View_NoOp{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1139,7 @@ func (x *View_NoOp) String() string {
 func (*View_NoOp) ProtoMessage() {}
 
 func (x *View_NoOp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1152,7 @@ func (x *View_NoOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View_NoOp.ProtoReflect.Descriptor instead.
 func (*View_NoOp) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *View_NoOp) GetSite() uint32 {
@@ -1224,7 +1180,7 @@ type View_Fork struct {
 
 func (x *View_Fork) Reset() {
 	*x = View_Fork{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1192,7 @@ func (x *View_Fork) String() string {
 func (*View_Fork) ProtoMessage() {}
 
 func (x *View_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1205,7 @@ func (x *View_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View_Fork.ProtoReflect.Descriptor instead.
 func (*View_Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 1}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *View_Fork) GetFrom() uint32 {
@@ -1287,7 +1243,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1255,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1268,7 @@ func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal_Fingerprint.ProtoReflect.Descriptor instead.
 func (*Proposal_Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Proposal_Fingerprint) GetIncarnation() uint64 {
@@ -1362,9 +1318,7 @@ type Promises_Promise struct {
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	View          *Ballot                `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
 	Held          []uint64               `protobuf:"varint,3,rep,packed,name=held,proto3" json:"held,omitempty"`
-	Conflict      bool                   `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	Votes         *Votes                 `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
-	Sent          []*VersionVector       `protobuf:"bytes,6,rep,name=sent,proto3" json:"sent,omitempty"`
 	Known         []uint64               `protobuf:"varint,7,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1372,7 +1326,7 @@ type Promises_Promise struct {
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1338,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1351,7 @@ func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises_Promise.ProtoReflect.Descriptor instead.
 func (*Promises_Promise) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Promises_Promise) GetSite() uint32 {
@@ -1421,23 +1375,9 @@ func (x *Promises_Promise) GetHeld() []uint64 {
 	return nil
 }
 
-func (x *Promises_Promise) GetConflict() bool {
-	if x != nil {
-		return x.Conflict
-	}
-	return false
-}
-
 func (x *Promises_Promise) GetVotes() *Votes {
 	if x != nil {
 		return x.Votes
-	}
-	return nil
-}
-
-func (x *Promises_Promise) GetSent() []*VersionVector {
-	if x != nil {
-		return x.Sent
 	}
 	return nil
 }
@@ -1456,9 +1396,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x1finternal/core/pb/protocol.proto\x12\tquillmesh\"2\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04mark\x18\x02 \x01(\x06R\x04mark\")\n" +
-	"\rVersionVector\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"m\n" +
+	"\x04mark\x18\x02 \x01(\x06R\x04mark\"m\n" +
 	"\fRegistration\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12'\n" +
@@ -1522,34 +1460,32 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\tinstalled\x18\x03 \x01(\v2\x11.quillmesh.BallotR\tinstalled\x12)\n" +
 	"\x06voters\x18\x04 \x01(\v2\x11.quillmesh.BallotR\x06voters\x12\x16\n" +
 	"\x06pledge\x18\x05 \x01(\rR\x06pledge\x12\x19\n" +
-	"\bmoved_to\x18\x06 \x01(\x06R\amovedTo\"\x8f\x01\n" +
+	"\bmoved_to\x18\x06 \x01(\x06R\amovedTo\"\xa9\x01\n" +
 	"\x05Votes\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x14\n" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
-	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\"\xd7\x02\n" +
+	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\x99\x02\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xe0\x01\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xa2\x01\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
-	"\x04held\x18\x03 \x03(\x04R\x04held\x12\x1a\n" +
-	"\bconflict\x18\x04 \x01(\bR\bconflict\x12&\n" +
-	"\x05votes\x18\x05 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12,\n" +
-	"\x04sent\x18\x06 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\x12\x14\n" +
-	"\x05known\x18\a \x03(\x04R\x05known\"4\n" +
+	"\x04held\x18\x03 \x03(\x04R\x04held\x12&\n" +
+	"\x05votes\x18\x05 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12\x14\n" +
+	"\x05known\x18\a \x03(\x04R\x05knownJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
 	"\aRefusal\x12)\n" +
-	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\x94\x02\n" +
+	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +
 	"\x05votes\x18\x01 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.quillmesh.ViewStateR\x05state\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12,\n" +
-	"\x04sent\x18\x04 \x03(\v2\x18.quillmesh.VersionVectorR\x04sent\x12#\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12#\n" +
 	"\x04view\x18\x05 \x01(\v2\x0f.quillmesh.ViewR\x04view\x12\x12\n" +
 	"\x04held\x18\x06 \x03(\x04R\x04held\x12\x1c\n" +
 	"\tcommitted\x18\a \x03(\x04R\tcommitted\x12\x18\n" +
-	"\adecided\x18\b \x01(\x04R\adecided\"x\n" +
+	"\adecided\x18\b \x01(\x04R\adecidedJ\x04\b\x04\x10\x05\"x\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
@@ -1576,74 +1512,71 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),               // 0: quillmesh.Ballot
-	(*VersionVector)(nil),        // 1: quillmesh.VersionVector
-	(*Registration)(nil),         // 2: quillmesh.Registration
-	(*Voters)(nil),               // 3: quillmesh.Voters
-	(*HardState)(nil),            // 4: quillmesh.HardState
-	(*ViewState)(nil),            // 5: quillmesh.ViewState
-	(*View)(nil),                 // 6: quillmesh.View
-	(*Proposal)(nil),             // 7: quillmesh.Proposal
-	(*Votes)(nil),                // 8: quillmesh.Votes
-	(*Promises)(nil),             // 9: quillmesh.Promises
-	(*Refusal)(nil),              // 10: quillmesh.Refusal
-	(*Handoff)(nil),              // 11: quillmesh.Handoff
-	(*Fetch)(nil),                // 12: quillmesh.Fetch
-	(*UpdateExtension)(nil),      // 13: quillmesh.UpdateExtension
-	(*Speculative)(nil),          // 14: quillmesh.Speculative
-	(*Status)(nil),               // 15: quillmesh.Status
-	(*View_NoOp)(nil),            // 16: quillmesh.View.NoOp
-	(*View_Fork)(nil),            // 17: quillmesh.View.Fork
-	(*Proposal_Fingerprint)(nil), // 18: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),     // 19: quillmesh.Promises.Promise
+	(*Registration)(nil),         // 1: quillmesh.Registration
+	(*Voters)(nil),               // 2: quillmesh.Voters
+	(*HardState)(nil),            // 3: quillmesh.HardState
+	(*ViewState)(nil),            // 4: quillmesh.ViewState
+	(*View)(nil),                 // 5: quillmesh.View
+	(*Proposal)(nil),             // 6: quillmesh.Proposal
+	(*Votes)(nil),                // 7: quillmesh.Votes
+	(*Promises)(nil),             // 8: quillmesh.Promises
+	(*Refusal)(nil),              // 9: quillmesh.Refusal
+	(*Handoff)(nil),              // 10: quillmesh.Handoff
+	(*Fetch)(nil),                // 11: quillmesh.Fetch
+	(*UpdateExtension)(nil),      // 12: quillmesh.UpdateExtension
+	(*Speculative)(nil),          // 13: quillmesh.Speculative
+	(*Status)(nil),               // 14: quillmesh.Status
+	(*View_NoOp)(nil),            // 15: quillmesh.View.NoOp
+	(*View_Fork)(nil),            // 16: quillmesh.View.Fork
+	(*Proposal_Fingerprint)(nil), // 17: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),     // 18: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
 	0,  // 1: quillmesh.Voters.since:type_name -> quillmesh.Ballot
 	0,  // 2: quillmesh.HardState.disk_installed:type_name -> quillmesh.Ballot
 	0,  // 3: quillmesh.HardState.promised:type_name -> quillmesh.Ballot
-	2,  // 4: quillmesh.HardState.registrations:type_name -> quillmesh.Registration
-	3,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
-	4,  // 6: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
+	1,  // 4: quillmesh.HardState.registrations:type_name -> quillmesh.Registration
+	2,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
+	3,  // 6: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
 	0,  // 7: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
 	0,  // 8: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
 	0,  // 9: quillmesh.View.ballot:type_name -> quillmesh.Ballot
 	0,  // 10: quillmesh.View.base:type_name -> quillmesh.Ballot
 	0,  // 11: quillmesh.View.override:type_name -> quillmesh.Ballot
-	16, // 12: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	17, // 13: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	15, // 12: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	16, // 13: quillmesh.View.forks:type_name -> quillmesh.View.Fork
 	0,  // 14: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	18, // 15: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	2,  // 16: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	3,  // 17: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	17, // 15: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 16: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 17: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
 	0,  // 18: quillmesh.Votes.view:type_name -> quillmesh.Ballot
 	0,  // 19: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	7,  // 20: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	19, // 21: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	6,  // 20: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	18, // 21: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
 	0,  // 22: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	8,  // 23: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	5,  // 24: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	1,  // 25: quillmesh.Handoff.sent:type_name -> quillmesh.VersionVector
-	6,  // 26: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 27: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	6,  // 28: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 29: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 30: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	5,  // 31: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 32: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 33: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 34: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 35: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 36: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	8,  // 37: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	1,  // 38: quillmesh.Promises.Promise.sent:type_name -> quillmesh.VersionVector
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 23: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 24: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 25: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 26: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 27: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 28: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 29: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 30: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 31: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 32: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 33: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 34: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 35: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 36: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -1657,7 +1590,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,23 +25,16 @@ func (r *Replica) checkpoint(tick bool) {
 	around := checkpoint.Surroundings{Receiving: r.snapshots.Receiving(), Refers: r.refersTo}
 	around.Cleaning = r.cleaner.Begin(r.state.Docs, around.Receiving)
 	if ordered != 0 {
-		around.View, around.Tail = r.view.Current().Proto(), r.tailFor(ordered)
+		around.View, around.Tail = r.view.Current().Proto(), r.tail()
 	}
 	write := r.checkpoints.Begin(around)
 	// A checkpoint that got ahead of its view's record would sit beside another view's log.
 	r.onceSynced(func() { r.startJob(job.Disk, write) })
 }
 
-// tailFor encodes the log that goes with a snapshot to the given sites.
-func (r *Replica) tailFor(sites mesh.SiteSet) []byte {
-	through := r.logs.Held()
-	if !r.view.Active() {
-		through = r.logs.Committed().Join(r.view.Current().Start) // for the reason given at view.Machine.Offered
-	}
-	tail := r.logs.Runs(r.checkpoints.Forgettable(), through, shardlog.Unlimited)
-	for s := range sites.All() {
-		r.sender.SendingRuns(s, tail, 0)
-	}
+// tail encodes the log that goes with a snapshot.
+func (r *Replica) tail() []byte {
+	tail := r.logs.Runs(r.checkpoints.Forgettable(), r.logs.Held(), shardlog.Unlimited)
 	return encode(func(w *wire.Writer) { shardlog.WriteRuns(w, tail) })
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) Leave() *Predecessor {
 	if h.State.Installed.IsZero() {
 		return &Predecessor{handoff: h}
 	}
-	h.Serial, h.Decided, h.Sent = r.latest.Serial, r.fresh.LastDecision(), r.sender.Sent()
+	h.Serial, h.Decided = r.latest.Serial, r.fresh.LastDecision()
 	return &Predecessor{h, r.logs}
 }
 
@@ -81,7 +81,6 @@ func (r *Replica) succeed() {
 	r.logs.ResetVote(h.Votes.Voted)
 	r.logs.Learn(h.Committed)  // It may have acknowledged entries on the other two sites' votes.
 	r.fresh.Decided(h.Decided) // Another site may acknowledge a decision that neither this one nor the prober knows to be committed.
-	r.sender.InheritSent(h.Sent)
 	r.latest.Serial = max(r.latest.Serial, h.Serial)
 	r.out.Probe = true // for the states that its view change needs (rule 3)
 }

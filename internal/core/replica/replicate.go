@@ -25,15 +25,8 @@ func (u *update) deliver(r *Replica, from Address) {
 	if u.View != nil {
 		r.view.HeardOf(u.View)
 	}
-	offered := r.view.Offered(&u.Progress)
 	for _, run := range u.Runs {
-		if run.After >= offered[run.Site] {
-			continue
-		}
-		run.Entries = run.Entries[:min(run.End(), offered[run.Site])-run.After]
-		if len(run.Entries) > 0 {
-			r.receive(u.Progress.View, run)
-		}
+		r.receive(u.Progress.View, run)
 	}
 	if u.Awaited {
 		r.sender.Await(from.Site, u.Progress.Held[from.Site])
@@ -111,9 +104,6 @@ func (r *Replica) catchUp() {
 	}
 	if later := r.view.Later(); later != nil {
 		situation.Later, situation.KeptInLater = later.Ballot, r.view.KeptIn(later)
-	}
-	for s := range r.health.Heard().All() {
-		situation.Offered[s] = r.view.Offered(r.peers.Of(s))
 	}
 	plan := r.fetcher.Plan(&situation)
 	if plan.SnapshotFrom != 0 {

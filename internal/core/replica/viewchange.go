@@ -80,11 +80,11 @@ func (r *Replica) changeView() {
 
 // promise ends this site's writing in its view. If it was working, it goes on with speculative entries.
 func (r *Replica) promise(p *view.Proposal) {
-	// Others take this site's entries freely only while it is active (view.Machine.Offered), so they must all go now.
+	// The new view starts with all of this site's entries, so the others need them now.
 	r.sender.Hurry()
 	r.replicate()
 	working := r.writable() && !r.view.Conflict()
-	r.view.Promise(p, working, r.sender.Sent())
+	r.view.Promise(p, working)
 	r.startSpeculation(p, working)
 }
 
@@ -125,7 +125,7 @@ func copyOf(record *dedup.Record) view.Copy {
 func (r *Replica) commit() {
 	r.logs.Vote(r.view.MayVote())
 	r.logs.VoteLate(r.view.MayVoteAfter())
-	r.logs.Commit(r.view.Installed())
+	r.logs.Commit(r.view.Installed(), r.view.Witnesses())
 }
 
 // Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.

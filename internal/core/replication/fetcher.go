@@ -39,8 +39,6 @@ type Situation struct {
 	// Later is a later view whose definition is known, if any. KeptInLater is how much of the logs it carries on.
 	Later       shardlog.Ballot
 	KeptInLater mesh.Vector
-	// Offered is how much of each peer's logs may be taken.
-	Offered [mesh.Sites]mesh.Vector
 
 	Serving     bool // it has answered clients since it started
 	Installing  bool // a snapshot
@@ -123,10 +121,9 @@ func (f *Fetcher) survey(s *Situation) supply {
 	tooMuch := view != s.View && logs.LaterViewOverflowed()
 	for site := range sites.All() {
 		peer := f.config.Peers.Of(site)
-		offered := s.Offered[site]
-		found.offered = found.offered.Join(offered)
+		found.offered = found.offered.Join(peer.Held)
 		found.committed = found.committed.Join(peer.Committed)
-		if view == s.View && found.have.Includes(offered) {
+		if view == s.View && found.have.Includes(peer.Held) {
 			continue
 		}
 		found.donors = found.donors.With(site)

@@ -1,8 +1,7 @@
 // Package replication moves entries and votes between the replicas of a shard.
 //
 // A Sender pushes each new entry once, and a Fetcher asks for whatever did not arrive. Messages may be lost,
-// repeated or overtaken. Nothing here decides what is committed, so a mistake costs time. There are two
-// exceptions, which the resolving of ID conflicts relies on: Sender.Sent, and the Offered limit.
+// repeated or overtaken. Nothing here decides what is committed, so a mistake costs only time.
 package replication
 
 import (

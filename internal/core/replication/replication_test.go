@@ -54,7 +54,7 @@ func (r *rig) push(to mesh.Site) int {
 }
 
 func (r *rig) plan() Plan {
-	return r.fetcher.Plan(&Situation{Offered: [mesh.Sites]mesh.Vector{1: r.peers.Of(1).Held, 2: r.peers.Of(2).Held}})
+	return r.fetcher.Plan(&Situation{})
 }
 
 func TestOnlyTheQuickestVoterIsHurried(t *testing.T) {
@@ -75,9 +75,6 @@ func TestOnlyTheQuickestVoterIsHurried(t *testing.T) {
 	r.sender.Pace(true)
 	if !deferred || r.push(2) != 1 {
 		t.Error("the other site does not get it at the beat")
-	}
-	if got := r.sender.Sent()[2]; got != (mesh.Vector{2}) {
-		t.Errorf("it remembers sending %v", got)
 	}
 }
 

@@ -23,7 +23,6 @@ type link struct {
 	pushed  uint64         // this site's entries
 	relayed uint64         // the third site's entries
 	told    peers.Progress // in the last update
-	sent    mesh.Vector    // the most that ever went to it, by any way and in any view
 
 	bulk      mesh.Vector  // the end of the last large message
 	bulkUntil mesh.Instant // until when that may be on its way
@@ -95,21 +94,19 @@ func (s *Sender) unrelayed(to mesh.Site, current *view.View) []shardlog.Run {
 
 // newsIsDue reports whether a site should get an update now, though there are no entries for it.
 func (s *Sender) newsIsDue(to mesh.Site, own *peers.Progress) bool {
-	return isNews(own, &s.links[to].told, s.config.Site, to) && !s.waits(s.owesVote(to))
+	return isNews(own, &s.links[to].told, s.config.Site) && !s.waits(s.owesVote(to))
 }
 
 // isNews reports whether a change matters to a site. The rest can wait for its next probe.
-func isNews(now, told *peers.Progress, from, to mesh.Site) bool {
+func isNews(now, told *peers.Progress, from mesh.Site) bool {
 	switch {
 	case now.View != told.View, now.Installed != told.Installed, now.Up != told.Up:
 		return true
 	case now.Pledged != told.Pledged, now.Retired != told.Retired:
 		return true
-	case now.Voted[to] != told.Voted[to], now.Voted[from] != told.Voted[from]:
-		return true
 	}
-	// The receiver usually counts the third site's own vote on that site's entries, but that may now never come.
-	return now.Voted != told.Voted && now.Up.Len() < 2
+	// The receiver commits this site's entries on its word, and the third site's on its vote.
+	return now.Voted != told.Voted || now.Committed[from] != told.Committed[from]
 }
 
 // Answer returns the update that answers a fetch. The caller sends it, and calls Sending.
@@ -137,35 +134,18 @@ func (s *Sender) Sending(to mesh.Site, u *Update, size int) {
 	}
 }
 
-// SendingRuns is Sending for entries that go in any other message. No entry may leave this replica without one or the other.
+// SendingRuns is Sending for entries that go in any other message.
 func (s *Sender) SendingRuns(to mesh.Site, runs []shardlog.Run, size int) {
+	if size < BulkBytes {
+		return
+	}
+	const pessimisticBytesPerSecond = 8 << 20
 	link := &s.links[to]
-	var end mesh.Vector
+	link.bulk = mesh.Vector{}
 	for _, run := range runs {
-		end[run.Site] = run.End()
+		link.bulk[run.Site] = run.End()
 	}
-	link.sent = link.sent.Join(end)
-	if size >= BulkBytes {
-		const pessimisticBytesPerSecond = 8 << 20
-		link.bulk = end
-		link.bulkUntil = s.config.Now().Add(s.config.Retry + time.Duration(size)*time.Second/pessimisticBytesPerSecond)
-	}
-}
-
-// Sent is the most that this incarnation has ever sent to each site.
-// A site cannot have voted for an entry that nobody sent it, which helps a view change to resolve an ID conflict.
-func (s *Sender) Sent() (sent [mesh.Sites]mesh.Vector) {
-	for site := range s.links {
-		sent[site] = s.links[site].sent
-	}
-	return sent
-}
-
-// InheritSent adds what the predecessor in a handoff had sent.
-func (s *Sender) InheritSent(sent [mesh.Sites]mesh.Vector) {
-	for site := range s.config.others().All() {
-		s.links[site].sent = s.links[site].sent.Join(sent[site])
-	}
+	link.bulkUntil = s.config.Now().Add(s.config.Retry + time.Duration(size)*time.Second/pessimisticBytesPerSecond)
 }
 
 // Enter is called when the replica enters another view.

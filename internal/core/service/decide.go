@@ -264,7 +264,7 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 	return true
 }
 
-// isTaken reports whether a decision comes after one for another suggestion with its ID, as when a site was lost while the two raced.
+// isTaken reports whether a decision comes after one for another suggestion with its ID, as when two sites restarted while the two raced.
 // A suggestion that is accepted has had no verdict of its own before. A settlement needs its client's ID to be free.
 func (s *Service) isTaken(r *unloggedDecision) (taken, sure bool) {
 	_, _, settles := review.ParseSettlementID(r.Subject)

@@ -126,7 +126,7 @@ func (v *Verdict) ownVerdict(s *Service) (verdict review.Act, sure bool) {
 // digestOfAcceptance ties a decision's dedup record, which is kept for ever, to the very suggestion that it applies.
 func digestOfAcceptance(applies text.PinID) string { return strconv.FormatUint(uint64(applies), 16) }
 
-// isShared reports whether two suggestions may have one ID: they raced as a site was lost, or one raced with the revert that made the other.
+// isShared reports whether two suggestions may have one ID: they raced as two sites restarted, or one raced with the revert that made the other.
 func (s *Service) isShared(doc, id string) (shared, sure bool) {
 	contents, sure := s.contentsOf(doc, id)
 	if maker, found := review.MakerOf(id); found && len(contents) == 1 {

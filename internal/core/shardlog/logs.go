@@ -7,7 +7,7 @@
 //	written    it has been handed to the disk (disk.go)
 //	durable    the disk has synced it
 //	voted      this site has said so, while it had the right to vote (votes.go)
-//	committed  two sites have voted for it in the same view, and its causes are held here
+//	committed  two sites have voted for it in the same view, that has been counted (see Commit), and its causes are held here
 //
 // Every stage from held onwards is a prefix of each log, so a mesh.Vector describes it.
 // Of an entry's contents the package knows only its size and its causes, through the functions given to New.

@@ -9,12 +9,14 @@ import (
 
 var first, second = Ballot{Round: 1}, Ballot{Round: 2}
 
+var bothOthers = mesh.SiteSetOf(1, 2)
+
 // newLogs returns the logs of site 0, in the first view.
 func newLogs(mayJoin func(mesh.Site, []byte) bool) *Logs[string] {
 	l := New(0, func(data []byte) int { return len(data) }, func(site mesh.Site, data []byte) (string, bool) {
 		return string(data), mayJoin == nil || mayJoin(site, data)
 	}, func(string) mesh.Vector { return mesh.Vector{} })
-	l.Enter(first, Ballot{}, false)
+	l.Enter(View{Ballot: first, Members: mesh.Everyone}, 0)
 	return l
 }
 
@@ -71,37 +73,56 @@ func TestAnEntryIsCommittedByTwoVotesInOneView(t *testing.T) {
 	l.Vote(mesh.Everyone)
 	l.Count(1, Report{View: second, Installed: true, Voted: mesh.Vector{2}})
 	l.Count(2, Report{View: first, Voted: mesh.Vector{2}})
-	l.Commit(true)
+	l.Commit(true, bothOthers)
 	expect(t, "with a vote from another view, and one from a site that has not installed", l.Committed(), mesh.Vector{})
 	expect(t, "open", l.Open(), false)
 
 	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{1}})
-	l.Commit(false)
+	l.Commit(false, 0)
 	expect(t, "before this site's install is durable", l.Committed(), mesh.Vector{})
-	l.Commit(true)
+	l.Commit(true, bothOthers)
 	expect(t, "with two votes", l.Committed(), mesh.Vector{1})
 	expect(t, "open", l.Open(), true)
+}
+
+func TestOnlyAnEntrysOwnSiteCountsItsOwnVoteInAViewOfThree(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 0, "a")
+	add(l, 1, "xyz")
+	sync(l, 1)
+	l.Vote(mesh.Everyone)
+	l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{1, 3}})
+	l.Commit(true, mesh.SiteSetOf(2))
+	expect(t, "with two votes, of which this site may count neither pair", l.Committed(), mesh.Vector{})
+	expect(t, "voted for by two", l.VotedByTwo(), mesh.Vector{1, 3})
+
+	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{0, 1}})
+	l.Commit(true, bothOthers)
+	expect(t, "with a witness, and the third site's vote", l.Committed(), mesh.Vector{1, 1})
+	l.Count(1, Report{View: first, Committed: mesh.Vector{0, 2}})
+	l.Commit(true, bothOthers)
+	expect(t, "on its own site's word", l.Committed(), mesh.Vector{1, 2})
 }
 
 func TestNothingIsCommittedBeyondTheLogs(t *testing.T) {
 	l := newLogs(nil)
 	l.Count(1, Report{View: first, Committed: mesh.Vector{0, 3}})
 	add(l, 1, "a")
-	l.Commit(false)
+	l.Commit(false, 0)
 	expect(t, "committed", l.Committed(), mesh.Vector{0, 1})
 }
 
 func TestAVoteFromTheViewBeforeStillCountsWithThisSitesVoteThere(t *testing.T) {
-	for _, wasInstalled := range []bool{true, false} {
+	for _, witnesses := range []mesh.SiteSet{bothOthers, mesh.SiteSetOf(2), 0} {
 		l := newLogs(nil)
 		add(l, 0, "a")
 		sync(l, 1)
 		l.Vote(mesh.Everyone)
 		add(l, 0, "b")
-		l.Enter(second, first, wasInstalled)
+		l.Enter(View{Ballot: second, Base: first}, witnesses)
 		l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{2}})
-		l.Commit(false)
-		expect(t, "the first entry alone is committed", l.Committed() == mesh.Vector{1}, wasInstalled)
+		l.Commit(false, 0)
+		expect(t, "the first entry alone is committed", l.Committed() == mesh.Vector{1}, witnesses.Has(1))
 	}
 }
 
@@ -126,7 +147,7 @@ func TestTheInboxOrdersEntriesAndKeepsThoseOfALaterView(t *testing.T) {
 	l.Receive(first, run(1, 0, "abc"))
 	drain(l)
 	expect(t, "with the gap filled", letters(l, 1), "abcd")
-	l.Enter(second, first, false)
+	l.Enter(View{Ballot: second, Base: first}, 0)
 	drain(l)
 	expect(t, "in the later view", letters(l, 1), "abcdE")
 }

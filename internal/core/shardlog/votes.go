@@ -6,15 +6,19 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // Package view decides when this site has the right to cast one.
 type votes struct {
 	view, base Ballot // the current view, and the one whose logs it carries on
+	start      mesh.Vector
+	ofThree    bool // it has three members
 
-	own       mesh.Vector // in the last view that this incarnation installed, though it may since have entered a later one
-	ownInBase mesh.Vector // zero unless this incarnation installed the base view
+	own             mesh.Vector  // in the last view that this incarnation installed, though it may since have entered a later one
+	ownInBase       uint64       // on its own log, if that was the base view
+	witnessesInBase mesh.SiteSet // the sites whose votes there may still be counted with that
 
 	others    [mesh.Sites]mesh.Vector
 	installed mesh.SiteSet // the other sites that have installed the view
 	reported  mesh.Vector  // what is known to be committed from the others' word
 
 	open      bool
+	byTwo     mesh.Vector // have the votes of any two sites
 	committed mesh.Vector // never beyond the logs
 	known     mesh.Vector // to be committed, though they may not be held
 }
@@ -31,6 +35,9 @@ type Report struct {
 // Committed is the entries that are held here and known to be committed.
 func (l *Logs[E]) Committed() mesh.Vector { return l.votes.committed }
 
+// VotedByTwo is the entries that two sites are known to have voted for. Every later view starts with them, though perhaps as no-ops.
+func (l *Logs[E]) VotedByTwo() mesh.Vector { return l.votes.byTwo.Join(l.KnownCommitted()) }
+
 // KnownCommitted also has the entries that are known to be committed in this view, and are not held.
 func (l *Logs[E]) KnownCommitted() mesh.Vector { return l.votes.known.Join(l.votes.committed) }
 
@@ -43,14 +50,20 @@ func (l *Logs[E]) VoteOf(site mesh.Site) mesh.Vector { return l.votes.others[sit
 // Open reports whether two sites are known to have installed the view, which commits the entries that it starts with.
 func (l *Logs[E]) Open() bool { return l.votes.open }
 
-// Enter begins the count of a new view, which carries on the logs of base.
-// WasInstalled says whether this incarnation had durably installed the view that it leaves.
-func (l *Logs[E]) Enter(view, base Ballot, wasInstalled bool) {
+// View is what the count must know of a view.
+type View struct {
+	Ballot, Base Ballot // its own, and that of the view whose logs it carries on
+	Members      mesh.SiteSet
+	Start        mesh.Vector
+}
+
+// Enter begins the count of a new view. Witnesses is as for Commit, in the view that this replica leaves.
+func (l *Logs[E]) Enter(next View, witnesses mesh.SiteSet) {
 	old := l.votes
 	l.inbox.dropped = false
-	l.votes = votes{view: view, base: base, own: old.own, committed: old.committed}
-	if wasInstalled && base == old.view {
-		l.votes.ownInBase = old.own
+	l.votes = votes{view: next.Ballot, base: next.Base, start: next.Start, ofThree: next.Members == mesh.Everyone, own: old.own, committed: old.committed}
+	if next.Base == old.view {
+		l.votes.ownInBase, l.votes.witnessesInBase = old.own[l.site], witnesses
 	}
 }
 
@@ -77,9 +90,9 @@ func (l *Logs[E]) VoteLate(voters mesh.SiteSet) {
 // Count takes in another site's report. Two votes commit an entry only if they were cast in the same view.
 func (l *Logs[E]) Count(site mesh.Site, report Report) {
 	v := &l.votes
-	if report.View == v.base && report.Installed {
+	if report.View == v.base && report.Installed && v.witnessesInBase.Has(site) {
 		// This site entered the view first, and votes from the view before are still on their way.
-		v.reported = v.reported.Join(report.Voted.Meet(v.ownInBase))
+		v.reported[l.site] = max(v.reported[l.site], min(report.Voted[l.site], v.ownInBase))
 	}
 	if report.View != v.view {
 		return
@@ -94,7 +107,10 @@ func (l *Logs[E]) Count(site mesh.Site, report Report) {
 
 // Commit applies the commit rule: an entry is committed once two sites have voted for it in one view.
 // This site's own vote counts only if it has durably installed the current view.
-func (l *Logs[E]) Commit(installed bool) {
+//
+// In a view of three, an entry's own site must be the one to count its vote, with that of one of its witnesses. The others wait
+// for its word, or for each other's votes. So any two sites know between them of every commit, and can resolve an ID conflict without the third.
+func (l *Logs[E]) Commit(installed bool, witnesses mesh.SiteSet) {
 	v := &l.votes
 	votes, voters := v.others, v.installed
 	if installed {
@@ -104,8 +120,16 @@ func (l *Logs[E]) Commit(installed bool) {
 	v.open = v.open || voters.Len() >= 2
 
 	a, b, c := votes[0], votes[1], votes[2]
-	byTwo := a.Meet(b).Join(a.Meet(c)).Join(b.Meet(c))
-	l.Learn(byTwo.Join(v.reported))
+	v.byTwo = a.Meet(b).Join(a.Meet(c)).Join(b.Meet(c))
+	committed := v.byTwo
+	if v.ofThree {
+		byBothOthers := mesh.Vector{min(b[0], c[0]), min(a[1], c[1]), min(a[2], b[2])}
+		committed = v.byTwo.Meet(v.start).Join(byBothOthers)
+		for s := range witnesses.All() {
+			committed[l.site] = max(committed[l.site], min(votes[l.site][l.site], votes[s][l.site]))
+		}
+	}
+	l.Learn(committed.Join(v.reported))
 }
 
 // Learn takes in entries that are known to be committed, as far as they and their causes are held, and reports whether any was news.

@@ -17,6 +17,7 @@ type change struct {
 	sentAt    mesh.Moment  // when this site last sent its promise
 	relayedTo mesh.SiteSet // the participants that have been sent all the promises
 	continues mesh.SiteSet // the logs of the old view in which this site still votes: see MayVote
+	witnesses mesh.SiteSet // see Witnesses
 
 	attempts int      // view changes since a view was last open here
 	skipped  []Ballot // the last few that were promised since the last install
@@ -39,12 +40,13 @@ func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
 // Promise joins a view change, which ends this incarnation's writing in its view.
 // The promise counts, and is sent, only once it is on disk (rule 7).
 //
-// Working says that the replica could write until now, with no ID conflict. Sent is all that it has ever sent to each site.
-func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vector) {
+// Working says that the replica could write until now, with no ID conflict.
+func (m *Machine) Promise(p *Proposal, working bool) {
 	site := m.config.Site
 	if !m.state.mayPromise(site, p) {
 		panic(fmt.Sprintf("view: %+v may not promise %+v", m.state, p))
 	}
+	witnesses := m.Witnesses() & p.comingFrom(m.current.Ballot)
 	m.state.promise(p)
 
 	var continues mesh.SiteSet
@@ -52,12 +54,12 @@ func (m *Machine) Promise(p *Proposal, working bool, sent [mesh.Sites]mesh.Vecto
 		continues = pair
 	}
 	logs := m.config.Logs
-	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.KnownCommitted(), Conflict: m.conflict, Votes: m.votes(), Sent: sent}
+	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.VotedByTwo(), Votes: m.votes()}
 	own.Votes.Continues = continues
 
 	promises, last := &Promises{Proposal: p}, m.change
 	m.change = change{
-		promises: promises, began: m.now(), continues: continues, attempts: last.attempts + 1,
+		promises: promises, began: m.now(), continues: continues, witnesses: witnesses, attempts: last.attempts + 1,
 		skipped: append(last.skipped[max(0, len(last.skipped)-maxSkipped):], p.Ballot),
 	}
 	m.proposer.wantedSince = mesh.Moment{}
@@ -133,10 +135,6 @@ func (m *Machine) Advance() {
 	c := &m.change
 	if c.attempts > 0 && m.Active() && m.config.Logs.Open() {
 		c.attempts = 0
-		m.proposer.neededSince = mesh.Moment{}
-	}
-	if m.needed() == 0 || m.proposer.neededSince.IsZero() {
-		m.proposer.neededSince = m.now()
 	}
 	if m.Changing() && c.promises.From.Has(m.config.Site) && m.since(c.sentAt) >= m.config.Retry {
 		c.sentAt = m.now()

@@ -24,20 +24,6 @@ func secretOf(numbers []uint64) (secret Secret) {
 	return secret
 }
 
-func sentProto(sent [mesh.Sites]mesh.Vector) (list []*pb.VersionVector) {
-	for _, v := range sent {
-		list = append(list, &pb.VersionVector{Entries: pb.Numbers(v)})
-	}
-	return list
-}
-
-func sentOf(list []*pb.VersionVector) (sent [mesh.Sites]mesh.Vector) {
-	for s, m := range pb.BySite(list) {
-		sent[s] = pb.Vector(m.GetEntries())
-	}
-	return sent
-}
-
 func registrationsProto(registrations [mesh.Sites]Registration) []*pb.Registration {
 	list := make([]*pb.Registration, mesh.Sites)
 	for s, r := range registrations {
@@ -168,7 +154,7 @@ func (d *decoder) proposal(m *pb.Proposal) *Proposal {
 }
 
 func (v *Votes) proto() *pb.Votes {
-	m := &pb.Votes{View: v.View.Proto(), Voted: pb.Numbers(v.Voted), Continues: uint32(v.Continues)}
+	m := &pb.Votes{View: v.View.Proto(), Voted: pb.Numbers(v.Voted), Counted: v.Counted, Continues: uint32(v.Continues)}
 	for _, ballot := range v.Skipped {
 		m.Skipped = append(m.Skipped, &pb.Ballot{Round: ballot.Round, Mark: ballot.Mark})
 	}
@@ -176,7 +162,7 @@ func (v *Votes) proto() *pb.Votes {
 }
 
 func (d *decoder) votes(m *pb.Votes) Votes {
-	v := Votes{View: ballotOf(m.GetView()), Voted: pb.Vector(m.GetVoted()), Continues: d.SiteSet(m.GetContinues())}
+	v := Votes{View: ballotOf(m.GetView()), Voted: pb.Vector(m.GetVoted()), Counted: m.GetCounted(), Continues: d.SiteSet(m.GetContinues())}
 	for _, ballot := range m.GetSkipped() {
 		v.Skipped = append(v.Skipped, ballotOf(ballot))
 	}
@@ -188,8 +174,8 @@ func (p *Promises) Write(w *wire.Writer) {
 	for s := range p.From.All() {
 		promise := &p.Of[s]
 		m.Promises = append(m.Promises, &pb.Promises_Promise{
-			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held), Conflict: promise.Conflict,
-			Votes: promise.Votes.proto(), Sent: sentProto(promise.Sent), Known: pb.Numbers(promise.Known),
+			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held),
+			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
 		})
 	}
 	pb.Write(w, m)
@@ -202,8 +188,8 @@ func ReadPromises(r *wire.Reader) Promises {
 	p := Promises{Proposal: d.proposal(m.Proposal)}
 	for _, promise := range m.Promises {
 		p.add(d.Site(promise.GetSite()), Promise{
-			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()), Conflict: promise.GetConflict(),
-			Votes: d.votes(promise.GetVotes()), Sent: sentOf(promise.GetSent()), Known: pb.Vector(promise.GetKnown()),
+			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()),
+			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {
@@ -214,7 +200,7 @@ func ReadPromises(r *wire.Reader) Promises {
 
 func (h *Handoff) Write(w *wire.Writer) {
 	pb.Write(w, &pb.Handoff{
-		Votes: h.Votes.proto(), State: h.State.Proto(), Serial: h.Serial, Decided: h.Decided, Sent: sentProto(h.Sent),
+		Votes: h.Votes.proto(), State: h.State.Proto(), Serial: h.Serial, Decided: h.Decided,
 		View: h.View.Proto(), Held: pb.Numbers(h.Held), Committed: pb.Numbers(h.Committed),
 	})
 	shardlog.WriteRuns(w, h.Runs)
@@ -225,7 +211,7 @@ func ReadHandoff(r *wire.Reader) Handoff {
 	pb.Read(r, &m)
 	var d decoder
 	h := Handoff{
-		Votes: d.votes(m.Votes), State: d.state(m.State), Serial: m.Serial, Decided: m.Decided, Sent: sentOf(m.Sent),
+		Votes: d.votes(m.Votes), State: d.state(m.State), Serial: m.Serial, Decided: m.Decided,
 		View: d.view(m.View), Held: pb.Vector(m.Held), Committed: pb.Vector(m.Committed), Runs: shardlog.ReadRuns(r),
 	}
 	if d.Err() != nil {

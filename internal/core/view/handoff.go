@@ -13,8 +13,7 @@ import (
 // incarnation on another disk. It has forgotten nothing, so it is a quorum with either other site,
 // and to them the move is only a pause.
 //
-// As a learner it took entries that a voter must not (see Offered). So until its first view change
-// a successor does not write, and casts only late votes.
+// Until its first view change, which registers its disk, a successor does not write, and casts only late votes.
 type Handoff struct {
 	Votes           Votes
 	State           State // zero if there is nothing to hand over but the votes
@@ -22,10 +21,9 @@ type Handoff struct {
 	Held, Committed mesh.Vector
 
 	// The Machine neither fills in nor reads these.
-	Serial  uint64                  // of the incarnation's last progress
-	Decided uint64                  // the place of its last decision in its site's log
-	Sent    [mesh.Sites]mesh.Vector // the most that it ever sent to each site
-	Runs    []shardlog.Run          // the end of its logs
+	Serial  uint64         // of the incarnation's last progress
+	Decided uint64         // the place of its last decision in its site's log
+	Runs    []shardlog.Run // the end of its logs
 }
 
 // succession is a promoted learner's side of a handoff.
@@ -44,8 +42,7 @@ func (m *Machine) Leave(failed bool) Handoff {
 	return Handoff{Votes: m.votes(), State: m.state, View: m.current, Held: m.config.Logs.Held(), Committed: m.config.Logs.Committed()}
 }
 
-// Promote lets a learner speak for its site. With an empty handoff it is a new incarnation like any other,
-// and a view change must keep every copy of an ID that the old one may have voted for.
+// Promote lets a learner speak for its site. With an empty handoff it is a new incarnation like any other.
 func (m *Machine) Promote(h *Handoff) {
 	m.succession = succession{votes: h.Votes, pending: h, promotedAt: m.now()}
 	m.HeardOf(&h.View)
@@ -53,7 +50,7 @@ func (m *Machine) Promote(h *Handoff) {
 
 // Succeed ends a promoted replica's time as a learner, once its logs have all that its predecessor's had, or it has
 // waited too long for that. It returns the handoff if this replica has just become its predecessor's incarnation.
-// The caller must then take over the vote, and what is known to be committed and sent. Call it in every turn.
+// The caller must then take over the vote, and what is known to be committed. Call it in every turn.
 func (m *Machine) Succeed() *Handoff {
 	h := m.succession.pending
 	if h == nil {
@@ -85,7 +82,7 @@ func (m *Machine) holdsAllOf(h *Handoff) bool {
 
 // votes is what this site has voted for, as far as this incarnation knows.
 func (m *Machine) votes() Votes {
-	votes := Votes{View: m.state.Installed, Voted: m.config.Logs.Voted()}
+	votes := Votes{View: m.state.Installed, Voted: m.config.Logs.Voted(), Counted: m.config.Logs.KnownCommitted()[m.config.Site]}
 	if votes.View.IsZero() {
 		votes = m.succession.votes
 	}

@@ -17,6 +17,7 @@ type Logs interface {
 	Voted() mesh.Vector
 	Committed() mesh.Vector
 	KnownCommitted() mesh.Vector
+	VotedByTwo() mesh.Vector
 	Open() bool
 }
 
@@ -134,7 +135,7 @@ func (m *Machine) Enter(next View) {
 	m.current = next
 	m.state.enter(&next)
 	m.synced.enter(&next)
-	m.conflict, m.change.continues = false, 0
+	m.conflict, m.change.continues, m.change.witnesses = false, 0, 0
 	m.proposer.excluded &^= next.Members
 	if m.later != nil && !next.Ballot.Less(m.later.Ballot) {
 		m.later = nil

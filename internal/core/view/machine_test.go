@@ -59,6 +59,7 @@ func (s *testSite) CausallyClosed(entries mesh.Vector) mesh.Vector { return entr
 func (s *testSite) Voted() mesh.Vector                             { return s.voted }
 func (s *testSite) Committed() mesh.Vector                         { return s.Current().Start }
 func (s *testSite) KnownCommitted() mesh.Vector                    { return s.Committed() }
+func (s *testSite) VotedByTwo() mesh.Vector                        { return s.Committed() }
 func (s *testSite) Open() bool                                     { return s.open }
 
 // founded returns a cluster whose three sites are working in one view.
@@ -109,7 +110,7 @@ func (k *cluster) restart(site mesh.Site) *testSite {
 }
 
 func (s *testSite) promise(p *Proposal) {
-	s.Promise(p, s.MayWrite() && !s.Conflict(), [mesh.Sites]mesh.Vector{})
+	s.Promise(p, s.MayWrite() && !s.Conflict())
 }
 
 func (s *testSite) enter(next View) {
@@ -310,24 +311,44 @@ func TestASuccessorIsAQuorumWithOneOtherSite(t *testing.T) {
 	k.expectView(2*time.Second, mesh.SiteSetOf(a, b))
 }
 
+// B has restarted, and may have counted a vote of C's. What C's predecessor handed over is of another view.
+func TestAConflictKeepsEveryCopyThatNobodyCanAccountFor(t *testing.T) {
+	m := founded(t).sites[a].Machine
+	view, ofB := m.current.Ballot, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
+	for s := range mesh.Everyone.Without(a).All() {
+		promises.Proposal.Registrations[s].Since = Ballot{Round: view.Round + 2}
+	}
+	promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}})
+	promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}})
+	promises.add(c, Promise{View: view, Votes: Votes{View: Ballot{Round: view.Round + 1}}})
+	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{shardlog.Dot{Site: a, Seq: 1}, 1}}) {
+		t.Error("B's copy is free to become a no-op")
+	}
+}
+
 func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {
 	ofA, ofB := Copy{shardlog.Dot{Site: a, Seq: 1}, 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
 	both := []Copy{ofA, ofB}
 	for name, test := range map[string]struct {
 		voteOfC mesh.Vector
 		absent  bool
+		counted uint64 // by B
+		late    uint64 // A's vote on B's log
 		noOps   []shardlog.Dot
 	}{
-		"C voted for neither":      {noOps: []shardlog.Dot{ofB.Dot}},
-		"C voted for B's":          {voteOfC: mesh.Vector{0, 1}, noOps: []shardlog.Dot{ofA.Dot}},
-		"C was sent both and lost": {absent: true},
+		"C voted for neither":                           {noOps: []shardlog.Dot{ofB.Dot}},
+		"C voted for B's":                               {voteOfC: mesh.Vector{0, 1}, noOps: []shardlog.Dot{ofA.Dot}},
+		"C is absent, and nobody has heard of its vote": {absent: true, noOps: []shardlog.Dot{ofB.Dot}},
+		"C is absent, and B has counted its vote":       {absent: true, counted: 1, noOps: []shardlog.Dot{ofA.Dot}},
+		"C is absent, and A has repeated its vote":      {absent: true, late: 1, noOps: []shardlog.Dot{ofA.Dot}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := founded(t).sites[a].Machine
-			view, sent := m.current.Ballot, [mesh.Sites]mesh.Vector{c: {1, 1}}
+			view := m.current.Ballot
 			promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
-			promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}, Sent: sent})
-			promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{0, 1}}, Sent: sent})
+			promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, test.late}}})
+			promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{0, 1}, Counted: test.counted}})
 			if !test.absent {
 				promises.add(c, Promise{View: view, Held: test.voteOfC, Votes: Votes{View: view, Voted: test.voteOfC}})
 			}

@@ -28,18 +28,17 @@ type View struct {
 
 // Promise is one participant's account of its logs, at the moment that it stopped writing in its view.
 type Promise struct {
-	View     Ballot
-	Held     mesh.Vector
-	Known    mesh.Vector             // to be committed, whether or not it holds them
-	Conflict bool                    // it holds two contents under one ID
-	Votes    Votes                   // its own or, if it has never installed a view, those that its predecessor handed over
-	Sent     [mesh.Sites]mesh.Vector // the most that this incarnation ever sent to each site
+	View  Ballot
+	Held  mesh.Vector
+	Known mesh.Vector // to have two votes, whether or not it holds them
+	Votes Votes       // its own or, if it has never installed a view, those that its predecessor handed over
 }
 
 // Votes is what a site has voted for, as far as one of its incarnations knows.
 type Votes struct {
 	View      Ballot
 	Voted     mesh.Vector
+	Counted   uint64       // how much of its own log it knows to be committed
 	Continues mesh.SiteSet // the logs in which it may yet vote for more
 	Skipped   []Ballot     // promised since, and not installed: no other incarnation of the site can have, so it has no vote there
 }
@@ -61,11 +60,6 @@ func (p *Promises) add(site mesh.Site, promise Promise) {
 }
 
 func (p *Promises) complete() bool { return p.From == p.Proposal.Members }
-
-// conflictIn reports whether a participant has seen two contents under one ID in a view.
-func (p *Promises) conflictIn(view Ballot) bool {
-	return slices.ContainsFunc(p.Of[:], func(promise Promise) bool { return promise.Conflict && promise.View == view })
-}
 
 // start takes the longest logs among the participants with the highest view (rule 8).
 func (p *Promises) start() (base Ballot, start mesh.Vector) {
@@ -114,34 +108,41 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 	return next
 }
 
-// mayBeCommitted reports whether a site other than its own can have voted for an entry of base.
+// mayBeCommitted reports whether any site can have taken an entry of base for committed.
 // If not, nobody has shown it, and the view change is free to make it a no-op.
 // Rivals are the entries with another content under its ID: whoever logged or voted for one did not vote for this first.
 func (p *Promises) mayBeCommitted(base *View, dot shardlog.Dot, rivals []Copy) bool {
 	for s := range base.Members.Without(dot.Site).All() {
+		if p.Of[s].Votes.cover(base.Ballot, dot) {
+			return true // It may be a late vote, which even the site that logged a rival casts.
+		}
 		choseRival := slices.ContainsFunc(rivals, func(rival Copy) bool {
-			return rival.Dot.Site == s || p.Of[s].Votes.cover(base.Ballot, rival.Dot)
+			return rival.Dot.Site == s || rival.Dot.Seq <= base.Start[rival.Dot.Site] || p.Of[s].Votes.cover(base.Ballot, rival.Dot)
 		})
-		if !choseRival && p.mayHaveVoted(s, base.Ballot, dot) {
+		if !choseRival && p.voteMayCount(s, base, dot) {
 			return true
 		}
 	}
 	return dot.Seq <= base.Start[dot.Site]
 }
 
-func (p *Promises) mayHaveVoted(site mesh.Site, base Ballot, dot shardlog.Dot) bool {
+// voteMayCount is for a site whose promise, if there is one, shows no vote for the entry.
+func (p *Promises) voteMayCount(site mesh.Site, base *View, dot shardlog.Dot) bool {
+	if votes := &p.Of[site].Votes; p.tellsVotes(site, base.Ballot) {
+		return votes.View == base.Ballot && votes.Continues.Has(dot.Site)
+	}
+	if base.Members == mesh.Everyone && p.tellsVotes(dot.Site, base.Ballot) && p.tellsVotes(mesh.Third(site, dot.Site), base.Ballot) {
+		// Without the third site's vote, only the entry's own site can have counted this one's. It has stopped doing that.
+		own := &p.Of[dot.Site].Votes
+		return own.View == base.Ballot && dot.Seq <= own.Counted
+	}
+	return true
+}
+
+// tellsVotes reports whether a site's promise accounts for all that any of its incarnations did in a view.
+func (p *Promises) tellsVotes(site mesh.Site, view Ballot) bool {
 	votes := &p.Of[site].Votes
-	if p.remembers(site) || votes.View == base || slices.Contains(votes.Skipped, base) {
-		mayYetVote := votes.View == base && votes.Continues.Has(dot.Site)
-		return votes.cover(base, dot) || mayYetVote
-	}
-	// The site cannot tell us. But it cannot have voted for an entry that neither of the others ever sent it.
-	for other := range mesh.Everyone.Without(site).All() {
-		if !p.remembers(other) || dot.Seq <= p.Of[other].Sent[site][dot.Site] {
-			return true
-		}
-	}
-	return false
+	return p.remembers(site) || votes.View == view || slices.Contains(votes.Skipped, view)
 }
 
 // remembers is false for a site that is absent, or whose incarnation has installed no view since it was registered.

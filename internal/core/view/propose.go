@@ -22,7 +22,7 @@ import (
 // The method welcome says who is worth waiting for. That is where invitees starts from, and it also decides
 // which invitations to refuse (leavesOutWelcomeMember), and when to stop waiting for a promise (givenUp).
 //
-// No committed entry depends on any of this. One promise to clients does: see needed.
+// No committed entry depends on any of this.
 
 // proposer is what the rule remembers.
 type proposer struct {
@@ -31,9 +31,8 @@ type proposer struct {
 	enteredAt   mesh.Moment   // when this replica entered its current view
 	obstacle    error         // why the last proposal could not be made
 
-	excluded    mesh.SiteSet
-	excludedAt  mesh.Moment
-	neededSince mesh.Moment // when every member's promise was first needed: see needed
+	excluded   mesh.SiteSet
+	excludedAt mesh.Moment
 }
 
 // Obstacle is why the view change that this replica wants cannot be proposed, or nil.
@@ -76,27 +75,8 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 
 // welcome is the other sites that a view change should wait for.
 func (m *Machine) welcome() mesh.SiteSet {
-	needed := m.needed()
-	behind := m.config.Health.Heard() &^ m.caughtUpPeers() &^ needed
-	sites := m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
-	if m.since(m.proposer.neededSince) < m.config.Timeout {
-		sites |= needed // However slow it is, it gets one whole timeout.
-	}
-	return sites
-}
-
-// needed is the members whose promises are needed to resolve an ID conflict, if there may be one.
-//
-// Only a site's own promise can say which of two conflicting copies it voted for, and so may have shown. A view change
-// without it keeps both. The promises to clients allow that only if the site is lost, so it must not be left out lightly.
-// A successor cannot know of a conflict that its view change will bring to light, and a planned move loses no site.
-func (m *Machine) needed() mesh.SiteSet {
-	promises := m.change.promises
-	reported := promises != nil && promises.conflictIn(m.current.Ballot)
-	if m.conflict || reported || m.state.Successor {
-		return m.current.Members & m.config.Health.Heard()
-	}
-	return 0
+	behind := m.config.Health.Heard() &^ m.caughtUpPeers()
+	return m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
 }
 
 // caughtUpPeers is the other sites that are heard, and could install a view without first fetching much.

@@ -30,12 +30,27 @@ func TestASiteThatIsDownIsNotWaitedFor(t *testing.T) {
 	k.expectView(oneChange, mesh.SiteSetOf(a, b))
 }
 
-func TestInAConflictASlowMemberGetsOneTimeoutAndNoMore(t *testing.T) {
+func TestAConflictDoesNotWaitForASlowMember(t *testing.T) {
 	k := founded(t)
 	k.sites[c].stalled = true
 	k.sites[a].NoteConflict()
-	if took := k.expectView(timeout+2*oneChange, mesh.SiteSetOf(a, b)); took < timeout {
-		t.Errorf("it is left out after only %v", took)
+	k.expectView(timeout, mesh.SiteSetOf(a, b))
+}
+
+func TestAPromiseEndsTheCountingOfAnAbsentSitesVotes(t *testing.T) {
+	k := founded(t)
+	m := k.sites[a]
+	k.sites[c].paused, k.sites[b].deaf = true, true
+	k.run(silence)
+	m.NoteConflict()
+	k.run(oneChange)
+	if got := m.Witnesses(); got != mesh.SiteSetOf(b) {
+		t.Errorf("after a promise to A and B, the witnesses are %03b", got)
+	}
+	k.sites[c].paused, k.sites[c].deaf = false, true
+	k.run(4 * timeout)
+	if got := m.Witnesses(); !m.Invited().Has(c) || got.Has(c) {
+		t.Errorf("after a further promise, to %03b, they are %03b", m.Invited(), got)
 	}
 }
 

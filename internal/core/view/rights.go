@@ -1,9 +1,6 @@
 package view
 
-import (
-	"quillmesh.dev/quillmesh/internal/core/peers"
-	"quillmesh.dev/quillmesh/internal/mesh"
-)
+import "quillmesh.dev/quillmesh/internal/mesh"
 
 // Learner reports whether the replica is only copying the shard.
 func (m *Machine) Learner() bool { return m.learner }
@@ -53,40 +50,27 @@ func (m *Machine) MayVote() mesh.SiteSet {
 	return m.change.continues
 }
 
+// Witnesses is the other sites whose votes this one may still act on, in a view that it has installed.
+//
+// A promise tells all that this site has learnt from the votes of a site that does not take part, so it must learn no more.
+// That holds for every promise since the install, because a view change that was given up here may have ended elsewhere.
+func (m *Machine) Witnesses() mesh.SiteSet {
+	switch {
+	case !m.Installed():
+		return 0
+	case m.state.active():
+		return m.otherSites()
+	}
+	return m.change.witnesses
+}
+
 // MayVoteAfter is the sites whose votes this one may repeat, even when MayVote says no: see shardlog.Logs.VoteLate.
 //
 // The first voter's promise will hold the entry, and have the view change keep it against any rival, so a late vote
 // decides nothing new. Without it, the last entries of a lost site could be neither shown nor ruled out until the next view.
 func (m *Machine) MayVoteAfter() mesh.SiteSet {
-	switch {
-	case !m.Installed() || m.AllPromised() || len(m.change.skipped) > 1:
-		return 0
-	case m.state.active():
-		return m.otherSites()
-	case m.change.promises == nil:
+	if m.AllPromised() {
 		return 0
 	}
-	return m.otherSites() & m.change.promises.Proposal.comingFrom(m.current.Ballot)
-}
-
-// Offered is how much of a peer's logs this replica may take.
-//
-// A peer that is not active may have said in a promise that this site was never sent some entry, which frees
-// the view change to make that a no-op. So while this site can still vote in that peer's view,
-// it takes from it only entries that can no longer become no-ops.
-func (m *Machine) Offered(peer *peers.Progress) mesh.Vector {
-	if peer.Active || !m.mayYetVoteIn(peer.View) {
-		return peer.Held
-	}
-	certain := peer.Committed
-	for _, known := range []*View{&m.current, m.later} {
-		if known != nil && known.Ballot == peer.View {
-			certain = certain.Join(known.Start)
-		}
-	}
-	return peer.Held.Meet(certain)
-}
-
-func (m *Machine) mayYetVoteIn(view Ballot) bool {
-	return m.change.isFor(view) || view == m.current.Ballot && m.MayVote() != 0
+	return m.Witnesses()
 }

@@ -112,9 +112,8 @@ func (t *trial) checkOnce(e *edit) {
 		if rival.number >= e.number || !e.applied() || !rival.applied() {
 			continue
 		}
-		// Both may be kept if a site is lost during the race.
-		if from, to := min(e.sent.at, rival.sent.at), max(e.lastAnswer(), rival.lastAnswer()); t.noSiteLost(from, to) {
-			t.report(appliedTwice, from, "both were applied, with no site lost: %v and %v", e, rival)
+		if from, to := min(e.sent.at, rival.sent.at), max(e.lastAnswer(), rival.lastAnswer()); !t.mayKeepRivals(from, to) {
+			t.report(appliedTwice, from, "both were applied, with at most one site in trouble: %v and %v", e, rival)
 		}
 		t.tally.bothKept.Add(1)
 	}

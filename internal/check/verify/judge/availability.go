@@ -33,9 +33,18 @@ func (t *trial) calm(from, to record.Time) bool {
 	return t.headers[0].Local && len(t.during(from, to)) == 0
 }
 
-// noSiteLost says that the span certainly had no fault but a drain, whose node runs on until the fault is undone.
-func (t *trial) noSiteLost(from, to record.Time) bool {
-	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return !draining(f, to) })
+// mayKeepRivals says that two sites may have lost their processes in the span, and with them the memory of their votes.
+// A drain loses none: its node runs on until the fault is undone.
+func (t *trial) mayKeepRivals(from, to record.Time) bool {
+	troubled := map[string]bool{}
+	for _, f := range t.during(from, to) {
+		for _, site := range f.Sites {
+			if !draining(f, to) {
+				troubled[site] = true
+			}
+		}
+	}
+	return !t.headers[0].Local || len(troubled) >= 2
 }
 
 // draining says that the fault is a drain whose node has not yet been restarted.
