@@ -1,26 +1,29 @@
-# replication-9: two contents under one ID are both applied beside a site that is only slow (open)
+# replication-9: two contents under one ID were both applied beside a site that was only slow
 
 ## How it showed
-With syncs of 600 ms at the third site, 450 ms more on its links, or a pause of 1 s, two different edits under one ID both get 200.
+With syncs of 600 ms at the third site, 450 ms more on its links, or a pause of 1 s, two different edits under one ID both got 200.
 
 ## Cause
-Only the third site knows which copy it voted for, and may have shown. The view change waits 0.9 s for it, and must then keep both. The shard acknowledges nothing meanwhile.
+A site showed an edit as soon as it had voted for it, since its author's site had too. So only the third site knew which copy it might have shown. The view change waited 0.9 s for it, and then had to keep both.
+
+No rule for view changes can mend that. Take two runs in which the third site gets one copy, shows it, and pauses before it has sent anything: in one it is A's copy, in the other B's.
+A and B cannot tell them apart. They must keep both, or stop the document until it resumes. So the site must not show an edit on its own word.
 
 ## Fix
-None for edits. Imports and versions' names, where honest clients met this, no longer depend on the rule.
+In a view of three, only an entry's own site counts its own vote. The others show the entry on its word, or once both have voted. A promise says how much its maker has counted, and ends its counting of an absent site's votes.
+Any two sites then know of every commit, and keep one copy, whether the third is slow or lost. Both are kept only if two sites have restarted.
+
+That made three things needless, and they are gone: the wait for a slow member (which was [known-14](known-14.md)), the record of what had been sent to whom, and the limit on taking entries from a site that has promised.
 
 ## Tests
-`TestBugTwoContentsUnderOneIDBesideASlowSite` still fails.
+`TestOneOfTwoContentsUnderAnIDIsAppliedBesideASlowSite` (the reproduction, unchanged; long). The scenarios `conflict-beside-a-slow-site`, `conflict-lost-site`, `conflict-across-restarts` and `successor-knows-what-it-counted`.
+`model/conflicts` searches every state of the rule, and has a counterexample for each part of it.
+The liveness runs now fail if two contents are acknowledged, and `verify` excuses that only with faults at two sites. Before, any fault but a drain did.
 
 ## Cost
-None.
+An acknowledgement is no later. But another site shows an edit only after the round trip of its commit and one more trip, or when the third site's vote reaches it, if that is sooner.
+On the standard links that is 120 ms in place of 40 between the nearest two, and little or no more for the furthest. What waits for another site's entry waits that much longer: a fresh read, a transfer of tokens, and each of the two steps of a decision asked at another site than the decider.
+Sites send each other a few more small updates. A promise has a new field, and has lost two.
 
 ## Tried and failed
-Each longer wait broke promise 6, as the simulator judges it: a healthy site must acknowledge something every 2.8 s.
-
-| a member that is heard is waited for | `TestHealthySitesStayFresh` | the reproduction |
-| --- | --- | --- |
-| without limit | 4 of 1,500 seeds stall | not run |
-| for 1.8 s | 1 of 2,000 stalls (seed 116) | the slow links and the pause pass; the slow disk fails in 5 of 5 races |
-
-A real fix must let the shard go on while one ID stays undecided, and votes that cover a prefix of each log cannot do that.
+Each longer wait for the third site broke promise 6, as the simulator judges it: without a limit 4 of 1,500 seeds stalled, and at 1.8 s 1 of 2,000.

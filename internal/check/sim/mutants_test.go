@@ -240,7 +240,7 @@ var mutants = []mutant{
 	// Suggestions, decisions and comments.
 	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),
 	one("review-decides-after-resigning", "core/service/decide.go", "term.resigned = true", "term.nominee = 0"),
-	one("review-decides-on-an-old-text", "core/service/decide.go", "decider.NewPipeline(d.Version())", "decider.NewPipeline(mesh.Vector{})"),
+	one("review-decides-on-an-old-text", "core/service/decide.go", "decider.NewPipeline(d.Version(), ", "decider.NewPipeline(mesh.Vector{}, "),
 	one("review-rival-in-flight", "core/decider/pipeline.go", "(busy.words, r.Span.Touches)", "(busy.words[:0], r.Span.Touches)"),
 	one("review-verdict-in-flight", "core/decider/pipeline.go", "a.subjects[f.subject] = true", ""),
 	one("review-words-unchecked", "core/review/suggestion.go", "slices.ContainsFunc(s.Guards, t.differs)", "false"),

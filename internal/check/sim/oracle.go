@@ -30,8 +30,10 @@ type oracle struct {
 	fastest      [mesh.Sites]time.Duration // the most that each has been ahead
 	rewinds      int64                     // the most that any process has counted
 
-	committed     [mesh.Shards]mesh.Vector // by anybody
-	newest        [mesh.Shards]view.Ballot // of the views that have opened
+	committed     [mesh.Shards]mesh.Vector   // by anybody
+	newest        [mesh.Shards]view.Ballot   // of the views that have opened
+	timeline      [mesh.Shards]view.Timeline // of those
+	timelines     int                        // that have begun, in all shards
 	conflictsSeen ConflictCoverage
 	Coverage
 	spending
@@ -95,6 +97,10 @@ func (w *World) observe(p *process, h *hosted, now *replica.Status) {
 	}
 	if now.Open && w.newest[h.shard].Less(now.View) {
 		w.newest[h.shard] = now.View
+		if w.timeline[h.shard] != now.State.Timeline {
+			w.timeline[h.shard] = now.State.Timeline
+			w.timelines++
+		}
 	}
 	w.committed[h.shard] = w.committed[h.shard].Join(now.Committed)
 	if now.Retired && !was.Retired {

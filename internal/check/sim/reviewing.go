@@ -189,8 +189,13 @@ func (w *World) decide(at *process, p *proposal, verdict review.Act) {
 			Author: reviewer, Pins: s.RequestPins(verdict, reviewer),
 		}
 		p.wanted = append(p.wanted, verdict)
+		timelines := w.timelines
 		w.ifRecorded(at, request, func() {
 			p.asked = append(p.asked, verdict)
+			if p.lastAskedIn == nil {
+				p.lastAskedIn = map[review.Act]int{}
+			}
+			p.lastAskedIn[verdict] = max(p.lastAskedIn[verdict], timelines)
 			w.askVerdict(at, p, verdictWait, review.Accepted, review.Rejected, review.Outdated)
 		})
 	})

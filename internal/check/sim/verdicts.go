@@ -48,6 +48,7 @@ type proposal struct {
 	recorded      time.Duration       // when that was first acknowledged
 	told          map[review.Act]bool // by any site
 	wanted, asked []review.Act        // by people, and of those the requests that were acknowledged
+	lastAskedIn   map[review.Act]int  // the count of timelines when the last of those was sent
 	siteTexts     [][]rune            // what its site had shown as each copy was sent, or nil
 }
 
@@ -281,14 +282,14 @@ func (w *World) auditProposal(p *proposal, listed bool) {
 		w.failf("lost or undecided: suggestion %s", id)
 	case exists && p.refusals == p.attempts:
 		w.failf("suggestion %s was refused every time, and recorded", id)
-	case exists && len(p.told) == 0 && (p.mode == review.IfUnchanged || len(p.asked) > 0):
+	case exists && len(p.told) == 0 && (p.mode == review.IfUnchanged || w.stillAsks(p, review.Accepted) || w.stillAsks(p, review.Rejected)):
 		w.failf("undecided: %s has no verdict", id)
 	case p.mode == review.Settle && accepted:
 		counts.Settled++
 	case p.mode == review.Settle && !outdated:
 	case rejected && !slices.Contains(p.wanted, review.Rejected), accepted && p.mode == review.Suggest && !slices.Contains(p.wanted, review.Accepted):
 		w.failf("unasked: %s is %v", id, p.told)
-	case listed && slices.Contains(p.asked, review.Rejected):
+	case listed && w.stillAsks(p, review.Rejected):
 		w.failf("undecided: %s was to be rejected", id)
 	case outdated && !rejected && !listed && w.setup.Tuning.MaxOutdated > len(w.docs[p.request.Doc].proposals):
 		w.failf("suggestion lost: outdated %s is not listed", id)
@@ -306,6 +307,11 @@ func (w *World) auditProposal(p *proposal, listed bool) {
 	if slices.Contains(p.asked, review.Accepted) && slices.Contains(p.asked, review.Rejected) {
 		counts.Races++
 	}
+}
+
+// stillAsks reports whether a person's request was logged in the last timeline. An earlier one may have lapsed, and its client was not acknowledged.
+func (w *World) stillAsks(p *proposal, verdict review.Act) bool {
+	return slices.Contains(p.asked, verdict) && p.lastAskedIn[verdict] == w.timelines
 }
 
 // auditGuard checks that an applied suggestion's words had been changed neither at its own site, nor by an acknowledged edit, nor by an earlier decision.

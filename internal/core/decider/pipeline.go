@@ -13,11 +13,13 @@ import (
 // A decision takes a round trip to commit, and only then reaches the text, where it removes its request. The decider does not wait for that.
 // It goes on to other requests, and puts off only those whose answers the decisions in flight could change.
 type Pipeline struct {
-	since    mesh.Vector
-	inFlight map[text.PinID]effect // by request
-	barred   map[text.PinID]bool   // requests whose suggestions must not be accepted
-	early    []earlyDecision
-	putOff   bool // a request waits for a decision in flight
+	since     mesh.Vector
+	inherited mesh.Vector           // the document as it was before this timeline
+	lapsed    map[text.PinID]bool   // the requests of that version; nil until a text has been seen
+	inFlight  map[text.PinID]effect // by request
+	barred    map[text.PinID]bool   // requests whose suggestions must not be accepted
+	early     []earlyDecision
+	putOff    bool // a request waits for a decision in flight
 }
 
 // effect is what a decision will do once it reaches the text.
@@ -35,9 +37,10 @@ type earlyDecision struct {
 	appliedAt *mesh.Vector   // a version that has it, once it is applied
 }
 
-// NewPipeline is given the document's applied version, which has the decisions of all earlier terms.
-func NewPipeline(applied mesh.Vector) *Pipeline {
-	return &Pipeline{since: applied, inFlight: map[text.PinID]effect{}, barred: map[text.PinID]bool{}}
+// NewPipeline is given the document's applied version, which has the decisions of all earlier terms,
+// and the version that it had when the present timeline began.
+func NewPipeline(applied, inherited mesh.Vector) *Pipeline {
+	return &Pipeline{since: applied, inherited: inherited, inFlight: map[text.PinID]effect{}, barred: map[text.PinID]bool{}}
 }
 
 // Since is the least version of the text that Decide may be given.
@@ -49,6 +52,9 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 	all := review.TextOf(d, d.Version()).Requests()
 	busy := p.forgetMerged(d, all)
 	p.putOff = false
+	if p.lapsed == nil {
+		p.lapsed = review.RequestsMadeBy(d, p.inherited)
+	}
 	for _, r := range all {
 		if len(decisions) == limit {
 			break
@@ -61,7 +67,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 			p.putOff = true
 			continue
 		}
-		r.Barred = p.barred[r.ID]
+		r.Barred, r.Lapsed = p.barred[r.ID], p.lapsed[r.ID]
 		decision := review.Decide(d, r, usable)
 		f := effect{decision.Subject, decision.Verdict == review.Accepted, decision.Settles != nil}
 		if busy.subjects[f.subject] || f.settles && busy.settling {

@@ -25,7 +25,7 @@ type harness struct {
 func newHarness(t *testing.T, words string) *harness {
 	h := &harness{t: t, doc: text.New(), verdicts: map[string][]review.Act{}}
 	h.apply(text.Edit{Patches: []text.Patch{{Insert: words}}})
-	h.pipeline = NewPipeline(h.doc.Version())
+	h.pipeline = NewPipeline(h.doc.Version(), mesh.Vector{})
 	return h
 }
 
@@ -72,6 +72,25 @@ func (h *harness) commit(n int) {
 func (h *harness) finish() {
 	for h.decide(true) > 0 {
 		h.commit(len(h.inFlight))
+	}
+}
+
+func TestAPersonsRequestLapsesWhenHistoryMayHaveGoneBack(t *testing.T) {
+	h := newHarness(t, "<a><b>")
+	h.propose("asked", review.Suggest, h.doc.Version(), text.Patch{At: 1, Delete: 1, Insert: "x"})
+	h.ask("asked", review.Accepted)
+	h.propose("unasked", review.IfUnchanged, h.doc.Version(), text.Patch{At: 4, Delete: 1, Insert: "y"})
+	h.pipeline = NewPipeline(h.doc.Version(), h.doc.Version())
+	h.finish()
+	if words := h.words(h.doc.Version()); words != "<a><y>" || len(h.verdicts["asked"]) > 0 {
+		t.Fatalf("the text is %q, and the verdicts %v", words, h.verdicts)
+	}
+	inherited := h.doc.Version()
+	h.ask("asked", review.Accepted)
+	h.pipeline = NewPipeline(h.doc.Version(), inherited)
+	h.finish()
+	if words := h.words(h.doc.Version()); words != "<x><y>" {
+		t.Errorf("after the request was made again, the text is %q", words)
 	}
 }
 

@@ -53,6 +53,14 @@ func forkFrom(m *pb.Document_Fork) fork {
 // VersionAt adds the timeline to a state that the document has been through.
 func (d *Document) VersionAt(v mesh.Vector) Version { return d.forks.versionOf(v) }
 
+// Inherited is the version that the document had when the shard's present timeline began.
+func (d *Document) Inherited(now Timeline) mesh.Vector {
+	if n := len(d.forks); n > 0 && d.forks[n-1].timeline == now {
+		return d.forks[n-1].after
+	}
+	return d.version
+}
+
 // OnAnotherTimeline reports whether a version is from another history than the one applied here, which is now on the given timeline.
 // That is final only once this site is sure that it has everything: it may merely have missed a timeline.
 func (d *Document) OnAnotherTimeline(v Version, now Timeline) bool {

@@ -16,6 +16,9 @@ type Request struct {
 	Span Range // of its suggestion
 	// Barred is set by the deciding site if another suggestion has had a verdict under this one's ID. This one can then never be accepted.
 	Barred bool
+	// Lapsed is set if history may have been wound back since the request was made. A person's may have been refused in what was given up, so it is dropped.
+	// It was not acknowledged in what is left, and if they still wait, they are told to send it again.
+	Lapsed bool
 	data   string
 }
 
@@ -57,6 +60,15 @@ func (t Text) Requests() []Request {
 	return requests
 }
 
+// RequestsMadeBy names those of the newest text's requests that an older version had already.
+func RequestsMadeBy(d *text.Doc, old mesh.Vector) map[text.PinID]bool {
+	made := map[text.PinID]bool{}
+	for pin := range d.PinsAddedBy(old, text.KindsOf(requestStart)) {
+		made[pin.ID] = true
+	}
+	return made
+}
+
 // Decision is the edit that answers a request. It lacks its Site, Seen and Key.
 type Decision struct {
 	text.Edit
@@ -81,7 +93,7 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 		t.placeMargins(s)
 	}
 	switch {
-	case len(named) == 0, wanted == Accepted && named[0].head.Kind == outdatedHead:
+	case len(named) == 0, r.Lapsed, wanted == Accepted && named[0].head.Kind == outdatedHead:
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	case wanted == Rejected:
 		decision := Decision{Verdict: Rejected, Subject: id, Edit: text.Edit{Author: reviewer}}

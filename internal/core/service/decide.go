@@ -182,7 +182,7 @@ func (s *Service) pipelineOf(doc string, d *document.Document) *pipeline {
 		if term.pipelines == nil {
 			term.pipelines = map[string]*pipeline{}
 		}
-		term.pipelines[doc] = &pipeline{Pipeline: decider.NewPipeline(d.Version()), busyAt: s.now()}
+		term.pipelines[doc] = &pipeline{Pipeline: decider.NewPipeline(d.Version(), d.Inherited(s.state.Timeline())), busyAt: s.now()}
 	}
 	return term.pipelines[doc]
 }

@@ -23,7 +23,7 @@ func (d *Doc) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[Placed
 			return
 		}
 		d.use(at)
-		q := pinQuery{&d.metadata, versionSetOf(at), from, to, kinds, at == d.version}
+		q := pinQuery{&d.metadata, versionSetOf(at), from, to, kinds, at == d.version, at}
 		if q.newest && from <= 0 && to >= d.measureLen(at) {
 			d.searchEverywhere(&q, yield)
 			return
@@ -33,6 +33,14 @@ func (d *Doc) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[Placed
 				return
 			}
 		}
+	}
+}
+
+// PinsAddedBy yields those of the newest text's pins that an older version had already. That version need not be usable.
+func (d *Doc) PinsAddedBy(old mesh.Vector, kinds PinKinds) iter.Seq[PlacedPin] {
+	return func(yield func(PlacedPin) bool) {
+		d.use(d.version)
+		d.searchEverywhere(&pinQuery{&d.metadata, versionSetOf(d.version), 0, d.measureLen(d.version), kinds, true, old}, yield)
 	}
 }
 
@@ -54,7 +62,7 @@ func (f *Frozen) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[Pla
 		if f.pinKinds&kinds == 0 {
 			return
 		}
-		q := pinQuery{&f.metadata, versionSetOf(at), from, to, kinds, at == f.version}
+		q := pinQuery{&f.metadata, versionSetOf(at), from, to, kinds, at == f.version, at}
 		for l, start := range f.around(&q.version, from, to) {
 			if !q.search(l, start, yield) {
 				return
@@ -68,7 +76,8 @@ type pinQuery struct {
 	version  versionSet
 	from, to int
 	kinds    PinKinds
-	newest   bool // the version has every edit
+	newest   bool        // the version has every edit
+	addedBy  mesh.Vector // only the pins of these edits are wanted
 }
 
 // mayFind matters for pins that come and go. Their removed ones stay for minutes, in nearly every leaf of a busy text.
@@ -87,7 +96,7 @@ func (q *pinQuery) search(l *leaf, start int, yield func(PlacedPin) bool) bool {
 	slots := q.readSlots(l, &q.version, start)
 	var last storedPin
 	for _, p := range l.pins.pins {
-		if !q.kinds.Has(p.tag.kind()) || q.newest && p.tag.removed() || !p.existsAt(q.version.vector) {
+		if !q.kinds.Has(p.tag.kind()) || q.newest && p.tag.removed() || !p.existsAt(q.version.vector) || !p.added.anyIn(q.addedBy) {
 			continue
 		}
 		if last.pinValue != nil && last.id() == p.id() {

@@ -63,7 +63,7 @@ func (o opened) decideAtRandom(r *rand.Rand, verdictOf func(*review.Suggestion) 
 	o.Helper()
 	d, left := o.Docs[0], o.at(0).Suggestions
 	r.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
-	pipeline, inFlight := decider.NewPipeline(d.Version()), []review.Decision(nil)
+	pipeline, inFlight := decider.NewPipeline(d.Version(), mesh.Vector{}), []review.Decision(nil)
 	for requests := 0; len(left)+requests > 0; {
 		if len(left) > 0 && r.IntN(3) > 0 {
 			s := review.TextOf(d, d.Version()).Find(left[0].ID, review.Everywhere)

@@ -1,0 +1,21 @@
+# restored-request: a restored cluster accepted a suggestion whose acceptance had been refused
+
+## How it showed
+An accept and a reject raced while a full backup was taken. The reject won, and the accept got 409. The restored cluster accepted the suggestion (the black-box rule `restored-unasked`).
+
+## Cause
+The copies held the request to accept, and neither its rival nor the decision. The restored decider took it for a request that was still waiting.
+
+## Fix
+A person's request lapses when a new timeline begins: the decider removes it, and the suggestion stays as it was. Its client had no answer in the history that is left, so nothing acknowledged is lost.
+
+## Tests
+`TestARestoredBackupHasNoAcceptanceThatWasRefused`, in the simulator, which fails without the fix. `TestAPersonsRequestLapsesWhenHistoryMayHaveGoneBack`.
+The simulator's judge no longer requires a verdict on a person's request from before the last timeline.
+
+## Cost
+A timeline also begins when two sites restart together. An accept or a reject that is in flight just then gets 503, and must be sent again.
+
+## Tried and failed
+Sixty races on real processes did not show it, so that test was not kept.
+A settlement's request does not lapse, so a restore can still apply one that lost its race after the copies were taken. Its ID is made from its content, so a retry would never be logged again, and would wait for ever.
