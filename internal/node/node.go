@@ -69,6 +69,7 @@ type Node struct {
 	// Its I/O.
 	clock    *clock
 	disk     *disk
+	givenUp  givenUp
 	links    *peer.Mesh
 	group    *group.Group
 	calls    *rpc.Exchange

@@ -172,7 +172,11 @@ func (n *node) Foreign(p *directory.Peer, _ bool) {
 // A node is its reconciler's environment.
 
 func (n *node) Warm(*directory.Peer, placement.Set) {}
-func (n *node) Fail(err error)                      { n.w.failf("%v ends: %v", n.machine, err) }
+
+func (n *node) SetAside(shard mesh.Shard) <-chan error {
+	n.w.failf("%v finds that its history of shard %d was given up", n.machine, shard)
+	return nil
+}
 
 func (n *node) Alive() []string {
 	alive := []string{n.machine.Name}

@@ -37,7 +37,7 @@ var (
 	ErrFenced    = view.ErrFenced
 	ErrDamaged   = kv.ErrDamaged
 	ErrAbandoned = errors.New("this disk holds edits that the other two sites have given up, by an override or by going back to older disks. " +
-		"It may be the only copy of them, so do not delete it. To go on without them, move it aside and start the node on a new directory")
+		"It may be the only copy of them, so do not delete it")
 )
 
 // Config is what a replica is opened with.

@@ -44,12 +44,12 @@ type Environment[R Replica] interface {
 	Open(shard mesh.Shard, role *Role) R
 	// Erase starts to remove a shard's data from the disk.
 	Erase(shard mesh.Shard) <-chan error
+	// SetAside is Erase, but first makes a copy that lasts.
+	SetAside(shard mesh.Shard) <-chan error
 	// Promote fetches the handoff state from the predecessor, if there is one, and gives it to the learner.
 	Promote(shard mesh.Shard, learner R, committed mesh.Vector, predecessor *directory.Peer)
 	// Warm prepares the link to a node for catching up on some shards.
 	Warm(to *directory.Peer, shards placement.Set)
-	// Fail ends the node.
-	Fail(error)
 }
 
 // Config is what a reconciler starts from.
@@ -196,7 +196,7 @@ func (r *Reconciler[R]) kept() (shards placement.Set) {
 		if status, ok := slot.status(); ok {
 			slot.blank = !status.State.Whole
 		}
-		if !slot.blank && !slot.damaged && slot.erased == nil {
+		if !slot.blank && !slot.damaged && !slot.givenUp && slot.erased == nil {
 			shards = shards.With(shard)
 		}
 	}

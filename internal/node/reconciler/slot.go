@@ -36,6 +36,7 @@ type slot[R Replica] struct {
 	blank    bool // when it last ran, its disk had never been part of a view
 	fenced   bool
 	damaged  bool
+	givenUp  bool // it holds edits that the other sites have given up, until it runs again or is set aside
 	failures int
 	failedAt mesh.Instant
 	wantedAt mesh.Instant // last, or when the node started
@@ -60,6 +61,13 @@ func (s *slot[R]) status() (replica.Status, bool) {
 		return replica.Status{}, false
 	}
 	return s.run.role.lastStatus()
+}
+
+// forgetGivenUp lets the blank replica that follows start without a pause.
+func (s *slot[R]) forgetGivenUp() {
+	if s.givenUp {
+		s.givenUp, s.failures = false, 0
+	}
 }
 
 // learnersState is the hard state on the disk of this node's learner, if it runs one.
@@ -101,6 +109,8 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 		if r.copies.Has(shard) && replaced(shard, layout, now, now.Sub(slot.wantedAt)) {
 			r.erase(shard)
 		}
+	case slot.givenUp && r.othersWorkWithoutIt(shard, layout, now):
+		r.erase(shard)
 	case !r.mayOpen(shard, now):
 	case slot.damaged && r.othersHoldIt(shard, layout, now):
 		slot.damaged = false
@@ -137,6 +147,15 @@ func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout,
 	return full && members != 0 && members&^holders == 0
 }
 
+// othersWorkWithoutIt reports whether both other sites are active in one view. Two that have only restarted
+// may be the ones whose disks were given up, and they must not find this site blank.
+func (r *Reconciler[R]) othersWorkWithoutIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
+	one := mesh.Everyone.Without(r.site).First()
+	a, heardA := layout.Hosts[one][shard].Report(shard, now)
+	b, heardB := layout.Hosts[mesh.Third(r.site, one)][shard].Report(shard, now)
+	return heardA && heardB && a.Active && b.Active && a.View == b.View && r.othersHoldIt(shard, layout, now)
+}
+
 // replaced reports whether another node of this site holds a full copy of the shard, and is registered for it.
 // If its copying is slow, it is enough in the end that both other sites hold one.
 func replaced(shard mesh.Shard, layout *directory.Layout, now mesh.Instant, unusedFor time.Duration) bool {
@@ -149,7 +168,7 @@ func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
 	role.learner.Store(!mine)
 	slot := &r.slots[shard]
 	slot.run = &run[R]{r.env.Open(shard, role), role}
-	slot.mayFound, slot.fenced, slot.damaged, slot.predecessor = false, false, false, nil
+	slot.mayFound, slot.fenced, slot.damaged, slot.givenUp, slot.predecessor = false, false, false, false, nil
 	r.copies = r.copies.With(shard)
 	r.lastCurrent[shard].Store(nil)
 	r.learners[shard].Store(slot.run)
@@ -220,7 +239,8 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 		slot.fenced = true
 		r.events.note(slog.LevelWarn, "another process has taken this node's place", shard, nil)
 	case errors.Is(err, replica.ErrAbandoned):
-		r.env.Fail(err)
+		slot.givenUp = true
+		r.events.note(slog.LevelError, "data on disk is from another history: it will be set aside, once the other sites are seen to work without it", shard, err)
 	case errors.Is(err, replica.ErrDamaged):
 		slot.damaged = true
 		r.events.note(slog.LevelError, "data on disk is damaged: it will be fetched again, once the other sites are seen to hold it", shard, err)
@@ -234,7 +254,11 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 
 func (r *Reconciler[R]) erase(shard mesh.Shard) {
 	r.lastCurrent[shard].Store(nil)
-	r.slots[shard].erased = r.env.Erase(shard)
+	if slot := &r.slots[shard]; slot.givenUp {
+		slot.erased = r.env.SetAside(shard)
+	} else {
+		slot.erased = r.env.Erase(shard)
+	}
 }
 
 func (r *Reconciler[R]) checkErasure(shard mesh.Shard) {
@@ -243,6 +267,7 @@ func (r *Reconciler[R]) checkErasure(shard mesh.Shard) {
 		r.slots[shard].erased = nil
 		if err == nil {
 			r.copies, r.outdated = r.copies.Without(shard), r.outdated.Without(shard)
+			r.slots[shard].forgetGivenUp()
 		}
 	default:
 	}

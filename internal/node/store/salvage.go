@@ -107,7 +107,26 @@ func openDamaged(disk vfs.FS, dir string) (*Store, error) {
 	return s, nil
 }
 
-// carrier copies rows from a damaged store to a new one. Large values are linked, and not read.
+// CopyTo adds some spans, each as of one instant, to the store in dir. It makes that if need be.
+func (s *Store) CopyTo(dir string, spans []Span) error {
+	era, err := s.users.enter()
+	if err != nil {
+		return err
+	}
+	defer s.users.leave(era)
+	other, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	c := &carrier{from: s, to: other, batch: other.db.NewBatch()}
+	for _, span := range spans {
+		err = errors.Join(err, c.carrySpan(span))
+	}
+	c.commit()
+	return errors.Join(err, c.failure, other.Close())
+}
+
+// carrier copies rows from one store, which may be damaged, to another. Large values are linked, and not read.
 type carrier struct {
 	from, to *Store
 	batch    *pebble.Batch

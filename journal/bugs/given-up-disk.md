@@ -1,0 +1,17 @@
+# given-up-disk: a node on a disk from a history that was given up needed an operator
+
+## How it showed
+After a restore or an override, a node that started on a disk from the time that was given up exited, until somebody moved that disk aside. The contract says that no operator step is needed on an old copy of a disk.
+
+## Cause
+The disk may hold the last copy of some edits, so it must not be erased, and the node had no other way to be rid of it.
+
+## Fix
+Only the shards concerned stop. Once both other sites are active in one view of such a shard, the node copies it into a store of its own, `given-up-<time>` in its data directory, and only then erases it and fetches it again.
+If the other two have only restarted, theirs may be the disks that were given up, so the shard stays as it is and all wait.
+
+## Tests
+`TestADiskFromAGivenUpHistoryIsSetAsideAndRefilled`. The two other tests of that disk used to pass if the node exited, and now require it to come back.
+
+## Cost
+The copy takes room, and the node is ready only after it has been made. Nothing but an operator deletes it, so a later erasure does not reach it, just as it does not reach a backup.
