@@ -13,7 +13,7 @@ A node that stops on a disk which was given up says that it may be the only copy
 
 ## Tests
 `TestAnOldDiskBesideAnEmptyOneWaitsForTheThirdSite` (the reproduction); the scenarios `two-restarted-voters`, `two-old-disks-lost-edit` and `two-old-disks-lost-cause`, which now excuses nothing; `TestOldDisksUnderFaults`.
-The model has a mode with two bad disks beside a good one, and the weakening `RestartedVotersPair`. It has no causes and no knowledge of commits, so the change to rule 10 is checked only by the scenarios and their mutants.
+The model has a mode with two bad disks beside a good one, and the weakening `RestartedVotersPair`. It also has what a running site has heard to be committed, and the weakening `IgnoreKnownCommits`. It has no causes, so that part of rule 10 is checked only by the scenarios and their mutants.
 
 ## Cost
 If one site is retired and both others restart together, writes wait for any node at the third site, or for an override, which loses nothing if the two disks are good. Before, they went on.

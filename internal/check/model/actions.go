@@ -26,6 +26,7 @@ type action struct {
 	entryKind entryKind // write
 	arg, day  uint8     // write: as in an entry
 	entry     uint8     // vote
+	hearsay   bool      // vote: it only hears that the entry is committed
 	group     group     // coordinate
 	ballot    ballot    // promise, install
 	donor     uint8     // catchUp
@@ -122,6 +123,9 @@ func (m *Model) deliveries(s *state, slot uint8, out []action) []action {
 		if m.mayVote(s, p, &s.entries[i]) {
 			out = append(out, action{kind: vote, slot: slot, entry: i})
 		}
+		if m.OneGoodDisk && slot == goodSite && p.active() && s.entries[i].view == p.view && (s.mayBeLost &^ s.committed).has(i) {
+			out = append(out, action{kind: vote, slot: slot, entry: i, hearsay: true})
+		}
 	}
 	for i := range s.underWay {
 		if c := &s.viewChanges[i]; m.mayPromise(c, p) {
@@ -204,6 +208,10 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 	case write:
 		return m.write(s, p, a)
 	case vote:
+		if a.hearsay {
+			p.known |= only(a.entry)
+			return m.commit(s, only(a.entry), p.view)
+		}
 		p.log |= only(a.entry)
 		return m.commit(s, m.promisedToLast(s, only(a.entry), only(p.site)|only(s.entries[a.entry].site)), p.view)
 	case coordinate:

@@ -90,6 +90,9 @@ func describe(a action, before, after *state) string {
 	case write:
 		return describeWrite(a, before.used.Writes)
 	case vote:
+		if a.hearsay {
+			return fmt.Sprintf("hears that e%d is committed", a.entry)
+		}
 		return fmt.Sprintf("votes for e%d", a.entry)
 	case coordinate:
 		return fmt.Sprintf("proposes %s at %v", before.names(a.group), p.promised)

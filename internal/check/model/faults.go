@@ -106,7 +106,8 @@ func (m *Model) replace(s *state, site uint8, d disk, zombie bool) {
 	} else if d != sameDisk {
 		p.hardState = s.backups[site][d-lastBackup]
 	}
-	p.installed, p.viewOpen, p.partners = 0, false, 0
+	s.committed &^= p.known &^ p.log
+	p.installed, p.viewOpen, p.partners, p.known = 0, false, 0, 0
 	if m.Weakened == TrustDisk && p.view != 0 {
 		p.installed, p.id = p.view, p.membership[site].incarnation
 		return

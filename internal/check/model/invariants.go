@@ -68,7 +68,7 @@ func (m *Model) checkViewChange(s *state, g group) violation {
 			m.mergeLog(s, &change, &s.slots[slot])
 		}
 	}
-	if !change.log.includes(s.committed) {
+	if !change.log.includes(s.committed) && !m.provesLoss(&change) {
 		return violation("lost: a view of " + s.names(g) + " would now start without a committed entry")
 	}
 	return ""

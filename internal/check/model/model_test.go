@@ -29,6 +29,7 @@ var shortSearches = []search{
 	{"a bad disk", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Backups: 1, Zombies: 1}, Symmetric: true}},
 	{"failover beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Failovers: 1}, Start: OneRetired}},
 	{"two bad disks beside a good one", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
+	{"two old disks beside a site that has heard of a commit", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 2, BadDisks: 2, Backups: 2}, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
 	{"a full restore", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Backups: 3, FullRestores: 1}, Clocked: true, SafetyOnly: true}},
 	{"tokens", Model{Bounds: Bounds{Writes: 2, ViewChanges: 1}, Limit: 1, Days: 1}},
 }
@@ -118,7 +119,7 @@ func TestRandomWalksThroughFullRestores(t *testing.T) {
 }
 
 // headStart skips the walks that are known to find nothing, where a counterexample is very rare.
-var headStart = map[Weakening]uint64{CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds}
+var headStart = map[Weakening]uint64{CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds}
 
 // With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.
 func TestEveryRuleIsNeeded(t *testing.T) {

@@ -12,7 +12,7 @@
 //
 // Whatever was sent may arrive at any later time or never, which covers loss, reordering, pauses and partitions.
 // Disk writes are atomic, a log is a set of at most eight entries, and there is no time.
-// ID conflicts, purging, snapshots, planned moves and timeouts are left to the simulator.
+// Purging, snapshots, planned moves and timeouts are left to the simulator. ID conflicts have a model of their own.
 package model
 
 import "math/bits"
@@ -69,6 +69,7 @@ type incarnation struct {
 	id, site  uint8  // an id of zero marks an unused slot
 	installed ballot // the last view that this incarnation installed; lost in a restart
 	viewOpen  bool   // it knows that two sites have installed its view
+	known     set    // only under OneGoodDisk: the entries of its view that it has heard are committed; lost in a restart
 	partners  set    // only for VoteForFellowsAfterPromise: the sites in every view change that it has promised since
 	hardState
 }
@@ -102,6 +103,7 @@ type viewChange struct {
 	promised, installed set    // the sites that have done so
 	baseView            ballot // the highest view among those that have promised
 	log                 set    // that the new view starts with
+	known               set    // to be committed in the base view, as its participants have heard
 }
 
 type entryKind uint8
@@ -195,7 +197,8 @@ type Model struct {
 	Symmetric   bool // the first backup or restart is at A, which is enough if the start treats all sites alike
 	Clocked     bool // ballots follow real time, as they do when clocks are sane
 	SafetyOnly  bool // being stuck is no violation
-	// OneGoodDisk lets A's and B's disks be bad at once, and C's never. Only what C has voted for must then last.
+	// OneGoodDisk lets A's and B's disks be bad at once, and C's never. Only what C has voted for must then last,
+	// and what it has heard is committed, for as long as it keeps running.
 	OneGoodDisk bool
 	Weakened    Weakening
 

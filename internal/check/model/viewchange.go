@@ -166,15 +166,20 @@ func (m *Model) mergeLog(s *state, c *viewChange, p *incarnation) {
 		log &^= s.writtenBy(p.site, p.view) &^ s.committed
 	}
 	if p.view == c.baseView || m.Weakened == MergeAllViews {
-		c.log |= log
+		c.log, c.known = c.log|log, c.known|p.known
 	} else if p.view > c.baseView {
-		c.baseView, c.log = p.view, log
+		c.baseView, c.log, c.known = p.view, log, p.known
 	}
+}
+
+// provesLoss reports whether the new view would lack an entry that a participant knows to be committed. Nobody installs it then (rule 10).
+func (m *Model) provesLoss(c *viewChange) bool {
+	return !c.log.includes(c.known) && m.Weakened != IgnoreKnownCommits
 }
 
 func (m *Model) mayInstall(c *viewChange, p *incarnation) bool {
 	waiting := p.promised == c.ballot && p.view < c.ballot
-	return m.addressed(c, p) && waiting && c.promised == c.sites && !c.installed.has(p.site)
+	return m.addressed(c, p) && waiting && c.promised == c.sites && !c.installed.has(p.site) && !m.provesLoss(c)
 }
 
 // install is rule 8. A view of all three ends a retirement, and one of the two voters renews it (rule 9).
@@ -184,7 +189,7 @@ func (m *Model) install(s *state, c *viewChange, slot uint8) violation {
 		m.noteRecovery(s, c)
 	}
 	p.view, p.installed, p.viewOpen, p.used = c.ballot, c.ballot, false, true
-	p.viewSites, p.log, p.voters = c.sites, c.log, c.voters
+	p.viewSites, p.log, p.voters, p.known = c.sites, c.log, c.voters, 0
 	if c.sites == allSites {
 		p.pledge = 0
 	} else if c.soleVoters && m.Weakened != NoPledgeRenewal {

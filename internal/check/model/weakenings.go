@@ -38,6 +38,9 @@ const (
 	FailoverForgetsVoters     Weakening = "fail over on one partner's word without first writing down who the voters are"
 	FailoverForgetsMembership Weakening = "fail over on one partner's word, writing down the voters but not the membership"
 
+	// Two bad disks.
+	IgnoreKnownCommits Weakening = "start a view without an entry that a running participant knows to be committed"
+
 	// Full restores.
 	RestoreFromOneCopy Weakening = "carry on from one site's backup beside two empty disks"
 
@@ -67,7 +70,7 @@ var Weakenings = []Weakening{
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
-	RestoreFromOneCopy,
+	IgnoreKnownCommits, RestoreFromOneCopy,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,
 	TwoBadDisks, TwoZombies, NonMemberZombie, PledgedZombie, NeverStuck,
