@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,7 +27,12 @@ func (n *Node) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 	id, request := review.SettlementID(edit.ID, edit.Digest), edit
 	request.ID = review.VerdictID(review.AskedToSettle, id)
-	ack, err := n.record(ctx, request, func(view *replica.Reading) ([]text.Pin, error) { return n.settlementPins(id, p, view) })
+	pins := func(view *replica.Reading) ([]text.Pin, error) { return n.settlementPins(id, p, view) }
+	ack, err := n.record(ctx, request, pins)
+	if err == nil && ack.Duplicate && n.hasLapsed(ctx, edit, id, ack.Version) {
+		request.ID = review.UniqueID(review.AskedToSettle, id, rand.Uint64())
+		ack, err = n.record(ctx, request, pins)
+	}
 	if err != nil {
 		return Proposed{}, err
 	}
@@ -38,6 +44,20 @@ func (n *Node) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
 		}
 	}
 	return result, nil
+}
+
+// hasLapsed reports whether a settlement that a version has recorded is sure to have gone without a verdict: see review.Request.Lapsed.
+func (n *Node) hasLapsed(ctx context.Context, edit Edit, id, recorded string) bool {
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: recorded, Brief: true})
+	if err != nil {
+		return false
+	}
+	defer a.Reading.Text.Release()
+	if review.FrozenTextOf(a.Reading.Text, a.Reading.At).AwaitsSettling(id) {
+		return false
+	}
+	verdicts, _, err := n.verdicts(ctx, replica.Verdict{Doc: edit.Doc, ID: id, Author: edit.Author})
+	return err == nil && len(verdicts) == 0
 }
 
 // recallSettlement answers a settlement whose ID is in use, by itself or by another edit.

@@ -8,14 +8,14 @@ The copies held the request to accept, and neither its rival nor the decision. T
 
 ## Fix
 A person's request lapses when a new timeline begins: the decider removes it, and the suggestion stays as it was. Its client had no answer in the history that is left, so nothing acknowledged is lost.
+So does a settlement's, which could be refused in the same way. Its ID is made from its content, so a retry that finds it gone with no verdict logs it again under another.
 
 ## Tests
-`TestARestoredBackupHasNoAcceptanceThatWasRefused`, in the simulator, which fails without the fix. `TestAPersonsRequestLapsesWhenHistoryMayHaveGoneBack`.
+`TestARestoredBackupHasNoAcceptanceThatWasRefused`, in the simulator, which fails without the fix. `TestAPersonsRequestLapsesWhenHistoryMayHaveGoneBack`, `TestASettlementLapsesUnlessItHasUsedUpItsClientsID` and `TestASettlementThatLapsedInARestartCanBeSentAgain`.
 The simulator's judge no longer requires a verdict on a person's request from before the last timeline.
 
 ## Cost
-A timeline also begins when two sites restart together. An accept or a reject that is in flight just then gets 503, and must be sent again.
+A timeline also begins when two sites restart together. An accept, a reject or a settlement that is in flight just then gets 503, and must be sent again.
 
 ## Tried and failed
 Sixty races on real processes did not show it, so that test was not kept.
-A settlement's request does not lapse, so a restore can still apply one that lost its race after the copies were taken. Its ID is made from its content, so a retry would never be logged again, and would wait for ever.

@@ -76,6 +76,26 @@ func TestASettlementThatLosesLeavesItsIDFree(t *testing.T) {
 	want(t, b, edits, edit("bob:2", settled.Version, 0, knownPatch(0, 0, "Note: ")), "200")
 }
 
+// Kestrel Bay decides, and is paused. So the request is committed and still undecided when all restart, as it can be in a backup.
+func TestASettlementThatLapsedInARestartCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	c, v, k, _ := replStart(t, lab.Config{})
+	base := knownWrite(t, v, "Pay within 30 days.")
+	want(t, v, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
+	want(t, k, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
+	knownText(t, v)
+	listed := knownList(t, v, "conflicts")
+	settle, body := "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":"ann:2","base":%q,"text":"50"}`, listed.Version)
+	k.Pause()
+	go replAsk(v, settle, body)
+	restartAllAfter(t, c, 500*time.Millisecond)
+	time.Sleep(time.Second)
+	t.Logf("after the restart the text is %q", knownText(t, k))
+	if got := replRetry(v, settle, body, 20*time.Second); got.status != 200 || knownText(t, v) != "Pay within 50 days." {
+		t.Errorf("the retry gets %d %s, and the text is %q", got.status, got.body, knownText(t, v))
+	}
+}
+
 func TestASettlementThatWinsTakesItsID(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
 	base := knownWrite(t, a, "Pay within 30 days.")

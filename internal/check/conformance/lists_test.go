@@ -4,11 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 )
 
 // knownLists has the fields that these tests read from the lists of a document.
@@ -78,23 +78,34 @@ func knownWords(count int) string {
 	return b.String()
 }
 
-// knownRace sends two requests to two sites just as the third is lost, so that both may be kept under their one ID.
+func restartAllAfter(t *testing.T, c *lab.Cluster, wait time.Duration) {
+	time.Sleep(wait)
+	c.Nodes.Kill()
+	c.Heal()
+	must(t, c.Nodes.Start())
+	labtest.WaitReady(t, c.Nodes)
+}
+
+// knownRace sends two requests to two sites, and restarts all three before the conflict is resolved, so that both may be kept under their one ID.
 func knownRace(t *testing.T, c *lab.Cluster, first, second string) (answers [2]answer) {
+	const roundTrip = 700 * time.Millisecond // A rewrite is logged only after one.
 	time.Sleep(time.Second)
 	c.Nodes[2].Pause()
-	var sending sync.WaitGroup
+	c.Slow(c.Nodes[:1], c.Nodes[1:2], roundTrip/2-40*time.Millisecond)
 	for i, body := range []string{first, second} {
-		sending.Go(func() {
-			if i == 1 && strings.Contains(first, `"if_unchanged"`) && strings.Contains(second, `"suggest"`) {
-				time.Sleep(90 * time.Millisecond) // A rewrite is logged only after a round trip.
+		go func() {
+			if !strings.Contains(body, `"if_unchanged"`) {
+				time.Sleep(roundTrip)
 			}
-			eventually(t, "an answer", func() bool {
-				answers[i] = ask(t, c.Nodes[i], edits, body)
-				return answers[i].status != 503 && (knownState(answers[i]) != "pending" || strings.Contains(body, `"suggest"`))
-			})
+			replAsk(c.Nodes[i], edits, body)
+		}()
+	}
+	restartAllAfter(t, c, 3*roundTrip/2)
+	for i, body := range []string{first, second} {
+		eventually(t, "an answer", func() bool {
+			answers[i] = ask(t, c.Nodes[i], edits, body)
+			return answers[i].status != 503 && (knownState(answers[i]) != "pending" || strings.Contains(body, `"suggest"`))
 		})
 	}
-	sending.Wait()
-	c.Nodes[2].Resume()
 	return answers
 }

@@ -94,6 +94,18 @@ func TestAPersonsRequestLapsesWhenHistoryMayHaveGoneBack(t *testing.T) {
 	}
 }
 
+func TestASettlementLapsesUnlessItHasUsedUpItsClientsID(t *testing.T) {
+	for id, words := range map[string]string{review.SettlementID("ann:1", "digest"): "<a>", "ann:1": "<x>"} {
+		h := newHarness(t, "<a>")
+		h.propose(id, review.Settle, h.doc.Version(), text.Patch{At: 1, Delete: 1, Insert: "x"})
+		h.pipeline = NewPipeline(h.doc.Version(), h.doc.Version())
+		h.finish()
+		if got := h.words(h.doc.Version()); got != words || h.newest().AwaitsSettling(id) {
+			t.Errorf("after %q the text is %q, and it still waits: %v", id, got, h.newest().AwaitsSettling(id))
+		}
+	}
+}
+
 func TestRivalsNeverMixAndEachSuggestionIsDecidedOnce(t *testing.T) {
 	for seed := range uint64(200) {
 		random, h := rand.New(rand.NewPCG(seed, 0)), newHarness(t, "<a><b><c>")

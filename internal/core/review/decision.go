@@ -116,6 +116,9 @@ func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector
 	if s.Mode != Settle {
 		return t.acceptIfUnchanged(d, r, s, usable)
 	}
+	if _, _, mayBeSentAgain := ParseSettlementID(s.ID); r.Lapsed && mayBeSentAgain { // One of format 8 has used up its client's ID.
+		return s.decision(Cleared).answering(r, t.at)
+	}
 	old := s.atBase()
 	if r.Barred || !usable(s.Base) || d.SettledSince(s.Base, old.Span().From, old.Span().To) {
 		return s.decision(Rejected).answering(r, t.at)

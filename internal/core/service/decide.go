@@ -22,7 +22,7 @@ const (
 	restAfter = time.Second
 	// lookEvery is how often a document's requests are listed though no merge has called for it, as when its text was replaced.
 	lookEvery = 250 * time.Millisecond
-	// The outdated suggestions are counted after one in this many of them.
+	// The outdated suggestions are counted after one in this many of them, or more often if fewer are to be kept.
 	expireEvery = 256
 )
 
@@ -199,7 +199,7 @@ func (s *Service) rest(doc string, p *pipeline, version mesh.Vector) {
 }
 
 func (s *Service) expireSometimes(doc string, p *pipeline, t *text.Doc, verdict review.Act) {
-	if verdict != review.Outdated || s.config.Random()>>1%expireEvery != 0 {
+	if verdict != review.Outdated || s.config.Random()>>1%uint64(min(expireEvery, max(1, s.config.MaxOutdated))) != 0 {
 		return
 	}
 	decision, tooMany := review.TextOf(t, t.Version()).Expire(s.config.MaxOutdated)
