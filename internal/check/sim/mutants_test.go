@@ -235,7 +235,7 @@ var mutants = []mutant{
 	}},
 	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(d, s):", "case hasBase:"),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
-	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author == own.author || ", "case "),
+	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author.isSameAuthor(own.author) || ", "case "),
 
 	// Suggestions, decisions and comments.
 	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),
