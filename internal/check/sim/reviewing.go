@@ -27,8 +27,6 @@ func RunWithReviews(seed uint64, trace io.Writer) (ReviewCoverage, error) {
 	if setup.AllShards {
 		setup.AllShards, setup.Limit = false, 300*mesh.Shards
 	}
-	// These entries are five times as large as a plain edit's, and the smallest fetch is meant to bring a few.
-	setup.Tuning.FetchBytes = max(setup.Tuning.FetchBytes, 1000)
 	if seed%7 < 3 {
 		setup.Tuning.MaxOutdated = 3
 	}

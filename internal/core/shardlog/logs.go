@@ -174,13 +174,16 @@ func (l *Logs[E]) Trim(site mesh.Site, seq uint64) {
 	l.logs[site].trim(seq)
 }
 
-// Run copies out a site's entries in (after, through], and stops early once it has limit bytes.
+// minRun is how many entries a run has at least, however large they are. A fetch takes a round trip, which one entry is not worth.
+const minRun = 5
+
+// Run copies out a site's entries in (after, through], and stops early once it has limit bytes and a few entries.
 func (l *Logs[E]) Run(site mesh.Site, after, through uint64, limit int) Run {
 	run := Run{Site: site, After: after}
 	if limit == Unlimited && through > after {
 		run.Entries = make([][]byte, 0, through-after)
 	}
-	for seq := after + 1; seq <= through && limit > 0; seq++ {
+	for seq := after + 1; seq <= through && (limit > 0 || len(run.Entries) < minRun); seq++ {
 		data := l.logs[site].at(seq).Data
 		run.Entries = append(run.Entries, data)
 		limit -= len(data)

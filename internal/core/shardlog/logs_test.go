@@ -138,6 +138,13 @@ func TestALateVoteFollowsOnlyTheThirdSitesVote(t *testing.T) {
 	expect(t, "following the third", l.Voted(), mesh.Vector{0, 2})
 }
 
+func TestARunHasAFewEntriesHoweverLargeTheyAre(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 1, "abcdefghij")
+	expect(t, "with room for one", len(l.Run(1, 0, 10, 1).Entries), minRun)
+	expect(t, "with room for eight", len(l.Run(1, 0, 10, 8).Entries), 8)
+}
+
 func TestTheInboxOrdersEntriesAndKeepsThoseOfALaterView(t *testing.T) {
 	l := newLogs(nil)
 	l.Receive(first, run(1, 2, "cd"))
