@@ -16,7 +16,7 @@ A test compares 54,000 storms with the hashes that the same code gave at 834a5a7
 **A wrong guess.** The first version demanded that every day end with nothing held, and seeds 1301 and 1303 failed on dates that only the fast clocks had shown.
 That is a [stated limit](pool-clocks.md). The rule now allows, on those dates only, the unsettled reservations that were made around the fault. We judged the same records again, and did not rerun them.
 
-Seed 1305 then sent a revocation to a site that was cut off, and the rule counted its 2 s from the request, when no other node could be reached. It now counts from the 200 in that case.
+Seed 1305 then sent a revocation to a site that was cut off, and the rule counted its 2 s from the request, when no other node could be reached. It then counted from the 200 in that case. That was too lax, and has been undone: the rule had always allowed until the 200, and [a confirmation now waits](bugs/security-2.md) for every node that can still allow anything.
 And `dead-and-crash` at first picked any two nodes, which half the time share no shard: version 0.1 passed it. It now picks nodes of the same rank.
 
 **What it catches in 0.1.** `quillmesh verify --binary OLD --seed 1301 --secure --faults attack,holds` found empty holds at midnight and under a released ID,

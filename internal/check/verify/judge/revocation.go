@@ -24,10 +24,6 @@ func (t *trial) checkRevocation(r *record.Revocation) {
 		return
 	}
 	due := max(last.Sent+revocationLimit, last.Done)
-	if !t.healthy(nodes[last.Node].Site, last.Sent, last.Done) {
-		// No other node need have been reachable from there until the acknowledgement.
-		due = last.Done + revocationLimit
-	}
 	for _, try := range r.Tries {
 		node := nodes[try.Node]
 		refusedBefore := slices.ContainsFunc(r.Tries, func(earlier record.Call) bool {
