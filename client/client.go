@@ -16,6 +16,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http"
@@ -98,8 +99,19 @@ func newTransport(ca []byte, verify func(tls.ConnectionState) error) (*http.Tran
 			return nil, errors.New("the CA holds no PEM certificate")
 		}
 		transport.TLSClientConfig.RootCAs = roots
+		transport.TLSClientConfig.NextProtos = nameOfCA(ca)
 	}
 	return transport, nil
+}
+
+// nameOfCA is offered as a protocol, which no server takes up. It tells a node that also has a public certificate to show its own.
+func nameOfCA(ca []byte) []string {
+	block, _ := pem.Decode(ca)
+	first, err := x509.ParseCertificate(block.Bytes)
+	if err != nil || !strings.HasPrefix(first.Subject.CommonName, "Quillmesh") {
+		return nil
+	}
+	return []string{first.Subject.CommonName}
 }
 
 // Close drops idle connections. Calls in progress go on.

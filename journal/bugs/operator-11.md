@@ -8,10 +8,11 @@ The program catches every interrupt, and those reads did not look at it. `dev` a
 
 ## Fix
 Both reads end at an interrupt, and `dev` starts without its contract.
-The third part is still open: a node with a `public.pem` for the name that the commands use shows them that, and they trust only `QUILLMESH_CA`.
+A node with a `public.pem` showed that to the commands too, which trust only `QUILLMESH_CA`. The client now offers its authority's name as a TLS protocol, and a node that sees its own authority's shows its own certificate.
+Trusting the machine's authorities as well would have let any of them pose as a node.
 
 ## Tests
-The reproductions: `TestCtrlCEndsACommandThatReads` and `TestDevStartsThoughItsContractIsErased`.
+The reproductions: `TestCtrlCEndsACommandThatReads` and `TestDevStartsThoughItsContractIsErased`; `TestCommandsWorkBesideAPublicCertificate`.
 
 ## Cost
-None.
+That client's hello names the authority, unencrypted. Other clients that trust only `ca.pem` must use a name that `public.pem` lacks.

@@ -172,6 +172,24 @@ func TestKeysAreCheckedAtTheStart(t *testing.T) {
 	}
 }
 
+func TestEndOfTheAuthorityIsReportedAndIsNotRenewedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, dir := must(NewAuthority()), t.TempDir()
+		time.Sleep(19 * year)
+		must(0, a.Enrol(dir, "a/1"))
+		if expires := must(LoadKeys(dir, "a/1")).Expires; !expires.Equal(a.ca.NotAfter) {
+			t.Errorf("the node expects its certificate to work until %v, and its authority ends at %v", expires, a.ca.NotAfter)
+		}
+		time.Sleep(year + time.Hour)
+		if _, err := LoadKeys(dir, "a/1"); err == nil {
+			t.Error("loaded a certificate whose authority has ended")
+		}
+		if a.Enrol(dir, "a/1") == nil {
+			t.Error("renewed a certificate that no node can use")
+		}
+	})
+}
+
 func TestClientsSeeTheOperatorsCertificate(t *testing.T) {
 	dir, public := t.TempDir(), t.TempDir()
 	must(0, must(NewAuthority()).Enrol(dir, "a/1", "inside.example"))

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -32,6 +33,8 @@ const (
 
 const (
 	year = 365 * 24 * time.Hour
+	// renewedFor is the least that a new certificate must last. It is when the alert about an old one begins.
+	renewedFor = 30 * 24 * time.Hour
 	// peerHost is in every node's certificate, because nodes reach each other at any address.
 	// Which node it is stands in the common name.
 	peerHost = "node.quillmesh.internal"
@@ -107,6 +110,9 @@ func (a *Authority) Verifier() *Verifier {
 
 // Enrol writes to dir the keys of the node named SITE/NODE. Clients reach it at the given hosts.
 func (a *Authority) Enrol(dir, name string, hosts ...string) error {
+	if time.Until(a.ca.NotAfter) < renewedFor {
+		return fmt.Errorf(`the cluster's authority ends on %s, and its certificates with it: "quillmesh init" a new directory, as after a theft`, a.ca.NotAfter.Format(time.DateOnly))
+	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -20,7 +21,7 @@ type Keys struct {
 	Verifier *Verifier
 	// Dir is where they were read.
 	Dir string
-	// Expires is when the node needs a new certificate.
+	// Expires is when the node needs a new certificate, because its own or its authority's ends.
 	Expires time.Time
 }
 
@@ -37,7 +38,8 @@ func LoadKeys(dir, name string) (*Keys, error) {
 	if holder := own.Leaf.Subject.CommonName; holder != name {
 		return nil, fmt.Errorf("the keys in %s are for %s, not %s", dir, holder, name)
 	}
-	if _, err := own.Leaf.Verify(x509.VerifyOptions{Roots: trust.RootCAs}); err != nil {
+	chains, err := own.Leaf.Verify(x509.VerifyOptions{Roots: trust.RootCAs})
+	if err != nil {
 		return nil, fmt.Errorf(`the certificate in %s needs "quillmesh init --renew": %w`, dir, err)
 	}
 	revoked, err := readRevokedNodes(dir)
@@ -51,7 +53,7 @@ func LoadKeys(dir, name string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	shown, err := forClients(dir, own)
+	clients, err := forClients(dir, own)
 	if err != nil {
 		return nil, err
 	}
@@ -63,23 +65,31 @@ func LoadKeys(dir, name string) (*Keys, error) {
 			// Resuming would save no round trip, and small records only help a browser.
 			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		},
-		Clients:  &tls.Config{MinVersion: tls.VersionTLS13, Certificates: shown},
+		Clients:  clients,
 		Verifier: NewVerifier(signer),
 		Dir:      dir,
-		Expires:  own.Leaf.NotAfter,
+		Expires:  slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 	}, nil
 }
 
-// forClients puts the operator's certificate first, if there is one. The node's own still serves its other names.
-func forClients(dir string, own tls.Certificate) ([]tls.Certificate, error) {
+// forClients prefers the operator's certificate, if there is one. The node's own still serves its other names,
+// and a client that trusts only the cluster's authority, which says so by offering that authority's name as a protocol.
+func forClients(dir string, own tls.Certificate) (*tls.Config, error) {
 	if _, err := os.Stat(filepath.Join(dir, publicFile)); os.IsNotExist(err) {
-		return []tls.Certificate{own}, nil
+		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}}, nil
 	}
 	public, err := tls.LoadX509KeyPair(filepath.Join(dir, publicFile), filepath.Join(dir, publicKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", publicFile, dir, err)
 	}
-	return []tls.Certificate{public, own}, nil
+	choose := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		wanted := slices.Contains(hello.SupportedProtos, own.Leaf.Issuer.CommonName) || hello.SupportsCertificate(&public) != nil
+		if wanted && hello.SupportsCertificate(&own) == nil {
+			return &own, nil
+		}
+		return &public, nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: choose}, nil
 }
 
 // Trust is for a client of the cluster whose [CAFile] is in dir.
